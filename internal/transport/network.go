@@ -1,0 +1,24 @@
+package transport
+
+import (
+	"context"
+	"net/netip"
+)
+
+// Handler answers one request. It owns request and may retain it. A nil
+// response sends no reply at all; the response to a one-way message is discarded.
+// The handler must not modify the response after returning it.
+// The transport authenticates nobody: from is only the sender's network address.
+type Handler func(ctx context.Context, from netip.AddrPort, request []byte) []byte
+
+// Network is the sending side of a transport. Implementations are safe for
+// concurrent use and never modify the slices passed to them.
+type Network interface {
+	// Call sends request in handshake-free datagrams and returns the response.
+	// It switches to a QUIC stream when the request or the response is large.
+	Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error)
+	// CallStream sends request on a QUIC stream and returns the response.
+	CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error)
+	// Send transmits a one-way message with best-effort delivery. It does not block.
+	Send(to netip.AddrPort, message []byte)
+}
