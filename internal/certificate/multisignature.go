@@ -1,0 +1,146 @@
+package certificate
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// Verification failures.
+var (
+	ErrInvalidSignature = errors.New("invalid BLS signature")
+	ErrNoQuorum         = errors.New("too few signers")
+)
+
+// ComputeQuorumSize returns the smallest count above two thirds of memberCount. Two such quorums
+// share more than a third of the members, and therefore an honest one.
+func ComputeQuorumSize(memberCount int) int { return 2*memberCount/3 + 1 }
+
+// ComputeFaultLimit returns f, the largest count below one third of memberCount.
+func ComputeFaultLimit(memberCount int) int { return (memberCount - 1) / 3 }
+
+// Bitmap is a set of seats. Seat i is bit i%8 of byte i/8.
+type Bitmap []byte
+
+// NewBitmap returns the empty set for seatCount seats.
+func NewBitmap(seatCount int) Bitmap { return make(Bitmap, (seatCount+7)/8) }
+
+// Add inserts seat.
+func (b Bitmap) Add(seat int) { b[seat/8] |= 1 << (seat % 8) }
+
+// Contains reports whether seat is in the set.
+func (b Bitmap) Contains(seat int) bool { return seat/8 < len(b) && b[seat/8]&(1<<(seat%8)) != 0 }
+
+// Count returns the number of seats in the set.
+func (b Bitmap) Count() (count int) {
+	for _, octet := range b {
+		count += bits.OnesCount8(octet)
+	}
+	return count
+}
+
+// Multisignature is the sum of the signers' signatures of one message.
+type Multisignature struct {
+	_         struct{} `cbor:",toarray"`
+	Signers   Bitmap
+	Signature Signature
+}
+
+// AggregateKeys returns the sum of keys.
+func AggregateKeys(keys []PublicKey) (PublicKey, error) {
+	set := NewKeySet(keys, PublicKey{})
+	var sum blst.P2
+	for seat := range keys {
+		point, err := set.getPoint(seat)
+		if err != nil {
+			return PublicKey{}, err
+		}
+		sum.AddAssign(point)
+	}
+	return PublicKey(sum.Compress()), nil
+}
+
+// KeySet verifies the multisignatures of one cohort. It derives the signers' key by subtracting
+// the other members from the aggregate key, so it decompresses only those, each once.
+// It is safe for concurrent use.
+type KeySet struct {
+	keys         []PublicKey
+	aggregateKey PublicKey
+	points       []atomic.Pointer[blst.P2Affine] // one per seat, then the aggregate key
+}
+
+// NewKeySet returns the set of keys, indexed by seat, and retains the slice. The caller vouches
+// for every proof of possession and for aggregateKey being the sum of keys.
+func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
+	return &KeySet{keys, aggregateKey, make([]atomic.Pointer[blst.P2Affine], len(keys)+1)}
+}
+
+// QuorumSize returns the number of signers that a certificate needs.
+func (s *KeySet) QuorumSize() int { return ComputeQuorumSize(len(s.keys)) }
+
+func (s *KeySet) getPoint(index int) (*blst.P2Affine, error) {
+	if point := s.points[index].Load(); point != nil {
+		return point, nil
+	}
+	key := s.aggregateKey
+	if index < len(s.keys) {
+		key = s.keys[index]
+	}
+	point := new(blst.P2Affine).Uncompress(key[:])
+	if point == nil {
+		return nil, fmt.Errorf("%w: key at index=%d is not a curve point", ErrInvalidSignature, index)
+	}
+	s.points[index].Store(point)
+	return point, nil
+}
+
+// Claim states that at least MinSignerCount members of Keys signed Message.
+type Claim struct {
+	Keys           *KeySet
+	Message        []byte
+	Multisignature Multisignature
+	MinSignerCount int
+}
+
+func (c Claim) buildEquation() (equation, error) {
+	signers, seatCount := c.Multisignature.Signers, len(c.Keys.keys)
+	if len(signers) != (seatCount+7)/8 || seatCount%8 != 0 && signers[seatCount/8]>>(seatCount%8) != 0 {
+		return equation{}, fmt.Errorf("%w: signer bitmap does not match seatCount=%d", ErrInvalidSignature, seatCount)
+	}
+	if count := signers.Count(); count < max(c.MinSignerCount, 1) {
+		return equation{}, fmt.Errorf("%w: signerCount=%d, quorumSize=%d", ErrNoQuorum, count, c.MinSignerCount)
+	}
+	aggregateKey, err := c.Keys.getPoint(seatCount)
+	if err != nil {
+		return equation{}, err
+	}
+	var key blst.P2
+	key.FromAffine(aggregateKey)
+	for seat := range seatCount {
+		if !signers.Contains(seat) {
+			point, err := c.Keys.getPoint(seat)
+			if err != nil {
+				return equation{}, err
+			}
+			key.SubAssign(point)
+		}
+	}
+	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key.ToAffine()}, nil
+}
+
+// Verify checks all claims in one batch. An error does not identify the invalid claim.
+func Verify(claims ...Claim) (err error) {
+	equations := make([]equation, len(claims))
+	for i, claim := range claims {
+		if equations[i], err = claim.buildEquation(); err != nil {
+			return err
+		}
+	}
+	if len(equations) > 0 && !checkEquations(equations...) {
+		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, len(claims))
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+// Package codec fixes the one CBOR dialect of cohortnet's wire and disk formats:
+// deterministic encoding (RFC 8949 section 4.2.1) and bounded decoding.
+package codec
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Limits on decoded input.
+const (
+	MaxNestingDepth = 16
+	MaxArrayLength  = 1 << 20
+)
+
+// ErrMalformed reports input that does not decode. A retry with the same input cannot succeed.
+var ErrMalformed = errors.New("malformed input")
+
+var (
+	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	decoder = must(cbor.DecOptions{
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+		MaxNestedLevels:  MaxNestingDepth,
+		MaxArrayElements: MaxArrayLength,
+		MaxMapPairs:      MaxArrayLength,
+	}.DecMode())
+)
+
+// Encode returns the deterministic encoding of value. It panics if the type has no CBOR form.
+func Encode(value any) []byte {
+	return must(encoder.Marshal(value))
+}
+
+// Decode parses data into target, which does not alias data afterwards.
+// Pointers in target can be nil after a successful call.
+func Decode(data []byte, target any) error {
+	if err := decoder.Unmarshal(data, target); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}
+
+// ComputeDigest returns the SHA-256 hash of the CBOR array [domain, values...].
+func ComputeDigest(domain string, values ...any) [sha256.Size]byte {
+	return sha256.Sum256(Encode(append([]any{domain}, values...)))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("codec: %v", err))
+	}
+	return value
+}

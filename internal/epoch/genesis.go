@@ -1,0 +1,94 @@
+// Package epoch defines what the directory signs and how any node verifies it, starting from the
+// genesis file: headers, cohort descriptors, the shard layout and admission tickets.
+package epoch
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/record"
+)
+
+// Format version and limits of a genesis file.
+const (
+	GenesisVersion    = 1
+	MaxGenesisLength  = 1 << 20
+	MaxAuthorityCount = 64
+)
+
+// Authority is one member of the directory.
+type Authority struct {
+	// Key signs headers and tickets.
+	Key record.PublicKey `json:"key"`
+	// Address is the UDP address at which peers reach the authority.
+	Address netip.AddrPort `json:"address"`
+}
+
+// Genesis is a network's root of trust. It is immutable after Finalize.
+type Genesis struct {
+	Version     int         `json:"version"`
+	Name        string      `json:"name"`
+	Authorities []Authority `json:"authorities"`
+	Parameters  Parameters  `json:"parameters"`
+
+	networkID record.NetworkID
+}
+
+// ParseGenesis decodes and validates the contents of a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	if len(data) > MaxGenesisLength {
+		return nil, fmt.Errorf("%w: genesis has %d bytes, limit is %d", codec.ErrMalformed, len(data), MaxGenesisLength)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	var genesis Genesis
+	if err := decoder.Decode(&genesis); err != nil {
+		return nil, fmt.Errorf("%w: genesis must be UTF-8 JSON: %w", codec.ErrMalformed, err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: genesis has data after its JSON object", codec.ErrMalformed)
+	}
+	if err := genesis.Finalize(); err != nil {
+		return nil, err
+	}
+	return &genesis, nil
+}
+
+// Finalize validates g and computes its network ID.
+func (g *Genesis) Finalize() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("%w: genesis version=%d, expected %d", codec.ErrMalformed, g.Version, GenesisVersion)
+	}
+	if count := len(g.Authorities); count < 1 || count > MaxAuthorityCount {
+		return fmt.Errorf("%w: genesis has %d authorities, expected 1 to %d", codec.ErrMalformed, count, MaxAuthorityCount)
+	}
+	isUsed := map[record.PublicKey]bool{{}: true}
+	for i, authority := range g.Authorities {
+		if isUsed[authority.Key] || !authority.Address.IsValid() {
+			return fmt.Errorf("%w: genesis authorities[%d] needs a unique key and an address", codec.ErrMalformed, i)
+		}
+		isUsed[authority.Key] = true
+	}
+	if err := g.Parameters.Validate(); err != nil {
+		return err
+	}
+	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
+	return nil
+}
+
+// NetworkID returns the digest of the genesis values. It does not depend on the file's formatting.
+func (g *Genesis) NetworkID() record.NetworkID { return g.networkID }
+
+// GetAuthorityKeys returns the authorities' signing keys, in genesis order.
+func (g *Genesis) GetAuthorityKeys() []record.PublicKey {
+	keys := make([]record.PublicKey, len(g.Authorities))
+	for i, authority := range g.Authorities {
+		keys[i] = authority.Key
+	}
+	return keys
+}

@@ -1,0 +1,105 @@
+package epoch
+
+import (
+	"fmt"
+
+	"example.com/cohortnet/internal/codec"
+)
+
+// Protocol constants. Durations are in milliseconds.
+const (
+	// ClockAllowance is the assumed bound on an honest node's clock error.
+	ClockAllowance = 1_000
+	// MaxSnapshotAge is the oldest snapshot that yields a complete result: the promised 10 s of
+	// visibility, less the clock errors of a member and of the seeker.
+	MaxSnapshotAge = 10_000 - 2*ClockAllowance
+	// CoordinatorCount is the number of leading seats that take turns proposing checkpoints.
+	// All of them lie with probability 0.2^12 = 4e-9.
+	CoordinatorCount = 12
+	// ProposerCount adds the reserve seats, which propose only when the coordinators do not.
+	ProposerCount = 2 * CoordinatorCount
+
+	// MaxCohortSize, MaxCohortCount, MaxReplicaPoolSize and MaxSplitCount bound headers and descriptors.
+	MaxCohortSize      = 1024
+	MaxCohortCount     = 256
+	MaxReplicaPoolSize = 4096
+	MaxSplitCount      = 2048
+)
+
+// Parameters are the settings on which all nodes of a network agree.
+type Parameters struct {
+	// CohortSize is the number of seats per cohort, or the roster size if that is smaller. With
+	// 20% liars, a cohort of 160 has a third or more liars with probability 3e-5.
+	CohortSize int `json:"cohort_size"`
+	// CohortCount is the initial and minimum number of cohorts.
+	CohortCount int `json:"cohort_count"`
+	// MinRosterSize is the number of reachable peers below which the directory forms no cohorts.
+	MinRosterSize int `json:"min_roster_size"`
+	// SplitThreshold is the live record count above which a shard splits four ways.
+	SplitThreshold int `json:"split_threshold"`
+	// ReplicaPoolSize is the number of peers per cohort that can serve its topics as replicas.
+	ReplicaPoolSize int `json:"replica_pool_size"`
+	// RoundInterval is the time between a cohort's checkpoints.
+	RoundInterval int64 `json:"round_interval_ms"`
+	// EpochDuration is the time between reshuffles.
+	EpochDuration int64 `json:"epoch_duration_ms"`
+	// HeaderLifetime is how long a generation continues if the directory issues no successor.
+	HeaderLifetime int64 `json:"header_lifetime_ms"`
+	// MinLease, DefaultLease and MaxLease govern the lifetime of a record.
+	MinLease     int64 `json:"min_lease_ms"`
+	DefaultLease int64 `json:"default_lease_ms"`
+	MaxLease     int64 `json:"max_lease_ms"`
+	// TicketLifetime is how long an admission lasts.
+	TicketLifetime int64 `json:"ticket_lifetime_ms"`
+}
+
+const (
+	second = 1_000
+	minute = 60 * second
+	hour   = 60 * minute
+)
+
+// DefaultParameters returns the settings for an open network that must survive 20% liars.
+func DefaultParameters() Parameters {
+	return Parameters{
+		CohortSize:      160,
+		CohortCount:     16,
+		MinRosterSize:   160,
+		SplitThreshold:  2048,
+		ReplicaPoolSize: 1024,
+		RoundInterval:   1_500,
+		EpochDuration:   5 * minute,
+		HeaderLifetime:  hour,
+		MinLease:        30 * second,
+		DefaultLease:    5 * minute,
+		MaxLease:        10 * minute,
+		TicketLifetime:  4 * hour,
+	}
+}
+
+// Validate checks the range of each parameter and the relations between them.
+func (p *Parameters) Validate() error {
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum int64
+	}{
+		{"cohort_size", int64(p.CohortSize), 1, MaxCohortSize},
+		{"cohort_count", int64(p.CohortCount), 1, MaxCohortCount},
+		{"min_roster_size", int64(p.MinRosterSize), 1, 1 << 20},
+		{"split_threshold", int64(p.SplitThreshold), 4, 1 << 14},
+		{"replica_pool_size", int64(p.ReplicaPoolSize), 0, MaxReplicaPoolSize},
+		{"round_interval_ms", p.RoundInterval, 250, MaxSnapshotAge / 4},
+		{"epoch_duration_ms", p.EpochDuration, 8 * second, 24 * hour},
+		{"header_lifetime_ms", p.HeaderLifetime, 2 * p.EpochDuration, 48 * hour},
+		{"min_lease_ms", p.MinLease, 4 * second, hour},
+		{"max_lease_ms", p.MaxLease, p.MinLease, hour},
+		{"default_lease_ms", p.DefaultLease, p.MinLease, p.MaxLease},
+		{"ticket_lifetime_ms", p.TicketLifetime, p.MaxLease, 720 * hour},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return fmt.Errorf("%w: parameter %s=%d, expected %d to %d",
+				codec.ErrMalformed, field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package merkle
+
+import "iter"
+
+// All iterates over the leaves in key order.
+func (t Tree[V]) All() iter.Seq[*Leaf[V]] {
+	return func(yield func(*Leaf[V]) bool) {
+		walk(t.root, func(*node[V]) bool { return true }, yield)
+	}
+}
+
+// FindInvalid iterates over the leaves whose validity excludes timestamp, in O(log n) per result.
+func (t Tree[V]) FindInvalid(timestamp int64) iter.Seq[*Leaf[V]] {
+	return func(yield func(*Leaf[V]) bool) {
+		walk(t.root, func(n *node[V]) bool { return !n.validity.Contains(timestamp) }, yield)
+	}
+}
+
+func walk[V any](n *node[V], shouldEnter func(*node[V]) bool, yield func(*Leaf[V]) bool) bool {
+	switch {
+	case n == nil || !shouldEnter(n):
+		return true
+	case n.leaf != nil:
+		return yield(n.leaf)
+	}
+	return walk(n.children[0], shouldEnter, yield) && walk(n.children[1], shouldEnter, yield)
+}
+
+// Diff iterates in key order over the (base, t) leaf pairs that differ; a missing leaf is nil.
+// It skips subtrees with equal hashes, so it takes O(log n) per result.
+func (t Tree[V]) Diff(base Tree[V]) iter.Seq2[*Leaf[V], *Leaf[V]] {
+	return func(yield func(before, after *Leaf[V]) bool) { diff(base.root, t.root, 0, yield) }
+}
+
+func diff[V any](before, after *node[V], depth int, yield func(before, after *Leaf[V]) bool) bool {
+	switch {
+	case before == after || before.getSubtree() == after.getSubtree():
+		return true
+	case before == nil && after.leaf != nil:
+		return yield(nil, after.leaf)
+	case after == nil && before.leaf != nil:
+		return yield(before.leaf, nil)
+	case before != nil && after != nil && before.leaf != nil && after.leaf != nil && before.leaf.Key == after.leaf.Key:
+		return yield(before.leaf, after.leaf)
+	}
+	beforeChildren, afterChildren := before.expand(depth), after.expand(depth)
+	return diff(beforeChildren[0], afterChildren[0], depth+1, yield) &&
+		diff(beforeChildren[1], afterChildren[1], depth+1, yield)
+}
+
+// expand returns the children that n would have if it were a branch at depth.
+func (n *node[V]) expand(depth int) (children [2]*node[V]) {
+	switch {
+	case n == nil:
+	case n.leaf != nil:
+		children[n.leaf.Key.getBit(depth)] = n
+	default:
+		children = n.children
+	}
+	return children
+}

@@ -1,0 +1,77 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Verification failures. A retry with the same input cannot succeed.
+var (
+	ErrInvalidSignature = errors.New("invalid signature")
+	ErrWrongScope       = errors.New("record belongs to another network or topic")
+)
+
+func getVerifyOptions() *ed25519.Options {
+	return &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+}
+
+// VerifySignature reports whether signature is k's signature of message under ZIP-215.
+func (k PublicKey) VerifySignature(message, signature []byte) bool {
+	return ed25519.VerifyWithOptions(k[:], message, signature, getVerifyOptions())
+}
+
+// Batch checks many Ed25519 signatures with one multiscalar multiplication.
+type Batch struct {
+	verifier       *ed25519.BatchVerifier
+	signatureCount int
+}
+
+// NewBatch returns an empty batch with memory reserved for capacity signatures.
+func NewBatch(capacity int) *Batch {
+	return &Batch{verifier: ed25519.NewBatchVerifierWithCapacity(capacity).ForceNoPublicKeyExpansion()}
+}
+
+// Add queues one signature.
+func (b *Batch) Add(key PublicKey, message, signature []byte) {
+	b.verifier.AddWithOptions(key[:], message, signature, getVerifyOptions())
+	b.signatureCount++
+}
+
+// AddRecord queues the provider's signature of r.
+func (b *Batch) AddRecord(r Record) { b.Add(r.Provider(), r.SignedBytes(), r.Signature()) }
+
+// Verify returns ErrInvalidSignature unless every queued signature is valid.
+func (b *Batch) Verify() error {
+	if b.signatureCount > 0 && !b.verifier.VerifyBatchOnly(nil) {
+		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, b.signatureCount)
+	}
+	return nil
+}
+
+type checkedRecord = Record
+
+// Verified is a record whose signature, network and topic were checked. Its lease can expire at
+// any time, so callers check IsLive when they return it.
+type Verified struct{ checkedRecord }
+
+// Record returns the underlying record.
+func (v Verified) Record() Record { return v.checkedRecord }
+
+// VerifyAll checks that every record belongs to network and topic and has a valid signature.
+func VerifyAll(network NetworkID, topic TopicID, records []Record) ([]Verified, error) {
+	batch := NewBatch(len(records))
+	verified := make([]Verified, len(records))
+	for i, r := range records {
+		if r.Network() != network || r.Topic() != topic {
+			return nil, fmt.Errorf("%w: network=%s, topic=%s", ErrWrongScope, r.Network(), r.Topic())
+		}
+		batch.AddRecord(r)
+		verified[i] = Verified{r}
+	}
+	if err := batch.Verify(); err != nil {
+		return nil, err
+	}
+	return verified, nil
+}
