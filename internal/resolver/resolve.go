@@ -1,0 +1,190 @@
+package resolver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// refreshPeerCount peers must report no newer header before Refresh believes it.
+	refreshPeerCount = 3
+	// minRefreshInterval limits the traffic that false generation hints can cause.
+	minRefreshInterval = 250 * time.Millisecond
+)
+
+// GetHeader returns the header of generation, from the cache or the network.
+func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Header, error) {
+	var err error
+	if generation > r.GetLatestGeneration() {
+		err = r.Refresh(ctx)
+	}
+	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < retainedHeaderCount {
+		err = r.fetch(ctx, generation, &query{
+			request:      wire.ResolveRequest{Generation: generation},
+			initialCount: 2,
+			isSatisfied:  func() bool { return r.getCachedHeader(generation) != nil },
+		})
+	}
+	if header := r.getCachedHeader(generation); header != nil {
+		return header, nil
+	}
+	if err == nil {
+		err = ErrNotFound
+	}
+	return nil, fmt.Errorf("resolve header: generation=%d: %w", generation, err)
+}
+
+// GetCohort returns the cohort that header lists at index, from the cache or the network.
+func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index int) (*epoch.Cohort, error) {
+	if index < 0 || index >= len(header.Descriptors) {
+		return nil, fmt.Errorf("%w: cohort=%d, but generation=%d has %d cohorts",
+			codec.ErrMalformed, index, header.Generation, len(header.Descriptors))
+	}
+	if cohort, _ := r.GetCachedCohort(header, index); cohort != nil {
+		return cohort, nil
+	}
+	var cohort *epoch.Cohort
+	err := r.fetch(ctx, header.Descriptors[index], &query{
+		request:      wire.ResolveRequest{Descriptor: &header.Descriptors[index]},
+		initialCount: 1,
+		holders:      r.samplePredecessor(header, index),
+		isSatisfied: func() bool {
+			cohort, _ = r.GetCachedCohort(header, index)
+			return cohort != nil
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)
+	}
+	return cohort, nil
+}
+
+// ResolveActiveHeader returns the cached active header, or fetches one. A cached
+// header may have a successor that this peer has not heard of; see Refresh.
+func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, error) {
+	for _, repair := range [...]func(*Resolver, context.Context) error{
+		(*Resolver).fetchPredecessor, (*Resolver).Refresh, (*Resolver).checkClock,
+	} {
+		if header := r.GetActiveHeader(r.now()); header != nil {
+			return header, nil
+		}
+		if err := repair(r, ctx); err != nil {
+			return nil, err
+		}
+	}
+	if header := r.GetActiveHeader(r.now()); header != nil {
+		return header, nil
+	}
+	latest := r.GetLatestHeader()
+	return nil, fmt.Errorf("%w: latest generation=%d is valid from %s to %s", ErrNotFound, latest.Generation,
+		time.UnixMilli(latest.ActivatesAt).UTC().Format(time.RFC3339), time.UnixMilli(latest.ExpiresAt).UTC().Format(time.RFC3339))
+}
+
+// fetchPredecessor fetches the header that is active while the latest one is pending.
+func (r *Resolver) fetchPredecessor(ctx context.Context) (err error) {
+	if latest := r.GetLatestHeader(); latest != nil && latest.Generation > 1 && r.now() < latest.ActivatesAt {
+		_, err = r.GetHeader(ctx, latest.Generation-1)
+	}
+	return err
+}
+
+// checkClock rules out the local clock as the reason that no header is active.
+func (r *Resolver) checkClock(ctx context.Context) error {
+	if r.config.CheckClock == nil {
+		return nil
+	}
+	cohort, err := r.GetCohort(ctx, r.GetLatestHeader(), 0)
+	if err != nil {
+		return err
+	}
+	return r.config.CheckClock(ctx, cohort)
+}
+
+// ResolveCohort returns the active header and the root cohort of topic. With an
+// empty cache it fetches both in one request.
+func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*epoch.Header, *epoch.Cohort, error) {
+	if r.GetLatestHeader() == nil {
+		err := r.fetch(ctx, topic, &query{
+			request:      wire.ResolveRequest{Topic: new(topic)},
+			initialCount: 3,
+			isSatisfied:  func() bool { return r.GetLatestHeader() != nil && !r.lacksRootCohort(topic) },
+		})
+		if err != nil {
+			return nil, nil, fmt.Errorf("resolve the first header: %w", err)
+		}
+	}
+	header, err := r.ResolveActiveHeader(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	cohort, err := r.GetCohort(ctx, header, header.Layout.FindCohort(epoch.GetRootShard(topic)))
+	return header, cohort, err
+}
+
+// lacksRootCohort reports whether there is an active header whose root cohort of topic is not cached.
+func (r *Resolver) lacksRootCohort(topic record.TopicID) bool {
+	header := r.GetActiveHeader(r.now())
+	if header == nil {
+		return false
+	}
+	cohort, _ := r.GetCachedCohort(header, header.Layout.FindCohort(epoch.GetRootShard(topic)))
+	return cohort == nil
+}
+
+// Refresh asks a few peers for newer headers. It returns nil once it has one, or
+// once they have answered that there is none. After nil, a header is cached.
+func (r *Resolver) Refresh(ctx context.Context) error {
+	return r.refreshFrom(ctx, refreshPeerCount)
+}
+
+// refreshKey identifies a refresh, by its peer count, among concurrent fetches.
+type refreshKey int
+
+func (r *Resolver) refreshFrom(ctx context.Context, peerCount int) error {
+	known, startedAt := r.GetLatestGeneration(), time.Now()
+	hasNewerHeader := func() bool { return r.GetLatestGeneration() > known }
+	isAnswered := func() bool { return hasNewerHeader() || r.getRefreshTime().After(startedAt) }
+	err := r.fetches.runExclusive(ctx, refreshKey(peerCount), isAnswered, func() error {
+		if err := hedge.Sleep(ctx, minRefreshInterval-time.Since(r.getRefreshTime())); err != nil {
+			return err
+		}
+		q := &query{initialCount: peerCount, isSatisfied: hasNewerHeader}
+		if known > 0 {
+			q.sufficientAnswerCount = peerCount
+			if r.isOverdue() {
+				q.sufficientAnswerCount = authorityInterval // reaches an authority
+			}
+		}
+		err := r.runQuery(ctx, q)
+		if err == nil && !hasNewerHeader() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.refreshedAt = time.Now()
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("resolve the latest header: %w", err)
+	}
+	return nil
+}
+
+func (r *Resolver) getRefreshTime() time.Time {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.refreshedAt
+}
+
+// isOverdue reports whether a working directory would have replaced the latest header by now.
+func (r *Resolver) isOverdue() bool {
+	return r.now() > r.GetLatestHeader().ActivatesAt+r.config.Genesis.Parameters.EpochDuration
+}
+
+func (r *Resolver) now() int64 { return r.config.Now().UnixMilli() }

@@ -1,0 +1,246 @@
+// Package resolver is a peer's verified cache of headers and cohort descriptors.
+//
+// Headers are checked against the genesis and descriptors against a header, so
+// any peer can serve them and a liar can only withhold. A fetch asks other peers
+// first and an authority only after several of them failed. Nothing here depends
+// on an authority being up.
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/store"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// retainedHeaderCount covers 8 minutes at the highest rate of generations.
+	retainedHeaderCount = 64
+	// retainedEpochCount covers the announced epoch, the active one and its predecessor.
+	retainedEpochCount = 3
+)
+
+// ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
+var ErrNotFound = errors.New("no reachable peer has the requested header or descriptor")
+
+// Config configures a Resolver. Genesis and Now are required.
+type Config struct {
+	Genesis *epoch.Genesis
+	Now     func() time.Time
+	// Client fetches from other peers. If it is nil, the resolver is only a cache.
+	Client *wire.Client
+	// Mux, if not nil, receives the handler that serves the cache to other peers.
+	Mux *wire.Mux
+	// FS and Directory hold the cache across restarts, unless Directory is empty.
+	FS        store.FS
+	Directory string
+	// BootstrapAddresses are peers to ask besides those that the resolver learns.
+	BootstrapAddresses []netip.AddrPort
+	// CheckClock, if not nil, is called when Now makes every header look inactive.
+	CheckClock func(context.Context, *epoch.Cohort) error
+	Logger     *slog.Logger
+}
+
+// Resolver is safe for concurrent use. Callers must not modify what it returns.
+type Resolver struct {
+	config          Config
+	fetches         fetchGroup
+	seated          atomic.Bool
+	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
+	wakeup          chan struct{}       // tells Run that the cache or the seated flag changed
+
+	mutex       sync.RWMutex
+	headers     map[uint64]*epoch.SignedHeader
+	latest      *epoch.Header
+	changed     chan struct{}
+	descriptors map[merkle.Hash]*descriptor
+	contacts    []netip.AddrPort // oldest first
+	refreshedAt time.Time        // end of the last refresh that found no newer header
+}
+
+type descriptor struct {
+	cohort       *epoch.Cohort
+	encoded      []byte
+	uploadBudget *rate.Limiter
+}
+
+// New returns a resolver with the verifiable contents of config.Directory. It
+// starts no goroutine; see Run.
+func New(config Config) *Resolver {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	r := &Resolver{
+		config:          config,
+		requestedTopics: make(chan record.TopicID, 4),
+		wakeup:          make(chan struct{}, 1),
+		headers:         make(map[uint64]*epoch.SignedHeader),
+		changed:         make(chan struct{}),
+		descriptors:     make(map[merkle.Hash]*descriptor),
+	}
+	if err := r.loadCache(); err != nil {
+		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
+	}
+	if config.Mux != nil {
+		wire.Resolve.Handle(config.Mux, r.handleResolve)
+	}
+	return r
+}
+
+// GetLatestHeader returns the newest cached header, which may not be active yet, or nil.
+func (r *Resolver) GetLatestHeader() *epoch.Header {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.latest
+}
+
+// GetLatestGeneration returns the generation of the newest cached header, or 0.
+func (r *Resolver) GetLatestGeneration() uint64 {
+	if latest := r.GetLatestHeader(); latest != nil {
+		return latest.Generation
+	}
+	return 0
+}
+
+// GetActiveHeader returns the cached header that is in force at now, or nil.
+func (r *Resolver) GetActiveHeader(now int64) *epoch.Header {
+	header := r.GetLatestHeader()
+	if header != nil && now < header.ActivatesAt {
+		// A header is published only after its predecessor became active.
+		header = r.getCachedHeader(header.Generation - 1)
+	}
+	if header == nil || now < header.ActivatesAt || now >= header.ExpiresAt {
+		return nil
+	}
+	return header
+}
+
+// GetSignedHeader returns the cached header of generation with its signatures, or nil.
+func (r *Resolver) GetSignedHeader(generation uint64) *epoch.SignedHeader {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.headers[generation]
+}
+
+func (r *Resolver) getCachedHeader(generation uint64) *epoch.Header {
+	if signed := r.GetSignedHeader(generation); signed != nil {
+		return &signed.Header
+	}
+	return nil
+}
+
+// Changed returns a channel that is closed when the next header is cached. Call
+// it before reading the cache, and again after each notification.
+func (r *Resolver) Changed() <-chan struct{} {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.changed
+}
+
+// AddHeader verifies and retains signed. If its generation is already cached, it
+// returns the cached header and ignores signed.
+func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) {
+	if cached := r.getCachedHeader(signed.Header.Generation); cached != nil {
+		return cached, nil
+	}
+	signed = new(*signed) // do not keep the enclosing message alive
+	header, err := r.config.Genesis.VerifyHeader(signed)
+	if err != nil {
+		return nil, err
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.headers[header.Generation] = signed
+	if r.latest == nil || header.Generation > r.latest.Generation {
+		r.latest = header
+		maps.DeleteFunc(r.descriptors, func(_ merkle.Hash, d *descriptor) bool {
+			return d.cohort.Epoch+retainedEpochCount <= header.Epoch
+		})
+	}
+	maps.DeleteFunc(r.headers, func(generation uint64, _ *epoch.SignedHeader) bool {
+		return generation+retainedHeaderCount <= r.latest.Generation
+	})
+	close(r.changed)
+	r.changed = make(chan struct{})
+	r.wakeRun()
+	return header, nil
+}
+
+// AddDescriptor verifies and retains encoded as the descriptor that header lists at index.
+func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte) (*epoch.Cohort, error) {
+	cohort, err := header.VerifyDescriptor(index, encoded)
+	if err != nil {
+		return nil, err
+	}
+	r.addContacts(sampleMembers(cohort, hintCount))
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	digest := header.Descriptors[index]
+	if r.descriptors[digest] == nil {
+		r.descriptors[digest] = &descriptor{cohort, encoded, rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
+		r.wakeRun()
+	}
+	return r.descriptors[digest].cohort, nil
+}
+
+// GetCachedCohort returns the cohort that header lists at index and its encoded
+// descriptor, or nil for both if it is not cached.
+func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Cohort, []byte) {
+	if index >= 0 && index < len(header.Descriptors) {
+		if cached := r.getDescriptor(header.Descriptors[index]); cached != nil {
+			return cached.cohort, cached.encoded
+		}
+	}
+	return nil, nil
+}
+
+func (r *Resolver) getDescriptor(digest merkle.Hash) *descriptor {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.descriptors[digest]
+}
+
+// ListHeaders returns the cached headers in ascending order of generation.
+func (r *Resolver) ListHeaders() []*epoch.Header {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	headers := make([]*epoch.Header, 0, len(r.headers))
+	for _, generation := range slices.Sorted(maps.Keys(r.headers)) {
+		headers = append(headers, &r.headers[generation].Header)
+	}
+	return headers
+}
+
+// addListedDescriptor retains encoded if any cached header lists it.
+func (r *Resolver) addListedDescriptor(encoded []byte) error {
+	digest := epoch.HashDescriptor(encoded)
+	for _, header := range r.ListHeaders() {
+		if index := slices.Index(header.Descriptors, digest); index >= 0 {
+			_, err := r.AddDescriptor(header, index, encoded)
+			return err
+		}
+	}
+	return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
+}
+
+func (r *Resolver) wakeRun() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,63 @@
+package resolver
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/wire"
+)
+
+// The upload budget of each cached descriptor: about 4 default descriptors per
+// second after a burst of 8. The burst exceeds the largest valid descriptor.
+// Beyond it, clients are referred to the cohort's own members, which keeps the
+// load on authorities and bootstrap peers independent of the network's size.
+const (
+	uploadBytesPerSecond = 128 << 10
+	uploadBurstBytes     = 256 << 10
+)
+
+func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *wire.ResolveRequest) (*wire.ResolveResponse, error) {
+	response := &wire.ResolveResponse{Peers: r.samplePeers()}
+	addHeader := func(generation uint64) {
+		if signed := r.GetSignedHeader(generation); signed != nil {
+			response.Headers = append(response.Headers, *signed)
+		}
+	}
+	addHeader(request.Generation)
+	latest := r.GetLatestGeneration()
+	for _, generation := range [...]uint64{latest - 1, latest} {
+		if generation > request.KnownGeneration {
+			addHeader(generation)
+		}
+	}
+
+	if cached := r.findRequestedDescriptor(request); cached != nil {
+		if cached.uploadBudget.AllowN(time.Now(), len(cached.encoded)) {
+			response.Descriptor = cached.encoded
+		} else {
+			response.Holders = sampleMembers(cached.cohort, hintCount)
+		}
+	}
+	return response, nil
+}
+
+func (r *Resolver) findRequestedDescriptor(request *wire.ResolveRequest) *descriptor {
+	if request.Descriptor != nil {
+		return r.getDescriptor(*request.Descriptor)
+	}
+	if request.Topic == nil {
+		return nil
+	}
+	// This peer is someone's bootstrap peer, so Run prepares it for the next such request.
+	select {
+	case r.requestedTopics <- *request.Topic:
+	default:
+	}
+	header := r.GetActiveHeader(r.now())
+	if header == nil {
+		return nil
+	}
+	return r.getDescriptor(header.Descriptors[header.Layout.FindCohort(epoch.GetRootShard(*request.Topic))])
+}

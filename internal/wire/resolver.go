@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"net/netip"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+)
+
+// ResolveRequest asks any peer or authority for headers and at most one descriptor.
+type ResolveRequest struct {
+	_ struct{} `cbor:",toarray"`
+	// KnownGeneration is the client's latest generation, or 0. The server sends
+	// those of its two latest headers that are newer.
+	KnownGeneration uint64
+	// Generation asks for one older header, unless it is 0.
+	Generation uint64
+	// Descriptor asks for the descriptor with this digest.
+	Descriptor *merkle.Hash
+	// Topic asks for the descriptor of the topic's root cohort in the active
+	// generation, which saves a round trip for a client without a header.
+	Topic *record.TopicID
+}
+
+// ResolveResponse holds what the server had cached. The server never waits for a third party.
+type ResolveResponse struct {
+	_          struct{} `cbor:",toarray"`
+	Headers    []epoch.SignedHeader
+	Descriptor []byte
+	// Holders is an unverified hint: peers that should have the requested descriptor.
+	Holders []netip.AddrPort
+	// Peers is an unverified hint: other peers to ask.
+	Peers []netip.AddrPort
+}
+
+// TimestampRequest asks a member for its time.
+type TimestampRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce [16]byte
+}
+
+// TimestampResponse is a member's time, signed with its identity key.
+type TimestampResponse struct {
+	_         struct{} `cbor:",toarray"`
+	Timestamp int64
+	Signature []byte
+}
+
+// ComputeDigest returns the message that a member signs in its response to r.
+func (r *TimestampRequest) ComputeDigest(network record.NetworkID, timestamp int64) []byte {
+	digest := codec.ComputeDigest("cohortnet/timestamp/1", network[:], r.Nonce[:], timestamp)
+	return digest[:]
+}
+
+// Methods that every serving peer answers.
+var (
+	Resolve      = Method[ResolveRequest, ResolveResponse]{Kind: 40, Name: "resolve", MaxRequestLength: 128}
+	GetTimestamp = Method[TimestampRequest, TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32}
+)
