@@ -1,0 +1,45 @@
+// Package cli implements the cohortnet command, with one file per subcommand.
+//
+// Results go to standard output. Progress, logs and errors go to standard error.
+package cli
+
+import (
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// NewRootCommand returns the cohortnet command tree.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:     "cohortnet",
+		Short:   "Advertise providers and draw fair, verified samples of them",
+		Version: getVersion(),
+	}
+	addCommandGroup(root, "Local networks:") // demo, devnet
+
+	addCommandGroup(root, "Topics:")
+
+	addCommandGroup(root, "Quorums:",
+		newRiskCommand(),
+	)
+
+	addCommandGroup(root, "Operations:") // init, authority
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// getVersion returns the module version that the Go toolchain derived from version control.
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
