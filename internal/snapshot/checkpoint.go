@@ -26,7 +26,8 @@ var ErrInvalid = errors.New("invalid snapshot")
 type Gap struct {
 	_      struct{} `cbor:",toarray"`
 	Source epoch.CohortID
-	// FencedAt is a time after which Source issued no receipt, or 0 if it may still issue them.
+	// FencedAt is a time after which Source issues no receipt. Until enough of its members have
+	// sealed, it is just after the expiry of Source's header.
 	FencedAt int64
 }
 
@@ -59,7 +60,7 @@ func (c *Checkpoint) IsComplete() bool { return len(c.Gaps) == 0 && !c.Recoverin
 // IsProvisional reports whether an earlier cohort may still issue receipts for the same shards.
 // A record in a provisional checkpoint is served, but it is not saved.
 func (c *Checkpoint) IsProvisional() bool {
-	return slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.FencedAt == 0 })
+	return slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.FencedAt > c.Timestamp })
 }
 
 // Certificate is a checkpoint signed by more than two thirds of its cohort.
@@ -96,4 +97,9 @@ func (c *Certificate) Verify(header *epoch.Header, cohort *epoch.Cohort) error {
 		return err
 	}
 	return certificate.Verify(claim)
+}
+
+// ComputeDigest returns a hash of the checkpoint together with its signature.
+func (c *Certificate) ComputeDigest() merkle.Hash {
+	return codec.ComputeDigest("cohortnet/certificate/1", c)
 }

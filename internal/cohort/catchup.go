@@ -1,0 +1,111 @@
+package cohort
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+// Intervals between a restarted seat's rounds of status queries, and between its downloads.
+const (
+	statusQueryInterval = 1_500
+	catchUpPullInterval = 400
+)
+
+// catchUp restores the obligations of a restarted seat, which cannot tell a current disk from an
+// old one. Every certificate has an honest signer in any quorum, so the seat merges the durable
+// records of a quorum before it signs or serves.
+type catchUp struct {
+	nonce wire.Nonce
+	// startsAt follows the last honest vote on any checkpoint that the seat signed before it restarted.
+	startsAt  int64
+	queriedAt int64
+	pulledAt  int64
+	// statuses holds, by seat, the verified statuses whose state is not merged yet.
+	statuses []*wire.SeatStatus
+	merged   certificate.Bitmap
+}
+
+func newCatchUp(processStartedAt int64, seatCount int, random *rand.ChaCha8) *catchUp {
+	c := &catchUp{
+		startsAt: processStartedAt + votingWindow,
+		statuses: make([]*wire.SeatStatus, seatCount),
+		merged:   certificate.NewBitmap(seatCount),
+	}
+	_, _ = random.Read(c.nonce[:]) // never fails
+	return c
+}
+
+// signStatus answers even while this seat is catching up. Otherwise a mass restart would deadlock.
+func (s *Seat) signStatus(nonce wire.Nonce) *wire.SeatStatus {
+	s.history.addVersion(s.now, s.durable.Records)
+	status := &wire.SeatStatus{Root: s.durable.Records.Root(), Sealed: s.durable.Sealed}
+	status.Signature = s.signDigest(status.ComputeDigest(s.config.Header.Network, s.id, nonce))
+	return status
+}
+
+func (s *Seat) tickCatchUp() {
+	c := s.catchUp
+	c.startsAt = min(c.startsAt, s.now+votingWindow) // the clock can be corrected after the start
+	if !s.isDue(c.startsAt) {
+		return
+	}
+	unmergedSeats := s.mergeStatuses()
+	if c.merged.Count() >= s.config.Cohort.Keys.QuorumSize() {
+		s.catchUp = nil
+		return
+	}
+	if len(unmergedSeats) > 0 && s.fireTimer(&c.pulledAt, catchUpPullInterval) {
+		// A random seat's root is probably one that many seats share.
+		seat := unmergedSeats[s.random.IntN(len(unmergedSeats))]
+		s.fetchVersion(seat, c.statuses[seat].Root)
+	}
+	if s.fireTimer(&c.queriedAt, statusQueryInterval) {
+		s.queryStatuses(c)
+	}
+}
+
+// mergeStatuses merges each reported state that the seat holds, and returns the seats of the others.
+func (s *Seat) mergeStatuses() (unmergedSeats []int) {
+	c, versions := s.catchUp, s.listVersions()
+	for seat, status := range c.statuses {
+		// This seat may have sealed too, so a sealed member counts only once this seat is sealed again.
+		if status == nil || status.Sealed && !s.durable.Sealed {
+			continue
+		}
+		if state, isHeld := versions.find(status.Root); isHeld {
+			s.mergeRecords(state)
+			c.merged.Add(seat)
+			c.statuses[seat] = nil
+		} else {
+			unmergedSeats = append(unmergedSeats, seat)
+		}
+	}
+	return unmergedSeats
+}
+
+func (s *Seat) queryStatuses(c *catchUp) {
+	// A status that waits for its download is usually kept: a newer one would need another download.
+	const refreshOdds = 4
+	seats := selectSeats(s.config.Cohort, func(seat int) bool {
+		return !c.merged.Contains(seat) && (c.statuses[seat] == nil || s.random.IntN(refreshOdds) == 0)
+	})
+	request := &wire.SeatRequest{Cohort: s.id, StatusNonce: &c.nonce}
+	s.call(s.config.Cohort, seats, request, queryTimeout, func(seat int, response *wire.SeatResponse) error {
+		status := response.Status
+		if status == nil || s.catchUp == nil {
+			return nil
+		}
+		if !s.isSignedBy(seat, status.ComputeDigest(s.config.Header.Network, s.id, c.nonce), status.Signature) {
+			return fmt.Errorf("%w: status of seat=%d", record.ErrInvalidSignature, seat)
+		}
+		if status.Sealed && !s.durable.Sealed {
+			s.requestSuccessorHeader()
+		}
+		c.statuses[seat] = status
+		return nil
+	})
+}

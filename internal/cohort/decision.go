@@ -1,0 +1,71 @@
+package cohort
+
+import (
+	"fmt"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+// forwardingStride makes each coordinator forward to every fourth recipient, so that each recipient
+// hears from three coordinators besides the proposer.
+const forwardingStride = 4
+
+// handleDecision accepts the certificate of a proposal whose state the seat has recomputed. The
+// proposer's signature limits the expensive check to one per proposal.
+func (s *Seat) handleDecision(decision *wire.Decision) error {
+	header, cohort := s.config.Header, s.config.Cohort
+	b := s.ballots[ballotKey{decision.Proposer, decision.Certificate.Checkpoint.ComputeDigest(header.Network)}]
+	if b == nil || b.proposed == nil || b.isClosed || decision.Proposer == s.config.SeatIndex {
+		return nil
+	}
+	if !s.isSignedBy(decision.Proposer, decision.ComputeDigest(header.Network), decision.Signature) {
+		return fmt.Errorf("%w: decision of seat=%d", record.ErrInvalidSignature, decision.Proposer)
+	}
+	b.isClosed = true
+	var err error
+	if s.isFence(decision) {
+		err = verifyFence(&decision.Certificate, header, cohort)
+	} else {
+		err = decision.Certificate.Verify(header, cohort)
+	}
+	if err == nil {
+		s.acceptDecision(decision, b.proposed)
+	}
+	return err
+}
+
+func (s *Seat) isFence(decision *wire.Decision) bool {
+	return decision.Certificate.Multisignature.Signers.Count() < s.config.Cohort.Keys.QuorumSize()
+}
+
+// acceptDecision stores and forwards a verified decision on proposed.
+func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) {
+	seats := selectSeats(s.config.Cohort, func(seat int) bool {
+		return seat != s.config.SeatIndex && seat != decision.Proposer && s.forwardsTo(seat, decision.Proposer)
+	})
+	s.send(s.config.Cohort, seats, &wire.SeatRequest{Cohort: s.id, Decision: decision})
+
+	certified := &certifiedState{&decision.Certificate, proposed}
+	switch {
+	case s.isFence(decision):
+		s.successor.addFence(&decision.Certificate)
+	case decision.Certificate.Checkpoint.Sealed:
+		if s.successor.seal == nil {
+			s.successor.seal = certified
+		}
+	default:
+		s.observeCertifiedCheckpoint(&decision.Certificate.Checkpoint)
+		s.view = s.view.addCertified(certified)
+		s.sendReports(certified, decision.Proposer)
+	}
+}
+
+// forwardsTo reports whether this seat passes a decision of proposer, or its reports, to seat.
+// Forwarding keeps a lying proposer from satisfying the backups while it starves everyone else.
+func (s *Seat) forwardsTo(seat, proposer int) bool {
+	own := s.config.SeatIndex
+	isAssigned := seat%forwardingStride == own%forwardingStride || s.seatCount() <= epoch.CoordinatorCount
+	return own == proposer || own < epoch.CoordinatorCount && isAssigned
+}

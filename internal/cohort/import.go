@@ -1,0 +1,199 @@
+package cohort
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// sealTimeout is how long a new cohort waits for seals before it certifies with gaps.
+	sealTimeout = 5_000
+	// prefetchInterval keeps a prefetched state recent enough to be the base of the seal's delta.
+	prefetchInterval = versionRetention / 3
+	// fastPollInterval applies while a seal is expected, and slowPollInterval otherwise.
+	fastPollInterval = 150
+	slowPollInterval = 1_000
+	// maxSourceBaseCount is the number of states kept per source, so that a liar's cannot displace all.
+	maxSourceBaseCount = 4
+)
+
+// importer is the receiving side of a handover. It polls random members of each gap's source:
+// for their current records before the seal, and for the remaining delta after it.
+type importer struct {
+	startsAt     int64
+	prefetchedAt int64
+	sources      map[epoch.CohortID]*source
+	isResolved   map[epoch.CohortID]bool
+	// importedAt is the time of the latest import.
+	importedAt int64
+}
+
+type source struct {
+	polledAt int64
+	// bases holds verified states of the source, restricted to the shards that the seat inherits.
+	bases stateList
+}
+
+func (s *Seat) startImport(localPredecessors map[epoch.CohortID]snapshot.State) {
+	// Members spread their downloads over the first half of the lead time.
+	leadTime := max(s.config.Header.ActivatesAt-s.now, 0)
+	s.importer = importer{
+		startsAt:   s.now + s.random.Int64N(leadTime/2+1),
+		sources:    map[epoch.CohortID]*source{},
+		isResolved: map[epoch.CohortID]bool{},
+	}
+	for _, gap := range s.durable.Gaps {
+		if records, isLocal := localPredecessors[gap.Source]; isLocal {
+			s.importer.sources[gap.Source] = &source{polledAt: s.now, bases: stateList{records}}
+		}
+	}
+}
+
+// isAwaitingSeals reports whether the seat still expects its predecessors to seal on time.
+func (s *Seat) isAwaitingSeals() bool {
+	return len(s.durable.Gaps) > 0 && !s.isDue(s.config.Header.ActivatesAt+sealTimeout)
+}
+
+func (s *Seat) tickImport() {
+	if !s.isDue(s.importer.startsAt) {
+		return
+	}
+	activatesAt := s.config.Header.ActivatesAt
+	if !s.isDue(activatesAt) && s.fireTimer(&s.importer.prefetchedAt, slowPollInterval) {
+		s.prefetchDescriptors()
+	}
+	gaps := s.listGaps(s.now - maxProposalAge)
+	if len(gaps) == 0 || s.successor.seal != nil {
+		clear(s.importer.sources)
+		return
+	}
+	for _, gap := range gaps {
+		s.pollSource(gap.Source)
+	}
+	// A source retires once this cohort has certified, so a late seat imports from its own cohort.
+	if !s.isAwaitingSeals() {
+		s.pollSource(s.id)
+	}
+}
+
+func (s *Seat) getPollInterval(src *source) int64 {
+	switch {
+	case len(src.bases) == 0 || !s.isAwaitingSeals():
+		return slowPollInterval
+	case s.isDue(s.config.Header.ActivatesAt + fastPollInterval):
+		return fastPollInterval
+	default:
+		return prefetchInterval
+	}
+}
+
+func (s *Seat) pollSource(id epoch.CohortID) {
+	src := s.importer.sources[id]
+	if src == nil {
+		src = &source{}
+		s.importer.sources[id] = src
+	}
+	header, cohort := s.config.Directory.FindHeader(id.Generation), s.config.Directory.FindCohort(id)
+	if header == nil || cohort == nil {
+		s.isDue(s.now + fastPollInterval)
+		return
+	}
+	if !s.fireTimer(&src.polledAt, s.getPollInterval(src)) {
+		return
+	}
+	if !slices.Contains(s.layout().ListOverlappingCohorts(s.id.Index, &header.Layout), id.Index) {
+		s.resolveGap(id, nil) // inherited from a seal, but none of its positions belong to this cohort
+		return
+	}
+	bases := src.bases
+	if id == s.id {
+		bases = s.listVersions()
+	}
+	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, BaseRoots: bases.listBaseRoots()}}
+	s.call(cohort, s.drawSeat(cohort), request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+		if response.Transfer == nil || s.importer.sources[id] != src {
+			return nil
+		}
+		state, err := s.applyTransfer(response.Transfer, bases, selectInheritedShards(s.layout(), s.id.Index))
+		if err != nil {
+			return err
+		}
+		if _, isHeld := src.bases.find(state.Root()); !isHeld || len(src.bases) == 0 {
+			src.bases = append(stateList{state}, src.bases[:min(len(src.bases), maxSourceBaseCount-1)]...)
+		}
+		return s.importTransfer(response.Transfer, state, header, cohort)
+	})
+}
+
+func selectInheritedShards(successorLayout *epoch.Layout, successorIndex int) snapshot.ShardFilter {
+	return func(shard epoch.ShardID) bool { return successorLayout.OwnsPartOf(successorIndex, shard) }
+}
+
+// importTransfer applies what a member of the source cohort sent. state is the transferred state.
+func (s *Seat) importTransfer(transfer *wire.Transfer, state snapshot.State, header *epoch.Header, cohort *epoch.Cohort) error {
+	if transfer.Certificate == nil {
+		if !s.isAwaitingSeals() {
+			s.mergeRecords(state) // the source has no quorum, so the cohort serves what it can reach
+		}
+		return s.importFence(transfer.Fence, header, cohort)
+	}
+	checkpoint := &transfer.Certificate.Checkpoint
+	isOwnCohort := header.Generation == s.id.Generation
+	if checkpoint.Root != state.Root() || !checkpoint.Sealed && !isOwnCohort {
+		return fmt.Errorf("%w: handover from cohort=%s is not a sealed state", snapshot.ErrInvalid, checkpoint.Cohort)
+	}
+	if isOwnCohort && !s.isBehind(checkpoint) {
+		return nil
+	}
+	if err := transfer.Certificate.Verify(header, cohort); err != nil {
+		return err
+	}
+	s.mergeRecords(state)
+	s.importer.importedAt = s.now
+	if isOwnCohort {
+		s.setGaps(checkpoint.Gaps)
+	} else {
+		s.recovery.isPending = s.recovery.isPending || checkpoint.Recovering
+		s.resolveGap(checkpoint.Cohort, checkpoint.Gaps)
+	}
+	return nil
+}
+
+// isBehind reports whether the seat's own cohort has closed or fenced a gap that the seat has not.
+func (s *Seat) isBehind(checkpoint *snapshot.Checkpoint) bool {
+	return slices.ContainsFunc(s.listGaps(checkpoint.Timestamp), func(own snapshot.Gap) bool {
+		return !slices.ContainsFunc(checkpoint.Gaps, func(certified snapshot.Gap) bool {
+			return certified.Source == own.Source && certified.FencedAt >= own.FencedAt
+		})
+	}) && !slices.ContainsFunc(checkpoint.Gaps, func(certified snapshot.Gap) bool {
+		// The seat is ahead here, and its own gaps may be those that this source's seal listed.
+		return s.importer.isResolved[certified.Source]
+	})
+}
+
+// resolveGap replaces the gap of id with the gaps that its seal lists.
+func (s *Seat) resolveGap(id epoch.CohortID, inherited []snapshot.Gap) {
+	s.importer.isResolved[id] = true
+	delete(s.importer.sources, id)
+	s.setGaps(s.durable.Gaps, inherited)
+}
+
+func (s *Seat) importFence(fence *snapshot.Certificate, header *epoch.Header, cohort *epoch.Cohort) error {
+	if fence == nil {
+		return nil
+	}
+	fenced := snapshot.Gap{Source: fence.Checkpoint.Cohort, FencedAt: fence.Checkpoint.Timestamp + votingWindow}
+	isEarlier := func(own snapshot.Gap) bool { return own.Source == fenced.Source && fenced.FencedAt < own.FencedAt }
+	if !slices.ContainsFunc(s.durable.Gaps, isEarlier) {
+		return nil
+	}
+	if err := verifyFence(fence, header, cohort); err != nil {
+		return err
+	}
+	s.setGaps(s.durable.Gaps, []snapshot.Gap{fenced})
+	return nil
+}

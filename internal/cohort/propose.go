@@ -1,0 +1,190 @@
+package cohort
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// timestampLag backdates a proposal so that members with slightly slower clocks sign at once.
+	timestampLag = 50
+	// turnDuration is how long a proposer collects votes for one timestamp.
+	turnDuration = 2_500
+	// retryInterval spaces resends to members that were not ready, and amended proposals.
+	retryInterval = 200
+	// maxAttemptCount bounds the proposals of one turn.
+	maxAttemptCount = 5
+)
+
+// turn is a proposer's effort to certify one timestamp. Amended proposals keep the timestamp, so
+// the set that they must cover stops growing, whatever other proposers do meanwhile.
+type turn struct {
+	timestamp    int64
+	retriedAt    int64
+	attemptCount int
+	latest       *attempt
+	// missing holds the entries that members required beyond the proposer's own.
+	missing   map[merkle.Key]snapshot.Entry
+	isAmended bool
+}
+
+// attempt is one proposal and its votes. An earlier attempt of a turn can still win.
+type attempt struct {
+	proposal   *wire.Proposal
+	proposed   *proposedState
+	collector  *certificate.Collector
+	retrySeats []int
+}
+
+// describeCheckpoint returns the seat's own claims for timestamp, without root and record count.
+func (s *Seat) describeCheckpoint(timestamp int64) snapshot.Checkpoint {
+	return snapshot.Checkpoint{
+		Cohort:     s.id,
+		Timestamp:  timestamp,
+		Sealed:     s.durable.Sealed,
+		Recovering: s.isRecovering(timestamp),
+		Gaps:       s.claimGaps(timestamp),
+	}
+}
+
+func (s *Seat) startTurn() {
+	s.turn = &turn{
+		timestamp: max(s.now-timestampLag, s.config.Header.ActivatesAt),
+		retriedAt: s.now,
+		missing:   map[merkle.Key]snapshot.Entry{},
+	}
+	s.startAttempt()
+}
+
+func (s *Seat) startAttempt() {
+	t := s.turn
+	proposal, proposed := s.buildProposal()
+	digest := proposal.Checkpoint.ComputeDigest(s.config.Header.Network)
+	t.latest = &attempt{proposal: proposal, proposed: proposed, collector: certificate.NewCollector(s.config.Cohort.Keys, digest[:])}
+	t.attemptCount++
+	t.isAmended = false
+	// The proposer calls itself too, so that its own vote passes the same checks and the same fsync.
+	s.requestVotes(t.latest, selectSeats(s.config.Cohort, func(int) bool { return true }))
+}
+
+func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
+	timestamp := s.turn.timestamp
+	base := s.durable.Records
+	if latest := s.view.getLatest(); latest != nil && s.now-latest.certificate.Checkpoint.Timestamp < versionRetention/2 {
+		base = latest.records // a quorum holds this state
+	}
+	s.history.addVersion(s.now, base)
+
+	entries := append(s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp), s.listPending(s.now, timestamp)...)
+	for _, entry := range s.turn.missing {
+		entries = append(entries, entry)
+	}
+	entries = slices.DeleteFunc(entries, func(e snapshot.Entry) bool { return !e.GetRetention(s.config.Parameters).Contains(timestamp) })
+
+	proposal := &wire.Proposal{Proposer: s.config.SeatIndex, Checkpoint: s.describeCheckpoint(timestamp), BaseRoot: base.Root()}
+	if !s.durable.Sealed {
+		proposal.Reports = s.listReports()
+	}
+	proposed := s.buildState(base, entries, proposal.Reports, &proposal.Checkpoint)
+	proposal.Registrations = encodeEntries(proposed.records.ListUncovered(s.config.Parameters, base, timestamp))
+	proposal.Checkpoint.Root, proposal.Checkpoint.RecordCount = proposed.indexed.Root(), proposed.records.RecordCount()
+	proposal.Signature = s.signDigest(proposal.ComputeDigest(s.config.Header.Network))
+	return proposal, proposed
+}
+
+func (s *Seat) requestVotes(a *attempt, seats []int) {
+	t := s.turn
+	request := &wire.SeatRequest{Cohort: s.id, Proposal: a.proposal}
+	s.call(s.config.Cohort, seats, request, turnDuration, func(seat int, response *wire.SeatResponse) error {
+		switch {
+		case s.turn != t || s.suspects.Contains(seat):
+		case response.Vote != nil:
+			a.collector.Add(seat, *response.Vote)
+			if s.decide(a, s.config.Cohort.Keys.QuorumSize()) {
+				s.turn = nil
+			}
+		case len(response.Missing) > 0:
+			return s.amendTurn(seat, response.Missing)
+		default:
+			a.retrySeats = append(a.retrySeats, seat)
+		}
+		return nil
+	})
+}
+
+// amendTurn adds the registrations that the member at seat requires to the turn's next attempt.
+func (s *Seat) amendTurn(seat int, registrations []snapshot.Registration) error {
+	t := s.turn
+	isNew := func(entry snapshot.Entry) bool {
+		known, isKnown := t.missing[entry.ComputePosition()]
+		return (!isKnown || entry.Record.Supersedes(known.Record)) && !t.latest.proposed.records.Covers(s.layout(), entry)
+	}
+	// Most members report the same registrations, which need verifying only once.
+	registrations = slices.DeleteFunc(slices.Clone(registrations), func(registration snapshot.Registration) bool {
+		entry, err := registration.Parse()
+		return err == nil && !isNew(entry)
+	})
+	entries, err := s.verifyRegistrations(registrations)
+	if err != nil {
+		s.suspects.Add(seat)
+		return err
+	}
+	for _, entry := range entries {
+		if _, isOwned := s.scope.FindShard(entry); isOwned && isNew(entry) && entry.GetRetention(s.config.Parameters).Contains(t.timestamp) {
+			t.missing[entry.ComputePosition()], t.isAmended = entry, true
+		}
+	}
+	return nil
+}
+
+// decide publishes the votes of a if at least minSignerCount of them are valid.
+func (s *Seat) decide(a *attempt, minSignerCount int) bool {
+	if a.collector.Count() < minSignerCount {
+		return false
+	}
+	multisignature, invalidSeats := a.collector.Aggregate()
+	for _, seat := range invalidSeats {
+		s.suspects.Add(seat)
+	}
+	if a.collector.Count() < minSignerCount {
+		return false
+	}
+	decision := &wire.Decision{
+		Proposer:    s.config.SeatIndex,
+		Certificate: snapshot.Certificate{Checkpoint: a.proposal.Checkpoint, Multisignature: multisignature},
+	}
+	decision.Signature = s.signDigest(decision.ComputeDigest(s.config.Header.Network))
+	s.acceptDecision(decision, a.proposed)
+	return true
+}
+
+func (s *Seat) tickTurn() {
+	t := s.turn
+	switch {
+	case t == nil:
+	case s.isDue(t.timestamp+turnDuration) || s.now < t.timestamp:
+		s.abandonTurn()
+	case !s.fireTimer(&t.retriedAt, retryInterval):
+	case t.isAmended && t.attemptCount < maxAttemptCount:
+		s.startAttempt()
+	default:
+		s.requestVotes(t.latest, t.latest.retrySeats)
+		t.latest.retrySeats = nil
+	}
+}
+
+// abandonTurn ends a turn that reached no quorum. Its votes can still fence a sealed cohort.
+func (s *Seat) abandonTurn() {
+	a := s.turn.latest
+	if checkpoint := &a.proposal.Checkpoint; checkpoint.Sealed && !checkpoint.IsProvisional() && s.successor.fence == nil {
+		s.decide(a, computeFenceSize(s.seatCount()))
+	}
+	s.view = s.view.setAckCount(a.collector.Count())
+	s.turn = nil
+	// Responses are not authenticated, so a suspect may be an honest member that a quorum needs.
+	clear(s.suspects)
+}

@@ -1,0 +1,137 @@
+package cohort
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+const (
+	// regularRankCount is the number of proposers that take their turn in any round that lacks an
+	// adequate certificate. The others do so only if nobody proposes at all, so that an overloaded
+	// cohort does not multiply its own load.
+	regularRankCount = 5
+	// propagationDelay is how long a backup allows for a registration to reach the other coordinators.
+	propagationDelay = 400
+)
+
+// round is a proposer's schedule for the current round.
+type round struct {
+	startsAt int64
+	interval int64
+	// earlierSeats holds the proposers ranked before this one that have not proposed yet.
+	earlierSeats []int
+	rank         int
+	// delay is the time from the start of the round to this seat's turn.
+	delay       int64
+	isTurnTaken bool
+	// manifestQualities rates the manifests that this seat could build when the round started.
+	manifestQualities []snapshot.Quality
+	// proposalSeenAt is the arrival of the latest proposal, in this round or an earlier one.
+	proposalSeenAt int64
+}
+
+// observeProposal postpones the seat's turn, once per earlier proposer, to let that proposal finish.
+func (r *round) observeProposal(now int64, proposer int) {
+	r.proposalSeenAt = now
+	if index := slices.Index(r.earlierSeats, proposer); index >= 0 {
+		r.earlierSeats = slices.Delete(r.earlierSeats, index, index+1)
+		r.delay += r.interval / 4
+	}
+}
+
+// orderProposers returns the proposers of a round by rank. The first rotates among the
+// coordinators, which spreads the fan-out cost evenly. The backups are shuffled, so no run of liars
+// persists. The last regular rank rotates among the reserves.
+func orderProposers(id epoch.CohortID, roundIndex int64, seatCount int) []int {
+	coordinatorCount := min(seatCount, epoch.CoordinatorCount)
+	order := rand.New(rand.NewPCG(id.Generation<<16|uint64(id.Index), uint64(roundIndex))).Perm(coordinatorCount)
+	primary := slices.Index(order, int((id.Generation+uint64(roundIndex))%uint64(coordinatorCount)))
+	order[0], order[primary] = order[primary], order[0]
+	for seat := coordinatorCount; seat < min(seatCount, epoch.ProposerCount); seat++ {
+		order = append(order, seat)
+	}
+	if reserveCount := len(order) - coordinatorCount; reserveCount > 0 {
+		reserve := coordinatorCount + int(roundIndex%int64(reserveCount))
+		order[regularRankCount-1], order[reserve] = order[reserve], order[regularRankCount-1]
+	}
+	return order
+}
+
+// getRoundOrigin returns the start of round 0.
+func (s *Seat) getRoundOrigin() int64 {
+	switch {
+	case s.durable.Sealed && s.successor.sealAt != math.MaxInt64:
+		return s.successor.sealAt
+	case len(s.reports.topics) > 0:
+		// A root cohort runs half a round late, just after the shards' reports arrive.
+		return s.config.Header.ActivatesAt + s.config.Parameters.RoundInterval/2
+	default:
+		return s.config.Header.ActivatesAt
+	}
+}
+
+func (s *Seat) tickRound() {
+	origin, interval := s.getRoundOrigin(), s.config.Parameters.RoundInterval
+	hasExpired := s.now >= s.config.Header.ExpiresAt && !s.durable.Sealed
+	if s.successor.seal != nil || hasExpired || !s.isDue(origin) {
+		return
+	}
+	roundIndex := (s.now - origin) / interval
+	if startsAt := origin + roundIndex*interval; startsAt != s.round.startsAt {
+		s.startRound(roundIndex, startsAt)
+	}
+	r := &s.round
+	s.isDue(r.startsAt + interval)
+	if r.isTurnTaken || s.isAwaitingSeals() || !s.isDue(max(r.startsAt, s.importer.importedAt)+r.delay) {
+		return
+	}
+	r.isTurnTaken = true
+	isEligible := r.rank < regularRankCount || r.proposalSeenAt < r.startsAt-interval
+	if isEligible && s.turn == nil && !slices.ContainsFunc(s.view.certified, s.isAdequate) {
+		s.startTurn()
+	}
+}
+
+func (s *Seat) startRound(roundIndex, startsAt int64) {
+	order := orderProposers(s.id, roundIndex, s.seatCount())
+	rank, interval := slices.Index(order, s.config.SeatIndex), s.config.Parameters.RoundInterval
+	// With the default interval, the first backups start 200 ms apart and the rest 40 ms apart.
+	wideGapCount := min(rank, regularRankCount-2)
+	s.round = round{
+		startsAt:          startsAt,
+		interval:          interval,
+		earlierSeats:      order[:rank],
+		rank:              rank,
+		delay:             interval * int64(4*wideGapCount+rank) * 2 / 75,
+		manifestQualities: s.rateManifests(),
+		proposalSeenAt:    s.round.proposalSeenAt,
+	}
+}
+
+// isAdequate reports whether c makes this seat's own proposal in the current round unnecessary.
+func (s *Seat) isAdequate(c *certifiedState) bool {
+	checkpoint := &c.certificate.Checkpoint
+	timestamp := checkpoint.Timestamp
+	if s.durable.Sealed || timestamp < s.round.startsAt-timestampLag {
+		return false
+	}
+	own := s.describeCheckpoint(timestamp)
+	if own.IsComplete() && !checkpoint.IsComplete() || checkpoint.IsProvisional() && !own.IsProvisional() {
+		return false
+	}
+	for i, topic := range s.reports.topics {
+		quality := snapshot.RateEntries(c.indexed.GetSummary(epoch.GetRootShard(topic)).Manifest, s.round.startsAt)
+		quality.OldestTimestamp += propagationDelay
+		if s.round.manifestQualities[i].IsBetterThan(quality) {
+			return false
+		}
+	}
+	cutoff := s.round.startsAt - propagationDelay
+	isOmitted := func(entry snapshot.Entry) bool { return !c.records.Covers(s.layout(), entry) }
+	return len(s.history.getObligation(cutoff).ListUncovered(s.config.Parameters, c.records, timestamp)) == 0 &&
+		!slices.ContainsFunc(s.listPending(cutoff, timestamp), isOmitted)
+}

@@ -1,0 +1,140 @@
+package cohort
+
+import (
+	"math"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+// retirementPollInterval spaces a sealed seat's checks on its successors.
+const retirementPollInterval = 3_000
+
+// successor is the sending side of a handover.
+type successor struct {
+	// header is the latest known header of a later generation, or nil.
+	header *epoch.Header
+	// sealAt is when the generation ends, or math.MaxInt64 while that is unknown.
+	sealAt int64
+	seal   *certifiedState
+	fence  *snapshot.Certificate
+
+	// heirHeader is the latest active header, and openHeirs lists those of its cohorts that have not
+	// yet shown that they no longer need this seat.
+	heirHeader *epoch.Header
+	openHeirs  []int
+	polledAt   int64
+}
+
+// addFence keeps the earliest fence, on which the successors then converge.
+func (n *successor) addFence(fence *snapshot.Certificate) {
+	if n.fence == nil || fence.Checkpoint.Timestamp < n.fence.Checkpoint.Timestamp {
+		n.fence = fence
+	}
+}
+
+// ObserveHeader tells the seat about a verified header. A later generation orders it to seal.
+func (s *Seat) ObserveHeader(now int64, header *epoch.Header) {
+	next := &s.successor
+	if header.Generation <= s.id.Generation || next.header != nil && header.Generation <= next.header.Generation {
+		return
+	}
+	next.header = header
+	if header.Generation == s.id.Generation+1 {
+		next.sealAt = header.ActivatesAt
+	} else {
+		next.sealAt = min(next.sealAt, now) // the directory issues a header only after the previous one is active
+	}
+	s.setTime(now)
+}
+
+// requestSuccessorHeader follows another member's unverified claim that the generation has ended.
+func (s *Seat) requestSuccessorHeader() {
+	if header := s.config.Directory.FindHeader(s.id.Generation + 1); header != nil {
+		s.ObserveHeader(s.now, header)
+	}
+}
+
+func (s *Seat) beginSealing() {
+	s.durable.Sealed = true
+	s.turn, s.round.startsAt = nil, 0
+	clear(s.pending.entries) // providers resubmit to the successor
+	s.view = s.view.markSealed()
+}
+
+// getSealDelay returns how long the cohort has been trying to seal at timestamp. A seat that
+// restarted sealed and has not relearned the successor's header assumes the longest delay.
+func (s *Seat) getSealDelay(timestamp int64) int64 {
+	if s.successor.sealAt == math.MaxInt64 {
+		return timestamp - s.config.Header.ActivatesAt
+	}
+	return timestamp - s.successor.sealAt
+}
+
+func (s *Seat) serveHandover(request *wire.HandoverRequest) *wire.Transfer {
+	if request.Successor.Generation < s.id.Generation {
+		return nil
+	}
+	header := s.config.Directory.FindHeader(request.Successor.Generation)
+	if header == nil || s.catchUp != nil {
+		return nil
+	}
+	s.ObserveHeader(s.now, header)
+	isInherited := selectInheritedShards(&header.Layout, request.Successor.Index)
+	certified := s.successor.seal
+	if certified == nil && request.Successor == s.id {
+		certified = s.view.getLatest()
+	}
+	if certified == nil {
+		s.history.addVersion(s.now, s.durable.Records) // the requester's next base
+		transfer := s.buildTransfer(s.durable.Records, request.BaseRoots, isInherited)
+		transfer.Fence = s.successor.fence
+		return transfer
+	}
+	transfer := s.buildTransfer(certified.indexed, request.BaseRoots, isInherited)
+	transfer.Certificate = certified.certificate
+	return transfer
+}
+
+// IsRetired reports whether nobody needs the seat any more, so that the driver can delete it:
+// every heir has certified a state that includes the seal, or all its leases have expired.
+func (s *Seat) IsRetired() bool {
+	isInherited := s.successor.heirHeader != nil && len(s.successor.openHeirs) == 0
+	return isInherited || s.now > s.computeGapEnd(s.config.Header.ExpiresAt+votingWindow)+votingWindow
+}
+
+func (s *Seat) tickRetirement() {
+	next := &s.successor
+	if next.header == nil || !s.isDue(next.sealAt+versionRetention) || !s.fireTimer(&next.polledAt, retirementPollInterval) {
+		return
+	}
+	if next.heirHeader != next.header && next.header.ActivatesAt <= s.now {
+		next.heirHeader = next.header
+		next.openHeirs = s.layout().ListOverlappingCohorts(s.id.Index, &next.header.Layout)
+	}
+	for _, index := range next.openHeirs {
+		s.pollHeir(next.heirHeader, index)
+	}
+}
+
+func (s *Seat) pollHeir(header *epoch.Header, index int) {
+	id := epoch.CohortID{Generation: header.Generation, Index: index}
+	cohort := s.config.Directory.FindCohort(id)
+	if cohort == nil {
+		return
+	}
+	mayNeedSeal := func(gap snapshot.Gap) bool { return gap.Source == s.id || gap.Source.Generation > s.id.Generation }
+	request := &wire.SeatRequest{Cohort: id, GetCertificate: true}
+	s.call(cohort, s.drawSeat(cohort), request, queryTimeout, func(_ int, response *wire.SeatResponse) error {
+		if response.Certificate == nil || s.successor.heirHeader != header || slices.ContainsFunc(response.Certificate.Checkpoint.Gaps, mayNeedSeal) {
+			return nil
+		}
+		if err := response.Certificate.Verify(header, cohort); err != nil {
+			return err
+		}
+		s.successor.openHeirs = slices.DeleteFunc(s.successor.openHeirs, func(open int) bool { return open == index })
+		return nil
+	})
+}

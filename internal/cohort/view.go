@@ -1,0 +1,165 @@
+package cohort
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+type certifiedState struct {
+	certificate *snapshot.Certificate
+	*proposedState
+}
+
+func (c *certifiedState) prove(shard epoch.ShardID) *snapshot.IndexProof {
+	return c.indexed.Prove(c.certificate, shard)
+}
+
+// View is what a seat serves to seekers and providers. It is immutable, so readers need no lock.
+type View struct {
+	// IsSealed is set once the seat takes no more registrations.
+	IsSealed bool
+	// AckCount is the number of votes in the latest certificate or failed turn.
+	AckCount int
+
+	scope     snapshot.Scope
+	certified []*certifiedState // unsealed, by ascending timestamp
+	signed    []timedState
+}
+
+func (v View) markSealed() *View {
+	v.IsSealed = true
+	return &v
+}
+
+func (v View) setAckCount(ackCount int) *View {
+	v.AckCount = ackCount
+	return &v
+}
+
+func (v View) addSigned(signed timedState) *View {
+	v.signed = append(slices.Clip(v.signed), signed)
+	return &v
+}
+
+func (v View) addCertified(certified *certifiedState) *View {
+	v.AckCount = certified.certificate.Multisignature.Signers.Count()
+	v.certified = append(slices.Clip(v.certified), certified)
+	slices.SortStableFunc(v.certified, func(a, b *certifiedState) int {
+		return cmp.Compare(a.certificate.Checkpoint.Timestamp, b.certificate.Checkpoint.Timestamp)
+	})
+	return &v
+}
+
+// prune drops old states, except for the latest certified one, which still yields partial results.
+func (v View) prune(now int64) *View {
+	latest := v.getLatest()
+	v.signed = slices.DeleteFunc(slices.Clone(v.signed), func(s timedState) bool { return now-s.at > versionRetention })
+	v.certified = slices.DeleteFunc(slices.Clone(v.certified), func(c *certifiedState) bool {
+		return c != latest && now-c.certificate.Checkpoint.Timestamp > versionRetention
+	})
+	return &v
+}
+
+func (v View) getLatest() *certifiedState {
+	if len(v.certified) == 0 {
+		return nil
+	}
+	return v.certified[len(v.certified)-1]
+}
+
+// GetLatestCheckpoint returns the latest certified checkpoint, or nil.
+func (v View) GetLatestCheckpoint() *snapshot.Checkpoint {
+	if latest := v.getLatest(); latest != nil {
+		return &latest.certificate.Checkpoint
+	}
+	return nil
+}
+
+// IsBetterProof reports whether candidate serves a seeker better than current, which can be nil.
+// A lying proposer can certify a needlessly stale or incomplete state, so the newest is not always best.
+func IsBetterProof(candidate, current *snapshot.IndexProof, now int64) bool {
+	if current == nil {
+		return true
+	}
+	quality, currentQuality := snapshot.RateEntries(candidate.ListEntries(), now), snapshot.RateEntries(current.ListEntries(), now)
+	return quality.IsBetterThan(currentQuality) ||
+		quality == currentQuality && candidate.Certificate.Checkpoint.Timestamp > current.Certificate.Checkpoint.Timestamp
+}
+
+// GetIndexProof returns the best proof of topic's root shard, or nil.
+func (v View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.IndexProof) {
+	shard := epoch.GetRootShard(topic)
+	if v.scope.Header.Layout.FindCohort(shard) != v.scope.Index {
+		return nil
+	}
+	for _, c := range slices.Backward(v.certified) {
+		// An older checkpoint cannot improve on a complete proof whose every shard is newer than it.
+		if best != nil && !(snapshot.Quality{UsableFraction: 1, OldestTimestamp: c.certificate.Checkpoint.Timestamp}).
+			IsBetterThan(snapshot.RateEntries(best.ListEntries(), now)) {
+			break
+		}
+		if proof := c.prove(shard); IsBetterProof(proof, best, now) {
+			best = proof
+		}
+	}
+	return best
+}
+
+// GetShard returns the version of a shard that has root, if the seat recently signed or accepted it.
+func (v View) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool) {
+	if !id.Prefix.IsValid() || v.scope.Header.Layout.FindCohort(id) != v.scope.Index {
+		return snapshot.Shard{}, false
+	}
+	for _, signed := range slices.Backward(v.signed) {
+		if shard := signed.state.GetShard(id); shard.Root() == root {
+			return shard, true
+		}
+	}
+	for _, c := range v.certified {
+		if shard := c.records.GetShard(id); shard.Root() == root {
+			return shard, true
+		}
+	}
+	return snapshot.Shard{}, false
+}
+
+// FindReceipt returns a receipt for entry or for a record that supersedes it, or nil. It prefers
+// one that is not provisional.
+func (v View) FindReceipt(entry snapshot.Entry) *snapshot.Receipt {
+	var found *certifiedState
+	for _, c := range slices.Backward(v.certified) {
+		checkpoint := &c.certificate.Checkpoint
+		if checkpoint.Timestamp < entry.GetRetention(v.scope.Parameters).From {
+			break
+		}
+		if (found == nil || found.certificate.Checkpoint.IsProvisional() && !checkpoint.IsProvisional()) && c.records.Covers(&v.scope.Header.Layout, entry) {
+			found = c
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	shard, _ := v.scope.FindShard(entry)
+	return &snapshot.Receipt{Index: *found.prove(shard), Key: found.records.GetShard(shard).ProveKey(entry.ComputePosition())}
+}
+
+// ListLoadReports returns the proofs from which the directory plans the next layout: the shards
+// above the split threshold and, if isPeriodic, the manifests or else one arbitrary shard.
+func (v View) ListLoadReports(isPeriodic bool) (reports []*snapshot.IndexProof) {
+	latest := v.getLatest()
+	if latest == nil || v.IsSealed {
+		return nil
+	}
+	for summary := range latest.indexed.Summaries() {
+		isOversized := int(summary.Count) > v.scope.Parameters.SplitThreshold && summary.Shard.Prefix.Depth() < epoch.MaxDepth
+		if isOversized || isPeriodic && (len(summary.Manifest) > 0 || len(reports) == 0) {
+			reports = append(reports, latest.prove(summary.Shard))
+		}
+	}
+	return reports
+}

@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+// Seat carries every message between seats. Package cohort defines their meaning.
+var Seat = Method[SeatRequest, SeatResponse]{Kind: 18, Name: "seat", MaxRequestLength: 8 << 20}
+
+// SeatRequest is addressed to the recipient's seat in Cohort. Exactly one other field is set.
+type SeatRequest struct {
+	Cohort epoch.CohortID `cbor:"0,keyasint"`
+
+	// Registrations, Decision and Report are sent one-way.
+	Registrations []snapshot.Registration `cbor:"1,keyasint,omitempty"`
+	Decision      *Decision               `cbor:"2,keyasint,omitempty"`
+	Report        *snapshot.IndexProof    `cbor:"3,keyasint,omitempty"`
+
+	// Proposal is answered with Vote or Missing.
+	Proposal *Proposal `cbor:"4,keyasint,omitempty"`
+	// Version and Handover are answered with Transfer.
+	Version  *VersionRequest  `cbor:"5,keyasint,omitempty"`
+	Handover *HandoverRequest `cbor:"6,keyasint,omitempty"`
+	// StatusNonce is answered with Status.
+	StatusNonce *Nonce `cbor:"7,keyasint,omitempty"`
+	// GetCertificate is answered with the seat's latest Certificate.
+	GetCertificate bool `cbor:"8,keyasint,omitempty"`
+}
+
+// SeatResponse has at most one field set. An empty response means that the seat cannot answer yet.
+type SeatResponse struct {
+	// Vote is the seat's signature of the proposed checkpoint's digest.
+	Vote *certificate.Signature `cbor:"0,keyasint,omitempty"`
+	// Missing lists registrations that the seat signed earlier and the proposal does not cover.
+	Missing     []snapshot.Registration `cbor:"1,keyasint,omitempty"`
+	Transfer    *Transfer               `cbor:"2,keyasint,omitempty"`
+	Status      *SeatStatus             `cbor:"3,keyasint,omitempty"`
+	Certificate *snapshot.Certificate   `cbor:"4,keyasint,omitempty"`
+}
+
+// Proposal asks for votes on Checkpoint. It carries the inputs from which each member recomputes
+// the root: the state with BaseRoot, plus Registrations, plus manifests built from Reports.
+type Proposal struct {
+	_             struct{} `cbor:",toarray"`
+	Proposer      int
+	Checkpoint    snapshot.Checkpoint
+	BaseRoot      merkle.Hash
+	Registrations []snapshot.Registration
+	Reports       []snapshot.IndexProof
+	Signature     []byte
+}
+
+// ComputeDigest returns the message that the proposer signs with its identity key.
+func (p *Proposal) ComputeDigest(network record.NetworkID) merkle.Hash {
+	return codec.ComputeDigest("cohortnet/proposal/1", network[:], p.Proposer, &p.Checkpoint, p.BaseRoot[:], p.Registrations, p.Reports)
+}
+
+// Decision distributes the certificate, or the fence, that a proposal obtained.
+type Decision struct {
+	_           struct{} `cbor:",toarray"`
+	Proposer    int
+	Certificate snapshot.Certificate
+	Signature   []byte
+}
+
+// ComputeDigest returns the message that the proposer signs with its identity key.
+func (d *Decision) ComputeDigest(network record.NetworkID) merkle.Hash {
+	return codec.ComputeDigest("cohortnet/decision/1", network[:], d.Proposer, &d.Certificate)
+}
+
+// VersionRequest asks a seat of the same cohort for the state with Root.
+type VersionRequest struct {
+	_    struct{} `cbor:",toarray"`
+	Root merkle.Hash
+	// BaseRoots lists states that the requester holds, the most recent first.
+	BaseRoots []merkle.Hash
+}
+
+// HandoverRequest asks for the shards that Successor inherits. A seat that names its own cohort
+// receives the latest certified state.
+type HandoverRequest struct {
+	_         struct{} `cbor:",toarray"`
+	Successor epoch.CohortID
+	BaseRoots []merkle.Hash
+}
+
+// Transfer is a state, as a delta from one of the requested bases or from the empty state.
+type Transfer struct {
+	_        struct{} `cbor:",toarray"`
+	BaseRoot merkle.Hash
+	Delta    snapshot.Delta
+	// Certificate certifies the state. It is nil for a version, and for a handover before the seal.
+	Certificate *snapshot.Certificate
+	// Fence is a sealed checkpoint with the signatures of 60% of the members, short of a quorum.
+	Fence *snapshot.Certificate
+}
+
+// Nonce binds a SeatStatus to one restart of the requester.
+type Nonce [16]byte
+
+// SeatStatus names the state that covers everything a seat has signed.
+type SeatStatus struct {
+	_         struct{} `cbor:",toarray"`
+	Root      merkle.Hash
+	Sealed    bool
+	Signature []byte
+}
+
+// ComputeDigest returns the message that the seat signs with its identity key.
+func (s *SeatStatus) ComputeDigest(network record.NetworkID, cohort epoch.CohortID, nonce Nonce) merkle.Hash {
+	return codec.ComputeDigest("cohortnet/status/1", network[:], cohort, nonce[:], s.Root[:], s.Sealed)
+}
