@@ -1,0 +1,28 @@
+package transport
+
+import "context"
+
+// CallOptions are performance hints for Call. They never change its result.
+type CallOptions struct {
+	// SmallResponse saves up to 1.2 kB of padding on the first request to a peer. It is
+	// off by default because a first response above three times the request's size then
+	// takes a second round trip. Set it when the response is known to be smaller.
+	// See journal/transport.md.
+	SmallResponse bool
+	// DuplicateRequest sends a single-datagram request twice, so that one lost datagram
+	// costs no timeout. It is off by default because it doubles the request's bytes.
+	// Set it on latency-critical calls that are not raced. See journal/transport.md.
+	DuplicateRequest bool
+}
+
+type callOptionsKey struct{}
+
+// WithCallOptions returns a context that applies options to the calls made with it.
+func WithCallOptions(ctx context.Context, options CallOptions) context.Context {
+	return context.WithValue(ctx, callOptionsKey{}, options)
+}
+
+func getCallOptions(ctx context.Context) CallOptions {
+	options, _ := ctx.Value(callOptionsKey{}).(CallOptions)
+	return options
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// A datagram is a 32-byte header, one fragment of a message, and optional padding:
+//
+//	version(1) kind(1) fragmentIndex(2) messageSize(4) checksum(4) timestamp(4) callID(8) token(8)
+//
+// Integers are big-endian. The version byte has its two high bits clear, which
+// distinguishes it from the first byte of every QUIC packet (RFC 9000, section 17).
+const (
+	protocolVersion = 1
+	quicHeaderBits  = 0xc0
+	headerSize      = 32
+	maxFragmentSize = 1200
+	// maxDatagramSize fits the minimum IPv6 MTU of 1,280 bytes.
+	maxDatagramSize = headerSize + maxFragmentSize
+)
+
+// Message size limits in bytes.
+const (
+	// MaxDatagramMessageSize is the largest message that travels without QUIC.
+	MaxDatagramMessageSize = 64 << 10
+	// MaxRequestSize is the largest request or one-way message.
+	MaxRequestSize = 16 << 20
+	// MaxResponseSize is the largest response.
+	MaxResponseSize = 32 << 20
+)
+
+type packetKind uint8
+
+// Kinds up to kindPoll travel from client to server, the others in the opposite direction.
+const (
+	kindRequest    packetKind = iota + 1
+	kindOneWay                // A message that gets no reply of any kind.
+	kindPoll                  // Carries the set of response fragments that the client holds.
+	kindResponse              // A fragment of the handler's result.
+	kindProgress              // Carries the set of request fragments that the server holds.
+	kindValidate              // The response exceeds the amplification limit: poll with the token.
+	kindUseStream             // The response exceeds MaxDatagramMessageSize: fetch it over QUIC.
+	kindOverloaded            // A limit rejected the request.
+)
+
+func (k packetKind) isFromClient() bool { return k <= kindPoll }
+
+// envelope holds the header fields that do not depend on the message.
+type envelope struct {
+	kind packetKind
+	// timestamp is the client's clock in microseconds, distinct for each transmission of
+	// a call. The server echoes the latest one plus the time for which it has held it.
+	timestamp uint32
+	// callID is random, so that an off-path attacker cannot forge a reply.
+	callID uint64
+	// token is presented by the client and issued anew in every packet of the server.
+	token uint64
+}
+
+// packet is a decoded datagram. fragment aliases the receive buffer.
+type packet struct {
+	envelope
+	fragmentIndex int
+	layout        fragmentLayout
+	checksum      uint32 // CRC-32C of the whole message.
+	fragment      []byte
+}
+
+func computeChecksum(message []byte) uint32 {
+	return crc32.Checksum(message, crc32.MakeTable(crc32.Castagnoli))
+}
+
+func (p *packet) encodeHeader(datagram []byte) {
+	datagram[0], datagram[1] = protocolVersion, byte(p.kind)
+	binary.BigEndian.PutUint16(datagram[2:], uint16(p.fragmentIndex))
+	binary.BigEndian.PutUint32(datagram[4:], uint32(p.layout.messageSize))
+	binary.BigEndian.PutUint32(datagram[8:], p.checksum)
+	binary.BigEndian.PutUint32(datagram[12:], p.timestamp)
+	binary.BigEndian.PutUint64(datagram[16:], p.callID)
+	binary.BigEndian.PutUint64(datagram[24:], p.token)
+}
+
+// decodePacket parses datagram without allocating, and reports whether it is well formed.
+func decodePacket(datagram []byte) (p packet, ok bool) {
+	if len(datagram) < headerSize || len(datagram) > maxDatagramSize || datagram[0] != protocolVersion {
+		return p, false
+	}
+	p.kind = packetKind(datagram[1])
+	messageSize := binary.BigEndian.Uint32(datagram[4:])
+	if p.kind < kindRequest || p.kind > kindOverloaded || messageSize > MaxDatagramMessageSize {
+		return p, false
+	}
+	if (p.kind == kindPoll || p.kind == kindProgress) && messageSize != fragmentSetSize {
+		return p, false
+	}
+	p.layout = computeLayout(int(messageSize))
+	p.fragmentIndex = int(binary.BigEndian.Uint16(datagram[2:]))
+	if p.fragmentIndex >= p.layout.totalCount || len(datagram) < p.layout.getDatagramSize() {
+		return p, false
+	}
+	p.checksum = binary.BigEndian.Uint32(datagram[8:])
+	p.timestamp = binary.BigEndian.Uint32(datagram[12:])
+	p.callID = binary.BigEndian.Uint64(datagram[16:])
+	p.token = binary.BigEndian.Uint64(datagram[24:])
+	p.fragment = datagram[headerSize:p.layout.getDatagramSize()]
+	return p, true
+}
