@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+)
+
+// ErrInvalid reports a scenario that cannot be decoded or has an invalid value.
+var ErrInvalid = errors.New("invalid scenario")
+
+// Load reads the file at path and passes it to Parse.
+func Load(path string, overrides ...string) (*Scenario, error) {
+	data, err := os.ReadFile(filepath.Clean(path))
+	if err != nil {
+		return nil, fmt.Errorf("load scenario: %w", err)
+	}
+	scenario, err := Parse(data, overrides...)
+	if err != nil {
+		return nil, fmt.Errorf("load scenario: path=%q: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes data, applies overrides of the form "streams.0.name=value", fills in the defaults
+// and validates the result. Its errors wrap ErrInvalid.
+func Parse(data []byte, overrides ...string) (*Scenario, error) {
+	data, err := applyOverrides(bytes.TrimPrefix(data, []byte("\ufeff")), overrides)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	scenario := newDefaultScenario()
+	if err := decodeStrictly(data, scenario); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	scenario.fillDefaults()
+	if err := scenario.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return scenario, nil
+}
+
+func decodeStrictly(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	decoder.UseNumber()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("decode UTF-8 JSON: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("unexpected data after the JSON value, at offset=%d", decoder.InputOffset())
+	}
+	return nil
+}
+
+func newDefaultScenario() *Scenario {
+	const phase = Duration(10 * time.Second)
+	scenario := &Scenario{
+		Version: FormatVersion, Seed: 1, AuthorityCount: 4, RateScale: 1,
+		Parameters: epoch.DefaultParameters(),
+		Timing:     Timing{Join: phase, Registration: phase, Settle: 2 * phase, Warmup: phase, Duration: 6 * phase, Window: phase},
+		Churn:      Churn{ParetoShape: 2},
+	}
+	scenario.Parameters.MinRosterSize = 0
+	return scenario
+}
+
+// fillDefaults sets the defaults that depend on other values or belong to list elements.
+func (s *Scenario) fillDefaults() {
+	s.Parameters.MinRosterSize = cmp.Or(s.Parameters.MinRosterSize, ScaleCount(s.PeerCount, 0.95))
+	if len(s.Leases) == 0 {
+		s.Leases = []Lease{{Duration: Duration(s.Parameters.DefaultLease) * Duration(time.Millisecond), Weight: 1}}
+	}
+	for index := range s.Topics {
+		s.Topics[index].TopicCount = cmp.Or(s.Topics[index].TopicCount, 1)
+	}
+	for index := range s.Streams {
+		stream := &s.Streams[index]
+		stream.Name = cmp.Or(stream.Name, stream.Topic)
+		stream.Operation = cmp.Or(stream.Operation, OperationSample)
+		stream.Seekers = cmp.Or(stream.Seekers, SeekersReturning)
+		stream.SeekerInterval = cmp.Or(stream.SeekerInterval, s.Timing.Warmup)
+		if len(stream.SampleSizes) == 0 {
+			stream.SampleSizes = []SampleSize{{Count: 50, Weight: 1}}
+		}
+	}
+	for index := range s.Faults {
+		fault := &s.Faults[index]
+		fault.Target = cmp.Or(fault.Target, TargetPeers)
+		fault.Name = cmp.Or(fault.Name, fmt.Sprintf("%s %s", fault.Kind, fault.Target))
+	}
+}
