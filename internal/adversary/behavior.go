@@ -1,0 +1,67 @@
+// Package adversary injects Byzantine faults into local test networks.
+//
+// A Liar is an honest peer with an interceptor between it and the transport. The interceptor holds
+// the peer's keys, so whatever it alters carries valid signatures. It also filters what the honest
+// peer receives, which makes that peer propose and certify well-formed but censored states.
+// Protocol code therefore needs no knowledge of faults.
+//
+// A Liar sends only to addresses that its own peer contacts or that a verified descriptor lists.
+package adversary
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Behavior names one way of lying, in every role to which it applies.
+type Behavior string
+
+// The behaviors. docs/adversaries.md describes each by role.
+const (
+	Silent               Behavior = "silent"
+	Delay                Behavior = "delay"
+	SelectiveAbort       Behavior = "selective_abort"
+	InflateCounts        Behavior = "inflate_counts"
+	DeflateCounts        Behavior = "deflate_counts"
+	HideRivals           Behavior = "hide_rivals"
+	DiscardWrites        Behavior = "discard_writes"
+	IgnoreWithdrawals    Behavior = "ignore_withdrawals"
+	StaleReplay          Behavior = "stale_replay"
+	ForgeRecords         Behavior = "forge_records"
+	ExpiredRecords       Behavior = "expired_records"
+	Equivocate           Behavior = "equivocate"
+	WithholdCertificates Behavior = "withhold_certificates"
+	StaleManifest        Behavior = "stale_manifest"
+	Misroute             Behavior = "misroute"
+	RejoinCycling        Behavior = "rejoin_cycling"
+	InvalidVotes         Behavior = "invalid_votes"
+	Garbage              Behavior = "garbage"
+
+	// Honest suspends lying.
+	Honest Behavior = "honest"
+	// Mix stands for all of ListBehaviors.
+	Mix Behavior = "mix"
+)
+
+// ListBehaviors returns every behavior except Honest and Mix.
+func ListBehaviors() []Behavior {
+	return []Behavior{
+		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
+		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
+		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage,
+	}
+}
+
+// ParseBehaviors converts names, ignoring letter case and accepting "-" for "_".
+func ParseBehaviors(names ...string) ([]Behavior, error) {
+	known := append(ListBehaviors(), Honest, Mix)
+	behaviors := make([]Behavior, len(names))
+	for i, name := range names {
+		behaviors[i] = Behavior(strings.ReplaceAll(strings.ToLower(name), "-", "_"))
+		if !slices.Contains(known, behaviors[i]) {
+			return nil, fmt.Errorf("unknown liar behavior=%q, expected one of %v", name, known)
+		}
+	}
+	return behaviors, nil
+}
