@@ -14,6 +14,7 @@ import (
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -55,7 +56,7 @@ type reading struct {
 func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.Duration, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}))
 	defer cancel()
 
 	var request wire.TimestampRequest

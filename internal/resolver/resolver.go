@@ -29,10 +29,11 @@ import (
 )
 
 const (
-	// retainedHeaderCount covers 8 minutes at the highest rate of generations.
-	retainedHeaderCount = 64
-	// retainedEpochCount covers the announced epoch, the active one and its predecessor.
-	retainedEpochCount = 3
+	// retainedHeaderCount covers the default header lifetime and the longest lease
+	// unless generations last less than 33 s on average.
+	retainedHeaderCount = 128
+	// A descriptor is dropped when retainedEpochCount more epochs have been announced since its last use.
+	retainedEpochCount = 2
 )
 
 // ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
@@ -77,6 +78,7 @@ type descriptor struct {
 	cohort       *epoch.Cohort
 	encoded      []byte
 	uploadBudget *rate.Limiter
+	usedInEpoch  atomic.Uint64 // the latest known epoch when this peer last needed it
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It
@@ -167,17 +169,30 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 	r.headers[header.Generation] = signed
 	if r.latest == nil || header.Generation > r.latest.Generation {
 		r.latest = header
-		maps.DeleteFunc(r.descriptors, func(_ merkle.Hash, d *descriptor) bool {
-			return d.cohort.Epoch+retainedEpochCount <= header.Epoch
-		})
 	}
-	maps.DeleteFunc(r.headers, func(generation uint64, _ *epoch.SignedHeader) bool {
-		return generation+retainedHeaderCount <= r.latest.Generation
-	})
+	r.evictEntries()
 	close(r.changed)
 	r.changed = make(chan struct{})
 	r.wakeRun()
 	return header, nil
+}
+
+// evictEntries drops the headers that no handover can refer to any more, with
+// their descriptors. A resolver that can fetch also drops unused descriptors.
+// It requires r.mutex.
+func (r *Resolver) evictEntries() {
+	oldestEpoch := r.latest.Epoch
+	for generation, signed := range r.headers {
+		if generation+retainedHeaderCount <= r.latest.Generation ||
+			signed.Header.ExpiresAt+r.config.Genesis.Parameters.MaxLease < r.latest.ActivatesAt && generation+2 < r.latest.Generation {
+			delete(r.headers, generation)
+		} else {
+			oldestEpoch = min(oldestEpoch, signed.Header.Epoch)
+		}
+	}
+	maps.DeleteFunc(r.descriptors, func(_ merkle.Hash, d *descriptor) bool {
+		return d.cohort.Epoch < oldestEpoch || r.config.Client != nil && d.usedInEpoch.Load()+retainedEpochCount <= r.latest.Epoch
+	})
 }
 
 // AddDescriptor verifies and retains encoded as the descriptor that header lists at index.
@@ -192,7 +207,8 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	defer r.mutex.Unlock()
 	digest := header.Descriptors[index]
 	if r.descriptors[digest] == nil {
-		r.descriptors[digest] = &descriptor{cohort, encoded, rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
+		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadBudget: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
+		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
 		r.wakeRun()
 	}
 	return r.descriptors[digest].cohort, nil
@@ -203,6 +219,9 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Cohort, []byte) {
 	if index >= 0 && index < len(header.Descriptors) {
 		if cached := r.getDescriptor(header.Descriptors[index]); cached != nil {
+			if latest := r.GetLatestHeader(); latest != nil {
+				cached.usedInEpoch.Store(latest.Epoch)
+			}
 			return cached.cohort, cached.encoded
 		}
 	}

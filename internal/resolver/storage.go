@@ -44,7 +44,7 @@ func (r *Resolver) encodeFiles() map[string][]byte {
 	defer r.mutex.RUnlock()
 	state := storedState{Contacts: r.contacts}
 	for _, signed := range r.headers {
-		if signed.Header.Epoch+retainedEpochCount > r.latest.Epoch {
+		if r.seated.Load() || signed.Header.Generation+2 > r.latest.Generation {
 			state.Headers = append(state.Headers, *signed)
 		}
 	}
