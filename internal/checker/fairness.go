@@ -118,7 +118,7 @@ func (t *Truth) computeProviderCounters(topic *topic, tally *TopicTally) (counte
 
 func (f *testFamily) addSampleTests(subject string, tally *TopicTally, providers []Counter, stratumSize float64) Fairness {
 	f.addCounter(CheckAttackerShare, subject, tally.Attackers, (*Counter).computeTwoSidedPValue)
-	f.addCounter(CheckCaptureRate, subject, tally.Captures, (*Counter).computeUpperPValue)
+	f.addCounter(CheckCaptureRate, subject, tally.CaptureLimit, (*Counter).computeUpperPValue)
 	f.addCounter(CheckIndependence, subject+", consecutive samples", tally.Overlap, (*Counter).computeTwoSidedPValue)
 	f.addCounter(CheckIndependence, subject+", samples of one seeker", tally.SeekerOverlap, (*Counter).computeTwoSidedPValue)
 	f.addCounter(CheckReplacementRate, subject, tally.Replacements, (*Counter).computeUpperPValue)

@@ -19,6 +19,10 @@ type TopicTally struct {
 	UntestedAttackers Counter `json:"untested_attackers"`
 	// Captures counts samples of which more than a third are attackers.
 	Captures Counter `json:"captures"`
+	// CaptureLimit is Captures with the binomial expectation for a split topic.
+	// There the exact rate depends on how the attackers fall into shards, and
+	// can slightly exceed the hypergeometric one.
+	CaptureLimit Counter `json:"capture_limit"`
 	// Overlap counts providers shared with the preceding sample of any seeker,
 	// and SeekerOverlap those shared with that of the same seeker.
 	Overlap       Counter `json:"overlap"`
@@ -65,6 +69,7 @@ func (t *TopicTally) mergeTotals(other *TopicTally) {
 	t.Attackers.merge(&other.Attackers)
 	t.UntestedAttackers.merge(&other.UntestedAttackers)
 	t.Captures.merge(&other.Captures)
+	t.CaptureLimit.merge(&other.CaptureLimit)
 	t.Overlap.merge(&other.Overlap)
 	t.SeekerOverlap.merge(&other.SeekerOverlap)
 	t.Replacements.merge(&other.Replacements)
@@ -100,15 +105,23 @@ func (c *lookupCheck) tallyFairness(interval Interval, population *population, t
 		}
 	}
 	getOrCreate(tally.Intervals, interval).merge(&DrawMoments{Sum: len(tested), SquareSum: len(tested) * len(tested)})
-	tally.Attackers.addTrials(testedFaultyCount, len(tested), divide(population.requiredFaultyCount, population.requiredCount))
+	attackerShare := divide(population.requiredFaultyCount, population.requiredCount)
+	tally.Attackers.addTrials(testedFaultyCount, len(tested), attackerShare)
 	tally.UntestedDrawCount += int64(untestedCount)
 	tally.UntestedAttackers.addTrials(untestedFaultyCount, untestedCount,
 		divide(population.possibleFaultyCount-population.requiredFaultyCount, population.possibleCount-population.requiredCount))
 
-	captureThreshold := len(c.records)/3 + 1 - untestedFaultyCount
-	tally.Captures.addTrials(countIf(testedFaultyCount >= captureThreshold), 1,
-		computeHypergeometricTail(population.requiredCount, population.requiredFaultyCount, len(tested), captureThreshold))
+	threshold := len(c.records)/3 + 1 - untestedFaultyCount
+	probability := computeHypergeometricTail(population.requiredCount, population.requiredFaultyCount, len(tested), threshold)
+	tally.Captures.addTrials(countIf(testedFaultyCount >= threshold), 1, probability)
+	if len(c.Shards) > 1 {
+		probability = max(probability, computeBinomialTail(len(tested), attackerShare, threshold))
+	}
+	tally.CaptureLimit.addTrials(countIf(testedFaultyCount >= threshold), 1, probability)
+	c.tallyOverlaps(tested, population, tally, previous)
+}
 
+func (c *lookupCheck) tallyOverlaps(tested []int, population *population, tally *TopicTally, previous previousSamples) {
 	drawn := newBitset(len(c.topic.providers))
 	for _, index := range tested {
 		drawn.add(index)

@@ -111,6 +111,14 @@ func computeHypergeometricTail(populationCount, faultyCount, drawCount, threshol
 	return min(sum, 1)
 }
 
+// computeBinomialTail returns the probability of at least threshold successes in trialCount trials.
+func computeBinomialTail(trialCount int, probability float64, threshold int) float64 {
+	if threshold <= 0 || threshold > trialCount {
+		return float64(countIf(threshold <= 0))
+	}
+	return mathext.RegIncBeta(float64(threshold), float64(trialCount-threshold+1), probability)
+}
+
 // divide returns zero if denominator is zero.
 func divide[N, D int | int64 | float64](numerator N, denominator D) float64 {
 	if denominator == 0 {
