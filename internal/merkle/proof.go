@@ -100,6 +100,17 @@ func VerifyAbsence(root Hash, key Key, proof []byte) error {
 	return (&verifier{proof: proof, absentKey: &key}).verify(root)
 }
 
+// LocateKey verifies a proof from ProveKey: the inclusion of leaf or, if leaf is nil, the absence
+// of key. It returns the rank of the first leaf after key.
+func LocateKey(root Hash, key Key, leaf *Commitment, proof []byte) (uint32, error) {
+	v := &verifier{proof: proof, absentKey: &key}
+	if leaf != nil {
+		v = &verifier{proof: proof, leaves: []Commitment{*leaf}}
+	}
+	err := v.verify(root)
+	return v.rankAfterKey, err
+}
+
 // verifier consumes proof, leaves and ranks from the front while it recomputes the root.
 type verifier struct {
 	proof     []byte
@@ -107,7 +118,9 @@ type verifier struct {
 	ranks     []uint32 // empty if ranks are not claimed
 	absentKey *Key
 	nextRank  uint32
-	failed    bool
+	// rankAfterKey is the weight up to and including the opened leaf or absentKey.
+	rankAfterKey uint32
+	failed       bool
 }
 
 func (v *verifier) verify(root Hash) error {
@@ -126,6 +139,8 @@ func (v *verifier) readNode(depth int, isOnPath bool) subtree {
 	}
 	var result subtree
 	switch {
+	case tag[0] == tagEmpty && isOnPath:
+		v.rankAfterKey = v.nextRank
 	case tag[0] == tagEmpty:
 	case tag[0] == tagBranch && depth < keyBitCount:
 		left := v.readNode(depth+1, isOnPath && v.absentKey.getBit(depth) == 0)
@@ -151,7 +166,7 @@ func (v *verifier) openLeaf() subtree {
 		v.ranks = v.ranks[1:]
 	}
 	result := hashLeaf(&v.leaves[0])
-	v.leaves = v.leaves[1:]
+	v.leaves, v.rankAfterKey = v.leaves[1:], v.nextRank+result.weight
 	return result
 }
 
@@ -161,6 +176,10 @@ func (v *verifier) readNeighbor() subtree {
 	v.readBytes(leaf.Digest[:])
 	leaf.Weight = v.readWeight()
 	v.failed = v.failed || leaf.Key == *v.absentKey
+	v.rankAfterKey = v.nextRank
+	if leaf.Key.Compare(*v.absentKey) < 0 {
+		v.rankAfterKey += leaf.Weight
+	}
 	return hashLeaf(&leaf)
 }
 

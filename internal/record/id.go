@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -27,8 +28,16 @@ func (n NetworkID) String() string { return hex.EncodeToString(n[:]) }
 // from a discovery namespace.
 type TopicID [sha256.Size]byte
 
-// NewTopicID validates name and returns its ID. Names are case-sensitive.
+// NewTopicID validates name and returns its ID. Names are case-sensitive. The name
+// "sha256:" followed by 64 hexadecimal digits denotes that ID itself.
 func NewTopicID(name string) (TopicID, error) {
+	if digits, isLiteral := strings.CutPrefix(name, "sha256:"); isLiteral {
+		id, err := hex.DecodeString(digits)
+		if err != nil || len(id) != len(TopicID{}) {
+			return TopicID{}, fmt.Errorf("%w: topic %.80q must have 64 hexadecimal digits after \"sha256:\"", codec.ErrMalformed, name)
+		}
+		return TopicID(id), nil
+	}
 	if err := validateText("topic", []byte(name), MaxTopicLength); err != nil {
 		return TopicID{}, err
 	}

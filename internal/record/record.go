@@ -13,6 +13,7 @@
 //	   132        addresses: uint16 byte length, then strings with a uint8 length each
 //	              tags: the same
 //	              payload: uint16 byte length, then the bytes
+//	              endorsements, 104 bytes each: issuer key, expiry time, issuer's signature
 //	          64  Ed25519 signature of all preceding bytes
 //
 // Each record has exactly one encoding. Signatures are checked under ZIP-215, so batch and single
@@ -58,14 +59,15 @@ const (
 
 // Content is what a provider signs. A withdrawal has ExpiresAt equal to IssuedAt.
 type Content struct {
-	Network   NetworkID
-	Topic     TopicID
-	IssuedAt  int64
-	ExpiresAt int64
-	Capacity  uint64
-	Addresses []string // multiaddrs in text form
-	Tags      []string
-	Payload   []byte
+	Network      NetworkID
+	Topic        TopicID
+	IssuedAt     int64
+	ExpiresAt    int64
+	Capacity     uint64
+	Addresses    []string // multiaddrs in text form
+	Tags         []string
+	Payload      []byte
+	Endorsements []Endorsement
 }
 
 // Record is a well-formed record whose signature has not necessarily been checked.
@@ -90,6 +92,9 @@ func Sign(key ed25519.PrivateKey, content Content) (Record, error) {
 	addList(builder, "address", content.Addresses, MaxAddressLength)
 	addList(builder, "tag", content.Tags, MaxTagLength)
 	builder.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(content.Payload) })
+	for _, endorsement := range content.Endorsements {
+		builder.AddBytes(endorsement.encodeBytes())
+	}
 	signedBytes, err := builder.Bytes()
 	if err != nil {
 		return Record{}, fmt.Errorf("%w: encode record: %w", codec.ErrMalformed, err)
@@ -115,29 +120,35 @@ func Parse(data []byte) (Record, error) {
 			codec.ErrMalformed, len(data), listsOffset+ed25519.SignatureSize, MaxLength)
 	}
 	r := Record{data}
-	addresses, tags, payload, ok := r.splitLists()
+	parts, ok := r.splitSections()
 	switch {
 	case !ok || string(data[:len(magic)]) != magic:
 		return Record{}, fmt.Errorf("%w: record does not have format %q", codec.ErrMalformed, magic)
 	case r.IssuedAt() < 0 || r.ExpiresAt() < r.IssuedAt() || r.ExpiresAt() > maxTimestamp:
 		return Record{}, fmt.Errorf("%w: record has issuedAt=%d, expiresAt=%d", codec.ErrMalformed, r.IssuedAt(), r.ExpiresAt())
-	case len(payload) > MaxPayloadLength:
-		return Record{}, fmt.Errorf("%w: payload has %d bytes, limit is %d", codec.ErrMalformed, len(payload), MaxPayloadLength)
+	case len(parts.payload) > MaxPayloadLength:
+		return Record{}, fmt.Errorf("%w: payload has %d bytes, limit is %d", codec.ErrMalformed, len(parts.payload), MaxPayloadLength)
+	case len(parts.endorsements) > MaxEndorsementCount*endorsementLength:
+		return Record{}, fmt.Errorf("%w: record has more than %d endorsements", codec.ErrMalformed, MaxEndorsementCount)
 	}
-	if err := validateList("address", addresses, MaxAddressCount, MaxAddressLength); err != nil {
+	if err := validateList("address", parts.addresses, MaxAddressCount, MaxAddressLength); err != nil {
 		return Record{}, err
 	}
-	if err := validateList("tag", tags, MaxTagCount, MaxTagLength); err != nil {
+	if err := validateList("tag", parts.tags, MaxTagCount, MaxTagLength); err != nil {
 		return Record{}, err
 	}
 	return r, nil
 }
 
-func (r Record) splitLists() (addresses, tags, payload cryptobyte.String, ok bool) {
+// sections holds the variable-length parts of a record.
+type sections struct{ addresses, tags, payload, endorsements cryptobyte.String }
+
+func (r Record) splitSections() (parts sections, ok bool) {
 	input := cryptobyte.String(r.SignedBytes()[listsOffset:])
-	ok = input.ReadUint16LengthPrefixed(&addresses) && input.ReadUint16LengthPrefixed(&tags) &&
-		input.ReadUint16LengthPrefixed(&payload) && input.Empty()
-	return addresses, tags, payload, ok
+	ok = input.ReadUint16LengthPrefixed(&parts.addresses) && input.ReadUint16LengthPrefixed(&parts.tags) &&
+		input.ReadUint16LengthPrefixed(&parts.payload) && len(input)%endorsementLength == 0
+	parts.endorsements = input
+	return parts, ok
 }
 
 func validateList(field string, list cryptobyte.String, maxCount, maxLength int) error {
@@ -192,20 +203,20 @@ func (r Record) Capacity() uint64 { return binary.BigEndian.Uint64(r.data[capaci
 
 // Addresses returns the advertised addresses. A provider can sign any printable text here.
 func (r Record) Addresses() []string {
-	addresses, _, _, _ := r.splitLists()
-	return decodeList(addresses)
+	parts, _ := r.splitSections()
+	return decodeList(parts.addresses)
 }
 
 // Tags returns the advertised tags.
 func (r Record) Tags() []string {
-	_, tags, _, _ := r.splitLists()
-	return decodeList(tags)
+	parts, _ := r.splitSections()
+	return decodeList(parts.tags)
 }
 
 // Payload returns the opaque application data.
 func (r Record) Payload() []byte {
-	_, _, payload, _ := r.splitLists()
-	return payload
+	parts, _ := r.splitSections()
+	return parts.payload
 }
 
 // IsWithdrawal reports whether the record is a tombstone.

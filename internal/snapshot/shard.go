@@ -69,18 +69,26 @@ func (s Shard) ProveKey(position merkle.Key) KeyProof {
 // Verify returns the record at position in the shard with root, which can be expired or a
 // withdrawal. found is false if its absence is proven. It does not check the record's signature.
 func (p *KeyProof) Verify(root merkle.Hash, position merkle.Key) (held record.Record, found bool, err error) {
-	if len(p.Record) == 0 && !p.IsLive {
-		return record.Record{}, false, merkle.VerifyAbsence(root, position, p.Path)
-	}
-	if held, err = record.Parse(p.Record); err != nil {
-		return record.Record{}, false, err
-	}
-	leaf := Entry{Record: held}.commit(p.IsLive)
-	leaf.Key = position
-	if err := merkle.VerifyInclusion(root, leaf, p.Path); err != nil {
+	held, _, err = p.Locate(root, position)
+	if err != nil || len(p.Record) == 0 {
 		return record.Record{}, false, err
 	}
 	return held, true, nil
+}
+
+// Locate is Verify, but also returns the rank of the first live record after position.
+// held is the zero Record if its absence is proven.
+func (p *KeyProof) Locate(root merkle.Hash, position merkle.Key) (held record.Record, nextRank uint32, err error) {
+	var leaf *merkle.Commitment
+	if len(p.Record) > 0 || p.IsLive {
+		if held, err = record.Parse(p.Record); err != nil {
+			return record.Record{}, 0, err
+		}
+		leaf = new(Entry{Record: held}.commit(p.IsLive))
+		leaf.Key = position
+	}
+	nextRank, err = merkle.LocateKey(root, position, leaf, p.Path)
+	return held, nextRank, err
 }
 
 // Put inserts or replaces one record.

@@ -1,0 +1,113 @@
+package snapshot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+
+	"example.com/cohortnet/internal/merkle"
+)
+
+// deltaPageLength is the payload size at which a page ends. It keeps a page within one datagram message.
+const deltaPageLength = 56 << 10
+
+// Fingerprints summarizes a shard in 256 buckets, so that two peers without a common version can
+// find where they differ. A position's bucket is its second byte, which no prefix constrains.
+type Fingerprints [256]uint64
+
+func getBucket(position merkle.Key) byte { return position[1] }
+
+// ComputeFingerprints returns the fingerprints of s for a comparison with the version that has
+// targetRoot. Salting with that root keeps providers from preparing records that collide.
+func (s Shard) ComputeFingerprints(targetRoot merkle.Hash) *Fingerprints {
+	var fingerprints Fingerprints
+	var input [2*len(targetRoot) + 1]byte
+	copy(input[1:], targetRoot[:])
+	for leaf := range s.All() {
+		input[0] = byte(leaf.Weight)
+		copy(input[1+len(targetRoot):], leaf.Digest[:])
+		hash := sha256.Sum256(input[:])
+		fingerprints[getBucket(leaf.Key)] += binary.BigEndian.Uint64(hash[:])
+	}
+	return &fingerprints
+}
+
+// DeltaPage is a bounded part of a delta, without tickets.
+type DeltaPage struct {
+	_     struct{} `cbor:",toarray"`
+	Delta ShardDelta
+	// ReplacedBuckets lists the fingerprint buckets whose whole contents the pages replace.
+	ReplacedBuckets []byte
+	// Next is the position at which the next page starts, or nil on the last page.
+	Next *merkle.Key
+}
+
+// ComputeDeltaPage returns the changes from base to s at positions from start.
+func (s Shard) ComputeDeltaPage(base Shard, start merkle.Key) *DeltaPage {
+	return buildPage(s.Diff(base.Tree), start)
+}
+
+// ComputeBucketPage returns the records of s, at positions from start, in the buckets that differ from base.
+func (s Shard) ComputeBucketPage(base *Fingerprints, start merkle.Key) *DeltaPage {
+	own := s.ComputeFingerprints(s.Root())
+	page := buildPage(func(yield func(before, after *merkle.Leaf[Entry]) bool) {
+		for leaf := range s.All() {
+			if bucket := getBucket(leaf.Key); own[bucket] != base[bucket] && !yield(nil, leaf) {
+				return
+			}
+		}
+	}, start)
+	for bucket := range own {
+		if own[bucket] != base[bucket] {
+			page.ReplacedBuckets = append(page.ReplacedBuckets, byte(bucket))
+		}
+	}
+	return page
+}
+
+func buildPage(changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], start merkle.Key) *DeltaPage {
+	page, length := &DeltaPage{}, 0
+	for before, after := range changes {
+		changed := after
+		if changed == nil {
+			changed = before
+		}
+		switch {
+		case changed.Key.Compare(start) < 0:
+		case length >= deltaPageLength:
+			page.Next = new(changed.Key)
+			return page
+		case after == nil:
+			page.Delta.Deletes = append(page.Delta.Deletes, changed.Key)
+			length += len(changed.Key)
+		default:
+			encoded := after.Value.Record.Bytes()
+			page.Delta.Puts = append(page.Delta.Puts, Put{Registration: Registration{Record: encoded}, IsLive: after.Weight > 0})
+			length += len(encoded)
+		}
+	}
+	return page
+}
+
+// JoinPages returns the delta for s that consists of pages. It is as untrusted as they are.
+func (s Shard) JoinPages(pages []*DeltaPage) (delta ShardDelta) {
+	isReplaced := map[byte]bool{}
+	for _, page := range pages {
+		delta.Puts = append(delta.Puts, page.Delta.Puts...)
+		delta.Deletes = append(delta.Deletes, page.Delta.Deletes...)
+		for _, bucket := range page.ReplacedBuckets {
+			isReplaced[bucket] = true
+		}
+	}
+	for i := range delta.Puts {
+		delta.Puts[i].Registration.Ticket = nil // not covered by the root, so a server could fill it with anything
+	}
+	if len(isReplaced) > 0 {
+		for leaf := range s.All() {
+			if isReplaced[getBucket(leaf.Key)] {
+				delta.Deletes = append(delta.Deletes, leaf.Key) // a put of the same position takes precedence
+			}
+		}
+	}
+	return delta
+}

@@ -1,0 +1,123 @@
+package wire
+
+import (
+	"net/netip"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+// Limits on read messages.
+const (
+	// MaxRankCount bounds the ranks of one FetchRanksRequest, over all of its shards.
+	MaxRankCount = 112
+	// MaxContactCohortCount is the largest cohort count for which servers send contacts.
+	MaxContactCohortCount = 32
+	// ContactsPerCohort is the number of addresses per cohort in PinResponse.Contacts.
+	ContactsPerCohort = 4
+)
+
+// PinRequest asks for the server's best snapshot of a topic, and for whatever the client lacks to
+// verify it. It reveals neither ranks nor a seed.
+type PinRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Topic record.TopicID
+	// KnownRoot is the index root of a snapshot that the client holds, and KnownTimestamp the
+	// timestamp of its checkpoint. The server does not send that snapshot again.
+	KnownRoot      merkle.Hash
+	KnownTimestamp int64
+	// KnownGeneration is the generation of the client's latest header.
+	KnownGeneration uint64
+	// KnownEpochs lists the epochs for which the client holds the root cohort's descriptor.
+	KnownEpochs []uint64
+	// IncludeDescriptor is set on one of several raced requests, because descriptors are large.
+	IncludeDescriptor bool
+	// ContactEpoch is the epoch for which the client knows members of every cohort.
+	ContactEpoch uint64
+	// Weight is the number of servers that the client chose from, divided by the number that it
+	// asked. Its sum at any one server estimates the topic's lookups in the whole network.
+	Weight uint16
+	// Padding lets a client without an address token receive a larger response.
+	Padding []byte
+}
+
+// PinResponse holds a snapshot or, if Proof is nil, only a referral. Proof, Headers and Descriptor
+// are verifiable. The other fields are hints, which can affect latency but not results.
+type PinResponse struct {
+	_       struct{} `cbor:",toarray"`
+	Proof   *snapshot.IndexProof
+	Headers []epoch.SignedHeader
+	// Descriptor describes the topic's root cohort in DescriptorGeneration.
+	Descriptor           []byte
+	DescriptorGeneration uint64
+	// ServesRecords is set if the server holds every shard of Proof and has bandwidth to spare.
+	ServesRecords bool
+	// ReplicaCount is the number of peers of the replica pool that follow the topic.
+	ReplicaCount uint16
+	// Contacts holds a few members of each cohort of ContactEpoch, by cohort index.
+	Contacts     [][]netip.AddrPort
+	ContactEpoch uint64
+}
+
+// ShardRanks selects records from the version of a shard that has Root. Ranks are strictly ascending.
+type ShardRanks struct {
+	_      struct{} `cbor:",toarray"`
+	Prefix epoch.Prefix
+	Root   merkle.Hash
+	Ranks  []uint32
+}
+
+// FetchRanksRequest asks for the records at given ranks of one or more shards of Topic.
+type FetchRanksRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Topic  record.TopicID
+	Shards []ShardRanks
+	// Proof, if set, is the pinned snapshot. It lets a replica load a version that it missed.
+	Proof *snapshot.IndexProof
+	// Padding lets a client without an address token receive a larger response.
+	Padding []byte
+}
+
+// FetchRanksResponse holds one proof per requested shard, in the same order.
+type FetchRanksResponse struct {
+	_      struct{} `cbor:",toarray"`
+	Proofs []snapshot.RankProof
+}
+
+// FetchKeyRequest asks what the version of Shard that has Root holds at Position.
+type FetchKeyRequest struct {
+	_        struct{} `cbor:",toarray"`
+	Shard    epoch.ShardID
+	Root     merkle.Hash
+	Position merkle.Key
+}
+
+// FetchShardDeltaRequest asks for one page of the changes that lead to the version of Shard that has Root.
+type FetchShardDeltaRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Shard epoch.ShardID
+	Root  merkle.Hash
+	// BaseRoot is the root of the client's version; the zero hash asks for the whole shard.
+	BaseRoot merkle.Hash
+	// Fingerprints, if set, describes the client's version instead of BaseRoot.
+	Fingerprints *snapshot.Fingerprints
+	// Start is the Next field of the previous page, or zero.
+	Start merkle.Key
+}
+
+// FetchShardDeltaResponse holds one page. Page is nil if the server does not hold BaseRoot; the
+// client then sends fingerprints.
+type FetchShardDeltaResponse struct {
+	_    struct{} `cbor:",toarray"`
+	Page *snapshot.DeltaPage
+}
+
+// Read methods, which members and replicas answer alike.
+var (
+	Pin             = Method[PinRequest, PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10}
+	FetchRanks      = Method[FetchRanksRequest, FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10}
+	FetchKey        = Method[FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128}
+	FetchShardDelta = Method[FetchShardDeltaRequest, FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10}
+)
