@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/transport"
@@ -26,6 +29,13 @@ type Liar struct {
 
 	randomMutex sync.Mutex
 	random      *rand.Rand
+
+	cohorts        cache[epoch.CohortID, *cohortInfo]
+	forgeries      cache[merkle.Hash, func() *forgery]
+	oldBaseRoots   cache[epoch.CohortID, merkle.Hash]
+	recordedFrames cache[string, []byte]
+	// certifiedForgery is the latest forged proposal that obtained a certificate.
+	certifiedForgery atomic.Pointer[forgery]
 }
 
 // NewLiar returns the interceptor for the peer with the given keys. Its random choices derive from
@@ -47,6 +57,48 @@ func queryOwnPeer[Request, Response any](l *Liar, method wire.Method[Request, Re
 	frame := (*handler)(context.Background(), netip.AddrPort{}, method.EncodeRequest(l.coalition.encoder, request))
 	response, _ := method.DecodeResponse(frame)
 	return response
+}
+
+// findHeader returns the header of generation from the honest peer's resolver, or nil.
+func (l *Liar) findHeader(generation uint64) *epoch.Header {
+	response := queryOwnPeer(l, wire.Resolve, &wire.ResolveRequest{KnownGeneration: math.MaxUint32, Generation: generation})
+	if response == nil || len(response.Headers) == 0 {
+		return nil
+	}
+	return &response.Headers[0].Header
+}
+
+// cohortInfo is a cohort with the header of its generation.
+type cohortInfo struct {
+	*epoch.Cohort
+	header *epoch.Header
+}
+
+// findCohort returns the cohort with id from the honest peer's resolver, or nil.
+func (l *Liar) findCohort(id epoch.CohortID) *cohortInfo {
+	if info, found := l.cohorts.load(l.now(), id); found {
+		return info
+	}
+	header := l.findHeader(id.Generation)
+	if header == nil || id.Index < 0 || id.Index >= len(header.Descriptors) {
+		return nil
+	}
+	response := queryOwnPeer(l, wire.Resolve, &wire.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &header.Descriptors[id.Index]})
+	if response == nil {
+		return nil
+	}
+	cohort, err := header.VerifyDescriptor(id.Index, response.Descriptor)
+	if err != nil {
+		return nil
+	}
+	info, _ := l.cohorts.loadOrStore(l.now(), id, &cohortInfo{cohort, header}, rotationInterval.Milliseconds())
+	return info
+}
+
+// isProposer reports whether address holds a coordinator or reserve seat.
+func (c *cohortInfo) isProposer(address netip.AddrPort) bool {
+	proposers := c.Members[:min(len(c.Members), epoch.ProposerCount)]
+	return slices.ContainsFunc(proposers, func(member epoch.Member) bool { return member.Address == address })
 }
 
 // drawInt returns a uniform integer in [0, limit).

@@ -1,8 +1,76 @@
 package adversary
 
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/wire"
+)
+
 // buildRules returns the definition of each behavior.
 func buildRules() map[Behavior][]rule {
+	rules := map[Behavior][]rule{
+		Silent:  editOutgoingFrames(dropFrame),
+		Delay:   editOutgoingFrames(delayFrame),
+		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints)),
+	}
+	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildBootstrapRules()} {
+		for behavior, list := range roleRules {
+			rules[behavior] = append(rules[behavior], list...)
+		}
+	}
+	return rules
+}
+
+// buildSeatRules returns what liars do as members and coordinators.
+func buildSeatRules() map[Behavior][]rule {
+	collude := rule{OutgoingResponse, (*Liar).voteForAccomplice}
 	return map[Behavior][]rule{
-		Silent: {{IncomingRequest, dropServiceRequest}, {OutgoingRequest, dropSeatRequest}},
+		SelectiveAbort: {
+			newRule(OutgoingResponse, wire.Seat, (*Liar).withholdVoteFromRival),
+			newRule(OutgoingRequest, wire.Seat, (*Liar).abortRound),
+		},
+		InflateCounts:     append(distortReports(inflateCount), collude),
+		DeflateCounts:     append(distortReports(deflateCount), collude),
+		HideRivals:        append(censorWrites((*Liar).isRival), collude),
+		IgnoreWithdrawals: append(censorWrites(isWithdrawal), collude),
+		DiscardWrites: {
+			newRule(IncomingRequest, wire.Seat, (*Liar).voteBlindly),
+			newRule(IncomingRequest, wire.Seat, (*Liar).denyState),
+			newRule(IncomingRequest, wire.Submit, (*Liar).acknowledgeWithoutStoring),
+			newRule(IncomingResponse, wire.Seat, func(_ *Liar, c *seatCall) verdict { return dropIf(len(c.response.Missing) > 0) }),
+		},
+		StaleReplay: {
+			newRule(IncomingRequest, wire.Seat, (*Liar).denyState),
+			replayFrames(OutgoingRequest, wire.Seat, getOneWayKey),
+			replayFrames(OutgoingResponse, wire.Seat, getCallKey),
+			replayFrames(OutgoingResponse, wire.Submit, func(*wire.SubmitRequest) any { return "any provider" }),
+		},
+		ForgeRecords: append(replaceProposals(insertForgedRecord),
+			newRule(OutgoingRequest, wire.Seat, (*Liar).forgeGossip),
+			newRule(OutgoingResponse, wire.Seat, (*Liar).demandForgedRecord),
+			editTransfers(forgeDelta), collude),
+		ExpiredRecords: append(replaceProposals(reviveExpiredRecords), editTransfers(reviveDelta), collude),
+		Equivocate:     append(precedeProposals(varyClaims), collude),
+		WithholdCertificates: {
+			newRule(OutgoingRequest, wire.Seat, (*Liar).withholdDecision),
+			newRule(OutgoingResponse, wire.Seat, stripCertificates),
+			newRule(OutgoingResponse, wire.Submit, stripReceipt),
+		},
+		StaleManifest: {newRule(IncomingRequest, wire.Seat, (*Liar).ignoreReport)},
+		Misroute: {
+			newRule(IncomingRequest, wire.Seat, misrouteHandover),
+			newRule(IncomingRequest, wire.Submit, redirectProvider),
+		},
+		InvalidVotes: {newRule(OutgoingResponse, wire.Seat, (*Liar).signWrongMessage)},
+	}
+}
+
+// buildBootstrapRules returns what liars do as sources of headers, descriptors and time.
+func buildBootstrapRules() map[Behavior][]rule {
+	backdate := newRule(OutgoingResponse, wire.GetTimestamp, (*Liar).backdateTimestamp)
+	return map[Behavior][]rule{
+		StaleReplay:    {backdate, newRule(OutgoingResponse, wire.Resolve, withholdLatestHeader)},
+		ExpiredRecords: {backdate},
+		Misroute:       {newRule(OutgoingResponse, wire.Resolve, (*Liar).misrouteResolution)},
 	}
 }
