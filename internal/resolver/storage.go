@@ -106,11 +106,14 @@ func (r *Resolver) loadDescriptors() error {
 			continue
 		}
 		r.seated.Store(true) // keeps the files until the peer has looked for its seats
-		encoded, loadErr := r.config.FS.ReadFile(filepath.Join(r.config.Directory, name))
+		path := filepath.Join(r.config.Directory, name)
+		encoded, loadErr := r.config.FS.ReadFile(path)
 		if loadErr == nil {
 			loadErr = r.addListedDescriptor(encoded)
 		}
-		err = errors.Join(err, loadErr)
+		if loadErr != nil {
+			err = errors.Join(err, loadErr, r.config.FS.Remove(path))
+		}
 	}
 	return err
 }
