@@ -9,11 +9,8 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// Intervals between a restarted seat's rounds of status queries, and between its downloads.
-const (
-	statusQueryInterval = 1_500
-	catchUpPullInterval = 400
-)
+// statusQueryInterval spaces a restarted seat's rounds of status queries.
+const statusQueryInterval = 1_500
 
 // catchUp restores the obligations of a restarted seat, which cannot tell a current disk from an
 // old one. Every certificate has an honest signer in any quorum, so the seat merges the durable
@@ -24,6 +21,8 @@ type catchUp struct {
 	startsAt  int64
 	queriedAt int64
 	pulledAt  int64
+	// pullInterval grows with each download, so that slow ones are not duplicated many times.
+	pullInterval int64
 	// statuses holds, by seat, the verified statuses whose state is not merged yet.
 	statuses []*wire.SeatStatus
 	merged   certificate.Bitmap
@@ -31,9 +30,10 @@ type catchUp struct {
 
 func newCatchUp(processStartedAt int64, seatCount int, random *rand.ChaCha8) *catchUp {
 	c := &catchUp{
-		startsAt: processStartedAt + votingWindow,
-		statuses: make([]*wire.SeatStatus, seatCount),
-		merged:   certificate.NewBitmap(seatCount),
+		startsAt:     processStartedAt + votingWindow,
+		pullInterval: pullInterval / 3,
+		statuses:     make([]*wire.SeatStatus, seatCount),
+		merged:       certificate.NewBitmap(seatCount),
 	}
 	_, _ = random.Read(c.nonce[:]) // never fails
 	return c
@@ -58,7 +58,8 @@ func (s *Seat) tickCatchUp() {
 		s.catchUp = nil
 		return
 	}
-	if len(unmergedSeats) > 0 && s.fireTimer(&c.pulledAt, catchUpPullInterval) {
+	if len(unmergedSeats) > 0 && s.fireTimer(&c.pulledAt, c.pullInterval) {
+		c.pullInterval = min(c.pullInterval+pullInterval, statusQueryInterval)
 		// A random seat's root is probably one that many seats share.
 		seat := unmergedSeats[s.random.IntN(len(unmergedSeats))]
 		s.fetchVersion(seat, c.statuses[seat].Root)

@@ -82,8 +82,11 @@ func (s *Seat) tickImport() {
 
 func (s *Seat) getPollInterval(src *source) int64 {
 	switch {
-	case len(src.bases) == 0 || !s.isAwaitingSeals():
+	case !s.isAwaitingSeals():
 		return slowPollInterval
+	case len(src.bases) == 0:
+		// A full download can take seconds, so it is hedged only as fast as the lead time requires.
+		return min(max((s.config.Header.ActivatesAt-s.now)/4, slowPollInterval/2), prefetchInterval)
 	case s.isDue(s.config.Header.ActivatesAt + fastPollInterval):
 		return fastPollInterval
 	default:

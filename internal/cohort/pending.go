@@ -16,7 +16,8 @@ const (
 	// maxPendingCount bounds the registrations that wait for a checkpoint.
 	maxPendingCount = 8192
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
-	maxProposedCount = 256
+	// That many typical registrations fit the transport's limit for a datagram message.
+	maxProposedCount = 144
 	// Submissions are forwarded to the coordinators in batches.
 	gossipInterval    = 100
 	gossipBatchLength = 16

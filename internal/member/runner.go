@@ -12,6 +12,7 @@ import (
 
 	"example.com/cohortnet/internal/cohort"
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -117,9 +118,11 @@ func (r *seatRunner) transmit(message *cohort.Message) {
 		return
 	}
 	call := wire.Seat.Prepare(client, message.Request)
+	hasSmallResponse := message.Request.Version == nil && message.Request.Handover == nil
+	ctx := transport.WithCallOptions(r.service.ctx, transport.CallOptions{SmallResponse: hasSmallResponse})
 	for index, recipient := range message.Recipients {
 		r.service.startTask(func() {
-			ctx, cancel := context.WithTimeout(r.service.ctx, time.Duration(message.Timeout)*time.Millisecond)
+			ctx, cancel := context.WithTimeout(ctx, time.Duration(message.Timeout)*time.Millisecond)
 			defer cancel()
 			response, err := call(ctx, recipient)
 			if err != nil {

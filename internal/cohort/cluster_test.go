@@ -1,0 +1,160 @@
+package cohort
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fixture"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	testSeatCount = 10 // quorum 7, fence 6
+	testLease     = 300_000
+)
+
+var testTopic = record.TopicID{7}
+
+// cluster connects seats by a lossless network without delay. Package simulation adds random faults.
+type cluster struct {
+	t          *testing.T
+	now        int64
+	parameters epoch.Parameters
+	directory  *fixture.Directory
+	seats      []*Seat
+	isOffline  map[*Seat]bool
+}
+
+func newCluster(t *testing.T, seatCount int) (*cluster, []*Seat) {
+	c := &cluster{t: t, now: 1_800_000_000_000, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), isOffline: map[*Seat]bool{}}
+	seats := c.addGeneration(seatCount, nil)
+	c.runFor(5_000)
+	return c, seats
+}
+
+// addGeneration starts a generation with one cohort, which activates after 4 s.
+func (c *cluster) addGeneration(seatCount int, splits []epoch.ShardID) (seats []*Seat) {
+	peers := fixture.NewPeers(seatCount)
+	header := c.directory.AddGeneration(c.now+4_000, c.now+c.parameters.HeaderLifetime, splits, peers)
+	for _, seat := range c.seats {
+		seat.ObserveHeader(c.now, header)
+	}
+	for index, peer := range peers {
+		seats = append(seats, NewSeat(c.now, Config{
+			Parameters:  &c.parameters,
+			Header:      header,
+			Cohort:      c.directory.FindCohort(epoch.CohortID{Generation: header.Generation}),
+			SeatIndex:   index,
+			IdentityKey: peer.IdentityKey,
+			SeatKey:     peer.SeatKey,
+			Directory:   c.directory,
+			RandomSeed:  [32]byte{byte(index)},
+			State:       NewDurableState(header, c.directory.FindHeader(header.Generation-1), 0),
+		}))
+	}
+	c.seats = append(c.seats, seats...)
+	return seats
+}
+
+func (c *cluster) restartSeat(seat *Seat, disk DurableState) *Seat {
+	config := seat.config
+	config.State, config.ProcessStartedAt = disk, c.now
+	restarted := NewSeat(c.now, config)
+	c.seats[slices.Index(c.seats, seat)] = restarted
+	return restarted
+}
+
+func (c *cluster) setOffline(seats []*Seat, isOffline bool) {
+	for _, seat := range seats {
+		c.isOffline[seat] = isOffline
+	}
+}
+
+func (c *cluster) runFor(duration int64) {
+	for end := c.now + duration; c.now < end; c.now += 50 {
+		for _, seat := range c.seats {
+			if !c.isOffline[seat] {
+				seat.Tick(c.now)
+				c.deliverMessages(seat)
+			}
+		}
+	}
+}
+
+func (c *cluster) deliverMessages(sender *Seat) {
+	for _, message := range sender.TakeMessages() {
+		for _, seat := range c.seats {
+			index := slices.Index(message.Recipients, seat.config.Cohort.Members[seat.config.SeatIndex].Address)
+			if index < 0 || seat.id != message.Request.Cohort || c.isOffline[seat] {
+				continue
+			}
+			response, err := seat.HandleRequest(c.now, message.Request)
+			if err == nil && message.Timeout > 0 {
+				err = sender.HandleResponse(c.now, message, index, response)
+			}
+			if err != nil {
+				c.t.Fatalf("an honest seat rejected another's message: %v", err)
+			}
+		}
+	}
+}
+
+func (c *cluster) submit(seat *Seat, provider int, lease int64) snapshot.Entry {
+	c.t.Helper()
+	entry := c.directory.NewEntry(provider, testTopic, c.now, lease)
+	if err := seat.Submit(c.now, entry.Registration()); err != nil {
+		c.t.Fatal(err)
+	}
+	return entry
+}
+
+func (c *cluster) verifyReceipt(seat *Seat, entry snapshot.Entry) error {
+	receipt := seat.View().FindReceipt(entry)
+	if receipt == nil {
+		return wire.ErrUnavailable
+	}
+	_, err := receipt.Verify(seat.config.Header, seat.config.Cohort)
+	return err
+}
+
+func (c *cluster) save(seat *Seat, provider int, lease int64) snapshot.Entry {
+	c.t.Helper()
+	entry := c.submit(seat, provider, lease)
+	c.runFor(4_000)
+	if err := c.verifyReceipt(seat, entry); err != nil {
+		c.t.Fatalf("provider=%d is not saved: %v", provider, err)
+	}
+	return entry
+}
+
+// assertTopic checks the verified population and completeness that seat serves.
+func (c *cluster) assertTopic(seat *Seat, expectedCount uint32, expectComplete bool) {
+	c.t.Helper()
+	proof := seat.View().GetIndexProof(testTopic, c.now)
+	if proof == nil {
+		c.t.Fatal("seat serves no proof")
+	}
+	if err := proof.Verify(seat.config.Header, seat.config.Cohort, epoch.GetRootShard(testTopic)); err != nil {
+		c.t.Fatal(err)
+	}
+	var count uint32
+	for _, entry := range proof.ListEntries() {
+		count += entry.Count
+	}
+	if isComplete := snapshot.RateEntries(proof.ListEntries(), c.now).UsableFraction == 1; count != expectedCount || isComplete != expectComplete {
+		c.t.Fatalf("count=%d, isComplete=%t; expected %d, %t", count, isComplete, expectedCount, expectComplete)
+	}
+}
+
+// propose sends voter a validly signed proposal of exactly entries, after modify has changed it.
+func (c *cluster) propose(proposer, voter *Seat, modify func(*snapshot.Checkpoint), entries ...snapshot.Entry) (*wire.SeatResponse, error) {
+	proposal := &wire.Proposal{Proposer: proposer.config.SeatIndex, Checkpoint: proposer.describeCheckpoint(c.now), Registrations: encodeEntries(entries)}
+	state := proposer.buildState(snapshot.State{}, entries, nil, &proposal.Checkpoint)
+	proposal.Checkpoint.Root, proposal.Checkpoint.RecordCount = state.indexed.Root(), state.records.RecordCount()
+	modify(&proposal.Checkpoint)
+	proposal.Signature = proposer.signDigest(proposal.ComputeDigest(c.directory.Network))
+	return voter.HandleRequest(c.now, &wire.SeatRequest{Cohort: voter.id, Proposal: proposal})
+}

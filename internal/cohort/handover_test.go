@@ -1,0 +1,75 @@
+package cohort
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+func TestSplitAndMergeKeepRecords(t *testing.T) {
+	c, first := newCluster(t, testSeatCount)
+	for provider := range 40 {
+		c.submit(first[provider%testSeatCount], provider, testLease)
+	}
+	split := c.addGeneration(testSeatCount, []epoch.ShardID{epoch.GetRootShard(testTopic)})
+	c.runFor(9_000)
+	c.assertTopic(split[0], 40, true)
+	if entries := split[0].View().GetIndexProof(testTopic, c.now).ListEntries(); len(entries) != 4 {
+		t.Fatalf("shardCount=%d, expected 4", len(entries))
+	}
+	if response, _ := c.propose(first[0], first[1], func(p *snapshot.Checkpoint) { p.Sealed = false }); response.Vote != nil || response.Missing != nil {
+		t.Fatal("sealed seat considered an unsealed checkpoint")
+	}
+
+	merged := c.addGeneration(testSeatCount, nil)
+	c.runFor(5_000)
+	c.assertTopic(merged[0], 40, true)
+	c.runFor(versionRetention + 2*retirementPollInterval)
+	if !first[0].IsRetired() || !split[0].IsRetired() || merged[0].IsRetired() {
+		t.Fatal("expected exactly the sealed seats to retire")
+	}
+}
+
+func TestSuccessorOfStalledCohort(t *testing.T) {
+	c, first := newCluster(t, testSeatCount)
+	c.save(first[0], 0, testLease)
+	c.setOffline(first[5:], true)
+	second := c.addGeneration(testSeatCount, nil)
+	entry := c.submit(second[0], 1, testLease)
+	c.runFor(30_000)
+	c.assertTopic(second[0], 2, false)
+	if err := c.verifyReceipt(second[0], entry); !errors.Is(err, snapshot.ErrProvisional) {
+		t.Fatalf("before the fence: error=%v, expected ErrProvisional", err)
+	}
+
+	c.setOffline(first[5:6], false)
+	c.runFor(20_000)
+	c.assertTopic(second[0], 2, false)
+	if err := c.verifyReceipt(second[0], entry); err != nil {
+		t.Fatalf("after the fence: %v", err)
+	}
+
+	third := c.addGeneration(testSeatCount, nil)
+	c.runFor(30_000)
+	c.assertTopic(third[0], 2, false)
+	if first[0].IsRetired() {
+		t.Fatal("seat retired while a successor lacks its seal")
+	}
+
+	c.setOffline(first, false)
+	c.runFor(8_000)
+	c.assertTopic(third[0], 2, true)
+}
+
+func TestFencedGapEndsAfterLongestLease(t *testing.T) {
+	c, first := newCluster(t, testSeatCount)
+	c.parameters.MaxLease = c.parameters.MinLease
+	c.setOffline(first[6:], true)
+	second := c.addGeneration(testSeatCount, nil)
+	c.runFor(c.parameters.MaxLease)
+	c.assertTopic(second[0], 0, false)
+	c.runFor(20_000)
+	c.assertTopic(second[0], 0, true)
+}
