@@ -30,6 +30,11 @@ type Coalition struct {
 	encoder    *wire.Client
 	strategies map[Behavior]*strategy
 	behaviors  atomic.Pointer[[]Behavior]
+
+	// certifiedForgery is the latest forged proposal that obtained a certificate.
+	certifiedForgery atomic.Pointer[forgery]
+	// fetchedRecordCount and fetchedRivalCount estimate the attacker's share of the population.
+	fetchedRecordCount, fetchedRivalCount atomic.Uint64
 }
 
 // strategy implements one behavior.

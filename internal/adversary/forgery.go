@@ -99,7 +99,7 @@ func (l *Liar) collectVote(c *seatCall) verdict {
 		return unchanged
 	}
 	if f.addAnswer(c.Remote, c.response.Vote) {
-		l.certifiedForgery.Store(f)
+		l.coalition.certifiedForgery.Store(f)
 		c.FollowUps = l.buildDecisions(f)
 	}
 	c.response = &wire.SeatResponse{}

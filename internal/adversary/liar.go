@@ -15,6 +15,7 @@ import (
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
@@ -34,8 +35,7 @@ type Liar struct {
 	forgeries      cache[merkle.Hash, func() *forgery]
 	oldBaseRoots   cache[epoch.CohortID, merkle.Hash]
 	recordedFrames cache[string, []byte]
-	// certifiedForgery is the latest forged proposal that obtained a certificate.
-	certifiedForgery atomic.Pointer[forgery]
+	oldSnapshots   cache[record.TopicID, *snapshot.IndexProof]
 }
 
 // NewLiar returns the interceptor for the peer with the given keys. Its random choices derive from

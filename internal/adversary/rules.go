@@ -13,7 +13,7 @@ func buildRules() map[Behavior][]rule {
 		Delay:   editOutgoingFrames(delayFrame),
 		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints)),
 	}
-	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildBootstrapRules()} {
+	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildServerRules(), buildBootstrapRules()} {
 		for behavior, list := range roleRules {
 			rules[behavior] = append(rules[behavior], list...)
 		}
@@ -62,6 +62,25 @@ func buildSeatRules() map[Behavior][]rule {
 			newRule(IncomingRequest, wire.Submit, redirectProvider),
 		},
 		InvalidVotes: {newRule(OutgoingResponse, wire.Seat, (*Liar).signWrongMessage)},
+	}
+}
+
+// buildServerRules returns what liars do when they answer reads, as members or as replicas.
+func buildServerRules() map[Behavior][]rule {
+	solicit := newRule(OutgoingResponse, wire.Pin, solicitFetches)
+	pinOldest := newRule(OutgoingResponse, wire.Pin, (*Liar).pinOldestFreshSnapshot)
+	return map[Behavior][]rule{
+		SelectiveAbort:    {solicit, newRule(OutgoingResponse, wire.FetchRanks, (*Liar).abortUnfavorableFetch)},
+		InflateCounts:     {distortPins(inflateCount)},
+		DeflateCounts:     {distortPins(deflateCount)},
+		HideRivals:        append(censorReads((*Liar).isRival), solicit, replaceFetchedRecords((*Liar).replaceRival)),
+		IgnoreWithdrawals: append(censorReads(isWithdrawal), pinOldest),
+		StaleReplay:       {replayFrames(OutgoingResponse, wire.Pin, func(request *wire.PinRequest) any { return request.Topic })},
+		ForgeRecords:      {solicit, replaceFetchedRecords((*Liar).forgeFirstRecord), editDeltaPages(forgeDelta)},
+		ExpiredRecords:    {solicit, replaceFetchedRecords((*Liar).expireFirstRecord), editDeltaPages(reviveDelta)},
+		Equivocate:        {newRule(OutgoingResponse, wire.Pin, (*Liar).pinForgery)},
+		StaleManifest:     {pinOldest},
+		Misroute:          {solicit, newRule(OutgoingResponse, wire.Pin, (*Liar).misroutePin), newRule(IncomingRequest, wire.FetchRanks, chooseOwnRanks)},
 	}
 }
 
