@@ -55,6 +55,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	addRowf("registrations", "%d saved, %d unsaved, %s", r.Registrations.SavedCount, r.Registrations.UnsavedCount, r.Registrations.LatencyMillis)
 	addRowf("cost", "%.2f CPU ms per lookup, busiest peer %.2f Mbit/s", r.CPUMillisPerLookup, r.MaxPeerEgressMbitPerSecond)
+	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
+		addRowf("  processes", "%q: %.2f cores, %.0f MiB", role, r.Roles[role].CPUCores, r.Roles[role].MemoryMiB)
+	}
 	addRowf("providers", "%.2f%% attackers (population %.2f%%), %.2f%% offline",
 		100*r.AttackerShare.Sample, 100*r.AttackerShare.Population, 100*r.OfflineFraction)
 	addRowf("captures", "%.0f of %d samples (expected %.1f, z-score %.1f)",

@@ -36,6 +36,7 @@ type Report struct {
 	AttackerShare              AttackerShare `json:"attacker_share"`
 
 	Registrations RegistrationFigures      `json:"registrations"`
+	Roles         map[string]UsageFigures  `json:"roles"`
 	PeerCost      PeerCost                 `json:"peer_cost"`
 	Fairness      Fairness                 `json:"fairness"`
 	Streams       map[string]LookupFigures `json:"streams"`
@@ -80,9 +81,8 @@ type FaultFigures struct {
 type WindowFigures struct {
 	StartSeconds float64 `json:"start_seconds"`
 	LookupFigures
-	CPUCores                   float64                  `json:"cpu_cores"`
-	MemoryMiB                  float64                  `json:"memory_mib"`
-	DiskMiB                    float64                  `json:"disk_mib"`
+	UsageFigures
+	Roles                      map[string]UsageFigures  `json:"roles"`
 	MaxPeerEgressMbitPerSecond float64                  `json:"max_peer_egress_mbit_s"`
 	Streams                    map[string]LookupFigures `json:"streams"`
 }
@@ -132,20 +132,23 @@ func (t *Truth) addWindowFigures(tally *Tally, report *Report) {
 		union.merge(window)
 	}
 	total := t.computeWindowFigures(&union, t.run.Start, t.run.End)
-	report.LookupFigures, report.Streams = total.LookupFigures, total.Streams
-	report.CPUMillisPerLookup = divide(1000*union.CPUSeconds, total.CompleteCount)
+	report.LookupFigures, report.Streams, report.Roles = total.LookupFigures, total.Streams, total.Roles
+	report.CPUMillisPerLookup = divide(1000*total.CPUCores*report.DurationSeconds, total.CompleteCount)
 }
 
 func (t *Truth) computeWindowFigures(window *WindowTally, start, end history.Time) WindowFigures {
 	duration := end.Sub(start)
 	figures := WindowFigures{
 		StartSeconds:               t.getOffset(start),
-		CPUCores:                   window.CPUSeconds / duration.Seconds(),
-		MemoryMiB:                  window.MemoryBytes / bytesPerMebibyte,
-		DiskMiB:                    window.DiskBytes / bytesPerMebibyte,
 		MaxPeerEgressMbitPerSecond: window.MaxPeerSentBytes / bytesPerMegabit / duration.Seconds(),
 		Streams:                    map[string]LookupFigures{},
+		Roles:                      map[string]UsageFigures{},
 	}
+	var allRoles Usage
+	for role, usage := range window.Roles {
+		figures.Roles[role], allRoles = usage.computeFigures(duration), allRoles.add(usage)
+	}
+	figures.UsageFigures = allRoles.computeFigures(duration)
 	var allStreams Outcomes
 	for name, outcomes := range window.Streams {
 		figures.Streams[name] = outcomes.computeFigures(duration)

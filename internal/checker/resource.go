@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"example.com/cohortnet/internal/history"
@@ -19,6 +20,29 @@ const (
 	bytesPerMebibyte = 1 << 20
 	bytesPerMegabit  = 1e6 / 8
 )
+
+// Usage is the resource usage of some processes, integrated over time.
+type Usage struct {
+	CPUSeconds        float64 `json:"cpu"`
+	MemoryByteSeconds float64 `json:"memory"`
+	DiskByteSeconds   float64 `json:"disk"`
+}
+
+// UsageFigures is the mean resource usage of some processes, summed over them.
+type UsageFigures struct {
+	CPUCores  float64 `json:"cpu_cores"`
+	MemoryMiB float64 `json:"memory_mib"`
+	DiskMiB   float64 `json:"disk_mib"`
+}
+
+func (u Usage) add(other Usage) Usage {
+	return Usage{u.CPUSeconds + other.CPUSeconds, u.MemoryByteSeconds + other.MemoryByteSeconds, u.DiskByteSeconds + other.DiskByteSeconds}
+}
+
+func (u Usage) computeFigures(duration time.Duration) UsageFigures {
+	seconds := duration.Seconds()
+	return UsageFigures{u.CPUSeconds / seconds, u.MemoryByteSeconds / seconds / bytesPerMebibyte, u.DiskByteSeconds / seconds / bytesPerMebibyte}
+}
 
 // PeerTally is the cost of one peer in the measured interval. CPU and memory
 // are those of its process, divided equally among that process's peers.
@@ -91,7 +115,8 @@ func (s *counterSeries) findPeakRate(start, end history.Time) (peak float64) {
 }
 
 func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*history.Resource) {
-	for _, samples := range samplesByProcess {
+	for processName, samples := range samplesByProcess {
+		role, _, _ := strings.Cut(processName, "-")
 		slices.SortFunc(samples, func(a, b *history.Resource) int { return cmp.Compare(a.Time, b.Time) })
 		var cpu, seekerBytes counterSeries
 		for _, sample := range samples {
@@ -101,14 +126,15 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 		for index := range t.countWindows() {
 			start, end := t.getWindowBounds(index)
 			window := getOrCreate(tally.Windows, index)
-			window.CPUSeconds += cpu.computeIncrease(start, end)
+			usage := Usage{CPUSeconds: cpu.computeIncrease(start, end)}
 			window.SeekerBytes += math.Round(seekerBytes.computeIncrease(start, end))
 			// A process counts towards memory and disk if it ran at the window's midpoint.
 			next := sort.Search(len(samples), func(index int) bool { return samples[index].Time > (start+end)/2 })
 			if 0 < next && next < len(samples) {
-				window.MemoryBytes += float64(samples[next].MemoryBytes)
-				window.DiskBytes += float64(samples[next].DiskBytes)
+				usage.MemoryByteSeconds = float64(samples[next].MemoryBytes) * end.Sub(start).Seconds()
+				usage.DiskByteSeconds = float64(samples[next].DiskBytes) * end.Sub(start).Seconds()
 			}
+			window.addUsage(role, usage)
 		}
 		t.tallyPeers(tally, samples, cpu.computeIncrease(t.run.Start, t.run.End))
 	}

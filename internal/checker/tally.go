@@ -33,13 +33,12 @@ type Tally struct {
 	Peers       map[int]*PeerTally     `json:"peers"`
 }
 
-// WindowTally accumulates one time window. The resource fields are sums over processes.
+// WindowTally accumulates one time window.
 type WindowTally struct {
-	Streams     map[string]*Outcomes `json:"streams"`
-	CPUSeconds  float64              `json:"cpu_seconds"`
-	SeekerBytes float64              `json:"seeker_bytes"`
-	MemoryBytes float64              `json:"memory_bytes"`
-	DiskBytes   float64              `json:"disk_bytes"`
+	Streams map[string]*Outcomes `json:"streams"`
+	// Roles holds the usage of the processes whose names start with the key and a hyphen.
+	Roles       map[string]Usage `json:"roles"`
+	SeekerBytes float64          `json:"seeker_bytes"`
 	// MaxPeerSentBytes is the egress of the busiest peer.
 	MaxPeerSentBytes float64 `json:"max_peer_sent"`
 }
@@ -76,16 +75,23 @@ func (w *WindowTally) getStream(name string) *Outcomes {
 	return getOrCreate(w.Streams, name)
 }
 
+func (w *WindowTally) addUsage(role string, usage Usage) {
+	if w.Roles == nil {
+		w.Roles = map[string]Usage{}
+	}
+	w.Roles[role] = w.Roles[role].add(usage)
+}
+
 func (w *WindowTally) merge(other *WindowTally) {
 	for name, outcomes := range other.Streams {
 		if outcomes != nil {
 			w.getStream(name).merge(outcomes)
 		}
 	}
-	w.CPUSeconds += other.CPUSeconds
+	for role, usage := range other.Roles {
+		w.addUsage(role, usage)
+	}
 	w.SeekerBytes += other.SeekerBytes
-	w.MemoryBytes += other.MemoryBytes
-	w.DiskBytes += other.DiskBytes
 	w.MaxPeerSentBytes = max(w.MaxPeerSentBytes, other.MaxPeerSentBytes)
 }
 
