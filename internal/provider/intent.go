@@ -29,6 +29,8 @@ type Advertisement struct {
 	// Capacity is in units that the application defines.
 	Capacity uint64
 	Payload  []byte
+	// Endorsements let seekers filter on the issuers who vouch for this provider.
+	Endorsements []record.Endorsement
 	// Lease is the lifetime of each record. Zero selects the network's default.
 	Lease time.Duration
 }
@@ -81,6 +83,7 @@ func (i *intent) buildContent(genesis *epoch.Genesis, issuedAt int64, publicAddr
 	if a := i.Advertisement; a != nil {
 		content.ExpiresAt += a.Lease.Milliseconds()
 		content.Addresses, content.Tags, content.Capacity, content.Payload = a.Addresses, a.Tags, a.Capacity, a.Payload
+		content.Endorsements = a.Endorsements
 	}
 	if i.usesPublicAddress() {
 		content.Addresses = []string{formatMultiaddr(publicAddress)}
