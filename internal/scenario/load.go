@@ -37,15 +37,23 @@ func Parse(data []byte, overrides ...string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	scenario := newDefaultScenario()
+	scenario := New()
 	if err := decodeStrictly(data, scenario); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	scenario.fillDefaults()
-	if err := scenario.validate(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	if err := scenario.Finalize(); err != nil {
+		return nil, err
 	}
 	return scenario, nil
+}
+
+// Finalize fills in the remaining defaults and validates s. Its errors wrap ErrInvalid.
+func (s *Scenario) Finalize() error {
+	s.fillDefaults()
+	if err := s.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
 }
 
 func decodeStrictly(data []byte, value any) error {
@@ -61,7 +69,8 @@ func decodeStrictly(data []byte, value any) error {
 	return nil
 }
 
-func newDefaultScenario() *Scenario {
+// New returns a scenario with default values. Set its other fields, then call Finalize.
+func New() *Scenario {
 	const phase = Duration(10 * time.Second)
 	scenario := &Scenario{
 		Version: FormatVersion, Seed: 1, AuthorityCount: 4, RateScale: 1,

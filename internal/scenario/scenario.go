@@ -19,7 +19,7 @@ import (
 // FormatVersion is the version of the scenario format that this package reads.
 const FormatVersion = 1
 
-// Scenario describes a network, its workload and its faults. Use Load or Parse to obtain one.
+// Scenario describes a network, its workload and its faults.
 type Scenario struct {
 	Version     int    `json:"version"`
 	Name        string `json:"name"`

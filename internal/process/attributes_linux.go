@@ -1,0 +1,5 @@
+package process
+
+import "syscall"
+
+func newAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package process
+
+import "syscall"
+
+func newAttributes() *syscall.SysProcAttr { return nil }

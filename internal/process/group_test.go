@@ -1,0 +1,71 @@
+//go:build unix
+
+package process
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// TestMain lets the test binary act as a child.
+func TestMain(m *testing.M) {
+	switch os.Args[len(os.Args)-1] {
+	case "wait-for-parent":
+		<-WatchParent(context.Background(), os.Stdin).Done()
+	case "fail":
+		fmt.Fprintln(os.Stderr, "time=now level=INFO msg=started\ndisk is missing")
+		os.Exit(1)
+	default:
+		m.Run()
+	}
+}
+
+func startChild(t *testing.T, behavior string) (*Group, *Child) {
+	t.Helper()
+	group, err := NewGroup(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(group.Close)
+	child, err := group.Start(filepath.Join(t.TempDir(), "logs", "child.log"), nil, behavior)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return group, child
+}
+
+func TestCloseStopsPausedChildWithoutKillingIt(t *testing.T) {
+	group, child := startChild(t, "wait-for-parent")
+	if err := child.Pause(); err != nil {
+		t.Fatal(err)
+	}
+	group.Close()
+	if err := child.Wait(); err != nil {
+		t.Fatalf("Wait() = %v, expected exit code 0", err)
+	}
+}
+
+func TestWaitReportsKill(t *testing.T) {
+	_, child := startChild(t, "wait-for-parent")
+	child.Kill()
+	if err := child.Wait(); err == nil || !strings.Contains(err.Error(), "killed") {
+		t.Fatalf("Wait() = %v, expected the signal", err)
+	}
+}
+
+func TestWaitQuotesErrorFromLog(t *testing.T) {
+	_, child := startChild(t, "fail")
+	if err := child.Wait(); err == nil || !strings.HasSuffix(err.Error(), ": disk is missing") {
+		t.Fatalf("Wait() = %v, expected the child's error message", err)
+	}
+}
+
+func TestUsageIsPositive(t *testing.T) {
+	if cpuTime, memory := MeasureCPUTime(), MeasureMemory(); cpuTime <= 0 || memory < 1<<20 {
+		t.Fatalf("cpuTime=%v, memory=%d, expected a positive time and at least 1 MiB", cpuTime, memory)
+	}
+}
