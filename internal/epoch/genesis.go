@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/record"
@@ -21,20 +20,14 @@ const (
 	MaxAuthorityCount = 64
 )
 
-// Authority is one member of the directory.
-type Authority struct {
-	// Key signs headers and tickets.
-	Key record.PublicKey `json:"key"`
-	// Address is the UDP address at which peers reach the authority.
-	Address netip.AddrPort `json:"address"`
-}
-
 // Genesis is a network's root of trust. It is immutable after Finalize.
 type Genesis struct {
 	Version     int         `json:"version"`
 	Name        string      `json:"name"`
 	Authorities []Authority `json:"authorities"`
 	Parameters  Parameters  `json:"parameters"`
+	// InvitationIssuers holds the keys whose invitations the directory accepts.
+	InvitationIssuers []record.PublicKey `json:"invitation_issuers,omitempty"`
 
 	networkID record.NetworkID
 }
@@ -77,6 +70,9 @@ func (g *Genesis) Finalize() error {
 	if err := g.Parameters.Validate(); err != nil {
 		return err
 	}
+	if g.Parameters.RequireInvitation && len(g.InvitationIssuers) == 0 {
+		return fmt.Errorf("%w: genesis has require_invitation=true but no invitation_issuers", codec.ErrMalformed)
+	}
 	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
 	return nil
 }
@@ -86,9 +82,5 @@ func (g *Genesis) NetworkID() record.NetworkID { return g.networkID }
 
 // GetAuthorityKeys returns the authorities' signing keys, in genesis order.
 func (g *Genesis) GetAuthorityKeys() []record.PublicKey {
-	keys := make([]record.PublicKey, len(g.Authorities))
-	for i, authority := range g.Authorities {
-		keys[i] = authority.Key
-	}
-	return keys
+	return AuthoritySet(g.Authorities).listKeys()
 }

@@ -27,8 +27,11 @@ type Header struct {
 	// Descriptors holds the digest of each cohort's descriptor.
 	Descriptors []merkle.Hash
 	Layout      Layout
-	// TicketSigners holds the authority keys that ticket signatures refer to by index.
+	// TicketSigners holds the keys that ticket signatures refer to by index: those of the genesis,
+	// then one per replacement. A replaced key becomes zero once its tickets have expired.
 	TicketSigners []record.PublicKey
+	// Replacements leads from the genesis authorities to those that sign this header.
+	Replacements []Replacement
 }
 
 // ComputeDigest returns the message that authorities sign.
@@ -52,7 +55,7 @@ func queueSignatures(batch *record.Batch, keys []record.PublicKey, digest merkle
 		return fmt.Errorf("%w: authority signatureCount=%d, quorumSize=%d", certificate.ErrNoQuorum, len(signatures), minCount)
 	}
 	for i, s := range signatures {
-		if int(s.Authority) >= len(keys) || i > 0 && s.Authority <= signatures[i-1].Authority {
+		if int(s.Authority) >= len(keys) || keys[s.Authority] == (record.PublicKey{}) || i > 0 && s.Authority <= signatures[i-1].Authority {
 			return fmt.Errorf("%w: authority index=%d is unknown or not ascending", codec.ErrMalformed, s.Authority)
 		}
 		batch.Add(keys[s.Authority], digest[:], s.Signature[:])
@@ -73,11 +76,9 @@ func (g *Genesis) VerifyHeader(signed *SignedHeader) (*Header, error) {
 	if header.Network != g.NetworkID() {
 		return nil, fmt.Errorf("%w: header has network=%s, expected %s", codec.ErrMalformed, header.Network, g.NetworkID())
 	}
-	batch := record.NewBatch(len(g.Authorities))
-	err := queueSignatures(batch, g.GetAuthorityKeys(), header.ComputeDigest(), signed.Signatures,
-		certificate.ComputeQuorumSize(len(g.Authorities)))
+	authorities, err := g.ApplyReplacements(header.Replacements)
 	if err == nil {
-		err = batch.Verify()
+		err = authorities.verifyQuorum(header.ComputeDigest(), signed.Signatures)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("verify header: generation=%d: %w", header.Generation, err)

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/cohortnet/internal/codec"
 )
@@ -24,6 +25,8 @@ const (
 	MaxCohortCount     = 256
 	MaxReplicaPoolSize = 4096
 	MaxSplitCount      = 2048
+	// MaxTopicSlotCount bounds the directory's state per key.
+	MaxTopicSlotCount = 4096
 )
 
 // Parameters are the settings on which all nodes of a network agree.
@@ -33,7 +36,9 @@ type Parameters struct {
 	CohortSize int `json:"cohort_size"`
 	// CohortCount is the initial and minimum number of cohorts.
 	CohortCount int `json:"cohort_count"`
-	// MinRosterSize is the number of reachable peers below which the directory forms no cohorts.
+	// CohortCapacity is the mean number of live records per cohort above which their count doubles.
+	CohortCapacity int `json:"cohort_capacity"`
+	// MinRosterSize is the number of reachable peers at which the directory forms the first cohorts.
 	MinRosterSize int `json:"min_roster_size"`
 	// SplitThreshold is the live record count above which a shard splits four ways.
 	SplitThreshold int `json:"split_threshold"`
@@ -51,6 +56,22 @@ type Parameters struct {
 	MaxLease     int64 `json:"max_lease_ms"`
 	// TicketLifetime is how long an admission lasts.
 	TicketLifetime int64 `json:"ticket_lifetime_ms"`
+	// TopicSlotCount is the number of topics for which one key can hold unexpired tickets.
+	TopicSlotCount int `json:"topic_slot_count"`
+	// PuzzleBits makes a key without an invitation cost 2^PuzzleBits SHA-256 hashes on average.
+	PuzzleBits int `json:"puzzle_bits"`
+	// MaxKeysPerAddress caps the uninvited keys of one IPv4 address or IPv6 /64. 0 means no cap.
+	MaxKeysPerAddress int `json:"max_keys_per_address"`
+	// MaxKeysPerSubnet caps the uninvited keys of one IPv4 /24 or IPv6 /48. 0 means no cap.
+	MaxKeysPerSubnet int `json:"max_keys_per_subnet"`
+	// RequireInvitation limits keys to those that an issuer invited, which bounds an attacker's
+	// share by accounts instead of addresses. It is off by default because joining then needs
+	// approval. Set it on a network that has accounts. See journal/admission.md.
+	RequireInvitation bool `json:"require_invitation"`
+	// AllowPrivateAddresses gives seats to loopback and private addresses. It is off by default
+	// because dialing them from a public network triggers abuse alerts. Set it on a LAN or a
+	// single machine. See journal/admission.md.
+	AllowPrivateAddresses bool `json:"allow_private_addresses"`
 }
 
 const (
@@ -62,18 +83,23 @@ const (
 // DefaultParameters returns the settings for an open network that must survive 20% liars.
 func DefaultParameters() Parameters {
 	return Parameters{
-		CohortSize:      160,
-		CohortCount:     16,
-		MinRosterSize:   160,
-		SplitThreshold:  2048,
-		ReplicaPoolSize: 1024,
-		RoundInterval:   1_500,
-		EpochDuration:   5 * minute,
-		HeaderLifetime:  hour,
-		MinLease:        30 * second,
-		DefaultLease:    5 * minute,
-		MaxLease:        10 * minute,
-		TicketLifetime:  4 * hour,
+		CohortSize:        160,
+		CohortCount:       16,
+		MinRosterSize:     160,
+		SplitThreshold:    2048,
+		ReplicaPoolSize:   1024,
+		RoundInterval:     1_500,
+		EpochDuration:     5 * minute,
+		HeaderLifetime:    hour,
+		MinLease:          30 * second,
+		DefaultLease:      5 * minute,
+		MaxLease:          10 * minute,
+		TicketLifetime:    4 * hour,
+		CohortCapacity:    4096,
+		TopicSlotCount:    64,
+		PuzzleBits:        22,
+		MaxKeysPerAddress: 16,
+		MaxKeysPerSubnet:  256,
 	}
 }
 
@@ -95,6 +121,11 @@ func (p *Parameters) Validate() error {
 		{"max_lease_ms", p.MaxLease, p.MinLease, hour},
 		{"default_lease_ms", p.DefaultLease, p.MinLease, p.MaxLease},
 		{"ticket_lifetime_ms", p.TicketLifetime, p.MaxLease, 720 * hour},
+		{"cohort_capacity", int64(p.CohortCapacity), 4, 1 << 20},
+		{"topic_slot_count", int64(p.TopicSlotCount), 1, MaxTopicSlotCount},
+		{"puzzle_bits", int64(p.PuzzleBits), 0, 32},
+		{"max_keys_per_address", int64(p.MaxKeysPerAddress), 0, 1 << 20},
+		{"max_keys_per_subnet", int64(p.MaxKeysPerSubnet), 0, 1 << 20},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("%w: parameter %s=%d, expected %d to %d",
@@ -102,4 +133,9 @@ func (p *Parameters) Validate() error {
 		}
 	}
 	return nil
+}
+
+// GetCheckInInterval returns the time between a peer's check-ins with each authority.
+func (p *Parameters) GetCheckInInterval() time.Duration {
+	return time.Duration(min(max(p.EpochDuration/5, 2*second), minute)) * time.Millisecond
 }

@@ -40,5 +40,5 @@ func (h *Header) QueueTicket(batch *record.Batch, encoded []byte, r record.Recor
 		return fmt.Errorf("%w: expiresAt=%d, record issuedAt=%d", ErrTicketExpired, ticket.ExpiresAt, r.IssuedAt())
 	}
 	return queueSignatures(batch, h.TicketSigners, ticket.ComputeDigest(h.Network, r.Provider(), r.Topic()),
-		ticket.Signatures, certificate.ComputeFaultLimit(len(h.TicketSigners))+1)
+		ticket.Signatures, certificate.ComputeFaultLimit(len(h.TicketSigners)-len(h.Replacements))+1)
 }

@@ -1,0 +1,40 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/wire"
+)
+
+var (
+	// ErrNoQuorum reports that too few authorities granted a request. A retry may succeed.
+	ErrNoQuorum = errors.New("too few authorities granted the request")
+	// ErrKeyLimit reports that a cap on admitted keys is reached. A retry succeeds after another admission expires.
+	ErrKeyLimit = errors.New("key limit reached")
+	// ErrTopicLimit reports that all of a key's topic slots are in use. A retry succeeds after a ticket expires.
+	ErrTopicLimit = errors.New("topic limit reached")
+	// ErrInvalidInvitation reports a missing, malformed, foreign or expired invitation.
+	ErrInvalidInvitation = errors.New("invalid invitation")
+)
+
+// explainRefusal returns the error for outcome, or nil if it is no refusal.
+func explainRefusal(outcome wire.Outcome, parameters *epoch.Parameters) error {
+	switch outcome {
+	case wire.OutcomeAddressLimit:
+		return fmt.Errorf("%w: max_keys_per_address=%d", ErrKeyLimit, parameters.MaxKeysPerAddress)
+	case wire.OutcomeSubnetLimit:
+		return fmt.Errorf("%w: max_keys_per_subnet=%d", ErrKeyLimit, parameters.MaxKeysPerSubnet)
+	case wire.OutcomeInvitationLimit:
+		return fmt.Errorf("%w: the invitation has admitted its maximum key count", ErrKeyLimit)
+	case wire.OutcomeDirectoryFull:
+		return fmt.Errorf("%w: the directory holds its maximum key count", ErrKeyLimit)
+	case wire.OutcomeInvitationInvalid:
+		return fmt.Errorf("%w: the authorities report it as missing or expired", ErrInvalidInvitation)
+	case wire.OutcomeTopicLimit:
+		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
+	default:
+		return nil
+	}
+}

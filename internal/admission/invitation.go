@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+const invitationPrefix = "invitation1-"
+
+// Invitation admits a limited number of keys without the puzzle and the address caps. It is a
+// secret: it contains a signing key, so that an authority that sees a proof cannot reuse it.
+type Invitation struct {
+	_     struct{} `cbor:",toarray"`
+	Grant wire.InvitationGrant
+	Seed  [ed25519.SeedSize]byte
+}
+
+// NewInvitation returns an invitation that admits maxKeyCount keys at a time until expiresAt.
+func NewInvitation(network record.NetworkID, issuerKey ed25519.PrivateKey, maxKeyCount uint32, expiresAt int64) *Invitation {
+	invitation := &Invitation{}
+	_, _ = rand.Read(invitation.Seed[:]) // never fails
+	invitation.Grant = wire.InvitationGrant{
+		Issuer:      record.GetPublicKey(issuerKey),
+		Key:         record.GetPublicKey(ed25519.NewKeyFromSeed(invitation.Seed[:])),
+		MaxKeyCount: maxKeyCount,
+		ExpiresAt:   expiresAt,
+	}
+	copy(invitation.Grant.Signature[:], ed25519.Sign(issuerKey, computeGrantDigest(network, &invitation.Grant)))
+	return invitation
+}
+
+// ParseInvitation decodes the result of EncodeText. It ignores surrounding white space.
+func ParseInvitation(text string) (*Invitation, error) {
+	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
+	encoded, err := base64.RawURLEncoding.DecodeString(body)
+	var invitation Invitation
+	if !hasPrefix || err != nil || codec.Decode(encoded, &invitation) != nil {
+		return nil, fmt.Errorf("%w: text of %d bytes is not %q followed by a complete base64url value",
+			ErrInvalidInvitation, len(text), invitationPrefix)
+	}
+	return &invitation, nil
+}
+
+// EncodeText returns the form that an operator gives to a volunteer.
+func (i *Invitation) EncodeText() string {
+	return invitationPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(i))
+}
+
+// BuildProof applies i to the peer with key.
+func (i *Invitation) BuildProof(key record.PublicKey) *wire.InvitationProof {
+	proof := &wire.InvitationProof{Grant: i.Grant}
+	copy(proof.Signature[:], ed25519.Sign(ed25519.NewKeyFromSeed(i.Seed[:]), computeInviteeDigest(key)))
+	return proof
+}
+
+// VerifyInvitation checks that proof comes from an issuer of genesis and applies to key. It ignores expiry.
+func VerifyInvitation(genesis *epoch.Genesis, proof *wire.InvitationProof, key record.PublicKey) error {
+	grant := &proof.Grant
+	if !slices.Contains(genesis.InvitationIssuers, grant.Issuer) {
+		return fmt.Errorf("%w: issuer=%s is not among the genesis invitation_issuers", ErrInvalidInvitation, grant.Issuer)
+	}
+	if !grant.Issuer.VerifySignature(computeGrantDigest(genesis.NetworkID(), grant), grant.Signature[:]) ||
+		!grant.Key.VerifySignature(computeInviteeDigest(key), proof.Signature[:]) {
+		return fmt.Errorf("%w: signatures do not cover key=%s in network=%s", ErrInvalidInvitation, key, genesis.NetworkID())
+	}
+	return nil
+}
+
+func computeGrantDigest(network record.NetworkID, grant *wire.InvitationGrant) []byte {
+	digest := codec.ComputeDigest("cohortnet/invitation/1", network[:], grant.Key[:], grant.MaxKeyCount, grant.ExpiresAt)
+	return digest[:]
+}
+
+func computeInviteeDigest(key record.PublicKey) []byte {
+	digest := codec.ComputeDigest("cohortnet/invitee/1", key[:])
+	return digest[:]
+}
