@@ -9,13 +9,13 @@ import (
 // Filter restricts a sample to some providers. The zero value matches all of them.
 type Filter struct {
 	// RequiredTags must all be present, and ExcludedTags must all be absent.
-	RequiredTags []string
-	ExcludedTags []string
-	MinCapacity  uint64
+	RequiredTags []string `json:"required_tags,omitzero"`
+	ExcludedTags []string `json:"excluded_tags,omitzero"`
+	MinCapacity  uint64   `json:"min_capacity,omitzero"`
 	// ExcludedProviders never match.
-	ExcludedProviders []record.PublicKey
+	ExcludedProviders []record.PublicKey `json:"excluded_ids,omitzero"`
 	// Issuers, unless it is empty, requires an unexpired endorsement by any one of these keys.
-	Issuers []record.PublicKey
+	Issuers []record.PublicKey `json:"issuers,omitzero"`
 }
 
 // IsEmpty reports whether f has no condition.

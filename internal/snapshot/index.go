@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -148,4 +149,28 @@ func (q Quality) IsBetterThan(other Quality) bool {
 		return q.UsableFraction > other.UsableFraction
 	}
 	return q.OldestTimestamp > other.OldestTimestamp
+}
+
+// EstimateIndexProofLength returns the typical size in bytes of the proof of a topic with shardCount shards.
+func EstimateIndexProofLength(shardCount int) int {
+	const fixedLength, entryLength = 600, 56
+	return fixedLength + entryLength*shardCount
+}
+
+// IsComplete reports whether every shard that p describes yields complete results at now.
+func (p *IndexProof) IsComplete(now int64) bool {
+	return RateEntries(p.ListEntries(), now).UsableFraction == 1
+}
+
+// CompareQuality is positive if p serves a seeker better than other at now, and negative if worse.
+// A lying proposer can certify a needlessly stale or incomplete state, so the newest is not always best.
+func (p *IndexProof) CompareQuality(other *IndexProof, now int64) int {
+	quality, otherQuality := RateEntries(p.ListEntries(), now), RateEntries(other.ListEntries(), now)
+	switch {
+	case quality.IsBetterThan(otherQuality):
+		return 1
+	case otherQuality.IsBetterThan(quality):
+		return -1
+	}
+	return cmp.Compare(p.Certificate.Checkpoint.Timestamp, other.Certificate.Checkpoint.Timestamp)
 }

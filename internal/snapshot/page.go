@@ -6,10 +6,15 @@ import (
 	"iter"
 
 	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
 )
 
-// deltaPageLength is the payload size at which a page ends. It keeps a page within one datagram message.
-const deltaPageLength = 56 << 10
+const (
+	// deltaPageLength is the size at which a page ends. It keeps a page within one datagram message.
+	deltaPageLength = 56 << 10
+	// putOverhead is the encoding overhead of one Put, in bytes.
+	putOverhead = 7
+)
 
 // Fingerprints summarizes a shard in 256 buckets, so that two peers without a common version can
 // find where they differ. A position's bucket is its second byte, which no prefix constrains.
@@ -40,6 +45,20 @@ type DeltaPage struct {
 	ReplacedBuckets []byte
 	// Next is the position at which the next page starts, or nil on the last page.
 	Next *merkle.Key
+}
+
+// ComputeLength returns the approximate size of the encoded page, in bytes.
+func (p *DeltaPage) ComputeLength() int {
+	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{})
+	for _, put := range p.Delta.Puts {
+		length += putOverhead + len(put.Registration.Record) + len(put.Registration.Ticket)
+	}
+	return length
+}
+
+// IsOversized reports whether p is larger than any page that an honest server sends.
+func (p *DeltaPage) IsOversized() bool {
+	return p.ComputeLength() > deltaPageLength+putOverhead+record.MaxLength+len(Fingerprints{})
 }
 
 // ComputeDeltaPage returns the changes from base to s at positions from start.
@@ -83,7 +102,7 @@ func buildPage(changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], star
 		default:
 			encoded := after.Value.Record.Bytes()
 			page.Delta.Puts = append(page.Delta.Puts, Put{Registration: Registration{Record: encoded}, IsLive: after.Weight > 0})
-			length += len(encoded)
+			length += putOverhead + len(encoded)
 		}
 	}
 	return page

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"fmt"
+	"math/bits"
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
@@ -17,6 +18,22 @@ type RankProof struct {
 	_       struct{} `cbor:",toarray"`
 	Records [][]byte
 	Path    []byte
+}
+
+// EstimateRankProofLength returns the typical size in bytes of a proof of rankCount random ranks
+// of a shard with population live records.
+func EstimateRankProofLength(rankCount, population int) int {
+	const recordLength, siblingLength = 280, 36
+	return rankCount * (recordLength + siblingLength*bits.Len(uint(population/max(rankCount, 1))))
+}
+
+// ComputeLength returns the approximate size of the encoded proof, in bytes.
+func (p *RankProof) ComputeLength() int {
+	length := len(p.Path)
+	for _, encoded := range p.Records {
+		length += len(encoded)
+	}
+	return length
 }
 
 // ProveRanks returns the records at ranks, which must be strictly ascending and below s.Weight().

@@ -39,8 +39,17 @@ type PinRequest struct {
 	// Weight is the number of servers that the client chose from, divided by the number that it
 	// asked. Its sum at any one server estimates the topic's lookups in the whole network.
 	Weight uint16
+	// ReplicaCount is the number of pool peers that the client expects to follow the topic.
+	// A server among them starts following it.
+	ReplicaCount uint16
 	// Padding lets a client without an address token receive a larger response.
 	Padding []byte
+}
+
+// IsKnown reports whether the client already holds proof.
+func (r *PinRequest) IsKnown(proof *snapshot.IndexProof) bool {
+	checkpoint := &proof.Certificate.Checkpoint
+	return checkpoint.Root == r.KnownRoot && checkpoint.Timestamp == r.KnownTimestamp
 }
 
 // PinResponse holds a snapshot or, if Proof is nil, only a referral. Proof, Headers and Descriptor
@@ -114,10 +123,19 @@ type FetchShardDeltaResponse struct {
 	Page *snapshot.DeltaPage
 }
 
+// RecruitRequest asks its recipient to follow Topic if it is among the first ReplicaCount peers of the pool.
+type RecruitRequest struct {
+	_            struct{} `cbor:",toarray"`
+	Topic        record.TopicID
+	ReplicaCount uint16
+}
+
 // Read methods, which members and replicas answer alike.
 var (
 	Pin             = Method[PinRequest, PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10}
 	FetchRanks      = Method[FetchRanksRequest, FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10}
 	FetchKey        = Method[FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128}
 	FetchShardDelta = Method[FetchShardDeltaRequest, FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10}
+	// Recruit is sent one-way by a server whose topic needs more replicas.
+	Recruit = Method[RecruitRequest, Empty]{Kind: 5, Name: "recruit", MaxRequestLength: 64}
 )

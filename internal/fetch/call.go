@@ -1,0 +1,207 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	callTimeout = 2 * time.Second
+	// retryDelay separates two passes over the servers.
+	retryDelay = 200 * time.Millisecond
+
+	// initialRoundTrip is assumed until a request has succeeded.
+	initialRoundTrip = 120 * time.Millisecond
+	// minHedgeDelay keeps scheduling noise on a fast network from multiplying the load.
+	minHedgeDelay = 100 * time.Millisecond
+
+	// fetchHedgeCount more servers are asked when the first one withholds. All of them withhold
+	// too in 0.2^4 = 0.16% of lookups, which keeps the 99th percentile at one hedge delay.
+	fetchHedgeCount = 3
+	// fetchWaveCount hedge delays pass before a fetch falls back to the shards' members.
+	fetchWaveCount = 6
+
+	// A server sends a client without an address token at most amplificationFactor times the bytes
+	// of its request. The transport pads small requests to unpaddedResponseLength/amplificationFactor.
+	amplificationFactor    = 3
+	unpaddedResponseLength = 3_300
+	// maxPaddedResponseLength is the size above which a second round trip is cheaper than padding.
+	maxPaddedResponseLength = 36_000
+)
+
+// errInvalidResponse marks a response that no honest server sends.
+var errInvalidResponse = errors.New("invalid response")
+
+// callServer sends request over the configured transport.
+func callServer[Request, Response any](ctx context.Context, c *Client, method wire.Method[Request, Response], server netip.AddrPort, request *Request) (*Response, error) {
+	c.requestCount.Add(1)
+	call := method.Call
+	if c.config.Options.Transport == TransportStream {
+		call = method.CallStream
+	}
+	response, err := call(ctx, c.config.Client, server, request)
+	if IsOverload(err) {
+		c.overloadCount.Add(1)
+	}
+	return response, err
+}
+
+// IsOverload reports whether err is an explicit overload reply.
+func IsOverload(err error) bool {
+	return errors.Is(err, wire.ErrOverloaded) || errors.Is(err, transport.ErrOverloaded)
+}
+
+// makePadding returns the padding with which a first request to a server obtains a response of
+// responseLength bytes in one round trip.
+func (c *Client) makePadding(responseLength int) []byte {
+	if c.config.Options.Transport == TransportStream || responseLength <= unpaddedResponseLength || responseLength > maxPaddedResponseLength {
+		return nil
+	}
+	return make([]byte, responseLength/amplificationFactor)
+}
+
+// banServer records that server sent a response that failed verification with cause.
+func (c *Client) banServer(server netip.AddrPort, cause error) error {
+	c.banCount.Add(1)
+	c.reputation.avoidServer(server, banDuration)
+	c.config.Logger.Debug("server sent an invalid response", "address", server, "error", cause)
+	return fmt.Errorf("%w from address=%s: %v", errInvalidResponse, server, cause) //nolint:errorlint // A server's malformed input is not the caller's.
+}
+
+func (c *Client) getRoundTrip() time.Duration {
+	if roundTrip := c.roundTrip.Load(); roundTrip != 0 {
+		return time.Duration(roundTrip)
+	}
+	return initialRoundTrip
+}
+
+// observeRoundTrip follows a decrease quickly and an increase slowly, because a server can delay
+// its response but cannot advance it.
+func (c *Client) observeRoundTrip(sample time.Duration) {
+	previous := c.getRoundTrip()
+	switch {
+	case c.roundTrip.Load() == 0:
+		sample = min(sample, 4*previous)
+	case sample < previous:
+		sample = (previous + sample) / 2
+	default:
+		sample = previous + min(sample-previous, max(previous, minHedgeDelay))/8
+	}
+	c.roundTrip.Store(int64(max(sample, 1)))
+}
+
+// getHedgeDelay returns the time after which a one-round-trip request counts as withheld.
+func (c *Client) getHedgeDelay() time.Duration { return max(c.getRoundTrip()*5/4, minHedgeDelay) }
+
+// exchange is one request whose correct response is determined by a pinned root.
+type exchange[Response any] struct {
+	client *Client
+	call   func(context.Context, netip.AddrPort) (Response, error)
+	// accept verifies and stores a response. An error bans its server, unless it is errInconclusive.
+	accept       func(Response) error
+	initialCount int
+	// roundTripCount is the number of round trips that an honest server needs.
+	roundTripCount int
+}
+
+// errInconclusive marks a failed verification that may not be the server's fault.
+var errInconclusive = errors.New("inconclusive response")
+
+func (e exchange[Response]) getHedgeDelay() time.Duration {
+	return e.client.getHedgeDelay() * time.Duration(e.roundTripCount)
+}
+
+// askServers tries servers in order until one response is accepted.
+func (e exchange[Response]) askServers(ctx context.Context, servers []netip.AddrPort, hedgeCount int) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var lastErr error
+	askedCount, next := 0, hedge.Iterate(servers)
+	hedgeDelay := e.getHedgeDelay()
+	err := hedge.Race[Response]{
+		InitialCount: e.initialCount, HedgeCount: hedgeCount, HedgeDelay: hedgeDelay, CallTimeout: callTimeout + 4*hedgeDelay,
+		Next: func() (netip.AddrPort, bool) {
+			askedCount = min(askedCount+1, len(servers))
+			return next()
+		},
+		Call: e.call,
+		Handle: func(server netip.AddrPort, response Response, err error) hedge.Verdict {
+			if err == nil {
+				if err = e.accept(response); err != nil && !errors.Is(err, errInconclusive) {
+					err = e.client.banServer(server, err)
+				}
+			}
+			if err != nil {
+				lastErr = err
+				return hedge.Replace
+			}
+			if askedCount > e.initialCount && server != servers[0] {
+				e.client.reputation.avoidServer(servers[0], failureBackoff)
+			}
+			e.client.reputation.recordSuccess(server)
+			return hedge.Done
+		},
+	}.Run(ctx)
+	if err == nil {
+		return nil
+	}
+	if lastErr != nil {
+		err = lastErr
+	}
+	return fmt.Errorf("no valid response: queriedCount=%d, serverCount=%d: %w", askedCount, len(servers), err)
+}
+
+// askTopicServers tries the servers that hold every shard of pin, starting with the one at
+// startIndex, and reports whether one response was accepted.
+func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, startIndex int) bool {
+	if len(pin.servers) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2))
+	defer cancel()
+	startIndex %= len(pin.servers)
+	servers := e.client.reputation.orderServers(slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]))
+	if err := e.askServers(ctx, servers, fetchHedgeCount); err != nil {
+		e.client.fallbackCount.Add(1)
+		return false
+	}
+	return true
+}
+
+// askMembers repeats the request among the members of a cohort until one response is accepted or ctx ends.
+func (e exchange[Response]) askMembers(ctx context.Context, id epoch.CohortID) error {
+	var firstErr error
+	for delay := retryDelay; ; delay += delay / 2 {
+		cohort, err := e.client.resolveCohort(ctx, id)
+		if err == nil {
+			members := ListReadMembers(cohort)
+			if err = e.askServers(ctx, e.client.reputation.orderServers(sampleAddresses(len(members), members, nil)), 1); err == nil {
+				return nil
+			}
+		}
+		if firstErr == nil {
+			firstErr = fmt.Errorf("cohort=%s: %w", id, err)
+		}
+		if hedge.Sleep(ctx, delay) != nil {
+			return firstErr
+		}
+	}
+}
+
+func (c *Client) resolveCohort(ctx context.Context, id epoch.CohortID) (*epoch.Cohort, error) {
+	header, err := c.config.Resolver.GetHeader(ctx, id.Generation)
+	if err != nil {
+		return nil, err
+	}
+	return c.config.Resolver.GetCohort(ctx, header, id.Index)
+}

@@ -1,0 +1,73 @@
+package fetch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Values of the fields of Options.
+const (
+	RouteReplica = "replica"
+	RouteDirect  = "direct"
+
+	TransportDatagram = "datagram"
+	TransportStream   = "stream"
+
+	DispatchHedge = "hedge"
+	DispatchRace  = "race"
+)
+
+// Limits on Options.Timeout. Servers retain a snapshot for 20 s, of which 8 s may have passed when it is pinned.
+const (
+	DefaultTimeout = 5 * time.Second
+	MaxTimeout     = 12 * time.Second
+)
+
+// Options tunes lookups. The zero value selects the defaults. No option changes which results are
+// possible or how likely they are.
+type Options struct {
+	// Route is RouteDirect, which asks one member of each shard, or RouteReplica.
+	Route string `json:"route,omitempty"`
+	// Transport is TransportStream, which is QUIC, or TransportDatagram.
+	Transport string `json:"transport,omitempty"`
+	// Dispatch is DispatchHedge, which asks a second server after a delay, or DispatchRace.
+	Dispatch string `json:"dispatch,omitempty"`
+	// DisablePinCache makes every lookup fetch a snapshot, so results are up to one round interval
+	// fresher. It is off by default because a cached snapshot saves a round trip and a certificate
+	// check. Set it to benchmark cold lookups with few seekers. See journal/read-path.md.
+	DisablePinCache bool `json:"disable_pin_cache,omitempty"`
+	// Timeout bounds one lookup.
+	Timeout time.Duration `json:"-"`
+}
+
+func (o Options) applyDefaults() Options {
+	o.Route = cmp.Or(strings.ToLower(o.Route), RouteDirect)
+	o.Transport = cmp.Or(strings.ToLower(o.Transport), TransportStream)
+	o.Dispatch = cmp.Or(strings.ToLower(o.Dispatch), DispatchHedge)
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
+	return o
+}
+
+// Validate checks the value of each field.
+func (o Options) Validate() error {
+	o = o.applyDefaults()
+	for _, field := range []struct {
+		name, value string
+		allowed     []string
+	}{
+		{"route", o.Route, []string{RouteReplica, RouteDirect}},
+		{"transport", o.Transport, []string{TransportDatagram, TransportStream}},
+		{"dispatch", o.Dispatch, []string{DispatchHedge, DispatchRace}},
+	} {
+		if !slices.Contains(field.allowed, field.value) {
+			return fmt.Errorf("lookup option %s=%q, expected %s", field.name, field.value, strings.Join(field.allowed, " or "))
+		}
+	}
+	if o.Timeout < 0 || o.Timeout > MaxTimeout {
+		return fmt.Errorf("lookup option timeout=%s, expected 0 to %s", o.Timeout, MaxTimeout)
+	}
+	return nil
+}

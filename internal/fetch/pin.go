@@ -1,0 +1,197 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+// maxHeaderCount bounds the headers of one pin response.
+const maxHeaderCount = 3
+
+// Pin is a verified snapshot of one topic: the root and population of each shard. It is immutable.
+type Pin struct {
+	Topic        record.TopicID
+	Header       *epoch.Header
+	SignedHeader *epoch.SignedHeader
+	// Cohort is the topic's root cohort, and Descriptor its encoding.
+	Cohort     *epoch.Cohort
+	Descriptor []byte
+	Proof      *snapshot.IndexProof
+	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
+	Shards []snapshot.ManifestEntry
+
+	pinnedAt time.Time
+	// servers are likely to hold every shard. The first contactedCount have been asked before.
+	servers        []netip.AddrPort
+	contactedCount int
+	replicaCount   int
+}
+
+// IsComplete reports whether every shard yields complete results at now.
+func (p *Pin) IsComplete(now int64) bool { return p.Proof.IsComplete(now) }
+
+// ListShardCounts returns the population of each shard.
+func (p *Pin) ListShardCounts() []uint64 {
+	counts := make([]uint64, len(p.Shards))
+	for i := range p.Shards {
+		counts[i] = uint64(p.Shards[i].Count)
+	}
+	return counts
+}
+
+func (p *Pin) getShardID(shard int) epoch.ShardID {
+	return epoch.ShardID{Topic: p.Topic, Prefix: p.Shards[shard].Prefix}
+}
+
+// PinSnapshot returns the first complete snapshot of topic that any server proves. It settles for
+// the best stale or incomplete one only after half of the lookup timeout, so a fast liar cannot
+// displace a slower honest server.
+func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, error) {
+	previous, _ := c.pins.Get(topic)
+	if c.isReusable(previous) && c.CheckClock(ctx, previous.Cohort) == nil && previous.IsComplete(c.Now()) {
+		return previous, nil
+	}
+	search := &pinSearch{client: c, topic: topic, previous: previous}
+	pin, err := search.findCompletePin(ctx)
+	if pin != nil {
+		c.pins.Add(topic, pin)
+		return pin, nil
+	}
+	if pin = search.verifyBestOffer(ctx); pin == nil {
+		return nil, err
+	}
+	if err := c.CheckClock(ctx, pin.Cohort); err != nil {
+		return nil, err
+	}
+	if lead := pin.Proof.Certificate.Checkpoint.Timestamp - c.Now(); lead > maxTimestampLead {
+		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, lead)
+	}
+	return pin, nil
+}
+
+// isReusable reports whether pin is so recent that the cohort has certified at most one successor.
+func (c *Client) isReusable(pin *Pin) bool {
+	return pin != nil && !c.config.Options.DisablePinCache &&
+		time.Since(pin.pinnedAt).Milliseconds() < c.config.Genesis.Parameters.RoundInterval
+}
+
+// findCompletePin repeats the search until it succeeds or has used half of the available time.
+func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
+	timeout := s.client.config.Options.Timeout
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	var clockCheck sync.WaitGroup
+	defer clockCheck.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	searchCtx, cancelSearch := context.WithTimeout(ctx, timeout/2)
+	defer cancelSearch()
+
+	for ; ; s.passIndex++ {
+		if s.passIndex > 0 || !s.planRoute() {
+			_, cohort, err := s.client.config.Resolver.ResolveCohort(ctx, s.topic)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
+			}
+			clockCheck.Go(func() { _ = s.client.CheckClock(ctx, cohort) }) // The call below reports its failure.
+			s.planRoute()
+		}
+		if pin := s.runPass(ctx, searchCtx); pin != nil {
+			if err := s.client.CheckClock(ctx, pin.Cohort); err != nil {
+				return nil, err
+			}
+			if pin.IsComplete(s.client.Now()) {
+				return pin, nil
+			}
+		}
+		if s.hasSufficientOffers(searchCtx) || hedge.Sleep(ctx, time.Duration(s.passIndex)*retryDelay) != nil {
+			return nil, s.describeFailure()
+		}
+		_ = s.client.config.Resolver.Refresh(searchCtx) // The cached header may still be current.
+	}
+}
+
+// maxTimestampLead is how far a checkpoint can be ahead of a clock that is within its allowance.
+const maxTimestampLead = 2 * epoch.ClockAllowance
+
+// errNoDescriptor reports a proof that cannot be verified yet.
+var errNoDescriptor = errors.New("header or descriptor is not cached")
+
+// verifyCached verifies proof with the header and the descriptor that the resolver has cached.
+func (c *Client) verifyCached(topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
+	signed := c.config.Resolver.GetSignedHeader(proof.Certificate.Checkpoint.Cohort.Generation)
+	if signed == nil {
+		return nil, errNoDescriptor
+	}
+	header := &signed.Header
+	cohort, descriptor := c.config.Resolver.GetCachedCohort(header, FindRootCohort(header, topic))
+	if cohort == nil {
+		return nil, errNoDescriptor
+	}
+	if err := proof.Verify(header, cohort, epoch.GetRootShard(topic)); err != nil {
+		return nil, err
+	}
+	return &Pin{
+		Topic: topic, Header: header, SignedHeader: signed, Cohort: cohort, Descriptor: descriptor,
+		Proof: proof, Shards: proof.ListEntries(), pinnedAt: time.Now(),
+	}, nil
+}
+
+// VerifyProof returns the snapshot that proof certifies. It fetches a missing header or descriptor.
+func (c *Client) VerifyProof(ctx context.Context, topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
+	if _, err := c.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort); err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoDescriptor, err)
+	}
+	return c.verifyCached(topic, proof)
+}
+
+// absorbResponse caches the headers, descriptor and contacts of response, and checks its proof
+// except for the certificate. An error means that the server is faulty.
+func (c *Client) absorbResponse(topic record.TopicID, server netip.AddrPort, response *wire.PinResponse) error {
+	cache := c.config.Resolver
+	if len(response.Headers) > maxHeaderCount {
+		return fmt.Errorf("headerCount=%d, limit is %d", len(response.Headers), maxHeaderCount)
+	}
+	for i := range response.Headers {
+		if _, err := cache.AddHeader(&response.Headers[i]); err != nil {
+			return err
+		}
+	}
+	if signed := cache.GetSignedHeader(response.DescriptorGeneration); signed != nil && c.getRootCohort(&signed.Header, topic) == nil {
+		if _, err := cache.AddDescriptor(&signed.Header, FindRootCohort(&signed.Header, topic), response.Descriptor); err != nil {
+			return err
+		}
+	}
+	if header := GetReadHeader(cache, c.Now()); header != nil && header.Epoch == response.ContactEpoch {
+		c.contacts.addContacts(header, server, response.Contacts)
+	}
+	if response.Proof == nil {
+		return nil
+	}
+	generation := response.Proof.Certificate.Checkpoint.Cohort.Generation
+	if signed := cache.GetSignedHeader(generation); signed != nil {
+		return response.Proof.VerifyPath(&signed.Header, epoch.GetRootShard(topic))
+	}
+	if generation > cache.GetLatestGeneration() {
+		return fmt.Errorf("proof of generation=%d lacks its header", generation)
+	}
+	response.Proof = nil // older than every cached header
+	return nil
+}
+
+// getRootCohort returns the cached root cohort of topic under header, or nil.
+func (c *Client) getRootCohort(header *epoch.Header, topic record.TopicID) *epoch.Cohort {
+	cohort, _ := c.config.Resolver.GetCachedCohort(header, FindRootCohort(header, topic))
+	return cohort
+}

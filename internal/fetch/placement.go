@@ -1,0 +1,70 @@
+package fetch
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/resolver"
+)
+
+const (
+	// replicasPerShard provisions a split topic before load arrives. The 64 replicas of the
+	// smallest split topic absorb 3,000 lookups/s from their burst allowance while more start.
+	replicasPerShard = 16
+	// handoverLag is how long reads stay with a generation after it has sealed, in milliseconds.
+	// Its successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
+	handoverLag = epoch.MaxSnapshotAge / 2
+)
+
+// CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
+// topic needs none, because each member of its cohort holds all of it.
+func CountBaseReplicas(layout *epoch.Layout, cohort *epoch.Cohort, topic record.TopicID) int {
+	if !layout.IsSplit(epoch.GetRootShard(topic)) {
+		return 0
+	}
+	return min(replicasPerShard*len(layout.ListLeaves(topic)), (len(cohort.Replicas)+1)/2)
+}
+
+// ListReplicas returns the first count peers of the pool of topic's root cohort. Each topic starts
+// at its own slot, so that hot topics of one cohort use different peers.
+func ListReplicas(cohort *epoch.Cohort, topic record.TopicID, count int) []netip.AddrPort {
+	pool := cohort.Replicas
+	start := int(binary.BigEndian.Uint16(topic[len(topic)-2:])) * len(pool) >> 16
+	end := start + min(count, len(pool))
+	if end <= len(pool) {
+		return pool[start:end:end]
+	}
+	return slices.Concat(pool[start:], pool[:end-len(pool)])
+}
+
+// ListReadMembers returns the members that seekers ask. Coordinators are spared unless the cohort is small.
+func ListReadMembers(cohort *epoch.Cohort) []netip.AddrPort {
+	members := cohort.Members
+	if len(members) >= 4*epoch.CoordinatorCount {
+		members = members[epoch.CoordinatorCount:]
+	}
+	addresses := make([]netip.AddrPort, len(members))
+	for i := range members {
+		addresses[i] = members[i].Address
+	}
+	return addresses
+}
+
+// GetReadHeader returns the cached header whose cohorts serve reads at now, or nil.
+func GetReadHeader(cache *resolver.Resolver, now int64) *epoch.Header {
+	active := cache.GetActiveHeader(now)
+	if active != nil && now-active.ActivatesAt < handoverLag {
+		if previous := cache.GetSignedHeader(active.Generation - 1); previous != nil {
+			return &previous.Header
+		}
+	}
+	return active
+}
+
+// FindRootCohort returns the index of the cohort that certifies topic's snapshots under header.
+func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
+	return header.Layout.FindCohort(epoch.GetRootShard(topic))
+}

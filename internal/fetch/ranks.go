@@ -1,0 +1,131 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/wire"
+)
+
+// maxConcurrentBatches bounds the rank requests that one call has in flight, before hedging.
+const maxConcurrentBatches = 16
+
+// Selection names ranks of one shard of a Pin. Ranks are strictly ascending.
+type Selection struct {
+	// Shard is an index into Pin.Shards.
+	Shard int
+	Ranks []uint32
+}
+
+// RankResult is the outcome for some ranks of one Selection: the records with their proof, or Err.
+type RankResult struct {
+	Selection
+	Proof   snapshot.RankProof
+	Records []record.Record
+	Err     error
+}
+
+// FetchRanks returns results that together cover exactly the ranks of selections, in their order.
+// It asks servers that hold the whole topic first, and then the members of each shard until ctx ends.
+func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selection) []RankResult {
+	batches := splitBatches(selections)
+	if len(batches) == 1 {
+		c.fetchBatch(ctx, pin, batches[0], 0)
+		return batches[0]
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentBatches)
+	for index, batch := range batches {
+		group.Go(func() error {
+			c.fetchBatch(ctx, pin, batch, index)
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors are in the results.
+	return slices.Concat(batches...)
+}
+
+// splitBatches divides selections into requests of at most wire.MaxRankCount ranks.
+func splitBatches(selections []Selection) (batches [][]RankResult) {
+	freeCount := 0
+	for _, selection := range selections {
+		for ranks := selection.Ranks; len(ranks) > 0; {
+			if freeCount == 0 {
+				batches, freeCount = append(batches, nil), wire.MaxRankCount
+			}
+			rankCount, last := min(freeCount, len(ranks)), len(batches)-1
+			batches[last] = append(batches[last], RankResult{Selection: Selection{selection.Shard, ranks[:rankCount]}})
+			ranks, freeCount = ranks[rankCount:], freeCount-rankCount
+		}
+	}
+	return batches
+}
+
+// fetchBatch completes each element of batch. Batches with different indexes start at different servers.
+func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, batchIndex int) {
+	if c.newRankExchange(pin, batch).askTopicServers(ctx, pin, batchIndex) {
+		return
+	}
+	var sweep sync.WaitGroup
+	for i := range batch {
+		sweep.Go(func() {
+			batch[i].Err = c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin.Shards[batch[i].Shard].Cohort)
+		})
+	}
+	sweep.Wait()
+}
+
+func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.FetchRanksResponse] {
+	shards, responseLength := make([]wire.ShardRanks, len(batch)), 0
+	for i, result := range batch {
+		entry := &pin.Shards[result.Shard]
+		shards[i] = wire.ShardRanks{Prefix: entry.Prefix, Root: entry.Root, Ranks: result.Ranks}
+		responseLength += snapshot.EstimateRankProofLength(len(result.Ranks), int(entry.Count))
+	}
+	e := exchange[*wire.FetchRanksResponse]{client: c, initialCount: 1, roundTripCount: 1}
+	if responseLength > maxPaddedResponseLength {
+		e.roundTripCount = 2
+	} else if c.config.Options.Dispatch == DispatchRace {
+		e.initialCount = 2
+	}
+	e.call = func(ctx context.Context, server netip.AddrPort) (*wire.FetchRanksResponse, error) {
+		request := &wire.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
+		index := slices.Index(pin.servers, server)
+		isContacted := index >= 0 && index < pin.contactedCount
+		if pin.replicaCount > 0 && (index > 0 || index == 0 && !isContacted) {
+			request.Proof = pin.Proof
+		}
+		if !isContacted {
+			request.Padding = c.makePadding(responseLength)
+		}
+		ctx = transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: isContacted && index == 0})
+		return callServer(ctx, c, wire.FetchRanks, server, request)
+	}
+	e.accept = func(response *wire.FetchRanksResponse) error { return acceptRanks(response, shards, batch) }
+	return e
+}
+
+// acceptRanks stores response in batch if every one of its proofs is valid.
+func acceptRanks(response *wire.FetchRanksResponse, shards []wire.ShardRanks, batch []RankResult) (err error) {
+	if len(response.Proofs) != len(shards) {
+		return fmt.Errorf("proofCount=%d, shardCount=%d", len(response.Proofs), len(shards))
+	}
+	records := make([][]record.Record, len(shards))
+	for i, shard := range shards {
+		if records[i], err = response.Proofs[i].Verify(shard.Root, shard.Ranks); err != nil {
+			return err
+		}
+	}
+	for i := range batch {
+		batch[i].Proof, batch[i].Records = response.Proofs[i], records[i]
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package fetch
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+)
+
+const (
+	// pinRaceWidth servers are asked for a snapshot at once. With 20% liars all of them withhold
+	// in 0.8% of lookups, which then take one hedge delay longer.
+	pinRaceWidth = 3
+	// pinCandidateCount servers are tried per pass. All of them lie with probability 0.2^12 = 4e-9.
+	pinCandidateCount = 12
+	// replicaHintLifetime is how long a reported replica count is used. Replicas that were started
+	// by load keep following for longer than this after their last request.
+	replicaHintLifetime = 45 * time.Second
+)
+
+// route lists the servers to ask for a snapshot.
+type route struct {
+	basis routeBasis
+	// servers are expected to hold the snapshot, and unless the topic is split and read directly, its records.
+	servers []netip.AddrPort
+	// backups hold the snapshot but not the records.
+	backups []netip.AddrPort
+	// serverCount is the size of the set that servers was drawn from. It includes replicaCount replicas.
+	serverCount  int
+	replicaCount int
+	// needsReferral is set if the client probably lacks the current header or descriptor.
+	needsReferral bool
+}
+
+// routeBasis identifies what the client knew when it planned a route.
+type routeBasis struct {
+	header      *epoch.Header
+	cohort      *epoch.Cohort
+	hasContacts bool
+}
+
+func (s *pinSearch) getRouteBasis() (basis routeBasis) {
+	c := s.client
+	now := c.Now()
+	active := c.config.Resolver.GetActiveHeader(now)
+	if basis.header = GetReadHeader(c.config.Resolver, now); basis.header == nil || active == nil {
+		return routeBasis{}
+	}
+	// Retries alternate between the generations of a handover.
+	if s.passIndex%2 == 1 {
+		basis.header = active
+	}
+	basis.cohort = c.getRootCohort(basis.header, s.topic)
+	basis.hasContacts = basis.cohort == nil && len(c.contacts.getContacts(basis.header, FindRootCohort(basis.header, s.topic))) > 0
+	return basis
+}
+
+// planRoute replaces the route and its queue, and reports whether there is any server to ask.
+func (s *pinSearch) planRoute() bool {
+	c, basis := s.client, s.getRouteBasis()
+	s.route, s.queue = route{basis: basis}, nil
+	if basis.header == nil {
+		return false
+	}
+	members := c.contacts.getContacts(basis.header, FindRootCohort(basis.header, s.topic))
+	if basis.cohort != nil {
+		members = ListReadMembers(basis.cohort)
+	}
+	replicas := s.listReplicas(basis.header)
+	if len(replicas) > 0 && basis.header.Layout.IsSplit(epoch.GetRootShard(s.topic)) {
+		s.route.backups = c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, nil))
+		members = nil
+	}
+	s.route.serverCount, s.route.replicaCount = len(members)+len(replicas), len(replicas)
+	s.route.needsReferral = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
+
+	// One proven server joins the race. The others are random, which spreads the load evenly.
+	reliable := c.reputation.listReliable()
+	var proven []netip.AddrPort
+	if i := slices.IndexFunc(reliable, func(a netip.AddrPort) bool { return slices.Contains(replicas, a) || slices.Contains(members, a) }); i >= 0 {
+		proven = reliable[i : i+1]
+	}
+	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
+	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
+	return len(s.queue) > 0
+}
+
+// buildQueue orders the route's servers. Backups, and referrers if needed, alternate with the
+// servers after the first race, so that the failure of one whole group costs one hedge delay.
+func (r *route) buildQueue(referrers []netip.AddrPort) []netip.AddrPort {
+	if !r.needsReferral {
+		referrers = nil
+	}
+	// The first request carries the descriptor, so it goes to a referrer, whose token the client holds.
+	referrerCount, raceCount := min(1, len(referrers)), min(pinRaceWidth, len(r.servers))
+	queue := slices.Concat(referrers[:referrerCount], r.servers[:raceCount])
+	for i := range pinCandidateCount {
+		for _, group := range [...][]netip.AddrPort{r.servers[raceCount:], r.backups, referrers[referrerCount:]} {
+			if i < len(group) {
+				queue = append(queue, group[i])
+			}
+		}
+	}
+	return joinAddresses(queue)
+}
+
+// listReplicas returns the peers that should be following the topic under header. Pools change
+// slowly, so the descriptor of an earlier epoch substitutes for a missing one.
+func (s *pinSearch) listReplicas(header *epoch.Header) []netip.AddrPort {
+	if s.client.config.Options.Route != RouteReplica {
+		return nil
+	}
+	cohort := s.client.getRootCohort(header, s.topic)
+	if cohort == nil {
+		for _, cached := range slices.Backward(s.client.config.Resolver.ListHeaders()) {
+			if cohort == nil && cached.Layout.CohortCount == header.Layout.CohortCount {
+				cohort = s.client.getRootCohort(cached, s.topic)
+			}
+		}
+	}
+	if cohort == nil {
+		return nil
+	}
+	replicaCount := CountBaseReplicas(&header.Layout, cohort, s.topic)
+	if s.previous != nil && time.Since(s.previous.pinnedAt) < replicaHintLifetime {
+		replicaCount = max(replicaCount, s.previous.replicaCount)
+	}
+	return ListReplicas(cohort, s.topic, replicaCount)
+}
+
+// assignServers sets the order in which servers are asked for the records of pin, which winner supplied.
+func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
+	c := s.client
+	var members, replicas []netip.AddrPort
+	if len(pin.Proof.Summary.Manifest) == 0 {
+		members = ListReadMembers(pin.Cohort)
+	}
+	if c.config.Options.Route == RouteReplica {
+		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
+		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
+	}
+	// The other raced servers are as busy as the winner, so they are skipped with it.
+	var contacted []netip.AddrPort
+	if winner.servesRecords {
+		raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(a netip.AddrPort) bool { return !slices.Contains(s.candidates, a) })
+		contacted = joinAddresses([]netip.AddrPort{winner.server}, raced)
+	}
+	pin.contactedCount = len(contacted)
+	pin.servers = joinAddresses(contacted, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
+}

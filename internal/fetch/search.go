@@ -1,0 +1,234 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+// offer is a snapshot whose certificate has not been checked yet.
+type offer struct {
+	server        netip.AddrPort
+	proof         *snapshot.IndexProof
+	servesRecords bool
+	replicaCount  int
+}
+
+// timedResponse is a pin response with the duration of its call.
+type timedResponse struct {
+	*wire.PinResponse
+	roundTrip time.Duration
+}
+
+// pinSearch is the state of one search for a complete snapshot. Only requests is shared with the
+// goroutines that perform the calls.
+type pinSearch struct {
+	client    *Client
+	topic     record.TopicID
+	previous  *Pin // the last snapshot of the topic, or nil
+	passIndex int
+
+	route route
+	queue []netip.AddrPort
+	// candidates holds the servers that were asked in this pass and have not failed.
+	candidates []netip.AddrPort
+	requests   sync.Map // netip.AddrPort -> *wire.PinRequest
+	// carrier is the server that was last asked for a descriptor, at carrierAskedAt.
+	carrier        netip.AddrPort
+	carrierAskedAt time.Time
+
+	offers       []*offer
+	pin          *Pin
+	queriedCount int
+	lastErr      error
+}
+
+// runPass asks the servers of the route until one proves a complete snapshot. It ends with
+// searchCtx if there is an offer to settle for by then, and otherwise with ctx.
+func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	armDeadline := sync.OnceFunc(func() { context.AfterFunc(searchCtx, cancel) })
+	if len(s.offers) > 0 {
+		armDeadline()
+	}
+	s.pin, s.candidates = nil, nil
+	s.requests.Clear()
+	initialCount := pinRaceWidth
+	if s.route.needsReferral {
+		initialCount++
+	}
+	_ = hedge.Race[timedResponse]{ // s.pin and s.lastErr hold the outcome
+		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: s.client.getHedgeDelay(), CallTimeout: callTimeout,
+		Next: s.takeNextServer,
+		Call: s.callServer,
+		Handle: func(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
+			verdict := s.handleResponse(server, response, err)
+			if len(s.offers) > 0 && searchCtx.Err() == nil && verdict != hedge.Done {
+				armDeadline()
+			}
+			return verdict
+		},
+	}.Run(ctx)
+	return s.pin
+}
+
+func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
+	if len(s.queue) == 0 {
+		return netip.AddrPort{}, false
+	}
+	server := s.queue[0]
+	s.queue = s.queue[1:]
+	request := s.buildRequest()
+	// Only a lookup's first race counts as demand.
+	if s.passIndex == 0 && slices.Contains(s.route.servers[:min(pinRaceWidth, len(s.route.servers))], server) {
+		request.Weight = uint16((s.route.serverCount + pinRaceWidth - 1) / pinRaceWidth)
+	}
+	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.client.getHedgeDelay()*7/8 {
+		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
+	}
+	s.requests.Store(server, request)
+	s.candidates = append(s.candidates, server)
+	s.queriedCount++
+	return server, true
+}
+
+func (s *pinSearch) buildRequest() *wire.PinRequest {
+	c, header := s.client, s.route.basis.header
+	request := &wire.PinRequest{
+		Topic:           s.topic,
+		KnownGeneration: c.config.Resolver.GetLatestGeneration(),
+		ContactEpoch:    c.contacts.getCompleteEpoch(),
+		ReplicaCount:    uint16(s.route.replicaCount),
+		Padding:         c.makePadding(snapshot.EstimateIndexProofLength(len(header.Layout.ListLeaves(s.topic)))),
+	}
+	for generation := header.Generation - 1; generation <= header.Generation+1; generation++ {
+		if signed := c.config.Resolver.GetSignedHeader(generation); signed != nil && c.getRootCohort(&signed.Header, s.topic) != nil {
+			request.KnownEpochs = append(request.KnownEpochs, signed.Header.Epoch)
+		}
+	}
+	return request
+}
+
+func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (timedResponse, error) {
+	request, _ := s.requests.Load(server)
+	startedAt := time.Now()
+	response, err := callServer(ctx, s.client, wire.Pin, server, request.(*wire.PinRequest))
+	return timedResponse{response, time.Since(startedAt)}, err
+}
+
+func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
+	wasCarrier := server == s.carrier
+	if wasCarrier {
+		s.carrier = netip.AddrPort{}
+	}
+	if err == nil {
+		if err = s.client.absorbResponse(s.topic, server, response.PinResponse); err != nil {
+			err = s.client.banServer(server, err)
+		}
+	}
+	if err != nil {
+		s.lastErr, s.candidates = err, removeAddress(s.candidates, server)
+		return hedge.Replace
+	}
+
+	isRepeated := slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server })
+	isComplete := response.Proof != nil && s.isAcceptable(response.Proof)
+	if response.Proof != nil {
+		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount)})
+	}
+	if !isComplete {
+		s.candidates = removeAddress(s.candidates, server)
+	} else if len(response.Descriptor) == 0 {
+		s.client.observeRoundTrip(response.roundTrip)
+	}
+	isDescriptorMissing := s.verifyCompleteOffers()
+	if s.pin != nil {
+		return hedge.Done
+	}
+	s.updateRoute()
+	if !isDescriptorMissing {
+		return hedge.Replace
+	}
+	if isComplete && !wasCarrier && !isRepeated {
+		s.queue = slices.Insert(s.queue, 0, server) // It holds the descriptor, and the client now holds its token.
+	}
+	if s.carrier.IsValid() {
+		return hedge.Wait
+	}
+	return hedge.Replace
+}
+
+// updateRoute plans again if a response has supplied a header, a descriptor or contacts.
+func (s *pinSearch) updateRoute() {
+	if basis := s.getRouteBasis(); basis != s.route.basis && basis.header != nil {
+		s.planRoute()
+		s.queue = slices.DeleteFunc(s.queue, func(server netip.AddrPort) bool {
+			_, wasAsked := s.requests.Load(server)
+			return wasAsked
+		})
+	}
+}
+
+// isAcceptable reports whether proof, if valid, ends the search.
+func (s *pinSearch) isAcceptable(proof *snapshot.IndexProof) bool {
+	now := s.client.Now()
+	return proof.IsComplete(now) && proof.Certificate.Checkpoint.Timestamp-now <= maxTimestampLead
+}
+
+// verifyCompleteOffers sets s.pin from the first valid, complete offer and discards invalid ones.
+// It reports whether a complete offer is waiting for its descriptor.
+func (s *pinSearch) verifyCompleteOffers() (isDescriptorMissing bool) {
+	s.offers = slices.DeleteFunc(s.offers, func(o *offer) bool {
+		if s.pin != nil || !s.isAcceptable(o.proof) {
+			return false
+		}
+		pin, err := s.client.verifyCached(s.topic, o.proof)
+		if errors.Is(err, errNoDescriptor) {
+			isDescriptorMissing = true
+			return false
+		}
+		if err != nil {
+			s.lastErr, s.candidates = s.client.banServer(o.server, err), removeAddress(s.candidates, o.server)
+			return true
+		}
+		s.assignServers(pin, o)
+		s.pin = pin
+		return false
+	})
+	return isDescriptorMissing
+}
+
+// verifyBestOffer returns the best valid snapshot among the offers, or nil.
+func (s *pinSearch) verifyBestOffer(ctx context.Context) *Pin {
+	now := s.client.Now()
+	slices.SortStableFunc(s.offers, func(a, b *offer) int { return b.proof.CompareQuality(a.proof, now) })
+	for _, o := range s.offers {
+		if pin, err := s.client.VerifyProof(ctx, s.topic, o.proof); err == nil {
+			s.assignServers(pin, o)
+			return pin
+		}
+	}
+	return nil
+}
+
+// hasSufficientOffers reports whether the search should settle for its best offer.
+func (s *pinSearch) hasSufficientOffers(searchCtx context.Context) bool {
+	return len(s.offers) > 0 && searchCtx.Err() != nil
+}
+
+func (s *pinSearch) describeFailure() error {
+	if s.lastErr == nil {
+		return fmt.Errorf("%w: queriedCount=%d", ErrNoSnapshot, s.queriedCount)
+	}
+	return fmt.Errorf("%w: queriedCount=%d: %w", ErrNoSnapshot, s.queriedCount, s.lastErr)
+}

@@ -1,0 +1,124 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// recordsPerPage is the typical number of records in a delta page.
+	recordsPerPage = 200
+	// A delta may have basePageLimit pages, for withdrawn and expired records, plus one page per
+	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
+	basePageLimit     = 256
+	minRecordsPerPage = 16
+)
+
+// KeyResult describes one position of a pinned shard.
+type KeyResult struct {
+	// Record is valid if IsLive is set, which means that the snapshot counts it.
+	Record record.Record
+	IsLive bool
+	// NextRank is the rank of the first live record after the position.
+	NextRank uint32
+}
+
+// FetchKey returns what pin.Shards[shard] holds at position.
+func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position merkle.Key) (result KeyResult, err error) {
+	entry := &pin.Shards[shard]
+	if entry.Count == 0 {
+		return KeyResult{}, nil
+	}
+	request := &wire.FetchKeyRequest{Shard: pin.getShardID(shard), Root: entry.Root, Position: position}
+	err = exchange[*snapshot.KeyProof]{
+		client: c, initialCount: 2, roundTripCount: 1,
+		call: func(ctx context.Context, server netip.AddrPort) (*snapshot.KeyProof, error) {
+			return callServer(ctx, c, wire.FetchKey, server, request)
+		},
+		accept: func(proof *snapshot.KeyProof) error {
+			held, nextRank, err := proof.Locate(entry.Root, position)
+			if err == nil {
+				result = KeyResult{held, proof.IsLive, nextRank}
+			}
+			return err
+		},
+	}.askAnyHolder(ctx, pin, shard)
+	return result, err
+}
+
+// askAnyHolder tries the servers of pin and then the members that certified the shard.
+func (e exchange[Response]) askAnyHolder(ctx context.Context, pin *Pin, shard int) error {
+	if e.askTopicServers(ctx, pin, shard) {
+		return nil
+	}
+	return e.askMembers(ctx, pin.Shards[shard].Cohort)
+}
+
+// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from
+// base, which may be empty or hold any earlier records under the shard's prefix.
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (result snapshot.Shard, err error) {
+	entry := &pin.Shards[shard]
+	switch entry.Root {
+	case base.Root():
+		return base, nil
+	case merkle.Hash{}:
+		return snapshot.Shard{}, nil
+	}
+	transfer := &shardTransfer{client: c, base: base, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
+	transfer.request = wire.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root()}
+	err = exchange[[]*snapshot.DeltaPage]{
+		client: c, initialCount: 1, roundTripCount: 2 + max(int(entry.Count)-base.Len(), 0)/recordsPerPage,
+		call: transfer.fetchPages,
+		accept: func(pages []*snapshot.DeltaPage) error {
+			updated, err := base.ApplyDelta(&c.config.Genesis.Parameters, base.JoinPages(pages))
+			if err == nil && updated.Root() != entry.Root {
+				err = fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
+			}
+			if err == nil {
+				result = updated
+			}
+			return err
+		},
+	}.askAnyHolder(ctx, pin, shard)
+	return result, err
+}
+
+// shardTransfer downloads one delta, possibly from several servers at once.
+type shardTransfer struct {
+	client    *Client
+	base      snapshot.Shard
+	request   wire.FetchShardDeltaRequest
+	pageLimit int
+	// fingerprints is set once a server has reported that it does not hold the base.
+	fingerprints atomic.Pointer[snapshot.Fingerprints]
+}
+
+func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort) (pages []*snapshot.DeltaPage, _ error) {
+	request := t.request
+	request.Fingerprints = t.fingerprints.Load()
+	for len(pages) < t.pageLimit {
+		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
+		switch {
+		case err != nil:
+			return nil, err
+		case response.Page == nil && request.Fingerprints == nil:
+			request.Fingerprints, request.Start, pages = t.base.ComputeFingerprints(request.Root), merkle.Key{}, nil
+			t.fingerprints.Store(request.Fingerprints)
+		case response.Page == nil || response.Page.IsOversized():
+			return nil, t.client.banServer(server, errors.New("delta page is missing or oversized"))
+		case response.Page.Next == nil:
+			return append(pages, response.Page), nil
+		default:
+			pages, request.Start = append(pages, response.Page), *response.Page.Next
+		}
+	}
+	return nil, t.client.banServer(server, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit))
+}

@@ -1,0 +1,147 @@
+package follower
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fetch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+const (
+	maxConcurrentShards = 32
+	// signatureBatchLength bounds the memory of one batch verification.
+	signatureBatchLength = 256
+)
+
+// Version is a whole topic at one snapshot. It is immutable once it is shared.
+type Version struct {
+	Pin *fetch.Pin
+	// Shards holds the tree of each element of Pin.Shards.
+	Shards []snapshot.Shard
+	// Records holds each shard's live records by rank. It is nil until VerifyRecords succeeds.
+	Records [][]record.Verified
+
+	loadedAt          time.Time
+	certificateDigest merkle.Hash
+}
+
+// ShardError reports the shard that prevented a version from loading.
+type ShardError struct {
+	Prefix epoch.Prefix
+	Cause  error
+}
+
+func (e *ShardError) Error() string { return fmt.Sprintf("prefix=%q: %v", e.Prefix, e.Cause) }
+
+func (e *ShardError) Unwrap() error { return e.Cause }
+
+// LoadVersion downloads the records of pin as a difference from base, which can be nil.
+// Its error is a *ShardError.
+func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
+	shards := make([]snapshot.Shard, len(pin.Shards))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentShards)
+	for i, entry := range pin.Shards {
+		if shards[i] = base.selectPrefix(entry.Prefix); shards[i].Root() == entry.Root {
+			continue
+		}
+		group.Go(func() (err error) {
+			if shards[i], err = client.FetchShard(ctx, pin, i, shards[i]); err != nil {
+				return &ShardError{entry.Prefix, err}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &Version{Pin: pin, Shards: shards, loadedAt: time.Now()}, nil
+}
+
+// selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.
+func (v *Version) selectPrefix(prefix epoch.Prefix) (selected snapshot.Shard) {
+	if v == nil {
+		return selected
+	}
+	changes := merkle.Changes[snapshot.Entry]{}
+	for i, entry := range v.Pin.Shards {
+		if entry.Prefix == prefix {
+			return v.Shards[i]
+		}
+		if !entry.Prefix.Overlaps(prefix) {
+			continue
+		}
+		for leaf := range v.Shards[i].All() {
+			if prefix.Contains(leaf.Key) {
+				changes.Put(leaf)
+			}
+		}
+	}
+	return snapshot.Shard{Tree: selected.Update(changes)}
+}
+
+// VerifyRecords checks the signature, network and topic of every live record that base, which can
+// be nil, does not hold verified already. Its error is a *ShardError.
+func (v *Version) VerifyRecords(base *Version) (err error) {
+	records := make([][]record.Verified, len(v.Shards))
+	for i, entry := range v.Pin.Shards {
+		if records[i], err = v.verifyShard(i, base); err != nil {
+			return &ShardError{entry.Prefix, err}
+		}
+	}
+	v.Records = records
+	return nil
+}
+
+func (v *Version) verifyShard(shard int, base *Version) ([]record.Verified, error) {
+	known := base.indexRecords(v.Pin.Shards[shard].Prefix)
+	verified := make([]record.Verified, 0, v.Shards[shard].Weight())
+	var pending []record.Record
+	var pendingRanks []int
+	for leaf := range v.Shards[shard].All() {
+		if leaf.Weight == 0 {
+			continue
+		}
+		held := leaf.Value.Record
+		previous := known[held.Provider()]
+		if !bytes.Equal(previous.Bytes(), held.Bytes()) {
+			pending, pendingRanks = append(pending, held), append(pendingRanks, len(verified))
+		}
+		verified = append(verified, previous)
+	}
+	for batch := range slices.Chunk(pending, signatureBatchLength) {
+		checked, err := record.VerifyAll(v.Pin.Header.Network, v.Pin.Topic, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range checked {
+			verified[pendingRanks[0]], pendingRanks = next, pendingRanks[1:]
+		}
+	}
+	return verified, nil
+}
+
+// indexRecords returns the verified records of the shards that overlap prefix, by provider.
+func (v *Version) indexRecords(prefix epoch.Prefix) map[record.PublicKey]record.Verified {
+	if v == nil {
+		return nil
+	}
+	byProvider := map[record.PublicKey]record.Verified{}
+	for i, records := range v.Records {
+		if v.Pin.Shards[i].Prefix.Overlaps(prefix) {
+			for _, verified := range records {
+				byProvider[verified.Provider()] = verified
+			}
+		}
+	}
+	return byProvider
+}

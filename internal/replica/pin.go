@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fetch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// settlingDelay is how long a replica holds a version before it offers it. By then nearly all
+	// other replicas hold it too, so a seeker can fetch the same ranks from any of them.
+	settlingDelay = 600 * time.Millisecond
+	// maxRecruitMessageCount is the number of pool peers that one server recruits at a time. The
+	// 50 honest servers of a small split topic together reach 96% of 500 peers.
+	maxRecruitMessageCount = 32
+)
+
+func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, error) {
+	if err := s.budget.admitRequest(priorityHigh); err != nil {
+		return nil, err
+	}
+	now := s.fetcher.Now()
+	header := fetch.GetReadHeader(s.config.Resolver, now)
+	if header == nil {
+		return nil, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
+	}
+	s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
+
+	response := &wire.PinResponse{}
+	proof, holdsRecords := s.findBestProof(request.Topic, now)
+	descriptorGeneration := header.Generation
+	if proof != nil && !request.IsKnown(proof) {
+		response.Proof, response.ServesRecords = proof, holdsRecords && s.budget.hasCapacity(prioritySpare)
+		if proof.IsComplete(now) {
+			descriptorGeneration = proof.Certificate.Checkpoint.Cohort.Generation
+		}
+		s.scaleReplicas(header, request, response)
+	}
+	s.attachHeaders(request, response, now)
+	s.attachDescriptor(request, response, descriptorGeneration)
+	if request.ContactEpoch < header.Epoch {
+		response.Contacts, response.ContactEpoch = fetch.SampleContacts(s.config.Resolver, header), header.Epoch
+	}
+	if response.Proof != nil && request.Weight > 0 {
+		s.servedAt.Store(now)
+		s.startPrefetch()
+	}
+	s.budget.chargeResponse(estimatePinLength(response))
+	return response, nil
+}
+
+func estimatePinLength(response *wire.PinResponse) int {
+	const addressLength = 8
+	length := len(response.Descriptor) + len(codec.Encode(response.Headers)) + len(response.Contacts)*wire.ContactsPerCohort*addressLength
+	if response.Proof != nil {
+		length += snapshot.EstimateIndexProofLength(len(response.Proof.Summary.Manifest))
+	}
+	return length
+}
+
+// findBestProof returns the snapshot to offer, or nil, and whether the peer holds all of its records.
+func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapshot.IndexProof, holdsRecords bool) {
+	if replica := s.getFollower(topic); replica != nil {
+		if version := replica.GetSettledVersion(settlingDelay); version != nil {
+			if proof = version.Pin.Proof; proof.IsComplete(now + epoch.ClockAllowance) {
+				return proof, true
+			}
+		}
+	}
+	if own, isHeld := s.config.Member.GetIndexProof(topic); isHeld && (proof == nil || own.CompareQuality(proof, now) > 0) {
+		return own, len(own.Summary.Manifest) == 0
+	}
+	return proof, proof != nil
+}
+
+// attachHeaders adds the headers that the client lacks: those in use and the proof's.
+func (s *Service) attachHeaders(request *wire.PinRequest, response *wire.PinResponse, now int64) {
+	var generations []uint64
+	for _, header := range [...]*epoch.Header{fetch.GetReadHeader(s.config.Resolver, now), s.config.Resolver.GetActiveHeader(now)} {
+		if header != nil {
+			generations = append(generations, header.Generation)
+		}
+	}
+	if response.Proof != nil {
+		generations = append(generations, response.Proof.Certificate.Checkpoint.Cohort.Generation)
+	}
+	slices.Sort(generations)
+	for _, generation := range slices.Compact(generations) {
+		if signed := s.config.Resolver.GetSignedHeader(generation); signed != nil && generation > request.KnownGeneration {
+			response.Headers = append(response.Headers, *signed)
+		}
+	}
+}
+
+// attachDescriptor adds the descriptor of the topic's root cohort in generation, if the client asks for it.
+func (s *Service) attachDescriptor(request *wire.PinRequest, response *wire.PinResponse, generation uint64) {
+	signed := s.config.Resolver.GetSignedHeader(generation)
+	if !request.IncludeDescriptor || signed == nil || slices.Contains(request.KnownEpochs, signed.Header.Epoch) || !s.budget.hasCapacity(priorityNormal) {
+		return
+	}
+	if _, encoded := s.config.Resolver.GetCachedCohort(&signed.Header, fetch.FindRootCohort(&signed.Header, request.Topic)); encoded != nil {
+		response.Descriptor, response.DescriptorGeneration = encoded, generation
+	}
+}
+
+// scaleReplicas adds request to its topic's load, recruits replicas if that calls for more, and
+// sets response.ReplicaCount.
+func (s *Service) scaleReplicas(header *epoch.Header, request *wire.PinRequest, response *wire.PinResponse) {
+	cohort, _ := s.config.Resolver.GetCachedCohort(header, fetch.FindRootCohort(header, request.Topic))
+	if cohort == nil || !s.isReplicationEnabled() {
+		return
+	}
+	observed := observation{
+		weight:       min(int(request.Weight), len(cohort.Members)+len(cohort.Replicas)),
+		baseCount:    fetch.CountBaseReplicas(&header.Layout, cohort, request.Topic),
+		claimedCount: int(request.ReplicaCount),
+		poolSize:     len(cohort.Replicas),
+	}
+	for _, entry := range response.Proof.ListEntries() {
+		observed.population += int(entry.Count)
+	}
+	// Members stop counting as soon as a split is announced, so that replicas are ready when it happens.
+	if !s.config.Resolver.GetLatestHeader().Layout.IsSplit(epoch.GetRootShard(request.Topic)) {
+		observed.memberCount = len(cohort.Members)
+	}
+	reportedCount, recruitCount := s.demand.recordRequest(request.Topic, observed, time.Now())
+	response.ReplicaCount = uint16(reportedCount)
+	if recruitCount > 0 {
+		recruits := slices.Clone(fetch.ListReplicas(cohort, request.Topic, recruitCount)[reportedCount:])
+		rand.Shuffle(len(recruits), func(i, j int) { recruits[i], recruits[j] = recruits[j], recruits[i] })
+		wire.Recruit.Send(s.fetcher.Config().Client, &wire.RecruitRequest{Topic: request.Topic, ReplicaCount: uint16(recruitCount)},
+			recruits[:min(len(recruits), maxRecruitMessageCount)]...)
+	}
+}
+
+func (s *Service) handleRecruit(_ context.Context, _ netip.AddrPort, request *wire.RecruitRequest) (*wire.Empty, error) {
+	if header := fetch.GetReadHeader(s.config.Resolver, s.fetcher.Now()); header != nil {
+		s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
+	}
+	return &wire.Empty{}, nil
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	// loadTimeout bounds how long a request waits for a version that the replica missed.
+	loadTimeout = time.Second
+	// scanCostPerLeaf charges the CPU time of walking a whole shard to the bandwidth budget, in bytes.
+	scanCostPerLeaf = 4
+)
+
+func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, error) {
+	rankCount := 0
+	for _, shard := range request.Shards {
+		rankCount += max(len(shard.Ranks), 1)
+	}
+	if rankCount > wire.MaxRankCount {
+		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, wire.MaxRankCount)
+	}
+	if err := s.budget.admitRequest(priorityNormal); err != nil {
+		return nil, err
+	}
+	response, err := s.proveRanks(request)
+	if replica := s.getFollower(request.Topic); errors.Is(err, wire.ErrUnavailable) && request.Proof != nil && replica != nil {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		if replica.LoadProof(ctx, request.Proof) == nil {
+			return s.proveRanks(request)
+		}
+	}
+	return response, err
+}
+
+func (s *Service) proveRanks(request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, error) {
+	proofs, length := make([]snapshot.RankProof, len(request.Shards)), 0
+	for i, selection := range request.Shards {
+		shard, err := s.findShard(epoch.ShardID{Topic: request.Topic, Prefix: selection.Prefix}, selection.Root)
+		if err != nil {
+			return nil, err
+		}
+		if proofs[i], err = shard.ProveRanks(selection.Ranks); err != nil {
+			return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+		}
+		length += proofs[i].ComputeLength()
+	}
+	s.budget.chargeResponse(length)
+	return &wire.FetchRanksResponse{Proofs: proofs}, nil
+}
+
+func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *wire.FetchKeyRequest) (*snapshot.KeyProof, error) {
+	if err := s.budget.admitRequest(priorityNormal); err != nil {
+		return nil, err
+	}
+	shard, err := s.findShard(request.Shard, request.Root)
+	if err != nil {
+		return nil, err
+	}
+	proof := shard.ProveKey(request.Position)
+	s.budget.chargeResponse(len(proof.Record) + len(proof.Path))
+	return &proof, nil
+}
+
+func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, request *wire.FetchShardDeltaRequest) (*wire.FetchShardDeltaResponse, error) {
+	if err := s.budget.admitRequest(priorityHigh); err != nil {
+		return nil, err
+	}
+	shard, err := s.findShard(request.Shard, request.Root)
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.FetchShardDeltaResponse{}
+	if request.Fingerprints != nil {
+		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
+		s.budget.chargeResponse(max(response.Page.ComputeLength(), scanCostPerLeaf*shard.Len()))
+	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
+		response.Page = shard.ComputeDeltaPage(base, request.Start)
+		s.budget.chargeResponse(response.Page.ComputeLength())
+	}
+	return response, nil
+}
+
+// findShard returns the version of a shard that has root, from a followed topic or an own seat.
+func (s *Service) findShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, error) {
+	if !id.Prefix.IsValid() {
+		return snapshot.Shard{}, fmt.Errorf("%w: prefix=%d is invalid", codec.ErrMalformed, uint16(id.Prefix))
+	}
+	if root == (merkle.Hash{}) {
+		return snapshot.Shard{}, nil
+	}
+	if replica := s.getFollower(id.Topic); replica != nil {
+		if shard, isHeld := replica.GetShard(root); isHeld {
+			return shard, nil
+		}
+	}
+	if shard, isHeld := s.config.Member.GetShard(id, root); isHeld {
+		return shard, nil
+	}
+	return snapshot.Shard{}, fmt.Errorf("%w: shard=%s has no version with root=%x", wire.ErrUnavailable, id, root[:8])
+}
