@@ -61,7 +61,7 @@ func (s *simulation) sendRequest(from *node, address netip.AddrPort, request []b
 	to := s.findNode(address)
 	s.transmit(from, to, onResponse != nil, delay, func() {
 		to.process.execute(func() {
-			s.recordDelivery(request)
+			s.recordDelivery(from, request)
 			served := &adversary.Exchange{Remote: from.Address, Request: request}
 			if to.liar != nil {
 				to.liar.Serve(context.Background(), served)
@@ -70,7 +70,7 @@ func (s *simulation) sendRequest(from *node, address netip.AddrPort, request []b
 			}
 			if onResponse != nil && !served.IsDropped {
 				s.transmit(to, from, true, served.Delay.Milliseconds(), func() {
-					s.recordDelivery(served.Response)
+					s.recordDelivery(to, served.Response)
 					onResponse(served.Response)
 				})
 			}

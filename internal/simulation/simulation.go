@@ -38,6 +38,8 @@ type Result struct {
 	Coverage map[string]int
 	// RecoveryTime runs from the end of the faults until lookups are complete and writes are saved.
 	RecoveryTime int64
+	// HonestByteCount is the total length of the delivered messages that honest nodes sent.
+	HonestByteCount int
 	// SaveLatencies holds the time from signing to receipt of each saved record.
 	SaveLatencies []int64
 	// SnapshotAges holds the age of the oldest shard in each complete lookup.
@@ -147,7 +149,10 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func (s *simulation) recordDelivery(frame []byte) {
+func (s *simulation) recordDelivery(sender *node, frame []byte) {
+	if sender.liar == nil {
+		s.result.HonestByteCount += len(frame)
+	}
 	_, _ = s.checksum.Write(binary.BigEndian.AppendUint64(nil, uint64(s.now))) // a hash never fails
 	_, _ = s.checksum.Write(frame)
 }

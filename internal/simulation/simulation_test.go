@@ -4,18 +4,23 @@ import (
 	"flag"
 	"io"
 	"maps"
+	"reflect"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/cohortnet/internal/adversary"
 	"example.com/cohortnet/internal/simulation"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Int("seeds", 16, "number of seeds of TestSeeds; 1 also prints the trace")
+	firstSeed  = flag.Uint64("seed", 1, "first seed")
+	seedCount  = flag.Int("seeds", 16, "number of seeds of TestSeeds; 1 also prints the trace")
+	cohortSize = flag.Int("cohort-size", 5, "cohort size of TestEachBehaviorAlone, of which a fifth lie")
+	duration   = flag.Duration("duration", 40*time.Second, "period with generation changes in TestEachBehaviorAlone")
 )
 
 // runPlans runs plans on all cores and reports each violation.
@@ -67,4 +72,39 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%5d seeds covered %q", seedCounts[name], name)
 	}
 	logQuantiles(t, "recovery time", recoveryTimes)
+}
+
+func TestReplayIsExact(t *testing.T) {
+	plan := simulation.DrawPlan(3)
+	plan.FaultCount, plan.LiarCount, plan.Behaviors = 8, 1, []adversary.Behavior{adversary.Equivocate, adversary.Garbage}
+	other := plan
+	other.Seed++
+	results := runPlans(t, []simulation.Plan{plan, plan, other})
+	if !reflect.DeepEqual(results[0], results[1]) || results[0].Checksum == results[2].Checksum {
+		t.Errorf("checksums are %x, %x and %x; expected only the first two runs to be equal", results[0].Checksum, results[1].Checksum, results[2].Checksum)
+	}
+}
+
+// Without machine faults, a single incomplete lookup or overdue receipt is a violation.
+func TestEachBehaviorAlone(t *testing.T) {
+	// Rejoin cycling concerns only the directory.
+	behaviors := slices.DeleteFunc(adversary.ListBehaviors(), func(b adversary.Behavior) bool { return b == adversary.RejoinCycling })
+	var plans []simulation.Plan
+	for _, behavior := range append(behaviors, adversary.Honest) {
+		plans = append(plans, simulation.Plan{
+			Seed: *firstSeed, PeerCount: *cohortSize, CohortSize: *cohortSize, MaxCohortCount: 2,
+			TopicCount: 1, ProviderCount: 2 * *cohortSize, MaxLease: 24_000,
+			LiarCount: *cohortSize / 5, Behaviors: []adversary.Behavior{behavior},
+			MaxLinkDelay: 50, LossRate: 0.005, MaxClockOffset: 50, Duration: duration.Milliseconds(),
+		})
+	}
+	for i, result := range runPlans(t, plans) {
+		behavior := plans[i].Behaviors[0]
+		if result.Coverage["liar: "+string(behavior)] == 0 && behavior != adversary.Honest {
+			t.Errorf("behavior=%s altered no message", behavior)
+		}
+		t.Logf("%s: honest voteCount=%d, honest sentBytes=%d", behavior, result.Coverage["vote"], result.HonestByteCount)
+		logQuantiles(t, "  save latency", result.SaveLatencies)
+		logQuantiles(t, "  snapshot age", result.SnapshotAges)
+	}
 }
