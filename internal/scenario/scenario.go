@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/netem"
 )
 
 // FormatVersion is the version of the scenario format that this package reads.
@@ -44,6 +45,8 @@ type Scenario struct {
 	Streams []Stream     `json:"streams"`
 	// RateScale multiplies the lookup rate of every stream.
 	RateScale float64 `json:"rate_scale"`
+	// Saturate makes bench/compare search for the highest RateScale that each system sustains.
+	Saturate bool `json:"saturate"`
 
 	Churn        Churn         `json:"churn"`
 	Network      Network       `json:"network"`
@@ -128,6 +131,22 @@ type Network struct {
 	Loss float64 `json:"loss"`
 	// PeerMegabitsPerSecond caps the egress of each peer and seeker. Zero is unlimited.
 	PeerMegabitsPerSecond float64 `json:"peer_mbit_s"`
+}
+
+// BuildLinks returns the emulator's matrix of one-way links.
+func (n *Network) BuildLinks() [][]netem.Link {
+	const millisecond = float64(time.Millisecond)
+	links := make([][]netem.Link, len(n.Regions))
+	for source, row := range n.RoundTripMillis {
+		for _, roundTripMillis := range row {
+			links[source] = append(links[source], netem.Link{
+				Delay:  time.Duration(roundTripMillis / 2 * millisecond),
+				Jitter: time.Duration(n.JitterMillis * millisecond),
+				Loss:   n.Loss,
+			})
+		}
+	}
+	return links
 }
 
 // ClockOffset gives Fraction of the peers and of the seekers a clock that is wrong by Offset.
