@@ -75,7 +75,7 @@ func (s *Seat) handleReport(report *snapshot.IndexProof) error {
 	if s.durable.Sealed || !s.isProposer(s.config.SeatIndex) {
 		return nil
 	}
-	if held, isHeld := s.reports.best[report.Summary.Shard]; isHeld && !IsBetterProof(report, &held, s.now) {
+	if held, isHeld := s.reports.best[report.Summary.Shard]; isHeld && report.CompareQuality(&held, s.now) <= 0 {
 		return nil
 	}
 	isVerified, err := s.verifyReports([]snapshot.IndexProof{*report})

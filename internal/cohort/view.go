@@ -80,17 +80,6 @@ func (v View) GetLatestCheckpoint() *snapshot.Checkpoint {
 	return nil
 }
 
-// IsBetterProof reports whether candidate serves a seeker better than current, which can be nil.
-// A lying proposer can certify a needlessly stale or incomplete state, so the newest is not always best.
-func IsBetterProof(candidate, current *snapshot.IndexProof, now int64) bool {
-	if current == nil {
-		return true
-	}
-	quality, currentQuality := snapshot.RateEntries(candidate.ListEntries(), now), snapshot.RateEntries(current.ListEntries(), now)
-	return quality.IsBetterThan(currentQuality) ||
-		quality == currentQuality && candidate.Certificate.Checkpoint.Timestamp > current.Certificate.Checkpoint.Timestamp
-}
-
 // GetIndexProof returns the best proof of topic's root shard, or nil.
 func (v View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.IndexProof) {
 	shard := epoch.GetRootShard(topic)
@@ -103,7 +92,7 @@ func (v View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.Ind
 			IsBetterThan(snapshot.RateEntries(best.ListEntries(), now)) {
 			break
 		}
-		if proof := c.prove(shard); IsBetterProof(proof, best, now) {
+		if proof := c.prove(shard); best == nil || proof.CompareQuality(best, now) > 0 {
 			best = proof
 		}
 	}

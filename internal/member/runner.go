@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,10 +139,7 @@ func (r *seatRunner) reportLoad() {
 	config := &r.service.config
 	// Each coordinator sends a periodic report about twice per epoch.
 	isPeriodic := rand.Int64N(config.Genesis.Parameters.EpochDuration) < 2*loadReportInterval.Milliseconds()
-	var authorities []netip.AddrPort
-	for _, authority := range config.Genesis.Authorities {
-		authorities = append(authorities, authority.Address)
-	}
+	authorities := config.Genesis.ListAuthorityAddresses(config.Resolver.GetLatestHeader())
 	for _, report := range r.getView().ListLoadReports(isPeriodic) {
 		wire.ReportShard.Send(config.Client, report, authorities...)
 	}

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/certificate"
-	"example.com/cohortnet/internal/cohort"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
@@ -138,7 +137,7 @@ func (s *Service) GetIndexProof(topic record.TopicID) (best *snapshot.IndexProof
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, runner := range s.seats {
-		if proof := runner.getView().GetIndexProof(topic, now); proof != nil && cohort.IsBetterProof(proof, best, now) {
+		if proof := runner.getView().GetIndexProof(topic, now); proof != nil && (best == nil || proof.CompareQuality(best, now) > 0) {
 			best = proof
 		}
 	}
