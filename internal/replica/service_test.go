@@ -1,0 +1,151 @@
+package replica_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/fetch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/replica"
+	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet/readnet"
+	"example.com/cohortnet/internal/wire"
+)
+
+func runWithReplicas(t *testing.T, options readnet.Options, test func(*testing.T, *readnet.Network)) {
+	t.Parallel()
+	options.Lookup = seeker.Options{Route: fetch.RouteReplica, Transport: fetch.TransportDatagram, DisablePinCache: true}
+	synctest.Test(t, func(t *testing.T) { test(t, readnet.Start(t, options)) })
+}
+
+func requireSample(t *testing.T, client *seeker.Seeker, topic record.TopicID) *seeker.Result {
+	t.Helper()
+	result, err := client.Sample(t.Context(), topic, seeker.SampleOptions{Count: 50})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestReplicasServeWithoutMembersAndMembersWithoutReplicas(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		for _, areReplicasSilent := range []bool{false, true} {
+			network.Intercept(func(peerIndex int, request, response []byte) []byte {
+				if isReplica := peerIndex >= readnet.MemberCount; isReplica == areReplicasSilent && (isReplica || wire.FetchRanks.Matches(request)) {
+					return nil
+				}
+				return response
+			})
+			client := network.NewSeeker()
+			if requireSample(t, client, network.Topic); (client.Stats().Fallbacks > 0) != areReplicasSilent {
+				t.Errorf("areReplicasSilent=%t: fallbackCount=%d", areReplicasSilent, client.Stats().Fallbacks)
+			}
+		}
+	})
+}
+
+func TestReplicasOfUnsplitTopicGrowWithLoadAndShrinkAfterIt(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		if requireSample(t, client, network.Topic); network.CountReplicas() != 0 {
+			t.Fatalf("replicaCount=%d before the load, expected 0", network.CountReplicas())
+		}
+		var lookups sync.WaitGroup
+		for range 600 {
+			time.Sleep(10 * time.Millisecond)
+			lookups.Go(func() {
+				if _, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 1}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if lookups.Wait(); network.CountReplicas() < 6 {
+			t.Errorf("replicaCount=%d at 100 lookups/s, expected at least 6", network.CountReplicas())
+		}
+		for range 20 {
+			time.Sleep(5 * time.Second)
+			requireSample(t, client, network.Topic)
+		}
+		if network.CountReplicas() != 0 {
+			t.Errorf("replicaCount=%d at 0.2 lookups/s, expected 0", network.CountReplicas())
+		}
+	})
+}
+
+func TestReplicaLoadsPinnedVersionThatItMissed(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 40, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		// Replicas learn of no new version, and seekers can pin only at members.
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if pin, err := wire.Pin.DecodeRequest(request); err == nil && (pin.KnownTimestamp != 0 || peerIndex >= readnet.MemberCount) {
+				return wire.Pin.EncodeResponse(&wire.PinResponse{})
+			}
+			return response
+		})
+		network.Register(40, time.Minute, record.Content{})
+		time.Sleep(2 * time.Second)
+		client := network.NewSeeker()
+		if result := requireSample(t, client, network.Topic); len(result.Providers) != 41 || client.Stats().Fallbacks != 0 {
+			t.Errorf("providerCount=%d, fallbackCount=%d, expected 41 and 0", len(result.Providers), client.Stats().Fallbacks)
+		}
+	})
+}
+
+func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
+	const providerCount = 1200
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		var putCount atomic.Int64
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			decoded, err := wire.FetchShardDelta.DecodeResponse(response)
+			switch {
+			case wire.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount:
+				return nil
+			case !wire.FetchShardDelta.Matches(request) || err != nil || decoded.Page == nil:
+				return response
+			case peerIndex%2 == 0:
+				decoded.Page.Delta.Puts = nil
+			}
+			putCount.Add(int64(len(decoded.Page.Delta.Puts)))
+			return wire.FetchShardDelta.EncodeResponse(decoded)
+		})
+		for index := range 10 {
+			network.Register(index, 0, record.Content{})
+		}
+		network.AdvanceEpoch(2)
+		time.Sleep(10 * time.Second)
+		if result := requireSample(t, network.NewSeeker(), network.Topic); result.Population != providerCount-10 {
+			t.Errorf("population=%d, expected %d", result.Population, providerCount-10)
+		}
+		if perReplica := int(putCount.Load()) / network.CountReplicas(); perReplica < 10 || perReplica > providerCount/10 {
+			t.Errorf("putCount=%d per replica, expected 10 to %d", perReplica, providerCount/10)
+		}
+	})
+}
+
+func TestBudgetBoundsEgressAndReportsOverload(t *testing.T) {
+	options := readnet.Options{ProviderCount: 2000, BandwidthBudget: replica.MinBandwidthBudget}
+	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
+		client, startedAt := network.NewSeeker(), time.Now()
+		listOptions := seeker.ListOptions{Limit: 2000}
+		listOptions.Filter.MinCapacity = 2000 // skips the signature checks
+		var err error
+		for attempt := 0; attempt < 30 && err == nil; attempt++ {
+			_, err = client.List(t.Context(), network.Topic, listOptions)
+		}
+		if refusal, ok := errors.AsType[*seeker.RefusedError](err); !ok || refusal.Faults[0].Reason != seeker.ReasonOverloaded {
+			t.Fatalf("err=%v, expected a refusal with reason=%s", err, seeker.ReasonOverloaded)
+		}
+		const burstLength = 512 << 10
+		limit := uint64(burstLength + time.Since(startedAt).Seconds()*replica.MinBandwidthBudget/8)
+		for index, service := range network.Services {
+			if served := service.Stats().BytesServed; served > limit {
+				t.Errorf("peer=%d: bytesServed=%d, limit is %d", index, served, limit)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		requireSample(t, client, network.Topic)
+	})
+}

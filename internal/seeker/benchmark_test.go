@@ -1,0 +1,86 @@
+package seeker_test
+
+import (
+	"testing"
+
+	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/fetch"
+	"example.com/cohortnet/internal/fixture"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet/readnet"
+)
+
+func startHotTopic(b *testing.B) *readnet.Network {
+	return readnet.Start(b, readnet.Options{ProviderCount: 30_000, Depth: 2, Lookup: seeker.Options{Route: fetch.RouteDirect}})
+}
+
+func runBenchmark(b *testing.B, name string, operation func() error) {
+	b.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			if err := operation(); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+func BenchmarkLocalReplica(b *testing.B) {
+	network := startHotTopic(b)
+	client := network.NewSeeker()
+	if err := client.Follow(network.Topic).WaitReady(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	runBenchmark(b, "sample50", func() error {
+		_, err := client.Sample(b.Context(), network.Topic, seeker.SampleOptions{Count: 50})
+		return err
+	})
+}
+
+// BenchmarkRoofline times the checks that every cold 50-sample needs. The roofline counts the
+// certificate with cached keys; a seeker's first certificates of an epoch cost the uncached figure.
+func BenchmarkRoofline(b *testing.B) {
+	network := startHotTopic(b)
+	result, err := network.NewSeeker().Sample(b.Context(), network.Topic, seeker.SampleOptions{Count: 50, Transcript: true})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var records []record.Record
+	for _, provider := range result.Providers {
+		records = append(records, provider.Record.Record())
+	}
+	runBenchmark(b, "signatures", func() error {
+		_, err := record.VerifyAll(network.Genesis.NetworkID(), network.Topic, records)
+		return err
+	})
+	runBenchmark(b, "proofs", func() (err error) {
+		for _, proof := range result.Transcript.Proofs {
+			if _, err = proof.Proof.Verify(result.Pin.Shards[proof.Shard].Root, proof.Ranks); err != nil {
+				break
+			}
+		}
+		return err
+	})
+
+	peers := fixture.NewPeers(network.Genesis.Parameters.CohortSize)
+	var keys []certificate.PublicKey
+	for _, peer := range peers {
+		keys = append(keys, peer.SeatKey.PublicKey())
+	}
+	aggregateKey, err := certificate.AggregateKeys(keys)
+	if err != nil {
+		b.Fatal(err)
+	}
+	claim := certificate.Claim{Keys: certificate.NewKeySet(keys, aggregateKey), Message: []byte("checkpoint")}
+	collector := certificate.NewCollector(claim.Keys, claim.Message)
+	for seat, peer := range peers[:claim.Keys.QuorumSize()] {
+		collector.Add(seat, peer.SeatKey.Sign(claim.Message))
+	}
+	claim.Multisignature, _ = collector.Aggregate()
+	runBenchmark(b, "certificate", func() error { return certificate.Verify(claim) })
+	runBenchmark(b, "certificateWithUncachedKeys", func() error {
+		claim.Keys = certificate.NewKeySet(keys, aggregateKey)
+		return certificate.Verify(claim)
+	})
+}
