@@ -21,12 +21,12 @@ type dialGuard struct {
 	trustedAddresses []netip.AddrPort
 }
 
-// guardNetwork wraps network in a dialGuard if all authorities have public addresses.
-func guardNetwork(network transport.Network, genesis *epoch.Genesis, trustedAddresses []netip.AddrPort) transport.Network {
-	if slices.ContainsFunc(genesis.Authorities, func(a epoch.Authority) bool { return !isPublicAddress(a.Address) }) {
+// guardNetwork wraps network in a dialGuard, unless genesis allows private addresses.
+func guardNetwork(network transport.Network, genesis *epoch.Genesis, bootstrapAddresses []netip.AddrPort) transport.Network {
+	if genesis.Parameters.AllowPrivateAddresses {
 		return network
 	}
-	return &dialGuard{network, trustedAddresses}
+	return &dialGuard{network, append(genesis.ListAuthorityAddresses(nil), bootstrapAddresses...)}
 }
 
 func (g *dialGuard) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {

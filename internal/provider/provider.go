@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/admission"
 	"example.com/cohortnet/internal/certificate"
 	"example.com/cohortnet/internal/clock"
 	"example.com/cohortnet/internal/epoch"
@@ -26,16 +27,13 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// MaxRegistrationCount bounds the topics of one provider, whatever its network allows.
-const MaxRegistrationCount = 1024
-
 var (
 	// ErrNotSaved matches every *NotSavedError.
 	ErrNotSaved = errors.New("registration is not saved")
 	// ErrInvalidArgument reports a malformed topic or advertisement. Do not retry.
-	ErrInvalidArgument = errors.New("invalid argument")
+	ErrInvalidArgument = errors.New("invalid registration")
 	// ErrTopicLimit reports that the provider has no free topic slot.
-	ErrTopicLimit = errors.New("too many topics")
+	ErrTopicLimit = admission.ErrTopicLimit
 	// ErrClosed reports a call that was made after Close, or interrupted by it.
 	ErrClosed = errors.New("provider is closed")
 
@@ -84,13 +82,12 @@ type Config struct {
 	Client   *wire.Client
 	Resolver *resolver.Resolver
 	Clock    *clock.Clock
-	// GetTicket returns an encoded, unexpired ticket for topic. The provider gives
-	// up after ErrTopicLimit and retries after any other error.
-	GetTicket func(ctx context.Context, topic record.TopicID) ([]byte, error)
+	// RequestTicket is admission.Client.RequestTicket.
+	RequestTicket func(ctx context.Context, topic record.TopicID) (*epoch.Ticket, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
 	FS               store.FS
-	// Directory holds one file per registration.
+	// Directory holds the intent and the ticket of each registration.
 	Directory string
 	// OnWrite is called synchronously for every record, renewals and withdrawals included.
 	OnWrite func(Event)
@@ -175,8 +172,8 @@ func (p *Provider) replaceRegistration(next *intent) (*registration, error) {
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, ErrClosed
-	case current == nil && count >= MaxRegistrationCount:
-		return nil, fmt.Errorf("%w: limit is %d", ErrTopicLimit, MaxRegistrationCount)
+	case current == nil && count >= p.config.Genesis.Parameters.TopicSlotCount:
+		return nil, fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
 	case current != nil && current.getProgress().confirmation == nil && current.intent.equals(next):
 		return current, nil
 	}
@@ -211,6 +208,7 @@ func (p *Provider) removeRegistration(r *registration) {
 	if errors.Is(context.Cause(r.ctx), errSuperseded) {
 		return
 	}
+	_ = p.config.FS.Remove(r.getGrantPath()) // absent if no ticket was granted
 	if err := p.config.FS.Remove(r.intent.getPath(p.config.Directory)); err != nil {
 		p.config.Logger.Warn("cannot remove a finished registration", "topic", r.intent.Topic, "error", err)
 	}

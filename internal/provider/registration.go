@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -33,9 +32,9 @@ type registration struct {
 	saved    chan struct{} // closed after the first confirmation
 	stopped  chan struct{} // closed when the worker has returned
 
-	// The worker's latest record, nil if it must sign a new one, and the public address in it.
-	record        *record.Record
-	publicAddress netip.AddrPort
+	// Only the worker uses these.
+	record *record.Record // the latest one, or nil if a new one must be signed
+	grant  grant
 
 	mutex    sync.Mutex
 	progress progress
@@ -95,6 +94,7 @@ func (r *registration) run(previousStopped <-chan struct{}) {
 		}
 	}
 
+	r.loadGrant()
 	err := r.saveRecord()
 	if errors.Is(err, ErrTopicLimit) || err == nil && r.intent.isWithdrawal() {
 		r.provider.removeRegistration(r)
@@ -111,6 +111,7 @@ func (r *registration) run(previousStopped <-chan struct{}) {
 
 // waitForRenewal returns true when the record is due for replacement, or false once r is canceled.
 func (r *registration) waitForRenewal() bool {
+	r.renewTicket()
 	for r.ctx.Err() == nil {
 		remaining := r.getProgress().renewAt.Sub(r.provider.config.Clock.Now())
 		if remaining <= 0 || r.hasAddressChanged() {
@@ -122,7 +123,8 @@ func (r *registration) waitForRenewal() bool {
 }
 
 func (r *registration) hasAddressChanged() bool {
-	return r.intent.usesPublicAddress() && r.publicAddress != r.provider.config.GetPublicAddress()
+	address := r.provider.config.GetPublicAddress()
+	return r.intent.usesPublicAddress() && address.IsValid() && address != r.grant.PublicAddress
 }
 
 func (r *registration) renewRecord() error {

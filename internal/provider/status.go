@@ -64,6 +64,18 @@ func (r *registration) getStatus(now time.Time) RegistrationStatus {
 	return status
 }
 
+// UsesPublicAddress reports whether any registration advertises the peer's external address.
+func (p *Provider) UsesPublicAddress() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, r := range p.registrations {
+		if r.intent.usesPublicAddress() {
+			return true
+		}
+	}
+	return false
+}
+
 // Stats returns the current counter values.
 func (p *Provider) Stats() Stats {
 	stats := Stats{

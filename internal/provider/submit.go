@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
@@ -25,7 +26,6 @@ const (
 	roundMargin = 500 * time.Millisecond
 	// attemptTimeout exceeds the 3 s for which a seat holds a submission.
 	attemptTimeout = 5 * time.Second
-	ticketTimeout  = 30 * time.Second
 	refreshTimeout = time.Second
 	// An attempt ends early once maxObjectionCount seats have replied that their
 	// generation is over or provisional. One such reply could be a lie.
@@ -42,10 +42,7 @@ var (
 // attemptSave makes one attempt to obtain a receipt from the cohort that owns the record.
 func (r *registration) attemptSave() (*Confirmation, error) {
 	config := &r.provider.config
-	ticketCtx, cancelTicket := context.WithTimeout(r.ctx, ticketTimeout)
-	defer cancelTicket()
-	ticket, err := config.GetTicket(ticketCtx, r.intent.topicID)
-	if err != nil {
+	if err := r.ensureTicket(attemptTimeout, ticketTimeout); err != nil {
 		return nil, err
 	}
 
@@ -61,7 +58,7 @@ func (r *registration) attemptSave() (*Confirmation, error) {
 		err = r.prepareRecord()
 	}
 	if err == nil {
-		err = s.run(ctx, ticket)
+		err = s.run(ctx)
 	}
 	if err != nil && config.Resolver.GetLatestGeneration() == header.Generation {
 		refreshCtx, cancelRefresh := context.WithTimeout(r.ctx, refreshTimeout)
@@ -93,11 +90,14 @@ func (r *registration) prepareRecord() error {
 			return nil
 		}
 	}
-	r.record, r.publicAddress = nil, config.GetPublicAddress()
-	if r.intent.usesPublicAddress() && !r.publicAddress.IsValid() {
+	if r.record = nil; r.hasAddressChanged() {
+		r.grant.PublicAddress = config.GetPublicAddress()
+		r.storeGrant()
+	}
+	if r.intent.usesPublicAddress() && !r.grant.PublicAddress.IsValid() {
 		return errNoAddress
 	}
-	signed, err := record.Sign(config.Key, r.intent.buildContent(config.Genesis, r.provider.reserveIssueTime(now), r.publicAddress))
+	signed, err := record.Sign(config.Key, r.intent.buildContent(config.Genesis, r.provider.reserveIssueTime(now), r.grant.PublicAddress))
 	if err != nil {
 		return err
 	}
@@ -118,12 +118,12 @@ type submission struct {
 }
 
 // run returns nil exactly if it sets s.confirmation.
-func (s *submission) run(ctx context.Context, ticket []byte) error {
+func (s *submission) run(ctx context.Context) error {
 	config := &s.provider.config
 	s.provider.counters.submissions.Add(1)
 	request := &wire.SubmitRequest{
 		Generation:   s.header.Generation,
-		Registration: snapshot.Registration{Record: s.record.Bytes(), Ticket: ticket},
+		Registration: snapshot.Registration{Record: s.record.Bytes(), Ticket: codec.Encode(s.grant.Ticket)},
 	}
 	s.err = errNoReceipt
 	_ = hedge.Race[*wire.SubmitResponse]{ // s.err is more specific than the race's error

@@ -31,12 +31,9 @@ type candidateQueue struct {
 }
 
 func (r *Resolver) newCandidateQueue(holders []netip.AddrPort) *candidateQueue {
-	var authorities []netip.AddrPort
-	for _, authority := range r.config.Genesis.Authorities {
-		authorities = append(authorities, authority.Address)
-	}
+	authorities := r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader())
 	// Bootstrap addresses precede most contacts, which may all be dead after a long absence.
-	peers := slices.Concat(r.samplePeers(), shuffle(slices.Clone(r.config.BootstrapAddresses)), shuffle(r.ListContacts()))
+	peers := slices.Concat(r.SamplePeers(), shuffle(slices.Clone(r.config.BootstrapAddresses)), shuffle(r.ListContacts()))
 	return &candidateQueue{holders, peers, shuffle(authorities), make(map[netip.AddrPort]bool)}
 }
 
@@ -86,9 +83,9 @@ func (r *Resolver) addContacts(addresses []netip.AddrPort) {
 	r.contacts = slices.Delete(r.contacts, 0, max(len(r.contacts)-maxContactCount, 0))
 }
 
-// samplePeers returns up to hintCount random peers. It prefers the members of
+// SamplePeers returns up to hintCount random peers. It prefers the members of
 // current cohorts, who hear of new headers first.
-func (r *Resolver) samplePeers() (peers []netip.AddrPort) {
+func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 	if header := r.GetActiveHeader(r.now()); header != nil {
 		for _, index := range rand.Perm(len(header.Descriptors)) {
 			if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(peers) < hintCount {
@@ -114,7 +111,7 @@ func (r *Resolver) samplePredecessor(header *epoch.Header, index int) []netip.Ad
 }
 
 func (r *Resolver) isAuthority(address netip.AddrPort) bool {
-	return slices.ContainsFunc(r.config.Genesis.Authorities, func(a epoch.Authority) bool { return a.Address == address })
+	return slices.Contains(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), address)
 }
 
 // sampleMembers returns the addresses of count consecutive seats from a random

@@ -19,7 +19,7 @@ const (
 )
 
 func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *wire.ResolveRequest) (*wire.ResolveResponse, error) {
-	response := &wire.ResolveResponse{Peers: r.samplePeers()}
+	response := &wire.ResolveResponse{Peers: r.SamplePeers()}
 	addHeader := func(generation uint64) {
 		if signed := r.GetSignedHeader(generation); signed != nil {
 			response.Headers = append(response.Headers, *signed)

@@ -58,4 +58,6 @@ func (r *TimestampRequest) ComputeDigest(network record.NetworkID, timestamp int
 var (
 	Resolve      = Method[ResolveRequest, ResolveResponse]{Kind: 40, Name: "resolve", MaxRequestLength: 128}
 	GetTimestamp = Method[TimestampRequest, TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32}
+	// ObserveAddress returns the source address of the request, unverified.
+	ObserveAddress = Method[Empty, netip.AddrPort]{Kind: 42, Name: "observe-address", MaxRequestLength: 8}
 )

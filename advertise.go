@@ -1,0 +1,49 @@
+package cohortnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/provider"
+)
+
+// Advertisement is what a node publishes about itself: Addresses (multiaddrs, by default
+// its external address), Tags, Capacity, Payload, Endorsements and Lease. All are optional.
+type Advertisement = provider.Advertisement
+
+// Receipt describes the verified proof that a record is saved.
+type Receipt struct {
+	// AckCount members of a cohort of CohortSize stored the record durably. It is at least QuorumSize.
+	AckCount   int
+	QuorumSize int
+	CohortSize int
+	// ExpiresAt is the end of the saved lease, which the node renews halfway.
+	ExpiresAt time.Time
+}
+
+// Advertise registers the node as a provider of topic, replacing its earlier advertisement,
+// and returns once the record is saved. The node renews it until Withdraw, across restarts.
+//
+// If ctx ends first, the error is a *NotSavedError and the node keeps trying in the background.
+func (n *Node) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Receipt, error) {
+	return convertReceipt(n.peer.Advertise(ctx, topic, advertisement))
+}
+
+// Withdraw ends the node's registration under topic and returns once the withdrawal is saved.
+//
+// If ctx ends first, the error is a *NotSavedError and the node keeps trying in the
+// background. Renewal stops in either case.
+func (n *Node) Withdraw(ctx context.Context, topic string) (*Receipt, error) {
+	return convertReceipt(n.peer.Withdraw(ctx, topic))
+}
+
+func convertReceipt(saved *provider.Confirmation, err error) (*Receipt, error) {
+	if errors.Is(err, provider.ErrInvalidArgument) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &Receipt{AckCount: saved.AckCount, QuorumSize: saved.QuorumSize, CohortSize: saved.CohortSize, ExpiresAt: saved.ExpiresAt}, nil
+}

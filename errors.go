@@ -1,0 +1,33 @@
+package cohortnet
+
+import (
+	"errors"
+
+	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/provider"
+	"example.com/cohortnet/internal/seeker"
+)
+
+// Errors to test with errors.Is.
+var (
+	// ErrRefused matches every *RefusedError: the lookup could not be completed. See Node.Resume.
+	ErrRefused = seeker.ErrRefused
+	// ErrNotFound reports the proven absence of a provider.
+	ErrNotFound = errors.New("provider is not registered")
+	// ErrNotSaved matches every *NotSavedError: a write ended without a receipt.
+	ErrNotSaved = provider.ErrNotSaved
+	// ErrTopicLimit reports that the node has no free topic slot.
+	ErrTopicLimit = provider.ErrTopicLimit
+	// ErrSeekOnly reports a write on a node in ModeSeek.
+	ErrSeekOnly = peer.ErrSeekOnly
+	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.
+	ErrInvalidArgument = seeker.ErrInvalidArgument
+	// ErrInvalidConfig reports a Config or a data directory that New cannot use.
+	ErrInvalidConfig = peer.ErrInvalidConfig
+)
+
+// RefusedError lists the Faults that prevented a complete result. Its Lookup, unless nil, can be resumed.
+type RefusedError = seeker.RefusedError
+
+// NotSavedError has the AckCount and QuorumSize of a write that ended without a receipt.
+type NotSavedError = provider.NotSavedError

@@ -1,0 +1,75 @@
+package cohortnet
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/sampling"
+)
+
+// Filter selects providers. A filtered sample is uniform over the matching providers.
+// The zero value matches all.
+type Filter struct {
+	// RequiredTags must all be present, and ExcludedTags must all be absent.
+	RequiredTags []string
+	ExcludedTags []string
+	MinCapacity  uint64
+	// ExcludedIDs are provider IDs that never match.
+	ExcludedIDs []string
+	// Issuers, unless empty, requires an unexpired Endorsement by any one of these keys.
+	Issuers []ed25519.PublicKey
+}
+
+// Endorsement is an issuer's signed statement that it vouches for one provider. It has a
+// text encoding, in which the issuer can hand it to the provider.
+type Endorsement = record.Endorsement
+
+// Endorse returns issuerKey's endorsement of the provider with providerID, valid until expiresAt.
+func Endorse(genesis *Genesis, issuerKey ed25519.PrivateKey, providerID string, expiresAt time.Time) (Endorsement, error) {
+	key, err := parseProviderID(providerID)
+	if err != nil {
+		return Endorsement{}, err
+	}
+	if len(issuerKey) != ed25519.PrivateKeySize {
+		return Endorsement{}, fmt.Errorf("%w: issuerKey has %d bytes, expected %d", ErrInvalidArgument, len(issuerKey), ed25519.PrivateKeySize)
+	}
+	return record.Endorse(issuerKey, genesis.NetworkID(), key, expiresAt.UnixMilli()), nil
+}
+
+func parseProviderID(id string) (record.PublicKey, error) {
+	key, err := record.ParsePublicKey(id)
+	if err != nil {
+		return key, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return key, nil
+}
+
+// scope is the validated topic and filter of a lookup.
+type scope struct {
+	topic  record.TopicID
+	filter sampling.Filter
+}
+
+func parseScope(topic string, filter Filter) (scope, error) {
+	topicID, err := record.NewTopicID(topic)
+	if err != nil {
+		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	parsed := sampling.Filter{RequiredTags: filter.RequiredTags, ExcludedTags: filter.ExcludedTags, MinCapacity: filter.MinCapacity}
+	for _, id := range filter.ExcludedIDs {
+		key, err := parseProviderID(id)
+		if err != nil {
+			return scope{}, err
+		}
+		parsed.ExcludedProviders = append(parsed.ExcludedProviders, key)
+	}
+	for i, issuer := range filter.Issuers {
+		if len(issuer) != ed25519.PublicKeySize {
+			return scope{}, fmt.Errorf("%w: Issuers[%d] has %d bytes, expected %d", ErrInvalidArgument, i, len(issuer), ed25519.PublicKeySize)
+		}
+		parsed.Issuers = append(parsed.Issuers, record.PublicKey(issuer))
+	}
+	return scope{topicID, parsed}, nil
+}

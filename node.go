@@ -1,0 +1,105 @@
+package cohortnet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/peer"
+)
+
+// Genesis is a network's root of trust: its authorities and parameters.
+type Genesis = epoch.Genesis
+
+// LoadGenesis reads and validates the genesis file at path.
+func LoadGenesis(path string) (*Genesis, error) { return peer.LoadGenesis(path) }
+
+// ParseGenesis validates the contents of a genesis file, such as an embedded one.
+func ParseGenesis(data []byte) (*Genesis, error) { return epoch.ParseGenesis(data) }
+
+// Mode selects what a node does for the network.
+type Mode = peer.Mode
+
+const (
+	// ModeServe, the default, looks up, advertises, and holds cohort seats if other peers can reach it.
+	ModeServe = peer.ModeServe
+	// ModeProvide looks up and advertises, but never holds a seat.
+	ModeProvide = peer.ModeProvide
+	// ModeSeek only looks up. It needs no identity or disk, and does no background work.
+	ModeSeek = peer.ModeSeek
+)
+
+// Config configures a Node.
+type Config struct {
+	// Genesis is required.
+	Genesis *Genesis
+	Mode    Mode
+	// DataDirectory holds keys, registrations and known peers. It is optional in ModeSeek.
+	DataDirectory string
+	// ListenAddress is a UDP host:port. The default is a free port on all interfaces.
+	ListenAddress string
+	// PublicAddress, an ip:port, is the external end of a port forwarding. By default it is observed.
+	PublicAddress string
+	// BootstrapAddresses are the ip:port of peers to ask before the authorities.
+	BootstrapAddresses []string
+	// Invitation admits the node to a network that requires one.
+	Invitation string
+	// BandwidthBudget limits responses to other peers' lookups, in bit/s. Zero selects the default.
+	BandwidthBudget int
+	// MaxFlowCount bounds the distinct peers contacted per minute, and thus the entries in a
+	// NAT router's table. Zero means no bound, which suits servers. See journal/transport.md.
+	MaxFlowCount int
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// Status is a snapshot of a node's health and counters. It encodes to JSON.
+type Status = peer.Status
+
+// Node is one participant of a network. It is safe for concurrent use.
+type Node struct{ peer *peer.Peer }
+
+// New starts a node. It returns at once: the node joins in the background and
+// retries until it is closed.
+func New(config Config) (*Node, error) {
+	peerConfig := peer.Config{
+		Genesis:            config.Genesis,
+		Mode:               config.Mode,
+		Directory:          config.DataDirectory,
+		ListenAddress:      config.ListenAddress,
+		BootstrapAddresses: make([]netip.AddrPort, len(config.BootstrapAddresses)),
+		Invitation:         config.Invitation,
+		BandwidthBudget:    config.BandwidthBudget,
+		MaxFlowCount:       config.MaxFlowCount,
+		Logger:             config.Logger,
+	}
+	if err := peerConfig.PublicAddress.UnmarshalText([]byte(config.PublicAddress)); err != nil {
+		return nil, fmt.Errorf("%w: PublicAddress=%q is not ip:port", ErrInvalidConfig, config.PublicAddress)
+	}
+	for i, text := range config.BootstrapAddresses {
+		if err := peerConfig.BootstrapAddresses[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, fmt.Errorf("%w: BootstrapAddresses[%d]=%q is not ip:port", ErrInvalidConfig, i, text)
+		}
+	}
+	started, err := peer.New(peerConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{started}, nil
+}
+
+// Close stops the node and waits for its goroutines. Registrations are not withdrawn:
+// they lapse with their leases, or resume when a node starts on the same DataDirectory.
+func (n *Node) Close() error { return n.peer.Close() }
+
+// WaitReady blocks until the node knows the current cohorts and, outside ModeSeek, is admitted.
+// Calling it is optional; it separates a network that is still starting from a failed lookup.
+func (n *Node) WaitReady(ctx context.Context) error { return n.peer.WaitReady(ctx) }
+
+// ID returns the node's provider ID, a libp2p peer ID in base58. It is empty in ModeSeek.
+func (n *Node) ID() string { return n.peer.FormatID() }
+
+// Status returns the node's current health and counters.
+func (n *Node) Status() Status { return n.peer.Status() }

@@ -1,0 +1,73 @@
+package cohortnet
+
+import (
+	"time"
+
+	"example.com/cohortnet/internal/seeker"
+)
+
+// ResultStatus tells a complete result from a partial one.
+type ResultStatus = seeker.Status
+
+const (
+	// StatusComplete marks a result from a snapshot that holds every live registration saved 10 s before the call.
+	StatusComplete = seeker.StatusComplete
+	// StatusPartial marks a result that may be biased in the shards that Result.Faults names.
+	StatusPartial = seeker.StatusPartial
+)
+
+// Fault has the Prefix of an affected shard, a Reason to branch on and a Detail for people.
+type Fault = seeker.Fault
+
+// Lookup holds the snapshot and the ranks of an unfinished sample, for Node.Resume.
+type Lookup = seeker.Lookup
+
+// Shard describes one part of a topic.
+type Shard struct {
+	// Prefix is a string of base-4 digits. It is empty for a topic that has not split.
+	Prefix string
+	// Count is the certified number of providers, and CountBucket a rounded form that changes rarely.
+	Count       uint64
+	CountBucket uint64
+	CertifiedAt time.Time
+}
+
+// Result is the answer to a lookup. A complete result without providers proves that none matches.
+type Result struct {
+	Status    ResultStatus
+	Providers []Provider
+	// Shards lists all shards of the topic, and Population is the sum of their counts.
+	Shards     []Shard
+	Population uint64
+	// SnapshotTime is when the oldest shard was certified.
+	SnapshotTime time.Time
+	// Faults is empty exactly if the result is complete.
+	Faults []Fault
+	// NextCursor continues a listing. It is empty on the last page.
+	NextCursor string
+	// Lookup is set if Node.Resume may complete a partial sample.
+	Lookup *Lookup
+}
+
+func convertResult(source *seeker.Result, err error) (*Result, error) {
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Status:       source.Status,
+		Providers:    make([]Provider, len(source.Providers)),
+		Shards:       make([]Shard, len(source.Shards)),
+		Population:   source.Population,
+		SnapshotTime: time.UnixMilli(source.SnapshotTime),
+		Faults:       source.Faults,
+		NextCursor:   source.NextCursor,
+		Lookup:       source.Lookup,
+	}
+	for i, verified := range source.Providers {
+		result.Providers[i] = Provider{verified}
+	}
+	for i, shard := range source.Shards {
+		result.Shards[i] = Shard{shard.Prefix.String(), shard.Count, shard.CountBucket, time.UnixMilli(shard.Timestamp)}
+	}
+	return result, nil
+}
