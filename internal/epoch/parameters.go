@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"example.com/cohortnet/internal/codec"
@@ -138,4 +139,15 @@ func (p *Parameters) Validate() error {
 // GetCheckInInterval returns the time between a peer's check-ins with each authority.
 func (p *Parameters) GetCheckInInterval() time.Duration {
 	return time.Duration(min(max(p.EpochDuration/5, 2*second), minute)) * time.Millisecond
+}
+
+// IsDialable reports whether nodes may send to address. Unless AllowPrivateAddresses is set, it
+// excludes the loopback, private and carrier-grade NAT ranges.
+func (p *Parameters) IsDialable(address netip.AddrPort) bool {
+	ip := address.Addr().Unmap()
+	if p.AllowPrivateAddresses {
+		return ip.IsGlobalUnicast() || ip.IsLoopback()
+	}
+	carrierGradeNAT := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10)
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGradeNAT.Contains(ip)
 }

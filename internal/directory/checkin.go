@@ -1,0 +1,109 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/admission"
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+// handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
+func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, request *wire.CheckInRequest) (*wire.CheckInResponse, error) {
+	now := time.Now()
+	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
+	response := &wire.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		if len(l.Replacements()) > request.KnownReplacementCount {
+			response.Replacements = l.Replacements()
+		}
+	})
+	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
+		return response, nil
+	}
+	claim, err := a.verifyCheckIn(request, from.Addr())
+	if err != nil {
+		return nil, err
+	}
+	var seatAddress netip.AddrPort
+	if request.Seat != nil {
+		seatAddress = netip.AddrPortFrom(from.Addr(), cmp.Or(request.Seat.Port, from.Port()))
+	}
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		err = a.answerClaim(l, claim, request.Seat, response)
+		if err == nil && request.Seat != nil && (response.Outcome <= wire.OutcomeGranted || response.ExpiresAt > 0) {
+			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
+		}
+	})
+	if request.Topic == nil {
+		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration)
+	}
+	return response, err
+}
+
+// verifyCheckIn checks everything in request except the costly proof of possession.
+func (a *Authority) verifyCheckIn(request *wire.CheckInRequest, source netip.Addr) (*ledger.Claim, error) {
+	genesis := a.config.Genesis
+	if request.Invitation == nil && !admission.NewPuzzle(genesis, request.Key).IsSolution(request.PuzzleNonce) {
+		return nil, fmt.Errorf("%w: nonce=%d does not solve the puzzle with puzzle_bits=%d",
+			wire.ErrRejected, request.PuzzleNonce, genesis.Parameters.PuzzleBits)
+	}
+	if !request.Key.VerifySignature(request.ComputeDigest(genesis.NetworkID(), a.key), request.Signature[:]) {
+		return nil, fmt.Errorf("%w: check-in of key=%s", record.ErrInvalidSignature, request.Key)
+	}
+	claim := &ledger.Claim{Key: request.Key, Address: source, Topic: request.Topic}
+	if request.Seat != nil {
+		claim.SeatKey = &request.Seat.Key
+	}
+	if proof := request.Invitation; proof != nil {
+		if err := admission.VerifyInvitation(genesis, proof, request.Key); err != nil {
+			return nil, err
+		}
+		claim.Invitation = &ledger.Invitation{Key: proof.Grant.Key, MaxKeyCount: proof.Grant.MaxKeyCount, ExpiresAt: proof.Grant.ExpiresAt}
+	}
+	return claim, nil
+}
+
+// answerClaim fills in response, and queues the authority's vote if claim needs one.
+func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *wire.SeatOffer, response *wire.CheckInResponse) error {
+	if a.signer.FindIndex(l) < 0 {
+		return fmt.Errorf("%w: key=%s is not a current authority", wire.ErrUnavailable, a.key)
+	}
+	admitted := l.GetAdmission(claim.Key)
+	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
+	if !isCurrent(l) {
+		response.Outcome = wire.OutcomePending
+		return nil
+	}
+	response.Outcome = l.EvaluateClaim(claim)
+	switch {
+	case response.Outcome == wire.OutcomePending:
+		if seat != nil && admitted.SeatKey != nil && *admitted.SeatKey == seat.Key {
+			seat = nil // verified at admission
+		}
+		return a.claims.addClaim(claim, seat, time.Now())
+	case response.Outcome == wire.OutcomeGranted && claim.Topic != nil:
+		response.Ticket = l.GetTicket(claim)
+		return a.signTicket(l, claim, response.Ticket)
+	default:
+		return nil
+	}
+}
+
+func (a *Authority) signTicket(l *ledger.Ledger, claim *ledger.Claim, ticket *epoch.Ticket) error {
+	genesis := a.config.Genesis
+	signerIndex := slices.Index(genesis.ListTicketSigners(l.Replacements()), a.key)
+	if active := a.publisher.resolver.GetActiveHeader(l.Time()); active != nil && signerIndex >= len(active.TicketSigners) {
+		return fmt.Errorf("%w: generation=%d does not accept tickets of this successor yet", wire.ErrUnavailable, active.Generation)
+	}
+	digest := ticket.ComputeDigest(genesis.NetworkID(), claim.Key, *claim.Topic)
+	ticket.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(signerIndex, a.signer.SigningKey, digest)}
+	return nil
+}

@@ -1,0 +1,133 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	maxQueuedClaimCount = 1 << 15
+	// revoteDelay is the least time between two votes on the same key and topic.
+	revoteDelay = 3 * time.Second
+	// A subnet causes at most claimsPerKey * MaxKeysPerSubnet votes per claimWindow. The ledger's caps
+	// do not bound claims that are sent to too few authorities to be granted.
+	claimWindow  = time.Minute
+	claimsPerKey = 4
+)
+
+type claimID struct {
+	key   record.PublicKey
+	topic record.TopicID
+}
+
+func getClaimID(claim *ledger.Claim) claimID {
+	if claim.Topic == nil {
+		return claimID{key: claim.Key}
+	}
+	return claimID{claim.Key, *claim.Topic}
+}
+
+type unverifiedClaim struct {
+	claim *ledger.Claim
+	seat  *wire.SeatOffer
+}
+
+// claimQueue holds the claims on which the authority has yet to vote.
+type claimQueue struct {
+	maxCountPerSubnet int
+	unverified        chan unverifiedClaim
+
+	mutex           sync.Mutex
+	verified        []*ledger.Claim
+	isQueued        map[claimID]bool
+	dequeuedAt      map[claimID]time.Time
+	subnetCounts    map[netip.Prefix]int
+	windowStartedAt time.Time
+}
+
+func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
+	return &claimQueue{
+		maxCountPerSubnet: claimsPerKey * parameters.MaxKeysPerSubnet,
+		unverified:        make(chan unverifiedClaim, maxQueuedClaimCount),
+		isQueued:          make(map[claimID]bool),
+		dequeuedAt:        make(map[claimID]time.Time),
+		subnetCounts:      make(map[netip.Prefix]int),
+	}
+}
+
+// addClaim queues claim unless it is a repetition. If seat is not nil, its proof of possession is verified first.
+func (q *claimQueue) addClaim(claim *ledger.Claim, seat *wire.SeatOffer, now time.Time) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.windowStartedAt) > claimWindow {
+		q.windowStartedAt = now
+		clear(q.subnetCounts)
+		maps.DeleteFunc(q.dequeuedAt, func(_ claimID, at time.Time) bool { return now.Sub(at) > revoteDelay })
+	}
+	id, subnet := getClaimID(claim), ledger.GetSubnet(claim.Address)
+	switch {
+	case q.isQueued[id] || now.Sub(q.dequeuedAt[id]) < revoteDelay:
+		return nil
+	case len(q.isQueued) >= maxQueuedClaimCount:
+		return fmt.Errorf("%w: queuedClaimCount=%d", wire.ErrOverloaded, len(q.isQueued))
+	case q.maxCountPerSubnet > 0 && q.subnetCounts[subnet] >= q.maxCountPerSubnet:
+		return fmt.Errorf("%w: subnet=%s made %d claims within %s", wire.ErrOverloaded, subnet, q.maxCountPerSubnet, claimWindow)
+	}
+	q.isQueued[id] = true
+	q.subnetCounts[subnet]++
+	if seat == nil {
+		q.verified = append(q.verified, claim)
+	} else {
+		q.unverified <- unverifiedClaim{claim, seat} // isQueued bounds its length
+	}
+	return nil
+}
+
+// verifySeatKeys checks proofs of possession until ctx ends. Several goroutines may run it.
+func (q *claimQueue) verifySeatKeys(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case next := <-q.unverified:
+			err := next.seat.Key.VerifyPossession(next.seat.PossessionProof)
+			q.mutex.Lock()
+			if err == nil {
+				q.verified = append(q.verified, next.claim)
+			} else {
+				q.markDequeued(next.claim, time.Now())
+			}
+			q.mutex.Unlock()
+		}
+	}
+}
+
+// markDequeued requires q.mutex.
+func (q *claimQueue) markDequeued(claim *ledger.Claim, now time.Time) {
+	id := getClaimID(claim)
+	delete(q.isQueued, id)
+	q.dequeuedAt[id] = now
+}
+
+// takeClaims removes one batch of claims that still need votes. If the batch is lost, the peers ask again.
+func (q *claimQueue) takeClaims(l *ledger.Ledger, now time.Time) (claims []ledger.Claim) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.verified) > 0 && len(claims) < ledger.MaxClaimCount {
+		claim := q.verified[0]
+		q.verified = q.verified[1:]
+		q.markDequeued(claim, now)
+		if l.EvaluateClaim(claim) == wire.OutcomePending {
+			claims = append(claims, *claim)
+		}
+	}
+	return claims
+}

@@ -1,0 +1,79 @@
+package directory
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/store"
+)
+
+const (
+	descriptionVersion = 1
+	approvalFileName   = "replacement.json"
+)
+
+// descriptionFile is the JSON form of an authority's public keys and addresses.
+type descriptionFile struct {
+	Version int `json:"version"`
+	epoch.Authority
+	// Predecessor is set in an approval: it is the key of the authority that this one replaces.
+	Predecessor record.PublicKey `json:"predecessor,omitzero"`
+}
+
+// GetDescriptionPath returns the path of the public description in an authority's directory.
+func GetDescriptionPath(directory string) string { return filepath.Join(directory, "authority.json") }
+
+// SaveDescription writes the file that an operator sends to whoever assembles the genesis.
+func SaveDescription(path string, authority epoch.Authority) error {
+	return saveJSON(path, descriptionFile{Version: descriptionVersion, Authority: authority})
+}
+
+// LoadDescription reads a file that SaveDescription wrote.
+func LoadDescription(path string) (epoch.Authority, error) {
+	file, err := loadDescriptionFile(path)
+	return file.Authority, err
+}
+
+// ApproveReplacement makes the authority that runs in directory vote for replacing the authority
+// whose key is predecessor. It supersedes an earlier approval, and needs no restart.
+func ApproveReplacement(directory string, predecessor record.PublicKey, successor epoch.Authority) error {
+	return saveJSON(filepath.Join(directory, approvalFileName), descriptionFile{descriptionVersion, successor, predecessor})
+}
+
+// SaveGenesis writes genesis to path.
+func SaveGenesis(path string, genesis *epoch.Genesis) error { return saveJSON(path, genesis) }
+
+func loadDescriptionFile(path string) (file descriptionFile, _ error) {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &file)
+	}
+	if err == nil && file.Version != descriptionVersion {
+		err = fmt.Errorf("%w: version=%d, expected %d", codec.ErrMalformed, file.Version, descriptionVersion)
+	}
+	if err == nil {
+		err = ledger.ValidateAuthorities(epoch.AuthoritySet{file.Authority})
+	}
+	if err != nil {
+		return file, fmt.Errorf("load authority description: path=%q: %w", path, err)
+	}
+	return file, nil
+}
+
+// saveJSON writes a file that holds no secret, so any user may read it.
+func saveJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := store.WriteFile(store.OS{}, path, append(data, '\n')); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}

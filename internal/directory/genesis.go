@@ -1,0 +1,91 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+)
+
+// Addresses are the public addresses of one authority.
+type Addresses struct {
+	// Peer is the UDP address for peers.
+	Peer netip.AddrPort
+	// Consensus is the TCP address for other authorities.
+	Consensus netip.AddrPort
+}
+
+// LocalParameters returns the default parameters adapted to a network on one machine or LAN:
+// private addresses hold seats, addresses have no caps and the puzzle is negligible.
+func LocalParameters() epoch.Parameters {
+	parameters := epoch.DefaultParameters()
+	parameters.AllowPrivateAddresses = true
+	parameters.MaxKeysPerAddress, parameters.MaxKeysPerSubnet = 0, 0
+	parameters.PuzzleBits = 8
+	return parameters
+}
+
+// NewGenesis returns a finalized genesis in which every authority can also issue invitations.
+func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Authority) (*epoch.Genesis, error) {
+	if err := ledger.ValidateAuthorities(authorities); err != nil {
+		return nil, err
+	}
+	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters}
+	genesis.InvitationIssuers = genesis.GetAuthorityKeys()
+	if err := genesis.Finalize(); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// GenerateNetwork returns a genesis with one authority per element of addresses, and their secrets.
+// The result depends only on the arguments. The caller knows every secret, so this suits local networks only.
+func GenerateNetwork(random io.Reader, name string, parameters epoch.Parameters, addresses []Addresses) (*epoch.Genesis, []Secret, error) {
+	var secrets []Secret
+	var authorities []epoch.Authority
+	for _, pair := range addresses {
+		secret, err := GenerateSecret(random)
+		if err != nil {
+			return nil, nil, err
+		}
+		secrets, authorities = append(secrets, secret), append(authorities, secret.DescribeAuthority(pair))
+	}
+	genesis, err := NewGenesis(name, parameters, authorities)
+	return genesis, secrets, err
+}
+
+// FindLoopbackAddresses returns addresses for authorityCount authorities on 127.0.0.1 that are free now.
+// The ports lie below the usual ephemeral ranges, so that no other socket takes one during a restart.
+func FindLoopbackAddresses(authorityCount int) ([]Addresses, error) {
+	const firstPort, portCount, maxFailureCount = 10_000, 22_000, 1000
+	var found []Addresses
+	for failureCount := 0; len(found) < authorityCount; {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), firstPort+rand.N[uint16](portCount))
+		pair := Addresses{Peer: address, Consensus: address}
+		err := checkPortIsFree(address)
+		if err == nil && !slices.Contains(found, pair) {
+			found = append(found, pair)
+		} else if failureCount++; failureCount == maxFailureCount {
+			return nil, errors.Join(fmt.Errorf("found %d free loopback ports for authorityCount=%d", len(found), authorityCount), err)
+		}
+	}
+	return found, nil
+}
+
+func checkPortIsFree(address netip.AddrPort) error {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err == nil {
+		err = socket.Close()
+	}
+	return errors.Join(err, listener.Close())
+}

@@ -1,0 +1,175 @@
+package directory
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/wire"
+)
+
+const (
+	probeTimeout            = 3 * time.Second
+	maxConcurrentProbeCount = 4096
+	maxQueuedProbeCount     = 1 << 15
+	// A failed probe is repeated after minProbeDelay, doubling up to maxProbeDelay. A successful one
+	// is repeated after maxProbeDelay. Probes follow check-ins, so a departed peer receives none.
+	minProbeDelay = time.Second
+	maxProbeDelay = 10 * time.Minute
+)
+
+// presence is what the authority knows of one peer that offers a seat.
+type presence struct {
+	key         record.PublicKey // immutable
+	address     netip.AddrPort   // immutable
+	isReachable bool
+	seenAt      time.Time
+	nextProbeAt time.Time
+	retryDelay  time.Duration
+}
+
+// presenceTable decides the authority's presence votes. A peer is present while it checks in and
+// answers probes. Probes come from a socket that the peer never contacted, so a NAT drops them.
+type presenceTable struct {
+	genesis     *epoch.Genesis
+	probeClient *wire.Client
+	probeQueue  chan *presence
+	// absenceTimeout tolerates one lost check-in.
+	absenceTimeout time.Duration
+
+	mutex        sync.Mutex
+	peers        map[record.PublicKey]*presence
+	outdatedKeys map[record.PublicKey]bool // the committed vote can differ from peers
+	nextSweepAt  time.Time
+}
+
+func newPresenceTable(genesis *epoch.Genesis, probeClient *wire.Client) *presenceTable {
+	absenceTimeout := 2*genesis.Parameters.GetCheckInInterval() + probeTimeout
+	return &presenceTable{
+		genesis:        genesis,
+		probeClient:    probeClient,
+		probeQueue:     make(chan *presence, maxQueuedProbeCount),
+		absenceTimeout: absenceTimeout,
+		peers:          make(map[record.PublicKey]*presence),
+		outdatedKeys:   make(map[record.PublicKey]bool),
+		nextSweepAt:    time.Now().Add(absenceTimeout), // votes from before a restart stand until then
+	}
+}
+
+// recordCheckIn notes that key offers a seat at address. committedVote is the authority's vote in the ledger.
+func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVote netip.AddrPort, now time.Time) {
+	if !t.genesis.Parameters.IsDialable(address) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[key]
+	if p == nil && len(t.peers) >= ledger.MaxMemberCount {
+		return
+	}
+	if p == nil || p.address != address {
+		p = &presence{key: key, address: address, isReachable: address == committedVote}
+		t.peers[key] = p
+	}
+	p.seenAt = now
+	if t.getVote(key).Address != committedVote {
+		t.outdatedKeys[key] = true
+	}
+	if now.After(p.nextProbeAt) {
+		select {
+		case t.probeQueue <- p:
+			p.nextProbeAt = now.Add(maxProbeDelay)
+		default: // the next check-in tries again
+		}
+	}
+}
+
+// getVote requires t.mutex.
+func (t *presenceTable) getVote(key record.PublicKey) ledger.PresenceVote {
+	if p := t.peers[key]; p != nil && p.isReachable {
+		return ledger.PresenceVote{Key: key, Address: p.address}
+	}
+	return ledger.PresenceVote{Key: key}
+}
+
+// sendProbes probes the queued peers until ctx ends.
+func (t *presenceTable) sendProbes(ctx context.Context) {
+	var probes errgroup.Group
+	probes.SetLimit(maxConcurrentProbeCount)
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case p := <-t.probeQueue:
+			probes.Go(func() error {
+				t.recordProbe(p, t.probePeer(ctx, p))
+				return nil
+			})
+		}
+	}
+	_ = probes.Wait() // no probe returns an error
+}
+
+func (t *presenceTable) probePeer(ctx context.Context, p *presence) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), probeTimeout)
+	defer cancel()
+	var request wire.ProbeRequest
+	_, _ = rand.Read(request.Nonce[:]) // never fails
+	response, err := wire.Probe.Call(ctx, t.probeClient, p.address, &request)
+	return err == nil && p.key.VerifySignature(request.ComputeDigest(t.genesis.NetworkID()), response.Signature)
+}
+
+func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p.isReachable != isAnswered {
+		p.isReachable, t.outdatedKeys[p.key] = isAnswered, true
+	}
+	if isAnswered {
+		p.retryDelay = 0
+	} else {
+		p.retryDelay = min(max(2*p.retryDelay, minProbeDelay), maxProbeDelay)
+		p.nextProbeAt = time.Now().Add(p.retryDelay)
+	}
+}
+
+// takeVotes removes one batch of votes that differ from those of the authority at index in l.
+// If the batch is lost, the next check-in or sweep finds the difference again.
+func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (votes []ledger.PresenceVote) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.After(t.nextSweepAt) {
+		t.removeAbsentPeers(l, index, now)
+	}
+	for key := range t.outdatedKeys {
+		switch vote := t.getVote(key); {
+		case len(votes) == ledger.MaxPresenceVoteCount:
+			return votes
+		case vote.Address == l.GetPresenceVote(index, key):
+			delete(t.outdatedKeys, key)
+		case l.IsApplicableVote(vote): // otherwise the vote waits for the peer's admission
+			votes = append(votes, vote)
+			delete(t.outdatedKeys, key)
+		}
+	}
+	return votes
+}
+
+// removeAbsentPeers requires t.mutex.
+func (t *presenceTable) removeAbsentPeers(l *ledger.Ledger, index int, now time.Time) {
+	t.nextSweepAt = now.Add(t.absenceTimeout / 8)
+	maps.DeleteFunc(t.peers, func(_ record.PublicKey, p *presence) bool { return now.Sub(p.seenAt) > t.absenceTimeout })
+	for key := range l.IterateReachableKeys(index) {
+		if t.peers[key] == nil {
+			t.outdatedKeys[key] = true
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+)
+
+// LedgerOffer describes an authority's latest ledger snapshot. Honest authorities make identical
+// offers for one height.
+type LedgerOffer struct {
+	_      struct{} `cbor:",toarray"`
+	Height int64
+	Length int64
+	Digest merkle.Hash
+	// ConsensusState and Commit are CometBFT's protocol buffers for the block at Height.
+	ConsensusState []byte
+	Commit         []byte
+}
+
+// ComputeDigest returns the message that an authority signs.
+func (o *LedgerOffer) ComputeDigest(network record.NetworkID) merkle.Hash {
+	return codec.ComputeDigest("cohortnet/ledger-offer/1", network[:], o)
+}
+
+// LedgerOfferResponse holds a signed offer, or none if the authority has no snapshot.
+type LedgerOfferResponse struct {
+	_            struct{} `cbor:",toarray"`
+	Replacements []epoch.Replacement
+	Offer        *LedgerOffer
+	Signature    []byte
+}
+
+// LedgerChunkRequest asks for part of the snapshot at Height. Only an authority may ask.
+type LedgerChunkRequest struct {
+	_         struct{} `cbor:",toarray"`
+	Height    int64
+	Offset    int64
+	Key       record.PublicKey
+	Signature []byte
+}
+
+// ComputeDigest returns the message that the requesting authority signs.
+func (r *LedgerChunkRequest) ComputeDigest(network record.NetworkID) []byte {
+	digest := codec.ComputeDigest("cohortnet/ledger-chunk/1", network[:], r.Height, r.Offset)
+	return digest[:]
+}
+
+// Methods with which an authority catches up when the blocks that it lacks have been pruned.
+var (
+	GetLedgerOffer = Method[Empty, LedgerOfferResponse]{Kind: 70, Name: "get-ledger-offer", MaxRequestLength: 8}
+	GetLedgerChunk = Method[LedgerChunkRequest, []byte]{Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256}
+)
