@@ -42,9 +42,11 @@ const (
 	Honest Behavior = "honest"
 	// Mix stands for all of ListBehaviors.
 	Mix Behavior = "mix"
+	// LyingAuthority is the fixed behavior of Coalition.NewLyingAuthority.
+	LyingAuthority Behavior = "lying_authority"
 )
 
-// ListBehaviors returns every behavior except Honest and Mix.
+// ListBehaviors returns every way in which a peer can lie.
 func ListBehaviors() []Behavior {
 	return []Behavior{
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,

@@ -50,9 +50,8 @@ func NewCoalition(config Config) *Coalition {
 		config.Now = time.Now
 	}
 	c := &Coalition{config: config, encoder: wire.NewClient(nil, config.Genesis.NetworkID()), strategies: map[Behavior]*strategy{}}
-	rules := buildRules()
-	for _, behavior := range ListBehaviors() {
-		c.strategies[behavior] = &strategy{rules: rules[behavior]}
+	for behavior, rules := range buildRules() {
+		c.strategies[behavior] = &strategy{rules: rules}
 	}
 	c.SetBehaviors(Mix)
 	return c
@@ -75,11 +74,4 @@ func (c *Coalition) GetFaultCounts() map[Behavior]uint64 {
 		counts[behavior] = s.faultCount.Load()
 	}
 	return counts
-}
-
-// selectStrategy returns the current strategy of the liar with rotationOffset, or nil if it is Honest.
-func (c *Coalition) selectStrategy(rotationOffset int64) *strategy {
-	behaviors := *c.behaviors.Load()
-	rotation := (c.config.Now().UnixMilli() + rotationOffset) / rotationInterval.Milliseconds()
-	return c.strategies[behaviors[rotation%int64(len(behaviors))]]
 }

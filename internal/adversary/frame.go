@@ -82,6 +82,12 @@ func stripHints(_ *Liar, c *resolveCall) verdict {
 	return altered
 }
 
+// stripContacts is stripHints for a snapshot.
+func stripContacts(_ *Liar, c *pinCall) verdict {
+	c.response.Contacts = nil
+	return altered
+}
+
 // replayFrames returns the rule that sends, for rotationInterval, the first frame with the same key
 // instead of each later one. getKey returns nil for a message that is not to be replayed.
 func replayFrames[Request, Response any](stage Stage, method wire.Method[Request, Response], getKey func(*Request) any) rule {

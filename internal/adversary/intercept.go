@@ -43,7 +43,7 @@ type FollowUp struct {
 // Intercept applies the liar's current behavior to exchange. It performs no I/O, so a
 // deterministic simulation can call it directly.
 func (l *Liar) Intercept(stage Stage, exchange *Exchange) {
-	current := l.coalition.selectStrategy(l.rotationOffset)
+	current := l.selectStrategy()
 	if current == nil {
 		return
 	}
@@ -56,6 +56,16 @@ func (l *Liar) Intercept(stage Stage, exchange *Exchange) {
 			current.faultCount.Add(1)
 		}
 	}
+}
+
+// selectStrategy returns nil while the liar's behavior is Honest.
+func (l *Liar) selectStrategy() *strategy {
+	if l.fixedStrategy != nil {
+		return l.fixedStrategy
+	}
+	behaviors := *l.coalition.behaviors.Load()
+	rotation := (l.now() + l.rotationOffset) / rotationInterval.Milliseconds()
+	return l.coalition.strategies[behaviors[rotation%int64(len(behaviors))]]
 }
 
 // verdict is what a rule did to a message.

@@ -27,6 +27,10 @@ type Liar struct {
 	seatKey        *certificate.PrivateKey
 	rotationOffset int64
 	honestHandler  atomic.Pointer[transport.Handler]
+	// fixedStrategy, if not nil, replaces the coalition's behaviors.
+	fixedStrategy *strategy
+	// seatedAt is when the peer last received a request for a seat.
+	seatedAt atomic.Int64
 
 	randomMutex sync.Mutex
 	random      *rand.Rand

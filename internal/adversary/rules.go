@@ -11,7 +11,10 @@ func buildRules() map[Behavior][]rule {
 	rules := map[Behavior][]rule{
 		Silent:  editOutgoingFrames(dropFrame),
 		Delay:   editOutgoingFrames(delayFrame),
-		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints)),
+		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints), newRule(OutgoingResponse, wire.Pin, stripContacts)),
+
+		RejoinCycling:  {{IncomingRequest, (*Liar).recordSeat}, newRule(OutgoingRequest, wire.CheckIn, (*Liar).leaveRoster)},
+		LyingAuthority: buildAuthorityRules(),
 	}
 	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildServerRules(), buildBootstrapRules()} {
 		for behavior, list := range roleRules {

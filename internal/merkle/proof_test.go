@@ -126,3 +126,10 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestKeysThatDifferOnlyInTheLastBit(t *testing.T) {
+	first, second := &leaf{Commitment: merkle.Commitment{Weight: 1}}, &leaf{Commitment: merkle.Commitment{Key: merkle.Key{31: 1}, Weight: 1}}
+	v := version{leaves: []*leaf{first, second}}
+	v.Tree = v.Update(merkle.Changes[struct{}]{first.Key: first, second.Key: second})
+	checkKeyProof(t, v, second.Key)
+}

@@ -20,9 +20,9 @@ type version struct {
 	leaves []*leaf
 }
 
-// drawKey returns one of 512 keys. Many share all but their last bits, which makes the trie deep.
+// drawKey returns one of 512 keys. Many share 38 leading bits, which gives the trie branches with one child.
 func drawKey(random *rand.Rand) merkle.Key {
-	return merkle.Key{0: byte(random.IntN(64) << 2), 1: byte(random.IntN(2)), 31: byte(random.IntN(4))}
+	return merkle.Key{0: byte(random.IntN(64) << 2), 1: byte(random.IntN(2)), 4: byte(random.IntN(4))}
 }
 
 // generateVersions yields the empty tree, and then the results of count random updates.

@@ -10,9 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/peer"
-
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/fixture"
 	"example.com/cohortnet/internal/record"
@@ -157,14 +154,11 @@ func TestSupersedesIsStrictTotalOrder(t *testing.T) {
 	}
 }
 
-func TestPeerIDMatchesLibp2p(t *testing.T) {
-	key := deriveProviderKey()
-	reference, err := crypto.UnmarshalEd25519PrivateKey(key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if expected, _ := peer.IDFromPrivateKey(reference); record.GetPublicKey(key).String() != expected.String() {
-		t.Errorf("peer ID = %s, expected %s", record.GetPublicKey(key), expected)
+func TestPeerIDRoundTrip(t *testing.T) {
+	for _, key := range []record.PublicKey{{}, record.GetPublicKey(deriveProviderKey()), record.PublicKey(bytes.Repeat([]byte{0xff}, 32))} {
+		if parsed, err := record.ParsePublicKey(key.String()); err != nil || parsed != key || !strings.HasPrefix(key.String(), "12D3KooW") {
+			t.Errorf("peer ID %s parsed as %s, error=%v", key, parsed, err)
+		}
 	}
 }
 

@@ -69,7 +69,9 @@ func TestProofsRejectEachCorruption(t *testing.T) {
 		shard := epoch.GetRootShard(topic)
 		checkEachElement(t, state.Prove(c.certifyState(state), shard), func(proof *snapshot.IndexProof) error { return proof.Verify(c.Header, c.cohort, shard) })
 	}
-	fencedGap := func(checkpoint *snapshot.Checkpoint) { checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp}} }
+	fencedGap := func(checkpoint *snapshot.Checkpoint) {
+		checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp}}
+	}
 	checkEachElement(t, c.buildReceipt(fencedGap), func(receipt *snapshot.Receipt) error {
 		_, err := receipt.Verify(c.Header, c.cohort)
 		return err
@@ -102,7 +104,9 @@ func TestSignedCheckpointsThatAreNotReceipts(t *testing.T) {
 			t.Errorf("%s: Verify = %v, expected ErrInvalid", name, err)
 		}
 	}
-	unfencedGap := func(checkpoint *snapshot.Checkpoint) { checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp + 1}} }
+	unfencedGap := func(checkpoint *snapshot.Checkpoint) {
+		checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp + 1}}
+	}
 	if _, err := c.buildReceipt(unfencedGap).Verify(c.Header, c.cohort); !errors.Is(err, snapshot.ErrProvisional) {
 		t.Errorf("unfenced gap: Verify = %v, expected ErrProvisional", err)
 	}

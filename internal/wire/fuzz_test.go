@@ -73,3 +73,16 @@ func addSeeds[Body any](f *testing.F, encode func(*Body) []byte, decode func([]b
 	}
 }
 
+func FuzzSubmit(f *testing.F)          { fuzzMethod(f, wire.Submit) }
+func FuzzReportShard(f *testing.F)     { fuzzMethod(f, wire.ReportShard) }
+func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, wire.CheckIn) }
+func FuzzProbe(f *testing.F)           { fuzzMethod(f, wire.Probe) }
+func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, wire.Announce) }
+func FuzzPin(f *testing.F)             { fuzzMethod(f, wire.Pin) }
+func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, wire.FetchRanks) }
+func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, wire.FetchKey) }
+func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, wire.FetchShardDelta) }
+func FuzzRecruit(f *testing.F)         { fuzzMethod(f, wire.Recruit) }
+func FuzzResolve(f *testing.F)         { fuzzMethod(f, wire.Resolve) }
+func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, wire.GetTimestamp) }
+func FuzzSeat(f *testing.F)            { fuzzMethod(f, wire.Seat) }

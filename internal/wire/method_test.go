@@ -30,7 +30,9 @@ func (muxNetwork) Send(netip.AddrPort, []byte) {}
 
 func newEchoServer(handlerError error) (*wire.Mux, *wire.Client) {
 	mux := wire.NewMux(record.NetworkID{1})
-	echo.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *string) (*string, error) { return request, handlerError })
+	echo.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *string) (*string, error) {
+		return request, handlerError
+	})
 	return mux, wire.NewClient(muxNetwork{mux}, record.NetworkID{1})
 }
 

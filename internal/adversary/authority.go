@@ -1,0 +1,79 @@
+package adversary
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/wire"
+)
+
+type checkInCall = call[wire.CheckInRequest, wire.CheckInResponse]
+
+// NewLyingAuthority returns the interceptor for the authority with signingKey. It lies regardless
+// of SetBehaviors, and its faults count under LyingAuthority.
+func (c *Coalition) NewLyingAuthority(signingKey ed25519.PrivateKey) *Liar {
+	l := c.NewLiar(signingKey, nil)
+	l.fixedStrategy = c.strategies[LyingAuthority]
+	return l
+}
+
+func buildAuthorityRules() []rule {
+	return []rule{
+		newRule(OutgoingResponse, wire.CheckIn, (*Liar).misinformRival),
+		newRule(OutgoingRequest, wire.Announce, func(l *Liar, c *call[wire.Announcement, wire.Empty]) verdict {
+			l.falsifyAnnouncement(c.request)
+			return altered
+		}),
+		newRule(OutgoingResponse, wire.Resolve, func(l *Liar, c *resolveCall) verdict {
+			for i := range c.response.Headers {
+				l.forgeHeader(&c.response.Headers[i])
+			}
+			return reportAlteredIf(len(c.response.Headers) > 0)
+		}),
+	}
+}
+
+// misinformRival ignores or refuses a rival, or grants it a wrong address, expiry, ticket and seats.
+func (l *Liar) misinformRival(c *checkInCall) verdict {
+	request, response := c.request, c.response
+	if l.coalition.config.IsAccomplice(request.Key) {
+		return unchanged
+	}
+	switch l.drawInt(3) {
+	case 0:
+		return dropped
+	case 1:
+		c.response = &wire.CheckInResponse{Outcome: wire.OutcomeAddressLimit, Cookie: response.Cookie}
+		return altered
+	}
+	response.Outcome, response.Reachable, response.ExpiresAt = wire.OutcomeGranted, !response.Reachable, l.now()
+	response.ObservedAddress = netip.AddrPortFrom(response.ObservedAddress.Addr(), 0)
+	if ticket := response.Ticket; ticket != nil && request.Topic != nil && len(ticket.Signatures) == 1 {
+		ticket.ExpiresAt++
+		digest := ticket.ComputeDigest(l.networkID(), request.Key, *request.Topic)
+		ticket.Signatures[0] = epoch.SignAsAuthority(int(ticket.Signatures[0].Authority), l.identityKey, digest)
+	}
+	for i := range response.Announcements {
+		l.falsifyAnnouncement(&response.Announcements[i])
+	}
+	return altered
+}
+
+// falsifyAnnouncement hides the peer's seats and replica slots, under a genuine or a forged header.
+func (l *Liar) falsifyAnnouncement(announcement *wire.Announcement) {
+	announcement.Seats, announcement.Replicas = nil, nil
+	if l.drawInt(2) == 0 {
+		l.forgeHeader(&announcement.Header)
+	}
+}
+
+// forgeHeader orders a handover that the other authorities did not agree to, and signs in their stead.
+func (l *Liar) forgeHeader(signed *epoch.SignedHeader) {
+	signed.Header.Generation++
+	slices.Reverse(signed.Header.Descriptors)
+	for i, signature := range signed.Signatures {
+		signed.Signatures[i] = epoch.SignAsAuthority(int(signature.Authority), l.identityKey, signed.Header.ComputeDigest())
+	}
+}
