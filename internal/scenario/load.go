@@ -78,7 +78,9 @@ func New() *Scenario {
 		Timing:     Timing{Join: phase, Registration: phase, Settle: 2 * phase, Warmup: phase, Duration: 6 * phase, Window: phase},
 		Churn:      Churn{ParetoShape: 2},
 	}
-	scenario.Parameters.MinRosterSize = 0
+	parameters := &scenario.Parameters
+	parameters.MinRosterSize = 0
+	parameters.PuzzleBits, parameters.MaxKeysPerAddress, parameters.MaxKeysPerSubnet, parameters.AllowPrivateAddresses = 8, 0, 0, true
 	return scenario
 }
 

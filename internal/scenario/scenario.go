@@ -10,10 +10,10 @@
 package scenario
 
 import (
-	"encoding/json"
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fetch"
 	"example.com/cohortnet/internal/netem"
 )
 
@@ -35,9 +35,10 @@ type Scenario struct {
 	AuthorityCount       int `json:"authority_count"`
 	// Parameters are the genesis parameters. MinRosterSize defaults to 95% of PeerCount, so that
 	// the first cohorts are drawn from the whole network instead of from the first peers to join.
+	// Admission defaults to a cheap puzzle and no caps, because the peers share few addresses.
 	Parameters epoch.Parameters `json:"parameters"`
-	// Seeker holds the JSON form of seeker.Options.
-	Seeker json.RawMessage `json:"seeker,omitempty"`
+	// Seeker selects how lookups are routed and transported.
+	Seeker fetch.Options `json:"seeker"`
 
 	Timing  Timing       `json:"timing"`
 	Topics  []TopicGroup `json:"topics"`

@@ -78,7 +78,7 @@ func (s *Scenario) validate() error {
 	validateEach(v, "topics", s.Topics, v.validateTopicGroup)
 	validateEach(v, "streams", s.Streams, v.validateStream)
 	validateEach(v, "faults", s.Faults, v.validateFault)
-	return errors.Join(append(v.errs, s.Parameters.Validate())...)
+	return errors.Join(append(v.errs, s.Parameters.Validate(), s.Seeker.Validate())...)
 }
 
 func (v *validator) validateTiming() {

@@ -1,0 +1,56 @@
+package runner
+
+import (
+	"context"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/scenario"
+)
+
+// peerWorker contains a share of the scenario's peers.
+type peerWorker struct {
+	*environment
+	peers []*hostedPeer
+}
+
+func runPeers(ctx context.Context, e *environment, id WorkerID) error {
+	worker := &peerWorker{environment: e}
+	directory, location := filepath.Join(e.DataDirectory, id.String()), e.locateWorker(id)
+	for index, plan := range e.selectPeers(e.testbed.Peers, id) {
+		hosted := newHostedPeer(e, &plan, location.getPort(index), filepath.Join(directory, strconv.Itoa(plan.Index)))
+		worker.peers = append(worker.peers, hosted)
+		go func() { e.abortOnError(hosted.runLifetime(ctx)) }()
+	}
+	go worker.runLiarPhases(ctx)
+	go e.runFaults(ctx, injector{
+		handlesFault: func(fault *scenario.Fault) bool { return !fault.IsPartition() && !fault.TargetsProcesses() },
+		prepareFault: worker.prepareFault,
+	})
+	defer e.startSampling(ctx, directory, worker.listTraffic)()
+	<-ctx.Done()
+	return e.writeLiarCounts(id)
+}
+
+func (w *peerWorker) runLiarPhases(ctx context.Context) {
+	for index, phase := range w.Scenario.Liars.Phases {
+		if index > 0 && w.sleepUntil(ctx, time.Duration(phase.At)) {
+			w.testbed.SelectLiarPhase(index)
+		}
+	}
+}
+
+func (w *peerWorker) listTraffic() []history.PeerTraffic {
+	counters := make([]history.PeerTraffic, 0, len(w.peers))
+	for _, hosted := range w.peers {
+		if instance := hosted.instance.Load(); instance != nil {
+			traffic := instance.peer.Status().Traffic
+			counters = append(counters, history.PeerTraffic{
+				Peer: hosted.plan.Index, SentBytes: int64(traffic.SentBytes), ReceivedBytes: int64(traffic.ReceivedBytes),
+			})
+		}
+	}
+	return counters
+}

@@ -1,0 +1,76 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/process"
+)
+
+const (
+	samplingInterval = 2 * time.Second
+	// samplesPerDiskScan keeps the cost of walking thousands of data directories negligible.
+	samplesPerDiskScan = 15
+)
+
+// startSampling records the resource usage of this process until stop is called. listTraffic may be nil.
+func (e *environment) startSampling(ctx context.Context, dataDirectory string, listTraffic func() []history.PeerTraffic) (stop func()) {
+	return startTask(ctx, func(ctx context.Context) {
+		var diskBytes int64
+		for index, isLast := 0, false; !isLast; index++ {
+			// Samples fall on multiples of the interval, so that one coincides with offset 0.
+			isLast = !e.sleepUntil(ctx, (e.getOffset() + samplingInterval).Round(samplingInterval))
+			sample := &history.Resource{
+				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(), MemoryBytes: process.MeasureMemory(), DiskBytes: diskBytes,
+			}
+			if listTraffic != nil {
+				sample.Peers = listTraffic()
+			}
+			e.history.Write(history.Event{Resource: sample})
+			if index%samplesPerDiskScan == 0 && !isLast {
+				diskBytes = measureDirectory(dataDirectory)
+			}
+		}
+	})
+}
+
+// measureDirectory returns the total size of the files under directory, skipping those that vanish.
+func measureDirectory(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}
+
+// writeProfiles writes a CPU profile of the measured interval and a heap profile of its end.
+func (e *environment) writeProfiles(ctx context.Context, worker WorkerID) error {
+	if !e.sleepUntil(ctx, 0) {
+		return nil
+	}
+	var cpuProfile, heapProfile bytes.Buffer
+	if err := pprof.StartCPUProfile(&cpuProfile); err != nil {
+		return fmt.Errorf("start CPU profile: %w", err)
+	}
+	e.sleepUntil(ctx, e.getEndOffset())
+	pprof.StopCPUProfile()
+	runtime.GC()
+	basePath := filepath.Join(e.OutputDirectory, profileDirectory, worker.String())
+	return errors.Join(
+		pprof.WriteHeapProfile(&heapProfile),
+		os.MkdirAll(filepath.Dir(basePath), 0o750),
+		os.WriteFile(basePath+".cpu.pprof", cpuProfile.Bytes(), 0o600),
+		os.WriteFile(basePath+".heap.pprof", heapProfile.Bytes(), 0o600),
+	)
+}

@@ -1,0 +1,54 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/directory"
+	"example.com/cohortnet/internal/transport"
+)
+
+// generateGenesis gives each authority the same port number for UDP and for consensus over TCP.
+func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt time.Time) (err error) {
+	addresses := make([]directory.Addresses, len(authorityAddresses))
+	for index, address := range authorityAddresses {
+		addresses[index] = directory.Addresses{Peer: address, Consensus: address}
+	}
+	random := rand.NewChaCha8(t.scenario.DeriveSeed("authorities"))
+	t.Genesis, t.secrets, err = directory.GenerateNetwork(random, fmt.Sprint("testbed-", createdAt.UnixMilli()), t.scenario.Parameters, addresses)
+	return err
+}
+
+// RunAuthority runs the authority with the given index until ctx ends. It binds its sockets to
+// listenHost, and passes the UDP ones through wrapConn.
+func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
+	wrapConn func(net.PacketConn) net.PacketConn,
+) error {
+	conn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, t.Genesis.Authorities[index].Address.Port()))
+	if err != nil {
+		return err
+	}
+	probeConn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, 0))
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	config := directory.Config{
+		Genesis: t.Genesis, Secret: t.secrets[index], Directory: dataDirectory, Logger: t.logger,
+		ListenHost: listenHost, Conn: wrapConn(conn), ProbeConn: wrapConn(probeConn),
+	}
+	if index < t.scenario.Liars.AuthorityCount {
+		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())
+		config.WrapHandler, config.WrapNetwork = liar.WrapHandler, liar.WrapNetwork
+	}
+	authority, err := directory.Start(config)
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return authority.Close()
+}
