@@ -1,0 +1,66 @@
+//go:build mutation
+
+package mutation
+
+import "example.com/cohortnet/internal/checker"
+
+// edit replaces the only occurrence of original in the file at path, relative to the module root.
+type edit struct{ path, original, replacement string }
+
+type mutant struct {
+	name  string
+	edits []edit
+	// overrides modify testdata/scenario.json so that the defect has an effect.
+	overrides []string
+	expected  checker.CheckName
+}
+
+const withTurnover = "topics.0.turnover_per_second=2"
+
+func listMutants() []mutant {
+	ignoreSnapshotAge := edit{"internal/seeker/result.go", "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:"}
+	return []mutant{{
+		name: "seeker redraws after a timeout",
+		edits: []edit{{"internal/seeker/sample.go", "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
+			attemptCtx, cancel := context.WithTimeout(ctx, 80_000_000) // 80 ms
+			l.fetchRecords(attemptCtx, s.fetcher, missing, failures)
+			cancel()
+			if len(failures) > 0 && ctx.Err() == nil {
+				l.query.Seed = sampling.NewSeed()
+				clear(failures)
+			}`}},
+		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "rate_scale=4"},
+		expected:  checker.CheckAttackerShare,
+	}, {
+		name: "member signs before fsync",
+		edits: []edit{{"internal/member/handlers.go", "runner.log.save(runner.seat.GetDurableState())", `func() error {
+			state := runner.seat.GetDurableState()
+			time.AfterFunc(5*time.Second, func() { _ = runner.step(func(int64) error { return runner.log.save(state) }) })
+			return nil
+		}()`}},
+		overrides: []string{withTurnover, `faults=[{"kind": "power_loss", "fraction": 1, "at": "10s", "duration": "1s"}]`},
+		expected:  checker.CheckSupersededRecord,
+	}, {
+		name:      "stale snapshot is complete",
+		edits:     []edit{ignoreSnapshotAge},
+		overrides: []string{`faults=[{"kind": "full_disk", "fraction": 1, "at": "5s", "duration": "20s"}]`, withTurnover},
+		expected:  checker.CheckStaleSnapshot,
+	}, {
+		name: "stale snapshot is complete and reports a fresh time",
+		edits: []edit{
+			ignoreSnapshotAge,
+			{"internal/seeker/result.go", "min(result.SnapshotTime, entry.Timestamp)", "now"},
+			{"internal/fetch/pin.go", "if c.isReusable(previous) &&", "if previous != nil && time.Since(previous.pinnedAt) < 15*time.Second || c.isReusable(previous) &&"},
+		},
+		overrides: []string{withTurnover},
+		expected:  checker.CheckMissingProvider,
+	}, {
+		name: "replay revives a withdrawn provider",
+		edits: []edit{{"internal/snapshot/entry.go", "issuedAt := e.Record.IssuedAt()", `issuedAt := e.Record.IssuedAt()
+			if e.Record.IsWithdrawal() {
+				return merkle.Interval{From: issuedAt - MaxIssueLead, Until: issuedAt + 6_000}
+			}`}},
+		overrides: []string{withTurnover, `liars={"fraction": 0.2, "phases": [{"behaviors": ["ignore_withdrawals", "stale_replay"]}]}`},
+		expected:  checker.CheckSupersededRecord,
+	}}
+}
