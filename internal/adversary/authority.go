@@ -2,9 +2,12 @@ package adversary
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/directory/beacon"
+	"example.com/cohortnet/internal/directory/ledger"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/wire"
 )
@@ -75,5 +78,35 @@ func (l *Liar) forgeHeader(signed *epoch.SignedHeader) {
 	slices.Reverse(signed.Header.Descriptors)
 	for i, signature := range signed.Signatures {
 		signed.Signatures[i] = epoch.SignAsAuthority(int(signature.Authority), l.identityKey, signed.Header.ComputeDigest())
+	}
+}
+
+// RewriteBatch falsifies what a lying authority submits to the ledger. It vouches only for
+// accomplices and for invented keys, votes every rival off the roster, inflates reported counts,
+// and corrupts its part in the seed and in the header.
+func (l *Liar) RewriteBatch(batch *ledger.Batch) {
+	l.fixedStrategy.faultCount.Add(1)
+	isAccomplice := l.coalition.config.IsAccomplice
+	batch.Claims, batch.Presence, batch.Reports = slices.Clone(batch.Claims), slices.Clone(batch.Presence), slices.Clone(batch.Reports)
+	for i, claim := range batch.Claims {
+		if !isAccomplice(claim.Key) {
+			batch.Claims[i].Key = sha256.Sum256(claim.Key[:])
+		}
+	}
+	for i, vote := range batch.Presence {
+		if !isAccomplice(vote.Key) {
+			batch.Presence[i].Address = netip.AddrPort{}
+		}
+	}
+	for i, report := range batch.Reports {
+		batch.Reports[i].Summary = countDistortion(inflateCount).applyTo(report.Summary)
+	}
+	if deal := batch.Deal; deal != nil {
+		batch.Deal = &beacon.Deal{Commitments: deal.Commitments, EncryptedShares: slices.Clone(deal.EncryptedShares)}
+		clear(batch.Deal.EncryptedShares[l.drawInt(len(deal.EncryptedShares))][:])
+	}
+	batch.SeedShares = slices.Repeat([]*beacon.SignatureShare{{}}, len(batch.SeedShares))
+	if batch.HeaderSignature != nil {
+		batch.HeaderSignature = new([ed25519.SignatureSize]byte)
 	}
 }

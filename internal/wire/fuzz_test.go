@@ -86,3 +86,5 @@ func FuzzRecruit(f *testing.F)         { fuzzMethod(f, wire.Recruit) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, wire.Resolve) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, wire.GetTimestamp) }
 func FuzzSeat(f *testing.F)            { fuzzMethod(f, wire.Seat) }
+func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, wire.GetLedgerOffer) }
+func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, wire.GetLedgerChunk) }
