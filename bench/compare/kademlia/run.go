@@ -1,0 +1,140 @@
+// Package kademlia runs a scenario on go-libp2p-kad-dht: the same peers, liars, churn,
+// registrations, lookups and link conditions that cohortnet-bench runs on cohortnet.
+//
+// Where the two systems cannot be treated alike, the choice favors Kademlia: routing tables
+// start converged and are never refreshed, connections are never trimmed, records are neither
+// renewed nor written to disk, returning seekers are serving peers with open connections, and
+// liars answer promptly. docs/comparison.md gives the reasons.
+package kademlia
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/bench/compare/jsonfile"
+	"example.com/cohortnet/internal/process"
+	"example.com/cohortnet/internal/scenario"
+)
+
+// WorkerCommand is the subcommand of the current executable that must pass its argument to RunWorker.
+const WorkerCommand = "kademlia-worker"
+
+// The libp2p transports.
+const (
+	TransportQUIC = "quic"
+	// TransportTCP, with Noise and Yamux, needs less CPU time, but cannot be combined with link emulation.
+	TransportTCP = "tcp"
+)
+
+// startupDelay lets the workers start before the first peer is due.
+const startupDelay = time.Second
+
+// Options are the settings that an operator of the DHT would tune.
+type Options struct {
+	// Transport is TransportQUIC or TransportTCP. Empty selects TCP unless the scenario emulates links.
+	Transport string `json:"transport"`
+	// Concurrency is Kademlia's alpha, the number of requests that a lookup keeps in flight.
+	Concurrency int `json:"concurrency"`
+}
+
+// workerConfig is everything that one worker process needs.
+type workerConfig struct {
+	Options
+	Scenario                 *scenario.Scenario
+	WorkerIndex, WorkerCount int
+	Addresses                addressPlan
+	// MeasurementStart is the time of the scenario's offset 0.
+	MeasurementStart time.Time
+	ResultPath       string
+}
+
+// ResolveOptions fills in the defaults of options, and fails if Kademlia cannot run s with them.
+func ResolveOptions(s *scenario.Scenario, options Options) (Options, error) {
+	if options.Transport == "" {
+		if options.Transport = TransportTCP; emulatesLinks(s) {
+			options.Transport = TransportQUIC
+		}
+	}
+	isUnsupported := func(stream scenario.Stream) bool { return stream.Operation != scenario.OperationSample }
+	switch {
+	case options.Transport != TransportQUIC && options.Transport != TransportTCP:
+		return options, fmt.Errorf("transport=%q, expected %q or %q", options.Transport, TransportQUIC, TransportTCP)
+	case options.Transport == TransportTCP && emulatesLinks(s):
+		return options, fmt.Errorf("transport=%q cannot be used with emulated links", options.Transport)
+	case options.Concurrency < 1:
+		return options, fmt.Errorf("concurrency=%d, expected at least 1", options.Concurrency)
+	case len(s.Faults) > 0 || slices.ContainsFunc(s.Streams, isUnsupported):
+		return options, fmt.Errorf("scenario=%q: the comparison supports no faults and only sample streams", s.Name)
+	default:
+		return options, nil
+	}
+}
+
+func emulatesLinks(s *scenario.Scenario) bool {
+	return len(s.Network.Regions) > 0 || s.Network.PeerMegabitsPerSecond > 0
+}
+
+// Run executes s in worker processes on loopback addresses, and writes report.json and logs to outputDirectory.
+func Run(ctx context.Context, s *scenario.Scenario, options Options, outputDirectory string) (err error) {
+	// With TCP, a peer has up to several hundred open files.
+	const maxPeersPerWorker = 50
+	config := workerConfig{
+		Scenario:         s,
+		WorkerCount:      max(runtime.GOMAXPROCS(0)/2, 1+s.PeerCount/maxPeersPerWorker),
+		Addresses:        addressPlan{Port: uint16(firstPort + rand.IntN(portCount))},
+		MeasurementStart: time.Now().Add(startupDelay + s.Timing.GetSetupDuration()),
+	}
+	if config.Options, err = ResolveOptions(s, options); err != nil {
+		return err
+	}
+	results, err := runWorkers(ctx, config, filepath.Join(outputDirectory, "logs"))
+	if err != nil {
+		return err
+	}
+	return jsonfile.Write(filepath.Join(outputDirectory, "report.json"), buildReport(s, config.Options, results))
+}
+
+func runWorkers(ctx context.Context, config workerConfig, logDirectory string) (_ []workerResult, err error) {
+	directory, err := os.MkdirTemp("", "kademlia-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	processes, err := process.NewGroup(config.WorkerCount)
+	if err != nil {
+		return nil, err
+	}
+	defer processes.Close()
+
+	results := make([]workerResult, config.WorkerCount)
+	waiters, ctx := errgroup.WithContext(ctx)
+	for index := range results {
+		name := fmt.Sprintf("worker-%d", index)
+		configPath, resultPath := filepath.Join(directory, name+".config"), filepath.Join(directory, name+".result")
+		config.WorkerIndex, config.ResultPath = index, resultPath
+		if err := jsonfile.Write(configPath, config); err != nil {
+			return nil, err
+		}
+		child, err := processes.Start(filepath.Join(logDirectory, name+".log"), nil, WorkerCommand, configPath)
+		if err != nil {
+			return nil, err
+		}
+		waiters.Go(func() error {
+			defer context.AfterFunc(ctx, child.Kill)()
+			if err := child.Wait(); err != nil {
+				return err
+			}
+			return jsonfile.Read(resultPath, &results[index])
+		})
+	}
+	return results, waiters.Wait()
+}
