@@ -55,12 +55,10 @@ func getChainID(genesis *epoch.Genesis) string {
 
 // newGenesisDocument derives CometBFT's genesis from cohortnet's, so operators exchange one file.
 func newGenesisDocument(genesis *epoch.Genesis) (*types.GenesisDoc, error) {
-	initialHash := ledger.New(genesis).Hash()
 	document := &types.GenesisDoc{
 		GenesisTime:     time.Unix(0, 0).UTC(),
 		ChainID:         getChainID(genesis),
 		ConsensusParams: types.DefaultConsensusParams(),
-		AppHash:         initialHash[:],
 	}
 	// CometBFT retains block headers for the evidence period, and the ledger uses no evidence.
 	document.ConsensusParams.Evidence.MaxAgeNumBlocks = 100
