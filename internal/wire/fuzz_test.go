@@ -88,3 +88,4 @@ func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, wire.GetTimestamp) }
 func FuzzSeat(f *testing.F)            { fuzzMethod(f, wire.Seat) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, wire.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, wire.GetLedgerChunk) }
+func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, wire.ObserveAddress) }
