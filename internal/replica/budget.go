@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"fmt"
-	"sync/atomic"
+	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,9 +27,13 @@ const (
 	// messageOverhead and 1/parityDivisor of the payload approximate the transport's headers and parity.
 	messageOverhead = 100
 	parityDivisor   = 6
+	// maxHostShare of the bucket is what one host may use per burstDuration once no bandwidth is spare.
+	maxHostShare = 0.25
+	// maxHostCount bounds the hosts whose use is tracked per burstDuration.
+	maxHostCount = 4096
 )
 
-// A priority is the share of the bucket that must remain for a request to be served.
+// A priority is the share of the bucket that must remain after a response.
 type priority float64
 
 const (
@@ -39,12 +45,14 @@ const (
 	prioritySpare priority = 0.7
 )
 
-// budget is a token bucket over response bytes. A response is charged after it is built, so the
-// bucket can go into debt by the responses in progress.
+// budget is a token bucket over response bytes. A host that has had its share is served only from
+// spare bandwidth, so it cannot lock the others out.
 type budget struct {
-	limiter *rate.Limiter
-
-	requestCount, overloadCount, servedBytes atomic.Uint64
+	mutex     sync.Mutex
+	limiter   *rate.Limiter
+	hostBytes map[netip.AddrPort]int // since resetAt
+	resetAt   time.Time
+	stats     Stats
 }
 
 func newBudget(bitsPerSecond int) *budget {
@@ -52,22 +60,75 @@ func newBudget(bitsPerSecond int) *budget {
 	return &budget{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), max(int(bytesPerSecond*burstDuration.Seconds()), minBurstLength))}
 }
 
-func (b *budget) hasCapacity(level priority) bool {
-	return b.limiter.Tokens() > float64(level)*float64(b.limiter.Burst())
-}
-
-// admitRequest counts a request and returns wire.ErrOverloaded unless it may be served.
-func (b *budget) admitRequest(level priority) error {
-	b.requestCount.Add(1)
-	if b.hasCapacity(level) {
-		return nil
+// getHost returns the IPv4 address or IPv6 /64 of client. Each loopback socket counts as a host.
+func getHost(client netip.AddrPort) netip.AddrPort {
+	address := client.Addr().Unmap()
+	if address.IsLoopback() {
+		return client
 	}
-	b.overloadCount.Add(1)
-	return fmt.Errorf("%w: bandwidth budget=%.0f bit/s is used up", wire.ErrOverloaded, 8*float64(b.limiter.Limit()))
+	subnet, _ := address.Prefix(min(address.BitLen(), 64)) // The length is always in range.
+	return netip.AddrPortFrom(subnet.Addr(), 0)
 }
 
-func (b *budget) chargeResponse(payloadLength int) {
-	length := messageOverhead + payloadLength + payloadLength/parityDivisor
-	b.servedBytes.Add(uint64(length))
-	b.limiter.ReserveN(time.Now(), min(length, b.limiter.Burst()))
+// hasCapacity reports whether client can currently be served at level.
+func (b *budget) hasCapacity(client netip.AddrPort, level priority) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.allowsResponse(getHost(client), level, 0)
+}
+
+// allowsResponse requires b.mutex.
+func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int) bool {
+	if time.Since(b.resetAt) > burstDuration {
+		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, time.Now()
+	}
+	burst := float64(b.limiter.Burst())
+	if float64(b.hostBytes[host]) > maxHostShare*burst {
+		level = prioritySpare
+	}
+	return b.limiter.Tokens()-float64(length) >= float64(level)*burst
+}
+
+// serveRequest calls build, which returns the payload length of its response, and charges that
+// length. It returns wire.ErrOverloaded, if possible without calling build, when the response must not be sent.
+func (b *budget) serveRequest(client netip.AddrPort, level priority, build func() (int, error)) (err error) {
+	payloadLength, isAdmitted := 0, b.hasCapacity(client, level)
+	if isAdmitted {
+		payloadLength, err = build()
+	}
+	host, length := getHost(client), messageOverhead+payloadLength+payloadLength/parityDivisor
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.stats.Requests++
+	if !isAdmitted || !b.allowsResponse(host, level, length) {
+		b.stats.Overloads++
+		return fmt.Errorf("%w: bandwidth budget=%.0f bit/s is used up", wire.ErrOverloaded, 8*float64(b.limiter.Limit()))
+	}
+	b.limiter.ReserveN(time.Now(), length)
+	b.stats.BytesServed += uint64(length)
+	if len(b.hostBytes) < maxHostCount || b.hostBytes[host] > 0 {
+		b.hostBytes[host] += length
+	}
+	return err
+}
+
+func (b *budget) getStats() Stats {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.stats
+}
+
+// handler builds the response to request and returns it with its approximate length in bytes.
+type handler[Request, Response any] func(ctx context.Context, client netip.AddrPort, request *Request) (*Response, int, error)
+
+// registerHandler serves method with handle, within b.
+func registerHandler[Request, Response any](mux *wire.Mux, b *budget, method wire.Method[Request, Response], level priority, handle handler[Request, Response]) {
+	method.Handle(mux, func(ctx context.Context, client netip.AddrPort, request *Request) (response *Response, _ error) {
+		err := b.serveRequest(client, level, func() (length int, err error) {
+			response, length, err = handle(ctx, client, request)
+			return length, err
+		})
+		return response, err
+	})
 }

@@ -25,14 +25,11 @@ const (
 	maxRecruitMessageCount = 32
 )
 
-func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, error) {
-	if err := s.budget.admitRequest(priorityHigh); err != nil {
-		return nil, err
-	}
+func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, int, error) {
 	now := s.fetcher.Now()
 	header := fetch.GetReadHeader(s.config.Resolver, now)
 	if header == nil {
-		return nil, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
+		return nil, 0, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
 	}
 	s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
 
@@ -40,14 +37,16 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *wire.P
 	proof, holdsRecords := s.findBestProof(request.Topic, now)
 	descriptorGeneration := header.Generation
 	if proof != nil && !request.IsKnown(proof) {
-		response.Proof, response.ServesRecords = proof, holdsRecords && s.budget.hasCapacity(prioritySpare)
+		response.Proof, response.ServesRecords = proof, holdsRecords && s.budget.hasCapacity(client, prioritySpare)
 		if proof.IsComplete(now) {
 			descriptorGeneration = proof.Certificate.Checkpoint.Cohort.Generation
 		}
 		s.scaleReplicas(header, request, response)
 	}
 	s.attachHeaders(request, response, now)
-	s.attachDescriptor(request, response, descriptorGeneration)
+	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityNormal) {
+		s.attachDescriptor(request, response, descriptorGeneration)
+	}
 	if request.ContactEpoch < header.Epoch {
 		response.Contacts, response.ContactEpoch = fetch.SampleContacts(s.config.Resolver, header), header.Epoch
 	}
@@ -55,8 +54,7 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *wire.P
 		s.servedAt.Store(now)
 		s.startPrefetch()
 	}
-	s.budget.chargeResponse(estimatePinLength(response))
-	return response, nil
+	return response, estimatePinLength(response), nil
 }
 
 func estimatePinLength(response *wire.PinResponse) int {
@@ -102,10 +100,10 @@ func (s *Service) attachHeaders(request *wire.PinRequest, response *wire.PinResp
 	}
 }
 
-// attachDescriptor adds the descriptor of the topic's root cohort in generation, if the client asks for it.
+// attachDescriptor adds the descriptor of the topic's root cohort in generation, unless the client holds it.
 func (s *Service) attachDescriptor(request *wire.PinRequest, response *wire.PinResponse, generation uint64) {
 	signed := s.config.Resolver.GetSignedHeader(generation)
-	if !request.IncludeDescriptor || signed == nil || slices.Contains(request.KnownEpochs, signed.Header.Epoch) || !s.budget.hasCapacity(priorityNormal) {
+	if signed == nil || slices.Contains(request.KnownEpochs, signed.Header.Epoch) {
 		return
 	}
 	if _, encoded := s.config.Resolver.GetCachedCohort(&signed.Header, fetch.FindRootCohort(&signed.Header, request.Topic)); encoded != nil {

@@ -21,18 +21,15 @@ const (
 	scanCostPerLeaf = 4
 )
 
-func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, error) {
+func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, int, error) {
 	rankCount := 0
 	for _, shard := range request.Shards {
 		rankCount += max(len(shard.Ranks), 1)
 	}
 	if rankCount > wire.MaxRankCount {
-		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, wire.MaxRankCount)
+		return nil, 0, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, wire.MaxRankCount)
 	}
-	if err := s.budget.admitRequest(priorityNormal); err != nil {
-		return nil, err
-	}
-	response, err := s.proveRanks(request)
+	response, length, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, wire.ErrUnavailable) && request.Proof != nil && replica != nil {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
@@ -40,55 +37,51 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 			return s.proveRanks(request)
 		}
 	}
-	return response, err
+	return response, length, err
 }
 
-func (s *Service) proveRanks(request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, error) {
+func (s *Service) proveRanks(request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, int, error) {
 	proofs, length := make([]snapshot.RankProof, len(request.Shards)), 0
 	for i, selection := range request.Shards {
 		shard, err := s.findShard(epoch.ShardID{Topic: request.Topic, Prefix: selection.Prefix}, selection.Root)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if proofs[i], err = shard.ProveRanks(selection.Ranks); err != nil {
-			return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+			return nil, 0, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 		}
 		length += proofs[i].ComputeLength()
 	}
-	s.budget.chargeResponse(length)
-	return &wire.FetchRanksResponse{Proofs: proofs}, nil
+	return &wire.FetchRanksResponse{Proofs: proofs}, length, nil
 }
 
-func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *wire.FetchKeyRequest) (*snapshot.KeyProof, error) {
-	if err := s.budget.admitRequest(priorityNormal); err != nil {
-		return nil, err
-	}
+func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *wire.FetchKeyRequest) (*snapshot.KeyProof, int, error) {
 	shard, err := s.findShard(request.Shard, request.Root)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	proof := shard.ProveKey(request.Position)
-	s.budget.chargeResponse(len(proof.Record) + len(proof.Path))
-	return &proof, nil
+	return &proof, len(proof.Record) + len(proof.Path), nil
 }
 
-func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, request *wire.FetchShardDeltaRequest) (*wire.FetchShardDeltaResponse, error) {
-	if err := s.budget.admitRequest(priorityHigh); err != nil {
-		return nil, err
-	}
+func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, request *wire.FetchShardDeltaRequest) (*wire.FetchShardDeltaResponse, int, error) {
 	shard, err := s.findShard(request.Shard, request.Root)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	response := &wire.FetchShardDeltaResponse{}
+	var page *snapshot.DeltaPage
 	if request.Fingerprints != nil {
-		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
-		s.budget.chargeResponse(max(response.Page.ComputeLength(), scanCostPerLeaf*shard.Len()))
+		page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
-		response.Page = shard.ComputeDeltaPage(base, request.Start)
-		s.budget.chargeResponse(response.Page.ComputeLength())
+		page = shard.ComputeDeltaPage(base, request.Start)
+	} else {
+		return &wire.FetchShardDeltaResponse{}, 0, nil
 	}
-	return response, nil
+	length := page.ComputeLength()
+	if request.Fingerprints != nil || request.Start != (merkle.Key{}) {
+		length = max(length, scanCostPerLeaf*shard.Len())
+	}
+	return &wire.FetchShardDeltaResponse{Page: page}, length, nil
 }
 
 // findShard returns the version of a shard that has root, from a followed topic or an own seat.

@@ -96,10 +96,10 @@ func New(config Config) (*Service, error) {
 	}
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
 	wire.Recruit.Handle(config.Mux, s.handleRecruit)
-	wire.Pin.Handle(config.Mux, s.handlePin)
-	wire.FetchRanks.Handle(config.Mux, s.handleFetchRanks)
-	wire.FetchKey.Handle(config.Mux, s.handleFetchKey)
-	wire.FetchShardDelta.Handle(config.Mux, s.handleFetchShardDelta)
+	registerHandler(config.Mux, s.budget, wire.Pin, priorityHigh, s.handlePin)
+	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, priorityHigh, s.handleFetchShardDelta)
+	registerHandler(config.Mux, s.budget, wire.FetchRanks, priorityNormal, s.handleFetchRanks)
+	registerHandler(config.Mux, s.budget, wire.FetchKey, priorityNormal, s.handleFetchKey)
 	return s, nil
 }
 
@@ -119,7 +119,9 @@ func (s *Service) Assign(generation uint64, cohort int) {
 func (s *Service) Stats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return Stats{len(s.followed), s.budget.requestCount.Load(), s.budget.overloadCount.Load(), s.budget.servedBytes.Load()}
+	stats := s.budget.getStats()
+	stats.FollowedTopics = len(s.followed)
+	return stats
 }
 
 // Close stops following all topics and waits for the service's goroutines.
