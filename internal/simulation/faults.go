@@ -24,15 +24,15 @@ func (s *simulation) scheduleFault(inject func(duration int64)) {
 		remaining, untilHandover := s.getHealTime()-s.now, s.latestHeader.ActivatesAt-s.now
 		switch {
 		case !targetsHandover || remaining < 2*minGenerationDuration-minAnnouncementLead:
-			inject(min(remaining, s.drawBetween(1, drawElement[int64](s.random, 500, 4_000, 12_000, 30_000))))
+			inject(min(remaining, drawBetween(s.random, 1, drawElement[int64](s.random, 500, 4_000, 12_000, 30_000))))
 		case untilHandover <= 0 || s.latestHeader.Generation == 1:
 			s.schedule(1_000, wait)
 		default:
 			targetsHandover = false
-			s.schedule(max(0, untilHandover+s.drawBetween(-500, 1_500)), wait)
+			s.schedule(max(0, untilHandover+drawBetween(s.random, -500, 1_500)), wait)
 		}
 	}
-	s.schedule(s.drawBetween(minAnnouncementLead, s.plan.Duration-1), wait)
+	s.schedule(drawBetween(s.random, minAnnouncementLead, s.plan.Duration-1), wait)
 }
 
 // drawNodes returns one node, about a third or half of the nodes, or all of them, with their indexes.
@@ -51,7 +51,7 @@ func (s *simulation) crashNodes(duration int64) {
 	s.recordEvent("fault: crash", "nodes=%v duration=%d", indexes, duration)
 	for _, n := range nodes {
 		n.process = nil
-		s.schedule(s.drawBetween(duration/2, duration), n.start)
+		s.schedule(drawBetween(s.random, duration/2, duration), n.start)
 	}
 }
 

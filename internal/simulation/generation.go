@@ -20,7 +20,7 @@ func (s *simulation) getHealTime() int64 { return startTime + s.plan.Duration }
 // Afterwards the last generation continues, so that no handover can hide a stalled cohort.
 func (s *simulation) issueGeneration() {
 	previous := s.latestHeader
-	activatesAt := s.now + s.drawBetween(minAnnouncementLead+epoch.ClockAllowance, 2*minAnnouncementLead)
+	activatesAt := s.now + drawBetween(s.directoryRandom, minAnnouncementLead+epoch.ClockAllowance, 2*minAnnouncementLead)
 	if previous != nil {
 		activatesAt = max(activatesAt, previous.ActivatesAt+minGenerationDuration)
 	}
@@ -32,14 +32,14 @@ func (s *simulation) issueGeneration() {
 
 	var splits []epoch.ShardID
 	var cohorts [][]*node
-	if previous != nil && !isLast && s.random.IntN(2) == 0 {
+	if previous != nil && !isLast && s.directoryRandom.IntN(2) == 0 {
 		splits, cohorts = s.planSplit(previous)
 	} else {
 		splits, cohorts = s.planReshuffle(previous)
 	}
 	s.publishHeader(activatesAt, expiresAt, splits, cohorts)
 
-	if nextAt := activatesAt + s.drawBetween(0, 3*minGenerationDuration/2); nextAt < s.getHealTime()-minGenerationDuration || s.plan.DestroysPeers && !isLast {
+	if nextAt := activatesAt + drawBetween(s.directoryRandom, 0, 3*minGenerationDuration/2); nextAt < s.getHealTime()-minGenerationDuration || s.plan.DestroysPeers && !isLast {
 		s.schedule(nextAt-s.now, s.issueGeneration)
 	}
 }
@@ -47,8 +47,8 @@ func (s *simulation) issueGeneration() {
 // planSplit keeps the cohorts of previous and divides one or more leaves.
 func (s *simulation) planSplit(previous *epoch.Header) (splits []epoch.ShardID, cohorts [][]*node) {
 	layout := previous.Layout
-	for range 1 + s.random.IntN(3) {
-		leaf := drawElement(s.random, layout.ListLeaves(drawElement(s.random, s.topics...))...)
+	for range 1 + s.directoryRandom.IntN(3) {
+		leaf := drawElement(s.directoryRandom, layout.ListLeaves(drawElement(s.directoryRandom, s.topics...))...)
 		if leaf.Prefix.Depth() < epoch.MaxDepth {
 			layout.Splits = slices.SortedFunc(slices.Values(append(slices.Clip(layout.Splits), leaf)), epoch.ShardID.Compare)
 			s.recordEvent("split", "shard=%s", leaf)
@@ -62,7 +62,7 @@ func (s *simulation) planSplit(previous *epoch.Header) (splits []epoch.ShardID, 
 
 // planReshuffle draws new cohorts, in any number, and can merge a subtree of shards.
 func (s *simulation) planReshuffle(previous *epoch.Header) (splits []epoch.ShardID, cohorts [][]*node) {
-	for range 1 + s.random.IntN(s.plan.MaxCohortCount) {
+	for range 1 + s.directoryRandom.IntN(s.plan.MaxCohortCount) {
 		cohorts = append(cohorts, s.drawMembers())
 	}
 	if previous == nil {
@@ -72,8 +72,8 @@ func (s *simulation) planReshuffle(previous *epoch.Header) (splits []epoch.Shard
 	if len(cohorts) != previous.Layout.CohortCount {
 		s.recordEvent("cohort count change", "from=%d to=%d", previous.Layout.CohortCount, len(cohorts))
 	}
-	if splits = previous.Layout.Splits; len(splits) > 0 && s.random.IntN(2) == 0 {
-		merged := drawElement(s.random, splits...)
+	if splits = previous.Layout.Splits; len(splits) > 0 && s.directoryRandom.IntN(2) == 0 {
+		merged := drawElement(s.directoryRandom, splits...)
 		splits = slices.DeleteFunc(slices.Clone(splits), func(shard epoch.ShardID) bool {
 			return shard.Topic == merged.Topic && shard.Prefix >= merged.Prefix && shard.Prefix.Overlaps(merged.Prefix)
 		})
@@ -85,7 +85,7 @@ func (s *simulation) planReshuffle(previous *epoch.Header) (splits []epoch.Shard
 // drawMembers returns the nodes of a new cohort, by seat.
 func (s *simulation) drawMembers() (members []*node) {
 	liarCount := 0
-	for _, index := range s.random.Perm(len(s.nodes)) {
+	for _, index := range s.directoryRandom.Perm(len(s.nodes)) {
 		n := s.nodes[index]
 		if len(members) == s.plan.CohortSize || n.isDestroyed || n.liar != nil && liarCount == computeFaultTolerance(s.plan.CohortSize) {
 			continue

@@ -36,7 +36,7 @@ func (f *networkFaults) canReach(from, to *node) bool {
 // transmit carries one message, and calls deliver for each copy that arrives.
 func (s *simulation) transmit(from, to *node, isReliable bool, delay int64, deliver func()) {
 	if from != to {
-		delay += s.drawBetween(s.plan.MaxLinkDelay/2, s.plan.MaxLinkDelay)
+		delay += drawBetween(s.random, s.plan.MaxLinkDelay/2, s.plan.MaxLinkDelay)
 		isLost, isCongested := s.random.Float64() < s.plan.LossRate, s.network.congestionCount > 0
 		if !s.network.canReach(from, to) || isLost && !isReliable || isCongested && s.random.IntN(5) == 0 {
 			return
@@ -50,7 +50,7 @@ func (s *simulation) transmit(from, to *node, isReliable bool, delay int64, deli
 	}
 	s.schedule(delay, deliver)
 	if !isReliable && s.random.Float64() < duplicationRate {
-		s.schedule(delay+s.drawBetween(0, 5_000), deliver)
+		s.schedule(delay+drawBetween(s.random, 0, 5_000), deliver)
 	}
 }
 

@@ -45,7 +45,7 @@ func compareCohortIDs(a, b epoch.CohortID) int {
 }
 
 func (s *simulation) drawRoundTrip() int64 {
-	return s.drawBetween(s.plan.MaxLinkDelay, 2*s.plan.MaxLinkDelay)
+	return drawBetween(s.random, s.plan.MaxLinkDelay, 2*s.plan.MaxLinkDelay)
 }
 
 // execute calls run once p is not paused, or never if p is nil or has crashed by then.
@@ -65,7 +65,7 @@ func (p *process) schedule(delay int64, run func()) {
 
 func (p *process) checkIn() {
 	p.receiveAnnouncement()
-	p.schedule(p.simulation.drawBetween(checkInInterval/2, checkInInterval), p.checkIn)
+	p.schedule(drawBetween(p.simulation.random, checkInInterval/2, checkInInterval), p.checkIn)
 }
 
 // receiveAnnouncement learns the latest header, and the node's seats in the last two generations.

@@ -43,7 +43,7 @@ func (s *simulation) startProviders() {
 			clockOffset: s.drawClockOffset(),
 		}
 		s.providers = append(s.providers, p)
-		s.schedule(s.latestHeader.ActivatesAt-s.now+s.drawBetween(0, 5_000), p.issueRecord)
+		s.schedule(s.latestHeader.ActivatesAt-s.now+drawBetween(s.random, 0, 5_000), p.issueRecord)
 	}
 }
 
@@ -80,9 +80,9 @@ func (p *provider) submitUntilSaved() {
 func (p *provider) scheduleNextRecord() {
 	s, parameters := p.simulation, &p.simulation.genesis.Parameters
 	maxDelay := drawElement(s.random, 3_000, 10_000, parameters.MinLease/2, 2*parameters.MaxLease)
-	s.schedule(s.drawBetween(maxDelay/2, maxDelay), p.issueRecord)
+	s.schedule(drawBetween(s.random, maxDelay/2, maxDelay), p.issueRecord)
 	replayed := drawElement(s.random, p.issued...)
-	s.schedule(s.drawBetween(0, maxDelay), func() { p.submitEntry(replayed) })
+	s.schedule(drawBetween(s.random, 0, maxDelay), func() { p.submitEntry(replayed) })
 }
 
 func (p *provider) submitEntry(entry snapshot.Entry) {

@@ -57,26 +57,29 @@ type simulation struct {
 	directory *fixture.Directory
 	coalition *adversary.Coalition
 
-	latestHeader *epoch.Header
-	members      map[epoch.CohortID][]*node
-	nodes        []*node
-	topics       []record.TopicID
-	providers    []*provider
-	network      networkFaults
-	monitor      *monitor
+	// directoryRandom is separate, so that plans with one seed and different liars have the same generations.
+	directoryRandom *rand.Rand
+	latestHeader    *epoch.Header
+	members         map[epoch.CohortID][]*node
+	nodes           []*node
+	topics          []record.TopicID
+	providers       []*provider
+	network         networkFaults
+	monitor         *monitor
 }
 
 // Run simulates plan. If trace is not nil, it receives one line per significant event.
 func Run(plan Plan, trace io.Writer) (result Result) {
 	s := &simulation{
-		eventQueue: eventQueue{now: startTime},
-		plan:       plan,
-		random:     rand.New(rand.NewPCG(plan.Seed, 1)),
-		trace:      trace,
-		checksum:   crc32.NewIEEE(),
-		result:     Result{Coverage: map[string]int{}},
-		directory:  fixture.NewDirectory(),
-		members:    map[epoch.CohortID][]*node{},
+		eventQueue:      eventQueue{now: startTime},
+		plan:            plan,
+		random:          rand.New(rand.NewPCG(plan.Seed, 1)),
+		directoryRandom: rand.New(rand.NewPCG(plan.Seed, 2)),
+		trace:           trace,
+		checksum:        crc32.NewIEEE(),
+		result:          Result{Coverage: map[string]int{}},
+		directory:       fixture.NewDirectory(),
+		members:         map[epoch.CohortID][]*node{},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -134,15 +137,15 @@ func (s *simulation) createNodes() {
 }
 
 // drawBetween returns a uniform integer in [minimum, maximum].
-func (s *simulation) drawBetween(minimum, maximum int64) int64 {
-	return minimum + s.random.Int64N(maximum-minimum+1)
+func drawBetween(random *rand.Rand, minimum, maximum int64) int64 {
+	return minimum + random.Int64N(maximum-minimum+1)
 }
 
 func (s *simulation) drawClockOffset() int64 {
 	if s.random.IntN(2) == 0 {
 		return drawElement(s.random, s.plan.MaxClockOffset, -s.plan.MaxClockOffset)
 	}
-	return s.drawBetween(-s.plan.MaxClockOffset, s.plan.MaxClockOffset)
+	return drawBetween(s.random, -s.plan.MaxClockOffset, s.plan.MaxClockOffset)
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
