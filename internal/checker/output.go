@@ -53,7 +53,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRowf("  fault", "%q at %.0f-%.0f s: recovery %s, %s",
 			fault.Name, fault.StartSeconds, fault.EndSeconds, formatOptional(fault.RecoverySeconds, "s"), fault.formatFigures())
 	}
-	addRowf("registrations", "%d saved, %d unsaved, %s", r.Registrations.SavedCount, r.Registrations.UnsavedCount, r.Registrations.LatencyMillis)
+	if writes := r.Registrations; writes.SavedCount+writes.UnsavedCount > 0 {
+		addRowf("registrations", "%d saved, %d unsaved, %s", writes.SavedCount, writes.UnsavedCount, writes.LatencyMillis)
+	}
 	addRowf("cost", "%.2f CPU ms per lookup, busiest peer %.2f Mbit/s", r.CPUMillisPerLookup, r.MaxPeerEgressMbitPerSecond)
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 		addRowf("  processes", "%q: %.2f cores, %.0f MiB", role, r.Roles[role].CPUCores, r.Roles[role].MemoryMiB)

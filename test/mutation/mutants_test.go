@@ -10,6 +10,8 @@ type edit struct{ path, original, replacement string }
 type mutant struct {
 	name  string
 	edits []edit
+	// stimulus also applies to the control, which must tolerate it.
+	stimulus []edit
 	// overrides modify testdata/scenario.json so that the defect has an effect.
 	overrides []string
 	expected  checker.CheckName
@@ -60,7 +62,14 @@ func listMutants() []mutant {
 			if e.Record.IsWithdrawal() {
 				return merkle.Interval{From: issuedAt - MaxIssueLead, Until: issuedAt + 6_000}
 			}`}},
-		overrides: []string{withTurnover, `liars={"fraction": 0.2, "phases": [{"behaviors": ["ignore_withdrawals", "stale_replay"]}]}`},
+		// Every submission is replayed every 10 s, as anyone who saw it could do.
+		stimulus: []edit{{"internal/member/handlers.go", "entry, err := request.Registration.Parse()", `
+			time.AfterFunc(10*time.Second, func() {
+				replay := wire.SubmitRequest{Generation: s.config.Resolver.GetLatestGeneration(), Registration: request.Registration}
+				s.startTask(func() { _, _ = s.handleSubmit(s.ctx, netip.AddrPort{}, &replay) })
+			})
+			entry, err := request.Registration.Parse()`}},
+		overrides: []string{withTurnover},
 		expected:  checker.CheckSupersededRecord,
 	}}
 }

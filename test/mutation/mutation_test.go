@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,18 +16,17 @@ import (
 )
 
 func TestCheckerDetectsMutants(t *testing.T) {
-	unmodifiedBinary := buildBinary(t, nil)
 	for _, mutant := range listMutants() {
 		t.Run(mutant.name+"/mutant", func(t *testing.T) {
 			t.Parallel()
-			report, exitErr := runScenario(t, buildBinary(t, mutant.edits), mutant.overrides)
+			report, exitErr := runScenario(t, buildBinary(t, slices.Concat(mutant.stimulus, mutant.edits)), mutant.overrides)
 			if report.Violations[mutant.expected] == nil || exitErr == nil {
 				t.Errorf("exitErr=%v, expected a violation of %s and a nonzero exit code", exitErr, mutant.expected)
 			}
 		})
 		t.Run(mutant.name+"/control", func(t *testing.T) {
 			t.Parallel()
-			report, exitErr := runScenario(t, unmodifiedBinary, mutant.overrides)
+			report, exitErr := runScenario(t, buildBinary(t, mutant.stimulus), mutant.overrides)
 			if report.ViolationCount > 0 || report.CompleteCount == 0 || exitErr != nil {
 				t.Errorf("exitErr=%v, expected complete lookups and no violation", exitErr)
 			}
@@ -41,8 +41,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// buildBinary returns the path of a cohortnet-bench that was compiled with edits.
-func buildBinary(t *testing.T, edits []edit) string {
+// writeOverlay returns the value of the go command's -overlay flag that applies edits.
+func writeOverlay(t *testing.T, edits []edit) (overlayPath string) {
 	replacements := map[string]string{}
 	for _, edit := range edits {
 		sourcePath, err := filepath.Abs(filepath.Join("../..", edit.path))
@@ -57,9 +57,15 @@ func buildBinary(t *testing.T, edits []edit) string {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	requireNoError(t, err)
-	overlayPath, binaryPath := filepath.Join(t.TempDir(), "overlay.json"), filepath.Join(t.TempDir(), "cohortnet-bench")
+	overlayPath = filepath.Join(t.TempDir(), "overlay.json")
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", binaryPath, "../../cmd/cohortnet-bench")
+	return overlayPath
+}
+
+// buildBinary returns the path of a cohortnet-bench that was compiled with edits.
+func buildBinary(t *testing.T, edits []edit) string {
+	binaryPath := filepath.Join(t.TempDir(), "cohortnet-bench")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeOverlay(t, edits), "-o", binaryPath, "../../cmd/cohortnet-bench")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
