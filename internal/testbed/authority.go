@@ -43,7 +43,7 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 	}
 	if index < t.scenario.Liars.AuthorityCount {
 		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())
-		config.WrapHandler, config.WrapNetwork = liar.WrapHandler, liar.WrapNetwork
+		config.WrapHandler, config.WrapNetwork, config.RewriteBatch = liar.WrapHandler, liar.WrapNetwork, liar.RewriteBatch
 	}
 	authority, err := directory.Start(config)
 	if err != nil {
