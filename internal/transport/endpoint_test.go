@@ -198,3 +198,17 @@ func TestConnectionCacheEvictsLeastRecentlyUsed(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkResponseSurvivesLoss(t *testing.T) {
+	for _, loss := range []float64{0, 0.005} {
+		synctest.Test(t, func(t *testing.T) {
+			client, server := newVirtualNetwork(t, loss).startPair(answerRequest)
+			streamDuration := checkCall(t, client.Call, server, 4, 2<<20)
+			var pagedDuration time.Duration
+			for range 32 {
+				pagedDuration += checkCall(t, client.Call, server, 4, transport.MaxDatagramMessageSize)
+			}
+			t.Logf("loss=%v: 2 MiB took %v in one response and %v in sequential pages", loss, streamDuration, pagedDuration)
+		})
+	}
+}
