@@ -17,10 +17,11 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("seed", 1, "first seed")
-	seedCount  = flag.Int("seeds", 16, "number of seeds of TestSeeds; 1 also prints the trace")
-	cohortSize = flag.Int("cohort-size", 5, "cohort size of TestEachBehaviorAlone, of which a fifth lie")
-	duration   = flag.Duration("duration", 40*time.Second, "period with generation changes in TestEachBehaviorAlone")
+	firstSeed         = flag.Uint64("seed", 1, "first seed")
+	seedCount         = flag.Int("seeds", 16, "number of seeds of TestSeeds; 1 also prints the trace")
+	maxViolationCount = flag.Int64("max-violations", 20, "number of violations after which no further run starts")
+	cohortSize        = flag.Int("cohort-size", 5, "cohort size of TestEachBehaviorAlone, of which a fifth lie")
+	duration          = flag.Duration("duration", 40*time.Second, "period with generation changes in TestEachBehaviorAlone")
 )
 
 // runPlans runs plans on all cores and reports each violation.
@@ -31,12 +32,17 @@ func runPlans(t *testing.T, plans []simulation.Plan) []simulation.Result {
 		trace = t.Output()
 	}
 	results := make([]simulation.Result, len(plans))
-	var startedCount atomic.Int64
+	var startedCount, violationCount atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := startedCount.Add(1) - 1; i < int64(len(plans)); i = startedCount.Add(1) - 1 {
+			for violationCount.Load() < *maxViolationCount {
+				i := startedCount.Add(1) - 1
+				if i >= int64(len(plans)) {
+					return
+				}
 				if results[i] = simulation.Run(plans[i], trace); results[i].Violation != nil {
+					violationCount.Add(1)
 					t.Errorf("seed=%d: %v\nplan=%+v", plans[i].Seed, results[i].Violation, plans[i])
 				}
 			}
