@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
-	"slices"
 	"strings"
 
 	"example.com/cohortnet/internal/codec"
@@ -62,12 +61,10 @@ func (i *Invitation) BuildProof(key record.PublicKey) *wire.InvitationProof {
 	return proof
 }
 
-// VerifyInvitation checks that proof comes from an issuer of genesis and applies to key. It ignores expiry.
+// VerifyInvitation checks that proof belongs to genesis and applies to key. The directory also
+// requires that it is unexpired and that its issuer is a current authority.
 func VerifyInvitation(genesis *epoch.Genesis, proof *wire.InvitationProof, key record.PublicKey) error {
 	grant := &proof.Grant
-	if !slices.Contains(genesis.InvitationIssuers, grant.Issuer) {
-		return fmt.Errorf("%w: issuer=%s is not among the genesis invitation_issuers", ErrInvalidInvitation, grant.Issuer)
-	}
 	if !grant.Issuer.VerifySignature(computeGrantDigest(genesis.NetworkID(), grant), grant.Signature[:]) ||
 		!grant.Key.VerifySignature(computeInviteeDigest(key), proof.Signature[:]) {
 		return fmt.Errorf("%w: signatures do not cover key=%s in network=%s", ErrInvalidInvitation, key, genesis.NetworkID())

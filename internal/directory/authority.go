@@ -18,7 +18,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/cohortnet/internal/directory/consensus"
 	"example.com/cohortnet/internal/directory/ledger"
@@ -29,10 +28,6 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// maxLedgerAge is the age of the latest block above which an authority grants and submits nothing
-// on behalf of peers, because it is catching up or has no quorum.
-const maxLedgerAge = 30 * time.Second
-
 // Config configures an Authority. Genesis, Secret and Directory are required.
 type Config struct {
 	Genesis   *epoch.Genesis
@@ -40,6 +35,10 @@ type Config struct {
 	Directory string
 	// ListenHost is the local IP address of all sockets. The default is the authority's public one.
 	ListenHost netip.Addr
+	// ProbeHost is the local IP address from which probes are sent. A second address also detects
+	// NATs that filter by address but not by port. The default is ListenHost, because most hosts
+	// have one address. See journal/membership.md.
+	ProbeHost netip.Addr
 	// BootstrapAddresses are UDP addresses of current authorities. A successor needs one if no
 	// authority of the genesis remains.
 	BootstrapAddresses []netip.AddrPort
@@ -95,6 +94,7 @@ func Start(config Config) (*Authority, error) {
 	}
 	a.goroutines.Go(func() { a.submitBatches(ctx) })
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
+	a.goroutines.Go(func() { a.logStalls(ctx) })
 	a.goroutines.Go(func() { a.presence.sendProbes(ctx) })
 	for range max(runtime.GOMAXPROCS(0)/4, 1) { // leaves cores for consensus and check-ins
 		a.goroutines.Go(func() { a.claims.verifySeatKeys(ctx) })
@@ -118,11 +118,11 @@ func (a *Authority) openResources() error {
 	a.resources = append(a.resources, lock)
 
 	mux := wire.NewMux(config.Genesis.NetworkID())
-	client, err := a.openEndpoint(config.Conn, self.Address, mux.Serve)
+	client, err := a.openEndpoint(config.Conn, a.getListenAddress(self.Address), mux.Serve)
 	if err != nil {
 		return err
 	}
-	probeClient, err := a.openEndpoint(config.ProbeConn, netip.AddrPortFrom(self.Address.Addr(), 0), nil)
+	probeClient, err := a.openEndpoint(config.ProbeConn, netip.AddrPortFrom(cmp.Or(config.ProbeHost, config.ListenHost, self.Address.Addr()), 0), nil)
 	if err != nil {
 		return err
 	}
@@ -146,6 +146,7 @@ func (a *Authority) openResources() error {
 	a.resources = append(a.resources, a.engine)
 	wire.CheckIn.Handle(mux, a.handleCheckIn)
 	wire.ReportShard.Handle(mux, a.handleReport)
+	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil
 }
 
@@ -170,10 +171,10 @@ func (a *Authority) getListenAddress(public netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(cmp.Or(a.config.ListenHost, public.Addr()), public.Port())
 }
 
-// openEndpoint serves handler on conn, or on a new socket for the public address if conn is nil.
-func (a *Authority) openEndpoint(conn net.PacketConn, public netip.AddrPort, handler transport.Handler) (_ *wire.Client, err error) {
+// openEndpoint serves handler on conn, or on a new socket at address if conn is nil.
+func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, handler transport.Handler) (_ *wire.Client, err error) {
 	if conn == nil {
-		if conn, err = transport.ListenUDP(a.getListenAddress(public)); err != nil {
+		if conn, err = transport.ListenUDP(address); err != nil {
 			return nil, err
 		}
 	}
@@ -202,33 +203,3 @@ func (a *Authority) Close() (err error) {
 	a.resources = nil
 	return err
 }
-
-// Status summarizes an authority's ledger.
-type Status struct {
-	// Index is the authority's index, or -1 if it has been replaced or is not yet a successor.
-	Index int `json:"index"`
-	// Current reports whether the latest block is recent.
-	Current bool  `json:"current"`
-	Height  int64 `json:"height"`
-	// Generation and Epoch are those of the latest signed header, or 0.
-	Generation uint64 `json:"generation"`
-	Epoch      uint64 `json:"epoch"`
-	// MemberCount is the number of admitted keys, and RosterSize the number that can hold seats.
-	MemberCount int `json:"member_count"`
-	RosterSize  int `json:"roster_size"`
-}
-
-// Status returns the current status.
-func (a *Authority) Status() (status Status) {
-	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		status = Status{
-			Index: a.signer.FindIndex(l), Current: isCurrent(l), Height: l.Height(), MemberCount: l.MemberCount(), RosterSize: l.RosterSize(),
-		}
-		if header := l.GetLatestHeader(); header != nil {
-			status.Generation, status.Epoch = header.Generation, header.Epoch
-		}
-	})
-	return status
-}
-
-func isCurrent(l *ledger.Ledger) bool { return time.Since(time.UnixMilli(l.Time())) < maxLedgerAge }

@@ -87,7 +87,7 @@ func TestSuccessorReplacesAuthorityWithoutNewGenesis(t *testing.T) {
 	config.Secret, err = directory.GenerateSecret(rand.Reader)
 	requireSuccess(t, err)
 	successor := config.Secret.DescribeAuthority(addresses[0])
-	requireSuccess(t, directory.SaveDescription(directory.GetDescriptionPath(config.Directory), successor))
+	requireSuccess(t, directory.SaveAuthority(config.Directory, config.Secret, successor))
 	n.startAuthorities(1)
 	for _, index := range []int{0, 2, 3} {
 		requireSuccess(t, directory.ApproveReplacement(n.configs[index].Directory, n.genesis.Authorities[1].Key, successor))

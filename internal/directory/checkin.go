@@ -66,7 +66,8 @@ func (a *Authority) verifyCheckIn(request *wire.CheckInRequest, source netip.Add
 		if err := admission.VerifyInvitation(genesis, proof, request.Key); err != nil {
 			return nil, err
 		}
-		claim.Invitation = &ledger.Invitation{Key: proof.Grant.Key, MaxKeyCount: proof.Grant.MaxKeyCount, ExpiresAt: proof.Grant.ExpiresAt}
+		grant := &proof.Grant
+		claim.Invitation = &ledger.Invitation{Issuer: grant.Issuer, Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
 	}
 	return claim, nil
 }

@@ -29,12 +29,18 @@ type descriptionFile struct {
 // GetDescriptionPath returns the path of the public description in an authority's directory.
 func GetDescriptionPath(directory string) string { return filepath.Join(directory, "authority.json") }
 
-// SaveDescription writes the file that an operator sends to whoever assembles the genesis.
-func SaveDescription(path string, authority epoch.Authority) error {
-	return saveJSON(path, descriptionFile{Version: descriptionVersion, Authority: authority})
+// SaveAuthority writes an authority's secret and its public description to directory.
+func SaveAuthority(directory string, secret Secret, authority epoch.Authority) error {
+	if err := ledger.ValidateAuthorities(epoch.AuthoritySet{authority}); err != nil {
+		return err
+	}
+	if err := SaveSecret(directory, secret); err != nil {
+		return err
+	}
+	return saveJSON(GetDescriptionPath(directory), descriptionFile{Version: descriptionVersion, Authority: authority})
 }
 
-// LoadDescription reads a file that SaveDescription wrote.
+// LoadDescription reads a public description.
 func LoadDescription(path string) (epoch.Authority, error) {
 	file, err := loadDescriptionFile(path)
 	return file.Authority, err

@@ -31,13 +31,22 @@ func LocalParameters() epoch.Parameters {
 	return parameters
 }
 
-// NewGenesis returns a finalized genesis in which every authority can also issue invitations.
+// NewGenesis returns a finalized genesis.
 func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Authority) (*epoch.Genesis, error) {
 	if err := ledger.ValidateAuthorities(authorities); err != nil {
 		return nil, err
 	}
+	for index, authority := range authorities {
+		if !parameters.IsDialable(authority.Address) {
+			return nil, fmt.Errorf("peers cannot dial address=%s of authorities[%d] with allow_private_addresses=%t",
+				authority.Address, index, parameters.AllowPrivateAddresses)
+		}
+		// Authorities must observe the same source address of a peer.
+		if first := authorities[0].Address; authority.Address.Addr().Is4() != first.Addr().Is4() {
+			return nil, fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
+		}
+	}
 	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters}
-	genesis.InvitationIssuers = genesis.GetAuthorityKeys()
 	if err := genesis.Finalize(); err != nil {
 		return nil, err
 	}

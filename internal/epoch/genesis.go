@@ -26,8 +26,6 @@ type Genesis struct {
 	Name        string      `json:"name"`
 	Authorities []Authority `json:"authorities"`
 	Parameters  Parameters  `json:"parameters"`
-	// InvitationIssuers holds the keys whose invitations the directory accepts.
-	InvitationIssuers []record.PublicKey `json:"invitation_issuers,omitempty"`
 
 	networkID record.NetworkID
 }
@@ -69,9 +67,6 @@ func (g *Genesis) Finalize() error {
 	}
 	if err := g.Parameters.Validate(); err != nil {
 		return err
-	}
-	if g.Parameters.RequireInvitation && len(g.InvitationIssuers) == 0 {
-		return fmt.Errorf("%w: genesis has require_invitation=true but no invitation_issuers", codec.ErrMalformed)
 	}
 	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
 	return nil

@@ -15,7 +15,6 @@ import (
 
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	cometjson "github.com/cometbft/cometbft/libs/json"
-	cometlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
@@ -85,7 +84,7 @@ func (e *Engine) newNode(stores *databases) (*node.Node, error) {
 	return node.NewNode(settings, validator, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
 		proxy.NewLocalClientCreator(&application{engine: e}),
 		func() (*types.GenesisDoc, error) { return newGenesisDocument(genesis) },
-		stores.getDatabase, node.DefaultMetricsProvider(settings.Instrumentation), logAdapter{e.config.Logger})
+		stores.getDatabase, node.DefaultMetricsProvider(settings.Instrumentation), logAdapter{e.config.Logger, slog.LevelWarn})
 }
 
 func (e *Engine) stopNode() error {
@@ -130,15 +129,4 @@ func (e *Engine) maintainConnection(ctx context.Context, peers *p2p.Switch, inde
 			e.config.Logger.Debug("authority not connected", "address", authority.ConsensusAddress, "error", err)
 		}
 	}
-}
-
-// logAdapter passes CometBFT's messages to slog one level lower: it logs every block as
-// information, and every closed connection as an error.
-type logAdapter struct{ logger *slog.Logger }
-
-func (logAdapter) Debug(string, ...any)                      {}
-func (l logAdapter) Info(message string, attributes ...any)  { l.logger.Debug(message, attributes...) }
-func (l logAdapter) Error(message string, attributes ...any) { l.logger.Warn(message, attributes...) }
-func (l logAdapter) With(attributes ...any) cometlog.Logger {
-	return logAdapter{l.logger.With(attributes...)}
 }

@@ -31,6 +31,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 
 	c.P2P.ListenAddress = "tcp://" + listenAddress.String()
 	c.P2P.PexReactor = false
+	c.P2P.AddrBook = "address-book.json"
 	c.P2P.AddrBookStrict = false
 	c.P2P.AllowDuplicateIP = true
 	c.P2P.MaxNumInboundPeers = 2 * epoch.MaxAuthorityCount
@@ -63,6 +64,8 @@ func newGenesisDocument(genesis *epoch.Genesis) (*types.GenesisDoc, error) {
 	// CometBFT retains block headers for the evidence period, and the ledger uses no evidence.
 	document.ConsensusParams.Evidence.MaxAgeNumBlocks = 100
 	document.ConsensusParams.Evidence.MaxAgeDuration = time.Minute
+	const blockOverhead = 2 << 20 // header, commit and evidence
+	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*ledger.MaxTransactionLength + blockOverhead
 	for _, authority := range genesis.Authorities {
 		document.Validators = append(document.Validators,
 			types.GenesisValidator{PubKey: cometkey.PubKey(authority.ConsensusKey[:]), Power: votingPower})

@@ -25,6 +25,7 @@ const (
 // Invitation is the part of a verified invitation that the ledger enforces.
 type Invitation struct {
 	_           struct{} `cbor:",toarray"`
+	Issuer      record.PublicKey
 	Key         record.PublicKey
 	MaxKeyCount uint32
 	ExpiresAt   int64
@@ -72,7 +73,7 @@ func (l *Ledger) EvaluateClaim(claim *Claim) wire.Outcome {
 	case m != nil && l.satisfiesClaim(m, claim):
 		return wire.OutcomeGranted
 	case claim.Invitation == nil && parameters.RequireInvitation,
-		claim.Invitation != nil && claim.Invitation.ExpiresAt <= l.state.Time:
+		claim.Invitation != nil && (claim.Invitation.ExpiresAt <= l.state.Time || l.state.Authorities.FindIndex(claim.Invitation.Issuer) < 0):
 		return wire.OutcomeInvitationInvalid
 	case m == nil && len(l.state.Members) >= MaxMemberCount:
 		return wire.OutcomeDirectoryFull

@@ -13,7 +13,7 @@ import (
 // Durations are in milliseconds.
 const (
 	// signingAllowance covers the lag of block time and the blocks that collect a header's signatures.
-	signingAllowance = 1_500
+	signingAllowance = 2_000
 	// A lead is the time from a header's publication to its activation, in which members prefetch.
 	splitLead        = 3_000
 	minReshuffleLead = 4_000
@@ -30,7 +30,9 @@ const (
 func (l *Ledger) Headers() []epoch.SignedHeader { return l.state.Headers }
 
 // GetDescriptors returns the encoded descriptors of an element of Headers.
-func (l *Ledger) GetDescriptors(header *epoch.Header) [][]byte { return l.state.Descriptors[header.Epoch] }
+func (l *Ledger) GetDescriptors(header *epoch.Header) [][]byte {
+	return l.state.Descriptors[header.Epoch]
+}
 
 // GetLatestHeader returns the newest signed header, or nil.
 func (l *Ledger) GetLatestHeader() *epoch.Header {

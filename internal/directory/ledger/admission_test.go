@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"net/netip"
+	"testing"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+func TestOneAuthorityCanNeitherAddNorRemovePeers(t *testing.T) {
+	c := newChain(t, nil)
+	batch := newJoinBatch(0, 1)
+	c.commitBlock(batch, 0)
+	c.commitBlock(batch, 0)
+	expectEqual(t, "MemberCount after one authority's claims", c.MemberCount(), 0)
+
+	c.commitBlock(Batch{Claims: batch.Claims}, 1)
+	c.commitBlock(batch, 0)
+	expectEqual(t, "MemberCount after f+1 claims", c.MemberCount(), 1)
+	expectEqual(t, "RosterSize after one presence vote", c.RosterSize(), 0)
+
+	c.commitBlock(batch, 1, 2)
+	c.commitBlock(newDepartureBatch(0, 1), 0)
+	expectEqual(t, "RosterSize after one withdrawal", c.RosterSize(), 1)
+
+	batch.Presence[0].Address = netip.AddrPortFrom(batch.Claims[0].Address, testPort+1)
+	c.commitBlock(batch, 0)
+	expectEqual(t, "port after one false vote", c.buildRoster()[0].Address.Port(), testPort)
+}
+
+func TestAddressChangeRequiresNewPresenceVotes(t *testing.T) {
+	c := newChain(t, nil)
+	batch := newJoinBatch(0, 1)
+	c.commitUnanimously(batch)
+	batch.Claims[0].Address = newClaim(1).Address
+	c.commitUnanimously(batch)
+	expectEqual(t, "RosterSize", c.RosterSize(), 0)
+}
+
+func TestCapsLimitKeysPerAddressAndSubnet(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.MaxKeysPerAddress, p.MaxKeysPerSubnet = 1, 2 })
+	for _, step := range []struct {
+		peerIndex int
+		address   string
+		expected  wire.Outcome
+	}{
+		{0, "192.0.2.1", wire.OutcomeGranted},
+		{1, "192.0.2.1", wire.OutcomeAddressLimit},
+		{1, "192.0.2.2", wire.OutcomeGranted},
+		{2, "192.0.2.3", wire.OutcomeSubnetLimit},
+		{1, "192.0.2.4", wire.OutcomeGranted},    // a move within a full subnet
+		{0, "198.51.100.1", wire.OutcomeGranted}, // frees 192.0.2.1
+		{2, "192.0.2.1", wire.OutcomeGranted},
+		{3, "2001:db8:0:1::1", wire.OutcomeGranted},
+		{4, "2001:db8:0:1::2", wire.OutcomeAddressLimit},
+		{4, "2001:db8:0:2::1", wire.OutcomeGranted},
+		{5, "2001:db8:0:3::1", wire.OutcomeSubnetLimit},
+	} {
+		claim := Claim{Key: newClaim(step.peerIndex).Key, Address: netip.MustParseAddr(step.address)}
+		expectEqual(t, "outcome at "+step.address, c.submitClaim(claim), step.expected)
+	}
+	c.commitBlock(Batch{Claims: []Claim{newClaim(6)}}, 0)
+	c.advanceTime(c.genesis.Parameters.TicketLifetime)
+	expectEqual(t, "entry count after expiry", c.MemberCount()+len(c.keyCounts)+len(c.state.Voters[0].Claims), 0)
+}
+
+func TestInvitationReplacesAddressCaps(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.RequireInvitation, p.MaxKeysPerAddress = true, 1 })
+	submit := func(peerIndex int, invitation *Invitation) wire.Outcome {
+		return c.submitClaim(Claim{Key: newClaim(peerIndex).Key, Address: newClaim(0).Address, Invitation: invitation})
+	}
+	invitation := Invitation{Issuer: c.Authorities()[0].Key, Key: record.PublicKey{1}, MaxKeyCount: 2, ExpiresAt: c.now + 60_000}
+	foreign := invitation
+	foreign.Issuer = record.PublicKey{2}
+	expectEqual(t, "outcome without an invitation", submit(0, nil), wire.OutcomeInvitationInvalid)
+	expectEqual(t, "outcome with a foreign issuer", submit(0, &foreign), wire.OutcomeInvitationInvalid)
+	expectEqual(t, "outcome of key 0", submit(0, &invitation), wire.OutcomeGranted)
+	expectEqual(t, "outcome of key 1", submit(1, &invitation), wire.OutcomeGranted)
+	expectEqual(t, "outcome of key 2", submit(2, &invitation), wire.OutcomeInvitationLimit)
+	c.advanceTime(c.genesis.Parameters.TicketLifetime / 2)
+	expectEqual(t, "outcome of a renewal after expiry", submit(0, &invitation), wire.OutcomeInvitationInvalid)
+}
+
+func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = 2 })
+	claim, lifetime := newClaim(0), c.genesis.Parameters.TicketLifetime
+	submit := func(topic byte) wire.Outcome {
+		claim.Topic = &record.TopicID{topic}
+		return c.submitClaim(claim)
+	}
+	expectEqual(t, "outcome of topic 0", submit(0), wire.OutcomeGranted)
+	expectEqual(t, "outcome of topic 1", submit(1), wire.OutcomeGranted)
+	c.advanceTime(lifetime / 2)
+	expectEqual(t, "outcome of topic 2", submit(2), wire.OutcomeTopicLimit)
+	expectEqual(t, "outcome of a renewal", submit(0), wire.OutcomeGranted)
+	expectEqual(t, "renewed ExpiresAt", c.GetTicket(&claim).ExpiresAt, c.now+lifetime)
+	c.advanceTime(lifetime / 2)
+	expectEqual(t, "outcome of topic 2 after expiry", submit(2), wire.OutcomeGranted)
+	expectEqual(t, "Slot", c.GetTicket(&claim).Slot, 1)
+}
