@@ -58,6 +58,15 @@ func (d *mockDirectory) signTicket(authorityIndex int, expiresAt int64) *epoch.T
 	return ticket
 }
 
+func (d *mockDirectory) isExpectedTicket(ticket *epoch.Ticket) bool {
+	for _, signature := range ticket.Signatures {
+		if signature != d.signTicket(int(signature.Authority), testExpiresAt).Signatures[0] {
+			return false
+		}
+	}
+	return ticket.ExpiresAt == testExpiresAt && len(ticket.Signatures) == 2 && ticket.Signatures[0].Authority < ticket.Signatures[1].Authority
+}
+
 func getPeerKey() ed25519.PrivateKey { return fixture.DeriveKey("peer", 0) }
 
 func newMockDirectory(t testing.TB) *mockDirectory {
@@ -113,9 +122,8 @@ func TestOneLyingAuthorityChangesNothing(t *testing.T) {
 		}
 		d.runClient(t, func(ctx context.Context, client *Client) {
 			ticket, err := client.RequestTicket(ctx, record.TopicID{})
-			if err != nil || ticket.ExpiresAt != testExpiresAt || len(ticket.Signatures) != 2 ||
-				ticket.Signatures[0].Authority != 1 || ticket.Signatures[1].Authority != 2 {
-				t.Errorf("%s: ticket=%+v, error=%v, expected the signatures of authorities 1 and 2", name, ticket, err)
+			if err != nil || !d.isExpectedTicket(ticket) {
+				t.Errorf("%s: ticket=%+v, error=%v, expected two valid signatures", name, ticket, err)
 			}
 			if expected := (Status{Admitted: true, ObservedAddress: getTestAddress(9), ExpiresAt: testExpiresAt}); client.Status() != expected {
 				t.Errorf("%s: status=%+v, expected %+v", name, client.Status(), expected)

@@ -104,7 +104,9 @@ func TestCohortCountFollowsLoad(t *testing.T) {
 	c.commitUnanimously(newJoinBatch(0, 32))
 	c.commitUntilHeader()
 	for _, step := range []struct{ recordCount, expected int }{
-		{20, 2}, {21, 4}, {90, 8},
+		{20, 2},
+		{21, 2}, // a change of at most an eighth is not recorded
+		{23, 4}, {90, 8},
 		{90, 8}, // the roster has no peers for more seats
 		{20, 8}, {10, 4}, {1, 2}, {1, 2},
 	} {
