@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/testnet/memnet"
+	"example.com/cohortnet/internal/wire"
+)
+
+// The tests of packages seeker and replica exercise the network behavior of this package.
+
+func makeAddresses(count int) (addresses []netip.AddrPort) {
+	for index := range count {
+		addresses = append(addresses, memnet.GetAddress(index))
+	}
+	return addresses
+}
+
+func TestOptionsErrorNamesParameterAndValue(t *testing.T) {
+	for expected, options := range map[string]Options{
+		`route="dht"`: {Route: "dht"}, `transport="tcp"`: {Transport: "tcp"},
+		`dispatch="all"`: {Dispatch: "all"}, "timeout=1m0s": {Timeout: time.Minute},
+	} {
+		if err := options.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("err=%v, expected it to contain %s", err, expected)
+		}
+	}
+	if err := (Options{Route: "Direct", Transport: "STREAM"}).Validate(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBatchesAreBoundedAndKeepEveryRank(t *testing.T) {
+	var selections []Selection
+	for shard, rankCount := range []int{0, 3, 2*wire.MaxRankCount + 1, 0, 1} {
+		selections = append(selections, Selection{Shard: shard})
+		for rank := range rankCount {
+			selections[shard].Ranks = append(selections[shard].Ranks, uint32(rank))
+		}
+	}
+	joined := make([][]uint32, len(selections))
+	for _, batch := range splitBatches(selections) {
+		rankCount := 0
+		for _, part := range batch {
+			joined[part.Shard], rankCount = append(joined[part.Shard], part.Ranks...), rankCount+len(part.Ranks)
+		}
+		if rankCount == 0 || rankCount > wire.MaxRankCount {
+			t.Errorf("rankCount=%d, expected 1 to %d", rankCount, wire.MaxRankCount)
+		}
+	}
+	for shard, selection := range selections {
+		if !slices.Equal(joined[shard], selection.Ranks) {
+			t.Errorf("shard=%d: ranks=%v, expected %v", shard, joined[shard], selection.Ranks)
+		}
+	}
+}
+
+func TestLargerReplicaSetExtendsSmallerOne(t *testing.T) {
+	cohort := &epoch.Cohort{Descriptor: epoch.Descriptor{Replicas: makeAddresses(10)}}
+	topic := record.TopicID{30: 0xc0}
+	all := ListReplicas(cohort, topic, 1000)
+	if len(all) != 10 || len(joinAddresses(all)) != 10 || all[0] != cohort.Replicas[7] {
+		t.Fatalf("replicas=%v, expected the whole pool from slot 7", all)
+	}
+	for count := range 11 {
+		if actual := ListReplicas(cohort, topic, count); !slices.Equal(actual, all[:count]) {
+			t.Errorf("count=%d: replicas=%v, expected %v", count, actual, all[:count])
+		}
+	}
+}
+
+func TestBannedServerIsAskedLastAndOutlastsFailures(t *testing.T) {
+	table, servers := newReputation(), makeAddresses(3)
+	table.avoidServer(servers[0], banDuration)
+	table.recordSuccess(servers[0])
+	for _, failed := range makeAddresses(3 * maxAvoidedCount)[3:] {
+		table.avoidServer(failed, failureBackoff)
+	}
+	expected := []netip.AddrPort{servers[1], servers[2], servers[0]}
+	if actual := table.orderServers(servers); !slices.Equal(actual, expected) || len(table.listReliable()) > 0 {
+		t.Errorf("order=%v, reliable=%v, expected %v and none", actual, table.listReliable(), expected)
+	}
+	if len(table.avoidedUntil) > maxAvoidedCount {
+		t.Errorf("avoidedCount=%d, limit is %d", len(table.avoidedUntil), maxAvoidedCount)
+	}
+}
+
+// No request is sent: the table only stores addresses.
+func TestContactsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
+	header := &epoch.Header{Epoch: 1, Descriptors: make([]merkle.Hash, 1)}
+	public := netip.MustParseAddrPort("192.0.2.1:1")
+	var table contactTable
+	table.addContacts(header, public, [][]netip.AddrPort{{netip.MustParseAddrPort("10.0.0.1:1"), memnet.GetAddress(0), {}, public, public}})
+	if actual := table.getContacts(header, 0); !slices.Equal(actual, []netip.AddrPort{public}) {
+		t.Errorf("contacts=%v, expected only %s", actual, public)
+	}
+}
