@@ -11,22 +11,19 @@ import (
 	"example.com/cohortnet/internal/transport"
 )
 
-var errPrivateAddress = errors.New("a public network does not send to private addresses")
+var errNotDialable = errors.New("the network's genesis does not allow this destination")
 
-// dialGuard is the transport.Network of a peer in a public network. Addresses come
-// from other peers, so it keeps them from directing traffic into the local network.
+// dialGuard is the transport.Network through which a peer sends. Addresses come from other
+// peers, so in a public network it keeps them from directing traffic into the local network.
 type dialGuard struct {
-	network transport.Network
-	// trustedAddresses come from the operator and may be private.
+	network    transport.Network
+	parameters *epoch.Parameters
+	// trustedAddresses come from the operator or the genesis, and may be private.
 	trustedAddresses []netip.AddrPort
 }
 
-// guardNetwork wraps network in a dialGuard, unless genesis allows private addresses.
-func guardNetwork(network transport.Network, genesis *epoch.Genesis, bootstrapAddresses []netip.AddrPort) transport.Network {
-	if genesis.Parameters.AllowPrivateAddresses {
-		return network
-	}
-	return &dialGuard{network, append(genesis.ListAuthorityAddresses(nil), bootstrapAddresses...)}
+func guardNetwork(network transport.Network, genesis *epoch.Genesis, bootstrapAddresses []netip.AddrPort) *dialGuard {
+	return &dialGuard{network, &genesis.Parameters, append(genesis.ListAuthorityAddresses(nil), bootstrapAddresses...)}
 }
 
 func (g *dialGuard) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
@@ -50,16 +47,8 @@ func (g *dialGuard) Send(to netip.AddrPort, message []byte) {
 }
 
 func (g *dialGuard) admitDestination(to netip.AddrPort) error {
-	if !isPublicAddress(to) && !slices.Contains(g.trustedAddresses, to) {
-		return fmt.Errorf("%w: address=%s", errPrivateAddress, to)
+	if !g.parameters.IsDialable(to) && !slices.Contains(g.trustedAddresses, to) {
+		return fmt.Errorf("%w: address=%s", errNotDialable, to)
 	}
 	return nil
-}
-
-// isPublicAddress reports whether address is routable on the internet. It
-// excludes loopback, link-local, multicast, private and carrier-grade NAT ranges.
-func isPublicAddress(address netip.AddrPort) bool {
-	ip := address.Addr().Unmap()
-	carrierGradeNAT := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10)
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGradeNAT.Contains(ip)
 }

@@ -1,0 +1,62 @@
+package endtoend
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/provider"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/testnet"
+)
+
+const (
+	topicName = "transcode-av1"
+	// visibilityBound is the promised delay from "saved" to "in every complete result".
+	visibilityBound = 10 * time.Second
+)
+
+var topicID, _ = record.NewTopicID(topicName)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func setProvideMode(config *peer.Config) { config.Mode = peer.ModeProvide }
+
+func advertiseTopic(t *testing.T, p *peer.Peer, lease time.Duration) record.Record {
+	t.Helper()
+	confirmation, err := p.Advertise(testnet.NewContext(t), topicName, provider.Advertisement{Lease: lease})
+	requireNoError(t, err)
+	return confirmation.Record
+}
+
+// findRecord returns the live record of key, or nil if its absence is proven.
+func findRecord(ctx context.Context, seeker *peer.Peer, key record.PublicKey) (*record.Verified, error) {
+	result, err := seeker.Seeker().FindProvider(ctx, topicID, key)
+	if err != nil || len(result.Providers) == 0 {
+		return nil, err
+	}
+	return &result.Providers[0].Record, nil
+}
+
+// waitForRecord returns once seeker finds a live record of key with an issue time after issuedAfter.
+func waitForRecord(t *testing.T, seeker *peer.Peer, key record.PublicKey, issuedAfter int64) {
+	t.Helper()
+	testnet.WaitUntil(t, testnet.Timeout, "the record is found", func() bool {
+		found, _ := findRecord(t.Context(), seeker, key)
+		return found != nil && found.IssuedAt() > issuedAfter
+	})
+}
+
+func waitForAbsence(t *testing.T, seeker *peer.Peer, key record.PublicKey) {
+	t.Helper()
+	testnet.WaitUntil(t, testnet.Timeout, "the record is proven absent", func() bool {
+		found, err := findRecord(t.Context(), seeker, key)
+		return found == nil && err == nil
+	})
+}
