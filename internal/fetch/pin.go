@@ -115,10 +115,12 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 				return pin, nil
 			}
 		}
-		if s.hasSufficientOffers(searchCtx) || hedge.Sleep(ctx, time.Duration(s.passIndex)*retryDelay) != nil {
+		if s.hasSufficientOffers(searchCtx) || hedge.Sleep(ctx, retryDelay<<s.passIndex-retryDelay) != nil {
 			return nil, s.describeFailure()
 		}
-		_ = s.client.config.Resolver.Refresh(searchCtx) // The cached header may still be current.
+		if s.passIndex%2 == 0 {
+			_ = s.client.config.Resolver.Refresh(searchCtx) // The cached header may still be current.
+		}
 	}
 }
 

@@ -15,6 +15,14 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
+// Retries ask few servers and back off, so that an outage multiplies the load by about ten at most.
+const (
+	firstPassRequestCount = 15
+	retryRequestCount     = 5
+	// passHedgeCount hedge delays end the first pass, and twice as many each next one.
+	passHedgeCount = 8
+)
+
 // offer is a snapshot whose certificate has not been checked yet.
 type offer struct {
 	server        netip.AddrPort
@@ -46,22 +54,25 @@ type pinSearch struct {
 	carrier        netip.AddrPort
 	carrierAskedAt time.Time
 
-	offers       []*offer
-	pin          *Pin
-	queriedCount int
-	lastErr      error
+	offers                     []*offer
+	pin                        *Pin
+	queriedCount, requestLimit int
+	lastErr                    error
 }
 
 // runPass asks the servers of the route until one proves a complete snapshot. It ends with
 // searchCtx if there is an offer to settle for by then, and otherwise with ctx.
 func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, passHedgeCount*s.client.getHedgeDelay()<<s.passIndex)
 	defer cancel()
 	armDeadline := sync.OnceFunc(func() { context.AfterFunc(searchCtx, cancel) })
 	if len(s.offers) > 0 {
 		armDeadline()
 	}
-	s.pin, s.candidates = nil, nil
+	s.pin, s.candidates, s.requestLimit = nil, nil, s.queriedCount+retryRequestCount
+	if s.passIndex == 0 {
+		s.requestLimit = firstPassRequestCount
+	}
 	s.requests.Clear()
 	initialCount := pinRaceWidth
 	if s.route.needsReferral {
@@ -83,7 +94,7 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 }
 
 func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
-	if len(s.queue) == 0 {
+	if len(s.queue) == 0 || s.queriedCount >= s.requestLimit {
 		return netip.AddrPort{}, false
 	}
 	server := s.queue[0]
@@ -148,7 +159,8 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	}
 	if !isComplete {
 		s.candidates = removeAddress(s.candidates, server)
-	} else if len(response.Descriptor) == 0 {
+	}
+	if len(response.Descriptor) == 0 {
 		s.client.observeRoundTrip(response.roundTrip)
 	}
 	isDescriptorMissing := s.verifyCompleteOffers()
