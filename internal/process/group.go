@@ -47,8 +47,9 @@ func NewGroup(childCount int) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find executable: %w", err)
 	}
+	const minThreadCount = 4
 	coreCount := runtime.GOMAXPROCS(0)
-	threadCount := min(coreCount, max(2, 2*coreCount/max(1, childCount)))
+	threadCount := min(coreCount, max(minThreadCount, 2*coreCount/max(1, childCount)))
 	group := &Group{
 		executable:  executable,
 		environment: append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...),

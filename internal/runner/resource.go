@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/history"
@@ -18,27 +19,29 @@ import (
 
 const (
 	samplingInterval = 2 * time.Second
-	// samplesPerDiskScan keeps the cost of walking thousands of data directories negligible.
-	samplesPerDiskScan = 15
+	// diskScanInterval keeps the cost of walking thousands of data directories negligible.
+	diskScanInterval = 30 * time.Second
 )
 
 // startSampling records the resource usage of this process until stop is called. listTraffic may be nil.
 func (e *environment) startSampling(ctx context.Context, dataDirectory string, listTraffic func() []history.PeerTraffic) (stop func()) {
 	return startTask(ctx, func(ctx context.Context) {
-		var diskBytes int64
-		for index, isLast := 0, false; !isLast; index++ {
+		var diskBytes atomic.Int64
+		go func() { // A busy disk must not delay the other measurements.
+			for e.sleepUntil(ctx, e.getOffset()+diskScanInterval) {
+				diskBytes.Store(measureDirectory(dataDirectory))
+			}
+		}()
+		for isLast := false; !isLast; {
 			// Samples fall on multiples of the interval, so that one coincides with offset 0.
 			isLast = !e.sleepUntil(ctx, (e.getOffset() + samplingInterval).Round(samplingInterval))
 			sample := &history.Resource{
-				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(), MemoryBytes: process.MeasureMemory(), DiskBytes: diskBytes,
+				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(), MemoryBytes: process.MeasureMemory(), DiskBytes: diskBytes.Load(),
 			}
 			if listTraffic != nil {
 				sample.Peers = listTraffic()
 			}
 			e.history.Write(history.Event{Resource: sample})
-			if index%samplesPerDiskScan == 0 && !isLast {
-				diskBytes = measureDirectory(dataDirectory)
-			}
 		}
 	})
 }
