@@ -78,7 +78,7 @@ func (s *Seat) mergeStatuses() (unmergedSeats []int) {
 			continue
 		}
 		if state, isHeld := versions.find(status.Root); isHeld {
-			s.mergeRecords(state)
+			s.mergeRecords(state, s.now)
 			c.merged.Add(seat)
 			c.statuses[seat] = nil
 		} else {

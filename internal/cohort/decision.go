@@ -17,23 +17,25 @@ const forwardingStride = 4
 func (s *Seat) handleDecision(decision *wire.Decision) error {
 	header, cohort := s.config.Header, s.config.Cohort
 	b := s.ballots[ballotKey{decision.Proposer, decision.Certificate.Checkpoint.ComputeDigest(header.Network)}]
-	if b == nil || b.proposed == nil || b.isClosed || decision.Proposer == s.config.SeatIndex {
+	if b == nil || b.proposed == nil || b.isDecided || decision.Proposer == s.config.SeatIndex {
 		return nil
 	}
 	if !s.isSignedBy(decision.Proposer, decision.ComputeDigest(header.Network), decision.Signature) {
 		return fmt.Errorf("%w: decision of seat=%d", record.ErrInvalidSignature, decision.Proposer)
 	}
-	b.isClosed = true
+	b.isDecided = true
 	var err error
 	if s.isFence(decision) {
 		err = verifyFence(&decision.Certificate, header, cohort)
 	} else {
 		err = decision.Certificate.Verify(header, cohort)
 	}
-	if err == nil {
-		s.acceptDecision(decision, b.proposed)
+	if err != nil {
+		s.proposers[decision.Proposer].isBanned = true
+		return err
 	}
-	return err
+	s.acceptDecision(decision, b.proposed)
+	return nil
 }
 
 func (s *Seat) isFence(decision *wire.Decision) bool {

@@ -27,8 +27,6 @@ type history struct {
 	obligations []timedState
 	// versions can be the base of a proposal or a transfer. The most recently used comes last.
 	versions []timedState
-	// pulledAt is when the seat last requested a version that it lacked.
-	pulledAt int64
 }
 
 func newHistory(records snapshot.State) history {
@@ -97,11 +95,13 @@ func (s *Seat) listVersions() stateList {
 	return states
 }
 
-// mergeRecords adds the owned entries of state to the durable records and to every obligation.
-func (s *Seat) mergeRecords(state snapshot.State) {
+// mergeRecords adds the owned entries of state to the durable records and to every obligation. It
+// skips those that no checkpoint up to signedBy can hold, with which a liar could block the seat's votes.
+func (s *Seat) mergeRecords(state snapshot.State, signedBy int64) {
 	// A fixed timestamp gives the same root to all members that import the same seals.
 	timestamp := s.config.Header.ActivatesAt
 	entries := state.ListUncovered(s.config.Parameters, s.durable.Records, timestamp)
+	entries = slices.DeleteFunc(entries, func(e snapshot.Entry) bool { return e.GetRetention(s.config.Parameters).From > signedBy })
 	s.durable.Records = s.durable.Records.Merge(s.scope, entries, timestamp)
 	s.history.resetObligations(s.durable.Records)
 	s.history.addVersion(s.now, s.durable.Records)

@@ -34,6 +34,8 @@ type importer struct {
 
 type source struct {
 	polledAt int64
+	// unansweredCount is the number of polls since the last transfer arrived.
+	unansweredCount int64
 	// bases holds verified states of the source, restricted to the shards that the seat inherits.
 	bases stateList
 }
@@ -88,9 +90,10 @@ func (s *Seat) getPollInterval(src *source) int64 {
 		// A full download can take seconds, so it is hedged only as fast as the lead time requires.
 		return min(max((s.config.Header.ActivatesAt-s.now)/4, slowPollInterval/2), prefetchInterval)
 	case s.isDue(s.config.Header.ActivatesAt + fastPollInterval):
-		return fastPollInterval
+		return fastPollInterval << min(max(src.unansweredCount-2, 0), 3)
 	default:
-		return prefetchInterval
+		// The last prefetches come closer together, so that a liar's state is rarely the only base.
+		return min(max(s.config.Header.ActivatesAt-s.now, slowPollInterval), prefetchInterval)
 	}
 }
 
@@ -117,7 +120,12 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 		bases = s.listVersions()
 	}
 	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, BaseRoots: bases.listBaseRoots()}}
-	s.call(cohort, s.drawSeat(cohort), request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+	seats := s.drawSeat(cohort)
+	if len(bases) > 0 && s.now >= s.config.Header.ActivatesAt && s.random.IntN(3) == 0 {
+		seats[0] %= epoch.ProposerCount // proposers keep proposing until they themselves hold a seal
+	}
+	src.unansweredCount++
+	s.call(cohort, seats, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
 		if response.Transfer == nil || s.importer.sources[id] != src {
 			return nil
 		}
@@ -125,6 +133,7 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 		if err != nil {
 			return err
 		}
+		src.unansweredCount = 0
 		if _, isHeld := src.bases.find(state.Root()); !isHeld || len(src.bases) == 0 {
 			src.bases = append(stateList{state}, src.bases[:min(len(src.bases), maxSourceBaseCount-1)]...)
 		}
@@ -140,7 +149,7 @@ func selectInheritedShards(successorLayout *epoch.Layout, successorIndex int) sn
 func (s *Seat) importTransfer(transfer *wire.Transfer, state snapshot.State, header *epoch.Header, cohort *epoch.Cohort) error {
 	if transfer.Certificate == nil {
 		if !s.isAwaitingSeals() {
-			s.mergeRecords(state) // the source has no quorum, so the cohort serves what it can reach
+			s.mergeRecords(state, s.now) // the source has no quorum, so the cohort serves what it can reach
 		}
 		return s.importFence(transfer.Fence, header, cohort)
 	}
@@ -155,7 +164,7 @@ func (s *Seat) importTransfer(transfer *wire.Transfer, state snapshot.State, hea
 	if err := transfer.Certificate.Verify(header, cohort); err != nil {
 		return err
 	}
-	s.mergeRecords(state)
+	s.mergeRecords(state, checkpoint.Timestamp)
 	s.importer.importedAt = s.now
 	if isOwnCohort {
 		s.setGaps(checkpoint.Gaps)

@@ -2,8 +2,10 @@ package cohort
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"example.com/cohortnet/internal/epoch"
@@ -18,12 +20,18 @@ const (
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
 	// That many typical registrations fit the transport's limit for a datagram message.
 	maxProposedCount = 144
+	// maxEarlyCount bounds the early replacements in one proposal. Without it, providers that renew
+	// in every round would fill every proposal.
+	maxEarlyCount = 32
 	// Submissions are forwarded to the coordinators in batches.
 	gossipInterval    = 100
 	gossipBatchLength = 16
 	// maxIssueLead is how far ahead of this seat's clock another honest seat can hold an issue time.
 	maxIssueLead = snapshot.MaxIssueLead + 2*epoch.ClockAllowance
 )
+
+// errIssuedInFuture is the one verification failure that depends on the member's clock.
+var errIssuedInFuture = errors.New("record's issue time is ahead of the member's clock")
 
 type pendingEntry struct {
 	snapshot.Entry
@@ -101,19 +109,29 @@ func (s *Seat) tickGossip() {
 }
 
 // listPending returns the oldest pending entries that arrived by receivedBy and that a checkpoint
-// with timestamp can hold.
-func (s *Seat) listPending(receivedBy, timestamp int64) []snapshot.Entry {
+// with timestamp can hold. Early replacements are listed apart, those of the oldest records first.
+func (s *Seat) listPending(receivedBy, timestamp int64) (regular, early []snapshot.Entry) {
 	s.prunePending()
 	queue := slices.SortedFunc(maps.Values(s.pending.entries), func(a, b pendingEntry) int {
 		return cmp.Or(cmp.Compare(a.receivedAt, b.receivedAt), a.position.Compare(b.position))
 	})
-	var entries []snapshot.Entry
+	getHeldAge := func(entry snapshot.Entry) int64 {
+		if held, isHeld := s.durable.Records.Find(s.layout(), entry); isHeld && (held.Record.IsWithdrawal() || !entry.Record.IsWithdrawal()) {
+			return timestamp - held.Record.IssuedAt()
+		}
+		return math.MaxInt64 // a first record or a first withdrawal is never early
+	}
 	for _, queued := range queue {
-		if len(entries) < maxProposedCount && queued.receivedAt <= receivedBy && queued.GetRetention(s.config.Parameters).Contains(timestamp) {
-			entries = append(entries, queued.Entry)
+		switch {
+		case queued.receivedAt > receivedBy || !queued.GetRetention(s.config.Parameters).Contains(timestamp):
+		case getHeldAge(queued.Entry) < s.config.Parameters.MinLease/3:
+			early = append(early, queued.Entry)
+		case len(regular) < maxProposedCount:
+			regular = append(regular, queued.Entry)
 		}
 	}
-	return entries
+	slices.SortStableFunc(early, func(a, b snapshot.Entry) int { return cmp.Compare(getHeldAge(b), getHeldAge(a)) })
+	return regular, early
 }
 
 func (s *Seat) prunePending() {
@@ -133,7 +151,7 @@ func (s *Seat) verifyRegistrations(registrations []snapshot.Registration) ([]sna
 			return nil, err
 		}
 		if lead := entry.Record.IssuedAt() - s.now; lead > maxIssueLead {
-			return nil, fmt.Errorf("%w: record's issue time is %d ms ahead of the member's clock", wire.ErrRejected, lead)
+			return nil, fmt.Errorf("%w by %d ms", errIssuedInFuture, lead)
 		}
 		if !s.isVerified(entry) {
 			unverified = append(unverified, entry)

@@ -71,15 +71,24 @@ func (s *Seat) startAttempt() {
 	s.requestVotes(t.latest, selectSeats(s.config.Cohort, func(int) bool { return true }))
 }
 
+// selectBase returns the state that most members hold: the latest certified one, unless this seat,
+// and probably the others, have since merged many records.
+func (s *Seat) selectBase() snapshot.State {
+	latest := s.view.getLatest()
+	if latest == nil || s.now-latest.certificate.Checkpoint.Timestamp > versionRetention/2 ||
+		len(s.durable.Records.ListUncovered(s.config.Parameters, latest.records, s.now)) > maxRegistrationCount/4 {
+		return s.durable.Records
+	}
+	return latest.records
+}
+
 func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
 	timestamp := s.turn.timestamp
-	base := s.durable.Records
-	if latest := s.view.getLatest(); latest != nil && s.now-latest.certificate.Checkpoint.Timestamp < versionRetention/2 {
-		base = latest.records // a quorum holds this state
-	}
+	base := s.selectBase()
 	s.history.addVersion(s.now, base)
 
-	entries := append(s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp), s.listPending(s.now, timestamp)...)
+	regular, early := s.listPending(s.now, timestamp)
+	entries := slices.Concat(s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp), regular, early[:min(len(early), maxEarlyCount)])
 	for _, entry := range s.turn.missing {
 		entries = append(entries, entry)
 	}
@@ -124,7 +133,7 @@ func (s *Seat) amendTurn(seat int, registrations []snapshot.Registration) error 
 		return (!isKnown || entry.Record.Supersedes(known.Record)) && !t.latest.proposed.records.Covers(s.layout(), entry)
 	}
 	// Most members report the same registrations, which need verifying only once.
-	registrations = slices.DeleteFunc(slices.Clone(registrations), func(registration snapshot.Registration) bool {
+	registrations = slices.DeleteFunc(slices.Clone(registrations[:min(len(registrations), maxMissingCount)]), func(registration snapshot.Registration) bool {
 		entry, err := registration.Parse()
 		return err == nil && !isNew(entry)
 	})
@@ -133,7 +142,7 @@ func (s *Seat) amendTurn(seat int, registrations []snapshot.Registration) error 
 		s.suspects.Add(seat)
 		return err
 	}
-	for _, entry := range entries {
+	for _, entry := range entries[:min(len(entries), maxRegistrationCount/2-len(t.missing))] {
 		if _, isOwned := s.scope.FindShard(entry); isOwned && isNew(entry) && entry.GetRetention(s.config.Parameters).Contains(t.timestamp) {
 			t.missing[entry.ComputePosition()], t.isAmended = entry, true
 		}

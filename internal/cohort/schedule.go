@@ -132,6 +132,10 @@ func (s *Seat) isAdequate(c *certifiedState) bool {
 	}
 	cutoff := s.round.startsAt - propagationDelay
 	isOmitted := func(entry snapshot.Entry) bool { return !c.records.Covers(s.layout(), entry) }
+	regular, early := s.listPending(cutoff, timestamp)
+	if len(early) <= maxEarlyCount {
+		regular = append(regular, early...)
+	}
 	return len(s.history.getObligation(cutoff).ListUncovered(s.config.Parameters, c.records, timestamp)) == 0 &&
-		!slices.ContainsFunc(s.listPending(cutoff, timestamp), isOmitted)
+		!slices.ContainsFunc(regular, isOmitted)
 }

@@ -94,6 +94,7 @@ type Seat struct {
 	view    *View
 
 	ballots   map[ballotKey]*ballot
+	proposers [epoch.ProposerCount]proposerAccount
 	pending   pendingPool
 	reports   reportPool
 	round     round

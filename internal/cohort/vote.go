@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 
@@ -21,9 +22,33 @@ const (
 	ballotRetention = 6_000
 	// maxBallotCount bounds the work that one proposer can cause per ballotRetention.
 	maxBallotCount = 24
-	// pullInterval spaces a member's requests for bases that it lacks.
+	// pullInterval spaces a member's requests for one proposer's bases.
 	pullInterval = 300
+	// maxRegistrationCount bounds a proposal, and maxMissingCount the reply to one.
+	maxRegistrationCount = 4096
+	maxMissingCount      = 128
+	// Recomputing a proposal is charged recomputeCost, plus 1 ms per registration, against a budget
+	// that refills in real time up to recomputeBurst. The charge is about 20 times the CPU time.
+	recomputeCost  = 20
+	recomputeBurst = 1_500
 )
+
+// proposerAccount limits what one proposer can make a member do, without affecting the others.
+type proposerAccount struct {
+	// isBanned is set once the proposer has signed a message that is invalid on any clock.
+	isBanned  bool
+	busyUntil int64
+	pulledAt  int64
+}
+
+// charge reports whether the proposer has budget left at now, and if so deducts cost.
+func (a *proposerAccount) charge(now, cost int64) bool {
+	if debt := a.busyUntil - now; debt > 0 && debt <= recomputeCost+maxRegistrationCount { // more means a clock step
+		return false
+	}
+	a.busyUntil = min(max(a.busyUntil, now-recomputeBurst), now) + cost
+	return true
+}
 
 type ballotKey struct {
 	proposer int
@@ -34,10 +59,9 @@ type ballotKey struct {
 type ballot struct {
 	receivedAt int64
 	// proposed is nil until the member has recomputed the checkpoint's root.
-	proposed *proposedState
-	vote     *certificate.Signature
-	// isClosed is set once the proposal has proved invalid or its decision has arrived.
-	isClosed bool
+	proposed  *proposedState
+	vote      *certificate.Signature
+	isDecided bool
 }
 
 // proposedState is the content of a checkpoint.
@@ -56,9 +80,10 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 	if err != nil || s.catchUp != nil {
 		return err
 	}
-	if b.proposed == nil && !b.isClosed {
+	account := &s.proposers[proposal.Proposer]
+	if b.proposed == nil && account.charge(s.now, recomputeCost+int64(len(proposal.Registrations))) {
 		if b.proposed, err = s.recomputeProposal(proposal); err != nil {
-			b.isClosed = true
+			account.isBanned = !errors.Is(err, errIssuedInFuture)
 			return err
 		}
 	}
@@ -68,7 +93,9 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 			obligation = s.durable.Records
 		}
 		missing := obligation.ListUncovered(s.config.Parameters, b.proposed.records, checkpoint.Timestamp)
-		if response.Missing = encodeEntries(missing); len(missing) == 0 {
+		// Members report random windows of a long list, and together they report all of it.
+		start := s.random.IntN(max(len(missing)-maxMissingCount, 0) + 1)
+		if response.Missing = encodeEntries(missing[start:min(start+maxMissingCount, len(missing))]); len(missing) == 0 {
 			s.recordVote(b.proposed.records, checkpoint.Timestamp)
 			b.vote = new(s.config.SeatKey.Sign(digest[:]))
 		}
@@ -86,7 +113,10 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 		return nil, fmt.Errorf("%w: proposal has cohort=%s, timestamp=%d; member has cohort=%s, time=%d",
 			wire.ErrRejected, checkpoint.Cohort, timestamp, s.id, s.now)
 	}
-	if !s.isProposer(proposal.Proposer) || !s.isSignedBy(proposal.Proposer, proposal.ComputeDigest(header.Network), proposal.Signature) {
+	if !s.isProposer(proposal.Proposer) || s.proposers[proposal.Proposer].isBanned || len(proposal.Registrations) > maxRegistrationCount {
+		return nil, fmt.Errorf("%w: seat=%d may not propose %d registrations", wire.ErrRejected, proposal.Proposer, len(proposal.Registrations))
+	}
+	if !s.isSignedBy(proposal.Proposer, proposal.ComputeDigest(header.Network), proposal.Signature) {
 		return nil, fmt.Errorf("%w: proposal of seat=%d", record.ErrInvalidSignature, proposal.Proposer)
 	}
 	key := ballotKey{proposal.Proposer, digest}
@@ -142,7 +172,7 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 		return proposed, nil
 	case hasBase:
 		return nil, fmt.Errorf("%w: proposal of seat=%d has a wrong root or record count", snapshot.ErrInvalid, proposal.Proposer)
-	case !s.isAwaitingSeals() && s.fireTimer(&s.history.pulledAt, pullInterval):
+	case !s.isAwaitingSeals() && s.fireTimer(&s.proposers[proposal.Proposer].pulledAt, pullInterval):
 		// Only the proposer is certain to hold the base, but it should not serve every member.
 		source := proposal.Proposer
 		if s.random.IntN(2) == 0 {

@@ -35,6 +35,13 @@ func (s *Service) handleSeatRequest(_ context.Context, from netip.AddrPort, requ
 	if err != nil {
 		return nil, err
 	}
+	// The state machine limits proposers by their keys. Other requests are anonymous.
+	if request.Proposal == nil && request.Decision == nil {
+		if !s.sources.isAllowed(from) {
+			return nil, fmt.Errorf("%w: address=%s exceeded its budget", wire.ErrOverloaded, from)
+		}
+		defer func() { s.sources.charge(from, computeCost(response, err)) }()
+	}
 	err = runner.step(func(now int64) (err error) {
 		if response, err = runner.seat.HandleRequest(now, request); err != nil || response.Vote == nil {
 			return err

@@ -49,6 +49,8 @@ type Service struct {
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
 	directory *directoryCache
+	retired   *retiredSeats
+	sources   sourceLimiter
 	// discoveryLimiter bounds the descriptor downloads that requests for unknown seats cause.
 	discoveryLimiter *rate.Limiter
 
@@ -66,7 +68,12 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list seat logs: directory=%q: %w", config.Directory, err)
 	}
+	retired, err := loadRetiredSeats(config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
 	s := &Service{
+		retired:          retired,
 		config:           config,
 		startedAt:        time.Now(),
 		discoveryLimiter: rate.NewLimiter(2, 16),

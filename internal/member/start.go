@@ -21,7 +21,7 @@ const (
 	startRetryDelay     = 500 * time.Millisecond
 )
 
-var errNoSeat = errors.New("descriptor does not list this peer")
+var errNoSeat = errors.New("peer has no seat in the cohort, or has retired it")
 
 // runSeat runs the peer's seat in the cohort with id until it retires or the service closes.
 func (s *Service) runSeat(id epoch.CohortID) {
@@ -38,6 +38,10 @@ func (s *Service) runSeat(id epoch.CohortID) {
 		s.setRunner(id, runner)
 		runner.run()
 		s.setRunner(id, nil)
+		if s.ctx.Err() != nil {
+			return
+		}
+		err = s.retired.add(id)
 	case !errors.Is(err, errNoSeat):
 		s.config.Logger.Debug("cannot start seat", "cohort", id, "error", err)
 		s.mutex.Lock()
@@ -45,10 +49,11 @@ func (s *Service) runSeat(id epoch.CohortID) {
 		delete(s.isAssigned, id)
 		return
 	}
-	if s.ctx.Err() == nil {
-		if err := log.remove(); err != nil {
-			s.config.Logger.Warn("cannot remove the log of a retired seat", "cohort", id, "error", err)
-		}
+	if err == nil || errors.Is(err, errNoSeat) {
+		err = log.remove()
+	}
+	if err != nil {
+		s.config.Logger.Warn("cannot remove the log of a retired seat", "cohort", id, "error", err)
 	}
 }
 
@@ -68,6 +73,9 @@ func (s *Service) configureSeat(id epoch.CohortID, log *seatLog) (config cohort.
 		IdentityKey: s.config.IdentityKey,
 		SeatKey:     s.config.SeatKey,
 		Directory:   s.directory,
+	}
+	if s.retired.contains(id) {
+		return config, errNoSeat
 	}
 	if config.Header, err = s.config.Resolver.GetHeader(ctx, id.Generation); err != nil {
 		if latest := s.config.Resolver.GetLatestHeader(); latest != nil && log.open() == nil && log.isObsolete(latest.ActivatesAt) {

@@ -1,0 +1,44 @@
+package member
+
+import (
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/store"
+	"example.com/cohortnet/internal/wire"
+)
+
+func TestLimiterRefusesOnlyTheDebtor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter sourceLimiter
+		debtor, other := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
+		for range maxDebt/invalidRequestCost + 1 {
+			limiter.charge(debtor, computeCost(nil, wire.ErrRejected))
+		}
+		if limiter.isAllowed(debtor) || !limiter.isAllowed(other) {
+			t.Fatal("expected only the debtor to be refused")
+		}
+		time.Sleep(invalidRequestCost)
+		if !limiter.isAllowed(debtor) {
+			t.Fatal("debtor is still refused after its debt fell to the limit")
+		}
+	})
+}
+
+func TestRetiredSeatsSurviveRestart(t *testing.T) {
+	directory, id := t.TempDir(), epoch.CohortID{Generation: 3, Index: 2}
+	before, err := loadRetiredSeats(store.OS{}, directory)
+	if err == nil {
+		err = before.add(id)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	after, err := loadRetiredSeats(store.OS{}, directory)
+	if err != nil || !after.contains(id) || after.contains(epoch.CohortID{Generation: 3}) {
+		t.Fatalf("retired seats after restart=%+v, error=%v", after, err)
+	}
+}
