@@ -10,34 +10,70 @@ import (
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/resolver"
 	"example.com/cohortnet/internal/sampling"
+	"example.com/cohortnet/internal/seeker"
 	"example.com/cohortnet/internal/snapshot"
 )
 
-// NewReceipt returns the receipt for the record of provider that key proves under anchor.
-func NewReceipt(topic string, anchor *Anchor, key snapshot.KeyProof, provider record.PublicKey) *Document {
-	document := newDocument(KindReceipt, topic, anchor, nil, key)
+// NewReceipt returns the document of a verified receipt. cache holds the cohort that issued it.
+func NewReceipt(topic string, receipt *snapshot.Receipt, cache *resolver.Resolver) (*Document, error) {
+	saved, err := record.Parse(receipt.Key.Record)
+	if err != nil {
+		return nil, err
+	}
+	issuer := receipt.Index.Certificate.Checkpoint.Cohort
+	if signed := cache.GetSignedHeader(issuer.Generation); signed != nil {
+		if cohort, descriptor := cache.GetCachedCohort(&signed.Header, issuer.Index); cohort != nil {
+			return buildReceipt(topic, &trustChain{Header: *signed, Descriptor: descriptor, Index: receipt.Index}, receipt.Key, saved.Provider()), nil
+		}
+	}
+	return nil, fmt.Errorf("the record is saved, but its cohort=%s is no longer cached", issuer)
+}
+
+// NewSample returns the proof of a complete sample that has a transcript.
+func NewSample(topic string, sample *seeker.Result) *Document {
+	transcript := sample.Transcript
+	openings := make([]rankOpening, len(transcript.Proofs))
+	for i, shard := range transcript.Proofs {
+		openings[i] = rankOpening{Shard: shard.Shard, Ranks: shard.Ranks, Proof: shard.Proof}
+	}
+	providerIDs := make([]string, len(sample.Providers))
+	for i, provider := range sample.Providers {
+		providerIDs[i] = provider.Record.Provider().String()
+	}
+	return buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, providerIDs)
+}
+
+// NewSnapshot returns the document of a downloaded topic, committed to valid rules.
+func NewSnapshot(topic string, downloaded *seeker.Snapshot, rules Rules) *Document {
+	return buildSnapshot(topic, newChain(downloaded.Pin), rules, downloaded.Shards)
+}
+
+func newChain(pin *seeker.Pin) *trustChain {
+	return &trustChain{Header: *pin.SignedHeader, Descriptor: pin.Descriptor, Index: *pin.Proof}
+}
+
+func buildReceipt(topic string, chain *trustChain, key snapshot.KeyProof, provider record.PublicKey) *Document {
+	document := newDocument(KindReceipt, topic, chain, nil, key)
 	document.Providers = []string{provider.String()}
 	return document
 }
 
-// NewSample returns the proof that query selects providerIDs when leases are judged at checkedAt.
-// openings must cover every record that the selection examines, rejected ones included.
-func NewSample(topic string, anchor *Anchor, query sampling.Query, checkedAt int64, openings []Opening, providerIDs []string) *Document {
-	document := newDocument(KindSample, topic, anchor, &Rules{Count: query.Count, Filter: query.Filter}, openings)
+func buildSample(topic string, chain *trustChain, query sampling.Query, checkedAt int64, openings []rankOpening, providerIDs []string) *Document {
+	document := newDocument(KindSample, topic, chain, &Rules{Count: query.Count, Filter: query.Filter}, openings)
 	document.Seed = hex.EncodeToString(query.Seed[:])
 	document.CheckedAt = time.UnixMilli(checkedAt).UTC()
 	document.Providers = providerIDs
 	return document
 }
 
-// NewSnapshot returns the snapshot with the given leaf shards of anchor, committed to rules.
-func NewSnapshot(topic string, anchor *Anchor, rules Rules, shards []snapshot.Shard) *Document {
+func buildSnapshot(topic string, chain *trustChain, rules Rules, shards []snapshot.Shard) *Document {
 	contents := make([]snapshot.ShardDelta, len(shards))
 	for i, shard := range shards {
 		contents[i] = shard.ComputeDelta(snapshot.Shard{}, false)
 	}
-	return newDocument(KindSnapshot, topic, anchor, &rules, contents)
+	return newDocument(KindSnapshot, topic, chain, &rules, contents)
 }
 
 // Draw selects providers from a snapshot document with publicSeed, and returns the proof of that draw.
@@ -54,9 +90,9 @@ func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Documen
 	}
 	shards := report.shards
 	examinedRanks := make([][]uint32, len(shards))
-	shardCounts, _ := report.anchor.countProviders()
+	shardCounts, _ := report.chain.countProviders()
 	query := source.Rules.buildQuery(deriveSeed(source.Digest, publicSeed))
-	selections, _ := sampling.Draw(query, shardCounts, report.anchor.getSnapshotTime(), func(position sampling.Position) (record.Record, bool) {
+	selections, _ := sampling.Draw(query, shardCounts, report.chain.getSnapshotTime(), func(position sampling.Position) (record.Record, bool) {
 		examinedRanks[position.Shard] = append(examinedRanks[position.Shard], uint32(position.Rank))
 		return shards[position.Shard].GetByRank(uint32(position.Rank)).Value.Record, true
 	})
@@ -64,13 +100,13 @@ func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Documen
 	if err != nil {
 		return nil, err
 	}
-	document := newDocument(KindDraw, source.Topic, report.anchor, source.Rules, openings)
+	document := newDocument(KindDraw, source.Topic, report.chain, source.Rules, openings)
 	document.Seed = publicSeed
 	document.Providers = listProviderIDs(selections)
 	return document, nil
 }
 
-func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []Opening, _ error) {
+func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []rankOpening, _ error) {
 	for index, ranks := range ranksByShard {
 		if len(ranks) == 0 {
 			continue
@@ -80,7 +116,7 @@ func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []Ope
 		if err != nil {
 			return nil, err
 		}
-		openings = append(openings, Opening{Shard: index, Ranks: ranks, Proof: rankProof})
+		openings = append(openings, rankOpening{Shard: index, Ranks: ranks, Proof: rankProof})
 	}
 	return openings, nil
 }

@@ -62,7 +62,7 @@ type Document struct {
 	CheckedAt time.Time `json:"checked_at,omitzero"`
 	// Providers holds the selected provider IDs in the order of selection, or the one of a receipt.
 	Providers []string `json:"providers,omitempty"`
-	Evidence  []byte   `json:"evidence"`
+	Evidence  []byte   `json:"evidence,omitempty"`
 }
 
 // Rules are the inputs of a selection other than the snapshot and the seed. They are part of the

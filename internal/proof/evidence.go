@@ -11,39 +11,39 @@ import (
 	"example.com/cohortnet/internal/snapshot"
 )
 
-// Anchor links the summary of a shard, or the manifest of a topic, to the genesis.
-type Anchor struct {
+// trustChain links the summary of a shard, or the manifest of a topic, to the genesis.
+type trustChain struct {
 	_          struct{} `cbor:",toarray"`
 	Header     epoch.SignedHeader
 	Descriptor []byte // of the cohort that certified Index
 	Index      snapshot.IndexProof
 }
 
-// Opening proves the records at some ranks of one leaf shard.
-type Opening struct {
+// rankOpening proves the records at some ranks of one leaf shard.
+type rankOpening struct {
 	_ struct{} `cbor:",toarray"`
-	// Shard is an index into the anchor's leaf shards.
+	// Shard is an index into the chain's leaf shards.
 	Shard int
 	Ranks []uint32
 	Proof snapshot.RankProof
 }
 
 // evidence is the CBOR content of Document.Evidence. Body is a snapshot.KeyProof in a receipt,
-// []Opening in a sample or a draw, and one snapshot.ShardDelta per leaf shard in a snapshot.
+// []rankOpening in a sample or a draw, and one snapshot.ShardDelta per leaf shard in a snapshot.
 type evidence[Body any] struct {
-	_      struct{} `cbor:",toarray"`
-	Anchor Anchor
-	Body   Body
+	_     struct{} `cbor:",toarray"`
+	Chain trustChain
+	Body  Body
 }
 
-func newDocument[Body any](kind Kind, topic string, anchor *Anchor, rules *Rules, body Body) *Document {
-	document := anchor.deriveClaims(kind, topic, rules)
-	document.Evidence = codec.Encode(evidence[Body]{Anchor: *anchor, Body: body})
+func newDocument[Body any](kind Kind, topic string, chain *trustChain, rules *Rules, body Body) *Document {
+	document := chain.deriveClaims(kind, topic, rules)
+	document.Evidence = codec.Encode(evidence[Body]{Chain: *chain, Body: body})
 	return document
 }
 
 // deriveClaims returns a document with the claims that follow from a and rules, which can be nil.
-func (a *Anchor) deriveClaims(kind Kind, topic string, rules *Rules) *Document {
+func (a *trustChain) deriveClaims(kind Kind, topic string, rules *Rules) *Document {
 	network := a.Header.Header.Network
 	document := &Document{
 		Format:       Format,
@@ -61,7 +61,7 @@ func (a *Anchor) deriveClaims(kind Kind, topic string, rules *Rules) *Document {
 }
 
 // resolveCohort verifies the header, and the descriptor of the cohort that the certificate names.
-func (a *Anchor) resolveCohort(genesis *epoch.Genesis) (*epoch.Header, *epoch.Cohort, error) {
+func (a *trustChain) resolveCohort(genesis *epoch.Genesis) (*epoch.Header, *epoch.Cohort, error) {
 	header, err := genesis.VerifyHeader(&a.Header)
 	if err != nil {
 		return nil, nil, err
@@ -71,7 +71,7 @@ func (a *Anchor) resolveCohort(genesis *epoch.Genesis) (*epoch.Header, *epoch.Co
 }
 
 // verifyTopic checks that a is a complete, certified snapshot of root's topic.
-func (a *Anchor) verifyTopic(genesis *epoch.Genesis, root epoch.ShardID) error {
+func (a *trustChain) verifyTopic(genesis *epoch.Genesis, root epoch.ShardID) error {
 	header, cohort, err := a.resolveCohort(genesis)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func (a *Anchor) verifyTopic(genesis *epoch.Genesis, root epoch.ShardID) error {
 	return nil
 }
 
-func (a *Anchor) getSnapshotTime() int64 {
+func (a *trustChain) getSnapshotTime() int64 {
 	entries := a.Index.ListEntries()
 	oldest := entries[0].Timestamp
 	for _, entry := range entries {
@@ -95,7 +95,7 @@ func (a *Anchor) getSnapshotTime() int64 {
 	return oldest
 }
 
-func (a *Anchor) countProviders() (shardCounts []uint64, population uint64) {
+func (a *trustChain) countProviders() (shardCounts []uint64, population uint64) {
 	for _, entry := range a.Index.ListEntries() {
 		shardCounts = append(shardCounts, uint64(entry.Count))
 		population += uint64(entry.Count)

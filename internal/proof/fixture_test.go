@@ -85,24 +85,24 @@ func certifyTopic(tb testing.TB, networkName string, editManifest func([]snapsho
 	return topic
 }
 
-func (c *certifiedTopic) buildAnchor(shard epoch.ShardID) *Anchor {
-	return &Anchor{Header: c.header, Descriptor: c.descriptor, Index: *c.state.Prove(&c.certificate, shard)}
+func (c *certifiedTopic) buildChain(shard epoch.ShardID) *trustChain {
+	return &trustChain{Header: c.header, Descriptor: c.descriptor, Index: *c.state.Prove(&c.certificate, shard)}
 }
 
 func (c *certifiedTopic) buildReceipt(index int) *Document {
 	position := c.entries[index].ComputePosition()
 	shard := c.header.Header.Layout.FindShard(c.root.Topic, position)
-	return NewReceipt(topicName, c.buildAnchor(shard), c.state.GetShard(shard).ProveKey(position), c.entries[index].Record.Provider())
+	return buildReceipt(topicName, c.buildChain(shard), c.state.GetShard(shard).ProveKey(position), c.entries[index].Record.Provider())
 }
 
 func (c *certifiedTopic) buildSnapshot(rules Rules) *Document {
-	return NewSnapshot(topicName, c.buildAnchor(c.root), rules, c.shards)
+	return buildSnapshot(topicName, c.buildChain(c.root), rules, c.shards)
 }
 
 // buildSample opens every record, so that an altered claim never fails merely for lack of evidence.
 func (c *certifiedTopic) buildSample(checkedAt int64) *Document {
-	anchor, query := c.buildAnchor(c.root), sampling.Query{Seed: sampling.Seed{7}, Count: 10}
-	shardCounts, _ := anchor.countProviders()
+	chain, query := c.buildChain(c.root), sampling.Query{Seed: sampling.Seed{7}, Count: 10}
+	shardCounts, _ := chain.countProviders()
 	selections, _ := sampling.Draw(query, shardCounts, checkedAt, func(position sampling.Position) (record.Record, bool) {
 		return c.shards[position.Shard].GetByRank(uint32(position.Rank)).Value.Record, true
 	})
@@ -112,7 +112,7 @@ func (c *certifiedTopic) buildSample(checkedAt int64) *Document {
 			allRanks[index] = append(allRanks[index], rank)
 		}
 	}
-	return NewSample(topicName, anchor, query, checkedAt, must(openRanks(c.shards, allRanks)), listProviderIDs(selections))
+	return buildSample(topicName, chain, query, checkedAt, must(openRanks(c.shards, allRanks)), listProviderIDs(selections))
 }
 
 func (c *certifiedTopic) buildDocuments() []*Document {

@@ -68,24 +68,24 @@ func TestAlteredClaimsAreRejected(t *testing.T) {
 
 func TestAlteredEvidenceIsRejected(t *testing.T) {
 	topic := certifyTopic(t, "test", nil)
-	for description, alter := range map[string]func(*Anchor, *Opening){
-		"swapped records":       func(_ *Anchor, o *Opening) { slices.Reverse(o.Proof.Records) },
-		"a changed record":      func(_ *Anchor, o *Opening) { o.Proof.Records[0][130]++ },
-		"a dropped record":      func(_ *Anchor, o *Opening) { o.Ranks, o.Proof.Records = o.Ranks[1:], o.Proof.Records[1:] },
-		"another rank":          func(_ *Anchor, o *Opening) { o.Ranks[0]++ },
-		"another shard":         func(_ *Anchor, o *Opening) { o.Shard++ },
-		"a negative shard":      func(_ *Anchor, o *Opening) { o.Shard = -1 },
-		"an inflated count":     func(a *Anchor, _ *Opening) { a.Index.Summary.Manifest[0].Count++ },
-		"an unsigned header":    func(a *Anchor, _ *Opening) { a.Header.Signatures = nil },
-		"a changed descriptor":  func(a *Anchor, _ *Opening) { a.Descriptor[len(a.Descriptor)/2]++ },
-		"a signer that did not": func(a *Anchor, _ *Opening) { a.Index.Certificate.Multisignature.Signers.Add(3) },
+	for description, alter := range map[string]func(*trustChain, *rankOpening){
+		"swapped records":       func(_ *trustChain, o *rankOpening) { slices.Reverse(o.Proof.Records) },
+		"a changed record":      func(_ *trustChain, o *rankOpening) { o.Proof.Records[0][130]++ },
+		"a dropped record":      func(_ *trustChain, o *rankOpening) { o.Ranks, o.Proof.Records = o.Ranks[1:], o.Proof.Records[1:] },
+		"another rank":          func(_ *trustChain, o *rankOpening) { o.Ranks[0]++ },
+		"another shard":         func(_ *trustChain, o *rankOpening) { o.Shard++ },
+		"a negative shard":      func(_ *trustChain, o *rankOpening) { o.Shard = -1 },
+		"an inflated count":     func(a *trustChain, _ *rankOpening) { a.Index.Summary.Manifest[0].Count++ },
+		"an unsigned header":    func(a *trustChain, _ *rankOpening) { a.Header.Signatures = nil },
+		"a changed descriptor":  func(a *trustChain, _ *rankOpening) { a.Descriptor[len(a.Descriptor)/2]++ },
+		"a signer that did not": func(a *trustChain, _ *rankOpening) { a.Index.Certificate.Multisignature.Signers.Add(3) },
 	} {
 		document := must(Draw(topic.genesis, topic.buildSnapshot(Rules{Count: 20}), "round 1"))
-		var decoded evidence[[]Opening]
+		var decoded evidence[[]rankOpening]
 		if err := codec.Decode(document.Evidence, &decoded); err != nil {
 			t.Fatal(err)
 		}
-		alter(&decoded.Anchor, &decoded.Body[0])
+		alter(&decoded.Chain, &decoded.Body[0])
 		document.Evidence = codec.Encode(decoded)
 		assertInvalid(t, topic, document, description)
 	}

@@ -27,7 +27,7 @@ type Report struct {
 	// SignerCount members of the cohort signed the certificate.
 	SignerCount int
 
-	anchor *Anchor
+	chain  *trustChain
 	shards []snapshot.Shard // only of a snapshot
 	claims *Document        // as derived from the evidence
 }
@@ -77,14 +77,14 @@ func verifyEvidence(genesis *epoch.Genesis, document *Document) (report *Report,
 	return report, err
 }
 
-func (v *verifier) newReport(anchor *Anchor, rules *Rules) *Report {
-	shardCounts, population := anchor.countProviders()
+func (v *verifier) newReport(chain *trustChain, rules *Rules) *Report {
+	shardCounts, population := chain.countProviders()
 	return &Report{
 		Population:  population,
 		ShardCount:  len(shardCounts),
-		SignerCount: anchor.Index.Certificate.Multisignature.Signers.Count(),
-		anchor:      anchor,
-		claims:      anchor.deriveClaims(v.document.Kind, v.document.Topic, rules),
+		SignerCount: chain.Index.Certificate.Multisignature.Signers.Count(),
+		chain:       chain,
+		claims:      chain.deriveClaims(v.document.Kind, v.document.Topic, rules),
 	}
 }
 
@@ -93,21 +93,21 @@ func (v *verifier) verifyReceipt() (*Report, error) {
 	if err := codec.Decode(v.document.Evidence, &decoded); err != nil {
 		return nil, err
 	}
-	header, cohort, err := decoded.Anchor.resolveCohort(v.genesis)
+	header, cohort, err := decoded.Chain.resolveCohort(v.genesis)
 	if err != nil {
 		return nil, err
 	}
-	saved, err := (&snapshot.Receipt{Index: decoded.Anchor.Index, Key: decoded.Body}).Verify(header, cohort)
+	saved, err := (&snapshot.Receipt{Index: decoded.Chain.Index, Key: decoded.Body}).Verify(header, cohort)
 	if err != nil {
 		return nil, err
 	}
-	report := v.newReport(&decoded.Anchor, nil)
+	report := v.newReport(&decoded.Chain, nil)
 	report.Records = []record.Record{saved}
 	report.claims.Providers = []string{saved.Provider().String()}
 	return report, nil
 }
 
-// decodeTopicEvidence verifies the anchor and the rules of a document about a whole topic.
+// decodeTopicEvidence verifies the chain and the rules of a document about a whole topic.
 func decodeTopicEvidence[Element any](v *verifier) (*Report, []Element, error) {
 	if v.document.Rules == nil {
 		return nil, nil, errors.New("rules are missing")
@@ -119,10 +119,10 @@ func decodeTopicEvidence[Element any](v *verifier) (*Report, []Element, error) {
 	if err := codec.Decode(v.document.Evidence, &decoded); err != nil {
 		return nil, nil, err
 	}
-	if err := decoded.Anchor.verifyTopic(v.genesis, epoch.GetRootShard(v.topic)); err != nil {
+	if err := decoded.Chain.verifyTopic(v.genesis, epoch.GetRootShard(v.topic)); err != nil {
 		return nil, nil, err
 	}
-	return v.newReport(&decoded.Anchor, v.document.Rules), decoded.Body, nil
+	return v.newReport(&decoded.Chain, v.document.Rules), decoded.Body, nil
 }
 
 func (v *verifier) verifySnapshot() (*Report, error) {
@@ -130,7 +130,7 @@ func (v *verifier) verifySnapshot() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries := report.anchor.Index.ListEntries()
+	entries := report.chain.Index.ListEntries()
 	if len(contents) != len(entries) {
 		return nil, fmt.Errorf("evidence has %d shards, expected %d", len(contents), len(entries))
 	}
@@ -152,7 +152,7 @@ func (v *verifier) verifySnapshot() (*Report, error) {
 
 // verifySelection repeats a sample or a draw on the opened records.
 func (v *verifier) verifySelection() (*Report, error) {
-	report, openings, err := decodeTopicEvidence[Opening](v)
+	report, openings, err := decodeTopicEvidence[rankOpening](v)
 	if err != nil {
 		return nil, err
 	}
@@ -160,11 +160,11 @@ func (v *verifier) verifySelection() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	getRecord, err := verifyOpenings(report.anchor.Index.ListEntries(), openings)
+	getRecord, err := verifyOpenings(report.chain.Index.ListEntries(), openings)
 	if err != nil {
 		return nil, err
 	}
-	shardCounts, _ := report.anchor.countProviders()
+	shardCounts, _ := report.chain.countProviders()
 	selections, missing := sampling.Draw(v.document.Rules.buildQuery(seed), shardCounts, checkedAt.UnixMilli(), getRecord)
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("the seed and the rules select %d records that the evidence lacks", len(missing))
@@ -193,7 +193,7 @@ func (v *verifier) resolveInputs(claims *Document) (seed sampling.Seed, checkedA
 	return sampling.Seed(decoded), claims.CheckedAt, nil
 }
 
-func verifyOpenings(entries []snapshot.ManifestEntry, openings []Opening) (sampling.RecordSource, error) {
+func verifyOpenings(entries []snapshot.ManifestEntry, openings []rankOpening) (sampling.RecordSource, error) {
 	opened := map[sampling.Position]record.Record{}
 	for _, opening := range openings {
 		if opening.Shard < 0 || opening.Shard >= len(entries) {
