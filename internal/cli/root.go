@@ -18,11 +18,13 @@ func NewRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local networks:") // demo, devnet
 
-	addCommandGroup(root, "Topics:")
+	addCommandGroup(root, "Topics:",
+		newAdvertiseCommand(), newWithdrawCommand(), newSampleCommand(), newListCommand(), newWatchCommand(), newTopicCommand())
 
 	addCommandGroup(root, "Quorums:",
-		newRiskCommand(),
-	)
+		newRiskCommand(), newSnapshotCommand(), newDrawCommand(), newVerifyCommand(), newIssuerCommand())
+
+	addCommandGroup(root, "Nodes:", newNodeCommand(), newStatusCommand(), newDoctorCommand())
 
 	addCommandGroup(root, "Operations:") // init, authority
 	return root

@@ -1,0 +1,24 @@
+// Package cidtopic maps content identifiers to topics, for libp2p's content routing interfaces.
+package cidtopic
+
+import (
+	"encoding/hex"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/record"
+)
+
+// GetName returns the name of the topic for key. As in the Kademlia DHT, only the multihash counts.
+//
+// A SHA-256 digest is itself the topic ID, so the CID that libp2p derives from a discovery namespace
+// selects the topic of that name. Any other multihash is hashed to a topic ID.
+func GetName(key cid.Cid) string {
+	topic := record.TopicID(codec.ComputeDigest("cohortnet/multihash/1", []byte(key.Hash())))
+	if decoded, err := multihash.Decode(key.Hash()); err == nil && decoded.Code == multihash.SHA2_256 && decoded.Length == len(topic) {
+		topic = record.TopicID(decoded.Digest)
+	}
+	return "sha256:" + hex.EncodeToString(topic[:])
+}

@@ -1,0 +1,63 @@
+// The topic's figures and shard tree.
+
+/** @import { Shard, Topic } from "./api.js" */
+import { createElement, formatAge, getElement, renderAlerts, renderBadge } from "./dom.js";
+
+/** @param {Topic} topic */
+export function renderTopic(topic) {
+  const faults = topic.faults ?? [];
+  renderBadge("topic-state", topic.status);
+  renderAlerts("topic-alerts", faults.map((fault) => `Shard ${fault.prefix}* is ${fault.reason}: ${fault.detail}`));
+  getElement("topic-figures").replaceChildren(
+    createFigure("Live providers", topic.population.toLocaleString()),
+    createFigure("Shards", topic.shards.length.toLocaleString()),
+    createFigure("Oldest certificate", formatAge(Math.max(0, ...topic.shards.map((shard) => shard.age_ms)))),
+    createFigure("Generation", topic.generation.toLocaleString()),
+  );
+  const faultyPrefixes = faults.map((fault) => fault.prefix);
+  getElement("shard-tree").replaceChildren(createSubtree("", topic.shards, faultyPrefixes));
+}
+
+/**
+ * Removes the figures, whose ages would otherwise appear current.
+ * @param {Error} error
+ */
+export function renderTopicError(error) {
+  renderBadge("topic-state", "unavailable");
+  renderAlerts("topic-alerts", [error.message]);
+  getElement("topic-figures").replaceChildren();
+  getElement("shard-tree").replaceChildren();
+}
+
+/**
+ * @param {string} label
+ * @param {string} value
+ */
+function createFigure(label, value) {
+  return createElement("div", createElement("dt", label), createElement("dd", value));
+}
+
+/**
+ * Builds an icicle chart, in which the width of a subtree follows its provider count.
+ * @param {string} prefix
+ * @param {Shard[]} shards all leaf shards of the topic
+ * @param {string[]} faultyPrefixes
+ * @returns {HTMLElement}
+ */
+function createSubtree(prefix, shards, faultyPrefixes) {
+  const leaves = shards.filter((shard) => shard.prefix.startsWith(prefix));
+  const count = leaves.reduce((sum, shard) => sum + shard.count, 0);
+  const label = createElement("div.shard", createElement("code", `${prefix}*`), createElement("strong", count.toLocaleString()));
+  const subtree = createElement("div.subtree", label);
+  subtree.style.flexGrow = String(Math.max(count, 1));
+  if (leaves.length > 1) {
+    const children = [..."0123"].map((digit) => createSubtree(prefix + digit, leaves, faultyPrefixes));
+    subtree.append(createElement("div.children", ...children));
+  } else if (leaves.length === 1) {
+    label.classList.add("leaf");
+    label.dataset.state = faultyPrefixes.some((faulty) => prefix.startsWith(faulty)) ? "partial" : "complete";
+    label.title = `Cohort ${leaves[0].cohort}, count bucket ${leaves[0].count_bucket}`;
+    label.append(createElement("small", formatAge(leaves[0].age_ms)));
+  }
+  return subtree;
+}

@@ -1,0 +1,401 @@
+openapi: 3.0.3
+info:
+  title: cohortnet node API
+  version: "1"
+  description: >-
+    Advertise a node as a provider and draw fair samples of providers. The node verifies every
+    certificate, proof, signature and lease before it answers. Times are RFC 3339.
+servers:
+  - url: /
+security:
+  - {}
+  - token: []
+
+paths:
+  /v1/topics/{topic}:
+    get:
+      operationId: describeTopic
+      summary: Get the leaf shards of a topic with their certified counts and ages
+      parameters:
+        - $ref: "#/components/parameters/topic"
+      responses:
+        "200":
+          description: The pinned snapshot. A stale shard makes it partial.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Topic" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/registration:
+    parameters:
+      - $ref: "#/components/parameters/topic"
+    put:
+      operationId: advertise
+      summary: Register this node as a provider, or replace its record
+      description: The node renews the lease until the withdrawal, across restarts.
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/Advertisement" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: withdraw
+      summary: Withdraw this node's registration
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/sample:
+    get:
+      operationId: sample
+      summary: Draw matching providers uniformly, without replacement
+      description: A complete sample has fewer than `count` providers only if no more match.
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/count"
+        - $ref: "#/components/parameters/allow_partial"
+        - name: proof
+          in: query
+          description: Add a `proof` to a complete result.
+          schema: { type: boolean, default: false }
+        - name: resume
+          in: query
+          description: >-
+            The `resume_token` of a refused or partial sample. The lookup continues with its
+            original snapshot, ranks and parameters.
+          schema: { type: string }
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/min_capacity"
+        - $ref: "#/components/parameters/exclude_id"
+        - $ref: "#/components/parameters/issuer"
+      responses:
+        "200": { $ref: "#/components/responses/Result" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/providers:
+    get:
+      operationId: list
+      summary: Get one page of all matching providers
+      description: Continue while `next_cursor` is present. A filter can leave a page empty.
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - { name: cursor, in: query, description: The `next_cursor` of the previous page., schema: { type: string } }
+        - { name: limit, in: query, description: The page size., schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/allow_partial"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/min_capacity"
+        - $ref: "#/components/parameters/exclude_id"
+        - $ref: "#/components/parameters/issuer"
+      responses:
+        "200": { $ref: "#/components/responses/Result" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/providers/{provider_id}:
+    get:
+      operationId: findProvider
+      summary: Look up one provider
+      description: A complete result without providers proves that it is not registered.
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - { name: provider_id, in: path, required: true, schema: { $ref: "#/components/schemas/PeerID" } }
+      responses:
+        "200": { $ref: "#/components/responses/Result" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/snapshot:
+    get:
+      operationId: downloadSnapshot
+      summary: Download all records, committed to the count and filter of a later draw
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/count"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/min_capacity"
+        - $ref: "#/components/parameters/exclude_id"
+        - $ref: "#/components/parameters/issuer"
+      responses:
+        "200":
+          description: The input of `cohortnet draw`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Document" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/topics/{topic}/events:
+    get:
+      operationId: watch
+      summary: Stream the matching providers and then each change
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/min_capacity"
+        - $ref: "#/components/parameters/exclude_id"
+        - $ref: "#/components/parameters/issuer"
+      responses:
+        "200":
+          description: One event per line, until the client disconnects.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Event" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cohorts:
+    get:
+      operationId: listCohorts
+      summary: Fetch the latest certificate of every cohort
+      responses:
+        "200":
+          description: The cohorts in index order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cohorts]
+                properties:
+                  cohorts: { type: array, items: { $ref: "#/components/schemas/Cohort" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this node's state
+      responses:
+        "200":
+          description: The state, read without network requests.
+          content: { application/json: { schema: { $ref: "#/components/schemas/NodeStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/checks:
+    get:
+      operationId: runChecks
+      summary: Run the checks of `cohortnet doctor`
+      responses:
+        "200":
+          description: One entry per check, whatever its outcome.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checks]
+                properties:
+                  checks: { type: array, items: { $ref: "#/components/schemas/Check" } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Required if the node has an API token, which it must have off loopback.
+
+  parameters:
+    topic:
+      name: topic
+      in: path
+      required: true
+      description: A case-sensitive name of 1 to 255 bytes without control characters, or `sha256:` and a topic ID in hexadecimal.
+      schema: { type: string, minLength: 1 }
+    count:
+      { name: count, in: query, description: The number of providers., schema: { type: integer, minimum: 1, default: 50 } }
+    allow_partial:
+      name: allow_partial
+      in: query
+      description: Return a partial result, which may be biased, instead of a refusal.
+      schema: { type: boolean, default: false }
+    tag:
+      { name: tag, in: query, description: Require all of these tags., schema: { $ref: "#/components/schemas/Strings" } }
+    exclude_tag:
+      { name: exclude_tag, in: query, description: Require none of these tags., schema: { $ref: "#/components/schemas/Strings" } }
+    min_capacity:
+      { name: min_capacity, in: query, description: Require at least this capacity., schema: { type: integer, minimum: 0 } }
+    exclude_id:
+      { name: exclude_id, in: query, description: Omit these providers., schema: { $ref: "#/components/schemas/PeerIDs" } }
+    issuer:
+      name: issuer
+      in: query
+      description: Require an unexpired endorsement by one of these issuers.
+      schema: { $ref: "#/components/schemas/PeerIDs" }
+
+  responses:
+    Result:
+      description: A complete result, or a partial one if that was allowed.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
+    Confirmation:
+      description: More than two thirds of the cohort have stored the record durably.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
+    Error:
+      description: >-
+        400 `invalid`; 401 or 403 `denied`; 409 `conflict`; 500 `failed`; 503 `refused` for a lookup,
+        or `not_saved` for a write, which the node keeps trying.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  schemas:
+    Strings: { type: array, items: { type: string } }
+    Time: { type: string, format: date-time }
+    PeerID: { type: string, description: The base58 libp2p peer ID of an Ed25519 key., pattern: "^12D3KooW[1-9A-HJ-NP-Za-km-z]{44}$" }
+    PeerIDs: { type: array, items: { $ref: "#/components/schemas/PeerID" } }
+    Prefix: { type: string, description: A path in the four-way shard tree. The root is empty., pattern: "^[0-3]*$" }
+
+    Advertisement:
+      type: object
+      additionalProperties: false
+      properties:
+        addresses: { type: array, maxItems: 8, items: { type: string }, description: Multiaddrs. The default is the node's public address. }
+        lease_seconds: { type: integer, minimum: 1, description: The genesis file sets the range and the default. }
+        tags: { type: array, maxItems: 16, items: { type: string, minLength: 1, maxLength: 64 } }
+        capacity: { type: integer, minimum: 0 }
+        payload: { type: string, format: byte, description: Up to 256 bytes of application data. }
+        endorsements: { type: array, items: { type: string }, description: Output of `cohortnet issuer endorse`. }
+
+    Confirmation:
+      type: object
+      required: [status, provider_id, ack_count, quorum_size, cohort_size, receipt]
+      properties:
+        status: { type: string, enum: [saved] }
+        provider_id: { $ref: "#/components/schemas/PeerID" }
+        ack_count: { type: integer }
+        quorum_size: { type: integer }
+        cohort_size: { type: integer }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        receipt: { $ref: "#/components/schemas/Document" }
+
+    Topic:
+      type: object
+      required: [status, population, snapshot_time, generation, shards]
+      properties:
+        status: { type: string, enum: [complete, partial] }
+        population: { type: integer, description: The certified number of providers before filtering. }
+        snapshot_time: { $ref: "#/components/schemas/Time" }
+        generation: { type: integer }
+        shards: { type: array, items: { $ref: "#/components/schemas/Shard" } }
+        faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
+
+    Result:
+      allOf:
+        - $ref: "#/components/schemas/Topic"
+        - type: object
+          required: [providers]
+          properties:
+            providers: { type: array, items: { $ref: "#/components/schemas/Provider" } }
+            next_cursor: { type: string }
+            resume_token: { type: string }
+            proof: { $ref: "#/components/schemas/Document" }
+
+    Provider:
+      type: object
+      description: Ed25519 verifies `signature` over `signed_bytes` with `public_key`.
+      required: [provider_id, addresses, tags, capacity, expires_at, shard, public_key, signed_bytes, signature]
+      properties:
+        provider_id: { $ref: "#/components/schemas/PeerID" }
+        addresses: { $ref: "#/components/schemas/Strings" }
+        tags: { $ref: "#/components/schemas/Strings" }
+        capacity: { type: integer, minimum: 0 }
+        payload: { type: string, format: byte }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        shard: { $ref: "#/components/schemas/Prefix" }
+        public_key: { type: string, format: byte }
+        signed_bytes: { type: string, format: byte }
+        signature: { type: string, format: byte }
+
+    Shard:
+      type: object
+      required: [prefix, count, count_bucket, age_ms, cohort]
+      properties:
+        prefix: { $ref: "#/components/schemas/Prefix" }
+        count: { type: integer, description: The exact number of providers in the shard. }
+        count_bucket: { type: integer, description: The count rounded down to three significant bits. }
+        age_ms: { type: integer, description: "The age of the shard's certificate, or 0 without one." }
+        cohort: { type: integer }
+
+    Fault:
+      type: object
+      required: [prefix, reason, detail]
+      properties:
+        prefix: { $ref: "#/components/schemas/Prefix" }
+        reason: { type: string, example: unavailable }
+        detail: { type: string }
+
+    Event:
+      type: object
+      required: [event, population]
+      properties:
+        event: { type: string, enum: [added, updated, removed, synchronized, stale] }
+        provider: { $ref: "#/components/schemas/Provider" }
+        population: { type: integer, description: The number of matching providers after the event. }
+        reason: { type: string }
+
+    Document:
+      type: object
+      description: Save this object as a file, and `cohortnet verify` checks every field offline.
+      required: [format, kind, network, topic, evidence]
+      properties:
+        format: { type: string, enum: [cohortnet/proof/1] }
+        kind: { type: string, enum: [receipt, sample, snapshot, draw] }
+        network: { type: string }
+        topic: { type: string }
+        snapshot_time: { $ref: "#/components/schemas/Time" }
+        rules: { type: object, additionalProperties: true, description: The count and the filter. }
+        digest: { type: string, description: Commits to the snapshot and the rules. }
+        seed: { type: string }
+        checked_at: { $ref: "#/components/schemas/Time" }
+        providers: { $ref: "#/components/schemas/PeerIDs" }
+        evidence: { type: string, format: byte }
+
+    Cohort:
+      type: object
+      required: [index, status, size, signer_count, record_count, age_ms]
+      properties:
+        index: { type: integer }
+        status: { type: string, enum: [complete, partial, refused] }
+        reason: { type: string }
+        size: { type: integer }
+        signer_count: { type: integer }
+        record_count: { type: integer }
+        age_ms: { type: integer }
+
+    NodeStatus:
+      type: object
+      required: [network_id, network_name, mode, ready, listen_address, epoch, generation, registrations, warnings]
+      properties:
+        network_id: { type: string }
+        network_name: { type: string }
+        provider_id: { $ref: "#/components/schemas/PeerID" }
+        mode: { type: string, enum: [seek, provide, serve] }
+        ready: { type: boolean }
+        listen_address: { type: string }
+        public_address: { type: string }
+        epoch: { type: integer }
+        generation: { type: integer }
+        roster_size: { type: integer }
+        seat_count: { type: integer }
+        clock_offset_ms: { type: integer, description: Network time minus system time. }
+        split_topics: { $ref: "#/components/schemas/Strings" }
+        warnings: { $ref: "#/components/schemas/Strings" }
+        registrations:
+          type: array
+          items:
+            type: object
+            required: [topic, state]
+            properties:
+              topic: { type: string }
+              state: { type: string, enum: [pending, saved, lagging, withdrawing] }
+              expires_at: { $ref: "#/components/schemas/Time" }
+              last_error: { type: string }
+
+    Check:
+      type: object
+      required: [name, outcome, detail]
+      properties:
+        name: { type: string }
+        outcome: { type: string, enum: [passed, failed, skipped] }
+        detail: { type: string }
+        fix: { type: string }
+
+    Error:
+      type: object
+      required: [status, reason]
+      properties:
+        status: { type: string, enum: [refused, not_saved, invalid, conflict, denied, failed] }
+        reason: { type: string }
+        faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
+        resume_token: { type: string }
+        ack_count: { type: integer }
+        quorum_size: { type: integer }
