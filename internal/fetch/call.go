@@ -19,11 +19,6 @@ const (
 	// retryDelay separates two passes over the servers.
 	retryDelay = 200 * time.Millisecond
 
-	// initialRoundTrip is assumed until a request has succeeded.
-	initialRoundTrip = 120 * time.Millisecond
-	// minHedgeDelay keeps scheduling noise on a fast network from multiplying the load.
-	minHedgeDelay = 100 * time.Millisecond
-
 	// fetchHedgeCount more servers are asked when the first one withholds. All of them withhold
 	// too in 0.2^4 = 0.16% of lookups, which keeps the 99th percentile at one hedge delay.
 	fetchHedgeCount = 3
@@ -77,31 +72,6 @@ func (c *Client) banServer(server netip.AddrPort, cause error) error {
 	return fmt.Errorf("%w from address=%s: %v", errInvalidResponse, server, cause) //nolint:errorlint // A server's malformed input is not the caller's.
 }
 
-func (c *Client) getRoundTrip() time.Duration {
-	if roundTrip := c.roundTrip.Load(); roundTrip != 0 {
-		return time.Duration(roundTrip)
-	}
-	return initialRoundTrip
-}
-
-// observeRoundTrip follows a decrease quickly and an increase slowly, because a server can delay
-// its response but cannot advance it.
-func (c *Client) observeRoundTrip(sample time.Duration) {
-	previous := c.getRoundTrip()
-	switch {
-	case c.roundTrip.Load() == 0:
-		sample = min(sample, 4*previous)
-	case sample < previous:
-		sample = (previous + sample) / 2
-	default:
-		sample = previous + min(sample-previous, max(previous, minHedgeDelay))/8
-	}
-	c.roundTrip.Store(int64(max(sample, 1)))
-}
-
-// getHedgeDelay returns the time after which a one-round-trip request counts as withheld.
-func (c *Client) getHedgeDelay() time.Duration { return max(c.getRoundTrip()*5/4, minHedgeDelay) }
-
 // exchange is one request whose correct response is determined by a pinned root.
 type exchange[Response any] struct {
 	client *Client
@@ -111,13 +81,15 @@ type exchange[Response any] struct {
 	initialCount int
 	// roundTripCount is the number of round trips that an honest server needs.
 	roundTripCount int
+	// roundTrip is the measured round-trip time of the first server, or 0.
+	roundTrip time.Duration
 }
 
 // errInconclusive marks a failed verification that may not be the server's fault.
 var errInconclusive = errors.New("inconclusive response")
 
 func (e exchange[Response]) getHedgeDelay() time.Duration {
-	return e.client.getHedgeDelay() * time.Duration(e.roundTripCount)
+	return max(e.client.roundTrips.getHedgeDelay(), min(e.roundTrip*5/4, maxHedgeDelay)) * time.Duration(e.roundTripCount)
 }
 
 // askServers tries servers in order until one response is accepted.
@@ -126,16 +98,20 @@ func (e exchange[Response]) askServers(ctx context.Context, servers []netip.Addr
 		return err
 	}
 	var lastErr error
-	askedCount, next := 0, hedge.Iterate(servers)
-	hedgeDelay := e.getHedgeDelay()
+	askedCount, hedgeDelay := 0, e.getHedgeDelay()
+	window := newRequestWindow(e.initialCount, hedgeCount, hedgeDelay)
 	err := hedge.Race[Response]{
 		InitialCount: e.initialCount, HedgeCount: hedgeCount, HedgeDelay: hedgeDelay, CallTimeout: callTimeout + 4*hedgeDelay,
 		Next: func() (netip.AddrPort, bool) {
-			askedCount = min(askedCount+1, len(servers))
-			return next()
+			if askedCount == len(servers) || !window.acquireSlot() {
+				return netip.AddrPort{}, false
+			}
+			askedCount++
+			return servers[askedCount-1], true
 		},
 		Call: e.call,
 		Handle: func(server netip.AddrPort, response Response, err error) hedge.Verdict {
+			window.releaseSlot()
 			if err == nil {
 				if err = e.accept(response); err != nil && !errors.Is(err, errInconclusive) {
 					err = e.client.banServer(server, err)
@@ -167,7 +143,8 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 	if len(pin.servers) == 0 {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2))
+	e.roundTrip = pin.roundTrip
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2)))
 	defer cancel()
 	startIndex %= len(pin.servers)
 	servers := e.client.reputation.orderServers(slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]))
@@ -176,6 +153,14 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 		return false
 	}
 	return true
+}
+
+// limitToHalf returns timeout, or half of the time until the deadline of ctx if that is shorter.
+func limitToHalf(ctx context.Context, timeout time.Duration) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(timeout, time.Until(deadline)/2)
+	}
+	return timeout
 }
 
 // askMembers repeats the request among the members of a cohort until one response is accepted or ctx ends.

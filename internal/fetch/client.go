@@ -62,8 +62,7 @@ type Client struct {
 	reputation *reputation
 	contacts   contactTable
 	pins       *lru.Cache[record.TopicID, *Pin]
-	// roundTrip is the smoothed duration of successful pin requests, in nanoseconds.
-	roundTrip atomic.Int64
+	roundTrips roundTripEstimator
 
 	requestCount, banCount, overloadCount, fallbackCount atomic.Uint64
 }

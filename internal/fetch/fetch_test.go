@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
@@ -101,4 +102,20 @@ func TestContactsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
 	if actual := table.getContacts(header, 0); !slices.Equal(actual, []netip.AddrPort{public}) {
 		t.Errorf("contacts=%v, expected only %s", actual, public)
 	}
+}
+
+func TestRequestWindowWidensLogarithmically(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newRequestWindow(1, 3, time.Second)
+		for second, expected := range []int{1, 3, 3, 0, 3, 0, 0, 0, 3} {
+			acquiredCount := 0
+			for window.acquireSlot() {
+				acquiredCount++
+			}
+			if acquiredCount != expected {
+				t.Errorf("second=%d: acquiredCount=%d, expected %d", second, acquiredCount, expected)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }

@@ -31,10 +31,11 @@ type Pin struct {
 	Shards []snapshot.ManifestEntry
 
 	pinnedAt time.Time
-	// servers are likely to hold every shard. The first contactedCount have been asked before.
-	servers        []netip.AddrPort
-	contactedCount int
-	replicaCount   int
+	// servers are likely to hold every shard. contacted have been asked before, so they need no padding.
+	servers, contacted []netip.AddrPort
+	replicaCount       int
+	// roundTrip is the duration of the request that supplied the snapshot.
+	roundTrip time.Duration
 }
 
 // IsComplete reports whether every shard yields complete results at now.
@@ -87,15 +88,11 @@ func (c *Client) isReusable(pin *Pin) bool {
 
 // findCompletePin repeats the search until it succeeds or has used half of the available time.
 func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
-	timeout := s.client.config.Options.Timeout
-	if deadline, ok := ctx.Deadline(); ok {
-		timeout = min(timeout, time.Until(deadline))
-	}
 	var clockCheck sync.WaitGroup
 	defer clockCheck.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	searchCtx, cancelSearch := context.WithTimeout(ctx, timeout/2)
+	searchCtx, cancelSearch := context.WithTimeout(ctx, limitToHalf(ctx, s.client.config.Options.Timeout/2))
 	defer cancelSearch()
 
 	for ; ; s.passIndex++ {

@@ -99,7 +99,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.Fe
 	e.call = func(ctx context.Context, server netip.AddrPort) (*wire.FetchRanksResponse, error) {
 		request := &wire.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
 		index := slices.Index(pin.servers, server)
-		isContacted := index >= 0 && index < pin.contactedCount
+		isContacted := slices.Contains(pin.contacted, server)
 		if pin.replicaCount > 0 && (index > 0 || index == 0 && !isContacted) {
 			request.Proof = pin.Proof
 		}

@@ -140,12 +140,15 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
 		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
 	}
-	// The other raced servers are as busy as the winner, so they are skipped with it.
-	var contacted []netip.AddrPort
-	if winner.servesRecords {
-		raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(a netip.AddrPort) bool { return !slices.Contains(s.candidates, a) })
-		contacted = joinAddresses([]netip.AddrPort{winner.server}, raced)
+	raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(server netip.AddrPort) bool {
+		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
+	})
+	others := c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas))
+	// A busy winner passes the fetch to a random server. The raced servers follow in either case,
+	// so a false hint costs one attempt.
+	first := others[:min(1, len(others))]
+	if winner.servesRecords && len(others) > 0 {
+		first = []netip.AddrPort{winner.server}
 	}
-	pin.contactedCount = len(contacted)
-	pin.servers = joinAddresses(contacted, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
+	pin.servers, pin.contacted, pin.roundTrip = joinAddresses(first, raced, others), slices.Clone(s.candidates), winner.roundTrip
 }

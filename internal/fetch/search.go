@@ -29,6 +29,7 @@ type offer struct {
 	proof         *snapshot.IndexProof
 	servesRecords bool
 	replicaCount  int
+	roundTrip     time.Duration
 }
 
 // timedResponse is a pin response with the duration of its call.
@@ -45,8 +46,9 @@ type pinSearch struct {
 	previous  *Pin // the last snapshot of the topic, or nil
 	passIndex int
 
-	route route
-	queue []netip.AddrPort
+	route  route
+	queue  []netip.AddrPort
+	window *requestWindow
 	// candidates holds the servers that were asked in this pass and have not failed.
 	candidates []netip.AddrPort
 	requests   sync.Map // netip.AddrPort -> *wire.PinRequest
@@ -63,7 +65,8 @@ type pinSearch struct {
 // runPass asks the servers of the route until one proves a complete snapshot. It ends with
 // searchCtx if there is an offer to settle for by then, and otherwise with ctx.
 func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
-	ctx, cancel := context.WithTimeout(ctx, passHedgeCount*s.client.getHedgeDelay()<<s.passIndex)
+	hedgeDelay := s.client.roundTrips.getHedgeDelay()
+	ctx, cancel := context.WithTimeout(ctx, passHedgeCount*hedgeDelay<<s.passIndex)
 	defer cancel()
 	armDeadline := sync.OnceFunc(func() { context.AfterFunc(searchCtx, cancel) })
 	if len(s.offers) > 0 {
@@ -78,8 +81,9 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 	if s.route.needsReferral {
 		initialCount++
 	}
+	s.window = newRequestWindow(initialCount, pinRaceWidth, hedgeDelay)
 	_ = hedge.Race[timedResponse]{ // s.pin and s.lastErr hold the outcome
-		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: s.client.getHedgeDelay(), CallTimeout: callTimeout,
+		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, CallTimeout: callTimeout,
 		Next: s.takeNextServer,
 		Call: s.callServer,
 		Handle: func(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
@@ -94,7 +98,7 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 }
 
 func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
-	if len(s.queue) == 0 || s.queriedCount >= s.requestLimit {
+	if len(s.queue) == 0 || s.queriedCount >= s.requestLimit || !s.window.acquireSlot() {
 		return netip.AddrPort{}, false
 	}
 	server := s.queue[0]
@@ -104,7 +108,7 @@ func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
 	if s.passIndex == 0 && slices.Contains(s.route.servers[:min(pinRaceWidth, len(s.route.servers))], server) {
 		request.Weight = uint16((s.route.serverCount + pinRaceWidth - 1) / pinRaceWidth)
 	}
-	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.client.getHedgeDelay()*7/8 {
+	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.window.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
 	}
 	s.requests.Store(server, request)
@@ -138,6 +142,7 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (time
 }
 
 func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
+	s.window.releaseSlot()
 	wasCarrier := server == s.carrier
 	if wasCarrier {
 		s.carrier = netip.AddrPort{}
@@ -155,13 +160,13 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	isRepeated := slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server })
 	isComplete := response.Proof != nil && s.isAcceptable(response.Proof)
 	if response.Proof != nil {
-		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount)})
+		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount), response.roundTrip})
 	}
 	if !isComplete {
 		s.candidates = removeAddress(s.candidates, server)
 	}
 	if len(response.Descriptor) == 0 {
-		s.client.observeRoundTrip(response.roundTrip)
+		s.client.roundTrips.addSample(response.roundTrip)
 	}
 	isDescriptorMissing := s.verifyCompleteOffers()
 	if s.pin != nil {

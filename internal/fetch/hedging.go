@@ -1,0 +1,66 @@
+package fetch
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+)
+
+const (
+	// initialHedgeDelay applies until a request has succeeded.
+	initialHedgeDelay = 150 * time.Millisecond
+	// minHedgeDelay keeps scheduling noise on a fast network from multiplying the load.
+	minHedgeDelay = 100 * time.Millisecond
+	// maxHedgeDelay bounds what servers gain by delaying their responses.
+	maxHedgeDelay = 600 * time.Millisecond
+)
+
+// roundTripEstimator smooths the durations of pin requests, with the gains of RFC 6298.
+type roundTripEstimator struct {
+	mutex               sync.Mutex
+	smoothed, variation time.Duration
+}
+
+func (e *roundTripEstimator) addSample(sample time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if sample = min(sample, maxHedgeDelay); e.smoothed == 0 {
+		e.smoothed = sample
+	}
+	e.variation += ((sample - e.smoothed).Abs() - e.variation) / 4
+	e.smoothed += (sample - e.smoothed) / 8
+}
+
+// getHedgeDelay returns the time after which a request of one round trip counts as withheld.
+func (e *roundTripEstimator) getHedgeDelay() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.smoothed == 0 {
+		return initialHedgeDelay
+	}
+	return min(max(e.smoothed+max(e.smoothed/4, e.variation), minHedgeDelay), maxHedgeDelay)
+}
+
+// requestWindow bounds the unanswered requests of one race. It widens by hedgeCount after 1, 2, 4,
+// 8 and so on hedge delays. When the cause of a delay is overload, hedging at a constant rate
+// would multiply that overload.
+type requestWindow struct {
+	initialCount, hedgeCount, pendingCount int
+	hedgeDelay                             time.Duration
+	startedAt                              time.Time
+}
+
+func newRequestWindow(initialCount, hedgeCount int, hedgeDelay time.Duration) *requestWindow {
+	return &requestWindow{initialCount: initialCount, hedgeCount: hedgeCount, hedgeDelay: hedgeDelay, startedAt: time.Now()}
+}
+
+// acquireSlot reports whether another request may start. If so, releaseSlot must follow its outcome.
+func (w *requestWindow) acquireSlot() bool {
+	if w.pendingCount >= w.initialCount+w.hedgeCount*bits.Len64(uint64(time.Since(w.startedAt)/w.hedgeDelay)) {
+		return false
+	}
+	w.pendingCount++
+	return true
+}
+
+func (w *requestWindow) releaseSlot() { w.pendingCount-- }
