@@ -23,7 +23,7 @@ func ParseGenesis(data []byte) (*Genesis, error) { return epoch.ParseGenesis(dat
 type Mode = peer.Mode
 
 const (
-	// ModeServe, the default, looks up, advertises, and holds cohort seats if other peers can reach it.
+	// ModeServe is the default. It looks up, advertises, and holds seats if other peers can reach it.
 	ModeServe = peer.ModeServe
 	// ModeProvide looks up and advertises, but never holds a seat.
 	ModeProvide = peer.ModeProvide
