@@ -75,6 +75,7 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 	}
 	s.logPhases(ctx)
 	s.waitForLookups(ctx)
+	s.abort(nil) // The history is complete, so a worker that is slow to exit no longer invalidates the run.
 	return nil
 }
 
