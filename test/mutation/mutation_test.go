@@ -74,7 +74,7 @@ func buildBinary(t *testing.T, edits []edit) string {
 
 func runScenario(t *testing.T, binaryPath string, overrides []string) (report checker.Report, exitErr error) {
 	outputDirectory := t.TempDir()
-	arguments := []string{"run", "testdata/scenario.json", "--output", outputDirectory}
+	arguments := []string{"run", "testdata/scenario.json", "--output", outputDirectory, "--peer-processes", "1", "--seeker-processes", "1"}
 	for _, override := range overrides {
 		arguments = append(arguments, "--set", override)
 	}
