@@ -38,9 +38,14 @@ const (
 	InvalidVotes         Behavior = "invalid_votes"
 	Garbage              Behavior = "garbage"
 
+	// FloodProposals tries to exhaust members instead of deceiving them. Mix omits it, because the
+	// liars' own traffic would dominate a run's CPU and egress figures. Select it by name to test the
+	// limits on proposers. See journal/adversary-and-simulation.md.
+	FloodProposals Behavior = "flood_proposals"
+
 	// Honest suspends lying.
 	Honest Behavior = "honest"
-	// Mix stands for all of ListBehaviors.
+	// Mix stands for all of ListBehaviors except FloodProposals.
 	Mix Behavior = "mix"
 	// LyingAuthority is the fixed behavior of Coalition.NewLyingAuthority.
 	LyingAuthority Behavior = "lying_authority"
@@ -51,7 +56,7 @@ func ListBehaviors() []Behavior {
 	return []Behavior{
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
 		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
-		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage,
+		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, FloodProposals,
 	}
 }
 

@@ -61,7 +61,7 @@ func NewCoalition(config Config) *Coalition {
 // to the next one every 30 s. An empty list means Mix.
 func (c *Coalition) SetBehaviors(behaviors ...Behavior) {
 	if len(behaviors) == 0 || slices.Contains(behaviors, Mix) {
-		behaviors = ListBehaviors()
+		behaviors = slices.DeleteFunc(ListBehaviors(), func(behavior Behavior) bool { return behavior == FloodProposals })
 	}
 	c.behaviors.Store(new(slices.Clone(behaviors)))
 }

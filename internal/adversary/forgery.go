@@ -100,7 +100,7 @@ func (l *Liar) collectVote(c *seatCall) verdict {
 	}
 	if f.addAnswer(c.Remote, c.response.Vote) {
 		l.coalition.certifiedForgery.Store(f)
-		c.FollowUps = l.buildDecisions(f)
+		c.followUps = l.buildDecisions(f)
 	}
 	c.response = &wire.SeatResponse{}
 	return altered
@@ -132,7 +132,7 @@ func (l *Liar) buildDecisions(f *forgery) (followUps []FollowUp) {
 	decision.Signature = l.signDigest(decision.ComputeDigest(l.networkID()))
 	frame := wire.Seat.EncodeRequest(l.coalition.encoder, &wire.SeatRequest{Cohort: f.proposal.Checkpoint.Cohort, Decision: decision})
 	for _, member := range f.cohort.Members {
-		followUps = append(followUps, FollowUp{member.Address, frame})
+		followUps = append(followUps, FollowUp{To: member.Address, Frame: frame})
 	}
 	return followUps
 }

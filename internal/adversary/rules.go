@@ -64,6 +64,13 @@ func buildSeatRules() map[Behavior][]rule {
 			newRule(IncomingRequest, wire.Seat, misrouteHandover),
 			newRule(IncomingRequest, wire.Submit, redirectProvider),
 		},
+		FloodProposals: {
+			newRule(OutgoingResponse, wire.Seat, (*Liar).withholdVoteFromRival),
+			// Without the rivals' decisions, the honest peer proposes in every round in which it is eligible.
+			newRule(IncomingRequest, wire.Seat, func(_ *Liar, c *seatCall) verdict { return dropIf(c.request.Decision != nil) }),
+			newRule(OutgoingRequest, wire.Seat, (*Liar).floodExcludedMember),
+			newRule(OutgoingRequest, wire.Seat, (*Liar).invalidateSeal),
+		},
 		InvalidVotes: {newRule(OutgoingResponse, wire.Seat, (*Liar).signWrongMessage)},
 	}
 }

@@ -60,7 +60,7 @@ func (n *network) CallStream(ctx context.Context, to netip.AddrPort, request []b
 }
 
 func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit func(context.Context, netip.AddrPort, []byte) ([]byte, error)) ([]byte, error) {
-	if n.liar.Intercept(OutgoingRequest, exchange); exchange.IsDropped {
+	if n.interceptExchange(OutgoingRequest, exchange); exchange.IsDropped {
 		return nil, errDropped
 	}
 	err := exchange.waitForDelay(ctx)
@@ -70,8 +70,7 @@ func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit 
 	if err != nil {
 		return nil, err
 	}
-	n.liar.Intercept(IncomingResponse, exchange)
-	if n.sendFollowUps(exchange); exchange.IsDropped {
+	if n.interceptExchange(IncomingResponse, exchange); exchange.IsDropped {
 		return nil, errDropped
 	}
 	return exchange.Response, nil
@@ -79,19 +78,21 @@ func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit 
 
 func (n *network) Send(to netip.AddrPort, message []byte) {
 	exchange := &Exchange{Remote: to, Request: message}
-	n.liar.Intercept(OutgoingRequest, exchange)
-	switch {
-	case exchange.IsDropped:
-	case exchange.Delay > 0:
-		time.AfterFunc(exchange.Delay, func() { n.honest.Send(to, exchange.Request) })
-	default:
-		n.honest.Send(to, exchange.Request)
+	if n.interceptExchange(OutgoingRequest, exchange); !exchange.IsDropped {
+		n.sendAfter(exchange.Delay, to, exchange.Request)
 	}
-	n.sendFollowUps(exchange)
 }
 
-func (n *network) sendFollowUps(exchange *Exchange) {
-	for _, followUp := range exchange.FollowUps {
-		n.honest.Send(followUp.To, followUp.Frame)
+func (n *network) interceptExchange(stage Stage, exchange *Exchange) {
+	for _, followUp := range n.liar.Intercept(stage, exchange) {
+		n.sendAfter(followUp.Delay, followUp.To, followUp.Frame)
+	}
+}
+
+func (n *network) sendAfter(delay time.Duration, to netip.AddrPort, frame []byte) {
+	if delay > 0 {
+		time.AfterFunc(delay, func() { n.honest.Send(to, frame) })
+	} else {
+		n.honest.Send(to, frame)
 	}
 }

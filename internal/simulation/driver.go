@@ -64,6 +64,7 @@ func (d *seatDriver) tickSeat() {
 	if d.isRetired = d.seat.IsRetired(); d.isRetired {
 		s.recordEvent("seat retired", "node=%d cohort=%s", d.index, d.id)
 		d.seats = slices.DeleteFunc(d.seats, func(other *seatDriver) bool { return other == d })
+		d.disk.retiredSeats = append(d.disk.retiredSeats, d.id)
 		delete(d.disk.logs, d.id)
 	}
 }

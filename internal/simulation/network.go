@@ -85,16 +85,12 @@ func (n *node) sendFrame(to netip.AddrPort, request []byte, onResponse func(resp
 		s.sendRequest(n, to, request, 0, onResponse)
 		return
 	}
-	if n.liar.Intercept(adversary.OutgoingRequest, exchange); exchange.IsDropped {
+	if n.interceptExchange(adversary.OutgoingRequest, exchange); exchange.IsDropped {
 		return
 	}
 	interceptResponse := func(response []byte) {
 		exchange.Response = response
-		n.liar.Intercept(adversary.IncomingResponse, exchange)
-		for _, followUp := range exchange.FollowUps {
-			s.sendRequest(n, followUp.To, followUp.Frame, 0, nil)
-		}
-		if !exchange.IsDropped {
+		if n.interceptExchange(adversary.IncomingResponse, exchange); !exchange.IsDropped {
 			onResponse(exchange.Response)
 		}
 	}
@@ -102,4 +98,10 @@ func (n *node) sendFrame(to netip.AddrPort, request []byte, onResponse func(resp
 		interceptResponse = nil
 	}
 	s.sendRequest(n, to, exchange.Request, exchange.Delay.Milliseconds(), interceptResponse)
+}
+
+func (n *node) interceptExchange(stage adversary.Stage, exchange *adversary.Exchange) {
+	for _, followUp := range n.liar.Intercept(stage, exchange) {
+		n.simulation.sendRequest(n, followUp.To, followUp.Frame, followUp.Delay.Milliseconds(), nil)
+	}
 }

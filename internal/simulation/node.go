@@ -2,14 +2,18 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
+	"slices"
 
 	"example.com/cohortnet/internal/adversary"
 	"example.com/cohortnet/internal/cohort"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/fixture"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -18,9 +22,12 @@ type disk struct {
 	// latestGeneration is the latest header that the node has stored.
 	latestGeneration uint64
 	logs             map[epoch.CohortID]cohort.DurableState
+	retiredSeats     []epoch.CohortID
 }
 
-func (d disk) clone() disk { return disk{d.latestGeneration, maps.Clone(d.logs)} }
+func (d disk) clone() disk {
+	return disk{d.latestGeneration, maps.Clone(d.logs), slices.Clone(d.retiredSeats)}
+}
 
 // node is one machine.
 type node struct {
@@ -68,6 +75,10 @@ func (n *node) handleSeatRequest(_ context.Context, from netip.AddrPort, request
 	switch {
 	case err != nil:
 		s.recordEvent("request rejected", "node=%d cohort=%s from=%d: %v", n.index, request.Cohort, int(from.Port())-1, err)
+		// These errors ban a proposer, so no liar may be able to provoke them between honest nodes.
+		if n.liar == nil && s.findNode(from).liar == nil && (errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, record.ErrInvalidSignature)) {
+			s.reportViolation("honest request rejected", "node=%d, cohort=%s: %v", n.index, request.Cohort, err)
+		}
 	case response.Vote != nil && s.now < n.diskFullUntil:
 		return nil, fmt.Errorf("%w: disk is full", wire.ErrUnavailable)
 	case response.Vote != nil:

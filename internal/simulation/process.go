@@ -147,7 +147,7 @@ func (p *process) requireSeat(id epoch.CohortID) (*seatDriver, error) {
 }
 
 func (p *process) assignSeat(id epoch.CohortID) {
-	if seatIndex := slices.Index(p.simulation.members[id], p.node); seatIndex >= 0 && !p.isAssigned[id] {
+	if seatIndex := slices.Index(p.simulation.members[id], p.node); seatIndex >= 0 && !p.isAssigned[id] && !slices.Contains(p.disk.retiredSeats, id) {
 		p.isAssigned[id] = true
 		p.schedule(p.simulation.drawRoundTrip(), func() { p.startSeat(id, seatIndex) })
 	}
