@@ -26,7 +26,10 @@ func NewRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Nodes:", newNodeCommand(), newStatusCommand(), newDoctorCommand())
 
-	addCommandGroup(root, "Operations:") // init, authority
+	addCommandGroup(root, "Operations:",
+		newInitCommand(),
+		newAuthorityCommand(),
+	)
 	return root
 }
 

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/admission"
+	"example.com/cohortnet/internal/directory"
+	"example.com/cohortnet/internal/record"
+)
+
+func newKeygenCommand() *cobra.Command {
+	var output outputFlags
+	var dataDirectory, peerAddress, consensusAddress string
+	command := &cobra.Command{
+		Use:     "keygen",
+		Short:   "Create an authority's secret and its public description",
+		Example: "  cohortnet authority keygen --dir /var/lib/cohortnet-authority --address 203.0.113.1:7400",
+		Args:    cobra.NoArgs,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		var addresses directory.Addresses
+		if addresses.Peer, err = resolveAddress(peerAddress); err != nil {
+			return newUsageError("address=%q: %w", peerAddress, err)
+		}
+		if addresses.Consensus, err = resolveAddress(cmp.Or(consensusAddress, peerAddress)); err != nil {
+			return newUsageError("consensus-address=%q: %w", consensusAddress, err)
+		}
+		secret, err := directory.GenerateSecret(rand.Reader)
+		if err != nil {
+			return err
+		}
+		authority := secret.DescribeAuthority(addresses)
+		if err := directory.SaveAuthority(dataDirectory, secret, authority); err != nil {
+			return err
+		}
+		return output.writeResult(command, authority, func(text *textBuilder) {
+			text.addRow("Key:", authority.Key)
+			text.addRow("Public description:", directory.GetDescriptionPath(dataDirectory))
+			text.addLine("Back up %s and keep it private.", directory.SecretFileName)
+		})
+	}
+	command.Flags().StringVar(&dataDirectory, "dir", "", "the authority's data `directory`")
+	command.Flags().StringVar(&peerAddress, "address", "", "public UDP `host:port` for peers")
+	command.Flags().StringVar(&consensusAddress, "consensus-address", "", "TCP `host:port` for other authorities (default: as --address)")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("address")))
+	output.register(command)
+	return command
+}
+
+func newInviteCommand() *cobra.Command {
+	var files authorityFlags
+	var maxKeyCount uint32
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "invite",
+		Short: "Print an invitation, which exempts keys from the puzzle and the address caps",
+		Args:  cobra.NoArgs,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if maxKeyCount == 0 || lifetime <= 0 {
+			return newUsageError("key-count=%d and lifetime=%s must be positive", maxKeyCount, lifetime)
+		}
+		var config directory.Config
+		if err := files.loadFiles(&config); err != nil {
+			return err
+		}
+		issuerKey := config.Secret.DeriveSigningKey()
+		if issuer := record.GetPublicKey(issuerKey); !slices.Contains(config.Genesis.GetAuthorityKeys(), issuer) {
+			command.PrintErrf("Key %s is not in the genesis; the invitation is valid only while that key is an authority.\n", issuer)
+		}
+		invitation := admission.NewInvitation(config.Genesis.NetworkID(), issuerKey, maxKeyCount, time.Now().Add(lifetime).UnixMilli())
+		_, err := fmt.Fprintln(command.OutOrStdout(), invitation.EncodeText())
+		return err
+	}
+	files.register(command)
+	command.Flags().Uint32Var(&maxKeyCount, "key-count", 1, "number of keys that the invitation admits at a time")
+	command.Flags().DurationVar(&lifetime, "lifetime", 90*24*time.Hour, "time after which the invitation admits and renews no key")
+	return command
+}
+
+func newReplaceCommand() *cobra.Command {
+	var dataDirectory, successorPath string
+	var predecessor record.PublicKey
+	command := &cobra.Command{
+		Use:   "replace",
+		Short: "Approve the replacement of an authority",
+		Long: `Make the authority in --dir vote for a replacement. It need not restart.
+
+The replacement takes effect once more than two thirds of the authorities approve the same one.
+The genesis file stays as it is.`,
+		Args: cobra.NoArgs,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if _, err := directory.LoadSecret(dataDirectory); err != nil {
+			return err
+		}
+		successor, err := directory.LoadDescription(successorPath)
+		if err != nil {
+			return err
+		}
+		if err := directory.ApproveReplacement(dataDirectory, predecessor, successor); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Approved: %s at %s replaces %s.\n", successor.Key, successor.Address, predecessor)
+		return err
+	}
+	flags := command.Flags()
+	flags.StringVar(&dataDirectory, "dir", "", "the approving authority's data `directory`")
+	flags.Func("predecessor", "`key` of the authority to replace", func(text string) error { return predecessor.UnmarshalText([]byte(text)) })
+	flags.StringVar(&successorPath, "successor", "", "the successor's public authority.json `file`")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("predecessor"), command.MarkFlagRequired("successor")))
+	return command
+}
