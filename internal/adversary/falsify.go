@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 )
@@ -18,7 +19,7 @@ func isWithdrawal(_ *Liar, encoded []byte) bool {
 }
 
 // filterRegistrations removes the selected registrations, and reports whether there were any.
-func (isCensored censor) filterRegistrations(l *Liar, registrations *[]snapshot.Registration) bool {
+func (isCensored censor) filterRegistrations(l *Liar, registrations *codec.List[snapshot.Registration]) bool {
 	count := len(*registrations)
 	*registrations = slices.DeleteFunc(*registrations, func(r snapshot.Registration) bool { return isCensored(l, r.Record) })
 	return len(*registrations) < count

@@ -40,6 +40,7 @@ func TestReservesReplaceCoordinators(t *testing.T) {
 func TestMemberRefusesFalseCheckpoints(t *testing.T) {
 	c, seats := newCluster(t, testSeatCount)
 	entry := c.save(seats[0], 0, testLease)
+	voters := seats[2:] // one per case, because a voter bans the proposer of an invalid checkpoint
 	for name, modify := range map[string]func(*snapshot.Checkpoint){
 		"inflated count":   func(p *snapshot.Checkpoint) { p.RecordCount++ },
 		"wrong root":       func(p *snapshot.Checkpoint) { p.Root[0]++ },
@@ -49,9 +50,10 @@ func TestMemberRefusesFalseCheckpoints(t *testing.T) {
 		"invented gap":     func(p *snapshot.Checkpoint) { p.Gaps = []snapshot.Gap{{}} },
 		"other cohort":     func(p *snapshot.Checkpoint) { p.Cohort.Index++ },
 	} {
-		if response, _ := c.propose(seats[0], seats[1], modify, entry); response.Vote != nil {
+		if response, _ := c.propose(seats[0], voters[0], modify, entry); response.Vote != nil {
 			t.Errorf("%s: member voted", name)
 		}
+		voters = voters[1:]
 	}
 	if response, err := c.propose(seats[0], seats[1], keepCheckpoint, entry); err != nil || response.Vote == nil {
 		t.Fatalf("unmodified checkpoint: response=%+v, error=%v", response, err)
@@ -73,6 +75,9 @@ func TestMemberRefusesBorrowedTicket(t *testing.T) {
 	entry.Ticket = c.directory.NewEntry(1, testTopic, c.now, testLease).Ticket
 	if _, err := c.propose(seats[0], seats[1], keepCheckpoint, entry); !errors.Is(err, record.ErrInvalidSignature) {
 		t.Fatalf("error=%v, expected ErrInvalidSignature", err)
+	}
+	if _, err := c.propose(seats[0], seats[1], keepCheckpoint); !errors.Is(err, wire.ErrRejected) {
+		t.Fatalf("next proposal of the same seat: error=%v, expected ErrRejected", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"fmt"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 )
@@ -24,8 +25,8 @@ type ShardChange struct {
 // successor can check the certified root while it downloads only the records that it inherits.
 type Delta struct {
 	_         struct{} `cbor:",toarray"`
-	Changes   []ShardChange
-	Summaries []Summary
+	Changes   codec.List[ShardChange]
+	Summaries codec.List[Summary]
 }
 
 // ComputeDelta returns the changes from base to s.

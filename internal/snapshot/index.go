@@ -38,7 +38,7 @@ type Summary struct {
 	Shard    epoch.ShardID
 	Root     merkle.Hash
 	Count    uint32
-	Manifest []ManifestEntry
+	Manifest codec.List[ManifestEntry]
 }
 
 func computeIndexKey(shard epoch.ShardID) merkle.Key {

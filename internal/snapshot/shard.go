@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
@@ -118,8 +119,8 @@ type Put struct {
 // ShardDelta turns one version of a shard into another.
 type ShardDelta struct {
 	_       struct{} `cbor:",toarray"`
-	Puts    []Put
-	Deletes []merkle.Key
+	Puts    codec.List[Put]
+	Deletes codec.List[merkle.Key]
 }
 
 // ComputeDelta returns the changes from base to s. Members need tickets; replicas do not.

@@ -17,9 +17,9 @@ type SeatRequest struct {
 	Cohort epoch.CohortID `cbor:"0,keyasint"`
 
 	// Registrations, Decision and Report are sent one-way.
-	Registrations []snapshot.Registration `cbor:"1,keyasint,omitempty"`
-	Decision      *Decision               `cbor:"2,keyasint,omitempty"`
-	Report        *snapshot.IndexProof    `cbor:"3,keyasint,omitempty"`
+	Registrations codec.List[snapshot.Registration] `cbor:"1,keyasint,omitempty"`
+	Decision      *Decision                         `cbor:"2,keyasint,omitempty"`
+	Report        *snapshot.IndexProof              `cbor:"3,keyasint,omitempty"`
 
 	// Proposal is answered with Vote or Missing.
 	Proposal *Proposal `cbor:"4,keyasint,omitempty"`
@@ -37,10 +37,10 @@ type SeatResponse struct {
 	// Vote is the seat's signature of the proposed checkpoint's digest.
 	Vote *certificate.Signature `cbor:"0,keyasint,omitempty"`
 	// Missing lists registrations that the seat signed earlier and the proposal does not cover.
-	Missing     []snapshot.Registration `cbor:"1,keyasint,omitempty"`
-	Transfer    *Transfer               `cbor:"2,keyasint,omitempty"`
-	Status      *SeatStatus             `cbor:"3,keyasint,omitempty"`
-	Certificate *snapshot.Certificate   `cbor:"4,keyasint,omitempty"`
+	Missing     codec.List[snapshot.Registration] `cbor:"1,keyasint,omitempty"`
+	Transfer    *Transfer                         `cbor:"2,keyasint,omitempty"`
+	Status      *SeatStatus                       `cbor:"3,keyasint,omitempty"`
+	Certificate *snapshot.Certificate             `cbor:"4,keyasint,omitempty"`
 }
 
 // Proposal asks for votes on Checkpoint. It carries the inputs from which each member recomputes
@@ -50,8 +50,8 @@ type Proposal struct {
 	Proposer      int
 	Checkpoint    snapshot.Checkpoint
 	BaseRoot      merkle.Hash
-	Registrations []snapshot.Registration
-	Reports       []snapshot.IndexProof
+	Registrations codec.List[snapshot.Registration]
+	Reports       codec.List[snapshot.IndexProof]
 	Signature     []byte
 }
 
