@@ -1,0 +1,60 @@
+package cohort
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
+)
+
+// proposeOnUnknownBase reports whether voter responds by downloading the base.
+func (c *cluster) proposeOnUnknownBase(proposer, voter *Seat) bool {
+	c.t.Helper()
+	proposal := &wire.Proposal{Proposer: proposer.config.SeatIndex, Checkpoint: proposer.describeCheckpoint(c.now), BaseRoot: merkle.Hash{1}}
+	proposal.Checkpoint.Root = proposal.BaseRoot
+	proposal.Signature = proposer.signDigest(proposal.ComputeDigest(c.directory.Network))
+	if _, err := voter.HandleRequest(c.now, &wire.SeatRequest{Cohort: voter.id, Proposal: proposal}); err != nil {
+		c.t.Fatal(err)
+	}
+	return slices.ContainsFunc(voter.TakeMessages(), func(message *Message) bool { return message.Request.Version != nil })
+}
+
+func TestProposerCannotBlockDownloadsForAnother(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	liar, honest, voter := seats[0], seats[1], seats[2]
+	downloads := []bool{c.proposeOnUnknownBase(liar, voter), c.proposeOnUnknownBase(liar, voter), c.proposeOnUnknownBase(honest, voter)}
+	if expected := []bool{true, false, true}; !slices.Equal(downloads, expected) {
+		t.Errorf("downloads=%v, expected %v", downloads, expected)
+	}
+}
+
+func TestResendsExhaustOnlyTheProposersOwnBudget(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	liar, honest, voter := seats[0], seats[1], seats[2]
+	for range 2 * recomputeBurst / recomputeCost {
+		c.proposeOnUnknownBase(liar, voter)
+	}
+	for _, proposer := range []*Seat{liar, honest} {
+		if response, err := c.propose(proposer, voter, keepCheckpoint); err != nil || (response.Vote != nil) != (proposer == honest) {
+			t.Errorf("proposer=%d: response=%+v, error=%v", proposer.config.SeatIndex, response, err)
+		}
+	}
+}
+
+func TestPostdatedRecordInHandoverDoesNotBlockVotes(t *testing.T) {
+	c, predecessors := newCluster(t, testSeatCount)
+	seats := c.addGeneration(testSeatCount, nil)
+	c.setOffline(predecessors, true)
+	c.runFor(12_000)
+
+	voter, source := seats[1], predecessors[0].config
+	postdated := c.directory.NewEntry(0, testTopic, c.now+maxIssueLead, testLease)
+	if err := voter.importTransfer(&wire.Transfer{}, snapshot.State{}.Merge(voter.scope, []snapshot.Entry{postdated}, c.now), source.Header, source.Cohort); err != nil {
+		t.Fatal(err)
+	}
+	if response, err := c.propose(seats[0], voter, keepCheckpoint); err != nil || response.Vote == nil {
+		t.Errorf("response=%+v, error=%v; expected a vote", response, err)
+	}
+}
