@@ -16,7 +16,8 @@ func NewRootCommand() *cobra.Command {
 		Short:   "Advertise providers and draw fair, verified samples of them",
 		Version: getVersion(),
 	}
-	addCommandGroup(root, "Local networks:") // demo, devnet
+	addCommandGroup(root, "Local networks:", newDemoCommand(), newDevnetCommand())
+	root.AddCommand(newDevnetWorkerCommand())
 
 	addCommandGroup(root, "Topics:",
 		newAdvertiseCommand(), newWithdrawCommand(), newSampleCommand(), newListCommand(), newWatchCommand(), newTopicCommand())
