@@ -32,6 +32,14 @@ type session struct {
 
 func increaseDelay(delay, limit time.Duration) time.Duration { return min(delay*3/2, limit) }
 
+// applyRetryHint extends delay to the authority's estimate. response may be nil.
+func applyRetryHint(delay time.Duration, response *wire.CheckInResponse) time.Duration {
+	if response == nil {
+		return delay
+	}
+	return max(delay, time.Duration(response.RetryAfter)*time.Millisecond)
+}
+
 // addJitter returns a uniform duration from 80% to 100% of delay.
 func addJitter(delay time.Duration) time.Duration { return delay - rand.N(delay/5) }
 
@@ -46,7 +54,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		}
 		c.recordResponse(s, response, err)
 
-		delay := retryDelay
+		delay := applyRetryHint(retryDelay, response)
 		switch {
 		case err == nil && response.Outcome == wire.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil):
 			delay, retryDelay = interval, minRetryDelay
@@ -60,7 +68,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 			return
 		case <-s.wakeup:
 			retryDelay = minRetryDelay
-		case <-time.After(addJitter(delay)):
+		case <-time.After(addJitter(min(delay, interval))):
 		}
 	}
 }

@@ -70,10 +70,22 @@ func (k *PrivateKey) sign(message []byte, domain string) Signature {
 
 // VerifyPossession checks that k is a valid key and that its presenter holds the private key.
 func (k PublicKey) VerifyPossession(proof Signature) error {
-	point := new(blst.P2Affine).Uncompress(k[:])
-	if point == nil || !point.KeyValidate() ||
-		!checkEquations(equation{hashMessage(k[:], possessionDomain), proof.decompress(), point}) {
-		return fmt.Errorf("%w: proof of possession for key=%x", ErrInvalidSignature, k[:8])
+	return VerifyPossessions([]PublicKey{k}, []Signature{proof})
+}
+
+// VerifyPossessions is VerifyPossession for one or more keys, with one final exponentiation. Its
+// error does not identify the invalid proof.
+func VerifyPossessions(keys []PublicKey, proofs []Signature) error {
+	equations := make([]equation, len(keys))
+	for i, key := range keys {
+		point := new(blst.P2Affine).Uncompress(key[:])
+		if point == nil || !point.KeyValidate() {
+			return fmt.Errorf("%w: key=%x is not in G2", ErrInvalidSignature, key[:8])
+		}
+		equations[i] = equation{hashMessage(key[:], possessionDomain), proofs[i].decompress(), point}
+	}
+	if !checkEquations(equations...) {
+		return fmt.Errorf("%w: proof of possession in a batch of %d", ErrInvalidSignature, len(keys))
 	}
 	return nil
 }

@@ -8,22 +8,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/directory"
-	"example.com/cohortnet/internal/peer"
 )
 
 // authorityFlags locates the files of an existing authority.
 type authorityFlags struct{ genesisPath, dataDirectory string }
 
 func (f *authorityFlags) register(command *cobra.Command) {
-	command.Flags().StringVar(&f.genesisPath, "genesis", "", "the network's genesis `file`")
+	requireGenesisFlag(command, &f.genesisPath)
 	command.Flags().StringVar(&f.dataDirectory, "dir", "", "the authority's data `directory`, which holds "+directory.SecretFileName)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("genesis"), command.MarkFlagRequired("dir")))
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
 }
 
 // loadFiles sets the Genesis, Secret and Directory of config.
 func (f *authorityFlags) loadFiles(config *directory.Config) (err error) {
 	config.Directory = f.dataDirectory
-	if config.Genesis, err = peer.LoadGenesis(f.genesisPath); err != nil {
+	if config.Genesis, err = loadGenesis(f.genesisPath); err != nil {
 		return err
 	}
 	config.Secret, err = directory.LoadSecret(f.dataDirectory)

@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 	"context"
-	"hash/crc32"
 	"maps"
 	"net/netip"
 	"slices"
@@ -44,8 +43,7 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 			if len(assigned.seats) > 0 {
 				lowerRank(address, -1-i)
 			}
-			offset := int(crc32.ChecksumIEEE(address.AppendTo(nil)) % uint32(len(authorities)))
-			if (offset+index)%len(authorities) < authorities.WeakQuorumSize() {
+			if isPrimary(authorities, index, address.AppendTo(nil)) {
 				for _, replica := range assigned.replicas {
 					lowerRank(address, replica.Slot)
 				}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"net"
@@ -96,8 +97,8 @@ func Start(config Config) (*Authority, error) {
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
 	a.goroutines.Go(func() { a.logStalls(ctx) })
 	a.goroutines.Go(func() { a.presence.sendProbes(ctx) })
-	for range max(runtime.GOMAXPROCS(0)/4, 1) { // leaves cores for consensus and check-ins
-		a.goroutines.Go(func() { a.claims.verifySeatKeys(ctx) })
+	for range max(runtime.GOMAXPROCS(0)/2, 1) { // leaves cores for consensus and check-ins
+		a.goroutines.Go(func() { a.verifySeatKeys(ctx) })
 	}
 	return a, nil
 }
@@ -202,4 +203,11 @@ func (a *Authority) Close() (err error) {
 	}
 	a.resources = nil
 	return err
+}
+
+// isPrimary reports whether the authority at index is among the f+1 that are first responsible for
+// subject. It divides work that needs only one honest authority, or only f+1 votes.
+func isPrimary(authorities epoch.AuthoritySet, index int, subject []byte) bool {
+	offset := int(crc32.ChecksumIEEE(subject) % uint32(len(authorities)))
+	return (offset+index)%len(authorities) < authorities.WeakQuorumSize()
 }

@@ -74,7 +74,8 @@ func (a *Authority) verifyCheckIn(request *wire.CheckInRequest, source netip.Add
 
 // answerClaim fills in response, and queues the authority's vote if claim needs one.
 func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *wire.SeatOffer, response *wire.CheckInResponse) error {
-	if a.signer.FindIndex(l) < 0 {
+	index := a.signer.FindIndex(l)
+	if index < 0 {
 		return fmt.Errorf("%w: key=%s is not a current authority", wire.ErrUnavailable, a.key)
 	}
 	admitted := l.GetAdmission(claim.Key)
@@ -86,10 +87,11 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *wir
 	response.Outcome = l.EvaluateClaim(claim)
 	switch {
 	case response.Outcome == wire.OutcomePending:
-		if seat != nil && admitted.SeatKey != nil && *admitted.SeatKey == seat.Key {
-			seat = nil // verified at admission
+		queued := queuedClaim{claim: claim, isPrimary: isPrimary(l.Authorities(), index, claim.Key[:])}
+		if seat != nil && (admitted.SeatKey == nil || *admitted.SeatKey != seat.Key) {
+			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
 		}
-		return a.claims.addClaim(claim, seat, time.Now())
+		return a.claims.addClaim(queued, time.Now())
 	case response.Outcome == wire.OutcomeGranted && claim.Topic != nil:
 		response.Ticket = l.GetTicket(claim)
 		return a.signTicket(l, claim, response.Ticket)

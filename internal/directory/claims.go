@@ -1,13 +1,13 @@
 package directory
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net/netip"
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/certificate"
 	"example.com/cohortnet/internal/directory/ledger"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
@@ -36,15 +36,18 @@ func getClaimID(claim *ledger.Claim) claimID {
 	return claimID{claim.Key, *claim.Topic}
 }
 
-type unverifiedClaim struct {
+type queuedClaim struct {
 	claim *ledger.Claim
-	seat  *wire.SeatOffer
+	// possessionProof is nil unless the claim has a seat key that is not yet in the ledger.
+	possessionProof *certificate.Signature
+	isPrimary       bool
 }
 
 // claimQueue holds the claims on which the authority has yet to vote.
 type claimQueue struct {
 	maxCountPerSubnet int
-	unverified        chan unverifiedClaim
+	// primary and secondary hold the claims with unverified proofs. isQueued bounds their lengths.
+	primary, secondary chan queuedClaim
 
 	mutex           sync.Mutex
 	verified        []*ledger.Claim
@@ -57,15 +60,16 @@ type claimQueue struct {
 func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 	return &claimQueue{
 		maxCountPerSubnet: claimsPerKey * parameters.MaxKeysPerSubnet,
-		unverified:        make(chan unverifiedClaim, maxQueuedClaimCount),
+		primary:           make(chan queuedClaim, maxQueuedClaimCount),
+		secondary:         make(chan queuedClaim, maxQueuedClaimCount),
 		isQueued:          make(map[claimID]bool),
 		dequeuedAt:        make(map[claimID]time.Time),
 		subnetCounts:      make(map[netip.Prefix]int),
 	}
 }
 
-// addClaim queues claim unless it is a repetition. If seat is not nil, its proof of possession is verified first.
-func (q *claimQueue) addClaim(claim *ledger.Claim, seat *wire.SeatOffer, now time.Time) error {
+// addClaim queues a claim unless it is a repetition.
+func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if now.Sub(q.windowStartedAt) > claimWindow {
@@ -73,7 +77,7 @@ func (q *claimQueue) addClaim(claim *ledger.Claim, seat *wire.SeatOffer, now tim
 		clear(q.subnetCounts)
 		maps.DeleteFunc(q.dequeuedAt, func(_ claimID, at time.Time) bool { return now.Sub(at) > revoteDelay })
 	}
-	id, subnet := getClaimID(claim), ledger.GetSubnet(claim.Address)
+	id, subnet := getClaimID(queued.claim), ledger.GetSubnet(queued.claim.Address)
 	switch {
 	case q.isQueued[id] || now.Sub(q.dequeuedAt[id]) < revoteDelay:
 		return nil
@@ -84,29 +88,25 @@ func (q *claimQueue) addClaim(claim *ledger.Claim, seat *wire.SeatOffer, now tim
 	}
 	q.isQueued[id] = true
 	q.subnetCounts[subnet]++
-	if seat == nil {
-		q.verified = append(q.verified, claim)
-	} else {
-		q.unverified <- unverifiedClaim{claim, seat} // isQueued bounds its length
+	switch {
+	case queued.possessionProof == nil:
+		q.verified = append(q.verified, queued.claim)
+	case queued.isPrimary:
+		q.primary <- queued
+	default:
+		q.secondary <- queued
 	}
 	return nil
 }
 
-// verifySeatKeys checks proofs of possession until ctx ends. Several goroutines may run it.
-func (q *claimQueue) verifySeatKeys(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case next := <-q.unverified:
-			err := next.seat.Key.VerifyPossession(next.seat.PossessionProof)
-			q.mutex.Lock()
-			if err == nil {
-				q.verified = append(q.verified, next.claim)
-			} else {
-				q.markDequeued(next.claim, time.Now())
-			}
-			q.mutex.Unlock()
-		}
+// finishVerification queues the vote for claim, or drops claim.
+func (q *claimQueue) finishVerification(claim *ledger.Claim, needsVote bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if needsVote {
+		q.verified = append(q.verified, claim)
+	} else {
+		q.markDequeued(claim, time.Now())
 	}
 }
 

@@ -105,6 +105,8 @@ type CheckInResponse struct {
 	Outcome         Outcome
 	Cookie          Cookie
 	ObservedAddress netip.AddrPort
+	// RetryAfter estimates, in milliseconds, how long a pending request waits in the authority's queue.
+	RetryAfter uint16
 	// ExpiresAt is the end of the key's admission.
 	ExpiresAt int64
 	// Reachable reports whether the peer would be on a roster agreed now.
