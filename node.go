@@ -2,6 +2,7 @@ package cohortnet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -38,6 +39,8 @@ type Config struct {
 	Mode    Mode
 	// DataDirectory holds keys, registrations and known peers. It is optional in ModeSeek.
 	DataDirectory string
+	// IdentityKey, if set, replaces the key in DataDirectory, such as with that of a libp2p host.
+	IdentityKey ed25519.PrivateKey
 	// ListenAddress is a UDP host:port. The default is a free port on all interfaces.
 	ListenAddress string
 	// PublicAddress, an ip:port, is the external end of a port forwarding. By default it is observed.
@@ -68,12 +71,16 @@ func New(config Config) (*Node, error) {
 		Genesis:            config.Genesis,
 		Mode:               config.Mode,
 		Directory:          config.DataDirectory,
+		Keys:               peer.Keys{Identity: config.IdentityKey},
 		ListenAddress:      config.ListenAddress,
 		BootstrapAddresses: make([]netip.AddrPort, len(config.BootstrapAddresses)),
 		Invitation:         config.Invitation,
 		BandwidthBudget:    config.BandwidthBudget,
 		MaxFlowCount:       config.MaxFlowCount,
 		Logger:             config.Logger,
+	}
+	if length := len(config.IdentityKey); config.IdentityKey != nil && length != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("%w: IdentityKey has %d bytes, expected %d", ErrInvalidConfig, length, ed25519.PrivateKeySize)
 	}
 	if err := peerConfig.PublicAddress.UnmarshalText([]byte(config.PublicAddress)); err != nil {
 		return nil, fmt.Errorf("%w: PublicAddress=%q is not ip:port", ErrInvalidConfig, config.PublicAddress)

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/cohortnet/internal/cidtopic"
 	"example.com/cohortnet/internal/peer"
 	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/record"
 )
 
 // NodeStatus is the state of a node. Its counters are exported as metrics instead.
@@ -71,7 +71,7 @@ func (l *Local) GetStatus(context.Context) (*NodeStatus, error) {
 	}
 	if header := l.peer.Resolver().GetLatestHeader(); header != nil {
 		status.RosterSize = header.RosterSize
-		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), func(id record.TopicID) string { return "sha256:" + id.String() })
+		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), cidtopic.FormatID)
 	}
 	return status, nil
 }

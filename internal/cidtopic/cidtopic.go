@@ -2,7 +2,7 @@
 package cidtopic
 
 import (
-	"encoding/hex"
+	"crypto/sha256"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -20,5 +20,12 @@ func GetName(key cid.Cid) string {
 	if decoded, err := multihash.Decode(key.Hash()); err == nil && decoded.Code == multihash.SHA2_256 && decoded.Length == len(topic) {
 		topic = record.TopicID(decoded.Digest)
 	}
-	return "sha256:" + hex.EncodeToString(topic[:])
+	return FormatID(topic)
 }
+
+// HashNamespace returns what GetName returns for the CID of a discovery namespace. Unlike a topic
+// name, a namespace can be any string.
+func HashNamespace(namespace string) string { return FormatID(sha256.Sum256([]byte(namespace))) }
+
+// FormatID returns the topic name that denotes id itself.
+func FormatID(id record.TopicID) string { return "sha256:" + id.String() }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"example.com/cohortnet/internal/api"
+	"example.com/cohortnet/internal/cidtopic"
 	"example.com/cohortnet/internal/proof"
 	"example.com/cohortnet/internal/sampling"
 )
@@ -111,7 +112,12 @@ func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter
 	}
 }
 
-func buildTopicPath(topic string) string { return "/v1/topics/" + escapeSegment(topic) }
+func buildTopicPath(topic string) string {
+	if topic == "/" { // http.ServeMux takes the segment %2F for a trailing slash
+		topic = cidtopic.HashNamespace(topic)
+	}
+	return "/v1/topics/" + escapeSegment(topic)
+}
 
 // escapeSegment also escapes dots, so that the segments "." and ".." survive path cleaning.
 func escapeSegment(segment string) string {

@@ -57,7 +57,7 @@ func findPeerRecords(service api.Service, request *http.Request) ([]peerRecord, 
 	if err != nil {
 		return nil, api.NewError(api.StatusInvalid, "cid=%.128q: %v", request.PathValue("cid"), err)
 	}
-	filter := routingFilter{addresses: parseList(request, "filter-addrs"), protocols: parseList(request, "filter-protocols")}
+	filter := parseRoutingFilter(request)
 	query := api.SampleQuery{Count: maxRoutingRecordCount}
 	if len(filter.addresses) > 0 || !filter.acceptsProtocols(nil) {
 		query.Count = filteredSampleCount
@@ -95,6 +95,10 @@ func parseList(request *http.Request, name string) []string {
 
 // routingFilter holds the lower-case items of filter-addrs and filter-protocols.
 type routingFilter struct{ addresses, protocols []string }
+
+func parseRoutingFilter(request *http.Request) routingFilter {
+	return routingFilter{addresses: parseList(request, "filter-addrs"), protocols: parseList(request, "filter-protocols")}
+}
 
 // apply returns the record of provider with the accepted addresses, and whether it passes the filter.
 func (f routingFilter) apply(provider api.Provider) (peerRecord, bool) {

@@ -1,0 +1,159 @@
+package cohortp2p
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/discovery"
+
+	"example.com/cohortnet"
+	"example.com/cohortnet/internal/cidtopic"
+	"example.com/cohortnet/internal/record"
+)
+
+const (
+	// ProvideLifetime is how long Provide lasts: that of a DHT provider record, which callers assume.
+	ProvideLifetime = 48 * time.Hour
+
+	// saveTimeout bounds a write, because go-libp2p passes contexts without a deadline.
+	saveTimeout         = 30 * time.Second
+	maintenanceInterval = time.Second
+	// addressBudget is the part of a record, in bytes, that its other fields leave for addresses.
+	addressBudget = record.MaxLength - 256
+)
+
+// advertisement is what a caller last asked for. The node renews a registration indefinitely, but a
+// go-libp2p caller ends one by not repeating it, so the router withdraws it at endsAt.
+type advertisement struct {
+	endsAt    time.Time
+	addresses []string
+}
+
+// Advertise implements discovery.Advertiser. It returns once the registration is saved, and
+// withdraws it unless it is called again within the returned TTL.
+func (r *Router) Advertise(ctx context.Context, namespace string, options ...discovery.Option) (time.Duration, error) {
+	var settings discovery.Options
+	if err := settings.Apply(options...); err != nil {
+		return 0, err
+	}
+	if settings.Ttl < 0 {
+		return 0, fmt.Errorf("%w: ttl=%s is negative", cohortnet.ErrInvalidArgument, settings.Ttl)
+	}
+	lifetime := cmp.Or(settings.Ttl, time.Duration(r.genesis.Parameters.DefaultLease)*time.Millisecond)
+	if err := r.advertiseTopic(ctx, cidtopic.HashNamespace(namespace), lifetime); err != nil {
+		return 0, err
+	}
+	return lifetime, nil
+}
+
+// Provide implements routing.ContentProviding. It does nothing unless announce is set.
+// Each key takes one of the node's topic slots.
+func (r *Router) Provide(ctx context.Context, key cid.Cid, announce bool) error {
+	if !key.Defined() {
+		return fmt.Errorf("%w: the CID is undefined", cohortnet.ErrInvalidArgument)
+	}
+	if !announce {
+		return nil
+	}
+	return r.advertiseTopic(ctx, cidtopic.GetName(key), ProvideLifetime)
+}
+
+// Withdraw ends Advertise for namespace, and returns once the withdrawal is saved.
+func (r *Router) Withdraw(ctx context.Context, namespace string) error {
+	return r.withdrawTopic(ctx, cidtopic.HashNamespace(namespace))
+}
+
+// StopProviding ends Provide for key, and returns once the withdrawal is saved.
+func (r *Router) StopProviding(ctx context.Context, key cid.Cid) error {
+	return r.withdrawTopic(ctx, cidtopic.GetName(key))
+}
+
+func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	addresses := r.listAddresses()
+	current := &advertisement{endsAt: time.Now().Add(saveTimeout).Add(lifetime), addresses: addresses}
+	r.mutex.Lock()
+	r.advertisements[topic] = current
+	r.mutex.Unlock()
+
+	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current.endsAt = time.Now().Add(lifetime) // callers count the TTL from the return
+	return err
+}
+
+func (r *Router) withdrawTopic(ctx context.Context, topic string) error {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	r.mutex.Lock()
+	delete(r.advertisements, topic)
+	r.mutex.Unlock()
+	_, err := r.node.Withdraw(ctx, topic)
+	return err
+}
+
+// listAddresses returns as many of the host's dialable addresses as fit a record.
+func (r *Router) listAddresses() (addresses []string) {
+	remainingLength := addressBudget
+	for _, address := range r.host.Addrs() {
+		text := address.String()
+		if r.isDialable(address) && len(addresses) < record.MaxAddressCount && len(text) <= min(remainingLength, record.MaxAddressLength) {
+			addresses, remainingLength = append(addresses, text), remainingLength-len(text)
+		}
+	}
+	if len(addresses) == 0 {
+		// An empty list would advertise the cohortnet socket, which does not speak libp2p.
+		return []string{"/p2p/" + r.host.ID().String()}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+func (r *Router) maintainAdvertisements(ctx context.Context) {
+	for ticks := time.Tick(maintenanceInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		r.mutex.Lock()
+		maps.DeleteFunc(r.advertisements, func(_ string, current *advertisement) bool { return time.Now().After(current.endsAt) })
+		r.mutex.Unlock()
+		for _, registration := range r.node.Status().Registrations {
+			if registration.Withdrawing {
+				continue
+			}
+			if err := r.reconcileTopic(ctx, registration.Topic); err != nil && !errors.Is(err, context.Canceled) {
+				r.logger.Warn("cannot update a registration", "topic", registration.Topic, "error", err)
+			}
+		}
+	}
+}
+
+// reconcileTopic withdraws a registration that has ended or is left from an earlier run, and
+// replaces one whose addresses are outdated.
+func (r *Router) reconcileTopic(ctx context.Context, topic string) (err error) {
+	// With a canceled context, a write returns at once and the node completes it in the background.
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	addresses := r.listAddresses()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch current := r.advertisements[topic]; {
+	case current == nil:
+		_, err = r.node.Withdraw(ctx, topic)
+	case !slices.Equal(current.addresses, addresses):
+		current.addresses = addresses
+		_, err = r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package cohortp2p
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/discovery"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+
+	"example.com/cohortnet"
+	"example.com/cohortnet/internal/cidtopic"
+	"example.com/cohortnet/internal/seeker"
+)
+
+// DefaultLimit is the sample size of FindPeers without discovery.Limit, as in go-libp2p's own discovery.
+const DefaultLimit = 100
+
+// FindPeers implements discovery.Discoverer. A refusal is a *cohortnet.RefusedError.
+func (r *Router) FindPeers(ctx context.Context, namespace string, options ...discovery.Option) (<-chan peer.AddrInfo, error) {
+	var settings discovery.Options
+	if err := settings.Apply(options...); err != nil {
+		return nil, err
+	}
+	peers, err := r.samplePeers(ctx, cidtopic.HashNamespace(namespace), cmp.Or(settings.Limit, DefaultLimit))
+	if err != nil {
+		return nil, err
+	}
+	output := make(chan peer.AddrInfo, len(peers))
+	for _, info := range peers {
+		output <- info
+	}
+	close(output)
+	return output, nil
+}
+
+// FindProvidersAsync implements routing.ContentDiscovery. A count of 0 requests the largest sample.
+// The interface has no error result, so a refusal is logged and closes the channel without providers.
+func (r *Router) FindProvidersAsync(ctx context.Context, key cid.Cid, count int) <-chan peer.AddrInfo {
+	output := make(chan peer.AddrInfo)
+	go func() {
+		defer close(output)
+		peers, err := r.samplePeers(ctx, cidtopic.GetName(key), cmp.Or(count, seeker.MaxSampleCount))
+		if err != nil && ctx.Err() == nil {
+			r.logger.Warn("provider lookup failed", "cid", key, "error", err)
+		}
+		for _, info := range peers {
+			select {
+			case output <- info:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return output
+}
+
+// samplePeers returns the sample in random order, because callers often read only its first peers.
+func (r *Router) samplePeers(ctx context.Context, topic string, count int) ([]peer.AddrInfo, error) {
+	sample, err := r.node.Sample(ctx, topic, cohortnet.SampleOptions{Count: min(count, seeker.MaxSampleCount)})
+	if err != nil {
+		return nil, err
+	}
+	peers := make([]peer.AddrInfo, len(sample.Providers))
+	for target, source := range rand.Perm(len(peers)) {
+		if peers[target], err = r.convertProvider(sample.Providers[source]); err != nil {
+			return nil, err
+		}
+	}
+	return peers, nil
+}
+
+func (r *Router) convertProvider(provider cohortnet.Provider) (info peer.AddrInfo, err error) {
+	for _, text := range provider.Addresses() {
+		address, err := multiaddr.NewMultiaddr(text)
+		if err != nil {
+			continue // a provider can sign any text
+		}
+		if transport, _ := peer.SplitAddr(address); len(transport) > 0 && r.isDialable(transport) {
+			info.Addrs = append(info.Addrs, transport)
+		}
+	}
+	info.ID, err = peer.Decode(provider.ID())
+	return info, err
+}
