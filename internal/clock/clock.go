@@ -13,10 +13,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/wire"
 )
@@ -27,6 +29,9 @@ const (
 	// jumpThreshold is the divergence between wall and monotonic time that shows
 	// that the wall clock was set or that the machine was suspended.
 	jumpThreshold = 250 * time.Millisecond
+	// The delay after a failed measurement doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 4 * time.Second
 )
 
 // ErrUnsynchronized reports that too few members agreed on the time. A retry may succeed.
@@ -43,9 +48,13 @@ type Config struct {
 
 // Clock is a corrected wall clock. It is safe for concurrent use.
 type Clock struct {
-	config    Config
-	latest    atomic.Pointer[measurement]
-	semaphore chan struct{} // held during a measurement
+	config Config
+	latest atomic.Pointer[measurement]
+
+	semaphore  chan struct{} // held during a measurement; guards the fields below
+	retryDelay time.Duration
+	retryAt    time.Time
+	lastError  error
 }
 
 type measurement struct {
@@ -112,6 +121,19 @@ func (c *Clock) Synchronize(ctx context.Context, cohort *epoch.Cohort) error {
 		return nil
 	}
 
+	if c.lastError != nil && hedge.Sleep(ctx, time.Until(c.retryAt)) != nil {
+		return c.lastError
+	}
+	if c.lastError = c.applyMeasurement(ctx, cohort); c.lastError == nil {
+		c.retryDelay = 0
+		return nil
+	}
+	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
+	c.retryAt = time.Now().Add(c.retryDelay - rand.N(c.retryDelay/2))
+	return c.lastError
+}
+
+func (c *Clock) applyMeasurement(ctx context.Context, cohort *epoch.Cohort) error {
 	// Both clocks are read first, so that a jump during the measurement voids it.
 	next := &measurement{wall: c.config.Now().Round(0), monotonic: time.Now()}
 	var err error

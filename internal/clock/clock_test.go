@@ -103,12 +103,14 @@ func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(0)
-		f.addMembers(53, -time.Hour, false)
-		f.addMembers(107, -time.Hour, true)
-		err := f.Synchronize(t.Context(), &f.cohort)
-		if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 ||
-			!strings.Contains(err.Error(), "answerCount=53") || !strings.Contains(err.Error(), "offset=-1h") {
-			t.Fatalf("offset=%v, err=%v", f.Offset(), err)
+		f.addMembers(cohortSize/2, -time.Hour, false)
+		f.addMembers(cohortSize/2, -time.Hour, true)
+		for range 5 {
+			err := f.Synchronize(t.Context(), &f.cohort)
+			if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 || !strings.Contains(err.Error(), "offset=-1h") {
+				t.Fatalf("offset=%v, err=%v", f.Offset(), err)
+			}
+			time.Sleep(maxRetryDelay)
 		}
 	})
 }
@@ -125,5 +127,25 @@ func TestJumpIsDetectedAndNeverSetsTimeBack(t *testing.T) {
 			}
 			f.requireCorrectTime(t)
 		}
+	})
+}
+
+func TestSilenceCausesBoundedTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		for seat := range cohortSize {
+			f.network.SetHandler(seat, func(context.Context, netip.AddrPort, []byte) []byte { f.requestCount.Add(1); return nil })
+		}
+		for start := time.Now(); time.Since(start) < time.Minute; {
+			if err := f.Synchronize(t.Context(), &f.cohort); !errors.Is(err, ErrUnsynchronized) {
+				t.Fatalf("err=%v", err)
+			}
+		}
+		t.Logf("requestCount=%d in one minute", f.requestCount.Load())
+		if f.requestCount.Load() > 25*sampleSize {
+			t.Error("expected at most 25 samples")
+		}
+		f.addMembers(cohortSize, 0, false)
+		f.requireCorrectTime(t)
 	})
 }

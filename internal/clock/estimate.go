@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -57,6 +58,25 @@ func (e *estimate) decideOffset(current time.Duration, seatCount int) (time.Dura
 	lower, upper, _ := e.boundMedian()
 	midpoint := lower/2 + upper/2
 	return midpoint, e.confirms(lower)
+}
+
+// computeSampleSize returns the number of members to query while the result is open. Only
+// disagreement with current involves the whole cohort. Silence can be caused by overload,
+// which more requests would worsen.
+func (e *estimate) computeSampleSize(current time.Duration) int {
+	dissentCount := 0
+	for _, offset := range e.offsets {
+		if offset < current-tolerance || offset > current+tolerance {
+			dissentCount++
+		}
+	}
+	switch {
+	case 3*dissentCount > e.queriedCount:
+		return math.MaxInt
+	case len(e.offsets) > 0:
+		return max(hedgedSampleSize, e.queriedCount)
+	}
+	return sampleSize
 }
 
 // String describes an undecided estimate.

@@ -23,7 +23,9 @@ const (
 	// that confirms a wrong clock with probability 0.4%, and must also have
 	// guessed its error.
 	sampleSize = 15
-	// While the result is open, the sample triples after each escalationDelay.
+	// hedgedSampleSize seats are asked if some of the first ones are silent.
+	hedgedSampleSize = 31
+	// While the result is open, the sample can grow after each escalationDelay.
 	escalationDelay = 300 * time.Millisecond
 	// maxRoundTripTime bounds the error of one timestamp to half as much.
 	maxRoundTripTime = time.Second
@@ -65,7 +67,7 @@ func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.D
 	readings := make(chan reading, len(seats))
 	var result estimate
 	growSample := func() {
-		count := min(max(sampleSize, 3*result.queriedCount), len(seats))
+		count := min(result.computeSampleSize(c.Offset()), len(seats))
 		for _, seat := range seats[result.queriedCount:count] {
 			calls.Go(func() { readings <- c.readTimestamp(ctx, &cohort.Members[seat], &request) })
 		}
@@ -75,7 +77,7 @@ func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.D
 	ticker := time.NewTicker(escalationDelay)
 	defer ticker.Stop()
 	growSample()
-	for readingCount := 0; readingCount < len(seats) && ctx.Err() == nil; {
+	for readingCount := 0; readingCount < result.queriedCount && ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
@@ -87,6 +89,9 @@ func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.D
 			}
 			if offset, ok := result.decideOffset(c.Offset(), len(seats)); ok {
 				return offset, nil
+			}
+			if readingCount == result.queriedCount {
+				growSample()
 			}
 		}
 	}

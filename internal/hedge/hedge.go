@@ -36,6 +36,9 @@ type Race[Response any] struct {
 	// HedgeCount more candidates are called after each HedgeDelay.
 	HedgeCount int
 	HedgeDelay time.Duration
+	// DelayIncrement lengthens the delay after each hedge, which bounds the extra load
+	// when all candidates are slow.
+	DelayIncrement time.Duration
 	// CallTimeout bounds each call.
 	CallTimeout time.Duration
 
@@ -80,6 +83,8 @@ func (r Race[Response]) Run(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 			startCalls(r.HedgeCount)
+			r.HedgeDelay += r.DelayIncrement
+			ticker.Reset(r.HedgeDelay)
 		case result := <-outcomes:
 			pendingCount--
 			verdict := r.Handle(result.address, result.response, result.err)

@@ -57,7 +57,7 @@ type Peer struct {
 	// Set in ModeServe.
 	member       *member.Service
 	replica      *replica.Service
-	roleAssigned chan struct{}
+	seatAssigned chan struct{}
 }
 
 // New starts a peer. It returns at once: the peer joins in the background and retries until Close.

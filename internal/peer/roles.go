@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// roleInterval is the period of a peer's maintenance while it has a seat or a replica slot.
-const roleInterval = 2 * time.Second
+// Mean periods of maintenance, for a peer with and without a seat.
+const (
+	seatInterval = 2 * time.Second
+	idleInterval = 30 * time.Second
+)
 
 // handleAnnouncement caches the announced header and starts the announced seats and
 // replicas. Both services check the claim against the cohort's descriptor.
@@ -27,33 +31,28 @@ func (p *Peer) handleAnnouncement(announcement *wire.Announcement) {
 	for _, slot := range announcement.Replicas {
 		p.replica.Assign(header.Generation, slot.Cohort)
 	}
-	if len(announcement.Seats)+len(announcement.Replicas) > 0 {
+	if len(announcement.Seats) > 0 {
 		select {
-		case p.roleAssigned <- struct{}{}:
+		case p.seatAssigned <- struct{}{}:
 		default:
 		}
 	}
 }
 
-// maintainRoles supports the peer's seats and replicas until ctx ends. A peer
-// without either wakes only once per header.
+// maintainRoles supports the peer's seats and replicas until ctx ends.
 func (p *Peer) maintainRoles(ctx context.Context) {
-	// Until a newly assigned role's descriptor has arrived, inspectRoles cannot see it.
-	const assignmentTimeout = time.Minute
-	var assignedAt time.Time
+	var assignedAt time.Time // inspectRoles sees a new seat only once its descriptor has arrived
 	for ctx.Err() == nil {
-		changed := p.resolver.Changed()
-		seats, hasRole := p.inspectRoles()
-		var tick <-chan time.Time
-		if hasRole || time.Since(assignedAt) < assignmentTimeout {
-			tick = time.After(roleInterval)
+		changed, seats, interval := p.resolver.Changed(), p.inspectRoles(), idleInterval
+		if len(seats) > 0 || time.Since(assignedAt) < idleInterval {
+			interval = seatInterval
 		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-p.roleAssigned:
+		case <-p.seatAssigned:
 			assignedAt = time.Now()
-		case <-tick:
+		case <-time.After(interval/2 + rand.N(interval)):
 			p.maintainSeats(ctx, seats)
 		}
 	}
@@ -62,7 +61,7 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 // inspectRoles assigns the roles that cached descriptors give the peer in the active
 // and the announced generation, so that neither a lost announcement nor a restart
 // without authorities leaves them vacant. It returns the cohorts in which the peer sits.
-func (p *Peer) inspectRoles() (seats []*epoch.Cohort, hasRole bool) {
+func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	headers := []*epoch.Header{p.resolver.GetActiveHeader(p.Now().UnixMilli()), p.resolver.GetLatestHeader()}
 	for _, header := range slices.Compact(headers) {
 		for index := 0; header != nil && index < len(header.Descriptors); index++ {
@@ -73,20 +72,19 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort, hasRole bool) {
 			}
 			if cohort != nil && slices.Contains(cohort.Replicas, p.getPublicAddress()) {
 				p.replica.Assign(header.Generation, index)
-				hasRole = true
 			}
 		}
 	}
 	stats := p.member.Stats()
 	isSeated := len(seats)+stats.SeatCount+stats.SealedSeatCount+p.replica.Stats().FollowedTopics > 0
 	p.resolver.SetSeated(isSeated)
-	return seats, hasRole || isSeated
+	return seats
 }
 
 // maintainSeats keeps the clock checked, and fetches the descriptor of each seat's
 // successor, for which providers and seekers will ask this peer first.
 func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
-	ctx, cancel := context.WithTimeout(ctx, roleInterval)
+	ctx, cancel := context.WithTimeout(ctx, seatInterval)
 	defer cancel()
 	for _, cohort := range seats {
 		err := p.clock.Synchronize(ctx, cohort)

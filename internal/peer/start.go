@@ -111,9 +111,7 @@ func (p *Peer) startSeeker() (err error) {
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
 		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
-	if config.Mode == ModeSeek {
-		p.addCloser(p.resolver.SaveCache) // in other modes Run does it
-	}
+	p.addCloser(p.resolver.SaveCache)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
 		Now: p.Now, CheckClock: p.clock.Synchronize, Options: config.Lookup, Logger: config.Logger,
@@ -130,7 +128,7 @@ func (p *Peer) startServices() (err error) {
 	if config.Mode != ModeServe {
 		return nil
 	}
-	p.roleAssigned = make(chan struct{}, 1)
+	p.seatAssigned = make(chan struct{}, 1)
 	wire.ObserveAddress.Handle(p.mux, handleObserveAddress)
 	p.clock.Serve(p.mux, config.Keys.Identity)
 	p.member, err = member.New(member.Config{

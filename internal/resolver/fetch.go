@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	hedgeDelay  = 250 * time.Millisecond
+	hedgeDelay  = 200 * time.Millisecond
 	callTimeout = 3 * time.Second
 	// maxHeaderCount is the two latest headers plus a requested one.
 	maxHeaderCount = 3
@@ -47,7 +47,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 	answerCount := 0
 	var lastErr error
 	err := hedge.Race[*wire.ResolveResponse]{
-		InitialCount: q.initialCount, HedgeCount: 2, HedgeDelay: hedgeDelay, CallTimeout: callTimeout,
+		InitialCount: q.initialCount, HedgeCount: 2, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
 		Next: queue.takeNext,
 		Call: wire.Resolve.Prepare(r.config.Client, &q.request),
 		Handle: func(address netip.AddrPort, response *wire.ResolveResponse, err error) hedge.Verdict {

@@ -3,6 +3,7 @@ package resolver
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"example.com/cohortnet/internal/codec"
@@ -158,8 +159,8 @@ func (r *Resolver) refreshFrom(ctx context.Context, peerCount int) error {
 		q := &query{initialCount: peerCount, isSatisfied: hasNewerHeader}
 		if known > 0 {
 			q.sufficientAnswerCount = peerCount
-			if r.isOverdue() {
-				q.sufficientAnswerCount = authorityInterval // reaches an authority
+			if r.isOverdue() && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval) {
+				q.sufficientAnswerCount = authorityInterval // reaches an authority, about once a minute per polling peer
 			}
 		}
 		err := r.runQuery(ctx, q)

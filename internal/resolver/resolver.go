@@ -62,8 +62,9 @@ type Resolver struct {
 	config          Config
 	fetches         fetchGroup
 	seated          atomic.Bool
+	isDirty         atomic.Bool         // the cache differs from its files
 	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}       // tells Run that the cache or the seated flag changed
+	wakeup          chan struct{}       // tells Run that the seated flag changed
 
 	mutex       sync.RWMutex
 	headers     map[uint64]*epoch.SignedHeader
@@ -96,6 +97,7 @@ func New(config Config) *Resolver {
 	if err := r.loadCache(); err != nil {
 		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
 	}
+	r.isDirty.Store(false)
 	if config.Mux != nil {
 		wire.Resolve.Handle(config.Mux, r.handleResolve)
 	}
@@ -173,7 +175,7 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 	r.evictEntries()
 	close(r.changed)
 	r.changed = make(chan struct{})
-	r.wakeRun()
+	r.isDirty.Store(true)
 	return header, nil
 }
 
@@ -209,7 +211,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	if r.descriptors[digest] == nil {
 		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadBudget: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
 		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
-		r.wakeRun()
+		r.isDirty.Store(true)
 	}
 	return r.descriptors[digest].cohort, nil
 }
@@ -255,11 +257,4 @@ func (r *Resolver) addListedDescriptor(encoded []byte) error {
 		}
 	}
 	return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
-}
-
-func (r *Resolver) wakeRun() {
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
 }

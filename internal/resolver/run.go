@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/transport"
 )
 
 const (
@@ -19,14 +20,18 @@ const (
 // peer polls for headers every few seconds and stores its descriptors on disk.
 func (r *Resolver) SetSeated(seated bool) {
 	if r.seated.Swap(seated) != seated {
-		r.wakeRun()
+		r.isDirty.Store(true)
+		select {
+		case r.wakeup <- struct{}{}:
+		default:
+		}
 	}
 }
 
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {
 	var polledAt time.Time
-	idleInterval := seatedPollInterval / 2 // short at first: the network may still be starting
+	var idleInterval time.Duration
 	for ctx.Err() == nil {
 		interval := idleInterval
 		if r.seated.Load() {
@@ -35,7 +40,6 @@ func (r *Resolver) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-r.wakeup:
-			r.SaveCache()
 		case topic := <-r.requestedTopics:
 			if time.Since(polledAt) > seatedPollInterval {
 				r.pollHeaders(ctx)
@@ -45,13 +49,16 @@ func (r *Resolver) Run(ctx context.Context) {
 		case <-time.After(time.Until(polledAt.Add(interval))):
 			r.pollHeaders(ctx)
 			polledAt = time.Now()
-			idleInterval = min(2*idleInterval, idlePollInterval) - rand.N(idleInterval/4)
+			idleInterval = idlePollInterval - rand.N(idlePollInterval/2)
 		}
 	}
 }
 
+// pollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
+// time, whereas all peers would write at once if a new header triggered it.
 func (r *Resolver) pollHeaders(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, seatedPollInterval)
+	r.SaveCache()
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), seatedPollInterval)
 	defer cancel()
 	if err := r.refreshFrom(ctx, 1); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)

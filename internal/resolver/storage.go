@@ -27,14 +27,15 @@ type storedState struct {
 	Contacts []netip.AddrPort
 }
 
-// SaveCache writes the cache to the configured directory. A failure is only
+// SaveCache writes a changed cache to the configured directory. A failure is only
 // logged, since the cache can be fetched again. It must not run concurrently with Run.
 func (r *Resolver) SaveCache() {
-	if r.config.Directory == "" || r.GetLatestHeader() == nil {
+	if r.config.Directory == "" || r.GetLatestHeader() == nil || !r.isDirty.Swap(false) {
 		return
 	}
 	if err := r.writeFiles(r.encodeFiles()); err != nil {
-		r.config.Logger.Warn("resolver cache was not stored", "error", err)
+		r.isDirty.Store(true)
+		r.config.Logger.Debug("resolver cache was not stored", "error", err)
 	}
 }
 

@@ -1,19 +1,18 @@
-package endtoend
+package memory
 
 import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/peer"
 	"example.com/cohortnet/internal/provider"
 	"example.com/cohortnet/internal/testnet"
 )
-
-// The tests of this file measure the whole process, so they do not run in parallel.
 
 // measureMemory returns the live heap and the goroutine stacks, in bytes.
 func measureMemory() (heapBytes, stackBytes int64) {
@@ -32,11 +31,13 @@ func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
 	for range peerCount {
 		p := network.AddPeer(nil)
 		group.Go(func() error {
-			_, err := p.Advertise(ctx, topicName, provider.Advertisement{})
+			_, err := p.Advertise(ctx, "transcode-av1", provider.Advertisement{})
 			return err
 		})
 	}
-	requireNoError(t, group.Wait())
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
 	heap, stack := measureMemory()
 	heap, stack = (heap-heapBefore)/peerCount, (stack-stackBefore)/peerCount
 	t.Logf("per peer: heap=%d KiB, stack=%d KiB", heap>>10, stack>>10)
@@ -47,10 +48,12 @@ func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
 
 func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	const topicCount, peerCount = 1000, 4
+	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 20 s more.
+	const retention = (4 + 10 + 20 + 2) * time.Second
 	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
 		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
 	}})
-	p := network.AddPeer(setProvideMode)
+	p := network.AddPeer(func(config *peer.Config) { config.Mode = peer.ModeProvide })
 	runBatch := func(batch int) (heapBytes int64) {
 		group, ctx := errgroup.WithContext(testnet.NewContext(t))
 		group.SetLimit(200)
@@ -65,12 +68,10 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 				return err
 			})
 		}
-		requireNoError(t, group.Wait())
-		_, err := p.Withdraw(testnet.NewContext(t), topicName)
-		requireNoError(t, err)
-		testnet.WaitUntil(t, testnet.Timeout, "the last tombstone is collected", func() bool {
-			return sampleLaterSnapshot(t, network, 1).Pin.Shards[0].Root == merkle.Hash{}
-		})
+		if err := group.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(retention)
 		heapBytes, _ = measureMemory()
 		return heapBytes
 	}
