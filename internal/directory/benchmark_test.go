@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/directory"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
 )
 
 // BenchmarkJoin starts all peers at once against four real authorities, and waits until each is on
@@ -49,5 +51,28 @@ func joinNetwork(b *testing.B, p *testPeer) {
 	}
 	for changed := p.Changed(); !p.Status().Reachable; changed = p.Changed() {
 		<-changed
+	}
+}
+
+// BenchmarkCheckIn times sequential check-ins of admitted peers, with the transport of both ends.
+func BenchmarkCheckIn(b *testing.B) {
+	n := newNetwork(b, 1, func(p *epoch.Parameters) { p.PuzzleBits, p.MinRosterSize = 0, 100 })
+	n.startAuthorities(0)
+	authority, peers := n.genesis.Authorities[0], n.startPeers(8)
+	requests := make([]wire.CheckInRequest, len(peers))
+	for i, p := range peers {
+		requireSuccess(b, p.WaitAdmitted(b.Context()))
+		challenge, err := wire.CheckIn.Call(b.Context(), p.config.Client, authority.Address, &requests[i])
+		requireSuccess(b, err)
+		requests[i] = wire.CheckInRequest{
+			Key: record.GetPublicKey(p.config.IdentityKey), Cookie: challenge.Cookie, Seat: &wire.SeatOffer{Key: p.config.SeatKey.PublicKey()},
+		}
+		copy(requests[i].Signature[:], ed25519.Sign(p.config.IdentityKey, requests[i].ComputeDigest(n.genesis.NetworkID(), authority.Key)))
+	}
+	for i := 0; b.Loop(); i = (i + 1) % len(peers) {
+		response, err := wire.CheckIn.Call(b.Context(), peers[i].config.Client, authority.Address, &requests[i])
+		if err != nil || response.Outcome != wire.OutcomeGranted {
+			b.Fatalf("response=%+v, error=%v", response, err)
+		}
 	}
 }

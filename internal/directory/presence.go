@@ -40,10 +40,9 @@ type presence struct {
 // presenceTable decides the authority's presence votes. A peer is present while it checks in and
 // answers probes. Probes come from a socket that the peer never contacted, so a NAT drops them.
 type presenceTable struct {
-	genesis     *epoch.Genesis
-	probeClient *wire.Client
-	probeQueue  chan *presence
-	// absenceTimeout tolerates one lost check-in.
+	genesis        *epoch.Genesis
+	probeClient    *wire.Client
+	probeQueue     chan *presence
 	absenceTimeout time.Duration
 
 	mutex        sync.Mutex
@@ -53,15 +52,13 @@ type presenceTable struct {
 }
 
 func newPresenceTable(genesis *epoch.Genesis, probeClient *wire.Client) *presenceTable {
-	absenceTimeout := 2*genesis.Parameters.GetCheckInInterval() + probeTimeout
 	return &presenceTable{
 		genesis:        genesis,
 		probeClient:    probeClient,
 		probeQueue:     make(chan *presence, maxQueuedProbeCount),
-		absenceTimeout: absenceTimeout,
+		absenceTimeout: genesis.Parameters.GetAbsenceTimeout(),
 		peers:          make(map[record.PublicKey]*presence),
 		outdatedKeys:   make(map[record.PublicKey]bool),
-		nextSweepAt:    time.Now().Add(absenceTimeout), // votes from before a restart stand until then
 	}
 }
 
@@ -146,7 +143,10 @@ func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
 func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (votes []ledger.PresenceVote) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now.After(t.nextSweepAt) {
+	if overdue := now.Sub(t.nextSweepAt); overdue > t.absenceTimeout/4 {
+		// The authority itself was stopped or paused. Its votes stand until peers could check in.
+		t.nextSweepAt = now.Add(t.absenceTimeout)
+	} else if overdue > 0 {
 		t.removeAbsentPeers(l, index, now)
 	}
 	for key := range t.outdatedKeys {

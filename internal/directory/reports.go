@@ -15,7 +15,7 @@ import (
 const (
 	maxQueuedReportCount = 1024
 	// A source whose report fails verification is ignored until its reportWindow ends, which bounds
-	// the pairings spent on forgeries.
+	// the pairings spent on forgeries. After maxIgnoredSourceCount of them, so is every source without a seat.
 	reportWindow          = time.Second
 	maxIgnoredSourceCount = 256
 )
@@ -43,7 +43,7 @@ func (a *Authority) handleReport(_ context.Context, from netip.AddrPort, report 
 		q.windowStartedAt = time.Now()
 		clear(q.isIgnored)
 	}
-	if q.isIgnored[from] || len(q.isIgnored) >= maxIgnoredSourceCount {
+	if q.isIgnored[from] || len(q.isIgnored) >= maxIgnoredSourceCount && !a.publisher.hasSeat(from) {
 		return nil, wire.ErrOverloaded
 	}
 	a.engine.ViewLedger(func(l *ledger.Ledger) { err = q.addReport(l, report) })

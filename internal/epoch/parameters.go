@@ -141,6 +141,12 @@ func (p *Parameters) GetCheckInInterval() time.Duration {
 	return time.Duration(min(max(p.EpochDuration/5, 2*second), minute)) * time.Millisecond
 }
 
+// GetAbsenceTimeout returns the time without a check-in after which a peer counts as offline. It
+// tolerates one lost check-in.
+func (p *Parameters) GetAbsenceTimeout() time.Duration {
+	return 2*p.GetCheckInInterval() + 3*time.Second
+}
+
 // IsDialable reports whether nodes may send to address. Unless AllowPrivateAddresses is set, it
 // excludes the loopback, private and carrier-grade NAT ranges.
 func (p *Parameters) IsDialable(address netip.AddrPort) bool {

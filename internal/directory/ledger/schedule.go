@@ -21,9 +21,10 @@ const (
 	// minGenerationDuration lets one handover finish before the next begins.
 	minGenerationDuration = 8_000
 	maxHeaderCount        = 128
-	// A roster that shrank by more than maxRosterShrinkFactor within an epoch more likely shows
-	// authorities that are partitioned from the network than peers that left.
-	maxRosterShrinkFactor = 4
+	// A roster below minRosterPercentage of the previous one more likely shows authorities that are
+	// partitioned from the network than peers that left. At this bound, 20% liars that all remain
+	// reachable are half of the roster, which is no quorum.
+	minRosterPercentage = 40
 )
 
 // Headers returns the signed headers that a handover can still refer to, in ascending order.
@@ -50,6 +51,7 @@ func (l *Ledger) listRecentHeaders() []epoch.SignedHeader {
 // advanceSchedule takes at most one step towards the next header.
 func (l *Ledger) advanceSchedule() {
 	s := &l.state
+	l.postponeReshuffle()
 	switch {
 	case s.Draft != nil:
 		if len(s.Draft.Signatures) >= s.Authorities.QuorumSize() {
@@ -74,7 +76,7 @@ func (l *Ledger) startGeneration() {
 			l.freezeRoster(1, epoch.Layout{CohortCount: parameters.CohortCount})
 		}
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
-	case l.isReshuffleDue(latest):
+	case l.state.Time >= l.state.ReshuffleAt && l.hasSeedKeys():
 		l.freezeRoster(latest.Epoch+1, epoch.Layout{CohortCount: l.planCohortCount(latest), Splits: l.planSplits(&latest.Layout, true)})
 	default:
 		next := *latest
@@ -85,10 +87,17 @@ func (l *Ledger) startGeneration() {
 	}
 }
 
-func (l *Ledger) isReshuffleDue(latest *epoch.Header) bool {
-	isExpiring := l.state.Time+l.genesis.Parameters.EpochDuration >= latest.ExpiresAt
-	return l.state.Time >= l.state.ReshuffleAt && l.hasSeedKeys() && l.reachableCount > 0 &&
-		(isExpiring || l.reachableCount*maxRosterShrinkFactor >= latest.RosterSize)
+// postponeReshuffle requires that the roster has been large enough for a whole absence timeout.
+// Otherwise the peers that check in first after an outage would fill the cohorts.
+func (l *Ledger) postponeReshuffle() {
+	s, parameters, latest := &l.state, &l.genesis.Parameters, l.GetLatestHeader()
+	if latest == nil {
+		return
+	}
+	isExpiring := s.Time+parameters.EpochDuration >= latest.ExpiresAt
+	if l.reachableCount == 0 || !isExpiring && 100*l.reachableCount < minRosterPercentage*latest.RosterSize {
+		s.ReshuffleAt = max(s.ReshuffleAt, s.Time+parameters.GetAbsenceTimeout().Milliseconds())
+	}
 }
 
 func (l *Ledger) draftEpoch(seed [32]byte) {

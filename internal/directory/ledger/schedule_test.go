@@ -98,6 +98,20 @@ func TestCollapsedRosterDelaysReshuffleUntilHeaderIsExpiring(t *testing.T) {
 	expectEqual(t, "seat count", len(c.getCohort(collapsed, 0).Members), 3)
 }
 
+func TestFirstPeersAfterAnOutageDoNotFillTheCohorts(t *testing.T) {
+	for _, outageDuration := range []int64{120_000, 2 * epoch.DefaultParameters().TicketLifetime} {
+		c := newChain(t, nil)
+		c.commitUnanimously(newJoinBatch(0, 40))
+		c.commitUntilHeader()
+		c.commitUnanimously(newDepartureBatch(0, 40))
+		c.advanceTime(outageDuration)
+		c.commitUnanimously(newJoinBatch(0, 20))
+		c.advanceTime(c.genesis.Parameters.GetCheckInInterval().Milliseconds())
+		c.commitUnanimously(newJoinBatch(20, 20))
+		expectEqual(t, "RosterSize", c.commitUntilHeader().RosterSize, 40)
+	}
+}
+
 // The statistic has 49 degrees of freedom and exceeds 100 with probability 2e-5 per seat tested.
 func TestSeatsAreUniformAndDistinct(t *testing.T) {
 	const rosterSize, cohortSize, trialCount, maxChiSquare = 50, 20, 5000, 100

@@ -1,0 +1,76 @@
+package directory
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/certificate"
+	"example.com/cohortnet/internal/directory/ledger"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/wire"
+)
+
+func TestCookieIsBoundToSourceAndExpires(t *testing.T) {
+	key, source, now := generateCookieKey(), netip.MustParseAddrPort("127.0.0.1:1"), time.Now()
+	cookie := key.issueCookie(source, now)
+	actual := [...]bool{
+		key.isValidCookie(cookie, source, now.Add(cookiePeriod)),
+		key.isValidCookie(cookie, source, now.Add(2*cookiePeriod)),
+		key.isValidCookie(cookie, netip.MustParseAddrPort("127.0.0.2:1"), now),
+	}
+	if expected := [...]bool{true, false, false}; actual != expected {
+		t.Errorf("validity after one period, after two, and from another source=%v, expected %v", actual, expected)
+	}
+}
+
+func TestClaimQueueLimitsEachSubnet(t *testing.T) {
+	q, now := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1}), time.Now()
+	addClaim := func(key, subnet byte) error {
+		return q.addClaim(queuedClaim{claim: &ledger.Claim{Key: record.PublicKey{key}, Address: netip.AddrFrom4([4]byte{127, 0, subnet, key})}}, now)
+	}
+	for i := range byte(2 * claimsPerKey) {
+		if err := addClaim(i/2, 0); err != nil { // a repetition does not count
+			t.Fatal(err)
+		}
+	}
+	if err := addClaim(100, 0); !errors.Is(err, wire.ErrOverloaded) {
+		t.Errorf("error=%v, expected ErrOverloaded", err)
+	}
+	otherSubnetError := addClaim(101, 1)
+	now = now.Add(2 * claimWindow)
+	if err := errors.Join(otherSubnetError, addClaim(100, 0)); err != nil || len(q.verified) != claimsPerKey+2 {
+		t.Errorf("error=%v, claimCount=%d, expected %d", err, len(q.verified), claimsPerKey+2)
+	}
+}
+
+func TestInvalidProofOfPossessionAffectsOnlyItsOwnClaim(t *testing.T) {
+	var batch []queuedClaim
+	for range 3 {
+		key := certificate.GenerateKey()
+		batch = append(batch, queuedClaim{claim: &ledger.Claim{SeatKey: new(key.PublicKey())}, possessionProof: new(key.ProvePossession())})
+	}
+	// Swapped proofs have the correct sum.
+	batch[0].possessionProof, batch[2].possessionProof = batch[2].possessionProof, batch[0].possessionProof
+	q := newClaimQueue(&epoch.Parameters{})
+	q.verifyBatch(batch)
+	if len(q.verified) != 1 || q.verified[0] != batch[1].claim {
+		t.Errorf("verified=%v, expected only %p", q.verified, batch[1].claim)
+	}
+}
+
+func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
+	genesis := &epoch.Genesis{Parameters: LocalParameters()}
+	table, l, now := newPresenceTable(genesis, nil), ledger.New(genesis), time.Now()
+	table.takeVotes(l, 0, now)
+	table.recordCheckIn(record.PublicKey{1}, netip.MustParseAddrPort("127.0.0.1:1"), netip.AddrPort{}, now)
+	resumedAt := now.Add(time.Hour)
+	table.takeVotes(l, 0, resumedAt)
+	countAfterPause := len(table.peers)
+	table.takeVotes(l, 0, resumedAt.Add(table.absenceTimeout+time.Second))
+	if countAfterPause != 1 || len(table.peers) != 0 {
+		t.Errorf("peerCount=%d after the pause and %d after the timeout, expected 1 and 0", countAfterPause, len(table.peers))
+	}
+}
