@@ -23,7 +23,7 @@ func (e *environment) writeLiarCounts(worker WorkerID) error {
 // sumLiarCounts writes the totals of all workers to liars.json.
 func sumLiarCounts(config *Config) error {
 	totals := map[string]uint64{}
-	for _, worker := range config.listWorkers(RolePeer) {
+	for _, worker := range append(config.listWorkers(RolePeer), config.listWorkers(RoleAuthority)...) {
 		var counts map[string]uint64
 		data, err := os.ReadFile(config.getLiarCountsPath(worker))
 		if err == nil {

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -48,7 +49,8 @@ func RunWorker(ctx context.Context, encodedArgument string, logOutput io.Writer)
 func runAuthority(ctx context.Context, e *environment, worker WorkerID) error {
 	directory := filepath.Join(e.DataDirectory, worker.String())
 	defer e.startSampling(ctx, directory, nil)()
-	return e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, e.network.applyConditions)
+	err := e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, e.network.applyConditions)
+	return errors.Join(err, e.writeLiarCounts(worker))
 }
 
 // startTask runs task on a new goroutine. The result cancels the task's context and waits for it.

@@ -1,16 +1,15 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 )
 
@@ -33,12 +32,8 @@ func Load(path string, overrides ...string) (*Scenario, error) {
 // Parse decodes data, applies overrides of the form "streams.0.name=value", fills in the defaults
 // and validates the result. Its errors wrap ErrInvalid.
 func Parse(data []byte, overrides ...string) (*Scenario, error) {
-	data, err := applyOverrides(bytes.TrimPrefix(data, []byte("\ufeff")), overrides)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
 	scenario := New()
-	if err := decodeStrictly(data, scenario); err != nil {
+	if err := scenario.decodeJSON(data, overrides); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := scenario.Finalize(); err != nil {
@@ -56,17 +51,17 @@ func (s *Scenario) Finalize() error {
 	return nil
 }
 
-func decodeStrictly(data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	decoder.UseNumber()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("decode UTF-8 JSON: %w", err)
+func (s *Scenario) decodeJSON(data []byte, overrides []string) (err error) {
+	var document json.RawMessage
+	if err := codec.DecodeJSON("scenario", data, &document); err != nil {
+		return err
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return fmt.Errorf("unexpected data after the JSON value, at offset=%d", decoder.InputOffset())
+	for _, override := range overrides {
+		if document, err = applyOverride(document, override); err != nil {
+			return err
+		}
 	}
-	return nil
+	return codec.DecodeJSON("scenario", document, s)
 }
 
 // New returns a scenario with default values. Set its other fields, then call Finalize.

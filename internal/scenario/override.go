@@ -7,53 +7,51 @@ import (
 	"strings"
 )
 
-// applyOverrides edits a JSON document. A value that is not valid JSON is taken as a string.
-func applyOverrides(data []byte, overrides []string) ([]byte, error) {
-	var document any
-	if err := decodeStrictly(data, &document); err != nil {
-		return nil, err
+// applyOverride edits a JSON document. A value that is not valid JSON is taken as a string.
+func applyOverride(document json.RawMessage, override string) (json.RawMessage, error) {
+	path, text, found := strings.Cut(override, "=")
+	if !found {
+		return nil, fmt.Errorf("override=%q, expected PATH=VALUE", override)
 	}
-	for _, override := range overrides {
-		path, text, found := strings.Cut(override, "=")
-		if !found {
-			return nil, fmt.Errorf("override=%q, expected PATH=VALUE", override)
-		}
-		var value any
-		if decodeStrictly([]byte(text), &value) != nil {
-			value = text
-		}
-		var err error
-		if document, err = setValue(document, strings.Split(path, "."), value); err != nil {
-			return nil, fmt.Errorf("override=%q: %w", override, err)
-		}
+	var value any = text
+	if json.Valid([]byte(text)) {
+		value = json.RawMessage(text)
 	}
-	return json.Marshal(document)
+	document, err := setValue(document, strings.Split(path, "."), value)
+	if err != nil {
+		return nil, fmt.Errorf("override=%q: %w", override, err)
+	}
+	return document, nil
 }
 
 // setValue returns node with value stored at path. It creates missing objects.
-func setValue(node any, path []string, value any) (_ any, err error) {
+func setValue(node json.RawMessage, path []string, value any) (_ json.RawMessage, err error) {
 	if len(path) == 0 {
-		return value, nil
+		return json.Marshal(value)
 	}
 	key := path[0]
-	switch container := node.(type) {
-	case nil:
-		return setValue(map[string]any{}, path, value)
-	case map[string]any:
-		for existing := range container {
-			if strings.EqualFold(existing, key) { // encoding/json also ignores the case of field names.
-				key = existing
-			}
+	var elements []json.RawMessage
+	if json.Unmarshal(node, &elements) == nil {
+		index, err := strconv.Atoi(key)
+		if err != nil || index < 0 || index >= len(elements) {
+			return nil, fmt.Errorf("index=%q is not in a list of length %d", key, len(elements))
 		}
-		container[key], err = setValue(container[key], path[1:], value)
-	case []any:
-		index, parseErr := strconv.Atoi(key)
-		if parseErr != nil || index < 0 || index >= len(container) {
-			return nil, fmt.Errorf("index=%q, expected 0 to %d", key, len(container)-1)
+		if elements[index], err = setValue(elements[index], path[1:], value); err != nil {
+			return nil, err
 		}
-		container[index], err = setValue(container[index], path[1:], value)
-	default:
-		err = fmt.Errorf("value %v has no field %q", node, key)
+		return json.Marshal(elements)
 	}
-	return node, err
+	fields := map[string]json.RawMessage{}
+	if node != nil && json.Unmarshal(node, &fields) != nil {
+		return nil, fmt.Errorf("value %s has no field %q", node, key)
+	}
+	for existing := range fields {
+		if strings.EqualFold(existing, key) { // encoding/json also ignores the case of field names.
+			key = existing
+		}
+	}
+	if fields[key], err = setValue(fields[key], path[1:], value); err != nil {
+		return nil, err
+	}
+	return json.Marshal(fields)
 }
