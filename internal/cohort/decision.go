@@ -8,9 +8,9 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// forwardingStride makes each coordinator forward to every fourth recipient, so that each recipient
-// hears from three coordinators besides the proposer.
-const forwardingStride = 4
+// proposerForwarderCount is the number of coordinators that forward a decision to each proposer.
+// Every other member has one forwarder.
+const proposerForwarderCount = 3
 
 // handleDecision accepts the certificate of a proposal whose state the seat has recomputed. The
 // proposer's signature limits the expensive check to one per proposal.
@@ -45,7 +45,7 @@ func (s *Seat) isFence(decision *wire.Decision) bool {
 // acceptDecision stores and forwards a verified decision on proposed.
 func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) {
 	seats := selectSeats(s.config.Cohort, func(seat int) bool {
-		return seat != s.config.SeatIndex && seat != decision.Proposer && s.forwardsTo(seat, decision.Proposer)
+		return seat != s.config.SeatIndex && seat != decision.Proposer && s.forwardsTo(seat, decision)
 	})
 	s.send(s.config.Cohort, seats, &wire.SeatRequest{Cohort: s.id, Decision: decision})
 
@@ -60,14 +60,19 @@ func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) 
 	default:
 		s.observeCertifiedCheckpoint(&decision.Certificate.Checkpoint)
 		s.view = s.view.addCertified(certified)
-		s.sendReports(certified, decision.Proposer)
+		s.hasFailedTurn = false
+		s.sendReports(certified, decision)
 	}
 }
 
-// forwardsTo reports whether this seat passes a decision of proposer, or its reports, to seat.
+// forwardsTo reports whether this seat passes decision, or its reports, to seat.
 // Forwarding keeps a lying proposer from satisfying the backups while it starves everyone else.
-func (s *Seat) forwardsTo(seat, proposer int) bool {
-	own := s.config.SeatIndex
-	isAssigned := seat%forwardingStride == own%forwardingStride || s.seatCount() <= epoch.CoordinatorCount
-	return own == proposer || own < epoch.CoordinatorCount && isAssigned
+func (s *Seat) forwardsTo(seat int, decision *wire.Decision) bool {
+	own, stride := s.config.SeatIndex, epoch.CoordinatorCount
+	if seat < epoch.ProposerCount {
+		stride /= proposerForwarderCount
+	}
+	rotation := int(decision.Certificate.Checkpoint.Timestamp % epoch.CoordinatorCount)
+	isAssigned := (seat+rotation)%stride == own%stride || s.seatCount() <= epoch.CoordinatorCount
+	return own == decision.Proposer || own < epoch.CoordinatorCount && isAssigned
 }

@@ -85,7 +85,7 @@ func (s *Seat) tickImport() {
 func (s *Seat) getPollInterval(src *source) int64 {
 	switch {
 	case !s.isAwaitingSeals():
-		return slowPollInterval
+		return slowPollInterval * min(max(src.unansweredCount, 1), 3)
 	case len(src.bases) == 0:
 		// A full download can take seconds, so it is hedged only as fast as the lead time requires.
 		return min(max((s.config.Header.ActivatesAt-s.now)/4, slowPollInterval/2), prefetchInterval)

@@ -167,7 +167,7 @@ func findRootCohort(header *epoch.Header, topic record.TopicID) epoch.CohortID {
 
 // sendReports proves the seat's shards of split topics to their root cohorts, in this generation
 // and, shortly before a handover, in the next.
-func (s *Seat) sendReports(certified *certifiedState, proposer int) {
+func (s *Seat) sendReports(certified *certifiedState, decision *wire.Decision) {
 	if !s.isProposer(s.config.SeatIndex) {
 		return
 	}
@@ -179,16 +179,16 @@ func (s *Seat) sendReports(certified *certifiedState, proposer int) {
 		for _, topic := range header.Layout.ListSplitTopics() {
 			for _, leaf := range s.layout().ListLeaves(topic) {
 				if s.isOwnLeaf(leaf) {
-					s.sendReport(findRootCohort(header, topic), certified.prove(leaf), proposer)
+					s.sendReport(findRootCohort(header, topic), certified.prove(leaf), decision)
 				}
 			}
 		}
 	}
 }
 
-func (s *Seat) sendReport(rootID epoch.CohortID, report *snapshot.IndexProof, proposer int) {
+func (s *Seat) sendReport(rootID epoch.CohortID, report *snapshot.IndexProof, decision *wire.Decision) {
 	if root := s.config.Directory.FindCohort(rootID); root != nil {
-		seats := selectSeats(root, func(seat int) bool { return seat < epoch.ProposerCount && s.forwardsTo(seat, proposer) })
+		seats := selectSeats(root, func(seat int) bool { return seat < epoch.ProposerCount && s.forwardsTo(seat, decision) })
 		s.send(root, seats, &wire.SeatRequest{Cohort: rootID, Report: report})
 	}
 }

@@ -13,8 +13,9 @@ const (
 	// timestampLag backdates a proposal so that members with slightly slower clocks sign at once.
 	timestampLag = 50
 	// turnDuration is how long a proposer collects votes for one timestamp.
-	turnDuration = 2_500
-	// retryInterval spaces resends to members that were not ready, and amended proposals.
+	turnDuration = 4_000
+	// retryInterval is the shortest time between resends to members that were not ready, and between
+	// amended proposals. It grows with the age of the turn.
 	retryInterval = 200
 	// maxAttemptCount bounds the proposals of one turn.
 	maxAttemptCount = 5
@@ -177,7 +178,7 @@ func (s *Seat) tickTurn() {
 	case t == nil:
 	case s.isDue(t.timestamp+turnDuration) || s.now < t.timestamp:
 		s.abandonTurn()
-	case !s.fireTimer(&t.retriedAt, retryInterval):
+	case s.now > t.timestamp+maxProposalAge || !s.fireTimer(&t.retriedAt, max(retryInterval, (t.retriedAt-t.timestamp)/2)):
 	case t.isAmended && t.attemptCount < maxAttemptCount:
 		s.startAttempt()
 	default:
@@ -193,7 +194,7 @@ func (s *Seat) abandonTurn() {
 		s.decide(a, computeFenceSize(s.seatCount()))
 	}
 	s.view = s.view.setAckCount(a.collector.Count())
-	s.turn = nil
+	s.turn, s.hasFailedTurn = nil, s.durable.CertifiedAt < s.turn.timestamp
 	// Responses are not authenticated, so a suspect may be an honest member that a quorum needs.
 	clear(s.suspects)
 }

@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// regularRankCount is the number of proposers that take their turn in any round that lacks an
-	// adequate certificate. The others do so only if nobody proposes at all, so that an overloaded
-	// cohort does not multiply its own load.
-	regularRankCount = 5
+	// A round has this many turns for coordinators, followed by this many for reserves.
+	coordinatorTurnCount = 4
+	reserveTurnCount     = 2
 	// propagationDelay is how long a backup allows for a registration to reach the other coordinators.
 	propagationDelay = 400
 )
@@ -30,13 +29,12 @@ type round struct {
 	isTurnTaken bool
 	// manifestQualities rates the manifests that this seat could build when the round started.
 	manifestQualities []snapshot.Quality
-	// proposalSeenAt is the arrival of the latest proposal, in this round or an earlier one.
-	proposalSeenAt int64
+	hasProposal       bool
 }
 
 // observeProposal postpones the seat's turn, once per earlier proposer, to let that proposal finish.
-func (r *round) observeProposal(now int64, proposer int) {
-	r.proposalSeenAt = now
+func (r *round) observeProposal(proposer int) {
+	r.hasProposal = true
 	if index := slices.Index(r.earlierSeats, proposer); index >= 0 {
 		r.earlierSeats = slices.Delete(r.earlierSeats, index, index+1)
 		r.delay += r.interval / 4
@@ -45,18 +43,16 @@ func (r *round) observeProposal(now int64, proposer int) {
 
 // orderProposers returns the proposers of a round by rank. The first rotates among the
 // coordinators, which spreads the fan-out cost evenly. The backups are shuffled, so no run of liars
-// persists. The last regular rank rotates among the reserves.
+// persists. The last ranks rotate among the reserves.
 func orderProposers(id epoch.CohortID, roundIndex int64, seatCount int) []int {
 	coordinatorCount := min(seatCount, epoch.CoordinatorCount)
 	order := rand.New(rand.NewPCG(id.Generation<<16|uint64(id.Index), uint64(roundIndex))).Perm(coordinatorCount)
 	primary := slices.Index(order, int((id.Generation+uint64(roundIndex))%uint64(coordinatorCount)))
 	order[0], order[primary] = order[primary], order[0]
-	for seat := coordinatorCount; seat < min(seatCount, epoch.ProposerCount); seat++ {
-		order = append(order, seat)
-	}
-	if reserveCount := len(order) - coordinatorCount; reserveCount > 0 {
-		reserve := coordinatorCount + int(roundIndex%int64(reserveCount))
-		order[regularRankCount-1], order[reserve] = order[reserve], order[regularRankCount-1]
+	order = order[:min(coordinatorCount, coordinatorTurnCount)]
+	reserveCount := min(seatCount, epoch.ProposerCount) - coordinatorCount
+	for turnIndex := range int64(min(reserveCount, reserveTurnCount)) {
+		order = append(order, coordinatorCount+int((roundIndex*reserveTurnCount+turnIndex)%int64(reserveCount)))
 	}
 	return order
 }
@@ -90,7 +86,9 @@ func (s *Seat) tickRound() {
 		return
 	}
 	r.isTurnTaken = true
-	isEligible := r.rank < regularRankCount || r.proposalSeenAt < r.startsAt-interval
+	// A seat whose own turn failed blames the network rather than the other proposers. It yields to
+	// them, so that an overloaded cohort does not multiply its own load.
+	isEligible := !s.hasFailedTurn || r.rank == 0 || !r.hasProposal && (r.rank == 1 || r.rank == coordinatorTurnCount)
 	if isEligible && s.turn == nil && !slices.ContainsFunc(s.view.certified, s.isAdequate) {
 		s.startTurn()
 	}
@@ -99,16 +97,17 @@ func (s *Seat) tickRound() {
 func (s *Seat) startRound(roundIndex, startsAt int64) {
 	order := orderProposers(s.id, roundIndex, s.seatCount())
 	rank, interval := slices.Index(order, s.config.SeatIndex), s.config.Parameters.RoundInterval
-	// With the default interval, the first backups start 200 ms apart and the rest 40 ms apart.
-	wideGapCount := min(rank, regularRankCount-2)
+	if rank < 0 {
+		s.round = round{startsAt: startsAt, isTurnTaken: true}
+		return
+	}
 	s.round = round{
 		startsAt:          startsAt,
 		interval:          interval,
 		earlierSeats:      order[:rank],
 		rank:              rank,
-		delay:             interval * int64(4*wideGapCount+rank) * 2 / 75,
+		delay:             int64(rank) * interval * 2 / 15, // 200 ms apart by default
 		manifestQualities: s.rateManifests(),
-		proposalSeenAt:    s.round.proposalSeenAt,
 	}
 }
 

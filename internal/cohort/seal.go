@@ -10,7 +10,7 @@ import (
 )
 
 // retirementPollInterval spaces a sealed seat's checks on its successors.
-const retirementPollInterval = 3_000
+const retirementPollInterval = 8_000
 
 // successor is the sending side of a handover.
 type successor struct {

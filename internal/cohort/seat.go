@@ -99,12 +99,14 @@ type Seat struct {
 	reports   reportPool
 	round     round
 	turn      *turn
-	suspects  certificate.Bitmap // seats whose votes were invalid
-	recovery  recovery
-	catchUp   *catchUp
-	importer  importer
-	successor successor
-	prunedAt  int64
+	// hasFailedTurn is set from a turn without a quorum until the next certificate.
+	hasFailedTurn bool
+	suspects      certificate.Bitmap // seats whose votes were invalid
+	recovery      recovery
+	catchUp       *catchUp
+	importer      importer
+	successor     successor
+	prunedAt      int64
 }
 
 // NewSeat returns the seat that config describes.

@@ -133,7 +133,7 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 		return nil, fmt.Errorf("%w: seat=%d has %d recent proposals", wire.ErrOverloaded, key.proposer, ballotCount)
 	}
 	s.ballots[key] = &ballot{receivedAt: s.now}
-	s.round.observeProposal(s.now, key.proposer)
+	s.round.observeProposal(key.proposer)
 	if checkpoint.Sealed && !s.durable.Sealed {
 		s.requestSuccessorHeader()
 	}
