@@ -76,7 +76,7 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		`system="chord"`:  "--systems=chord",
 		`transport="udp"`: "--kad-transport=udp",
 		"emulated links":  "--kad-transport=tcp",
-		"concurrency=0":   "--kad-concurrency=0",
+		"concurrency=-1":  "--kad-concurrency=-1",
 		"only sample":     "--set=streams.0.operation=list",
 	} {
 		if _, err := runCommand(t, "../../scenarios/compare-wan.json", "--output", t.TempDir(), argument); err == nil || !strings.Contains(err.Error(), expected) {

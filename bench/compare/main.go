@@ -9,7 +9,6 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/libp2p/go-libp2p-kad-dht/amino"
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/bench/compare/kademlia"
@@ -43,8 +42,8 @@ func newRootCommand() *cobra.Command {
 	flags.StringArrayVar(&c.overrides, "set", nil, "override a scenario value, as in timing.duration=30s (repeatable)")
 	flags.StringSliceVar(&c.systems, "systems", []string{systemCohortnet, systemKademlia}, "systems to run, in order")
 	flags.StringVar(&c.benchPath, "cohortnet-bench", "", "path of the cohortnet-bench executable (default: build it from this checkout)")
-	flags.StringVar(&c.kademlia.Transport, "kad-transport", "", "quic or tcp (default: tcp unless the scenario emulates links)")
-	flags.IntVar(&c.kademlia.Concurrency, "kad-concurrency", amino.DefaultConcurrency, "requests that a Kademlia lookup keeps in flight")
+	flags.StringVar(&c.kademlia.Transport, "kad-transport", "", "quic or tcp (default: quic with emulated links, else tcp)")
+	flags.IntVar(&c.kademlia.Concurrency, "kad-concurrency", 0, "requests in flight per lookup (default: 10 with emulated links, else 1)")
 	command.AddCommand(&cobra.Command{
 		Use: kademlia.WorkerCommand + " CONFIG", Args: cobra.ExactArgs(1), Hidden: true,
 		RunE: func(command *cobra.Command, arguments []string) error {

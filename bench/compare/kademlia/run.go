@@ -8,6 +8,7 @@
 package kademlia
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/libp2p/go-libp2p-kad-dht/amino"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/bench/compare/jsonfile"
@@ -38,9 +40,9 @@ const (
 // startupDelay lets the workers start before the first peer is due.
 const startupDelay = time.Second
 
-// Options are the settings that an operator of the DHT would tune.
+// Options are the settings that an operator of the DHT would tune. Zero values select the defaults of ResolveOptions.
 type Options struct {
-	// Transport is TransportQUIC or TransportTCP. Empty selects TCP unless the scenario emulates links.
+	// Transport is TransportQUIC or TransportTCP.
 	Transport string `json:"transport"`
 	// Concurrency is Kademlia's alpha, the number of requests that a lookup keeps in flight.
 	Concurrency int `json:"concurrency"`
@@ -59,11 +61,12 @@ type workerConfig struct {
 
 // ResolveOptions fills in the defaults of options, and fails if Kademlia cannot run s with them.
 func ResolveOptions(s *scenario.Scenario, options Options) (Options, error) {
-	if options.Transport == "" {
-		if options.Transport = TransportTCP; emulatesLinks(s) {
-			options.Transport = TransportQUIC
-		}
+	// The defaults gave the lowest CPU time and the lowest latency, respectively. See journal/kademlia-comparison.md.
+	defaults := Options{Transport: TransportTCP, Concurrency: 1}
+	if emulatesLinks(s) {
+		defaults = Options{Transport: TransportQUIC, Concurrency: amino.DefaultConcurrency}
 	}
+	options = Options{cmp.Or(options.Transport, defaults.Transport), cmp.Or(options.Concurrency, defaults.Concurrency)}
 	isUnsupported := func(stream scenario.Stream) bool { return stream.Operation != scenario.OperationSample }
 	switch {
 	case options.Transport != TransportQUIC && options.Transport != TransportTCP:
