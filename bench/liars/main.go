@@ -1,5 +1,5 @@
 // Command liars tabulates runs of scenarios/liars.json in Markdown, and plots them against the
-// attacker's share of the population.
+// attacker's share of the population. Each directory is named BEHAVIOR-PERCENTAGE, such as mix-20.
 //
 //	go run ./bench/liars [-plot FILE.svg] OUTPUT_DIRECTORY...
 package main
@@ -10,10 +10,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"example.com/cohortnet/internal/checker"
 	"example.com/cohortnet/internal/plot"
@@ -35,22 +37,25 @@ func summarizeRuns(directories []string, plotPath string) error {
 	if len(directories) == 0 {
 		return errors.New("expected the output directory of at least one cohortnet-bench run")
 	}
-	reports := make([]checker.Report, len(directories))
+	reportsByBehavior := map[string][]*checker.Report{}
 	fmt.Println(tableHeader)
-	for i, directory := range directories {
+	for _, directory := range directories {
+		report := new(checker.Report)
 		data, err := os.ReadFile(filepath.Join(directory, "report.json"))
 		if err == nil {
-			err = json.Unmarshal(data, &reports[i])
+			err = json.Unmarshal(data, report)
 		}
 		if err != nil {
 			return fmt.Errorf("read report: directory=%q: %w", directory, err)
 		}
-		fmt.Println(formatRow(filepath.Base(directory), &reports[i]))
+		fmt.Println(formatRow(filepath.Base(directory), report))
+		behavior, _, _ := strings.Cut(filepath.Base(directory), "-")
+		reportsByBehavior[behavior] = append(reportsByBehavior[behavior], report)
 	}
 	if plotPath == "" {
 		return nil
 	}
-	return os.WriteFile(plotPath, plot.RenderSVG(buildCharts(reports)...), 0o644)
+	return os.WriteFile(plotPath, plot.RenderSVG(buildCharts(reportsByBehavior)...), 0o644)
 }
 
 func formatRow(name string, r *checker.Report) string {
@@ -63,31 +68,28 @@ func formatRow(name string, r *checker.Report) string {
 		fairness.Captures.Observed, fairness.Captures.Expected, fairness.CaptureZScore, r.ViolationCount)
 }
 
-// buildCharts omits runs without a complete sample, whose population share is unknown.
-func buildCharts(reports []checker.Report) []plot.Chart {
-	reports = slices.DeleteFunc(reports, func(r checker.Report) bool { return r.Fairness.SampleCount == 0 })
-	slices.SortFunc(reports, func(a, b checker.Report) int {
-		return cmp.Compare(a.AttackerShare.Population, b.AttackerShare.Population)
-	})
-	buildSeries := func(name string, getFraction func(*checker.Report) float64) plot.Series {
-		series := plot.Series{Name: name}
-		for i := range reports {
-			series.Points = append(series.Points, plot.Point{X: 100 * reports[i].AttackerShare.Population, Y: 100 * getFraction(&reports[i])})
+// buildCharts draws one line per behavior. It omits runs without a complete sample, whose
+// population share is unknown.
+func buildCharts(reportsByBehavior map[string][]*checker.Report) []plot.Chart {
+	buildChart := func(title string, getFraction func(*checker.Report) float64) plot.Chart {
+		chart := plot.Chart{Title: title, XLabel: "attacker's share of the peers and providers (%)"}
+		for _, behavior := range slices.Sorted(maps.Keys(reportsByBehavior)) {
+			series := plot.Series{Name: behavior}
+			for _, r := range reportsByBehavior[behavior] {
+				if r.Fairness.SampleCount > 0 {
+					series.Points = append(series.Points, plot.Point{X: 100 * r.AttackerShare.Population, Y: 100 * getFraction(r)})
+				}
+			}
+			slices.SortFunc(series.Points, func(a, b plot.Point) int { return cmp.Compare(a.X, b.X) })
+			chart.Series = append(chart.Series, series)
 		}
-		return series
+		return chart
 	}
-	const xLabel = "attacker's share of the peers and providers (%)"
 	return []plot.Chart{
-		{Title: "Complete lookups (%)", XLabel: xLabel, Series: []plot.Series{
-			buildSeries("measured", func(r *checker.Report) float64 { return r.CompleteFraction }),
-		}},
-		{Title: "Attacker's share of complete samples (%)", XLabel: xLabel, Series: []plot.Series{
-			buildSeries("measured", func(r *checker.Report) float64 { return r.AttackerShare.Sample }),
-			buildSeries("if servers chose (model)", func(r *checker.Report) float64 { return 1 - math.Pow(1-r.AttackerShare.Population, 2) }),
-		}},
-		{Title: "Distance between the sampled and the true attacker share (percentage points)", XLabel: xLabel, Series: []plot.Series{
-			buildSeries("measured", func(r *checker.Report) float64 { return math.Abs(r.AttackerShare.Sample - r.AttackerShare.Population) }),
-			buildSeries("tolerance", func(*checker.Report) float64 { return 0.002 }),
-		}},
+		buildChart("Complete lookups (%)", func(r *checker.Report) float64 { return r.CompleteFraction }),
+		buildChart("Attacker's share of complete samples (%)", func(r *checker.Report) float64 { return r.AttackerShare.Sample }),
+		buildChart("Distance from the attacker's true share (percentage points)", func(r *checker.Report) float64 {
+			return math.Abs(r.AttackerShare.Sample - r.AttackerShare.Population)
+		}),
 	}
 }
