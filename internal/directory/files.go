@@ -58,7 +58,7 @@ func SaveGenesis(path string, genesis *epoch.Genesis) error { return saveJSON(pa
 func loadDescriptionFile(path string) (file descriptionFile, _ error) {
 	data, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(data, &file)
+		err = codec.DecodeJSON("the file", data, &file)
 	}
 	if err == nil && file.Version != descriptionVersion {
 		err = fmt.Errorf("%w: version=%d, expected %d", codec.ErrMalformed, file.Version, descriptionVersion)

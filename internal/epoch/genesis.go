@@ -3,11 +3,7 @@
 package epoch
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/record"
@@ -35,14 +31,9 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if len(data) > MaxGenesisLength {
 		return nil, fmt.Errorf("%w: genesis has %d bytes, limit is %d", codec.ErrMalformed, len(data), MaxGenesisLength)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
 	var genesis Genesis
-	if err := decoder.Decode(&genesis); err != nil {
-		return nil, fmt.Errorf("%w: genesis must be UTF-8 JSON: %w", codec.ErrMalformed, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: genesis has data after its JSON object", codec.ErrMalformed)
+	if err := codec.DecodeJSON("genesis", data, &genesis); err != nil {
+		return nil, err
 	}
 	if err := genesis.Finalize(); err != nil {
 		return nil, err

@@ -108,7 +108,9 @@ func TestFirstPeersAfterAnOutageDoNotFillTheCohorts(t *testing.T) {
 		c.commitUnanimously(newJoinBatch(0, 20))
 		c.advanceTime(c.genesis.Parameters.GetCheckInInterval().Milliseconds())
 		c.commitUnanimously(newJoinBatch(20, 20))
-		expectEqual(t, "RosterSize", c.commitUntilHeader().RosterSize, 40)
+		header := c.commitUntilHeader()
+		expectEqual(t, "Epoch", header.Epoch, 2)
+		expectEqual(t, "RosterSize", header.RosterSize, 40)
 	}
 }
 
