@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +37,29 @@ func (l listValue[Item]) Set(text string) error {
 	item, err := l.parse(text)
 	*l.items = append(*l.items, item)
 	return err
+}
+
+// choiceValue is a flag that accepts one of choices, in any letter case.
+type choiceValue struct {
+	target  *string
+	choices []string
+}
+
+func (c choiceValue) Type() string   { return "string" }
+func (c choiceValue) String() string { return *c.target }
+
+func (c choiceValue) Set(text string) error {
+	if *c.target = strings.ToLower(text); !slices.Contains(c.choices, *c.target) {
+		return fmt.Errorf("expected one of %s", strings.Join(c.choices, ", "))
+	}
+	return nil
+}
+
+// addChoiceFlag defines a flag whose shell completion offers choices. The first is the default.
+func addChoiceFlag(command *cobra.Command, target *string, name, usage string, choices ...string) {
+	*target = choices[0]
+	command.Flags().Var(choiceValue{target, choices}, name, usage+": "+strings.Join(choices, ", "))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 // resolveAddress resolves the host:port of a peer.

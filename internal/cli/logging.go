@@ -2,7 +2,6 @@ package cli
 
 import (
 	"log/slog"
-	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -19,21 +18,11 @@ func (f *logFlags) register(command *cobra.Command) {
 func (f *logFlags) newLogger(command *cobra.Command) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.level)); err != nil {
-		return nil, newUsageError("log-level=%q, expected debug, info, warn or error", f.level)
+		return nil, err
 	}
 	options := &slog.HandlerOptions{Level: level}
-	switch strings.ToLower(f.format) {
-	case "text":
-		return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)), nil
-	case "json":
+	if f.format == "json" {
 		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)), nil
-	default:
-		return nil, newUsageError("log-format=%q, expected text or json", f.format)
 	}
-}
-
-// addChoiceFlag defines a flag whose shell completion offers choices. The first is the default.
-func addChoiceFlag(command *cobra.Command, target *string, name, usage string, choices ...string) {
-	command.Flags().StringVar(target, name, choices[0], usage+": "+strings.Join(choices, ", "))
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)), nil
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +31,6 @@ type nodeFlags struct {
 	peer             peer.Config
 	server           httpapi.Config
 	genesisPath      string
-	mode             string
 	apiAddress       string
 	tokenPath        string
 	replicatedTopics []record.TopicID
@@ -52,7 +50,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	requireGenesisFlag(command, &f.genesisPath)
 	flags.StringVar(&f.peer.Directory, "dir", "", "data `directory` (default: one per user and network)")
-	addChoiceFlag(command, &f.mode, "mode", "whether the node holds seats, only advertises, or only looks up", "serve", "provide", "seek")
+	addChoiceFlag(command, (*string)(&f.peer.Mode), "mode", "whether the node holds seats, only advertises, or only looks up", "serve", "provide", "seek")
 	flags.StringVar(&f.peer.ListenAddress, "listen", ":0", "UDP `host:port` for other peers")
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
 	flags.Var(newListValue(&f.peer.BootstrapAddresses, resolveAddress), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
@@ -87,7 +85,6 @@ func (f *nodeFlags) run(command *cobra.Command) error {
 }
 
 func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
-	f.peer.Mode = peer.Mode(strings.ToLower(f.mode))
 	if f.peer.Logger, err = f.newLogger(command); err != nil {
 		return err
 	}

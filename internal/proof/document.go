@@ -12,9 +12,12 @@
 package proof
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -98,5 +101,32 @@ func Parse(data []byte) (*Document, error) {
 	if err := codec.DecodeJSON("proof", data, &document); err != nil {
 		return nil, err
 	}
+	if err := checkKeys(json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))); err != nil {
+		return nil, err
+	}
 	return &document, nil
+}
+
+// checkKeys rejects repeated keys and other letter case in the next value of decoder. encoding/json
+// accepts both, so a verified file could otherwise show different claims to another JSON parser.
+func checkKeys(decoder *json.Decoder) error {
+	opener, err := decoder.Token()
+	if _, isContainer := opener.(json.Delim); !isContainer {
+		return err
+	}
+	for isUsed := map[string]bool{}; decoder.More(); {
+		if opener == json.Delim('{') {
+			token, _ := decoder.Token() // the syntax is already checked
+			key, _ := token.(string)
+			if isUsed[key] || strings.Trim(key, "abcdefghijklmnopqrstuvwxyz_") != "" {
+				return fmt.Errorf("%w: proof has key=%.64q twice or not in lower case", codec.ErrMalformed, key)
+			}
+			isUsed[key] = true
+		}
+		if err := checkKeys(decoder); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }

@@ -135,6 +135,19 @@ func TestDrawDependsOnlyOnDigestAndSeed(t *testing.T) {
 	}
 }
 
+func TestParseRejectsKeysThatOtherParsersReadDifferently(t *testing.T) {
+	for _, text := range []string{
+		`{"providers": ["a"], "providers": ["b"]}`,
+		`{"providers": ["a"], "Providers": ["b"]}`,
+		`{"seed": "a", "\u017feed": "b"}`,
+		`{"rules": {"count": 1, "count": 2}}`,
+	} {
+		if _, err := Parse([]byte(text)); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%s: err=%v, expected ErrMalformed", text, err)
+		}
+	}
+}
+
 func TestWithdrawalReceipt(t *testing.T) {
 	topic := certifyTopic(t, "test", nil)
 	if report := must(Verify(topic.genesis, topic.buildReceipt(providerCount))); !report.Records[0].IsWithdrawal() {

@@ -7,7 +7,8 @@ import { createElement, createTable, formatAge, formatTime, getElement, renderAl
 /** @param {NodeStatus} status */
 export function renderStatus(status) {
   getElement("token-form").hidden = true;
-  getElement("node-summary").textContent = `${status.network_name} · epoch ${status.epoch} · ${status.roster_size.toLocaleString()} serving peers`;
+  getElement("node-summary").textContent =
+    `${status.network_name} · epoch ${status.epoch} · ${status.roster_size.toLocaleString()} serving peers`;
   renderBadge("node-state", status.ready ? "ready" : "joining");
   renderAlerts("node-alerts", status.warnings);
   renderRegistrations(status.registrations);
@@ -57,12 +58,19 @@ export function renderCohorts(cohorts, alerts = []) {
 function createCohortTile(cohort) {
   const details =
     cohort.signer_count > 0
-      ? [`${cohort.signer_count} of ${cohort.size} signed`, `${cohort.record_count.toLocaleString()} records · ${formatAge(cohort.age_ms)}`]
+      ? [
+          `${cohort.signer_count} of ${cohort.size} signed`,
+          `${cohort.record_count.toLocaleString()} records · ${formatAge(cohort.age_ms)}`,
+        ]
       : ["No certificate"];
   if (cohort.status !== "complete") {
     details.push(cohort.status);
   }
-  const tile = createElement("div.cohort", createElement("strong", `Cohort ${cohort.index}`), ...details.map((detail) => createElement("small", detail)));
+  const tile = createElement(
+    "div.cohort",
+    createElement("strong", `Cohort ${cohort.index}`),
+    ...details.map((detail) => createElement("small", detail)),
+  );
   tile.dataset.state = cohort.status;
   tile.title = cohort.reason ?? "";
   return tile;

@@ -7,7 +7,10 @@ import { createElement, formatAge, getElement, renderAlerts, renderBadge } from 
 export function renderTopic(topic) {
   const faults = topic.faults ?? [];
   renderBadge("topic-state", topic.status);
-  renderAlerts("topic-alerts", faults.map((fault) => `Shard ${fault.prefix}* is ${fault.reason}: ${fault.detail}`));
+  renderAlerts(
+    "topic-alerts",
+    faults.map((fault) => `Shard ${fault.prefix}* is ${fault.reason}: ${fault.detail}`),
+  );
   getElement("topic-figures").replaceChildren(
     createFigure("Live providers", topic.population.toLocaleString()),
     createFigure("Shards", topic.shards.length.toLocaleString()),
@@ -47,7 +50,11 @@ function createFigure(label, value) {
 function createSubtree(prefix, shards, faultyPrefixes) {
   const leaves = shards.filter((shard) => shard.prefix.startsWith(prefix));
   const count = leaves.reduce((sum, shard) => sum + shard.count, 0);
-  const label = createElement("div.shard", createElement("code", `${prefix}*`), createElement("strong", count.toLocaleString()));
+  const label = createElement(
+    "div.shard",
+    createElement("code", `${prefix}*`),
+    createElement("strong", count.toLocaleString()),
+  );
   const subtree = createElement("div.subtree", label);
   subtree.style.flexGrow = String(Math.max(count, 1));
   if (leaves.length > 1) {
