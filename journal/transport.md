@@ -1,0 +1,71 @@
+# Transport: datagrams with parity for calls, QUIC for bulk
+
+## Problem
+
+A lookup has a budget of two round trips and 2.4 to 4 ms of CPU time. The average seeker asks once in 40 s and
+talks to different peers each time, so its connections are cold. A QUIC handshake takes a round trip and, as
+measured below, 1.4 ms of CPU time per peer. A 25 kB response is 21 datagrams, so at 0.5% loss one in ten misses
+at least one, which would decide the 99th percentile.
+
+## CPU time
+
+`go test -run '^$' -bench . -cpu 1 ./internal/transport`: both ends of one loopback call with a 200-byte request,
+in microseconds. One run on an AMD EPYC virtual machine that was shared but lightly loaded. "New endpoint"
+includes opening and closing a socket, about 38 µs.
+
+| Option | 100 B response | 3.5 kB | 25 kB |
+|---|---|---|---|
+| QUIC, new endpoint and connection | 1,448 | 1,471 | 1,765 |
+| QUIC, cached connection | 76 | 131 | 375 |
+| Datagrams with parity, one system call each | 26 | 52 | 195 |
+| Datagrams with GSO and GRO, no parity | 26 | 30 | 42 |
+| **Datagrams with GSO, GRO and parity** | 28 | 32 | 51 |
+| The same, new endpoint without a token | 65 | 72 | 135 |
+
+At 25 kB, segmentation offload by itself saves 144 µs and parity costs 8 µs. Two biases favor datagrams here.
+Loopback hands a segmented buffer to the receiver whole, while a network card merges only the datagrams that
+arrive together. And quic-go runs behind our demultiplexer, where it cannot use its own offload.
+
+In a profile of the 100-byte call, system calls take 59% of the time and `sendto` alone 42%. The largest item in
+our own code is the token hash, 5%. We stopped there: a large call is now about 2% of a lookup's budget. An
+endpoint that has served a call holds 7 kB, because it borrows its 71 kB receive buffer only while the socket is
+readable and starts QUIC only on first use.
+
+## Latency under loss
+
+`go test -v -run 'Redundancy|StreamsAreReleased' ./internal/transport`: sequential calls with a 25 kB response at
+80 ms and 0.5% independent loss, production code in virtual time. 4,000 calls, 300 for QUIC.
+
+| Option | Slower than one round trip | p50 | p99 | p99.9 | Bytes per call |
+|---|---|---|---|---|---|
+| QUIC, cached connection | 100% | 160 ms | 267 ms | | 27,163 |
+| Selective retransmission only | 11.05% | 80 ms | 170 ms | 275 ms | 26,921 |
+| Two parity fragments | 0.43% | 80 ms | 80 ms | 185 ms | 28,962 |
+| Parity and a duplicated request | 0.08% | 80 ms | 80 ms | 80 ms | 29,786 |
+
+Parity is the default; `Config.DisableParity` keeps the alternative. What remains with parity is the loss of the
+one-datagram request. Duplicating it is an option per call, since a raced call or a vote gains nothing from it.
+The emulator's loss is independent, and we did not measure burst loss, against which parity does less.
+
+## Wrong guesses
+
+- We expected a cached QUIC connection to deliver 25 kB in one round trip, since its initial window is 32
+  packets. On a connection that had carried 300 small canceled calls over the lossy link, none of the next 300
+  responses did. quic-go v0.67 uses NewReno, whose window shrinks on each random loss.
+- We expected QUIC to win for bulk data. 2 MiB took 0.70 s without loss but 5.6 s at 0.5% loss, against 2.56 s
+  either way for sequential 64 KiB datagram calls (`-run Bulk`). QUIC stays for large messages because it has
+  congestion control, and latency-critical callers use pages.
+
+## Decided by reasoning, not measured
+
+- **A timeout elicits one fragment, not the response.** Under CPU overload most timeouts are spurious, and repeating
+  25 kB for each would add load when there is least room. A response that is lost entirely costs an extra round trip.
+- **No final acknowledgment.** It would add a third datagram to each small call. The server keeps responses for 2 to 4 s instead.
+- **A checksum of the whole message in each header.** A server that lost its state may compute another response of
+  the same size. Mixed fragments would look like a forged proof and get an honest peer banned.
+- **Tokens cover the IP address, not the port,** because a NAT often assigns a new port after 40 s of silence.
+- **Padding only without a token,** and not with `CallOptions.SmallResponse`. A coordinator's first round would
+  otherwise send up to 160 times 1.2 kB of zeros.
+- **A constant stateless-reset key.** After a peer restarts, a cached connection recovers in three round trips instead
+  of a timeout. Forging a reset takes a position on the path.
+- **`MaxFlowCount` is off by default,** because a fixed bound would stop authorities and coordinators.
