@@ -147,6 +147,11 @@ func (n *Network) Intercept(rewrite func(peerIndex int, request, response []byte
 	}
 }
 
+// ServeRequest returns the honest response of the peer at peerIndex, without delay.
+func (n *Network) ServeRequest(ctx context.Context, peerIndex int, request []byte) []byte {
+	return n.handlers[peerIndex](ctx, netip.AddrPort{}, request)
+}
+
 // CountReplicas returns the number of peers that follow the topic.
 func (n *Network) CountReplicas() (replicaCount int) {
 	for _, service := range n.Services {
