@@ -56,7 +56,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if writes := r.Registrations; writes.SavedCount+writes.UnsavedCount > 0 {
 		addRowf("registrations", "%d saved, %d unsaved, %s", writes.SavedCount, writes.UnsavedCount, writes.LatencyMillis)
 	}
-	addRowf("cost", "%.2f CPU ms per lookup, busiest peer %.2f Mbit/s", r.CPUMillisPerLookup, r.MaxPeerEgressMbitPerSecond)
+	addRowf("cost", "%.2f CPU ms per lookup, busiest honest peer %.2f Mbit/s, busiest liar %.2f Mbit/s",
+		r.CPUMillisPerLookup, r.MaxPeerEgressMbitPerSecond, r.MaxLiarEgressMbitPerSecond)
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 		addRowf("  processes", "%q: %.2f cores, %.0f MiB", role, r.Roles[role].CPUCores, r.Roles[role].MemoryMiB)
 	}
@@ -139,7 +140,7 @@ func (r *Report) plotResources() []byte {
 		r.buildChart("Memory in MiB", windowMetrics{total: func(w *WindowFigures) *float64 { return &w.MemoryMiB }}),
 		r.buildChart("Disk in MiB", windowMetrics{total: func(w *WindowFigures) *float64 { return &w.DiskMiB }}),
 		r.buildChart("Egress in Mbit/s", windowMetrics{
-			"busiest peer": func(w *WindowFigures) *float64 { return &w.MaxPeerEgressMbitPerSecond },
+			"busiest honest peer": func(w *WindowFigures) *float64 { return &w.MaxPeerEgressMbitPerSecond },
 		}),
 	)
 }

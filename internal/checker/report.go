@@ -31,8 +31,10 @@ type Report struct {
 	FailureReasons map[string]int64 `json:"failure_reasons"`
 	// CPUMillisPerLookup is the CPU time of all processes per complete lookup.
 	CPUMillisPerLookup float64 `json:"cpu_ms_per_lookup"`
-	// MaxPeerEgressMbitPerSecond is that of the busiest peer in its worst 10 s.
+	// MaxPeerEgressMbitPerSecond is that of the busiest honest peer in its worst
+	// 10 s. Liars are reported apart, because some of them flood on purpose.
 	MaxPeerEgressMbitPerSecond float64       `json:"max_peer_egress_mbit_s"`
+	MaxLiarEgressMbitPerSecond float64       `json:"max_liar_egress_mbit_s"`
 	AttackerShare              AttackerShare `json:"attacker_share"`
 
 	Registrations RegistrationFigures      `json:"registrations"`
@@ -111,6 +113,7 @@ func (t *Truth) BuildReport(tally *Tally) (*Report, error) {
 		Faults:         t.computeFaultFigures(tally),
 	}
 	report.MaxPeerEgressMbitPerSecond = report.PeerCost.PeakEgressMbitPerSecond.Worst
+	report.MaxLiarEgressMbitPerSecond = tally.LiarPeakEgress / bytesPerMegabit
 	t.addWindowFigures(tally, report)
 
 	mergeEntries(report.Violations, tally.Violations, (*Violation).merge)

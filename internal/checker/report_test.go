@@ -37,7 +37,7 @@ func writeMeasuredRun(m *model) {
 		sentBytes += 250_000 + 5_000_000*int64(countIf(second == 100))
 		m.writer.Write(history.Event{Resource: &history.Resource{
 			Time: getModelTime(float64(second)), CPUSeconds: 100 + float64(second)/2, MemoryBytes: 8 << 20,
-			Peers: []history.PeerTraffic{{Peer: 1, SentBytes: sentBytes}, {Peer: 2}},
+			Peers: []history.PeerTraffic{{Peer: 1, SentBytes: sentBytes}, {Peer: 2, SentBytes: 2 * sentBytes, Faulty: true}},
 		}})
 	}
 }
@@ -59,6 +59,7 @@ func TestReportFigures(t *testing.T) {
 		"latency_ms.p50":         {*report.LatencyMillis.P50, 100},
 		"cpu_ms_per_lookup":      {report.CPUMillisPerLookup, 100_000.0 / 1860},
 		"max_peer_egress_mbit_s": {report.MaxPeerEgressMbitPerSecond, 5},
+		"max_liar_egress_mbit_s": {report.MaxLiarEgressMbitPerSecond, 10},
 		"egress_mbit_s.worst":    {report.PeerCost.EgressMbitPerSecond.Worst, 1.2},
 		"attacker_share.sample":  {report.AttackerShare.Sample, 0.5},
 		"offline_fraction":       {report.OfflineFraction, 0.25},

@@ -44,7 +44,7 @@ func (u Usage) computeFigures(duration time.Duration) UsageFigures {
 	return UsageFigures{u.CPUSeconds / seconds, u.MemoryByteSeconds / seconds / bytesPerMebibyte, u.DiskByteSeconds / seconds / bytesPerMebibyte}
 }
 
-// PeerTally is the cost of one peer in the measured interval. CPU and memory
+// PeerTally is the cost of one honest peer in the measured interval. CPU and memory
 // are those of its process, divided equally among that process's peers.
 type PeerTally struct {
 	SentBytes     float64 `json:"sent"`
@@ -145,11 +145,13 @@ func (t *Truth) tallyPeers(tally *Tally, samples []*history.Resource, cpuSeconds
 	type peerSeries struct {
 		sent, received  counterSeries
 		peakMemoryBytes float64
+		faulty          bool
 	}
 	peers := map[int]*peerSeries{}
 	for _, sample := range samples {
 		for _, traffic := range sample.Peers {
 			peer := getOrCreate(peers, traffic.Peer)
+			peer.faulty = traffic.Faulty
 			peer.sent.addReading(sample.Time, float64(traffic.SentBytes), t.run.Start)
 			peer.received.addReading(sample.Time, float64(traffic.ReceivedBytes), t.run.Start)
 			if t.isMeasured(sample.Time) {
@@ -158,10 +160,15 @@ func (t *Truth) tallyPeers(tally *Tally, samples []*history.Resource, cpuSeconds
 		}
 	}
 	for peerIndex, peer := range peers {
+		peakEgress := math.Round(peer.sent.findPeakRate(t.run.Start, t.run.End))
+		if peer.faulty {
+			tally.LiarPeakEgress = max(tally.LiarPeakEgress, peakEgress)
+			continue
+		}
 		getOrCreate(tally.Peers, peerIndex).merge(&PeerTally{
 			SentBytes:       math.Round(peer.sent.computeIncrease(t.run.Start, t.run.End)),
 			ReceivedBytes:   math.Round(peer.received.computeIncrease(t.run.Start, t.run.End)),
-			PeakEgress:      math.Round(peer.sent.findPeakRate(t.run.Start, t.run.End)),
+			PeakEgress:      peakEgress,
 			CPUSeconds:      divide(cpuSeconds, len(peers)),
 			PeakMemoryBytes: peer.peakMemoryBytes,
 		})

@@ -31,6 +31,8 @@ type Tally struct {
 	Windows     map[int]*WindowTally   `json:"windows"`
 	Faults      map[int]*Outcomes      `json:"faults"`
 	Peers       map[int]*PeerTally     `json:"peers"`
+	// LiarPeakEgress is the highest PeerTally.PeakEgress among the liars, which Peers omits.
+	LiarPeakEgress float64 `json:"liar_peak_egress"`
 }
 
 // WindowTally accumulates one time window.
@@ -59,6 +61,7 @@ func newTally() *Tally {
 func (t *Tally) merge(other *Tally) {
 	t.LookupCount += other.LookupCount
 	t.RecordCount += other.RecordCount
+	t.LiarPeakEgress = max(t.LiarPeakEgress, other.LiarPeakEgress)
 	t.Reasons = addCounts(t.Reasons, other.Reasons)
 	mergeEntries(t.Violations, other.Violations, (*Violation).merge)
 	mergeEntries(t.Topics, other.Topics, (*TopicTally).merge)

@@ -182,4 +182,6 @@ type PeerTraffic struct {
 	Peer          int   `json:"peer"`
 	SentBytes     int64 `json:"sent"`
 	ReceivedBytes int64 `json:"received"`
+	// Faulty marks a liar, which chooses its own traffic.
+	Faulty bool `json:"faulty,omitempty"`
 }
