@@ -185,7 +185,9 @@ func BenchmarkDefaultPuzzle(b *testing.B) {
 // FuzzParseInvitation checks that no edit of an invitation's text changes what its issuer granted.
 func FuzzParseInvitation(f *testing.F) {
 	genesis, issuerKey, key := newMockDirectory(f).genesis, fixture.DeriveKey("authority", 0), record.PublicKey{1}
-	f.Add(NewInvitation(genesis.NetworkID(), issuerKey, 3, testExpiresAt).EncodeText())
+	original := NewInvitation(3, testExpiresAt)
+	original.AddSignature(genesis.NetworkID(), issuerKey)
+	f.Add(original.EncodeText())
 	f.Add("invitation1-")
 	f.Fuzz(func(t *testing.T, text string) {
 		invitation, err := ParseInvitation(text)
@@ -196,7 +198,10 @@ func FuzzParseInvitation(f *testing.F) {
 			if !errors.Is(err, ErrInvalidInvitation) {
 				t.Errorf("error=%v, expected ErrInvalidInvitation", err)
 			}
-		} else if grant := invitation.Grant; grant.Issuer == record.GetPublicKey(issuerKey) && (grant.MaxKeyCount != 3 || grant.ExpiresAt != testExpiresAt) {
+			return
+		}
+		grant := invitation.Grant
+		if _, isSigned := grant.Signatures[record.GetPublicKey(issuerKey)]; isSigned && (grant.MaxKeyCount != 3 || grant.ExpiresAt != testExpiresAt) {
 			t.Errorf("altered grant=%+v was accepted", grant)
 		}
 	})

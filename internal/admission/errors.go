@@ -31,7 +31,7 @@ func explainRefusal(outcome wire.Outcome, parameters *epoch.Parameters) error {
 	case wire.OutcomeDirectoryFull:
 		return fmt.Errorf("%w: the directory holds its maximum key count", ErrKeyLimit)
 	case wire.OutcomeInvitationInvalid:
-		return fmt.Errorf("%w: the authorities report that it expired or that its issuer is not an authority", ErrInvalidInvitation)
+		return fmt.Errorf("%w: the authorities report that it expired or has too few of their signatures", ErrInvalidInvitation)
 	case wire.OutcomeTopicLimit:
 		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
 	default:

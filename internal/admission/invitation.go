@@ -23,18 +23,22 @@ type Invitation struct {
 	Seed  [ed25519.SeedSize]byte
 }
 
-// NewInvitation returns an invitation that admits maxKeyCount keys at a time until expiresAt.
-func NewInvitation(network record.NetworkID, issuerKey ed25519.PrivateKey, maxKeyCount uint32, expiresAt int64) *Invitation {
-	invitation := &Invitation{}
+// NewInvitation returns an unsigned invitation that admits maxKeyCount keys at a time until expiresAt.
+func NewInvitation(maxKeyCount uint32, expiresAt int64) *Invitation {
+	invitation := &Invitation{Grant: wire.InvitationGrant{MaxKeyCount: maxKeyCount, ExpiresAt: expiresAt}}
 	_, _ = rand.Read(invitation.Seed[:]) // never fails
-	invitation.Grant = wire.InvitationGrant{
-		Issuer:      record.GetPublicKey(issuerKey),
-		Key:         record.GetPublicKey(ed25519.NewKeyFromSeed(invitation.Seed[:])),
-		MaxKeyCount: maxKeyCount,
-		ExpiresAt:   expiresAt,
-	}
-	copy(invitation.Grant.Signature[:], ed25519.Sign(issuerKey, computeGrantDigest(network, &invitation.Grant)))
+	invitation.Grant.Key = record.GetPublicKey(ed25519.NewKeyFromSeed(invitation.Seed[:]))
 	return invitation
+}
+
+// AddSignature signs i with an authority's key. One signature does not suffice if f > 0, because a
+// lying authority could then admit any number of keys.
+func (i *Invitation) AddSignature(network record.NetworkID, issuerKey ed25519.PrivateKey) {
+	if i.Grant.Signatures == nil {
+		i.Grant.Signatures = make(map[record.PublicKey][ed25519.SignatureSize]byte)
+	}
+	signature := ed25519.Sign(issuerKey, computeGrantDigest(network, &i.Grant))
+	i.Grant.Signatures[record.GetPublicKey(issuerKey)] = [ed25519.SignatureSize]byte(signature)
 }
 
 // ParseInvitation decodes the result of EncodeText. It ignores surrounding white space.
@@ -62,11 +66,18 @@ func (i *Invitation) BuildProof(key record.PublicKey) *wire.InvitationProof {
 }
 
 // VerifyInvitation checks that proof belongs to genesis and applies to key. The directory also
-// requires that it is unexpired and that its issuer is a current authority.
+// requires that it is unexpired and that f+1 of its issuers are current authorities.
 func VerifyInvitation(genesis *epoch.Genesis, proof *wire.InvitationProof, key record.PublicKey) error {
 	grant := &proof.Grant
-	if !grant.Issuer.VerifySignature(computeGrantDigest(genesis.NetworkID(), grant), grant.Signature[:]) ||
-		!grant.Key.VerifySignature(computeInviteeDigest(key), proof.Signature[:]) {
+	if len(grant.Signatures) > len(genesis.Authorities) {
+		return fmt.Errorf("%w: signatureCount=%d, authorityCount=%d", ErrInvalidInvitation, len(grant.Signatures), len(genesis.Authorities))
+	}
+	batch, grantDigest := record.NewBatch(1+len(grant.Signatures)), computeGrantDigest(genesis.NetworkID(), grant)
+	batch.Add(grant.Key, computeInviteeDigest(key), proof.Signature[:])
+	for issuer, signature := range grant.Signatures {
+		batch.Add(issuer, grantDigest, signature[:])
+	}
+	if batch.Verify() != nil {
 		return fmt.Errorf("%w: signatures do not cover key=%s in network=%s", ErrInvalidInvitation, key, genesis.NetworkID())
 	}
 	return nil

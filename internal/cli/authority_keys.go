@@ -5,12 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"example.com/cohortnet/internal/admission"
 	"example.com/cohortnet/internal/directory"
 	"example.com/cohortnet/internal/record"
 )
@@ -51,37 +48,6 @@ func newKeygenCommand() *cobra.Command {
 	command.Flags().StringVar(&consensusAddress, "consensus-address", "", "TCP `host:port` for other authorities (default: as --address)")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("address")))
 	output.register(command)
-	return command
-}
-
-func newInviteCommand() *cobra.Command {
-	var files authorityFlags
-	var maxKeyCount uint32
-	var lifetime time.Duration
-	command := &cobra.Command{
-		Use:   "invite",
-		Short: "Print an invitation, which exempts keys from the puzzle and the address caps",
-		Args:  cobra.NoArgs,
-	}
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if maxKeyCount == 0 || lifetime <= 0 {
-			return newUsageError("key-count=%d and lifetime=%s must be positive", maxKeyCount, lifetime)
-		}
-		var config directory.Config
-		if err := files.loadFiles(&config); err != nil {
-			return err
-		}
-		issuerKey := config.Secret.DeriveSigningKey()
-		if issuer := record.GetPublicKey(issuerKey); !slices.Contains(config.Genesis.GetAuthorityKeys(), issuer) {
-			command.PrintErrf("Key %s is not in the genesis; the invitation is valid only while that key is an authority.\n", issuer)
-		}
-		invitation := admission.NewInvitation(config.Genesis.NetworkID(), issuerKey, maxKeyCount, time.Now().Add(lifetime).UnixMilli())
-		_, err := fmt.Fprintln(command.OutOrStdout(), invitation.EncodeText())
-		return err
-	}
-	files.register(command)
-	command.Flags().Uint32Var(&maxKeyCount, "key-count", 1, "number of keys that the invitation admits at a time")
-	command.Flags().DurationVar(&lifetime, "lifetime", 90*24*time.Hour, "time after which the invitation admits and renews no key")
 	return command
 }
 

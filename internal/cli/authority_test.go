@@ -60,7 +60,7 @@ func TestInitNamesTheInvalidValueAndWritesNothing(t *testing.T) {
 	for argument, expected := range map[string]string{
 		"--set=cohort_size=0":      "cohort_size=0",
 		"--set=cohort_size=many":   "cohort_size=many",
-		"--set=color=1":           "color",
+		"--set=color=1":            "color",
 		"--set=cohort_size":        "name=value",
 		"--authority-count=0":      "authority-count=0",
 		"--authority=missing.json": "missing.json",
@@ -87,6 +87,7 @@ func TestAuthorityFromKeygenAdmitsAnInvitedPeer(t *testing.T) {
 	runOperatorCommand(ctx, t, exitSuccess,
 		"init", "--dir", dataDirectory, "--authority", directory.GetDescriptionPath(dataDirectory), "--set", "require_invitation=true")
 	invitation := runOperatorCommand(ctx, t, exitSuccess, "authority", "invite", "--dir", dataDirectory, "--genesis", genesisPath)
+	invitation = runOperatorCommand(ctx, t, exitSuccess, "authority", "invite", "--dir", dataDirectory, "--genesis", genesisPath, "--cosign", invitation)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -67,7 +68,8 @@ func (a *Authority) verifyCheckIn(request *wire.CheckInRequest, source netip.Add
 			return nil, err
 		}
 		grant := &proof.Grant
-		claim.Invitation = &ledger.Invitation{Issuer: grant.Issuer, Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
+		claim.Invitation = &ledger.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
+		claim.Issuers = slices.SortedFunc(maps.Keys(grant.Signatures), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) })
 	}
 	return claim, nil
 }

@@ -33,7 +33,8 @@ func TestLimitsReachThePeerAsErrors(t *testing.T) {
 	waitUntil(t, "the second key was refused", func() bool { return errors.Is(second.Status().Err, admission.ErrKeyLimit) })
 
 	startInvitedPeer := func(issuerKey ed25519.PrivateKey) *testPeer {
-		invitation := admission.NewInvitation(n.genesis.NetworkID(), issuerKey, 1, time.Now().Add(time.Hour).UnixMilli())
+		invitation := admission.NewInvitation(1, time.Now().Add(time.Hour).UnixMilli())
+		invitation.AddSignature(n.genesis.NetworkID(), issuerKey)
 		return n.startPeer(peerOptions{invitation: invitation.EncodeText() + "\r\n"})
 	}
 	requireSuccess(t, startInvitedPeer(n.configs[0].Secret.DeriveSigningKey()).WaitAdmitted(newTestContext(t)))
@@ -63,7 +64,9 @@ func TestInvalidCheckInsAdmitNoKey(t *testing.T) {
 			}
 		}, 0, wire.ErrRejected},
 		{"invitation proof of another key", func(r *wire.CheckInRequest, _ *record.PublicKey) {
-			r.Invitation = admission.NewInvitation(n.genesis.NetworkID(), n.configs[0].Secret.DeriveSigningKey(), 9, 1<<62).BuildProof(authority.Key)
+			invitation := admission.NewInvitation(9, 1<<62)
+			invitation.AddSignature(n.genesis.NetworkID(), n.configs[0].Secret.DeriveSigningKey())
+			r.Invitation = invitation.BuildProof(authority.Key)
 		}, 0, wire.ErrRejected},
 		{"seat key without possession", func(r *wire.CheckInRequest, _ *record.PublicKey) {
 			r.Seat = &wire.SeatOffer{Key: sender.config.SeatKey.PublicKey(), PossessionProof: certificate.GenerateKey().ProvePossession()}

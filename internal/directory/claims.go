@@ -121,12 +121,13 @@ func (q *claimQueue) markDequeued(claim *ledger.Claim, now time.Time) {
 func (q *claimQueue) takeClaims(l *ledger.Ledger, now time.Time) (claims []ledger.Claim) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.verified) > 0 && len(claims) < ledger.MaxClaimCount {
+	for weight := 0; len(q.verified) > 0 && weight < ledger.MaxClaimCount; {
 		claim := q.verified[0]
 		q.verified = q.verified[1:]
 		q.markDequeued(claim, now)
 		if l.EvaluateClaim(claim) == wire.OutcomePending {
 			claims = append(claims, *claim)
+			weight += 1 + len(claim.Issuers) // keeps the batch below ledger.MaxTransactionLength
 		}
 	}
 	return claims

@@ -65,7 +65,7 @@ type Parameters struct {
 	MaxKeysPerAddress int `json:"max_keys_per_address"`
 	// MaxKeysPerSubnet caps the uninvited keys of one IPv4 /24 or IPv6 /48. 0 means no cap.
 	MaxKeysPerSubnet int `json:"max_keys_per_subnet"`
-	// RequireInvitation limits keys to those that an authority invited, which bounds an attacker's
+	// RequireInvitation limits keys to those that the authorities invited, which bounds an attacker's
 	// share by accounts instead of addresses. It is off by default because joining then needs
 	// approval. Set it on a network that has accounts. See journal/admission.md.
 	RequireInvitation bool `json:"require_invitation"`

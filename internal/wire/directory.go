@@ -39,14 +39,14 @@ type SeatOffer struct {
 	Port uint16
 }
 
-// InvitationGrant is an issuer's statement that the holder of Key may admit MaxKeyCount keys.
+// InvitationGrant states that the holder of Key may admit MaxKeyCount keys. It needs f+1 authorities as issuers.
 type InvitationGrant struct {
 	_           struct{} `cbor:",toarray"`
-	Issuer      record.PublicKey
 	Key         record.PublicKey
 	MaxKeyCount uint32
 	ExpiresAt   int64
-	Signature   [ed25519.SignatureSize]byte
+	// Signatures maps each issuer to its signature.
+	Signatures map[record.PublicKey][ed25519.SignatureSize]byte
 }
 
 // InvitationProof applies a grant to one peer key without revealing the invitation's secret.
@@ -139,7 +139,7 @@ type ProbeResponse struct {
 
 // Methods between peers and authorities. Kinds 70-79 are used among authorities.
 var (
-	CheckIn  = Method[CheckInRequest, CheckInResponse]{Kind: 60, Name: "check-in", MaxRequestLength: 1 << 10}
+	CheckIn  = Method[CheckInRequest, CheckInResponse]{Kind: 60, Name: "check-in", MaxRequestLength: 8 << 10}
 	Probe    = Method[ProbeRequest, ProbeResponse]{Kind: 61, Name: "probe", MaxRequestLength: 64}
 	Announce = Method[Announcement, Empty]{Kind: 62, Name: "announce", MaxRequestLength: 512 << 10}
 )

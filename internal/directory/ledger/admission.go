@@ -25,7 +25,6 @@ const (
 // Invitation is the part of a verified invitation that the ledger enforces.
 type Invitation struct {
 	_           struct{} `cbor:",toarray"`
-	Issuer      record.PublicKey
 	Key         record.PublicKey
 	MaxKeyCount uint32
 	ExpiresAt   int64
@@ -39,6 +38,8 @@ type Claim struct {
 	// SeatKey is nil for a peer that takes no seat.
 	SeatKey    *certificate.PublicKey
 	Invitation *Invitation
+	// Issuers holds the keys that signed Invitation, in ascending order.
+	Issuers []record.PublicKey
 	// Topic, if not nil, also asks for a topic slot.
 	Topic *record.TopicID
 }
@@ -73,7 +74,7 @@ func (l *Ledger) EvaluateClaim(claim *Claim) wire.Outcome {
 	case m != nil && l.satisfiesClaim(m, claim):
 		return wire.OutcomeGranted
 	case claim.Invitation == nil && parameters.RequireInvitation,
-		claim.Invitation != nil && (claim.Invitation.ExpiresAt <= l.state.Time || l.state.Authorities.FindIndex(claim.Invitation.Issuer) < 0):
+		claim.Invitation != nil && (claim.Invitation.ExpiresAt <= l.state.Time || !l.includesHonestAuthority(claim.Issuers)):
 		return wire.OutcomeInvitationInvalid
 	case m == nil && len(l.state.Members) >= MaxMemberCount:
 		return wire.OutcomeDirectoryFull
@@ -82,6 +83,16 @@ func (l *Ledger) EvaluateClaim(claim *Claim) wire.Outcome {
 	default:
 		return l.evaluateQuotas(m, claim)
 	}
+}
+
+func (l *Ledger) includesHonestAuthority(keys []record.PublicKey) bool {
+	authorityCount := 0
+	for _, authority := range l.state.Authorities {
+		if slices.Contains(keys, authority.Key) {
+			authorityCount++
+		}
+	}
+	return authorityCount >= l.state.Authorities.WeakQuorumSize()
 }
 
 func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {

@@ -68,14 +68,15 @@ func TestCapsLimitKeysPerAddressAndSubnet(t *testing.T) {
 
 func TestInvitationReplacesAddressCaps(t *testing.T) {
 	c := newChain(t, func(p *epoch.Parameters) { p.RequireInvitation, p.MaxKeysPerAddress = true, 1 })
+	issuers := c.genesis.GetAuthorityKeys()[:2]
 	submit := func(peerIndex int, invitation *Invitation) wire.Outcome {
-		return c.submitClaim(Claim{Key: newClaim(peerIndex).Key, Address: newClaim(0).Address, Invitation: invitation})
+		return c.submitClaim(Claim{Key: newClaim(peerIndex).Key, Address: newClaim(0).Address, Invitation: invitation, Issuers: issuers})
 	}
-	invitation := Invitation{Issuer: c.Authorities()[0].Key, Key: record.PublicKey{1}, MaxKeyCount: 2, ExpiresAt: c.now + 60_000}
-	foreign := invitation
-	foreign.Issuer = record.PublicKey{2}
+	invitation := Invitation{Key: record.PublicKey{1}, MaxKeyCount: 2, ExpiresAt: c.now + 60_000}
+	unilateral := newClaim(0)
+	unilateral.Invitation, unilateral.Issuers = &invitation, []record.PublicKey{issuers[0], issuers[0], {2}}
 	expectEqual(t, "outcome without an invitation", submit(0, nil), wire.OutcomeInvitationInvalid)
-	expectEqual(t, "outcome with a foreign issuer", submit(0, &foreign), wire.OutcomeInvitationInvalid)
+	expectEqual(t, "outcome with one authority as issuer", c.submitClaim(unilateral), wire.OutcomeInvitationInvalid)
 	expectEqual(t, "outcome of key 0", submit(0, &invitation), wire.OutcomeGranted)
 	expectEqual(t, "outcome of key 1", submit(1, &invitation), wire.OutcomeGranted)
 	expectEqual(t, "outcome of key 2", submit(2, &invitation), wire.OutcomeInvitationLimit)

@@ -98,31 +98,29 @@ func TestHeadersVerifyAfterEveryAuthorityWasReplaced(t *testing.T) {
 // FuzzBatch checks that no batch of one authority changes the members, the roster or the authorities.
 func FuzzBatch(f *testing.F) {
 	c := newChain(f, nil)
-	c.rewriteBatch = func(batch *Batch) { f.Add(codec.Encode(batch)) }
-	states := [][]byte{c.Encode()}
-	c.commitUnanimously(newJoinBatch(0, 4))
-	for c.GetLatestHeader() == nil {
+	var states [][]byte
+	addSeed := func(batch *Batch) {
+		f.Add(uint8(len(states)), codec.Encode(batch))
 		states = append(states, c.Encode())
-		c.commitBlock(Batch{})
 	}
-	states = append(states, c.Encode())
+	c.rewriteBatch = addSeed
+	c.commitUnanimously(newJoinBatch(0, 4))
+	c.commitUntilHeader()
 	batch := newJoinBatch(3, 2)
 	batch.Reports = []snapshot.IndexProof{c.certifyUnsplitTopic(500)}
 	_, successor := newTestAuthority(9)
 	c.signers[0].AddReplacementVote(c.Ledger, &batch, c.Authorities()[1].Key, successor)
-	f.Add(codec.Encode(batch))
+	addSeed(&batch)
 
-	f.Fuzz(func(t *testing.T, encodedBatch []byte) {
-		for _, state := range states {
-			l, err := Decode(c.genesis, state)
-			requireSuccess(t, err)
-			getCounts := func() [3]int { return [3]int{l.MemberCount(), l.RosterSize(), len(l.Replacements())} }
-			expected := getCounts()
-			l.applyTransaction(&transaction{Batch: encodedBatch})
-			l.ExecuteBlock(l.Time(), [][]byte{encodedBatch})
-			expectEqual(t, "member, roster and replacement counts", getCounts(), expected)
-			_, err = Decode(c.genesis, l.Encode())
-			requireSuccess(t, err)
-		}
+	f.Fuzz(func(t *testing.T, stateIndex uint8, encodedBatch []byte) {
+		l, err := Decode(c.genesis, states[int(stateIndex)%len(states)])
+		requireSuccess(t, err)
+		getCounts := func() [3]int { return [3]int{l.MemberCount(), l.RosterSize(), len(l.Replacements())} }
+		expected := getCounts()
+		l.applyTransaction(&transaction{Batch: encodedBatch})
+		l.ExecuteBlock(l.Time(), [][]byte{encodedBatch})
+		expectEqual(t, "member, roster and replacement counts", getCounts(), expected)
+		_, err = Decode(c.genesis, l.Encode())
+		requireSuccess(t, err)
 	})
 }
