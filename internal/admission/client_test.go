@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -201,7 +202,7 @@ func FuzzParseInvitation(f *testing.F) {
 			return
 		}
 		grant := invitation.Grant
-		if _, isSigned := grant.Signatures[record.GetPublicKey(issuerKey)]; isSigned && (grant.MaxKeyCount != 3 || grant.ExpiresAt != testExpiresAt) {
+		if slices.Contains(grant.ListIssuers(), record.GetPublicKey(issuerKey)) && (grant.MaxKeyCount != 3 || grant.ExpiresAt != testExpiresAt) {
 			t.Errorf("altered grant=%+v was accepted", grant)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/cohortnet/internal/codec"
@@ -34,11 +35,11 @@ func NewInvitation(maxKeyCount uint32, expiresAt int64) *Invitation {
 // AddSignature signs i with an authority's key. One signature does not suffice if f > 0, because a
 // lying authority could then admit any number of keys.
 func (i *Invitation) AddSignature(network record.NetworkID, issuerKey ed25519.PrivateKey) {
-	if i.Grant.Signatures == nil {
-		i.Grant.Signatures = make(map[record.PublicKey][ed25519.SignatureSize]byte)
+	signature := wire.IssuerSignature{Issuer: record.GetPublicKey(issuerKey)}
+	copy(signature.Signature[:], ed25519.Sign(issuerKey, computeGrantDigest(network, &i.Grant)))
+	if !slices.Contains(i.Grant.Signatures, signature) {
+		i.Grant.Signatures = append(i.Grant.Signatures, signature)
 	}
-	signature := ed25519.Sign(issuerKey, computeGrantDigest(network, &i.Grant))
-	i.Grant.Signatures[record.GetPublicKey(issuerKey)] = [ed25519.SignatureSize]byte(signature)
 }
 
 // ParseInvitation decodes the result of EncodeText. It ignores surrounding white space.
@@ -74,8 +75,8 @@ func VerifyInvitation(genesis *epoch.Genesis, proof *wire.InvitationProof, key r
 	}
 	batch, grantDigest := record.NewBatch(1+len(grant.Signatures)), computeGrantDigest(genesis.NetworkID(), grant)
 	batch.Add(grant.Key, computeInviteeDigest(key), proof.Signature[:])
-	for issuer, signature := range grant.Signatures {
-		batch.Add(issuer, grantDigest, signature[:])
+	for _, signature := range grant.Signatures {
+		batch.Add(signature.Issuer, grantDigest, signature.Signature[:])
 	}
 	if batch.Verify() != nil {
 		return fmt.Errorf("%w: signatures do not cover key=%s in network=%s", ErrInvalidInvitation, key, genesis.NetworkID())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -69,7 +68,7 @@ func (a *Authority) verifyCheckIn(request *wire.CheckInRequest, source netip.Add
 		}
 		grant := &proof.Grant
 		claim.Invitation = &ledger.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
-		claim.Issuers = slices.SortedFunc(maps.Keys(grant.Signatures), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) })
+		claim.Issuers = grant.ListIssuers()
 	}
 	return claim, nil
 }

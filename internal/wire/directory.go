@@ -45,8 +45,22 @@ type InvitationGrant struct {
 	Key         record.PublicKey
 	MaxKeyCount uint32
 	ExpiresAt   int64
-	// Signatures maps each issuer to its signature.
-	Signatures map[record.PublicKey][ed25519.SignatureSize]byte
+	Signatures  []IssuerSignature
+}
+
+// IssuerSignature names its signer by key, because an invitation can outlast an authority's index.
+type IssuerSignature struct {
+	_         struct{} `cbor:",toarray"`
+	Issuer    record.PublicKey
+	Signature [ed25519.SignatureSize]byte
+}
+
+// ListIssuers returns the keys that signed g.
+func (g *InvitationGrant) ListIssuers() (issuers []record.PublicKey) {
+	for _, signature := range g.Signatures {
+		issuers = append(issuers, signature.Issuer)
+	}
+	return issuers
 }
 
 // InvitationProof applies a grant to one peer key without revealing the invitation's secret.

@@ -38,7 +38,7 @@ type Claim struct {
 	// SeatKey is nil for a peer that takes no seat.
 	SeatKey    *certificate.PublicKey
 	Invitation *Invitation
-	// Issuers holds the keys that signed Invitation, in ascending order.
+	// Issuers holds the keys that signed Invitation.
 	Issuers []record.PublicKey
 	// Topic, if not nil, also asks for a topic slot.
 	Topic *record.TopicID

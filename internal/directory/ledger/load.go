@@ -102,25 +102,39 @@ func (l *Ledger) applyReport(report *snapshot.IndexProof) {
 // count needs. If canMerge is set, a subtree merges below half the threshold.
 func (l *Ledger) planSplits(layout *epoch.Layout, canMerge bool) []epoch.ShardID {
 	threshold := l.genesis.Parameters.SplitThreshold
-	var splits, oversized []epoch.ShardID
+	var splits []epoch.ShardID
 	for _, shard := range layout.Splits {
 		if !canMerge || 2*l.estimateCount(layout, shard) >= threshold {
 			splits = append(splits, shard)
 		}
 	}
-	for shard, observed := range l.state.Load.Shards {
-		if observed.Count > threshold {
-			oversized = append(oversized, shard)
-		}
-	}
-	slices.SortFunc(oversized, epoch.ShardID.Compare)
-	for _, shard := range oversized {
-		if extended := appendSplits(splits, shard, l.state.Load.Shards[shard].Count, threshold); len(extended) <= epoch.MaxSplitCount {
+	counts := l.selectLeavesToSplit(layout)
+	for _, shard := range slices.SortedFunc(maps.Keys(counts), epoch.ShardID.Compare) {
+		if extended := appendSplits(splits, shard, counts[shard], threshold); len(extended) <= epoch.MaxSplitCount {
 			splits = extended
 		}
 	}
 	slices.SortFunc(splits, epoch.ShardID.Compare)
 	return splits
+}
+
+// selectLeavesToSplit returns the oversized leaves with their counts. Positions are hashes, so the
+// other leaves of the same depth would follow within seconds, each at the cost of a handover.
+// They are therefore selected too, unless they are known to be at most half full.
+func (l *Ledger) selectLeavesToSplit(layout *epoch.Layout) map[epoch.ShardID]int {
+	threshold, counts := l.genesis.Parameters.SplitThreshold, make(map[epoch.ShardID]int)
+	for shard, observed := range l.state.Load.Shards {
+		if observed.Count <= threshold || shard.Prefix.Depth() == epoch.MaxDepth {
+			continue
+		}
+		for _, leaf := range layout.ListLeaves(shard.Topic) {
+			count := l.estimateCount(layout, leaf)
+			if leaf.Prefix.Depth() == shard.Prefix.Depth() && 2*count > threshold {
+				counts[leaf] = max(count, threshold+1)
+			}
+		}
+	}
+	return counts
 }
 
 func appendSplits(splits []epoch.ShardID, shard epoch.ShardID, recordCount, threshold int) []epoch.ShardID {

@@ -87,6 +87,16 @@ func TestTopicSplitsAtOnceAndMergesWithHysteresis(t *testing.T) {
 	expectEqual(t, "observation count", len(c.state.Load.Shards), 0)
 }
 
+func TestNearlyFullLeavesSplitInTheSameGeneration(t *testing.T) {
+	c := newChain(t, nil)
+	c.commitUnanimously(newJoinBatch(0, 8))
+	c.commitUntilHeader()
+	c.submitReport(c.certifyUnsplitTopic(101))
+	c.expectNextLayout(1, 4)
+	c.submitReport(c.certifyManifest(false, 101, 95, 51, 50))
+	c.expectNextLayout(1, 13)
+}
+
 func TestForgedReportCausesNoSplit(t *testing.T) {
 	c := newChain(t, nil)
 	c.commitUnanimously(newJoinBatch(0, 8))
