@@ -48,7 +48,8 @@ func (w *peerWorker) listTraffic() []history.PeerTraffic {
 		if instance := hosted.instance.Load(); instance != nil {
 			traffic := instance.peer.Status().Traffic
 			counters = append(counters, history.PeerTraffic{
-				Peer: hosted.plan.Index, SentBytes: int64(traffic.SentBytes), ReceivedBytes: int64(traffic.ReceivedBytes),
+				Peer: hosted.plan.Index, Faulty: hosted.plan.Faulty,
+				SentBytes: int64(traffic.SentBytes), ReceivedBytes: int64(traffic.ReceivedBytes),
 			})
 		}
 	}
