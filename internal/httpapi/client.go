@@ -98,7 +98,7 @@ func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter
 			yield(api.Event{}, err)
 			return
 		}
-		defer body.Close()
+		defer closeBody(body)
 		for decoder := json.NewDecoder(body); ; {
 			var event api.Event
 			if err := decoder.Decode(&event); err != nil {
@@ -133,7 +133,7 @@ func callEndpoint[Result any](ctx context.Context, c *Client, method, path strin
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
+	defer closeBody(body)
 	var result Result
 	if err := json.NewDecoder(io.LimitReader(body, proof.MaxLength)).Decode(&result); err != nil {
 		return nil, fmt.Errorf("decode response of %s: %w", c.baseURL, err)
@@ -160,10 +160,13 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
-	defer response.Body.Close()
+	defer closeBody(response.Body)
 	var failure api.Error
 	if json.NewDecoder(io.LimitReader(response.Body, proof.MaxLength)).Decode(&failure) != nil || failure.Reason == "" {
 		return nil, fmt.Errorf("%s %s returned %s", method, request.URL, response.Status)
 	}
 	return nil, &failure
 }
+
+// closeBody ignores the error, which cannot affect what was already read.
+func closeBody(body io.Closer) { _ = body.Close() }

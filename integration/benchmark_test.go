@@ -1,0 +1,173 @@
+package integration
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.com/cohortnet"
+	"example.com/cohortnet/internal/api"
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/httpapi"
+	"example.com/cohortnet/internal/proof"
+	"example.com/cohortnet/internal/sampling"
+	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet"
+)
+
+var cohortSize = flag.Int("cohort-size", epoch.DefaultParameters().CohortSize, "seats per cohort in BenchmarkOperations")
+
+// workload is a topic and the three interfaces through which it is used.
+type workload struct {
+	topic      string
+	population int
+	providerID string
+	node       *cohortnet.Node
+	client     *httpapi.Client
+	binary     string
+	// apiFlag selects the node behind client, and genesisFlag a new seeker for each command.
+	apiFlag, genesisFlag string
+}
+
+// BenchmarkOperations times each operation through Go, HTTP and the command line, over loopback,
+// on a network of four cohorts with default parameters.
+func BenchmarkOperations(b *testing.B) {
+	w := workload{binary: filepath.Join(b.TempDir(), "cohortnet")}
+	requireNoError(b, exec.Command("go", "-C", "..", "build", "-o", w.binary, "./cmd/cohortnet").Run())
+	network := testnet.Start(b, testnet.Options{PeerCount: *cohortSize, Parameters: func(p *epoch.Parameters) {
+		p.CohortSize, p.CohortCount, p.RoundInterval = *cohortSize, 4, epoch.DefaultParameters().RoundInterval
+	}})
+	w.node = must(cohortnet.New(cohortnet.Config{Genesis: network.Genesis, Mode: cohortnet.ModeProvide, DataDirectory: b.TempDir(), ListenAddress: "127.0.0.1:0"}))
+	b.Cleanup(func() { requireNoError(b, w.node.Close()) })
+	url := serveAPI(b, network.AddProviders("unused", 1)[0])
+	w.client, w.apiFlag, w.genesisFlag = must(httpapi.NewClient(url, "")), "--api="+url, "--genesis="+network.GenesisPath()
+
+	for _, w.population = range []int{10, 30_000} {
+		w.topic = fmt.Sprint(w.population)
+		network.ImportProviders(w.topic, w.population)
+		testnet.WaitUntil(b, testnet.Timeout, "the topic is complete and split", func() bool {
+			sample, err := w.client.Sample(b.Context(), w.topic, api.SampleQuery{Count: 1})
+			described, otherErr := w.node.DescribeTopic(b.Context(), w.topic)
+			if errors.Join(err, otherErr) != nil || int(min(sample.Population, described.Population)) < w.population {
+				return false
+			}
+			w.providerID = sample.Providers[0].ProviderID
+			return len(sample.Shards)*network.Genesis.Parameters.SplitThreshold >= w.population
+		})
+		b.Run(w.topic+"/Go", w.timeGo)
+		b.Run(w.topic+"/HTTP", w.timeHTTP)
+		b.Run(w.topic+"/CLI", func(b *testing.B) { w.timeCommands(b, w.apiFlag) })
+		b.Run(w.topic+"/Standalone", func(b *testing.B) { w.timeCommands(b, w.genesisFlag, "--dir", b.TempDir()) })
+	}
+}
+
+// timeOperation fails if operation returns an error, or a result that isValid rejects unless it is nil.
+func timeOperation[Result any](b *testing.B, name string, operation func() (Result, error), isValid func(Result) bool) {
+	b.Run(name, func(b *testing.B) {
+		for b.Loop() {
+			if result, err := operation(); err != nil || isValid != nil && !isValid(result) {
+				b.Fatalf("result=%.200s, err=%v", fmt.Sprint(result), err)
+			}
+		}
+	})
+}
+
+// hasCount allows for the registration that an earlier write benchmark may have left visible.
+func (w *workload) hasCount(actual, requested int) bool {
+	return actual >= min(requested, w.population) && actual <= min(requested, w.population)+1
+}
+
+func (w *workload) timeGo(b *testing.B) {
+	ctx, node := b.Context(), w.node
+	sample := func() (*cohortnet.Result, error) {
+		return node.Sample(ctx, w.topic, cohortnet.SampleOptions{Count: 50})
+	}
+	isFullSample := func(result *cohortnet.Result) bool { return w.hasCount(len(result.Providers), 50) }
+	timeOperation(b, "sample", sample, isFullSample)
+	timeOperation(b, "topic", func() (any, error) { return node.DescribeTopic(ctx, w.topic) }, nil)
+	timeOperation(b, "find", func() (any, error) { return node.FindProvider(ctx, w.topic, w.providerID) }, nil)
+	w.timeListing(b, func(cursor string) (int, string) {
+		page := must(node.List(ctx, w.topic, cohortnet.ListOptions{Cursor: cursor}))
+		return len(page.Providers), page.NextCursor
+	})
+	timeOperation(b, "watch", func() (any, error) { return nil, node.WaitForProviders(ctx, w.topic, w.population, cohortnet.Filter{}) }, nil)
+	replica := must(node.Replicate(ctx, w.topic))
+	timeOperation(b, "replica-sample", sample, isFullSample)
+	replica.Close()
+	timeOperation(b, "advertise", func() (any, error) { return node.Advertise(ctx, w.topic, cohortnet.Advertisement{}) }, nil)
+	timeOperation(b, "withdraw", func() (any, error) { return node.Withdraw(ctx, w.topic) }, nil)
+}
+
+func (w *workload) timeListing(b *testing.B, fetchPage func(cursor string) (providerCount int, nextCursor string)) {
+	timeOperation(b, "list", func() (int, error) {
+		total, cursor := fetchPage("")
+		for count := 0; cursor != ""; total += count {
+			count, cursor = fetchPage(cursor)
+		}
+		return total, nil
+	}, func(total int) bool { return w.hasCount(total, w.population) })
+}
+
+func (w *workload) timeHTTP(b *testing.B) {
+	ctx, client := b.Context(), w.client
+	timeOperation(b, "sample", func() (*api.Result, error) { return client.Sample(ctx, w.topic, api.SampleQuery{Count: 50}) }, w.expectProviders(50))
+	timeOperation(b, "topic", func() (any, error) { return client.DescribeTopic(ctx, w.topic) }, nil)
+	timeOperation(b, "find", func() (*api.Result, error) { return client.FindProvider(ctx, w.topic, w.providerID) }, w.expectProviders(1))
+	w.timeListing(b, func(cursor string) (int, string) {
+		page := must(client.List(ctx, w.topic, api.ListQuery{Cursor: cursor}))
+		return len(page.Providers), page.NextCursor
+	})
+	timeOperation(b, "watch", func() (event api.Event, err error) {
+		for event, err = range client.Watch(ctx, w.topic, sampling.Filter{}) {
+			if event.Kind == seeker.EventSynchronized {
+				break
+			}
+		}
+		return event, err
+	}, func(event api.Event) bool { return w.hasCount(event.Population, w.population) })
+	timeOperation(b, "snapshot", func() (any, error) { return client.DownloadSnapshot(ctx, w.topic, proof.Rules{Count: 50}) }, nil)
+	timeOperation(b, "advertise", func() (any, error) { return client.Advertise(ctx, w.topic, api.Advertisement{}) }, nil)
+	timeOperation(b, "withdraw", func() (any, error) { return client.Withdraw(ctx, w.topic) }, nil)
+}
+
+func (w *workload) expectProviders(count int) func(*api.Result) bool {
+	return func(result *api.Result) bool { return w.hasCount(len(result.Providers), count) }
+}
+
+func (w *workload) timeCommands(b *testing.B, serviceFlag string, identityFlags ...string) {
+	timeCommand := func(name string, providerCount int, arguments ...string) {
+		timeOperation(b, name, func() (int, error) { return w.runCommand(arguments...) }, func(count int) bool { return w.hasCount(count, providerCount) })
+	}
+	timeCommand("sample", 50, "sample", w.topic, serviceFlag)
+	timeCommand("topic", 0, "topic", w.topic, serviceFlag)
+	timeCommand("find", 1, "list", w.topic, serviceFlag, "--id", w.providerID)
+	timeCommand("list", w.population, "list", w.topic, serviceFlag)
+	timeOperation(b, "watch", func() (any, error) {
+		return nil, exec.Command(w.binary, "watch", w.topic, serviceFlag, "--until", fmt.Sprint(w.population)).Run()
+	}, nil)
+	var snapshotPath string
+	timeOperation(b, "snapshot", func() (int, error) {
+		snapshotPath = filepath.Join(b.TempDir(), "snapshot.json")
+		return w.runCommand("snapshot", w.topic, serviceFlag, "--output", snapshotPath)
+	}, nil)
+	if drawPath := snapshotPath + ".draw"; serviceFlag == w.genesisFlag {
+		timeCommand("draw", 50, "draw", snapshotPath, w.genesisFlag, "--seed=1", "--proof", drawPath)
+		timeCommand("verify", 50, "verify", drawPath, w.genesisFlag)
+	}
+	for _, name := range []string{"advertise", "withdraw"} {
+		timeCommand(name, 0, append([]string{name, w.topic, serviceFlag}, identityFlags...)...)
+	}
+}
+
+func (w *workload) runCommand(arguments ...string) (providerCount int, _ error) {
+	output, err := exec.Command(w.binary, append(arguments, "--json")...).Output()
+	var result struct{ Providers []json.RawMessage }
+	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
+		return 0, fmt.Errorf("%w: %.500s", err, output)
+	}
+	return len(result.Providers), nil
+}
