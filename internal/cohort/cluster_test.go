@@ -20,7 +20,7 @@ var testTopic = record.TopicID{7}
 
 // cluster connects seats by a lossless network without delay. Package simulation adds random faults.
 type cluster struct {
-	t          *testing.T
+	t          testing.TB
 	now        int64
 	parameters epoch.Parameters
 	directory  *fixture.Directory
@@ -28,7 +28,7 @@ type cluster struct {
 	isOffline  map[*Seat]bool
 }
 
-func newCluster(t *testing.T, seatCount int) (*cluster, []*Seat) {
+func newCluster(t testing.TB, seatCount int) (*cluster, []*Seat) {
 	c := &cluster{t: t, now: 1_800_000_000_000, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), isOffline: map[*Seat]bool{}}
 	seats := c.addGeneration(seatCount, nil)
 	c.runFor(5_000)

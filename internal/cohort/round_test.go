@@ -131,3 +131,23 @@ func TestLeaseLapsedInOutageMarksSnapshotsIncomplete(t *testing.T) {
 	c.runFor(renewalGracePeriod)
 	c.assertTopic(seats[0], 1, true)
 }
+
+func TestMemberNeverServesForgedCertificate(t *testing.T) {
+	c, seats := newCluster(t, 30)
+	liar, member := seats[0], seats[29]
+	forged := &wire.Decision{Certificate: *liar.View().getLatest().certificate}
+	if _, err := c.propose(liar, member, func(p *snapshot.Checkpoint) { forged.Certificate.Checkpoint = *p }); err != nil {
+		t.Fatal(err)
+	}
+	forged.Signature = liar.signDigest(forged.ComputeDigest(c.directory.Network))
+	_, _ = member.HandleRequest(c.now, &wire.SeatRequest{Cohort: member.id, Decision: forged})
+	c.assertTopic(member, 0, true)
+}
+
+// BenchmarkIdleRound measures the CPU time of one round over all seats of a default cohort.
+func BenchmarkIdleRound(b *testing.B) {
+	c, _ := newCluster(b, 160)
+	for b.Loop() {
+		c.runFor(c.parameters.RoundInterval)
+	}
+}
