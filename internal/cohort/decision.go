@@ -2,9 +2,11 @@ package cohort
 
 import (
 	"fmt"
+	"sync"
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -24,15 +26,20 @@ func (s *Seat) handleDecision(decision *wire.Decision) error {
 		return fmt.Errorf("%w: decision of seat=%d", record.ErrInvalidSignature, decision.Proposer)
 	}
 	b.isDecided = true
-	var err error
+	verify := (*snapshot.Certificate).Verify
 	if s.isFence(decision) {
-		err = verifyFence(&decision.Certificate, header, cohort)
-	} else {
-		err = decision.Certificate.Verify(header, cohort)
+		verify = verifyFence
 	}
-	if err != nil {
+	isValid := sync.OnceValue(func() bool { return verify(&decision.Certificate, header, cohort) == nil })
+	// An ordinary member acts on an ordinary certificate only when it serves it.
+	checkpoint := &decision.Certificate.Checkpoint
+	if !s.isProposer(s.config.SeatIndex) && !checkpoint.Sealed && !checkpoint.Recovering && !s.recovery.isPending {
+		s.view = s.view.addCertified(&certifiedState{&decision.Certificate, b.proposed, isValid})
+		return nil
+	}
+	if !isValid() {
 		s.proposers[decision.Proposer].isBanned = true
-		return err
+		return fmt.Errorf("%w: certificate in the decision of seat=%d", snapshot.ErrInvalid, decision.Proposer)
 	}
 	s.acceptDecision(decision, b.proposed)
 	return nil
@@ -49,7 +56,7 @@ func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) 
 	})
 	s.send(s.config.Cohort, seats, &wire.SeatRequest{Cohort: s.id, Decision: decision})
 
-	certified := &certifiedState{&decision.Certificate, proposed}
+	certified := &certifiedState{&decision.Certificate, proposed, func() bool { return true }}
 	switch {
 	case s.isFence(decision):
 		s.successor.addFence(&decision.Certificate)

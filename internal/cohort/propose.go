@@ -89,6 +89,9 @@ func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
 	s.history.addVersion(s.now, base)
 
 	regular, early := s.listPending(s.now, timestamp)
+	if s.hasFailedTurn {
+		regular, early = nil, nil // the backlog is not worth sending until the cohort has a quorum again
+	}
 	entries := slices.Concat(s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp), regular, early[:min(len(early), maxEarlyCount)])
 	for _, entry := range s.turn.missing {
 		entries = append(entries, entry)
@@ -111,7 +114,7 @@ func (s *Seat) requestVotes(a *attempt, seats []int) {
 	request := &wire.SeatRequest{Cohort: s.id, Proposal: a.proposal}
 	s.call(s.config.Cohort, seats, request, turnDuration, func(seat int, response *wire.SeatResponse) error {
 		switch {
-		case s.turn != t || s.suspects.Contains(seat):
+		case s.turn != t || s.suspects.Contains(seat) || response.IsCatchingUp:
 		case response.Vote != nil:
 			a.collector.Add(seat, *response.Vote)
 			if s.decide(a, s.config.Cohort.Keys.QuorumSize()) {

@@ -20,6 +20,11 @@ type recovery struct {
 
 // isRecovering reports whether a checkpoint with timestamp must be marked Recovering.
 func (s *Seat) isRecovering(timestamp int64) bool {
+	if timestamp-s.durable.CertifiedAt > epoch.MaxSnapshotAge {
+		if latest := s.view.getLatest(); latest != nil {
+			s.observeCertifiedCheckpoint(&latest.certificate.Checkpoint) // its verification was deferred
+		}
+	}
 	s.recovery.isPending = s.recovery.isPending || s.hasOutageLapse(timestamp)
 	return s.recovery.isPending || timestamp < s.recovery.endsAt
 }
@@ -49,7 +54,7 @@ func (s *Seat) agreesWithRecovery(checkpoint *snapshot.Checkpoint) bool {
 
 func (s *Seat) observeCertifiedCheckpoint(checkpoint *snapshot.Checkpoint) {
 	timestamp := checkpoint.Timestamp
-	if timestamp < s.durable.CertifiedAt {
+	if timestamp <= s.durable.CertifiedAt {
 		return
 	}
 	// An unmarked certificate shows that only this seat was cut off.

@@ -13,6 +13,8 @@ import (
 type certifiedState struct {
 	certificate *snapshot.Certificate
 	*proposedState
+	// isValid verifies the certificate on its first call. Most members never serve most certificates.
+	isValid func() bool
 }
 
 func (c *certifiedState) prove(shard epoch.ShardID) *snapshot.IndexProof {
@@ -57,27 +59,30 @@ func (v View) addCertified(certified *certifiedState) *View {
 
 // prune drops old states, except for the latest certified one, which still yields partial results.
 func (v View) prune(now int64) *View {
-	latest := v.getLatest()
+	latest := v.certified[max(len(v.certified)-1, 0):]
 	v.signed = slices.DeleteFunc(slices.Clone(v.signed), func(s timedState) bool { return now-s.at > versionRetention })
 	v.certified = slices.DeleteFunc(slices.Clone(v.certified), func(c *certifiedState) bool {
-		return c != latest && now-c.certificate.Checkpoint.Timestamp > versionRetention
+		return !slices.Contains(latest, c) && now-c.certificate.Checkpoint.Timestamp > versionRetention
 	})
 	return &v
 }
 
 func (v View) getLatest() *certifiedState {
+	for _, c := range slices.Backward(v.certified) {
+		if c.isValid() {
+			return c
+		}
+	}
+	return nil
+}
+
+// GetLatestCheckpoint returns the checkpoint of the latest decision, or nil. It is unverified, and
+// meant for statistics.
+func (v View) GetLatestCheckpoint() *snapshot.Checkpoint {
 	if len(v.certified) == 0 {
 		return nil
 	}
-	return v.certified[len(v.certified)-1]
-}
-
-// GetLatestCheckpoint returns the latest certified checkpoint, or nil.
-func (v View) GetLatestCheckpoint() *snapshot.Checkpoint {
-	if latest := v.getLatest(); latest != nil {
-		return &latest.certificate.Checkpoint
-	}
-	return nil
+	return &v.certified[len(v.certified)-1].certificate.Checkpoint
 }
 
 // GetIndexProof returns the best proof of topic's root shard, or nil.
@@ -92,7 +97,7 @@ func (v View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.Ind
 			IsBetterThan(snapshot.RateEntries(best.ListEntries(), now)) {
 			break
 		}
-		if proof := c.prove(shard); best == nil || proof.CompareQuality(best, now) > 0 {
+		if proof := c.prove(shard); (best == nil || proof.CompareQuality(best, now) > 0) && c.isValid() {
 			best = proof
 		}
 	}
@@ -126,7 +131,8 @@ func (v View) FindReceipt(entry snapshot.Entry) *snapshot.Receipt {
 		if checkpoint.Timestamp < entry.GetRetention(v.scope.Parameters).From {
 			break
 		}
-		if (found == nil || found.certificate.Checkpoint.IsProvisional() && !checkpoint.IsProvisional()) && c.records.Covers(&v.scope.Header.Layout, entry) {
+		isPreferred := found == nil || found.certificate.Checkpoint.IsProvisional() && !checkpoint.IsProvisional()
+		if isPreferred && c.records.Covers(&v.scope.Header.Layout, entry) && c.isValid() {
 			found = c
 		}
 	}

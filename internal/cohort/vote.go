@@ -77,7 +77,7 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 	checkpoint := &proposal.Checkpoint
 	digest := checkpoint.ComputeDigest(s.config.Header.Network)
 	b, err := s.openBallot(proposal, digest)
-	if err != nil || s.catchUp != nil {
+	if response.IsCatchingUp = s.catchUp != nil; err != nil || response.IsCatchingUp {
 		return err
 	}
 	account := &s.proposers[proposal.Proposer]

@@ -37,10 +37,12 @@ type SeatResponse struct {
 	// Vote is the seat's signature of the proposed checkpoint's digest.
 	Vote *certificate.Signature `cbor:"0,keyasint,omitempty"`
 	// Missing lists registrations that the seat signed earlier and the proposal does not cover.
-	Missing     codec.List[snapshot.Registration] `cbor:"1,keyasint,omitempty"`
-	Transfer    *Transfer                         `cbor:"2,keyasint,omitempty"`
-	Status      *SeatStatus                       `cbor:"3,keyasint,omitempty"`
-	Certificate *snapshot.Certificate             `cbor:"4,keyasint,omitempty"`
+	Missing  codec.List[snapshot.Registration] `cbor:"1,keyasint,omitempty"`
+	Transfer *Transfer                         `cbor:"2,keyasint,omitempty"`
+	Status   *SeatStatus                       `cbor:"3,keyasint,omitempty"`
+	// IsCatchingUp tells a proposer not to resend.
+	IsCatchingUp bool                  `cbor:"5,keyasint,omitempty"`
+	Certificate  *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
 }
 
 // Proposal asks for votes on Checkpoint. It carries the inputs from which each member recomputes
