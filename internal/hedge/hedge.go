@@ -75,7 +75,8 @@ func (r Race[Response]) Run(ctx context.Context) error {
 		}
 	}
 
-	ticker := time.NewTicker(r.HedgeDelay)
+	delay := r.HedgeDelay
+	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
 	for startCalls(r.InitialCount); pendingCount > 0; {
 		select {
@@ -83,8 +84,8 @@ func (r Race[Response]) Run(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 			startCalls(r.HedgeCount)
-			r.HedgeDelay += r.DelayIncrement
-			ticker.Reset(r.HedgeDelay)
+			delay += r.DelayIncrement
+			ticker.Reset(delay)
 		case result := <-outcomes:
 			pendingCount--
 			verdict := r.Handle(result.address, result.response, result.err)
