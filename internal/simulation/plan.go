@@ -55,7 +55,7 @@ func DrawPlan(seed uint64) Plan {
 		DestroysPeers:  random.IntN(10) == 0,
 	}
 	if random.IntN(50) == 0 {
-		plan.CohortSize, plan.MaxCohortCount = drawElement(random, 14, 26), min(plan.MaxCohortCount, 2)
+		plan.CohortSize, plan.MaxCohortCount = drawElement(random, 14, 34), min(plan.MaxCohortCount, 2)
 	}
 	spareCount := random.IntN(plan.CohortSize + 1)
 	if plan.DestroysPeers {
