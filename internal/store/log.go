@@ -14,9 +14,11 @@ type Log struct {
 	fileSystem FS
 	path       string
 
-	mutex  sync.Mutex
-	file   File  // Nil until prepareFile has run, and again after a failure or a rewrite.
-	size   int64 // Size of the prefix that holds the confirmed entries.
+	mutex sync.Mutex
+	file  File  // Nil until prepareFile has run, and again after a failure or a rewrite.
+	size  int64 // Size of the prefix that holds the confirmed entries.
+	// clean is set while the file is known to be synced and to end at size.
+	clean  bool
 	closed bool
 }
 
@@ -97,6 +99,7 @@ func (l *Log) appendEntry(entry []byte) error {
 		return err
 	}
 	if err := writeAndSync(l.file, frame, l.size); err != nil {
+		l.clean = false
 		return errors.Join(err, l.closeFile())
 	}
 	l.size += int64(len(frame))
@@ -117,7 +120,7 @@ func (l *Log) replaceEntries(entries [][]byte) error {
 	if err := replaceFile(l.fileSystem, l.path, contents); err != nil {
 		return err
 	}
-	l.size = int64(len(contents))
+	l.size, l.clean = int64(len(contents)), true
 	return l.prepareFile()
 }
 
@@ -132,11 +135,13 @@ func (l *Log) prepareFile() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(file.Truncate(l.size), file.Sync(), l.fileSystem.SyncDirectory(filepath.Dir(l.path)))
-	if err != nil {
+	if !l.clean {
+		err = errors.Join(file.Truncate(l.size), file.Sync())
+	}
+	if err = errors.Join(err, l.fileSystem.SyncDirectory(filepath.Dir(l.path))); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file = file
+	l.file, l.clean = file, true
 	return nil
 }
 
