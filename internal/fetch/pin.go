@@ -115,7 +115,7 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 		if s.hasSufficientOffers(searchCtx) || hedge.Sleep(ctx, retryDelay<<s.passIndex-retryDelay) != nil {
 			return nil, s.describeFailure()
 		}
-		if s.passIndex%2 == 0 {
+		if s.passIndex == 1 || s.passIndex%2 == 0 && len(s.offers) == 0 {
 			_ = s.client.config.Resolver.Refresh(searchCtx) // The cached header may still be current.
 		}
 	}

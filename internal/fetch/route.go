@@ -12,7 +12,7 @@ const (
 	// pinRaceWidth servers are asked for a snapshot at once. With 20% liars all of them withhold
 	// in 0.8% of lookups, which then take one hedge delay longer.
 	pinRaceWidth = 3
-	// pinCandidateCount servers are tried per pass. All of them lie with probability 0.2^12 = 4e-9.
+	// pinCandidateCount servers are drawn per lookup. All of them lie with probability 0.2^12 = 4e-9.
 	pinCandidateCount = 12
 	// replicaHintLifetime is how long a reported replica count is used. Replicas that were started
 	// by load keep following for longer than this after their last request.

@@ -15,10 +15,10 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// Retries ask few servers and back off, so that an outage multiplies the load by about ten at most.
+// Retries ask few servers and back off, so that a failing lookup costs about as much as a successful one.
 const (
-	firstPassRequestCount = 15
-	retryRequestCount     = 5
+	firstPassRequestCount = 3 * pinRaceWidth
+	retryRequestCount     = pinRaceWidth
 	// passHedgeCount hedge delays end the first pass, and twice as many each next one.
 	passHedgeCount = 8
 )
@@ -189,6 +189,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 func (s *pinSearch) updateRoute() {
 	if basis := s.getRouteBasis(); basis != s.route.basis && basis.header != nil {
 		s.planRoute()
+		s.requestLimit += pinRaceWidth
 		s.queue = slices.DeleteFunc(s.queue, func(server netip.AddrPort) bool {
 			_, wasAsked := s.requests.Load(server)
 			return wasAsked
