@@ -109,6 +109,22 @@ func TestTicketBindsKeyTopicAndExpiry(t *testing.T) {
 	}
 }
 
+func TestPaddedTicketIsRejected(t *testing.T) {
+	directory := fixture.NewDirectory()
+	header, entry := directory.AddGeneration(0, 1, nil, fixture.NewPeers(1)), directory.NewEntry(0, record.TopicID{}, 0, 0)
+	var ticket epoch.Ticket
+	if err := codec.Decode(entry.Ticket, &ticket); err != nil {
+		t.Fatal(err)
+	}
+	for _, paddingLength := range []int{0, 1, 1 << 20} {
+		signature := append(ticket.Signatures[0].Signature[:], make([]byte, paddingLength)...)
+		encoded := codec.Encode([]any{ticket.Slot, ticket.ExpiresAt, [][]any{{ticket.Signatures[0].Authority, signature}}})
+		if err := header.QueueTicket(record.NewBatch(1), encoded, entry.Record); (err == nil) != (paddingLength == 0) {
+			t.Errorf("paddingLength=%d: error=%v", paddingLength, err)
+		}
+	}
+}
+
 func TestParseGenesis(t *testing.T) {
 	genesis := buildGenesis(t)
 	encoded, _ := json.MarshalIndent(genesis, "", " ")

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -35,6 +36,10 @@ func (h *Header) QueueTicket(batch *record.Batch, encoded []byte, r record.Recor
 	var ticket Ticket
 	if err := codec.Decode(encoded, &ticket); err != nil {
 		return fmt.Errorf("decode ticket: %w", err)
+	}
+	// Members store and relay encoded, and the decoder would ignore any amount of padding in it.
+	if !bytes.Equal(encoded, codec.Encode(&ticket)) {
+		return fmt.Errorf("%w: ticket of %d bytes is not in its deterministic encoding", codec.ErrMalformed, len(encoded))
 	}
 	if r.IssuedAt() >= ticket.ExpiresAt {
 		return fmt.Errorf("%w: expiresAt=%d, record issuedAt=%d", ErrTicketExpired, ticket.ExpiresAt, r.IssuedAt())
