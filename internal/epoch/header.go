@@ -31,7 +31,7 @@ type Header struct {
 	// then one per replacement. A replaced key becomes zero once its tickets have expired.
 	TicketSigners []record.PublicKey
 	// Replacements leads from the genesis authorities to those that sign this header.
-	Replacements []Replacement
+	Replacements codec.List[Replacement]
 }
 
 // ComputeDigest returns the message that authorities sign.

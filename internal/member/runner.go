@@ -116,8 +116,11 @@ func (r *seatRunner) transmit(message *cohort.Message) {
 		wire.Seat.Send(client, message.Request, message.Recipients...)
 		return
 	}
-	call := wire.Seat.Prepare(client, message.Request)
-	hasSmallResponse := message.Request.Version == nil && message.Request.Handover == nil
+	method, hasSmallResponse := wire.Seat, message.Request.Version == nil && message.Request.Handover == nil
+	if !hasSmallResponse {
+		method.MaxResponseLength = transport.MaxResponseSize // a transfer can hold a whole state
+	}
+	call := method.Prepare(client, message.Request)
 	ctx := transport.WithCallOptions(r.service.ctx, transport.CallOptions{SmallResponse: hasSmallResponse})
 	for index, recipient := range message.Recipients {
 		r.service.startTask(func() {

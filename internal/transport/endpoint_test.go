@@ -71,6 +71,17 @@ func TestOversizedMessagesAreRejected(t *testing.T) {
 	}
 }
 
+func TestCallerLimitsResponseSize(t *testing.T) {
+	const limit = 2 * transport.MaxDatagramMessageSize
+	client, server := startEndpoint(t, transport.Config{}), startEndpoint(t, transport.Config{Handler: answerRequest})
+	ctx := transport.WithResponseLimit(t.Context(), limit)
+	for responseSize, expected := range map[int]error{limit: nil, limit + 1: transport.ErrMessageTooLarge} {
+		if _, err := client.Call(ctx, server.Address(), makeRequest(4, responseSize)); !errors.Is(err, expected) {
+			t.Errorf("responseSize=%d: error=%v, expected %v", responseSize, err, expected)
+		}
+	}
+}
+
 func TestInvalidArgumentsAreNamed(t *testing.T) {
 	for expected, config := range map[string]transport.Config{
 		"Conn":                    {},

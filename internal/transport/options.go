@@ -26,3 +26,18 @@ func getCallOptions(ctx context.Context) CallOptions {
 	options, _ := ctx.Value(callOptionsKey{}).(CallOptions)
 	return options
 }
+
+type responseLimitKey struct{}
+
+// WithResponseLimit returns a context whose calls fail with ErrMessageTooLarge instead of
+// downloading a stream response of more than size bytes. The default is MaxResponseSize.
+func WithResponseLimit(ctx context.Context, size int) context.Context {
+	return context.WithValue(ctx, responseLimitKey{}, size)
+}
+
+func getResponseLimit(ctx context.Context) int {
+	if size, ok := ctx.Value(responseLimitKey{}).(int); ok {
+		return min(size, MaxResponseSize)
+	}
+	return MaxResponseSize
+}

@@ -82,7 +82,7 @@ func exchangeOnStream(ctx context.Context, connection *quic.Conn, request stream
 	defer context.AfterFunc(ctx, cancelStream)()
 	// If the write fails, the server has reset the stream or the connection has ended. The read reports why.
 	_ = writeStreamMessage(stream, request)
-	response, err := readStreamMessage(stream, MaxResponseSize, func(int) bool { return true })
+	response, err := readStreamMessage(stream, getResponseLimit(ctx), func(int) bool { return true })
 	if err != nil {
 		cancelStream()
 		return nil, err

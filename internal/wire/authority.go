@@ -27,7 +27,7 @@ func (o *LedgerOffer) ComputeDigest(network record.NetworkID) merkle.Hash {
 // LedgerOfferResponse holds a signed offer, or none if the authority has no snapshot.
 type LedgerOfferResponse struct {
 	_            struct{} `cbor:",toarray"`
-	Replacements []epoch.Replacement
+	Replacements codec.List[epoch.Replacement]
 	Offer        *LedgerOffer
 	Signature    []byte
 }
@@ -50,5 +50,5 @@ func (r *LedgerChunkRequest) ComputeDigest(network record.NetworkID) []byte {
 // Methods with which an authority catches up when the blocks that it lacks have been pruned.
 var (
 	GetLedgerOffer = Method[Empty, LedgerOfferResponse]{Kind: 70, Name: "get-ledger-offer", MaxRequestLength: 8}
-	GetLedgerChunk = Method[LedgerChunkRequest, []byte]{Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256}
+	GetLedgerChunk = Method[LedgerChunkRequest, []byte]{Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256, MaxResponseLength: 2 << 20}
 )

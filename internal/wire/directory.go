@@ -128,9 +128,9 @@ type CheckInResponse struct {
 	// Ticket holds this authority's signature only.
 	Ticket *epoch.Ticket
 	// Announcements covers the recent generations after KnownGeneration, in ascending order.
-	Announcements []Announcement
+	Announcements codec.List[Announcement]
 	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
-	Replacements []epoch.Replacement
+	Replacements codec.List[epoch.Replacement]
 }
 
 // ProbeRequest tests whether a peer accepts datagrams from an address that it has not contacted.

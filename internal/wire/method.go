@@ -9,6 +9,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,15 @@ type Method[Request, Response any] struct {
 	Name string
 	// MaxRequestLength is the limit on the encoded body, in bytes. It is checked before decoding.
 	MaxRequestLength int
+	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
+	MaxResponseLength int
+}
+
+// defaultMaxResponseLength fits several headers and the largest descriptor.
+const defaultMaxResponseLength = 1 << 20
+
+func (m Method[Request, Response]) limitResponse(ctx context.Context) context.Context {
+	return transport.WithResponseLimit(ctx, cmp.Or(m.MaxResponseLength, defaultMaxResponseLength))
 }
 
 // Empty is the body of a message without fields.
@@ -63,13 +73,13 @@ func NewClient(network transport.Network, networkID record.NetworkID) *Client {
 
 // Call sends request in datagrams and waits for the response, which is not nil if the error is.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
-	frame, err := client.network.Call(ctx, to, m.EncodeRequest(client, request))
+	frame, err := client.network.Call(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
 	return m.finishCall(to, frame, err)
 }
 
 // CallStream is Call over QUIC.
 func (m Method[Request, Response]) CallStream(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
-	frame, err := client.network.CallStream(ctx, to, m.EncodeRequest(client, request))
+	frame, err := client.network.CallStream(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
 	return m.finishCall(to, frame, err)
 }
 
@@ -77,7 +87,7 @@ func (m Method[Request, Response]) CallStream(ctx context.Context, client *Clien
 func (m Method[Request, Response]) Prepare(client *Client, request *Request) func(context.Context, netip.AddrPort) (*Response, error) {
 	encoded := m.EncodeRequest(client, request)
 	return func(ctx context.Context, to netip.AddrPort) (*Response, error) {
-		frame, err := client.network.Call(ctx, to, encoded)
+		frame, err := client.network.Call(m.limitResponse(ctx), to, encoded)
 		return m.finishCall(to, frame, err)
 	}
 }

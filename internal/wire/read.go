@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
@@ -57,7 +58,7 @@ func (r *PinRequest) IsKnown(proof *snapshot.IndexProof) bool {
 type PinResponse struct {
 	_       struct{} `cbor:",toarray"`
 	Proof   *snapshot.IndexProof
-	Headers []epoch.SignedHeader
+	Headers codec.List[epoch.SignedHeader]
 	// Descriptor describes the topic's root cohort in DescriptorGeneration.
 	Descriptor           []byte
 	DescriptorGeneration uint64
