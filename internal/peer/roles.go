@@ -81,9 +81,14 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	return seats
 }
 
-// maintainSeats keeps the clock checked, and fetches the descriptor of each seat's
-// successor, for which providers and seekers will ask this peer first.
+// maintainSeats stores what a restart needs, keeps the clock checked, and fetches the descriptor
+// of each seat's successor, for which providers and seekers will ask this peer first.
 func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
+	p.resolver.SaveCache()
+	// A seat without recent certificates may have missed the end of its generation.
+	if p.member.Stats().CertificateAge.Milliseconds() > 2*p.config.Genesis.Parameters.RoundInterval {
+		p.resolver.PollHeaders(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, seatInterval)
 	defer cancel()
 	for _, cohort := range seats {

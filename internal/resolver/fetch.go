@@ -14,17 +14,29 @@ import (
 )
 
 const (
-	hedgeDelay  = 200 * time.Millisecond
 	callTimeout = 3 * time.Second
 	// maxHeaderCount is the two latest headers plus a requested one.
 	maxHeaderCount = 3
 )
 
+// schedule is the number of peers that a fetch asks at once, and after each hedgeDelay.
+type schedule struct {
+	initialCount, hedgeCount int
+	hedgeDelay               time.Duration
+}
+
+// A response with a descriptor takes two round trips from a peer that was not contacted before.
+const (
+	headerHedgeDelay     = 200 * time.Millisecond
+	descriptorHedgeDelay = 2 * headerHedgeDelay
+	backgroundHedgeDelay = time.Second
+)
+
 // query describes one fetch. Every response feeds the cache, and the query ends
 // when the cache satisfies it.
 type query struct {
-	request      wire.ResolveRequest
-	initialCount int
+	request wire.ResolveRequest
+	schedule
 	// holders are asked before other peers.
 	holders     []netip.AddrPort
 	isSatisfied func() bool
@@ -47,9 +59,10 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 	answerCount := 0
 	var lastErr error
 	err := hedge.Race[*wire.ResolveResponse]{
-		InitialCount: q.initialCount, HedgeCount: 2, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
-		Next: queue.takeNext,
-		Call: wire.Resolve.Prepare(r.config.Client, &q.request),
+		InitialCount: q.initialCount, HedgeCount: q.hedgeCount, HedgeDelay: q.hedgeDelay, DelayIncrement: q.hedgeDelay / 2,
+		CallTimeout: callTimeout,
+		Next:        queue.takeNext,
+		Call:        wire.Resolve.Prepare(r.config.Client, &q.request),
 		Handle: func(address netip.AddrPort, response *wire.ResolveResponse, err error) hedge.Verdict {
 			if err == nil {
 				err = r.applyResponse(address, response)

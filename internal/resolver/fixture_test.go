@@ -33,6 +33,8 @@ type fixture struct {
 	authority *Resolver
 	// uploadCount is the number of descriptors that the authority has sent.
 	uploadCount atomic.Int64
+	// leadTime is the delay from publishEpoch to activation.
+	leadTime time.Duration
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -62,9 +64,9 @@ func (f *fixture) check(err error) {
 	}
 }
 
-// publishEpoch gives the authority the next epoch, active at once. Peer i sits in cohort i/cohortSize.
+// publishEpoch gives the authority the next epoch. Peer i sits in cohort i/cohortSize.
 func (f *fixture) publishEpoch() *epoch.SignedHeader {
-	number, now := f.authority.GetLatestGeneration()+1, time.Now().UnixMilli()
+	number, now := f.authority.GetLatestGeneration()+1, time.Now().Add(f.leadTime).UnixMilli()
 	signed := &epoch.SignedHeader{Header: epoch.Header{
 		Network: f.genesis.NetworkID(), Generation: number, Epoch: number,
 		ActivatesAt: now, ExpiresAt: now + f.genesis.Parameters.HeaderLifetime,

@@ -18,6 +18,8 @@ const (
 	refreshPeerCount = 3
 	// minRefreshInterval limits the traffic that false generation hints can cause.
 	minRefreshInterval = 250 * time.Millisecond
+	// minPrefetchLeadTime is the time before activation from which a descriptor is urgent.
+	minPrefetchLeadTime = 5 * time.Second
 )
 
 // GetHeader returns the header of generation, from the cache or the network.
@@ -28,9 +30,9 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 	}
 	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < retainedHeaderCount {
 		err = r.fetch(ctx, generation, &query{
-			request:      wire.ResolveRequest{Generation: generation},
-			initialCount: 2,
-			isSatisfied:  func() bool { return r.getCachedHeader(generation) != nil },
+			request:     wire.ResolveRequest{Generation: generation},
+			schedule:    schedule{2, 2, headerHedgeDelay},
+			isSatisfied: func() bool { return r.getCachedHeader(generation) != nil },
 		})
 	}
 	if header := r.getCachedHeader(generation); header != nil {
@@ -52,19 +54,48 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 		return cohort, nil
 	}
 	var cohort *epoch.Cohort
-	err := r.fetch(ctx, header.Descriptors[index], &query{
-		request:      wire.ResolveRequest{Descriptor: &header.Descriptors[index]},
-		initialCount: 1,
-		holders:      r.samplePredecessor(header, index),
+	q := &query{
+		request:  wire.ResolveRequest{Descriptor: &header.Descriptors[index]},
+		schedule: schedule{1, 2, descriptorHedgeDelay},
+		holders:  r.samplePredecessor(header, index),
 		isSatisfied: func() bool {
 			cohort, _ = r.GetCachedCohort(header, index)
 			return cohort != nil
 		},
-	})
+	}
+	err := r.deferPrefetch(ctx, header, q)
+	if err == nil {
+		err = r.fetch(ctx, header.Descriptors[index], q)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)
 	}
 	return cohort, nil
+}
+
+// deferPrefetch adapts q to a header that is announced but not yet active. Few peers have its
+// descriptors, so q starts at an authority, which supplies one or names the members that do.
+// All seats learn of the header at the same moment, so if there is time, each peer first waits
+// for its own share of the first third of the lead time.
+func (r *Resolver) deferPrefetch(ctx context.Context, header *epoch.Header, q *query) error {
+	getLeadTime := func() time.Duration { return time.UnixMilli(header.ActivatesAt).Sub(r.config.Now()) }
+	if getLeadTime() > 0 {
+		q.holders = append(shuffle(r.config.Genesis.ListAuthorityAddresses(header))[:1], q.holders...)
+	}
+	r.mutex.RLock()
+	announcedAt := r.announcedAt
+	r.mutex.RUnlock()
+	for getLeadTime() >= minPrefetchLeadTime && r.GetActiveHeader(r.now()) != nil {
+		if time.Since(announcedAt).Seconds() >= r.prefetchFraction*getLeadTime().Seconds()/2 {
+			q.schedule = schedule{1, 1, backgroundHedgeDelay}
+			break
+		}
+		// Short steps, because a clock correction can end the lead time.
+		if err := hedge.Sleep(ctx, headerHedgeDelay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ResolveActiveHeader returns the cached active header, or fetches one. A cached
@@ -113,9 +144,9 @@ func (r *Resolver) checkClock(ctx context.Context) error {
 func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*epoch.Header, *epoch.Cohort, error) {
 	if r.GetLatestHeader() == nil {
 		err := r.fetch(ctx, topic, &query{
-			request:      wire.ResolveRequest{Topic: new(topic)},
-			initialCount: 3,
-			isSatisfied:  func() bool { return r.GetLatestHeader() != nil && !r.lacksRootCohort(topic) },
+			request:     wire.ResolveRequest{Topic: new(topic)},
+			schedule:    schedule{3, 2, headerHedgeDelay},
+			isSatisfied: func() bool { return r.GetLatestHeader() != nil && !r.lacksRootCohort(topic) },
 		})
 		if err != nil {
 			return nil, nil, fmt.Errorf("resolve the first header: %w", err)
@@ -142,23 +173,21 @@ func (r *Resolver) lacksRootCohort(topic record.TopicID) bool {
 // Refresh asks a few peers for newer headers. It returns nil once it has one, or
 // once they have answered that there is none. After nil, a header is cached.
 func (r *Resolver) Refresh(ctx context.Context) error {
-	return r.refreshFrom(ctx, refreshPeerCount)
+	return r.refreshHeaders(ctx, schedule{refreshPeerCount, 2, headerHedgeDelay})
 }
 
-// refreshKey identifies a refresh, by its peer count, among concurrent fetches.
-type refreshKey int
-
-func (r *Resolver) refreshFrom(ctx context.Context, peerCount int) error {
+// refreshHeaders believes plan.initialCount peers that report no newer header.
+func (r *Resolver) refreshHeaders(ctx context.Context, plan schedule) error {
 	known, startedAt := r.GetLatestGeneration(), time.Now()
 	hasNewerHeader := func() bool { return r.GetLatestGeneration() > known }
 	isAnswered := func() bool { return hasNewerHeader() || r.getRefreshTime().After(startedAt) }
-	err := r.fetches.runExclusive(ctx, refreshKey(peerCount), isAnswered, func() error {
+	err := r.fetches.runExclusive(ctx, plan, isAnswered, func() error {
 		if err := hedge.Sleep(ctx, minRefreshInterval-time.Since(r.getRefreshTime())); err != nil {
 			return err
 		}
-		q := &query{initialCount: peerCount, isSatisfied: hasNewerHeader}
+		q := &query{schedule: plan, isSatisfied: hasNewerHeader}
 		if known > 0 {
-			q.sufficientAnswerCount = peerCount
+			q.sufficientAnswerCount = plan.initialCount
 			if r.isOverdue() && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval) {
 				q.sufficientAnswerCount = authorityInterval // reaches an authority, about once a minute per polling peer
 			}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -59,16 +60,19 @@ type Config struct {
 
 // Resolver is safe for concurrent use. Callers must not modify what it returns.
 type Resolver struct {
-	config          Config
-	fetches         fetchGroup
-	seated          atomic.Bool
-	isDirty         atomic.Bool         // the cache differs from its files
-	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}       // tells Run that the seated flag changed
+	config           Config
+	prefetchFraction float64 // uniform in [0, 1); see deferPrefetch
+	fetches          fetchGroup
+	seated           atomic.Bool
+	saveMutex        sync.Mutex
+	isDirty          atomic.Bool         // the cache differs from its files
+	requestedTopics  chan record.TopicID // root cohorts that Run fetches for other peers
+	wakeup           chan struct{}       // tells Run that the seated flag changed
 
 	mutex       sync.RWMutex
 	headers     map[uint64]*epoch.SignedHeader
 	latest      *epoch.Header
+	announcedAt time.Time // when latest was cached
 	changed     chan struct{}
 	descriptors map[merkle.Hash]*descriptor
 	contacts    []netip.AddrPort // oldest first
@@ -87,12 +91,13 @@ type descriptor struct {
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Resolver{
-		config:          config,
-		requestedTopics: make(chan record.TopicID, 4),
-		wakeup:          make(chan struct{}, 1),
-		headers:         make(map[uint64]*epoch.SignedHeader),
-		changed:         make(chan struct{}),
-		descriptors:     make(map[merkle.Hash]*descriptor),
+		config:           config,
+		prefetchFraction: rand.Float64(),
+		requestedTopics:  make(chan record.TopicID, 4),
+		wakeup:           make(chan struct{}, 1),
+		headers:          make(map[uint64]*epoch.SignedHeader),
+		changed:          make(chan struct{}),
+		descriptors:      make(map[merkle.Hash]*descriptor),
 	}
 	if err := r.loadCache(); err != nil {
 		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
@@ -170,7 +175,7 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 	defer r.mutex.Unlock()
 	r.headers[header.Generation] = signed
 	if r.latest == nil || header.Generation > r.latest.Generation {
-		r.latest = header
+		r.latest, r.announcedAt = header, time.Now()
 	}
 	r.evictEntries()
 	close(r.changed)

@@ -49,27 +49,37 @@ func TestFirstResolutionSurvivesLiarsWithoutAuthorities(t *testing.T) {
 	}
 }
 
-func TestMembersDownloadNewDescriptorsFromEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.publishEpoch()
-		peers := f.startSeatedPeers()
-		signed, start := f.publishEpoch(), time.Now()
-		var downloads sync.WaitGroup
-		for index, r := range peers {
-			downloads.Go(func() {
-				header, err := r.AddHeader(signed)
-				f.check(err)
-				_, err = r.GetCohort(t.Context(), header, index/cohortSize)
-				f.check(err)
-			})
-		}
-		downloads.Wait()
-		t.Logf("authority uploadCount=%d, duration=%v of virtual time", f.uploadCount.Load(), time.Since(start))
-		if count := f.uploadCount.Load(); count > peerCount/8 {
-			t.Errorf("the authority served %d of %d downloads", count, peerCount)
-		}
-	})
+func TestNewDescriptorsSpreadWithFewRequests(t *testing.T) {
+	for _, test := range []struct {
+		leadTime                     time.Duration
+		maxUploadCount, maxCallCount int64
+	}{
+		{3 * time.Second, peerCount / 8, 10 * peerCount},
+		{30 * time.Second, peerCount / 2, 4 * peerCount},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.publishEpoch()
+			peers := f.startSeatedPeers()
+			f.leadTime = test.leadTime
+			signed, start := f.publishEpoch(), time.Now()
+			var downloads sync.WaitGroup
+			for index, r := range peers {
+				downloads.Go(func() {
+					header, err := r.AddHeader(signed)
+					f.check(err)
+					_, err = r.GetCohort(t.Context(), header, index/cohortSize)
+					f.check(err)
+				})
+			}
+			downloads.Wait()
+			t.Logf("leadTime=%v: authority uploadCount=%d, callCount=%d, responseBytes=%d, duration=%v of virtual time",
+				test.leadTime, f.uploadCount.Load(), f.network.CallCount.Load(), f.network.ResponseBytes.Load(), time.Since(start))
+			if f.uploadCount.Load() > test.maxUploadCount || f.network.CallCount.Load() > test.maxCallCount {
+				t.Errorf("expected %+v", test)
+			}
+		})
+	}
 }
 
 func TestSeatedPeerLearnsAMissedHeaderFromPeers(t *testing.T) {
@@ -87,7 +97,7 @@ func TestSeatedPeerLearnsAMissedHeaderFromPeers(t *testing.T) {
 		f.network.SetHandler(authorityIndex, nil)
 		select {
 		case <-changed:
-		case <-time.After(4 * seatedPollInterval):
+		case <-time.After(2 * seatedPollInterval):
 			t.Fatal("the peer did not learn generation 2")
 		}
 	})

@@ -10,14 +10,16 @@ import (
 )
 
 const (
-	// seatedPollInterval bounds how long a member that missed an announcement
-	// keeps working on a generation that has ended.
-	seatedPollInterval = 2 * time.Second
+	// Polls are a fallback: members and replicas learn of headers from announcements and requests.
+	seatedPollInterval = 20 * time.Second
 	idlePollInterval   = time.Minute
+	// bootstrapPollInterval applies while first-time seekers ask this peer.
+	bootstrapPollInterval = 2 * time.Second
+	pollTimeout           = 5 * time.Second
 )
 
 // SetSeated tells the resolver whether the peer is a member or a replica. Such a
-// peer polls for headers every few seconds and stores its descriptors on disk.
+// peer polls for headers more often and stores its descriptors on disk.
 func (r *Resolver) SetSeated(seated bool) {
 	if r.seated.Swap(seated) != seated {
 		r.isDirty.Store(true)
@@ -41,26 +43,26 @@ func (r *Resolver) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-r.wakeup:
 		case topic := <-r.requestedTopics:
-			if time.Since(polledAt) > seatedPollInterval {
-				r.pollHeaders(ctx)
+			if time.Since(polledAt) > bootstrapPollInterval {
+				r.PollHeaders(ctx)
 				polledAt = time.Now()
 			}
 			r.prefetchRootCohort(ctx, topic)
 		case <-time.After(time.Until(polledAt.Add(interval))):
-			r.pollHeaders(ctx)
+			r.PollHeaders(ctx)
 			polledAt = time.Now()
 			idleInterval = idlePollInterval - rand.N(idlePollInterval/2)
 		}
 	}
 }
 
-// pollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
+// PollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
 // time, whereas all peers would write at once if a new header triggered it.
-func (r *Resolver) pollHeaders(ctx context.Context) {
+func (r *Resolver) PollHeaders(ctx context.Context) {
 	r.SaveCache()
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), seatedPollInterval)
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), pollTimeout)
 	defer cancel()
-	if err := r.refreshFrom(ctx, 1); err != nil {
+	if err := r.refreshHeaders(ctx, schedule{1, 1, backgroundHedgeDelay}); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)
 	}
 }
@@ -69,7 +71,7 @@ func (r *Resolver) prefetchRootCohort(ctx context.Context, topic record.TopicID)
 	if !r.lacksRootCohort(topic) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, seatedPollInterval)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if _, _, err := r.ResolveCohort(ctx, topic); err != nil {
 		r.config.Logger.Debug("descriptor prefetch failed", "error", err)

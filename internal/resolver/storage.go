@@ -28,8 +28,10 @@ type storedState struct {
 }
 
 // SaveCache writes a changed cache to the configured directory. A failure is only
-// logged, since the cache can be fetched again. It must not run concurrently with Run.
+// logged, since the cache can be fetched again.
 func (r *Resolver) SaveCache() {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
 	if r.config.Directory == "" || r.GetLatestHeader() == nil || !r.isDirty.Swap(false) {
 		return
 	}

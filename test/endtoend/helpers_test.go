@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,9 +48,12 @@ func findRecord(ctx context.Context, seeker *peer.Peer, key record.PublicKey) (*
 // waitForRecord returns once seeker finds a live record of key with an issue time after issuedAfter.
 func waitForRecord(t *testing.T, seeker *peer.Peer, key record.PublicKey, issuedAfter int64) {
 	t.Helper()
-	testnet.WaitUntil(t, testnet.Timeout, "the record is found", func() bool {
-		found, _ := findRecord(t.Context(), seeker, key)
-		return found != nil && found.IssuedAt() > issuedAfter
+	testnet.WaitForSuccess(t, func() error {
+		found, err := findRecord(t.Context(), seeker, key)
+		if err == nil && (found == nil || found.IssuedAt() <= issuedAfter) {
+			return fmt.Errorf("provider=%s has no live record issued after %d", key, issuedAfter)
+		}
+		return err
 	})
 }
 

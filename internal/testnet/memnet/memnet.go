@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/hedge"
@@ -18,6 +19,8 @@ const RoundTripTime = 80 * time.Millisecond
 // Network is a transport.Network that all simulated peers share. The zero value is empty.
 type Network struct {
 	handlers sync.Map // netip.AddrPort -> transport.Handler
+	// CallCount and ResponseBytes total the traffic of all calls.
+	CallCount, ResponseBytes atomic.Int64
 }
 
 // GetAddress returns the address of the simulated peer at index.
@@ -32,10 +35,12 @@ func (n *Network) SetHandler(index int, handler transport.Handler) {
 
 // Call implements transport.Network.
 func (n *Network) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	n.CallCount.Add(1)
 	if err := hedge.Sleep(ctx, RoundTripTime/2); err != nil {
 		return nil, err
 	}
 	if response := n.deliverRequest(ctx, to, request); response != nil {
+		n.ResponseBytes.Add(int64(len(response)))
 		return response, hedge.Sleep(ctx, RoundTripTime/2)
 	}
 	<-ctx.Done()
