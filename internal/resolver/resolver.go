@@ -67,7 +67,7 @@ type Resolver struct {
 	saveMutex        sync.Mutex
 	isDirty          atomic.Bool         // the cache differs from its files
 	requestedTopics  chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup           chan struct{}       // tells Run that the seated flag changed
+	wakeup           chan struct{}       // tells Run of the first header and of a changed seated flag
 
 	mutex       sync.RWMutex
 	headers     map[uint64]*epoch.SignedHeader
@@ -94,7 +94,6 @@ func New(config Config) *Resolver {
 		config:           config,
 		prefetchFraction: rand.Float64(),
 		requestedTopics:  make(chan record.TopicID, 4),
-		wakeup:           make(chan struct{}, 1),
 		headers:          make(map[uint64]*epoch.SignedHeader),
 		changed:          make(chan struct{}),
 		descriptors:      make(map[merkle.Hash]*descriptor),
@@ -103,6 +102,7 @@ func New(config Config) *Resolver {
 		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
 	}
 	r.isDirty.Store(false)
+	r.wakeup = make(chan struct{}, 1) // after loading, so that Run starts with a poll
 	if config.Mux != nil {
 		wire.Resolve.Handle(config.Mux, r.handleResolve)
 	}
@@ -174,6 +174,9 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.headers[header.Generation] = signed
+	if r.latest == nil {
+		r.wakeRun()
+	}
 	if r.latest == nil || header.Generation > r.latest.Generation {
 		r.latest, r.announcedAt = header, time.Now()
 	}

@@ -23,35 +23,40 @@ const (
 func (r *Resolver) SetSeated(seated bool) {
 	if r.seated.Swap(seated) != seated {
 		r.isDirty.Store(true)
-		select {
-		case r.wakeup <- struct{}{}:
-		default:
-		}
+		r.wakeRun()
+	}
+}
+
+func (r *Resolver) wakeRun() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
 	}
 }
 
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {
 	var polledAt time.Time
-	var idleInterval time.Duration
-	for ctx.Err() == nil {
-		interval := idleInterval
-		if r.seated.Load() {
+	for retryInterval := bootstrapPollInterval / 2; ctx.Err() == nil; {
+		interval := idlePollInterval
+		if len(r.ListContacts()) == 0 {
+			interval = retryInterval // without contacts, the peer depends on the authorities
+		} else if r.seated.Load() {
 			interval = seatedPollInterval
 		}
 		select {
 		case <-ctx.Done():
 		case <-r.wakeup:
+			polledAt, retryInterval = time.Now(), bootstrapPollInterval
 		case topic := <-r.requestedTopics:
 			if time.Since(polledAt) > bootstrapPollInterval {
 				r.PollHeaders(ctx)
 				polledAt = time.Now()
 			}
 			r.prefetchRootCohort(ctx, topic)
-		case <-time.After(time.Until(polledAt.Add(interval))):
+		case <-time.After(time.Until(polledAt.Add(interval - rand.N(interval/2)))):
 			r.PollHeaders(ctx)
-			polledAt = time.Now()
-			idleInterval = idlePollInterval - rand.N(idlePollInterval/2)
+			polledAt, retryInterval = time.Now(), min(2*retryInterval, idlePollInterval)
 		}
 	}
 }
@@ -59,7 +64,7 @@ func (r *Resolver) Run(ctx context.Context) {
 // PollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
 // time, whereas all peers would write at once if a new header triggered it.
 func (r *Resolver) PollHeaders(ctx context.Context) {
-	r.SaveCache()
+	defer r.SaveCache()
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), pollTimeout)
 	defer cancel()
 	if err := r.refreshHeaders(ctx, schedule{1, 1, backgroundHedgeDelay}); err != nil {

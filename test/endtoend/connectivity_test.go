@@ -126,6 +126,9 @@ func TestEveryPeerRestartsWhileAllAuthoritiesAreDown(t *testing.T) {
 	waitForRecord(t, seeker, key, 0)
 	requireNoError(t, seeker.Close())
 
+	testnet.WaitUntil(t, 20*time.Second, "every peer has learned of another", func() bool {
+		return !slices.ContainsFunc(network.Peers, func(p *peer.Peer) bool { return p.Status().KnownPeerCount == 0 })
+	})
 	network.StopAuthorities()
 	for _, p := range network.Peers {
 		requireNoError(t, p.Close())
