@@ -31,6 +31,9 @@ type turn struct {
 	// missing holds the entries that members required beyond the proposer's own.
 	missing   map[merkle.Key]snapshot.Entry
 	isAmended bool
+	// quorate is an attempt with a quorum of unverified votes. It collects more until decidesAt.
+	quorate   *attempt
+	decidesAt int64
 }
 
 // attempt is one proposal and its votes. An earlier attempt of a turn can still win.
@@ -116,10 +119,7 @@ func (s *Seat) requestVotes(a *attempt, seats []int) {
 		switch {
 		case s.turn != t || s.suspects.Contains(seat) || response.IsCatchingUp:
 		case response.Vote != nil:
-			a.collector.Add(seat, *response.Vote)
-			if s.decide(a, s.config.Cohort.Keys.QuorumSize()) {
-				s.turn = nil
-			}
+			s.addVote(a, seat, *response.Vote)
 		case len(response.Missing) > 0:
 			return s.amendTurn(seat, response.Missing)
 		default:
@@ -127,6 +127,30 @@ func (s *Seat) requestVotes(a *attempt, seats []int) {
 		}
 		return nil
 	})
+}
+
+// addVote waits briefly for the votes beyond a quorum. Every verifier of the certificate pays for
+// each absent signer's key, which more than doubles the cost of a bare quorum.
+func (s *Seat) addVote(a *attempt, seat int, vote certificate.Signature) {
+	t := s.turn
+	a.collector.Add(seat, vote)
+	if a.collector.Count() < s.config.Cohort.Keys.QuorumSize() {
+		return
+	}
+	if t.quorate = a; t.decidesAt == 0 {
+		t.decidesAt = s.now + min((s.now-t.timestamp)/2, s.config.Parameters.RoundInterval/16)
+	}
+	if a.collector.Count() == s.seatCount() || s.isDue(t.decidesAt) {
+		s.concludeAttempt(a)
+	}
+}
+
+// concludeAttempt ends the turn if a quorum of the votes of a is valid.
+func (s *Seat) concludeAttempt(a *attempt) {
+	s.turn.quorate = nil
+	if s.decide(a, s.config.Cohort.Keys.QuorumSize()) {
+		s.turn = nil
+	}
 }
 
 // amendTurn adds the registrations that the member at seat requires to the turn's next attempt.
@@ -176,6 +200,9 @@ func (s *Seat) decide(a *attempt, minSignerCount int) bool {
 }
 
 func (s *Seat) tickTurn() {
+	if t := s.turn; t != nil && t.quorate != nil && s.isDue(min(t.decidesAt, t.timestamp+turnDuration)) {
+		s.concludeAttempt(t.quorate)
+	}
 	t := s.turn
 	switch {
 	case t == nil:
