@@ -68,7 +68,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		c.pins.Add(topic, pin)
 		return pin, nil
 	}
-	if pin = search.verifyBestOffer(ctx); pin == nil {
+	if pin = search.fallback; pin == nil {
 		return nil, err
 	}
 	if err := c.CheckClock(ctx, pin.Cohort); err != nil {
@@ -112,7 +112,11 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 				return pin, nil
 			}
 		}
-		if s.hasSufficientOffers(searchCtx) || hedge.Sleep(ctx, retryDelay<<s.passIndex-retryDelay) != nil {
+		if searchCtx.Err() != nil && s.selectFallback(ctx) {
+			return nil, s.describeFailure()
+		}
+		if hedge.Sleep(ctx, retryDelay<<s.passIndex-retryDelay) != nil {
+			s.selectFallback(ctx)
 			return nil, s.describeFailure()
 		}
 		if s.passIndex == 1 || s.passIndex%2 == 0 && len(s.offers) == 0 {
@@ -127,8 +131,8 @@ const maxTimestampLead = 2 * epoch.ClockAllowance
 // errNoDescriptor reports a proof that cannot be verified yet.
 var errNoDescriptor = errors.New("header or descriptor is not cached")
 
-// verifyCached verifies proof with the header and the descriptor that the resolver has cached.
-func (c *Client) verifyCached(topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
+// VerifyCached verifies proof with the header and the descriptor that the resolver has cached.
+func (c *Client) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
 	signed := c.config.Resolver.GetSignedHeader(proof.Certificate.Checkpoint.Cohort.Generation)
 	if signed == nil {
 		return nil, errNoDescriptor
@@ -152,7 +156,7 @@ func (c *Client) VerifyProof(ctx context.Context, topic record.TopicID, proof *s
 	if _, err := c.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort); err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoDescriptor, err)
 	}
-	return c.verifyCached(topic, proof)
+	return c.VerifyCached(topic, proof)
 }
 
 // absorbResponse caches the headers, descriptor and contacts of response, and checks its proof

@@ -56,8 +56,9 @@ type pinSearch struct {
 	carrier        netip.AddrPort
 	carrierAskedAt time.Time
 
-	offers                     []*offer
-	pin                        *Pin
+	offers []*offer
+	// pin is a complete snapshot, and fallback the best other one.
+	pin, fallback              *Pin
 	queriedCount, requestLimit int
 	lastErr                    error
 }
@@ -210,7 +211,7 @@ func (s *pinSearch) verifyCompleteOffers() (isDescriptorMissing bool) {
 		if s.pin != nil || !s.isAcceptable(o.proof) {
 			return false
 		}
-		pin, err := s.client.verifyCached(s.topic, o.proof)
+		pin, err := s.client.VerifyCached(s.topic, o.proof)
 		if errors.Is(err, errNoDescriptor) {
 			isDescriptorMissing = true
 			return false
@@ -226,22 +227,19 @@ func (s *pinSearch) verifyCompleteOffers() (isDescriptorMissing bool) {
 	return isDescriptorMissing
 }
 
-// verifyBestOffer returns the best valid snapshot among the offers, or nil.
-func (s *pinSearch) verifyBestOffer(ctx context.Context) *Pin {
-	now := s.client.Now()
-	slices.SortStableFunc(s.offers, func(a, b *offer) int { return b.proof.CompareQuality(a.proof, now) })
-	for _, o := range s.offers {
+// selectFallback consumes the offers, sets s.fallback from the best valid one, and reports whether there was one.
+func (s *pinSearch) selectFallback(ctx context.Context) bool {
+	now, offers := s.client.Now(), s.offers
+	s.offers = nil
+	slices.SortStableFunc(offers, func(a, b *offer) int { return b.proof.CompareQuality(a.proof, now) })
+	for _, o := range offers {
 		if pin, err := s.client.VerifyProof(ctx, s.topic, o.proof); err == nil {
 			s.assignServers(pin, o)
-			return pin
+			s.fallback = pin
+			return true
 		}
 	}
-	return nil
-}
-
-// hasSufficientOffers reports whether the search should settle for its best offer.
-func (s *pinSearch) hasSufficientOffers(searchCtx context.Context) bool {
-	return len(s.offers) > 0 && searchCtx.Err() != nil
+	return false
 }
 
 func (s *pinSearch) describeFailure() error {

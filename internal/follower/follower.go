@@ -32,7 +32,7 @@ const (
 	certificationDelay = 300 * time.Millisecond
 	// updateTimeout bounds an incremental update. A first download may take fetch.MaxTimeout.
 	updateTimeout = 3 * time.Second
-	// loadsPerSecond bounds the certificate checks and downloads that other peers can request.
+	// loadsPerSecond bounds the downloads that other peers can request.
 	loadsPerSecond = 4
 )
 
@@ -136,16 +136,27 @@ func (f *Follower) findVersion(matches func(*Version) bool) *Version {
 
 // LoadProof adds the version that an untrusted proof certifies. A round can yield several
 // certificates, so a seeker may have pinned one that the follower's own polls did not return.
+// It costs a certificate check, so the caller limits its rate.
 func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) error {
 	if age := f.config.Client.Now() - proof.Certificate.Checkpoint.Timestamp; f.GetState().Latest == nil || age > versionRetention.Milliseconds() {
 		return fmt.Errorf("%w: replica is starting, or snapshot age=%d ms is too high", wire.ErrUnavailable, age)
 	}
-	return f.loadOnce(ctx, proof, func() (*fetch.Pin, error) {
-		if !f.loadLimiter.Allow() {
-			return nil, fmt.Errorf("%w: more than %d requested versions per second", wire.ErrOverloaded, loadsPerSecond)
-		}
-		return f.config.Client.VerifyProof(ctx, f.config.Topic, proof)
-	})
+	if f.holdsProof(proof) {
+		return nil
+	}
+	pin, err := f.config.Client.VerifyCached(f.config.Topic, proof)
+	if err != nil {
+		return err
+	}
+	if !f.loadLimiter.Allow() {
+		return fmt.Errorf("%w: more than %d requested versions per second", wire.ErrOverloaded, loadsPerSecond)
+	}
+	return f.loadOnce(ctx, pin)
+}
+
+func (f *Follower) holdsProof(proof *snapshot.IndexProof) bool {
+	digest := proof.Certificate.ComputeDigest()
+	return f.findVersion(func(v *Version) bool { return v.certificateDigest == digest }) != nil
 }
 
 func (f *Follower) runUpdates(ctx context.Context) {
@@ -178,7 +189,7 @@ func (f *Follower) runUpdate(ctx context.Context) error {
 	if err != nil || pin == nil {
 		return err
 	}
-	return f.loadOnce(ctx, pin.Proof, func() (*fetch.Pin, error) { return pin, nil })
+	return f.loadOnce(ctx, pin)
 }
 
 // computePollDelay returns the time until the next certificate is due. Once it is overdue, polls
@@ -193,19 +204,14 @@ func (f *Follower) computePollDelay() time.Duration {
 	return min(max(untilDue, -untilDue/16, interval/8), interval) + rand.N(interval/16)
 }
 
-// loadOnce adds the version that getPin returns for proof, unless it is held already.
-func (f *Follower) loadOnce(ctx context.Context, proof *snapshot.IndexProof, getPin func() (*fetch.Pin, error)) error {
+// loadOnce adds the version of pin, unless it is held already.
+func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
 	if err := f.loading.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer f.loading.Release(1)
-	digest := proof.Certificate.ComputeDigest()
-	if f.findVersion(func(v *Version) bool { return v.certificateDigest == digest }) != nil {
+	if f.holdsProof(pin.Proof) {
 		return nil
-	}
-	pin, err := getPin()
-	if err != nil {
-		return err
 	}
 	base := f.GetState().Latest
 	version, err := LoadVersion(ctx, f.config.Client, pin, base)
@@ -213,7 +219,7 @@ func (f *Follower) loadOnce(ctx context.Context, proof *snapshot.IndexProof, get
 		err = version.VerifyRecords(base)
 	}
 	if err == nil {
-		version.certificateDigest = digest
+		version.certificateDigest = pin.Proof.Certificate.ComputeDigest()
 		f.addVersion(version)
 	}
 	return err

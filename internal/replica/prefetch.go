@@ -14,6 +14,8 @@ import (
 
 const (
 	prefetchInterval = time.Second
+	// descriptorTimeout includes the time for which the resolver defers the download of an announced descriptor.
+	descriptorTimeout = 15 * time.Second
 	// minPrefetchSpacing separates two descriptor downloads of a header that is already active.
 	minPrefetchSpacing = 150 * time.Millisecond
 )
@@ -41,7 +43,26 @@ func (s *Service) prefetchDescriptors(ctx context.Context, header *epoch.Header)
 	pacer := rate.NewLimiter(rate.Every(max(leadTime/time.Duration(len(header.Descriptors)+1), minPrefetchSpacing)), 1)
 	for _, index := range rand.Perm(len(header.Descriptors)) {
 		if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort == nil && pacer.Wait(ctx) == nil {
-			_, _ = s.resolveCohort(ctx, header, index) // The next call retries.
+			s.requestCohort(ctx, header, index)
 		}
 	}
+}
+
+// requestCohort returns the cached cohort that header lists at index. Otherwise it returns nil and
+// downloads the descriptor in the background; the next call retries a failed download.
+func (s *Service) requestCohort(ctx context.Context, header *epoch.Header, index int) *epoch.Cohort {
+	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil {
+		return cohort
+	}
+	if _, isRunning := s.downloads.LoadOrStore(header.Descriptors[index], nil); !isRunning {
+		s.goroutines.Go(func() {
+			defer s.downloads.Delete(header.Descriptors[index])
+			ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
+			defer cancel()
+			if _, err := s.config.Resolver.GetCohort(ctx, header, index); err == nil {
+				s.wakeProvisioning()
+			}
+		})
+	}
+	return nil
 }

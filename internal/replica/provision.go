@@ -21,7 +21,6 @@ const (
 	maxRequestedCount = 4
 
 	provisionInterval = 2 * time.Second
-	descriptorTimeout = 3 * time.Second
 )
 
 // followRequest is the unverified claim that the first replicaCount pool peers should follow a topic.
@@ -55,6 +54,9 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	}
 	s.mutex.Lock()
 	previous, isKnown := s.requested[topic]
+	if !isKnown && len(s.requested) >= maxRequestedCount {
+		s.evictIdleRequest()
+	}
 	isAdmitted := isKnown || len(s.requested) < maxRequestedCount
 	if isAdmitted {
 		s.requested[topic] = followRequest{max(replicaCount, previous.replicaCount), time.Now()}
@@ -62,6 +64,25 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	s.mutex.Unlock()
 	if isAdmitted && replicaCount > previous.replicaCount {
 		s.wakeProvisioning()
+	}
+}
+
+// evictIdleRequest drops one request whose topic has proved empty or that was not repeated recently,
+// so that invented topics cannot keep a hot one out. It requires s.mutex.
+func (s *Service) evictIdleRequest() {
+	for topic, request := range s.requested {
+		isEmpty := false
+		if followed := s.followed[topic]; followed != nil {
+			latest := followed.follower.GetState().Latest
+			isEmpty = latest != nil && slices.Max(latest.Pin.ListShardCounts()) == 0
+		}
+		if isEmpty || time.Since(request.receivedAt) > lingerDuration {
+			delete(s.requested, topic)
+			if followed := s.followed[topic]; followed != nil && isEmpty {
+				followed.neededAt = time.Time{}
+			}
+			return
+		}
 	}
 }
 
@@ -114,8 +135,7 @@ func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
 			if !s.isInPool(header, index) {
 				continue
 			}
-			cohort, err := s.resolveCohort(ctx, header, index)
-			if err != nil {
+			if cohort := s.requestCohort(ctx, header, index); cohort == nil {
 				hasWork = true
 			} else if s.isAmongReplicas(cohort, topic, max(fetch.CountBaseReplicas(&header.Layout, cohort, topic), requested[topic].replicaCount)) {
 				s.followTopic(topic)
@@ -129,12 +149,6 @@ func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
 func (s *Service) listCurrentHeaders() []*epoch.Header {
 	headers := slices.Compact([]*epoch.Header{s.config.Resolver.GetActiveHeader(s.fetcher.Now()), s.config.Resolver.GetLatestHeader()})
 	return slices.DeleteFunc(headers, func(header *epoch.Header) bool { return header == nil })
-}
-
-func (s *Service) resolveCohort(ctx context.Context, header *epoch.Header, index int) (*epoch.Cohort, error) {
-	ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
-	defer cancel()
-	return s.config.Resolver.GetCohort(ctx, header, index)
 }
 
 func (s *Service) followTopic(topic record.TopicID) {

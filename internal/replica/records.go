@@ -19,6 +19,8 @@ const (
 	loadTimeout = time.Second
 	// scanCostPerLeaf charges the CPU time of walking a whole shard to the bandwidth budget, in bytes.
 	scanCostPerLeaf = 4
+	// certificateCost does the same for a certificate check: at most 50 per second with the default budget.
+	certificateCost = 10_000
 )
 
 func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *wire.FetchRanksRequest) (*wire.FetchRanksResponse, int, error) {
@@ -34,8 +36,9 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		if replica.LoadProof(ctx, request.Proof) == nil {
-			return s.proveRanks(request)
+			response, length, err = s.proveRanks(request)
 		}
+		length += certificateCost
 	}
 	return response, length, err
 }

@@ -64,6 +64,8 @@ type Service struct {
 	demand  *demandTable
 	// servedAt is when the peer last served a snapshot to a seeker, in Unix milliseconds.
 	servedAt atomic.Int64
+	// downloads holds the digest of each descriptor that is being downloaded.
+	downloads sync.Map
 
 	cancel context.CancelFunc
 	// startProvisioning and startPrefetch start their goroutine on the first call.
