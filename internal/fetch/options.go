@@ -29,11 +29,18 @@ const (
 // Options tunes lookups. The zero value selects the defaults. No option changes which results are
 // possible or how likely they are.
 type Options struct {
-	// Route is RouteDirect, which asks one member of each shard, or RouteReplica.
+	// Route is RouteReplica or RouteDirect. RouteDirect asks one member of each shard, and spares a
+	// serving peer the work of following topics. It is off by default because a 16-shard sample then
+	// takes 16 requests and waits for the slowest. Set it in a network with few lookups.
+	// See journal/replicas.md.
 	Route string `json:"route,omitempty"`
-	// Transport is TransportStream, which is QUIC, or TransportDatagram.
+	// Transport is TransportDatagram or TransportStream. TransportStream uses QUIC, which hides
+	// requests from passive observers. It is off by default because each new server costs a
+	// handshake. Set it where topics are confidential. See journal/read-path.md.
 	Transport string `json:"transport,omitempty"`
-	// Dispatch is DispatchHedge, which asks a second server after a delay, or DispatchRace.
+	// Dispatch is DispatchHedge or DispatchRace. DispatchRace fetches from two servers at once, which
+	// cuts the 99th percentile by up to a quarter. It is off by default because it moves 55% more
+	// bytes. Set it for the few seekers whose latency is critical. See journal/read-path.md.
 	Dispatch string `json:"dispatch,omitempty"`
 	// DisablePinCache makes every lookup fetch a snapshot, so results are up to one round interval
 	// fresher. It is off by default because a cached snapshot saves a round trip and a certificate
@@ -44,8 +51,8 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
-	o.Route = cmp.Or(strings.ToLower(o.Route), RouteDirect)
-	o.Transport = cmp.Or(strings.ToLower(o.Transport), TransportStream)
+	o.Route = cmp.Or(strings.ToLower(o.Route), RouteReplica)
+	o.Transport = cmp.Or(strings.ToLower(o.Transport), TransportDatagram)
 	o.Dispatch = cmp.Or(strings.ToLower(o.Dispatch), DispatchHedge)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	return o
