@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -94,7 +95,19 @@ func (w *workload) timeGo(b *testing.B) {
 		page := must(node.List(ctx, w.topic, cohortnet.ListOptions{Cursor: cursor}))
 		return len(page.Providers), page.NextCursor
 	})
-	timeOperation(b, "watch", func() (any, error) { return nil, node.WaitForProviders(ctx, w.topic, w.population, cohortnet.Filter{}) }, nil)
+	timeOperation(b, "watch", func() (population int, _ error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// Reading to the end releases the local replica, which the next iteration would otherwise reuse.
+		for event := range must(node.Watch(ctx, w.topic, cohortnet.Filter{})) {
+			if event.Kind == cohortnet.EventSynchronized {
+				population = event.Population
+				cancel()
+			}
+		}
+		return population, nil
+	}, func(population int) bool { return w.hasCount(population, w.population) })
+	timeOperation(b, "snapshot", func() (any, error) { return node.DownloadSnapshot(ctx, w.topic, 50, cohortnet.Filter{}) }, nil)
 	replica := must(node.Replicate(ctx, w.topic))
 	timeOperation(b, "replica-sample", sample, isFullSample)
 	replica.Close()
@@ -105,8 +118,9 @@ func (w *workload) timeGo(b *testing.B) {
 func (w *workload) timeListing(b *testing.B, fetchPage func(cursor string) (providerCount int, nextCursor string)) {
 	timeOperation(b, "list", func() (int, error) {
 		total, cursor := fetchPage("")
-		for count := 0; cursor != ""; total += count {
-			count, cursor = fetchPage(cursor)
+		for cursor != "" {
+			count, nextCursor := fetchPage(cursor)
+			total, cursor = total+count, nextCursor
 		}
 		return total, nil
 	}, func(total int) bool { return w.hasCount(total, w.population) })

@@ -25,7 +25,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	defer router.Close()
+	defer func() { _ = router.Close() }()
 	if _, err := pubsub.NewGossipSub(context.Background(), host, pubsub.WithDiscovery(router)); err != nil {
 		log.Print(err)
 	}

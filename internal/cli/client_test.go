@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cohortnet/internal/api"
 	"example.com/cohortnet/internal/proof"
@@ -36,7 +37,9 @@ func TestRegistrationLifecycleThroughANode(t *testing.T) {
 
 	startCommand(t, "withdraw", "workers", apiFlag, "--receipt", receiptPath).requireExit(exitSuccess, "saved")
 	startCommand(t, "verify", receiptPath, genesis).requireExit(exitSuccess, "withdrawal")
-	watch.waitForOutput("removed")
+	testnet.WaitUntil(t, time.Minute, "the provider has left the event stream and the local replica within its lease", func() bool {
+		return strings.Contains(watch.stdout.String(), "removed") && len(runForJSON[api.Result](t, "sample", "workers", apiFlag).Providers) == 0
+	})
 }
 
 func TestQuorumSelection(t *testing.T) {
@@ -64,7 +67,7 @@ func TestQuorumSelection(t *testing.T) {
 	if sample.Committed || !strings.Contains(sample.Meaning, "the seeker chose the seed") {
 		t.Errorf("a live sample verifies as %+v", sample)
 	}
-	startCommand(t, "verify", getPath("sample"), genesis, "--digest", sample.Digest, "--seed", sample.Seed).requireExit(exitFailure, "live sample")
+	startCommand(t, "verify", getPath("sample"), genesis, "--digest", sample.Digest, "--seed", sample.Seed).requireExit(exitFailure, "requires a draw")
 	writeTestFile(t, getPath("altered"), strings.ReplaceAll(readTestFile(t, getPath("sample")), providers[6].FormatID(), endorsed))
 	startCommand(t, "verify", getPath("altered"), genesis).requireExit(exitFailure, "providers[0]")
 

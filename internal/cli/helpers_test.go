@@ -89,7 +89,7 @@ func runForJSON[Result any](t *testing.T, arguments ...string) (result Result) {
 // startNode returns a ready node and the --api flag that selects it.
 func startNode(t *testing.T, genesisFlag, directory string) (node *invocation, apiFlag string) {
 	t.Helper()
-	node = startCommand(t, "node", genesisFlag, "--dir", directory, "--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0", "--log-format=json")
+	node = startCommand(t, "node", genesisFlag, "--dir", directory, "--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0", "--log-format=json", "--replicate=workers")
 	node.waitForOutput(`"msg":"node is ready"`)
 	node.waitForOutput("serving the API")
 	return node, "--api=" + strings.TrimSpace(readTestFile(t, filepath.Join(directory, apiURLFile)))

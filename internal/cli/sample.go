@@ -44,6 +44,9 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 		return err
 	}
 	if err := checkCompleteness(&result.Topic); err != nil {
+		if f.proofPath != "" {
+			command.PrintErrln("No proof was written, because only a complete sample has one.")
+		}
 		f.suggestResume(command, result.ResumeToken)
 		return err
 	}

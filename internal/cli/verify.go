@@ -3,7 +3,6 @@ package cli
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -65,16 +64,14 @@ func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*verifica
 	}
 	report, err := proof.Verify(genesis, document)
 	hasDigest, hasSeed := command.Flags().Changed("digest"), command.Flags().Changed("seed")
-	switch {
-	case err != nil:
+	if err == nil && hasDigest {
+		err = document.CheckDigest(f.digest)
+	}
+	if err == nil && hasSeed {
+		err = document.CheckSeed(f.seed)
+	}
+	if err != nil {
 		return nil, err
-	case hasDigest && (f.digest == "" || !strings.EqualFold(f.digest, document.Digest)):
-		return nil, fmt.Errorf("%w: the %s has digest=%q, expected %q", proof.ErrInvalid, document.Kind, document.Digest, f.digest)
-	case hasSeed && (f.seed == "" || f.seed != document.Seed):
-		return nil, fmt.Errorf("%w: the %s has seed=%q, expected %q", proof.ErrInvalid, document.Kind, document.Seed, f.seed)
-	case hasDigest && document.Kind == proof.KindSample:
-		// Otherwise an organizer could choose between the sample and the draw with one digest and seed.
-		return nil, fmt.Errorf("%w: the file is a live sample, but --digest requires a draw or a snapshot", proof.ErrInvalid)
 	}
 	return newVerification(document, report, hasDigest && hasSeed), nil
 }

@@ -79,7 +79,7 @@ func (a Access) requireToken(next http.Handler) http.Handler {
 		}
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writeJSON(writer, http.StatusUnauthorized,
-			api.NewError(api.StatusDenied, "the API token is missing or wrong; send it as Authorization: Bearer TOKEN"))
+			api.NewError(api.StatusDenied, "the API token is missing or wrong; send Authorization: Bearer TOKEN, or use --api-token-file"))
 	})
 }
 

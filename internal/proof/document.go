@@ -68,6 +68,26 @@ type Document struct {
 	Evidence  []byte   `json:"evidence,omitempty"`
 }
 
+// CheckDigest returns an error unless d is a snapshot or a draw with the expected digest. A sample
+// never passes, or an organizer could choose between the sample and the draw of one digest and seed.
+func (d *Document) CheckDigest(expected string) error {
+	if d.Kind != KindSnapshot && d.Kind != KindDraw {
+		return fmt.Errorf("%w: kind=%s, but a published digest requires a draw or a snapshot", ErrInvalid, d.Kind)
+	}
+	if !strings.EqualFold(d.Digest, expected) {
+		return fmt.Errorf("%w: digest=%q, expected %q", ErrInvalid, d.Digest, expected)
+	}
+	return nil
+}
+
+// CheckSeed returns an error unless d has exactly the expected seed.
+func (d *Document) CheckSeed(expected string) error {
+	if d.Seed == "" || d.Seed != expected {
+		return fmt.Errorf("%w: the %s has seed=%q, expected %q", ErrInvalid, d.Kind, d.Seed, expected)
+	}
+	return nil
+}
+
 // Rules are the inputs of a selection other than the snapshot and the seed. They are part of the
 // digest, because an organizer who could choose them after seeing the seed could try many selections.
 type Rules struct {

@@ -1,0 +1,54 @@
+package cohortnet
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/cohortnet/internal/proof"
+)
+
+// Proof is a snapshot or a draw that can be verified with only the genesis. Its JSON encoding is the
+// file format of "cohortnet draw" and "cohortnet verify".
+type Proof = proof.Document
+
+// ErrInvalidProof reports a Proof whose evidence does not establish its claims.
+var ErrInvalidProof = proof.ErrInvalid
+
+// ParseProof decodes the JSON encoding of a Proof without verifying it.
+func ParseProof(data []byte) (*Proof, error) { return proof.Parse(data) }
+
+// DownloadSnapshot returns all records of topic. Its Digest commits to them, to count and to filter.
+// Publish the digest before the seed of the draw exists, and the caller cannot influence the draw.
+func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, filter Filter) (*Proof, error) {
+	parsed, err := parseScope(topic, filter)
+	if err != nil {
+		return nil, err
+	}
+	rules := proof.Rules{Count: count, Filter: parsed.filter}
+	if err := rules.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	downloaded, err := n.peer.Seeker().Download(ctx, parsed.topic)
+	if err != nil {
+		return nil, err
+	}
+	return proof.NewSnapshot(topic, downloaded, rules), nil
+}
+
+// Draw selects Providers from the result of Node.DownloadSnapshot with publicSeed. It judges leases
+// at the snapshot's time, so the members may have left since.
+func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
+	return proof.Draw(genesis, snapshot, publicSeed)
+}
+
+// VerifyDraw checks that draw.Providers is what publicSeed selects from the snapshot with digest.
+// The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones.
+func VerifyDraw(genesis *Genesis, draw *Proof, digest, publicSeed string) error {
+	if _, err := proof.Verify(genesis, draw); err != nil {
+		return err
+	}
+	if err := draw.CheckDigest(digest); err != nil {
+		return err
+	}
+	return draw.CheckSeed(publicSeed)
+}
