@@ -62,17 +62,31 @@ func (a *application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (
 	return &abci.ResponseCheckTx{Code: codeRejected}, nil
 }
 
-// PrepareProposal selects one batch per authority.
-func (a *application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	response := &abci.ResponsePrepareProposal{}
+// selectTransactions returns the first valid transaction of each authority.
+func (a *application) selectTransactions(transactions [][]byte) (selected [][]byte) {
 	var isIncluded [epoch.MaxAuthorityCount]bool
-	for _, transaction := range request.Txs {
+	for _, transaction := range transactions {
 		if sender, err := a.findSender(transaction); err == nil && !isIncluded[sender] {
 			isIncluded[sender] = true
-			response.Txs = append(response.Txs, transaction)
+			selected = append(selected, transaction)
 		}
 	}
-	return response, nil
+	return selected
+}
+
+// PrepareProposal selects one batch per authority.
+func (a *application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: a.selectTransactions(request.Txs)}, nil
+}
+
+// ProcessProposal rejects a block with a transaction that the ledger would skip. CometBFT removes
+// every committed transaction from the mempools, so a lying proposer could otherwise discard the
+// other authorities' batches, which they replace only after a timeout.
+func (a *application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if count := len(request.Txs); count > epoch.MaxAuthorityCount || len(a.selectTransactions(request.Txs)) < count {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
 // FinalizeBlock executes a block that is already decided and stored.
