@@ -166,6 +166,26 @@ func TestClientJoinsLateAuthoritiesAndThenChecksInOncePerInterval(t *testing.T) 
 	})
 }
 
+func TestSuccessorInheritsNothingFromLyingPredecessor(t *testing.T) {
+	d := newMockDirectory(t)
+	client, err := New(Config{Genesis: d.genesis, IdentityKey: getPeerKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	falseHeader := epoch.SignedHeader{Header: epoch.Header{Generation: 1 << 60}}
+	client.recordResponse(client.sessions[0], &wire.CheckInResponse{Announcements: []wire.Announcement{{Header: falseHeader}}}, nil)
+
+	replacement := epoch.Replacement{Successor: epoch.Authority{Key: record.PublicKey{1}, Address: getTestAddress(5)}}
+	digest := replacement.ComputeDigest(d.genesis.NetworkID(), 0)
+	for index := 1; index < 4; index++ {
+		replacement.Signatures = append(replacement.Signatures, epoch.SignAsAuthority(index, fixture.DeriveKey("authority", index), digest))
+	}
+	err = client.UpdateAuthorities(&epoch.Header{Replacements: []epoch.Replacement{replacement}})
+	if known := client.sessions[0].knownGeneration; err != nil || known != 0 {
+		t.Errorf("knownGeneration=%d, error=%v, expected 0", known, err)
+	}
+}
+
 func TestPuzzleSolutionIsBoundToKey(t *testing.T) {
 	genesis := newMockDirectory(t).genesis
 	nonce, err := NewPuzzle(genesis, record.PublicKey{1}).FindSolution(t.Context())

@@ -125,6 +125,9 @@ func (c *Client) adoptReplacements(replacements []epoch.Replacement) error {
 		return err
 	}
 	c.authorities, c.replacements = authorities, replacements
+	for _, s := range c.sessions {
+		s.knownGeneration = 0 // a predecessor's false generation would suppress its successor's announcements
+	}
 	c.TriggerCheckIn()
 	return nil
 }

@@ -35,6 +35,15 @@ type presence struct {
 	seenAt      time.Time
 	nextProbeAt time.Time
 	retryDelay  time.Duration
+
+	// Another address is accepted changeDelay after createdAt. The delay doubles with each change,
+	// so that a peer cannot fill the probe queue by alternating between ports.
+	createdAt   time.Time
+	changeDelay time.Duration
+}
+
+func increaseProbeDelay(delay time.Duration) time.Duration {
+	return min(max(2*delay, minProbeDelay), maxProbeDelay)
 }
 
 // presenceTable decides the authority's presence votes. A peer is present while it checks in and
@@ -70,11 +79,14 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[key]
-	if p == nil && len(t.peers) >= ledger.MaxMemberCount {
+	if p == nil && len(t.peers) >= ledger.MaxMemberCount || p != nil && p.address != address && now.Sub(p.createdAt) < p.changeDelay {
 		return
 	}
-	if p == nil || p.address != address {
-		p = &presence{key: key, address: address, isReachable: address == committedVote}
+	if previous := p; previous == nil || previous.address != address {
+		p = &presence{key: key, address: address, isReachable: address == committedVote, createdAt: now}
+		if previous != nil {
+			p.changeDelay = increaseProbeDelay(previous.changeDelay)
+		}
 		t.peers[key] = p
 	}
 	p.seenAt = now
@@ -133,7 +145,7 @@ func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
 	if isAnswered {
 		p.retryDelay = 0
 	} else {
-		p.retryDelay = min(max(2*p.retryDelay, minProbeDelay), maxProbeDelay)
+		p.retryDelay = increaseProbeDelay(p.retryDelay)
 		p.nextProbeAt = time.Now().Add(p.retryDelay)
 	}
 }

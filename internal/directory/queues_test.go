@@ -74,3 +74,15 @@ func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
 		t.Errorf("peerCount=%d after the pause and %d after the timeout, expected 1 and 0", countAfterPause, len(table.peers))
 	}
 }
+
+func TestAddressChangesCauseFewProbes(t *testing.T) {
+	table, startedAt := newPresenceTable(&epoch.Genesis{Parameters: LocalParameters()}, nil), time.Now()
+	for port := range uint16(600) {
+		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 1+port)
+		table.recordCheckIn(record.PublicKey{1}, address, netip.AddrPort{}, startedAt.Add(time.Duration(port)*100*time.Millisecond))
+	}
+	// The first address, one immediate change, and one after each delay of 1, 2, 4, 8 and 16 s.
+	if probeCount := len(table.probeQueue); probeCount != 7 {
+		t.Errorf("probeCount=%d in one minute, expected 7", probeCount)
+	}
+}

@@ -124,8 +124,13 @@ func (m *member) chooseSlot(topic record.TopicID, now int64) int {
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
 	voters := l.state.Voters
-	if !claim.Address.IsValid() || len(voters[sender].Claims) >= maxOpenVoteCount || l.EvaluateClaim(claim) != wire.OutcomePending {
+	if !claim.Address.IsValid() || l.EvaluateClaim(claim) != wire.OutcomePending {
 		return
+	}
+	// Peers can fill an honest authority's table with claims that they send to no other. Refusing
+	// further votes would stop all admissions, whereas a discarded vote is repeated within seconds.
+	if len(voters[sender].Claims) >= maxOpenVoteCount {
+		clear(voters[sender].Claims)
 	}
 	digest := codec.ComputeDigest("cohortnet/claim/1", claim)
 	voters[sender].Claims[digest] = l.state.Time + voteLifetime

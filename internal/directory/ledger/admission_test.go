@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/wire"
 )
@@ -100,4 +101,14 @@ func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
 	c.advanceTime(lifetime / 2)
 	expectEqual(t, "outcome of topic 2 after expiry", submit(2), wire.OutcomeGranted)
 	expectEqual(t, "Slot", c.GetTicket(&claim).Slot, 1)
+}
+
+func TestUnsecondedClaimsDoNotBlockAdmission(t *testing.T) {
+	c := newChain(t, nil)
+	for _, v := range c.state.Voters {
+		for i := range maxOpenVoteCount {
+			v.Claims[merkle.Hash{byte(i), byte(i >> 8), byte(i >> 16)}] = c.now + voteLifetime
+		}
+	}
+	expectEqual(t, "outcome", c.submitClaim(newClaim(0)), wire.OutcomeGranted)
 }
