@@ -110,10 +110,11 @@ func newFromState(genesis *epoch.Genesis, s state) *Ledger {
 // Encode returns the state. The bytes are the same on every replica at the same height.
 func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.Encode(&l.state)...) }
 
-// ExecuteBlock applies the next block. It skips invalid transactions, which a lying proposer can include.
+// ExecuteBlock applies the next block. It skips invalid transactions.
 func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 	s := &l.state
 	s.Height++
+	l.postponeAfterOutage(blockTime)
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 

@@ -100,6 +100,21 @@ func (l *Ledger) postponeReshuffle() {
 	}
 }
 
+// postponeAfterOutage lets the authorities remove the peers that left while no block was decided.
+// Cohorts drawn from the old roster could lack a quorum, and would then block their successors' writes
+// for a whole header lifetime. A header that is still in force is replaced before it expires.
+func (l *Ledger) postponeAfterOutage(blockTime int64) {
+	s, parameters, latest := &l.state, &l.genesis.Parameters, l.GetLatestHeader()
+	if latest == nil || blockTime-s.Time < parameters.HeaderLifetime/4 {
+		return
+	}
+	reshuffleAt := blockTime + parameters.GetAbsenceTimeout().Milliseconds()*5/4
+	if blockTime < latest.ExpiresAt {
+		reshuffleAt = min(reshuffleAt, latest.ExpiresAt-parameters.EpochDuration)
+	}
+	s.ReshuffleAt = max(s.ReshuffleAt, reshuffleAt)
+}
+
 func (l *Ledger) draftEpoch(seed [32]byte) {
 	s, parameters := &l.state, &l.genesis.Parameters
 	header := epoch.Header{

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"net/netip"
 	"slices"
@@ -111,6 +112,23 @@ func TestFirstPeersAfterAnOutageDoNotFillTheCohorts(t *testing.T) {
 		header := c.commitUntilHeader()
 		expectEqual(t, "Epoch", header.Epoch, 2)
 		expectEqual(t, "RosterSize", header.RosterSize, 40)
+	}
+}
+
+func TestPeersThatLeftDuringAnAuthorityOutageReceiveNoSeats(t *testing.T) {
+	lifetime := epoch.DefaultParameters().HeaderLifetime
+	for outageDuration, expectedRosterSize := range map[int64]int{lifetime / 2: 20, lifetime - 30_000: 40, 2 * lifetime: 20} {
+		c := newChain(t, nil)
+		c.commitUnanimously(newJoinBatch(0, 40))
+		c.commitUntilHeader()
+		c.advanceTime(outageDuration)
+		for sweptAt := c.now + c.genesis.Parameters.GetAbsenceTimeout().Milliseconds(); c.now < sweptAt; {
+			c.commitBlock(Batch{})
+		}
+		c.commitUnanimously(newDepartureBatch(0, 20))
+		c.commitUntilHeader()
+		index := slices.IndexFunc(c.Headers(), func(signed epoch.SignedHeader) bool { return signed.Header.Epoch == 2 })
+		expectEqual(t, fmt.Sprintf("RosterSize after outageDuration=%d", outageDuration), c.Headers()[index].Header.RosterSize, expectedRosterSize)
 	}
 }
 

@@ -1,0 +1,34 @@
+# Bounds that a liar could exhaust
+
+## Problem
+
+The lying behaviors in the scenarios forge, withhold and flood. A reading of the code asked a
+different question: which *valid* input occupies something that honest peers need? Each finding
+below was reproduced in a unit test before it was fixed. None was run against a whole network.
+
+| Input | Before | Now |
+|---|---|---|
+| a ticket whose signature has 1 MiB of padding | verified; members store and relay tickets verbatim | a ticket must equal its deterministic encoding |
+| a 1 MiB response of null headers | 232 MiB allocated, and every call accepted 32 MiB | rejected; calls accept 1 MiB unless they transfer a state |
+| a block with junk before the honest batches | accepted; the ledger skips those batches, and the mempools drop them | `ProcessProposal` rejects it |
+| 131,072 claims, each sent to one authority | that authority's further votes were ignored | a full vote table is cleared |
+| one key that checks in from 600 ports in a minute | 600 probes | 7 probes |
+| no block for 30 minutes | the next cohorts were drawn from the old roster | departures are removed first, unless the header would expire |
+
+## Wrong assumptions
+
+- "A field of type `[64]byte` bounds its encoding." The CBOR library truncates a longer byte string
+  without an error. This matters only where encoded bytes are kept, as tickets are.
+- "A full table may refuse new entries." That lets whoever filled it decide what is refused.
+- The reviewer expected the point at infinity to pass as a seed share, through the pairing library's
+  batch inversion. The library's source handles that case.
+
+## Options not taken
+
+- A length limit on tickets would have to allow 64 authorities, or about 30 times a typical ticket.
+- Evicting only the oldest votes needs an ordered structure in the replicated state. Peers repeat a
+  lost claim within seconds, so clearing the table is enough.
+
+## Remaining
+
+A state transfer may still be 32 MiB, and decoding it can allocate several times as much.
