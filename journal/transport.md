@@ -55,6 +55,10 @@ The emulator's loss is independent, and we did not measure burst loss, against w
 - We expected QUIC to win for bulk data. 2 MiB took 0.70 s without loss but 5.6 s at 0.5% loss, against 2.56 s
   either way for sequential 64 KiB datagram calls (`-run Bulk`). QUIC stays for large messages because it has
   congestion control, and latency-critical callers use pages.
+- We let streams and datagrams share one set of request quotas, with a quarter of the total per host so that hundreds
+  of test peers can share an address. A review showed that four hosts could then hold every slot for a minute with
+  one-byte streams, and so block votes too. Streams now have their own quotas and a read deadline that follows their
+  progress. Rather than lower the host quota, which packed hosts need, we shrink it when half of the total is in use.
 
 ## Decided by reasoning, not measured
 

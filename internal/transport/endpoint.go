@@ -28,14 +28,13 @@ type Endpoint struct {
 	conn      BatchConn
 	startedAt time.Time
 
-	counters       counters
-	sender         sender
-	paths          *pathTable
-	requestLimiter sourceLimiter
-	client         *datagramClient
-	server         *datagramServer
-	connections    *connectionCache
-	sendBudget     *semaphore.Weighted
+	counters    counters
+	sender      sender
+	paths       *pathTable
+	client      *datagramClient
+	server      *datagramServer
+	connections *connectionCache
+	sendBudget  *semaphore.Weighted
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -54,12 +53,11 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		config:         config,
-		conn:           NewBatchConn(config.Conn),
-		startedAt:      time.Now(),
-		paths:          newPathTable(config.MaxFlowCount),
-		requestLimiter: sourceLimiter{quotas: getRequestQuotas()},
-		sendBudget:     semaphore.NewWeighted(maxQueuedSendBytes),
+		config:     config,
+		conn:       NewBatchConn(config.Conn),
+		startedAt:  time.Now(),
+		paths:      newPathTable(config.MaxFlowCount),
+		sendBudget: semaphore.NewWeighted(maxQueuedSendBytes),
 	}
 	egressRate := rate.Limit(cmp.Or(config.EgressBytesPerSecond, DefaultEgressBytesPerSecond))
 	e.sender = sender{conn: e.conn, pacer: rate.NewLimiter(egressRate, pacingBurstSize), counters: &e.counters}
@@ -170,9 +168,9 @@ func (e *Endpoint) admitMessage(to netip.AddrPort, message []byte) error {
 	return e.paths.admitFlow(to, e.getUptime())
 }
 
-// admitRequest acquires a slot of e.requestLimiter for an incoming request, or counts its rejection.
-func (e *Endpoint) admitRequest(from source) bool {
-	admitted := e.requestLimiter.acquireSlot(from, e.getUptime())
+// acquireQuota takes amount from the quotas of from in limiter, or counts the rejection.
+func (e *Endpoint) acquireQuota(limiter *sourceLimiter, from source, amount int32) bool {
+	admitted := limiter.acquireUnits(from, amount, e.getUptime())
 	if !admitted {
 		e.counters.overloads.Add(1)
 	}

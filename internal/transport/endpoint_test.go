@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -222,4 +223,29 @@ func TestBulkResponseSurvivesLoss(t *testing.T) {
 			t.Logf("loss=%v: 2 MiB took %v in one response and %v in sequential pages", loss, streamDuration, pagedDuration)
 		})
 	}
+}
+
+func TestStalledStreamsTimeOutAndLeaveDatagramQuotasFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newVirtualNetwork(t, 0)
+		client, server := network.startPair(countRequests(new(atomic.Int64), roundTripTime))
+		checkCall(t, client.Call, server, 4, 0)
+		var streams sync.WaitGroup
+		for index := range uint16(17) { // 17 times 256 streams take more than half of the total quota.
+			staller := network.startEndpoint(serverPort+1+index, transport.Config{})
+			for range 256 {
+				stream, err := staller.OpenStalledStream(t.Context(), server.Address())
+				if err != nil {
+					t.Fatal(err)
+				}
+				streams.Go(func() { _, _ = stream.Read(make([]byte, 1)) })
+			}
+		}
+		openedAt := time.Now()
+		time.Sleep(time.Second)
+		rejectedCount := countOverloads(t, client.Call, server, 512, 0)
+		if streams.Wait(); rejectedCount != 0 || time.Since(openedAt) > 6*time.Second {
+			t.Errorf("rejectedCount=%d, streams were reset after %v, expected 0 and about 5s", rejectedCount, time.Since(openedAt))
+		}
+	})
 }

@@ -136,8 +136,24 @@ func TestSourceLimiterAppliesEveryScope(t *testing.T) {
 		{"192.0.2.2:1", false, false}, // Quota of all unvalidated sources.
 		{"[2001:db8::1]:1", true, true},
 	} {
-		if admitted := limiter.acquireSlot(source{netip.MustParseAddrPort(step.address), step.validated}, 0); admitted != step.expected {
+		if admitted := limiter.acquireUnits(source{netip.MustParseAddrPort(step.address), step.validated}, 1, 0); admitted != step.expected {
 			t.Errorf("%+v: admitted=%t", step, admitted)
+		}
+	}
+}
+
+func TestSixtyHostsCannotExhaustAQuota(t *testing.T) {
+	for _, quotas := range [][scopeCount]quota{getRequestQuotas(), getConnectionQuotas(), getMemoryQuotas()} {
+		limiter, amount := sourceLimiter{quotas: quotas}, quotas[scopeAll].concurrent/1024
+		host := netip.MustParseAddr("192.0.2.1")
+		for range 60 {
+			for port := range uint16(1024) {
+				limiter.acquireUnits(source{address: netip.AddrPortFrom(host, port)}, amount, 0)
+			}
+			host = host.Next()
+		}
+		if !limiter.acquireUnits(source{address: netip.AddrPortFrom(host, 1)}, amount, 0) {
+			t.Errorf("quotas=%v: another host was rejected", quotas)
 		}
 	}
 }
@@ -147,9 +163,9 @@ func TestSourceLimiterBoundsRate(t *testing.T) {
 	from := source{address: netip.MustParseAddrPort("192.0.2.1:1")}
 	admittedCount := int32(0)
 	for uptime := time.Duration(0); uptime < 2*time.Second; uptime += 100 * time.Microsecond {
-		if limiter.acquireSlot(from, uptime) {
+		if limiter.acquireUnits(from, 1, uptime) {
 			admittedCount++
-			limiter.releaseSlot(from)
+			limiter.releaseUnits(from, 1)
 		}
 	}
 	if expected := 2 * limiter.quotas[scopeSocket].perSecond; admittedCount != expected || len(limiter.activeCounts) != 0 {

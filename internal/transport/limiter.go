@@ -16,10 +16,13 @@ const (
 	scopeCount
 )
 
+// contentionDivisor shrinks the socket and host quotas once half of a total quota is in use. Hundreds
+// of peers can then share an address, while exhausting the total takes more than 60 hosts instead of 4.
+const contentionDivisor = 32
+
 type quota struct{ perSecond, concurrent int32 }
 
-// getRequestQuotas bounds handler invocations. A host's quota leaves room for
-// hundreds of peers behind one address, and three quarters of the slots for other hosts.
+// getRequestQuotas bounds handler invocations. Datagrams and streams each have these quotas.
 func getRequestQuotas() [scopeCount]quota {
 	return [scopeCount]quota{
 		scopeSocket: {perSecond: 5_000, concurrent: 512},
@@ -34,6 +37,15 @@ func getConnectionQuotas() [scopeCount]quota {
 		scopeSocket: {perSecond: 16, concurrent: 16},
 		scopeHost:   {perSecond: 256, concurrent: 256},
 		scopeAll:    {perSecond: 1_024, concurrent: 1_024},
+	}
+}
+
+// getMemoryQuotas bounds the bytes of the stream requests that are being received or handled.
+func getMemoryQuotas() [scopeCount]quota {
+	return [scopeCount]quota{
+		scopeSocket: {perSecond: 256 << 20, concurrent: 2 * MaxRequestSize},
+		scopeHost:   {perSecond: 256 << 20, concurrent: 2 * MaxRequestSize},
+		scopeAll:    {perSecond: 1 << 30, concurrent: 8 * MaxRequestSize},
 	}
 }
 
@@ -77,8 +89,8 @@ type sourceLimiter struct {
 	activeCounts map[quotaKey]int32
 }
 
-// acquireSlot reports whether from is within its quotas. If so, the caller must call releaseSlot.
-func (l *sourceLimiter) acquireSlot(from source, uptime time.Duration) bool {
+// acquireUnits reports whether amount fits the quotas of from. If so, the caller must call releaseUnits.
+func (l *sourceLimiter) acquireUnits(from source, amount int32, uptime time.Duration) bool {
 	keys := from.getQuotaKeys()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -89,23 +101,36 @@ func (l *sourceLimiter) acquireSlot(from source, uptime time.Duration) bool {
 		}
 	}
 	for index, key := range keys {
-		if l.windowCounts[key] >= l.quotas[index].perSecond || l.activeCounts[key] >= l.quotas[index].concurrent {
+		limit := l.getCurrentQuota(scope(index), keys[scopeAll])
+		if l.windowCounts[key]+amount > limit.perSecond || l.activeCounts[key]+amount > limit.concurrent {
 			return false
 		}
 	}
 	for _, key := range keys {
-		l.windowCounts[key]++
-		l.activeCounts[key]++
+		l.windowCounts[key] += amount
+		l.activeCounts[key] += amount
 	}
 	return true
 }
 
-func (l *sourceLimiter) releaseSlot(from source) {
+// getCurrentQuota requires l.mutex.
+func (l *sourceLimiter) getCurrentQuota(of scope, totalKey quotaKey) quota {
+	limit, total := l.quotas[of], l.quotas[scopeAll]
+	if of != scopeAll && l.windowCounts[totalKey] >= total.perSecond/2 {
+		limit.perSecond = max(1, limit.perSecond/contentionDivisor)
+	}
+	if of != scopeAll && l.activeCounts[totalKey] >= total.concurrent/2 {
+		limit.concurrent = max(1, limit.concurrent/contentionDivisor)
+	}
+	return limit
+}
+
+func (l *sourceLimiter) releaseUnits(from source, amount int32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, key := range from.getQuotaKeys() {
-		if count := l.activeCounts[key]; count > 1 {
-			l.activeCounts[key] = count - 1
+		if count := l.activeCounts[key]; count > amount {
+			l.activeCounts[key] = count - amount
 		} else {
 			delete(l.activeCounts, key)
 		}

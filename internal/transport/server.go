@@ -25,8 +25,9 @@ type exchangeCache = rotatingCache[exchangeKey, *exchange]
 
 // datagramServer connects exchange state machines to the socket and to the handler.
 type datagramServer struct {
-	endpoint *Endpoint
-	tokenKey tokenKey
+	endpoint       *Endpoint
+	tokenKey       tokenKey
+	requestLimiter sourceLimiter
 
 	mutex sync.Mutex // Also guards the exchanges.
 	// An exchange is cached by whether its first datagram had a valid token,
@@ -39,6 +40,7 @@ func newDatagramServer(endpoint *Endpoint) *datagramServer {
 	return &datagramServer{
 		endpoint:             endpoint,
 		tokenKey:             generateTokenKey(),
+		requestLimiter:       sourceLimiter{quotas: getRequestQuotas()},
 		validatedExchanges:   exchangeCache{costLimit: validatedGenerationSize},
 		unvalidatedExchanges: exchangeCache{costLimit: unvalidatedGenerationSize},
 	}
@@ -87,7 +89,7 @@ func (s *datagramServer) advanceExchange(key exchangeKey, p *packet, datagramSiz
 func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *exchange, isOneWay bool) bool {
 	endpoint, from, request := s.endpoint, source{key.from, x.validated}, x.request
 	x.request = assembly{}
-	if !endpoint.admitRequest(from) {
+	if !endpoint.acquireQuota(&s.requestLimiter, from, 1) {
 		x.state = stateRejected
 		return false
 	}
@@ -99,7 +101,7 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 		} else {
 			endpoint.counters.malformedDatagrams.Add(1)
 		}
-		endpoint.requestLimiter.releaseSlot(from)
+		s.requestLimiter.releaseUnits(from, 1)
 		if isOneWay {
 			response = nil
 		}

@@ -4,31 +4,27 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"golang.org/x/sync/semaphore"
 )
 
-// Limits on the memory of the stream requests that are being received or handled.
-const (
-	maxRequestBytesPerConnection = 2 * MaxRequestSize
-	maxRequestBytesPerEndpoint   = 8 * MaxRequestSize
-)
+// minStreamBytesPerSecond is the rate at which a request must arrive, after silenceTimeout of slack.
+const minStreamBytesPerSecond = 32 << 10
 
-// streamServer answers requests on inbound QUIC connections.
+// streamServer answers requests on inbound QUIC connections. It has its own request
+// limiter, because a slow stream holds a slot that datagrams must not have to wait for.
 type streamServer struct {
-	endpoint          *Endpoint
-	connectionLimiter sourceLimiter
-	memoryBudget      *semaphore.Weighted
+	endpoint                                         *Endpoint
+	connectionLimiter, requestLimiter, memoryLimiter sourceLimiter
 }
 
 func startStreamServer(endpoint *Endpoint, transport *quic.Transport) error {
 	server := &streamServer{
 		endpoint:          endpoint,
 		connectionLimiter: sourceLimiter{quotas: getConnectionQuotas()},
-		memoryBudget:      semaphore.NewWeighted(maxRequestBytesPerEndpoint),
+		requestLimiter:    sourceLimiter{quotas: getRequestQuotas()},
+		memoryLimiter:     sourceLimiter{quotas: getMemoryQuotas()},
 	}
 	transport.ConnContext = server.admitConnection
 	transport.VerifySourceAddress = func(address net.Addr) bool { // A Retry costs a round trip.
@@ -48,11 +44,10 @@ func startStreamServer(endpoint *Endpoint, transport *quic.Transport) error {
 // admitConnection applies the connection quotas before the handshake. ctx ends with the connection.
 func (s *streamServer) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 	from := source{ConvertAddress(client.RemoteAddr), client.AddrVerified}
-	if !s.connectionLimiter.acquireSlot(from, s.endpoint.getUptime()) {
-		s.endpoint.counters.overloads.Add(1)
+	if !s.endpoint.acquireQuota(&s.connectionLimiter, from, 1) {
 		return nil, ErrOverloaded
 	}
-	context.AfterFunc(ctx, func() { s.connectionLimiter.releaseSlot(from) })
+	context.AfterFunc(ctx, func() { s.connectionLimiter.releaseUnits(from, 1) })
 	return ctx, nil
 }
 
@@ -66,17 +61,18 @@ func (s *streamServer) acceptConnections(listener *quic.Listener) {
 	}
 }
 
+// acceptStreams closes connection once its last stream has timed out, even if the client keeps it alive.
 func (s *streamServer) acceptStreams(connection *quic.Conn) {
-	connectionBudget := semaphore.NewWeighted(maxRequestBytesPerConnection)
+	unusedTimer := time.AfterFunc(streamTimeout+silenceTimeout, func() { closeConnection(connection) })
+	defer unusedTimer.Stop()
 	for {
 		stream, err := connection.AcceptStream(s.endpoint.lifetime)
 		if err != nil {
 			return
 		}
+		unusedTimer.Reset(streamTimeout + silenceTimeout)
 		s.endpoint.goroutines.Go(func() {
-			memory := memoryReservation{connectionBudget: connectionBudget, endpointBudget: s.memoryBudget}
-			defer memory.releaseMemory()
-			err := s.serveStream(stream, ConvertAddress(connection.RemoteAddr()), &memory)
+			err := s.serveStream(stream, source{address: ConvertAddress(connection.RemoteAddr()), validated: true})
 			stream.CancelRead(getStreamErrorCode(err))
 			if err != nil {
 				stream.CancelWrite(getStreamErrorCode(err))
@@ -85,23 +81,20 @@ func (s *streamServer) acceptStreams(connection *quic.Conn) {
 	}
 }
 
-func (s *streamServer) serveStream(stream *quic.Stream, address netip.AddrPort, memory *memoryReservation) error {
-	from := source{address: address, validated: true}
-	if !s.endpoint.admitRequest(from) {
+func (s *streamServer) serveStream(stream *quic.Stream, from source) error {
+	if !s.endpoint.acquireQuota(&s.requestLimiter, from, 1) {
 		return ErrOverloaded
 	}
-	defer s.endpoint.requestLimiter.releaseSlot(from)
+	defer s.requestLimiter.releaseUnits(from, 1)
 	deadline := time.Now().Add(streamTimeout)
-	if err := stream.SetDeadline(deadline); err != nil {
+	request, reservedSize, err := s.readRequest(stream, from)
+	defer s.memoryLimiter.releaseUnits(from, reservedSize)
+	if err = errors.Join(err, stream.SetWriteDeadline(deadline)); err != nil {
 		return err
 	}
-	request, err := readStreamMessage(stream, MaxRequestSize, memory.reserveMemory)
-	if err != nil {
-		return err
-	}
-	response := s.endpoint.server.takeResponse(exchangeKey{address, request.callID})
+	response := s.endpoint.server.takeResponse(exchangeKey{from.address, request.callID})
 	if response == nil {
-		response = s.endpoint.config.Handler(s.endpoint.lifetime, address, request.body)
+		response = s.endpoint.config.Handler(s.endpoint.lifetime, from.address, request.body)
 	}
 	switch {
 	case request.kind == kindOneWay:
@@ -117,6 +110,25 @@ func (s *streamServer) serveStream(stream *quic.Stream, address netip.AddrPort, 
 	return writeStreamMessage(stream, streamMessage{kindResponse, request.callID, response})
 }
 
+// readRequest extends the read deadline as data arrives. The caller must release reservedSize, also after an error.
+func (s *streamServer) readRequest(stream *quic.Stream, from source) (request streamMessage, reservedSize int32, err error) {
+	startedAt := time.Now()
+	extendDeadline := func() {
+		transferTime := time.Duration(reservedSize) * time.Second / minStreamBytesPerSecond
+		_ = stream.SetReadDeadline(startedAt.Add(min(silenceTimeout+transferTime, streamTimeout))) // Always returns nil.
+	}
+	extendDeadline()
+	request, err = readStreamMessage(stream, MaxRequestSize, func(size int) bool {
+		admitted := s.endpoint.acquireQuota(&s.memoryLimiter, from, int32(size))
+		if admitted {
+			reservedSize += int32(size)
+			extendDeadline()
+		}
+		return admitted
+	})
+	return request, reservedSize, err
+}
+
 func getStreamErrorCode(err error) quic.StreamErrorCode {
 	switch {
 	case errors.Is(err, ErrOverloaded):
@@ -126,27 +138,4 @@ func getStreamErrorCode(err error) quic.StreamErrorCode {
 	default:
 		return codeCanceled
 	}
-}
-
-// memoryReservation is one request's share of its connection's and its endpoint's memory budgets.
-type memoryReservation struct {
-	connectionBudget, endpointBudget *semaphore.Weighted
-	size                             int64
-}
-
-func (r *memoryReservation) reserveMemory(size int) bool {
-	if !r.connectionBudget.TryAcquire(int64(size)) {
-		return false
-	}
-	if !r.endpointBudget.TryAcquire(int64(size)) {
-		r.connectionBudget.Release(int64(size))
-		return false
-	}
-	r.size += int64(size)
-	return true
-}
-
-func (r *memoryReservation) releaseMemory() {
-	r.connectionBudget.Release(r.size)
-	r.endpointBudget.Release(r.size)
 }
