@@ -1,0 +1,60 @@
+# Distributing headers and descriptors
+
+Every participant needs the current header and at least one descriptor of 20 to 30 kB. Both prove
+themselves, so any peer can serve them. The problem is finding a peer that has them, without leaning on
+the authorities, when some peers lie.
+
+Unless stated otherwise, figures come from `go test -v ./internal/resolver`: the real resolver in virtual
+time, with 80 ms round trips, 320 members in 2 cohorts and one authority. It does not model the
+transport's extra round trip for a large first response.
+
+## Where a new descriptor comes from
+
+All members fetch their own descriptor when an epoch is announced. Three or four runs each:
+
+| Design | Uploads by the authority | Requests per download | Bytes | Last download |
+|---|---|---|---|---|
+| Three peers, then an authority | 320 | not counted | not counted | 0.28 s |
+| + upload budget per descriptor, then a referral to its members | 22 | 10.3 to 10.6 | 10.6 to 11.0 MB | 0.64 s |
+| + ask an authority first while the header is pending | 22 | 5.1 to 5.8 | 9.3 to 10.2 MB | 0.56 s |
+| + spread over a third of a 30 s lead time, hedge after 1 s | 136 | 2.3 to 2.4 | 7.3 MB | 10.2 s |
+
+"Peers first" spreads nothing by itself, because at that moment no peer has the descriptor. Referrals
+fixed the authority's load, and I stopped there, having counted only its uploads. A run of 2,000 peers on
+12 machines then showed resolver requests as the largest background load: 2,500 per second when idle,
+and 7,000 to 11,000 per second with 80 MB/s after a new header, against 1,700 per second for the rounds.
+The last two rows are the answer. The authority uploads more in the last row, but never faster than its
+budget, and no descriptor travels twice.
+
+## Polling and storage
+
+Seats first polled a peer every 2 s in case they missed an announcement. They now poll every 10 to 20 s,
+and every 2 s only while they see no certificates, which is the symptom of a missed generation.
+
+The cache was first synced to disk on each change, so all peers called fsync at the same moment. It is
+now written on the peers' own jittered timers.
+
+Slower polling caused a bug that the restart test found in 3 of 12 runs: a peer without a seat got its
+header from a check-in and knew no other peer for up to a minute, so it was useless as a bootstrap peer
+once the authorities stopped. A peer without contacts now polls within 2 s of its first header. The test
+waits for that, up to 20 s, before it stops the authorities; it then passed 14 of 14 runs.
+
+## Racing the first request
+
+A first-time seeker with 9 bootstrap peers and no authority; 3,000 resolutions per cell. Liars are silent,
+forge a header or a descriptor, or name silent peers as holders. The median is one round trip throughout.
+
+| Peers asked at once | p99 with 20% liars | p99 with 50% liars |
+|---|---|---|
+| 2 | 580 ms | not finished: the run outlasted its header |
+| 3 | 400 ms | 980 ms |
+| 4 | 320 ms | 580 ms |
+
+Three is the default. Each further peer can cost another copy of the descriptor, and a seeker without
+bootstrap peers takes all copies from the authorities.
+
+## Not built
+
+Remembering the peers that other peers recommend. Liars recommend only liars while honest peers
+recommend a fair mix, so the liars' share of the contacts only grows. Hints live for one fetch; contacts
+come from descriptors and authorities.
