@@ -55,6 +55,10 @@ The emulator's loss is independent, and we did not measure burst loss, against w
 - We expected QUIC to win for bulk data. 2 MiB took 0.70 s without loss but 5.6 s at 0.5% loss, against 2.56 s
   either way for sequential 64 KiB datagram calls (`-run Bulk`). QUIC stays for large messages because it has
   congestion control, and latency-critical callers use pages.
+- Our benchmark's handler did nothing, so a goroutine per request looked free. In a profile of real peers, growing
+  those goroutines' stacks inside the CBOR decoder took 4.8% of all CPU time. Growing the stack once, before the handler
+  starts, cut `BenchmarkDecodingHandler` from 36.3, 37.8 and 36.1 µs of CPU time per call to 27.3, 30.2 and 28.4 µs
+  (alternating runs on a heavily shared machine). A worker pool would also avoid it, but idle peers would keep the stacks.
 - We let streams and datagrams share one set of request quotas, with a quarter of the total per host so that hundreds
   of test peers can share an address. A review showed that four hosts could then hold every slot for a minute with
   one-byte streams, and so block votes too. Streams now have their own quotas and a read deadline that follows their

@@ -8,12 +8,16 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/cohortnet/internal/transport"
 )
 
+// callsPerClient is below the per-socket rate limit.
+const callsPerClient = 4000
+
 // BenchmarkCall measures both ends of a loopback call. With -cpu 1, its time is CPU time.
 func BenchmarkCall(b *testing.B) {
-	const callsPerClient = 4000 // Below the per-socket rate limit.
 	for _, variant := range []struct {
 		name                                     string
 		useStream, disableOffload, disableParity bool
@@ -74,4 +78,27 @@ func BenchmarkIdleEndpoint(b *testing.B) {
 		checkCall(b, client.Call, startEndpoint(b, transport.Config{Handler: answerRequest}), 100, 100)
 	}
 	b.ReportMetric((measureMemory()-before)/float64(endpointCount), "B/endpoint")
+}
+
+// BenchmarkDecodingHandler includes the stack growth that a reflection-based decoder causes in a new goroutine.
+func BenchmarkDecodingHandler(b *testing.B) {
+	type nestedMessage struct{ Inner *nestedMessage }
+	request, err := cbor.Marshal(nestedMessage{&nestedMessage{&nestedMessage{&nestedMessage{}}}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	server := startEndpoint(b, transport.Config{Handler: func(_ context.Context, _ netip.AddrPort, request []byte) []byte {
+		if cbor.Unmarshal(request, new(nestedMessage)) != nil {
+			return nil
+		}
+		return request
+	}})
+	for remaining := b.N; remaining > 0; remaining -= callsPerClient {
+		client := startEndpoint(b, transport.Config{})
+		for range min(remaining, callsPerClient) {
+			if _, err := client.Call(b.Context(), server.Address(), request); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
 }

@@ -84,7 +84,7 @@ func (c *datagramClient) runCall(ctx context.Context, pending *pendingCall) erro
 
 func (c *datagramClient) registerCall(pending *pendingCall) transmission {
 	now := c.endpoint.getUptime()
-	pending.path, _ = c.endpoint.paths.getPath(pending.to, now)
+	pending.path = c.endpoint.paths.getPath(pending.to, now)
 	first := pending.startCall(now, c.endpoint.config.DisableParity)
 	pending.timer = time.NewTimer(pending.deadline - now)
 	c.mutex.Lock()

@@ -70,16 +70,6 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 // Address returns the local address of the socket.
 func (e *Endpoint) Address() netip.AddrPort { return ConvertAddress(e.conn.LocalAddr()) }
 
-// GetRoundTripTime returns the smoothed round-trip time to a peer, without the handler time that
-// the peer claims. If ok, the endpoint also holds that peer's address-validation token.
-func (e *Endpoint) GetRoundTripTime(to netip.AddrPort) (roundTripTime time.Duration, ok bool) {
-	known, ok := e.paths.getPath(unmapAddress(to), e.getUptime())
-	if !ok {
-		return 0, false
-	}
-	return known.roundTrip.smoothed, true
-}
-
 // Call implements Network. It fails with ErrTimeout after 5 s without any reply.
 func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	return e.callPeer(ctx, unmapAddress(to), request, len(request) > MaxDatagramMessageSize)
@@ -100,7 +90,7 @@ func (e *Endpoint) Send(to netip.AddrPort, message []byte) {
 		e.sendOverStream(to, message)
 		return
 	}
-	known, _ := e.paths.getPath(to, e.getUptime())
+	known := e.paths.getPath(to, e.getUptime())
 	_ = e.sender.sendTransmission(&transmission{ // Delivery is best effort.
 		envelope:  envelope{kind: kindOneWay, callID: generateCallID(), token: known.token},
 		message:   message,

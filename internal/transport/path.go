@@ -73,14 +73,14 @@ func newPathTable(maxFlowCount int) *pathTable {
 	return table
 }
 
-// getPath returns the path to a server and whether that server answered within tokenPeriod.
-func (t *pathTable) getPath(to netip.AddrPort, now time.Duration) (path, bool) {
+// getPath returns the path to a server. It has a token only if that server answered within tokenPeriod.
+func (t *pathTable) getPath(to netip.AddrPort, now time.Duration) path {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if known, found := t.paths.getValue(to); found && now-known.updatedAt < tokenPeriod {
-		return known, true
+		return known
 	}
-	return path{roundTrip: t.overall}, false
+	return path{roundTrip: t.overall}
 }
 
 // recordReply takes the token and a round-trip sample from the first reply to a call.

@@ -95,6 +95,7 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 	}
 	x.state = stateRunning
 	endpoint.goroutines.Go(func() {
+		growStack(0)
 		var response []byte
 		if message, ok := request.restoreMessage(); ok {
 			response = endpoint.config.Handler(endpoint.lifetime, key.from, message)
@@ -181,4 +182,14 @@ func (s *datagramServer) expireExchanges() {
 	if s.expiryScheduled {
 		time.AfterFunc(exchangeRetention, s.expireExchanges)
 	}
+}
+
+// growStack enlarges a new goroutine's stack to 16 KiB while it is nearly empty. Otherwise the runtime
+// doubles it several times inside the handler's decoder, and adjusts every frame each time.
+// See journal/transport.md.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
 }
