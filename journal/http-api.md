@@ -35,7 +35,8 @@ turn it off.
 
 blst needs cgo. With zig 0.15.2 as the C compiler, Linux and Windows linked at once. macOS failed with "unable to
 find dynamic system library 'resolv'": Go's standard library links libraries that zig does not ship. The release
-script generates linker stubs from the `cgo_import_dynamic` lines of the Go sources. No macOS, Windows or arm64
+script generates linker stubs from the `cgo_import_dynamic` lines of the Go sources, and declares the one
+function that Prometheus's collector takes from a missing header. No macOS, Windows or arm64
 machine was available, so those binaries have never run.
 
 ## The operator guide, tried
