@@ -2,7 +2,6 @@ package cohort
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -10,6 +9,7 @@ import (
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
@@ -17,6 +17,8 @@ import (
 const (
 	// maxPendingCount bounds the registrations that wait for a checkpoint.
 	maxPendingCount = 8192
+	// maxPendingPerProvider applies while there is a backlog, so that a few keys cannot fill the pool.
+	maxPendingPerProvider = 4
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
 	// That many typical registrations fit the transport's limit for a datagram message.
 	maxProposedCount = 144
@@ -26,12 +28,7 @@ const (
 	// Submissions are forwarded to the coordinators in batches.
 	gossipInterval    = 100
 	gossipBatchLength = 16
-	// maxIssueLead is how far ahead of this seat's clock another honest seat can hold an issue time.
-	maxIssueLead = snapshot.MaxIssueLead + 2*epoch.ClockAllowance
 )
-
-// errIssuedInFuture is the one verification failure that depends on the member's clock.
-var errIssuedInFuture = errors.New("record's issue time is ahead of the member's clock")
 
 type pendingEntry struct {
 	snapshot.Entry
@@ -41,9 +38,16 @@ type pendingEntry struct {
 
 // pendingPool holds verified registrations that the durable records do not cover yet.
 type pendingPool struct {
-	entries    map[merkle.Key]pendingEntry
-	unsent     []snapshot.Registration
-	gossipedAt int64
+	entries         map[merkle.Key]pendingEntry
+	countByProvider map[record.PublicKey]int
+	unsent          []snapshot.Registration
+	gossipedAt      int64
+}
+
+func (p *pendingPool) hasCapacity(entry snapshot.Entry) bool {
+	_, isQueued := p.entries[entry.ComputePosition()]
+	return isQueued || len(p.entries) < maxProposedCount ||
+		len(p.entries) < maxPendingCount && p.countByProvider[entry.Record.Provider()] < maxPendingPerProvider
 }
 
 // Submit verifies a provider's registration and queues it for the next checkpoint.
@@ -59,7 +63,7 @@ func (s *Seat) Submit(now int64, registration snapshot.Registration) error {
 	if entries[0].GetRetention(s.config.Parameters).Until <= now {
 		return fmt.Errorf("%w: record was issued %d ms ago", wire.ErrRejected, now-entries[0].Record.IssuedAt())
 	}
-	if len(s.pending.entries) >= maxPendingCount {
+	if !s.pending.hasCapacity(entries[0]) {
 		return fmt.Errorf("%w: pendingCount=%d", wire.ErrOverloaded, len(s.pending.entries))
 	}
 	if s.addPending(entries[0]) {
@@ -74,7 +78,7 @@ func (s *Seat) handleGossip(registrations []snapshot.Registration) error {
 	}
 	entries, err := s.verifyRegistrations(registrations)
 	for _, entry := range entries {
-		if _, isOwned := s.scope.FindShard(entry); isOwned && len(s.pending.entries) < maxPendingCount {
+		if _, isOwned := s.scope.FindShard(entry); isOwned && s.pending.hasCapacity(entry) {
 			s.addPending(entry)
 		}
 	}
@@ -87,6 +91,9 @@ func (s *Seat) addPending(entry snapshot.Entry) bool {
 	queued, isQueued := s.pending.entries[position]
 	if s.durable.Sealed || isQueued && !entry.Record.Supersedes(queued.Record) || s.durable.Records.Covers(s.layout(), entry) {
 		return false
+	}
+	if !isQueued {
+		s.pending.countByProvider[entry.Record.Provider()]++
 	}
 	s.pending.entries[position] = pendingEntry{entry, position, s.now}
 	return true
@@ -138,40 +145,8 @@ func (s *Seat) prunePending() {
 	maps.DeleteFunc(s.pending.entries, func(_ merkle.Key, queued pendingEntry) bool {
 		return queued.GetRetention(s.config.Parameters).Until <= s.now || s.durable.Records.Covers(s.layout(), queued.Entry)
 	})
-}
-
-// verifyRegistrations parses registrations and checks those that the seat has not verified before.
-// It is the only way in which an entry from the network enters the seat.
-func (s *Seat) verifyRegistrations(registrations []snapshot.Registration) ([]snapshot.Entry, error) {
-	entries := make([]snapshot.Entry, 0, min(len(registrations), maxPendingCount))
-	var unverified []snapshot.Entry
-	for _, registration := range registrations {
-		entry, err := registration.Parse()
-		if err != nil {
-			return nil, err
-		}
-		if lead := entry.Record.IssuedAt() - s.now; lead > maxIssueLead {
-			return nil, fmt.Errorf("%w by %d ms", errIssuedInFuture, lead)
-		}
-		if !s.isVerified(entry) {
-			unverified = append(unverified, entry)
-		}
-		entries = append(entries, entry)
+	clear(s.pending.countByProvider)
+	for _, queued := range s.pending.entries {
+		s.pending.countByProvider[queued.Record.Provider()]++
 	}
-	if err := snapshot.VerifyEntries(s.config.Parameters, s.config.Header, unverified); err != nil {
-		return nil, err
-	}
-	return entries, nil
-}
-
-func (s *Seat) isVerified(entry snapshot.Entry) bool {
-	held, _ := s.durable.Records.Find(s.layout(), entry)
-	return entry.Equals(held) || entry.Equals(s.pending.entries[entry.ComputePosition()].Entry)
-}
-
-func encodeEntries(entries []snapshot.Entry) (registrations []snapshot.Registration) {
-	for _, entry := range entries {
-		registrations = append(registrations, entry.Registration())
-	}
-	return registrations
 }

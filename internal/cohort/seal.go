@@ -21,11 +21,11 @@ type successor struct {
 	seal   *certifiedState
 	fence  *snapshot.Certificate
 
-	// heirHeader is the latest active header, and openHeirs lists those of its cohorts that have not
+	// activeHeader is the latest active header, and unconfirmedIndexes lists those of its cohorts that have not
 	// yet shown that they no longer need this seat.
-	heirHeader *epoch.Header
-	openHeirs  []int
-	polledAt   int64
+	activeHeader       *epoch.Header
+	unconfirmedIndexes []int
+	polledAt           int64
 }
 
 // addFence keeps the earliest fence, on which the successors then converge.
@@ -99,10 +99,12 @@ func (s *Seat) serveHandover(request *wire.HandoverRequest) *wire.Transfer {
 }
 
 // IsRetired reports whether nobody needs the seat any more, so that the driver can delete it:
-// every heir has certified a state that includes the seal, or all its leases have expired.
+// every successor has certified a state that includes the seal, or all its leases have expired.
 func (s *Seat) IsRetired() bool {
-	isInherited := s.successor.heirHeader != nil && len(s.successor.openHeirs) == 0
-	return isInherited || s.now > s.computeGapEnd(s.config.Header.ExpiresAt+votingWindow)+votingWindow
+	isInherited := s.successor.activeHeader != nil && len(s.successor.unconfirmedIndexes) == 0
+	// A later header must confirm the expiry, so that a wrong local clock deletes nothing.
+	expiresAt := s.computeGapEnd(s.config.Header.ExpiresAt+votingWindow) + votingWindow
+	return isInherited || s.successor.header != nil && min(s.now, s.successor.header.ActivatesAt) > expiresAt
 }
 
 func (s *Seat) tickRetirement() {
@@ -110,16 +112,16 @@ func (s *Seat) tickRetirement() {
 	if next.header == nil || !s.isDue(next.sealAt+versionRetention) || !s.fireTimer(&next.polledAt, retirementPollInterval) {
 		return
 	}
-	if next.heirHeader != next.header && next.header.ActivatesAt <= s.now {
-		next.heirHeader = next.header
-		next.openHeirs = s.layout().ListOverlappingCohorts(s.id.Index, &next.header.Layout)
+	if next.activeHeader != next.header && next.header.ActivatesAt <= s.now {
+		next.activeHeader = next.header
+		next.unconfirmedIndexes = s.layout().ListOverlappingCohorts(s.id.Index, &next.header.Layout)
 	}
-	for _, index := range next.openHeirs {
-		s.pollHeir(next.heirHeader, index)
+	for _, index := range next.unconfirmedIndexes {
+		s.pollSuccessor(next.activeHeader, index)
 	}
 }
 
-func (s *Seat) pollHeir(header *epoch.Header, index int) {
+func (s *Seat) pollSuccessor(header *epoch.Header, index int) {
 	id := epoch.CohortID{Generation: header.Generation, Index: index}
 	cohort := s.config.Directory.FindCohort(id)
 	if cohort == nil {
@@ -128,13 +130,13 @@ func (s *Seat) pollHeir(header *epoch.Header, index int) {
 	mayNeedSeal := func(gap snapshot.Gap) bool { return gap.Source == s.id || gap.Source.Generation > s.id.Generation }
 	request := &wire.SeatRequest{Cohort: id, GetCertificate: true}
 	s.call(cohort, s.drawSeat(cohort), request, queryTimeout, func(_ int, response *wire.SeatResponse) error {
-		if response.Certificate == nil || s.successor.heirHeader != header || slices.ContainsFunc(response.Certificate.Checkpoint.Gaps, mayNeedSeal) {
+		if response.Certificate == nil || s.successor.activeHeader != header || slices.ContainsFunc(response.Certificate.Checkpoint.Gaps, mayNeedSeal) {
 			return nil
 		}
 		if err := response.Certificate.Verify(header, cohort); err != nil {
 			return err
 		}
-		s.successor.openHeirs = slices.DeleteFunc(s.successor.openHeirs, func(open int) bool { return open == index })
+		s.successor.unconfirmedIndexes = slices.DeleteFunc(s.successor.unconfirmedIndexes, func(open int) bool { return open == index })
 		return nil
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
@@ -95,6 +96,7 @@ type Seat struct {
 
 	ballots   map[ballotKey]*ballot
 	proposers [epoch.ProposerCount]proposerAccount
+	verified  verifiedCache
 	pending   pendingPool
 	reports   reportPool
 	round     round
@@ -121,7 +123,8 @@ func NewSeat(now int64, config Config) *Seat {
 		durable:   config.State,
 		history:   newHistory(config.State.Records),
 		ballots:   map[ballotKey]*ballot{},
-		pending:   pendingPool{entries: map[merkle.Key]pendingEntry{}},
+		pending:   pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[record.PublicKey]int{}},
+		verified:  verifiedCache{},
 		suspects:  certificate.NewBitmap(len(config.Cohort.Members)),
 		successor: successor{sealAt: math.MaxInt64},
 	}
@@ -234,6 +237,7 @@ func (s *Seat) tickPruning() {
 		s.history.prune(s.now)
 		s.pruneBallots()
 		s.prunePending()
+		s.pruneVerified()
 		s.pruneReports()
 		s.view = s.view.prune(s.now)
 	}

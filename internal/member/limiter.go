@@ -9,19 +9,19 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// A source address is refused while it owes more than maxDebt. Debt is paid off in real time, so
+// A source address is refused while its accumulated cost exceeds maxBacklog. Cost drains in real time, so
 // one address can sustain 2 invalid requests or 500 transferred records per second.
 const (
 	invalidRequestCost = 500 * time.Millisecond
 	transferRecordCost = 2 * time.Millisecond
-	maxDebt            = 10 * time.Second
-	maxDebtorCount     = 1024
+	maxBacklog         = 10 * time.Second
+	maxSourceCount     = 1024
 )
 
 // sourceLimiter bounds the expensive requests of each source address. The zero value is ready for use.
 type sourceLimiter struct {
-	mutex  sync.Mutex
-	paidAt map[netip.AddrPort]time.Time
+	mutex       sync.Mutex
+	availableAt map[netip.AddrPort]time.Time
 }
 
 func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
@@ -39,8 +39,8 @@ func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
 func (l *sourceLimiter) isAllowed(source netip.AddrPort) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	paidAt, hasDebt := l.paidAt[source]
-	return !hasDebt || time.Until(paidAt) <= maxDebt
+	availableAt, hasBacklog := l.availableAt[source]
+	return !hasBacklog || time.Until(availableAt) <= maxBacklog
 }
 
 func (l *sourceLimiter) charge(source netip.AddrPort, cost time.Duration) {
@@ -50,13 +50,13 @@ func (l *sourceLimiter) charge(source netip.AddrPort, cost time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(l.paidAt, func(_ netip.AddrPort, paidAt time.Time) bool { return paidAt.Before(now) })
-	if l.paidAt == nil {
-		l.paidAt = map[netip.AddrPort]time.Time{}
+	maps.DeleteFunc(l.availableAt, func(_ netip.AddrPort, availableAt time.Time) bool { return availableAt.Before(now) })
+	if l.availableAt == nil {
+		l.availableAt = map[netip.AddrPort]time.Time{}
 	}
-	if paidAt, hasDebt := l.paidAt[source]; hasDebt {
-		l.paidAt[source] = paidAt.Add(cost)
-	} else if len(l.paidAt) < maxDebtorCount {
-		l.paidAt[source] = now.Add(cost)
+	if availableAt, hasBacklog := l.availableAt[source]; hasBacklog {
+		l.availableAt[source] = availableAt.Add(cost)
+	} else if len(l.availableAt) < maxSourceCount {
+		l.availableAt[source] = now.Add(cost)
 	}
 }

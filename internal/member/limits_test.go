@@ -11,19 +11,19 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-func TestLimiterRefusesOnlyTheDebtor(t *testing.T) {
+func TestLimiterRefusesOnlyTheExpensiveSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter sourceLimiter
-		debtor, other := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
-		for range maxDebt/invalidRequestCost + 1 {
-			limiter.charge(debtor, computeCost(nil, wire.ErrRejected))
+		source, other := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
+		for range maxBacklog/invalidRequestCost + 1 {
+			limiter.charge(source, computeCost(nil, wire.ErrRejected))
 		}
-		if limiter.isAllowed(debtor) || !limiter.isAllowed(other) {
-			t.Fatal("expected only the debtor to be refused")
+		if limiter.isAllowed(source) || !limiter.isAllowed(other) {
+			t.Fatal("expected only the source to be refused")
 		}
 		time.Sleep(invalidRequestCost)
-		if !limiter.isAllowed(debtor) {
-			t.Fatal("debtor is still refused after its debt fell to the limit")
+		if !limiter.isAllowed(source) {
+			t.Fatal("source is still refused after its backlog fell to the limit")
 		}
 	})
 }

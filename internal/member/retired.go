@@ -41,7 +41,7 @@ func loadRetiredSeats(fileSystem store.FS, directory string) (*retiredSeats, err
 		err = codec.Decode(data, &r.file)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", r.path, err)
+		return nil, fmt.Errorf("read %s (if it is damaged, delete its directory; the peer then gets new seats next epoch): %w", r.path, err)
 	}
 	if r.file.Version != retiredFileVersion {
 		return nil, fmt.Errorf("read %s: version=%d, expected %d", r.path, r.file.Version, retiredFileVersion)

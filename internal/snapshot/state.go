@@ -131,7 +131,7 @@ func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 			changesByShard[id] = merkle.Changes[Entry]{}
 		}
 		leaf := entry.newLeaf(scope.Parameters, entry.Record.IsLive(timestamp))
-		if rival := changesByShard[id][leaf.Key]; rival == nil || entry.Record.Supersedes(rival.Value.Record) {
+		if queued := changesByShard[id][leaf.Key]; queued == nil || entry.Record.Supersedes(queued.Value.Record) {
 			changesByShard[id].Put(leaf)
 		}
 	}
