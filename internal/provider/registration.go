@@ -33,8 +33,9 @@ type registration struct {
 	stopped  chan struct{} // closed when the worker has returned
 
 	// Only the worker uses these.
-	record *record.Record // the latest one, or nil if a new one must be signed
-	grant  grant
+	record      *record.Record // the latest one, or nil if a new one must be signed
+	grant       grant
+	storedGrant []byte // the content of the grant's file
 
 	mutex    sync.Mutex
 	progress progress
@@ -111,6 +112,7 @@ func (r *registration) run(previousStopped <-chan struct{}) {
 
 // waitForRenewal returns true when the record is due for replacement, or false once r is canceled.
 func (r *registration) waitForRenewal() bool {
+	r.storeGrant()
 	r.renewTicket()
 	for r.ctx.Err() == nil {
 		remaining := r.getProgress().renewAt.Sub(r.provider.config.Clock.Now())

@@ -92,7 +92,6 @@ func (r *registration) prepareRecord() error {
 	}
 	if r.record = nil; r.hasAddressChanged() {
 		r.grant.PublicAddress = config.GetPublicAddress()
-		r.storeGrant()
 	}
 	if r.intent.usesPublicAddress() && !r.grant.PublicAddress.IsValid() {
 		return errNoAddress

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"context"
 	"net/netip"
 	"path/filepath"
@@ -33,14 +34,21 @@ func (r *registration) getGrantPath() string {
 func (r *registration) loadGrant() {
 	var stored grant
 	if data, err := r.provider.config.FS.ReadFile(r.getGrantPath()); err == nil && codec.Decode(data, &stored) == nil {
-		r.grant = stored
+		r.grant, r.storedGrant = stored, data
 	}
 }
 
+// storeGrant writes r.grant if it has changed. It runs after a record is saved, so that a slow disk delays no submission.
 func (r *registration) storeGrant() {
-	if err := store.WriteFile(r.provider.config.FS, r.getGrantPath(), codec.Encode(r.grant)); err != nil {
-		r.provider.config.Logger.Warn("cannot store a ticket", "topic", r.intent.Topic, "error", err)
+	data := codec.Encode(r.grant)
+	if bytes.Equal(data, r.storedGrant) {
+		return
 	}
+	if err := store.WriteFile(r.provider.config.FS, r.getGrantPath(), data); err != nil {
+		r.provider.config.Logger.Warn("cannot store a ticket", "topic", r.intent.Topic, "error", err)
+		return
+	}
+	r.storedGrant = data
 }
 
 // ensureTicket requests a new ticket unless the current one has minValidity left.
@@ -56,7 +64,6 @@ func (r *registration) ensureTicket(minValidity, timeout time.Duration) error {
 		return err
 	}
 	r.grant.Ticket = *ticket
-	r.storeGrant()
 	return nil
 }
 

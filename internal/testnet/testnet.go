@@ -70,7 +70,11 @@ func New(t testing.TB, options Options) *Network {
 	n.requireNoError(err)
 	n.Genesis, n.secrets, err = directory.GenerateNetwork(rand.Reader, "testnet", parameters, addresses)
 	n.requireNoError(err)
-	t.Cleanup(n.StopAuthorities)
+	t.Cleanup(func() {
+		n.StopAuthorities()
+		// CometBFT does not wait for its flush timer, which can recreate a file during the removal.
+		WaitForSuccess(t, func() error { return os.RemoveAll(n.directory) })
+	})
 	for index := range n.Peers {
 		n.RestartPeer(index)
 	}

@@ -41,8 +41,8 @@ func TestPeersBehindNATAdvertiseAndSeekWithoutSeats(t *testing.T) {
 	}
 }
 
+// This test checks a deadline, so it does not compete with the other networks of the package.
 func TestChangedExternalAddressIsSuperseded(t *testing.T) {
-	t.Parallel()
 	network, router := testnet.Start(t, testnet.Options{}), newNATRouter(t)
 	laptop, seeker := network.AddPeer(func(c *peer.Config) { c.Conn, c.Mode = router, peer.ModeProvide }), network.AddSeeker()
 	advertiseTopic(t, laptop, 0)
