@@ -42,4 +42,5 @@ when pinned to 2 cores of a machine with a load average of 60.
 - Resource sampling walked the data directories on the sampling goroutine. In the first run with 20,000 peers most
   peer processes wrote no sample for tens of seconds, at a load average of 420. The walk now has its own goroutine.
 - That run also produced no report: one worker missed the shutdown timeout after the last lookup, and its kill
-  counted as a crash. Exits after the last lookup are now ignored.
+  counted as a crash. Ignoring such exits then hid a run whose peer processes all hung. Now the report is
+  written and the exit code is nonzero.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -47,15 +48,15 @@ func newRunCommand() *cobra.Command {
 			if err := flags.loadScenario(arguments[0]); err != nil {
 				return err
 			}
-			historyPath, err := runner.RunLocally(command.Context(), flags.options, newProgressLogger(command))
-			if err != nil {
-				return err
+			historyPath, runErr := runner.RunLocally(command.Context(), flags.options, newProgressLogger(command))
+			if historyPath == "" {
+				return runErr
 			}
 			report, err := checker.Check([]string{historyPath}, checker.Options{})
-			if err != nil {
-				return err
+			if err == nil {
+				err = publishReport(command, report, flags.options.OutputDirectory)
 			}
-			return publishReport(command, report, flags.options.OutputDirectory)
+			return errors.Join(runErr, err)
 		},
 	}
 	flags.registerFlags(command)

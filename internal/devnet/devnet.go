@@ -186,9 +186,9 @@ func (n *Network) GetManifestPath() string {
 func (n *Network) DescribeProgress() string { return n.progress.String() }
 
 // Close stops all processes and waits for them.
-func (n *Network) Close() error {
+func (n *Network) Close() (err error) {
 	if n.group != nil {
-		n.group.Close()
+		err = n.group.Close()
 	}
-	return n.lock.Close()
+	return errors.Join(err, n.lock.Close())
 }

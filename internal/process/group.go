@@ -20,7 +20,10 @@ import (
 )
 
 // shutdownTimeout is how long Close waits before it kills a child.
-const shutdownTimeout = 10 * time.Second
+const shutdownTimeout = 20 * time.Second
+
+// ErrShutdownTimeout reports that Close had to kill a child.
+var ErrShutdownTimeout = fmt.Errorf("a process did not exit within shutdownTimeout=%s and was killed", shutdownTimeout)
 
 // Group owns children that run the current executable. It is safe for concurrent use, but no call
 // of Start may overlap or follow Close.
@@ -94,21 +97,24 @@ func (g *Group) Start(logPath string, output *os.File, arguments ...string) (*Ch
 	return child, nil
 }
 
-// Close stops all children and waits for them.
-func (g *Group) Close() {
+// Close stops all children and waits for them. Its only error is ErrShutdownTimeout.
+func (g *Group) Close() error {
 	_ = errors.Join(g.pipeWriter.Close(), g.pipeReader.Close())
 	timeout := time.AfterFunc(shutdownTimeout, func() {
 		for _, child := range g.children {
 			child.Kill()
 		}
 	})
-	defer timeout.Stop()
 	for _, child := range g.children {
 		_ = child.Resume() // It fails only for a child that has exited or cannot be paused.
 	}
 	for _, child := range g.children {
 		<-child.exited
 	}
+	if !timeout.Stop() {
+		return ErrShutdownTimeout
+	}
+	return nil
 }
 
 // PID returns the process ID.

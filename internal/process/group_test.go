@@ -4,6 +4,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,7 +31,7 @@ func startChild(t *testing.T, behavior string) (*Group, *Child) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(group.Close)
+	t.Cleanup(func() { _ = group.Close() })
 	child, err := group.Start(filepath.Join(t.TempDir(), "logs", "child.log"), nil, behavior)
 	if err != nil {
 		t.Fatal(err)
@@ -43,9 +44,8 @@ func TestCloseStopsPausedChildWithoutKillingIt(t *testing.T) {
 	if err := child.Pause(); err != nil {
 		t.Fatal(err)
 	}
-	group.Close()
-	if err := child.Wait(); err != nil {
-		t.Fatalf("Wait() = %v, expected exit code 0", err)
+	if err := errors.Join(group.Close(), child.Wait()); err != nil {
+		t.Fatalf("err=%v, expected exit code 0", err)
 	}
 }
 

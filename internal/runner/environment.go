@@ -50,9 +50,9 @@ func runInEnvironment(ctx context.Context, config *Config, hostIndex int, proces
 	if e.history, err = history.Create(filepath.Join(config.OutputDirectory, historyDirectory), processName); err != nil {
 		return err
 	}
-	abort(run(ctx, e))
-	if err = context.Cause(ctx); errors.Is(err, context.Canceled) {
-		err = nil
+	err = run(ctx, e)
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+		err = cause
 	}
 	return errors.Join(err, e.history.Close())
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/process"
 	"example.com/cohortnet/internal/scenario"
 	"example.com/cohortnet/internal/transport"
 )
@@ -32,6 +33,7 @@ const (
 )
 
 // RunLocally runs the whole scenario on this machine and returns the path of its merged history.
+// The path is also set if an error occurred after the history was complete.
 // It replaces the results of an earlier run in the output directory. The peers' data is in a
 // temporary subdirectory of the data directory, which defaults to the output directory.
 func RunLocally(ctx context.Context, options Options, logger *slog.Logger) (historyPath string, err error) {
@@ -53,13 +55,12 @@ func RunLocally(ctx context.Context, options Options, logger *slog.Logger) (hist
 		hostIndexes[index] = index
 	}
 	config.StartTime = time.Now().Add(startupDelay).Truncate(time.Millisecond)
-	if err := superviseHosts(ctx, config, hostIndexes, logger); err != nil {
-		return "", err
+	runErr := superviseHosts(ctx, config, hostIndexes, logger)
+	if runErr != nil && !errors.Is(runErr, process.ErrShutdownTimeout) {
+		return "", runErr
 	}
-	if err := sumLiarCounts(config); err != nil {
-		return "", err
-	}
-	return mergeHistories(config.OutputDirectory)
+	historyPath, err = mergeHistories(config.OutputDirectory)
+	return historyPath, errors.Join(runErr, err, sumLiarCounts(config))
 }
 
 // choosePeerProcessCount leaves room for process faults, and stays far below the limit on open files.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -61,7 +62,7 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 	if s.group, err = process.NewGroup(len(s.workers)); err != nil {
 		return err
 	}
-	defer s.group.Close()
+	defer func() { err = errors.Join(err, s.group.Close()) }()
 	for _, worker := range s.workers {
 		if err := worker.applyFaultCounts(0, 0); err != nil {
 			return err
@@ -75,7 +76,7 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 	}
 	s.logPhases(ctx)
 	s.waitForLookups(ctx)
-	s.abort(nil) // The history is complete, so a worker that is slow to exit no longer invalidates the run.
+	s.abort(nil) // The history is complete, so later exits are not crashes.
 	return nil
 }
 
