@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"slices"
+
+	"example.com/cohortnet/internal/epoch"
 )
 
 // scheduleFaults spreads the faults over the plan's duration. Every one but the destruction of
 // peers ends by the heal time.
 func (s *simulation) scheduleFaults() {
-	injectors := []func(duration int64){s.crashNodes, s.pauseNodes, s.partitionNodes, s.partitionNodes, s.rollBackDisk, s.rollBackDisk, s.fillDisks, s.congestNetwork, s.stepClocks}
+	injectors := []func(duration int64){s.crashNodes, s.pauseNodes, s.partitionNodes, s.partitionNodes, s.isolateCohort, s.rollBackDisk, s.rollBackDisk, s.fillDisks, s.congestNetwork, s.stepClocks}
 	for range s.plan.FaultCount {
 		s.scheduleFault(drawElement(s.random, injectors...))
 	}
@@ -81,11 +83,24 @@ func (s *simulation) stepClocks(int64) {
 }
 
 func (s *simulation) partitionNodes(duration int64) {
-	nodes, indexes := s.drawNodes()
+	nodes, _ := s.drawNodes()
+	s.isolateNodes(nodes, duration)
+}
+
+// isolateCohort separates an active cohort from the directory for long enough that it can keep
+// issuing receipts while its successor starts.
+func (s *simulation) isolateCohort(int64) {
+	header := s.getActiveHeader()
+	id := epoch.CohortID{Generation: header.Generation, Index: s.random.IntN(header.Layout.CohortCount)}
+	s.isolateNodes(s.members[id], min(s.getHealTime()-s.now, 4*minGenerationDuration))
+}
+
+func (s *simulation) isolateNodes(nodes []*node, duration int64) {
 	direction := s.random.IntN(4)
 	p := &partition{isIsolated: map[*node]bool{}, blocksInbound: direction != 0, blocksOutbound: direction != 1}
+	var indexes []int
 	for _, n := range nodes {
-		p.isIsolated[n] = true
+		p.isIsolated[n], indexes = true, append(indexes, n.index)
 	}
 	s.recordEvent("fault: partition", "nodes=%v inbound=%t outbound=%t duration=%d", indexes, p.blocksInbound, p.blocksOutbound, duration)
 	s.network.partitions = append(s.network.partitions, p)

@@ -82,11 +82,18 @@ func (s *simulation) planReshuffle(previous *epoch.Header) (splits []epoch.Shard
 	return splits, cohorts
 }
 
-// drawMembers returns the nodes of a new cohort, by seat.
+// drawMembers returns the nodes of a new cohort, by seat. It prefers those that the directory reaches.
 func (s *simulation) drawMembers() (members []*node) {
-	liarCount := 0
+	var reachable, unreachable []*node
 	for _, index := range s.directoryRandom.Perm(len(s.nodes)) {
-		n := s.nodes[index]
+		if n := s.nodes[index]; s.network.canReach(nil, n) {
+			reachable = append(reachable, n)
+		} else {
+			unreachable = append(unreachable, n)
+		}
+	}
+	liarCount := 0
+	for _, n := range append(reachable, unreachable...) {
 		if len(members) == s.plan.CohortSize || n.isDestroyed || n.liar != nil && liarCount == computeFaultTolerance(s.plan.CohortSize) {
 			continue
 		}

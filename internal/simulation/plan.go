@@ -57,7 +57,7 @@ func DrawPlan(seed uint64) Plan {
 	if random.IntN(50) == 0 {
 		plan.CohortSize, plan.MaxCohortCount = drawElement(random, 14, 34), min(plan.MaxCohortCount, 2)
 	}
-	spareCount := random.IntN(plan.CohortSize + 1)
+	spareCount := min(random.IntN(2*plan.CohortSize), plan.CohortSize)
 	if plan.DestroysPeers {
 		spareCount, plan.MaxLease = plan.CohortSize, 24_000
 	}
