@@ -143,7 +143,9 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 	if len(pin.servers) == 0 {
 		return false
 	}
-	e.roundTrip = pin.roundTrip
+	if e.roundTrip = pin.roundTrip; pin.needsWideFetch && e.roundTripCount == 1 {
+		e.initialCount = fetchHedgeCount
+	}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2)))
 	defer cancel()
 	startIndex %= len(pin.servers)

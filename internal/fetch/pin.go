@@ -34,6 +34,8 @@ type Pin struct {
 	// servers are likely to hold every shard. contacted have been asked before, so they need no padding.
 	servers, contacted []netip.AddrPort
 	replicaCount       int
+	// needsWideFetch is set if several servers were silent and none is known to serve the records.
+	needsWideFetch bool
 	// roundTrip is the duration of the request that supplied the snapshot.
 	roundTrip time.Duration
 }

@@ -83,6 +83,9 @@ func (s *pinSearch) planRoute() bool {
 	}
 	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
 	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
+	if s.passIndex%2 == 1 {
+		s.queue = joinAddresses(s.route.backups, s.queue)
+	}
 	return len(s.queue) > 0
 }
 
@@ -140,6 +143,7 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
 		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
 	}
+	pin.needsWideFetch = s.dropSilentServers(winner) && !winner.servesRecords
 	raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(server netip.AddrPort) bool {
 		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
 	})

@@ -51,7 +51,9 @@ type pinSearch struct {
 	window *requestWindow
 	// candidates holds the servers that were asked in this pass and have not failed.
 	candidates []netip.AddrPort
-	requests   sync.Map // netip.AddrPort -> *wire.PinRequest
+	// unansweredSince holds the start of each request in flight.
+	unansweredSince map[netip.AddrPort]time.Time
+	requests        sync.Map // netip.AddrPort -> *wire.PinRequest
 	// carrier is the server that was last asked for a descriptor, at carrierAskedAt.
 	carrier        netip.AddrPort
 	carrierAskedAt time.Time
@@ -78,6 +80,7 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 		s.requestLimit = firstPassRequestCount
 	}
 	s.requests.Clear()
+	s.unansweredSince = map[netip.AddrPort]time.Time{}
 	initialCount := pinRaceWidth
 	if s.route.needsReferral {
 		initialCount++
@@ -113,7 +116,7 @@ func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
 	}
 	s.requests.Store(server, request)
-	s.candidates = append(s.candidates, server)
+	s.candidates, s.unansweredSince[server] = append(s.candidates, server), time.Now()
 	s.queriedCount++
 	return server, true
 }
@@ -144,6 +147,7 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (time
 
 func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
 	s.window.releaseSlot()
+	delete(s.unansweredSince, server)
 	wasCarrier := server == s.carrier
 	if wasCarrier {
 		s.carrier = netip.AddrPort{}
@@ -184,6 +188,18 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 		return hedge.Wait
 	}
 	return hedge.Replace
+}
+
+// dropSilentServers avoids the servers that were asked a hedge delay before winner and have not
+// answered, and reports whether there were any.
+func (s *pinSearch) dropSilentServers(winner *offer) (hasDropped bool) {
+	for server, askedAt := range s.unansweredSince {
+		if time.Since(askedAt) > winner.roundTrip+s.window.hedgeDelay*7/8 {
+			s.client.reputation.avoidServer(server, failureBackoff)
+			s.candidates, hasDropped = removeAddress(s.candidates, server), true
+		}
+	}
+	return hasDropped
 }
 
 // updateRoute plans again if a response has supplied a header, a descriptor or contacts.
