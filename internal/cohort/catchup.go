@@ -9,8 +9,13 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// statusQueryInterval spaces a restarted seat's rounds of status queries.
-const statusQueryInterval = 1_500
+const (
+	// statusQueryInterval is the shortest time between two queries to one seat.
+	statusQueryInterval = 1_500
+	// Periodic batches replace the queries that get no reply.
+	statusBatchInterval = 750
+	statusBatchLength   = 16
+)
 
 // catchUp restores the obligations of a restarted seat, which cannot tell a current disk from an
 // old one. Every certificate has an honest signer in any quorum, so the seat merges the durable
@@ -18,9 +23,11 @@ const statusQueryInterval = 1_500
 type catchUp struct {
 	nonce wire.Nonce
 	// startsAt follows the last honest vote on any checkpoint that the seat signed before it restarted.
-	startsAt  int64
-	queriedAt int64
-	pulledAt  int64
+	startsAt    int64
+	queriedAt   []int64 // by seat
+	batchSentAt int64
+	cursor      int
+	pulledAt    int64
 	// pullInterval grows with each download, so that slow ones are not duplicated many times.
 	pullInterval int64
 	// statuses holds, by seat, the verified statuses whose state is not merged yet.
@@ -32,6 +39,7 @@ func newCatchUp(processStartedAt int64, seatCount int, random *rand.ChaCha8) *ca
 	c := &catchUp{
 		startsAt:     processStartedAt + votingWindow,
 		pullInterval: pullInterval / 3,
+		queriedAt:    make([]int64, seatCount),
 		statuses:     make([]*wire.SeatStatus, seatCount),
 		merged:       certificate.NewBitmap(seatCount),
 	}
@@ -64,8 +72,8 @@ func (s *Seat) tickCatchUp() {
 		seat := unmergedSeats[s.random.IntN(len(unmergedSeats))]
 		s.fetchVersion(seat, c.statuses[seat].Root)
 	}
-	if s.fireTimer(&c.queriedAt, statusQueryInterval) {
-		s.queryStatuses(c)
+	if s.fireTimer(&c.batchSentAt, statusBatchInterval) {
+		s.queryStatuses(c, statusBatchLength)
 	}
 }
 
@@ -88,16 +96,24 @@ func (s *Seat) mergeStatuses() (unmergedSeats []int) {
 	return unmergedSeats
 }
 
-func (s *Seat) queryStatuses(c *catchUp) {
+// queryStatuses asks up to count seats whose status is missing, in round-robin order. Each first
+// reply triggers one more query, so the query rate follows the rate at which the cohort can answer.
+func (s *Seat) queryStatuses(c *catchUp, count int) {
 	// A status that waits for its download is usually kept: a newer one would need another download.
 	const refreshOdds = 4
-	seats := selectSeats(s.config.Cohort, func(seat int) bool {
-		return !c.merged.Contains(seat) && (c.statuses[seat] == nil || s.random.IntN(refreshOdds) == 0)
-	})
+	var seats []int
+	for step := 0; step < s.seatCount() && len(seats) < count; step++ {
+		c.cursor = (c.cursor + 1) % s.seatCount()
+		seat := (c.cursor + s.config.SeatIndex) % s.seatCount()
+		if !c.merged.Contains(seat) && s.fireTimer(&c.queriedAt[seat], statusQueryInterval) &&
+			(c.statuses[seat] == nil || s.random.IntN(refreshOdds) == 0) {
+			seats = append(seats, seat)
+		}
+	}
 	request := &wire.SeatRequest{Cohort: s.id, StatusNonce: &c.nonce}
-	s.call(s.config.Cohort, seats, request, queryTimeout, func(seat int, response *wire.SeatResponse) error {
+	s.call(s.config.Cohort, seats, request, transferTimeout, func(seat int, response *wire.SeatResponse) error {
 		status := response.Status
-		if status == nil || s.catchUp == nil {
+		if status == nil || s.catchUp == nil || c.merged.Contains(seat) {
 			return nil
 		}
 		if !s.isSignedBy(seat, status.ComputeDigest(s.config.Header.Network, s.id, c.nonce), status.Signature) {
@@ -106,7 +122,10 @@ func (s *Seat) queryStatuses(c *catchUp) {
 		if status.Sealed && !s.durable.Sealed {
 			s.requestSuccessorHeader()
 		}
-		c.statuses[seat] = status
+		isFirst := c.statuses[seat] == nil
+		if c.statuses[seat] = status; isFirst {
+			s.queryStatuses(c, 1)
+		}
 		return nil
 	})
 }
