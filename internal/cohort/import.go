@@ -120,7 +120,7 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 		bases = s.listVersions()
 	}
 	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, BaseRoots: bases.listBaseRoots()}}
-	seats := s.drawSeat(cohort)
+	seats := s.drawSeats(cohort, 1)
 	if len(bases) > 0 && s.now >= s.config.Header.ActivatesAt && s.random.IntN(3) == 0 {
 		seats[0] %= epoch.ProposerCount // proposers keep proposing until they themselves hold a seal
 	}

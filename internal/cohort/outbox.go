@@ -46,5 +46,7 @@ func (s *Seat) call(cohort *epoch.Cohort, seats []int, request *wire.SeatRequest
 	s.outbox = append(s.outbox, message)
 }
 
-// drawSeat returns a list with one uniformly random seat of cohort.
-func (s *Seat) drawSeat(cohort *epoch.Cohort) []int { return []int{s.random.IntN(len(cohort.Members))} }
+// drawSeats returns up to count distinct, uniformly random seats of cohort.
+func (s *Seat) drawSeats(cohort *epoch.Cohort, count int) []int {
+	return s.random.Perm(len(cohort.Members))[:min(count, len(cohort.Members))]
+}

@@ -26,7 +26,7 @@ const (
 	// in every round would fill every proposal.
 	maxEarlyCount = 32
 	// Submissions are forwarded to the coordinators in batches.
-	gossipInterval    = 100
+	gossipInterval    = 250
 	gossipBatchLength = 16
 )
 

@@ -129,8 +129,9 @@ func (s *Seat) pollSuccessor(header *epoch.Header, index int) {
 	}
 	mayNeedSeal := func(gap snapshot.Gap) bool { return gap.Source == s.id || gap.Source.Generation > s.id.Generation }
 	request := &wire.SeatRequest{Cohort: id, GetCertificate: true}
-	s.call(cohort, s.drawSeat(cohort), request, queryTimeout, func(_ int, response *wire.SeatResponse) error {
-		if response.Certificate == nil || s.successor.activeHeader != header || slices.ContainsFunc(response.Certificate.Checkpoint.Gaps, mayNeedSeal) {
+	s.call(cohort, s.drawSeats(cohort, 3), request, queryTimeout, func(_ int, response *wire.SeatResponse) error {
+		isOpen := s.successor.activeHeader == header && slices.Contains(s.successor.unconfirmedIndexes, index)
+		if !isOpen || response.Certificate == nil || slices.ContainsFunc(response.Certificate.Checkpoint.Gaps, mayNeedSeal) {
 			return nil
 		}
 		if err := response.Certificate.Verify(header, cohort); err != nil {

@@ -175,7 +175,7 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 	case !s.isAwaitingSeals() && s.fireTimer(&s.proposers[proposal.Proposer].pulledAt, pullInterval):
 		// Only the proposer is certain to hold the base, but it should not serve every member.
 		source := proposal.Proposer
-		if s.random.IntN(2) == 0 {
+		if s.random.IntN(4) > 0 {
 			source = s.random.IntN(s.seatCount())
 		}
 		s.fetchVersion(source, proposal.BaseRoot)
