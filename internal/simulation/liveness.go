@@ -19,8 +19,9 @@ const (
 	recoveryTimeout = 45_000
 	// stableDuration is how long the network must stay healthy before a run ends.
 	stableDuration = epoch.MaxSnapshotAge + 2_000
-	// retirementTimeout is how long a healthy network can keep seats of earlier generations.
-	retirementTimeout = 60_000
+	// retirementTimeout is how long a healthy network can keep seats of earlier generations: 20 s
+	// of serving, then 13 polls 8 s apart, all of which reach liars with probability 3^-13.
+	retirementTimeout = 20_000 + 13*8_000
 )
 
 // prober looks up every topic periodically, and ends the run.
