@@ -101,10 +101,10 @@ func TestEveryPositionHasOneLeafAndKnownPredecessor(t *testing.T) {
 		before, after := drawLayout(random, topics), drawLayout(random, topics)
 		for _, topic := range slices.Concat(topics, slices.Repeat(topics[:2], 20)) {
 			position := merkle.Key{byte(random.IntN(256))}
-			source, heir := findLeafOwner(t, before, topic, position), findLeafOwner(t, after, topic, position)
-			if !slices.Contains(after.ListOverlappingCohorts(heir, before), source) || !slices.Contains(before.ListOverlappingCohorts(source, after), heir) ||
-				!after.OwnsPartOf(heir, before.FindShard(topic, position)) {
-				t.Fatalf("trial=%d: a position moves from cohort=%d to cohort=%d, which do not list each other", trial, source, heir)
+			source, successor := findLeafOwner(t, before, topic, position), findLeafOwner(t, after, topic, position)
+			if !slices.Contains(after.ListOverlappingCohorts(successor, before), source) || !slices.Contains(before.ListOverlappingCohorts(source, after), successor) ||
+				!after.OwnsPartOf(successor, before.FindShard(topic, position)) {
+				t.Fatalf("trial=%d: a position moves from cohort=%d to cohort=%d, which do not list each other", trial, source, successor)
 			}
 		}
 	}
