@@ -59,6 +59,8 @@ The emulator's loss is independent, and we did not measure burst loss, against w
   those goroutines' stacks inside the CBOR decoder took 4.8% of all CPU time. Growing the stack once, before the handler
   starts, cut `BenchmarkDecodingHandler` from 36.3, 37.8 and 36.1 µs of CPU time per call to 27.3, 30.2 and 28.4 µs
   (alternating runs on a heavily shared machine). A worker pool would also avoid it, but idle peers would keep the stacks.
+- We assumed that few scratch buffers are in use at a time. During a mass restart, thousands of calls each held one while
+  they waited for the socket's write lock: 466 MB per process in a heap profile. They now wait before they borrow.
 - We let streams and datagrams share one set of request quotas, with a quarter of the total per host so that hundreds
   of test peers can share an address. A review showed that four hosts could then hold every slot for a minute with
   one-byte streams, and so block votes too. Streams now have their own quotas and a read deadline that follows their

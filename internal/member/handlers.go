@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -30,17 +31,18 @@ func (s *Service) requireRunner(id epoch.CohortID) (*seatRunner, error) {
 	return nil, fmt.Errorf("%w: no seat in cohort=%s", wire.ErrUnavailable, id)
 }
 
-func (s *Service) handleSeatRequest(_ context.Context, from netip.AddrPort, request *wire.SeatRequest) (response *wire.SeatResponse, err error) {
+func (s *Service) handleSeatRequest(ctx context.Context, from netip.AddrPort, request *wire.SeatRequest) (response *wire.SeatResponse, err error) {
 	runner, err := s.requireRunner(request.Cohort)
 	if err != nil {
 		return nil, err
 	}
 	// The state machine limits proposers by their keys. Other requests are anonymous.
 	if request.Proposal == nil && request.Decision == nil {
-		if !s.sources.isAllowed(from) {
+		source := requestSource{address: from, validated: transport.IsValidated(ctx)}
+		if !s.sources.isAllowed(source) {
 			return nil, fmt.Errorf("%w: address=%s exceeded its budget", wire.ErrOverloaded, from)
 		}
-		defer func() { s.sources.charge(from, computeCost(response, err)) }()
+		defer func() { s.sources.charge(source, computeCost(response, err)) }()
 	}
 	err = runner.step(func(now int64) (err error) {
 		if response, err = runner.seat.HandleRequest(now, request); err != nil || response.Vote == nil {

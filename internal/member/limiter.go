@@ -18,10 +18,16 @@ const (
 	maxSourceCount     = 1024
 )
 
+// requestSource separates forgeable requests from validated ones, so that an attacker cannot spend another peer's budget.
+type requestSource struct {
+	address   netip.AddrPort
+	validated bool
+}
+
 // sourceLimiter bounds the expensive requests of each source address. The zero value is ready for use.
 type sourceLimiter struct {
 	mutex       sync.Mutex
-	availableAt map[netip.AddrPort]time.Time
+	availableAt map[requestSource]time.Time
 }
 
 func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
@@ -36,23 +42,23 @@ func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
 	return cost
 }
 
-func (l *sourceLimiter) isAllowed(source netip.AddrPort) bool {
+func (l *sourceLimiter) isAllowed(source requestSource) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	availableAt, hasBacklog := l.availableAt[source]
 	return !hasBacklog || time.Until(availableAt) <= maxBacklog
 }
 
-func (l *sourceLimiter) charge(source netip.AddrPort, cost time.Duration) {
+func (l *sourceLimiter) charge(source requestSource, cost time.Duration) {
 	if cost == 0 {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(l.availableAt, func(_ netip.AddrPort, availableAt time.Time) bool { return availableAt.Before(now) })
+	maps.DeleteFunc(l.availableAt, func(_ requestSource, availableAt time.Time) bool { return availableAt.Before(now) })
 	if l.availableAt == nil {
-		l.availableAt = map[netip.AddrPort]time.Time{}
+		l.availableAt = map[requestSource]time.Time{}
 	}
 	if availableAt, hasBacklog := l.availableAt[source]; hasBacklog {
 		l.availableAt[source] = availableAt.Add(cost)

@@ -14,11 +14,12 @@ import (
 func TestLimiterRefusesOnlyTheExpensiveSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter sourceLimiter
-		source, other := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
+		source := requestSource{address: netip.MustParseAddrPort("127.0.0.1:1")}
+		other := requestSource{address: netip.MustParseAddrPort("127.0.0.1:2")}
 		for range maxBacklog/invalidRequestCost + 1 {
 			limiter.charge(source, computeCost(nil, wire.ErrRejected))
 		}
-		if limiter.isAllowed(source) || !limiter.isAllowed(other) {
+		if limiter.isAllowed(source) || !limiter.isAllowed(other) || !limiter.isAllowed(requestSource{source.address, true}) {
 			t.Fatal("expected only the source to be refused")
 		}
 		time.Sleep(invalidRequestCost)

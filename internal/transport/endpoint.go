@@ -167,6 +167,10 @@ func (e *Endpoint) acquireQuota(limiter *sourceLimiter, from source, amount int3
 	return admitted
 }
 
+func (e *Endpoint) invokeHandler(from source, request []byte) []byte {
+	return e.config.Handler(context.WithValue(e.lifetime, validatedKey{}, from.validated), from.address, request)
+}
+
 func (e *Endpoint) getUptime() time.Duration { return time.Since(e.startedAt) }
 
 // startGoroutine runs task in a goroutine that Close awaits, and reports false if the endpoint is closed.

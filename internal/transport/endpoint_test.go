@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -248,4 +249,16 @@ func TestStalledStreamsTimeOutAndLeaveDatagramQuotasFree(t *testing.T) {
 			t.Errorf("rejectedCount=%d, streams were reset after %v, expected 0 and about 5s", rejectedCount, time.Since(openedAt))
 		}
 	})
+}
+
+func TestHandlerLearnsWhetherSourceIsValidated(t *testing.T) {
+	server := startEndpoint(t, transport.Config{Handler: func(ctx context.Context, _ netip.AddrPort, _ []byte) []byte {
+		return strconv.AppendBool(nil, transport.IsValidated(ctx))
+	}})
+	client := startEndpoint(t, transport.Config{})
+	for index, call := range []callFunction{client.Call, client.Call, client.CallStream} {
+		if response, err := call(t.Context(), server.Address(), nil); string(response) != strconv.FormatBool(index > 0) {
+			t.Errorf("call %d: validated=%q, error=%v", index, response, err)
+		}
+	}
 }

@@ -11,6 +11,12 @@ import (
 // The transport authenticates nobody: from is only the sender's network address.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) []byte
 
+type validatedKey struct{}
+
+// IsValidated reports, given a handler's context, whether the sender has shown that it
+// receives traffic at its IP address. Otherwise that address may be forged.
+func IsValidated(ctx context.Context) bool { return ctx.Value(validatedKey{}) == true }
+
 // Network is the sending side of a transport. Implementations are safe for
 // concurrent use and never modify the slices passed to them.
 type Network interface {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,8 @@ type sender struct {
 	conn     BatchConn
 	pacer    *rate.Limiter
 	counters *counters
+	// mutex makes goroutines wait before they borrow a scratch buffer, rather than at the socket's write lock.
+	mutex sync.Mutex
 }
 
 // sendTransmission writes t now or queues a copy of it. It fails with ErrOverloaded if the queue is full.
@@ -29,6 +32,8 @@ func (s *sender) sendTransmission(t *transmission, to netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	buffer := acquireScratchBuffer()
 	defer scratchBuffers.Put(buffer)
 	datagrams, datagramSize := t.encodeDatagrams(buffer), t.getDatagramSize()

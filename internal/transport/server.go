@@ -98,7 +98,7 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 		growStack(0)
 		var response []byte
 		if message, ok := request.restoreMessage(); ok {
-			response = endpoint.config.Handler(endpoint.lifetime, key.from, message)
+			response = endpoint.invokeHandler(from, message)
 		} else {
 			endpoint.counters.malformedDatagrams.Add(1)
 		}
