@@ -20,7 +20,7 @@ below was reproduced in a unit test before it was fixed. None was run against a 
 - "A field of type `[64]byte` bounds its encoding." The CBOR library truncates a longer byte string
   without an error. This matters only where encoded bytes are kept, as tickets are.
 - "A full table may refuse new entries." That lets whoever filled it decide what is refused.
-- The reviewer expected the point at infinity to pass as a seed share, through the pairing library's
+- The point at infinity was expected to pass as a seed share, through the pairing library's
   batch inversion. The library's source handles that case.
 
 ## Options not taken

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/admission"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/wire"
 )
@@ -19,6 +20,10 @@ const (
 // handleAnnouncement caches the announced header and starts the announced seats and
 // replicas. Both services check the claim against the cohort's descriptor.
 func (p *Peer) handleAnnouncement(announcement *wire.Announcement) {
+	// Anyone can replay an old header, and each seat that it claims costs downloads.
+	if announcement.Header.Header.Generation+admission.MaxAnnouncementCount <= p.resolver.GetLatestGeneration() {
+		return
+	}
 	header, err := p.resolver.AddHeader(&announcement.Header)
 	if err != nil || p.config.Mode != ModeServe {
 		return
