@@ -57,8 +57,8 @@ func (d *devnet) testPause(t *testing.T) {
 	}
 	lenient := d.callAPI(t, 1, http.MethodGet, hotTopic+"/sample?count=50&allow_partial=true", "")
 	t.Logf("with allow_partial: status=%q, providerCount=%d", lenient.Status, len(lenient.Providers))
-	if lenient.Status != history.StatusRefused && (lenient.Status != history.StatusPartial || len(lenient.Faults) == 0) {
-		t.Errorf("status=%q, faults=%v, expected refused, or partial with faults", lenient.Status, lenient.Faults)
+	if lenient.Status != history.StatusPartial || len(lenient.Faults) == 0 || len(lenient.Providers) == 0 {
+		t.Errorf("status=%q, faults=%v, expected a partial result with faults and providers", lenient.Status, lenient.Faults)
 	}
 	if exitCode, message := d.runCommand(t, "sample", hotTopic, "--genesis", d.GenesisPath); exitCode != 4 {
 		t.Errorf("sample: exitCode=%d, expected 4: %s", exitCode, message)

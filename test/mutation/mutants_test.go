@@ -43,9 +43,10 @@ func listMutants() []mutant {
 		overrides: []string{withTurnover, `faults=[{"kind": "power_loss", "fraction": 1, "at": "10s", "duration": "1s"}]`},
 		expected:  checker.CheckSupersededRecord,
 	}, {
-		name:      "stale snapshot is complete",
-		edits:     []edit{ignoreSnapshotAge},
-		overrides: []string{`faults=[{"kind": "full_disk", "fraction": 1, "at": "5s", "duration": "20s"}]`, withTurnover},
+		name:  "stale snapshot is complete",
+		edits: []edit{ignoreSnapshotAge},
+		// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
+		overrides: []string{withTurnover, "parameters.split_threshold=200", `faults=[{"kind": "full_disk", "fraction": 1, "at": "5s", "duration": "20s"}]`},
 		expected:  checker.CheckStaleSnapshot,
 	}, {
 		name: "stale snapshot is complete and reports a fresh time",
