@@ -1,5 +1,7 @@
 package checker
 
+import "math"
+
 // TopicTally accumulates the complete, unfiltered samples of one topic.
 //
 // Under churn the history does not determine a snapshot's exact population. It
@@ -115,7 +117,10 @@ func (c *lookupCheck) tallyFairness(interval Interval, population *population, t
 	probability := computeHypergeometricTail(population.requiredCount, population.requiredFaultyCount, len(tested), threshold)
 	tally.Captures.addTrials(countIf(testedFaultyCount >= threshold), 1, probability)
 	if len(c.Shards) > 1 {
-		probability = max(probability, computeBinomialTail(len(tested), attackerShare, threshold))
+		// Stratification narrows the distribution, so the binomial bounds its tail
+		// only from one above the mean (Hoeffding's theorem on independent trials).
+		threshold = max(threshold, int(math.Ceil(float64(len(tested))*attackerShare))+1)
+		probability = computeBinomialTail(len(tested), attackerShare, threshold)
 	}
 	tally.CaptureLimit.addTrials(countIf(testedFaultyCount >= threshold), 1, probability)
 	c.tallyOverlaps(tested, population, tally, previous)

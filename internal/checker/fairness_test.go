@@ -87,6 +87,24 @@ func TestBiasedSamplerFails(t *testing.T) {
 	}
 }
 
+// Attackers fill 6 of the 16 shards. Seed 1, 1,000 samples.
+func TestCaptureRateWithAttackersAboveOneThird(t *testing.T) {
+	t.Parallel()
+	for _, isBiased := range []bool{false, true} {
+		m := newModel(t, 1)
+		for range 400 {
+			provider := m.addProvider(false)
+			provider.faulty = provider.shard < 6
+			m.saveRecord(provider, -20, 600)
+		}
+		redrawProbability := 0.5 * float64(countIf(isBiased))
+		m.writeSamples(1000, newRejectingSampler(redrawProbability, func(_ *model, p *modelProvider) bool { return !p.faulty }))
+		if report := m.checkHistory(Options{}); (report.Violations[CheckCaptureRate] != nil) != isBiased {
+			t.Errorf("isBiased=%t:\n%s", isBiased, formatSummary(report))
+		}
+	}
+}
+
 // With 20 lapsing leases in 2,000, the limit for one sweep is 21 providers and
 // cannot detect a sampler that ignores shards. Seed 1, 300 samples.
 func TestUnstratifiedSamplerFailsWithinLooseTolerance(t *testing.T) {
