@@ -107,7 +107,8 @@ func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
 		f.addMembers(cohortSize/2, -time.Hour, true)
 		for range 5 {
 			err := f.Synchronize(t.Context(), &f.cohort)
-			if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 || !strings.Contains(err.Error(), "offset=-1h") {
+			if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 ||
+				!strings.Contains(err.Error(), "answerCount=") || !strings.Contains(err.Error(), "offset=-1h") {
 				t.Fatalf("offset=%v, err=%v", f.Offset(), err)
 			}
 			time.Sleep(maxRetryDelay)

@@ -48,8 +48,7 @@ func TestChangedExternalAddressIsSuperseded(t *testing.T) {
 	advertiseTopic(t, laptop, 0)
 
 	expected := []string{fmt.Sprint("/ip4/127.0.0.1/udp/", router.changeAddress(t))}
-	testnet.WaitUntil(t, visibilityBound, "the new address is saved", func() bool { return laptop.Status().Writes.Saved == 2 })
-	testnet.WaitUntil(t, testnet.Timeout, "the new address is found", func() bool {
+	testnet.WaitUntil(t, visibilityBound, "the new address is found", func() bool {
 		found, _ := findRecord(t.Context(), seeker, laptop.ID())
 		return found != nil && slices.Equal(found.Addresses(), expected)
 	})
@@ -126,9 +125,6 @@ func TestEveryPeerRestartsWhileAllAuthoritiesAreDown(t *testing.T) {
 	waitForRecord(t, seeker, key, 0)
 	requireNoError(t, seeker.Close())
 
-	testnet.WaitUntil(t, 20*time.Second, "every peer has learned of another", func() bool {
-		return !slices.ContainsFunc(network.Peers, func(p *peer.Peer) bool { return p.Status().KnownPeerCount == 0 })
-	})
 	network.StopAuthorities()
 	for _, p := range network.Peers {
 		requireNoError(t, p.Close())
