@@ -47,3 +47,14 @@ host, and a wrong public address, which `doctor` reported. After one authority w
 stopped, a new node still joined and its receipt verified with the original genesis file. No systemd was running,
 so the unit's command was started by hand and the unit only checked with `systemd-analyze verify`; its sandbox
 settings are untested. The trial found one defect: the 401 message did not name `--api-token-file`.
+
+## Timing each interface
+
+`BenchmarkOperations` imports 30,000 signed records through real cohorts instead of running 30,000 peers. All runs
+were on a shared machine at a load average of 50 or more. With 16-seat cohorts it completed twice. With 160 seats
+and 2,000 submissions in flight, one record stayed unsaved for 90 s and the run failed; the cause was not
+diagnosed, so the published figures are for 16 seats. On the 10-provider topic, both sizes gave similar times
+(sample: 0.9 and 1.2 ms through Go).
+
+The first Go figure for `watch`, 44 µs, was wrong: successive iterations reused a local replica that had not yet
+been released. Reading the event channel to its end gives 3.5 ms.
