@@ -19,9 +19,6 @@ const (
 	// retryDelay separates two passes over the servers.
 	retryDelay = 200 * time.Millisecond
 
-	// fetchHedgeCount more servers are asked when the first one withholds. All of them withhold
-	// too in 0.2^4 = 0.16% of lookups, which keeps the 99th percentile at one hedge delay.
-	fetchHedgeCount = 3
 	// fetchWaveCount hedge delays pass before a fetch falls back to the shards' members.
 	fetchWaveCount = 6
 
@@ -81,7 +78,7 @@ type exchange[Response any] struct {
 	initialCount int
 	// roundTripCount is the number of round trips that an honest server needs.
 	roundTripCount int
-	// roundTrip is the measured round-trip time of the first server, or 0.
+	// roundTrip is the expected round-trip time of the first server, or 0.
 	roundTrip time.Duration
 }
 
@@ -89,7 +86,7 @@ type exchange[Response any] struct {
 var errInconclusive = errors.New("inconclusive response")
 
 func (e exchange[Response]) getHedgeDelay() time.Duration {
-	return max(e.client.roundTrips.getHedgeDelay(), min(e.roundTrip*5/4, maxHedgeDelay)) * time.Duration(e.roundTripCount)
+	return max(e.client.roundTrips.getHedgeDelay(), min(e.roundTrip*5/4, 2*maxHedgeDelay)) * time.Duration(e.roundTripCount)
 }
 
 // askServers tries servers in order until one response is accepted.
@@ -143,14 +140,14 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 	if len(pin.servers) == 0 {
 		return false
 	}
-	if e.roundTrip = pin.roundTrip; pin.needsWideFetch && e.roundTripCount == 1 {
-		e.initialCount = fetchHedgeCount
+	if e.roundTrip = pin.plan.roundTrip; e.roundTripCount == 1 {
+		e.initialCount = max(e.initialCount, pin.plan.initialCount)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2)))
 	defer cancel()
 	startIndex %= len(pin.servers)
 	servers := e.client.reputation.orderServers(slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]))
-	if err := e.askServers(ctx, servers, fetchHedgeCount); err != nil {
+	if err := e.askServers(ctx, servers, pin.plan.hedgeCount); err != nil {
 		e.client.fallbackCount.Add(1)
 		return false
 	}

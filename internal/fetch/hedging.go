@@ -13,6 +13,10 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 	// maxHedgeDelay bounds what servers gain by delaying their responses.
 	maxHedgeDelay = 600 * time.Millisecond
+	// distantRoundTrip is assumed for a server that has not answered yet and may be on another continent.
+	distantRoundTrip = 180 * time.Millisecond
+	// congestedRoundTrip is more than distance explains for the fastest of several servers.
+	congestedRoundTrip = 300 * time.Millisecond
 )
 
 // roundTripEstimator smooths the durations of pin requests, with the gains of RFC 6298.
@@ -64,3 +68,23 @@ func (w *requestWindow) acquireSlot() bool {
 }
 
 func (w *requestWindow) releaseSlot() { w.pendingCount-- }
+
+// fetchPlan says how many servers a fetch asks at once and per hedge, and what round trip it expects.
+type fetchPlan struct {
+	initialCount, hedgeCount int
+	roundTrip                time.Duration
+}
+
+// planFetch spends requests where servers are failing, and saves them where servers are busy.
+func planFetch(winner *offer, wereServersSilent bool) fetchPlan {
+	switch {
+	case winner.roundTrip > congestedRoundTrip:
+		return fetchPlan{1, 1, 2 * winner.roundTrip}
+	case winner.servesRecords:
+		return fetchPlan{1, pinRaceWidth - 1, winner.roundTrip}
+	case wereServersSilent:
+		return fetchPlan{pinRaceWidth, pinRaceWidth, winner.roundTrip}
+	default:
+		return fetchPlan{1, 1, max(winner.roundTrip, distantRoundTrip)}
+	}
+}

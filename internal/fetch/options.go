@@ -34,9 +34,9 @@ type Options struct {
 	// takes 16 requests and waits for the slowest. Set it in a network with few lookups.
 	// See journal/replicas.md.
 	Route string `json:"route,omitempty"`
-	// Transport is TransportDatagram or TransportStream. TransportStream uses QUIC, which hides
-	// requests from passive observers. It is off by default because each new server costs a
-	// handshake. Set it where topics are confidential. See journal/read-path.md.
+	// Transport is TransportDatagram or TransportStream. TransportStream uses QUIC, which adapts to
+	// congestion. It is off by default because each new server costs a handshake. Set it on a link
+	// that drops bursts of 25 datagrams. See journal/read-path.md.
 	Transport string `json:"transport,omitempty"`
 	// Dispatch is DispatchHedge or DispatchRace. DispatchRace fetches from two servers at once, which
 	// cuts the 99th percentile by up to a quarter. It is off by default because it moves 55% more

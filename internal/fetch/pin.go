@@ -34,10 +34,7 @@ type Pin struct {
 	// servers are likely to hold every shard. contacted have been asked before, so they need no padding.
 	servers, contacted []netip.AddrPort
 	replicaCount       int
-	// needsWideFetch is set if several servers were silent and none is known to serve the records.
-	needsWideFetch bool
-	// roundTrip is the duration of the request that supplied the snapshot.
-	roundTrip time.Duration
+	plan               fetchPlan
 }
 
 // IsComplete reports whether every shard yields complete results at now.
@@ -114,17 +111,23 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 				return pin, nil
 			}
 		}
-		if searchCtx.Err() != nil && s.selectFallback(ctx) {
-			return nil, s.describeFailure()
-		}
-		if hedge.Sleep(ctx, retryDelay<<s.passIndex-retryDelay) != nil {
-			s.selectFallback(ctx)
+		if !s.waitForRetry(ctx, searchCtx) {
 			return nil, s.describeFailure()
 		}
 		if s.passIndex == 1 || s.passIndex%2 == 0 && len(s.offers) == 0 {
 			_ = s.client.config.Resolver.Refresh(searchCtx) // The cached header may still be current.
 		}
 	}
+}
+
+// waitForRetry backs off and reports whether another pass should follow. If not, s.fallback is set
+// from the offers, while the other half of the timeout remains for fetching its records.
+func (s *pinSearch) waitForRetry(ctx, searchCtx context.Context) bool {
+	retryAt := time.Now().Add(retryDelay<<s.passIndex - retryDelay)
+	if hedge.Sleep(searchCtx, time.Until(retryAt)) == nil {
+		return true
+	}
+	return !s.selectFallback(ctx) && hedge.Sleep(ctx, time.Until(retryAt)) == nil
 }
 
 // maxTimestampLead is how far a checkpoint can be ahead of a clock that is within its allowance.

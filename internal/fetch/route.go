@@ -14,9 +14,8 @@ const (
 	pinRaceWidth = 3
 	// pinCandidateCount servers are drawn per lookup. All of them lie with probability 0.2^12 = 4e-9.
 	pinCandidateCount = 12
-	// replicaHintLifetime is how long a reported replica count is used. Replicas that were started
-	// by load keep following for longer than this after their last request.
-	replicaHintLifetime = 45 * time.Second
+	// replicaHintLifetime is how long a reported replica count is used: three typical lookup intervals.
+	replicaHintLifetime = 2 * time.Minute
 )
 
 // route lists the servers to ask for a snapshot.
@@ -143,7 +142,7 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
 		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
 	}
-	pin.needsWideFetch = s.dropSilentServers(winner) && !winner.servesRecords
+	pin.plan = planFetch(winner, s.dropSilentServers(winner))
 	raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(server netip.AddrPort) bool {
 		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
 	})
@@ -154,5 +153,5 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 	if winner.servesRecords && len(others) > 0 {
 		first = []netip.AddrPort{winner.server}
 	}
-	pin.servers, pin.contacted, pin.roundTrip = joinAddresses(first, raced, others), slices.Clone(s.candidates), winner.roundTrip
+	pin.servers, pin.contacted = joinAddresses(first, raced, others), slices.Clone(s.candidates)
 }

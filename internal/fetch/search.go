@@ -29,6 +29,7 @@ type offer struct {
 	proof         *snapshot.IndexProof
 	servesRecords bool
 	replicaCount  int
+	askedAt       time.Time
 	roundTrip     time.Duration
 }
 
@@ -165,7 +166,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	isRepeated := slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server })
 	isComplete := response.Proof != nil && s.isAcceptable(response.Proof)
 	if response.Proof != nil {
-		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount), response.roundTrip})
+		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount), time.Now().Add(-response.roundTrip), response.roundTrip})
 	}
 	if !isComplete {
 		s.candidates = removeAddress(s.candidates, server)
@@ -194,7 +195,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 // answered, and reports whether there were any.
 func (s *pinSearch) dropSilentServers(winner *offer) (hasDropped bool) {
 	for server, askedAt := range s.unansweredSince {
-		if time.Since(askedAt) > winner.roundTrip+s.window.hedgeDelay*7/8 {
+		if winner.askedAt.Sub(askedAt) > s.window.hedgeDelay*7/8 {
 			s.client.reputation.avoidServer(server, failureBackoff)
 			s.candidates, hasDropped = removeAddress(s.candidates, server), true
 		}

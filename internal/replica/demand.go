@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 30% of the
-	// default budget, which leaves room for liars, failures and a doubling of the load.
-	targetBytesPerSecond = DefaultBandwidthBudget / 8 * 3 / 10
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 0.9 Mbit/s.
+	// The rest of the budget covers liars, failures and the descriptors after an epoch change.
+	targetBytesPerSecond = DefaultBandwidthBudget / 8 * 9 / 40
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000

@@ -62,12 +62,14 @@ type Config struct {
 type Resolver struct {
 	config           Config
 	prefetchFraction float64 // uniform in [0, 1); see deferPrefetch
-	fetches          fetchGroup
-	seated           atomic.Bool
-	saveMutex        sync.Mutex
-	isDirty          atomic.Bool         // the cache differs from its files
-	requestedTopics  chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup           chan struct{}       // tells Run of the first header and of a changed seated flag
+	// uploadBudget is shared by all descriptors of a peer.
+	uploadBudget    *rate.Limiter
+	fetches         fetchGroup
+	seated          atomic.Bool
+	saveMutex       sync.Mutex
+	isDirty         atomic.Bool         // the cache differs from its files
+	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
+	wakeup          chan struct{}       // tells Run of the first header and of a changed seated flag
 
 	mutex       sync.RWMutex
 	headers     map[uint64]*epoch.SignedHeader
@@ -91,6 +93,7 @@ type descriptor struct {
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Resolver{
+		uploadBudget:     rate.NewLimiter(peerUploadBytesPerSecond, peerUploadBurstBytes),
 		config:           config,
 		prefetchFraction: rand.Float64(),
 		requestedTopics:  make(chan record.TopicID, 4),
@@ -217,7 +220,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	defer r.mutex.Unlock()
 	digest := header.Descriptors[index]
 	if r.descriptors[digest] == nil {
-		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadBudget: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
+		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadBudget: r.selectUploadBudget()}
 		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
 		r.isDirty.Store(true)
 	}

@@ -5,18 +5,31 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/wire"
 )
 
-// The upload budget of each cached descriptor: about 4 default descriptors per
-// second after a burst of 8. The burst exceeds the largest valid descriptor.
-// Beyond it, clients are referred to the cohort's own members, which keeps the
+// Upload budgets. Beyond them, clients are referred to the cohort's own members, which keeps the
 // load on authorities and bootstrap peers independent of the network's size.
 const (
+	// An authority sends each descriptor about 4 times per second after a burst of 8. The burst
+	// exceeds the largest valid descriptor.
 	uploadBytesPerSecond = 128 << 10
 	uploadBurstBytes     = 256 << 10
+	// A peer has one budget for all descriptors. With its burst, the members of one cohort supply
+	// 8,000 seekers at once when a topic becomes hot.
+	peerUploadBytesPerSecond = 256 << 10
+	peerUploadBurstBytes     = 1536 << 10
 )
+
+func (r *Resolver) selectUploadBudget() *rate.Limiter {
+	if r.config.Client == nil {
+		return rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)
+	}
+	return r.uploadBudget
+}
 
 func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *wire.ResolveRequest) (*wire.ResolveResponse, error) {
 	response := &wire.ResolveResponse{Peers: r.SamplePeers()}

@@ -207,3 +207,18 @@ func TestForgedRecordOfCorruptCohortIsNeverReturned(t *testing.T) {
 		_ = requireRefusal(t, err, seeker.ReasonInvalid)
 	})
 }
+
+func TestPartialSampleHasTimeToFetchAfterFastStaleAnswers(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 30}, func(t *testing.T, network *readnet.Network) {
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(10 * time.Second)
+		// Some timeout puts the end of the search just after the start of a long backoff. The loop ends before the leases do.
+		for timeout := time.Second; timeout <= 8*time.Second; timeout += 100 * time.Millisecond {
+			client, startedAt := network.NewSeeker(func(config *seeker.Config) { config.Options.Timeout = timeout }), time.Now()
+			result, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 1, AllowPartial: true})
+			if elapsed := time.Since(startedAt); err != nil || len(result.Providers) != 1 || elapsed > timeout*3/4 {
+				t.Fatalf("timeout=%s: result=%+v, err=%v, virtual duration=%s", timeout, result, err, elapsed)
+			}
+		}
+	})
+}
