@@ -12,7 +12,9 @@ const (
 	// versionRetention is how long a seat serves a state: the freshness window plus the longest lookup.
 	versionRetention = 20_000
 	// maxBaseCount limits the base roots that a transfer request offers.
-	maxBaseCount = 8
+	maxBaseCount = 24
+	// landmarkRetention is the longest absence after which a member needs only a delta.
+	landmarkRetention = 120_000
 )
 
 type timedState struct {
@@ -86,9 +88,12 @@ func (l stateList) listBaseRoots() []merkle.Hash {
 	return roots
 }
 
-// listVersions returns the durable records followed by the recent versions.
+// listVersions returns the durable records, the certified bases and the recent versions.
 func (s *Seat) listVersions() stateList {
 	states := append(make(stateList, 0, len(s.history.versions)+1), s.durable.Records)
+	for _, c := range s.view.listBases(s.now) {
+		states = append(states, c.records)
+	}
 	for _, version := range slices.Backward(s.history.versions) {
 		states = append(states, version.state)
 	}

@@ -75,12 +75,24 @@ func (s *Seat) startAttempt() {
 	s.requestVotes(t.latest, selectSeats(s.config.Cohort, func(int) bool { return true }))
 }
 
+// getPendingQuota returns how many pending registrations a proposal adds to uncertifiedCount signed
+// ones. Every later proposal must repeat those, so during an outage they must not accumulate.
+func (s *Seat) getPendingQuota(uncertifiedCount int) int {
+	switch {
+	case s.hasFailedTurn:
+		return 0
+	case s.now-s.durable.CertifiedAt > 2*s.config.Parameters.RoundInterval:
+		return max(maxProposedCount/2-uncertifiedCount, 0)
+	default:
+		return max(maxProposedCount-uncertifiedCount, maxProposedCount/2)
+	}
+}
+
 // selectBase returns the state that most members hold: the latest certified one, unless this seat,
 // and probably the others, have since merged many records.
 func (s *Seat) selectBase() snapshot.State {
 	latest := s.view.getLatest()
-	if latest == nil || s.now-latest.certificate.Checkpoint.Timestamp > versionRetention/2 ||
-		len(s.durable.Records.ListUncovered(s.config.Parameters, latest.records, s.now)) > maxRegistrationCount/4 {
+	if latest == nil || len(s.durable.Records.ListUncovered(s.config.Parameters, latest.records, s.now)) > maxRegistrationCount/4 {
 		return s.durable.Records
 	}
 	return latest.records
@@ -91,11 +103,10 @@ func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
 	base := s.selectBase()
 	s.history.addVersion(s.now, base)
 
+	entries := s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp)
 	regular, early := s.listPending(s.now, timestamp)
-	if s.hasFailedTurn {
-		regular, early = nil, nil // the backlog is not worth sending until the cohort has a quorum again
-	}
-	entries := slices.Concat(s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp), regular, early[:min(len(early), maxEarlyCount)])
+	pending := slices.Concat(early[:min(len(early), maxEarlyCount)], regular)
+	entries = append(entries, pending[:min(len(pending), s.getPendingQuota(len(entries)))]...)
 	for _, entry := range s.turn.missing {
 		entries = append(entries, entry)
 	}

@@ -151,3 +151,19 @@ func BenchmarkIdleRound(b *testing.B) {
 		c.runFor(c.parameters.RoundInterval)
 	}
 }
+
+func TestBacklogOfOutageStaysOutOfProposals(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	c.setOffline(seats[6:], true)
+	const providerCount = 5 * maxProposedCount
+	for provider := range providerCount {
+		c.submit(seats[0], provider, testLease)
+	}
+	c.runFor(25_000)
+	if count := seats[0].GetDurableState().Records.RecordCount(); count > 2*maxProposedCount {
+		t.Fatalf("every proposal must repeat %d uncertified records", count)
+	}
+	c.setOffline(seats, false)
+	c.runFor(15_000)
+	c.assertTopic(seats[9], providerCount, true)
+}

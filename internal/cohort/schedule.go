@@ -129,6 +129,10 @@ func (s *Seat) isAdequate(c *certifiedState) bool {
 			return false
 		}
 	}
+	// A backlog drains at one full proposal per round. More would overload a cohort after an outage.
+	if c.addedCount >= maxProposedCount/2 {
+		return true
+	}
 	cutoff := s.round.startsAt - propagationDelay
 	isOmitted := func(entry snapshot.Entry) bool { return !c.records.Covers(s.layout(), entry) }
 	regular, early := s.listPending(cutoff, timestamp)

@@ -57,12 +57,30 @@ func (v View) addCertified(certified *certifiedState) *View {
 	return &v
 }
 
-// prune drops old states, except for the latest certified one, which still yields partial results.
+// isLandmark selects about one certified state in eight, the same ones on every member. They are
+// kept longer, so that a member which was cut off still shares a base with the others.
+func (c *certifiedState) isLandmark(now int64) bool {
+	checkpoint := &c.certificate.Checkpoint
+	return (int64(checkpoint.Root[0])+checkpoint.Timestamp)%8 == 0 && now-checkpoint.Timestamp <= landmarkRetention
+}
+
+// listBases returns the latest certified states and then the landmarks, the most recent first.
+func (v View) listBases(now int64) (bases []*certifiedState) {
+	const latestCount = 3
+	for _, c := range slices.Backward(v.certified) {
+		if len(bases) < latestCount || c.isLandmark(now) {
+			bases = append(bases, c)
+		}
+	}
+	return bases
+}
+
+// prune drops old states, except for the bases. The latest of them still yields partial results.
 func (v View) prune(now int64) *View {
-	latest := v.certified[max(len(v.certified)-1, 0):]
+	bases := v.listBases(now)
 	v.signed = slices.DeleteFunc(slices.Clone(v.signed), func(s timedState) bool { return now-s.at > versionRetention })
 	v.certified = slices.DeleteFunc(slices.Clone(v.certified), func(c *certifiedState) bool {
-		return !slices.Contains(latest, c) && now-c.certificate.Checkpoint.Timestamp > versionRetention
+		return !slices.Contains(bases, c) && now-c.certificate.Checkpoint.Timestamp > versionRetention
 	})
 	return &v
 }

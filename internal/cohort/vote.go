@@ -36,9 +36,10 @@ const (
 // proposerAccount limits what one proposer can make a member do, without affecting the others.
 type proposerAccount struct {
 	// isBanned is set once the proposer has signed a message that is invalid on any clock.
-	isBanned  bool
-	busyUntil int64
-	pulledAt  int64
+	isBanned   bool
+	busyUntil  int64
+	pulledAt   int64
+	pulledRoot merkle.Hash
 }
 
 // charge reports whether the proposer has budget left at now, and if so deducts cost.
@@ -69,6 +70,8 @@ type proposedState struct {
 	records snapshot.State
 	// indexed is records plus the manifests. The checkpoint holds its root.
 	indexed snapshot.State
+	// addedCount is the number of registrations in the proposal.
+	addedCount int
 }
 
 // handleProposal fills response with a vote or with the missing registrations. It leaves response
@@ -172,7 +175,7 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 		return proposed, nil
 	case hasBase:
 		return nil, fmt.Errorf("%w: proposal of seat=%d has a wrong root or record count", snapshot.ErrInvalid, proposal.Proposer)
-	case !s.isAwaitingSeals() && s.fireTimer(&s.proposers[proposal.Proposer].pulledAt, pullInterval):
+	case !s.isAwaitingSeals() && s.reservePull(proposal):
 		// Only the proposer is certain to hold the base, but it should not serve every member.
 		source := proposal.Proposer
 		if s.random.IntN(4) > 0 {
@@ -183,11 +186,25 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 	return nil, nil
 }
 
+// reservePull reports whether the seat may request the base of proposal now. A repeated request
+// for one root waits long enough for a large download to finish.
+func (s *Seat) reservePull(proposal *wire.Proposal) bool {
+	account, interval := &s.proposers[proposal.Proposer], int64(pullInterval)
+	if account.pulledRoot == proposal.BaseRoot {
+		interval *= 4
+	}
+	if !s.fireTimer(&account.pulledAt, interval) {
+		return false
+	}
+	account.pulledRoot = proposal.BaseRoot
+	return true
+}
+
 // buildState is the deterministic function from a proposal's inputs to its state.
 func (s *Seat) buildState(base snapshot.State, entries []snapshot.Entry, reports []snapshot.IndexProof, checkpoint *snapshot.Checkpoint) *proposedState {
 	timestamp := checkpoint.Timestamp
 	records := base.Merge(s.scope, entries, timestamp).Advance(s.config.Parameters, timestamp)
-	proposed := &proposedState{records: records, indexed: records}
+	proposed := &proposedState{records: records, indexed: records, addedCount: len(entries)}
 	if !checkpoint.Sealed {
 		for _, topic := range s.reports.topics {
 			proposed.indexed = proposed.indexed.SetManifest(topic, buildManifest(s.layout(), epoch.GetRootShard(topic), reports, timestamp))
