@@ -36,7 +36,8 @@ type source struct {
 	polledAt int64
 	// unansweredCount is the number of polls since the last transfer arrived.
 	unansweredCount int64
-	// bases holds verified states of the source, restricted to the shards that the seat inherits.
+	// bases holds states of the source, restricted to the shards that the seat inherits. Only the
+	// entries that the seat owns are verified.
 	bases stateList
 }
 
@@ -88,7 +89,9 @@ func (s *Seat) getPollInterval(src *source) int64 {
 		return slowPollInterval * min(max(src.unansweredCount, 1), 3)
 	case len(src.bases) == 0:
 		// A full download can take seconds, so it is hedged only as fast as the lead time requires.
-		return min(max((s.config.Header.ActivatesAt-s.now)/4, slowPollInterval/2), prefetchInterval)
+		// Several unanswered polls indicate overload rather than liars, which more downloads would sustain.
+		minInterval := int64(slowPollInterval/2) << min(max(src.unansweredCount-2, 0), 2)
+		return min(max((s.config.Header.ActivatesAt-s.now)/4, minInterval), prefetchInterval)
 	case s.isDue(s.config.Header.ActivatesAt + fastPollInterval):
 		return fastPollInterval << min(max(src.unansweredCount-2, 0), 3)
 	default:

@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
@@ -21,13 +22,22 @@ func (s *Seat) buildTransfer(state snapshot.State, baseRoots []merkle.Hash, isSe
 	return &wire.Transfer{BaseRoot: base.Root(), Delta: state.ComputeDelta(base, isSelected)}
 }
 
-// applyTransfer rebuilds a transferred state from one of bases and verifies its new entries.
+// applyTransfer rebuilds a transferred state from one of bases and verifies its new entries. It
+// skips those that the seat does not own, three quarters of a splitting shard, because no merge keeps them.
 func (s *Seat) applyTransfer(transfer *wire.Transfer, bases stateList, isSelected snapshot.ShardFilter) (snapshot.State, error) {
 	base, found := bases.find(transfer.BaseRoot)
 	if !found {
 		return snapshot.State{}, fmt.Errorf("%w: transfer has a base that was not offered", snapshot.ErrInvalid)
 	}
-	if _, err := s.verifyRegistrations(transfer.Delta.ListRegistrations()); err != nil {
+	owned := slices.DeleteFunc(transfer.Delta.ListRegistrations(), func(registration snapshot.Registration) bool {
+		entry, err := registration.Parse()
+		if err != nil {
+			return false
+		}
+		_, isOwned := s.scope.FindShard(entry)
+		return !isOwned
+	})
+	if _, err := s.verifyRegistrations(owned); err != nil {
 		return snapshot.State{}, err
 	}
 	return base.ApplyDelta(s.config.Parameters, &transfer.Delta, isSelected)
