@@ -100,6 +100,19 @@ func (s *Seat) getPollInterval(src *source) int64 {
 	}
 }
 
+// expediteImports cancels the backoff for each source whose seal a proposer claims to have.
+func (s *Seat) expediteImports(proposed *snapshot.Checkpoint) {
+	if s.isAwaitingSeals() {
+		return
+	}
+	for _, gap := range s.durable.Gaps {
+		isOpen := slices.ContainsFunc(proposed.Gaps, func(other snapshot.Gap) bool { return other.Source == gap.Source })
+		if src := s.importer.sources[gap.Source]; src != nil && !isOpen && s.now-src.polledAt > pullInterval {
+			src.polledAt, src.unansweredCount = 0, 0
+		}
+	}
+}
+
 func (s *Seat) pollSource(id epoch.CohortID) {
 	src := s.importer.sources[id]
 	if src == nil {
@@ -129,6 +142,9 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 	}
 	src.unansweredCount++
 	s.call(cohort, seats, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+		if !s.isAwaitingSeals() {
+			src.unansweredCount = 0 // a source that is catching up is reachable, and will seal soon
+		}
 		if response.Transfer == nil || s.importer.sources[id] != src {
 			return nil
 		}

@@ -137,6 +137,7 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 	}
 	s.ballots[key] = &ballot{receivedAt: s.now}
 	s.round.observeProposal(key.proposer)
+	s.expediteImports(checkpoint)
 	if checkpoint.Sealed && !s.durable.Sealed {
 		s.requestSuccessorHeader()
 	}
