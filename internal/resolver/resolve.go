@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/codec"
@@ -63,6 +64,11 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 			return cohort != nil
 		},
 	}
+	if r.countDescriptors() == 0 && r.now() >= header.ActivatesAt {
+		// Random peers rarely hold a descriptor, so the first one is requested as the first header was.
+		entryPoints := slices.Concat(shuffle(slices.Clone(r.config.BootstrapAddresses)), shuffle(r.config.Genesis.ListAuthorityAddresses(header)))
+		q.initialCount, q.holders = 2, entryPoints[:min(2, len(entryPoints))]
+	}
 	err := r.deferPrefetch(ctx, header, q)
 	if err == nil {
 		err = r.fetch(ctx, header.Descriptors[index], q)
@@ -71,6 +77,12 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)
 	}
 	return cohort, nil
+}
+
+func (r *Resolver) countDescriptors() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.descriptors)
 }
 
 // deferPrefetch adapts q to a header that is announced but not yet active. Few peers have its

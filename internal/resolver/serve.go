@@ -19,9 +19,9 @@ const (
 	uploadBytesPerSecond = 128 << 10
 	uploadBurstBytes     = 256 << 10
 	// A peer has one budget for all descriptors. With its burst, the members of one cohort supply
-	// 8,000 seekers at once when a topic becomes hot.
+	// 7,000 seekers, who each ask two of them, when a topic becomes hot.
 	peerUploadBytesPerSecond = 256 << 10
-	peerUploadBurstBytes     = 1536 << 10
+	peerUploadBurstBytes     = 2560 << 10
 )
 
 func (r *Resolver) selectUploadBudget() *rate.Limiter {
