@@ -58,3 +58,24 @@ func TestPostdatedRecordInHandoverDoesNotBlockVotes(t *testing.T) {
 		t.Errorf("response=%+v, error=%v; expected a vote", response, err)
 	}
 }
+
+func TestPaddedProposalDoesNotCensorRegistrations(t *testing.T) {
+	for _, test := range []struct {
+		rank, pendingCount int
+		expected           bool
+	}{{1, 1, false}, {0, maxProposedCount, false}, {1, maxProposedCount, true}} {
+		c, seats := newCluster(t, testSeatCount)
+		seat := seats[0]
+		stored := c.save(seat, 0, testLease)
+		for provider := range test.pendingCount {
+			c.submit(seat, 1+provider, testLease)
+		}
+		seat.round = round{startsAt: c.now + propagationDelay, rank: test.rank}
+		checkpoint := seat.describeCheckpoint(seat.round.startsAt)
+		padded := seat.buildState(seat.durable.Records, slices.Repeat([]snapshot.Entry{stored}, maxProposedCount), nil, &checkpoint)
+		certified := &certifiedState{certificate: &snapshot.Certificate{Checkpoint: checkpoint}, proposedState: padded}
+		if actual := seat.isAdequate(certified); actual != test.expected {
+			t.Errorf("rank=%d, pendingCount=%d: isAdequate=%t, expected %t", test.rank, test.pendingCount, actual, test.expected)
+		}
+	}
+}

@@ -129,13 +129,14 @@ func (s *Seat) isAdequate(c *certifiedState) bool {
 			return false
 		}
 	}
-	// A backlog drains at one full proposal per round. More would overload a cohort after an outage.
-	if c.addedCount >= maxProposedCount/2 {
-		return true
-	}
 	cutoff := s.round.startsAt - propagationDelay
 	isOmitted := func(entry snapshot.Entry) bool { return !c.records.Covers(s.layout(), entry) }
 	regular, early := s.listPending(cutoff, timestamp)
+	// A backlog drains at one full proposal per round. More would overload a cohort after an outage.
+	// A liar can inflate addedCount, so only a backup that has a backlog itself yields.
+	if s.round.rank > 0 && min(c.addedCount, len(regular)) >= maxProposedCount/2 {
+		return true
+	}
 	if len(early) <= maxEarlyCount {
 		regular = append(regular, early...)
 	}
