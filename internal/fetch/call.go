@@ -164,6 +164,9 @@ func limitToHalf(ctx context.Context, timeout time.Duration) time.Duration {
 
 // askMembers repeats the request among the members of a cohort until one response is accepted or ctx ends.
 func (e exchange[Response]) askMembers(ctx context.Context, id epoch.CohortID) error {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("cohort=%s: %w", id, err)
+	}
 	var firstErr error
 	for delay := retryDelay; ; delay += delay / 2 {
 		cohort, err := e.client.resolveCohort(ctx, id)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/transport"
@@ -17,6 +18,13 @@ import (
 
 // maxConcurrentBatches bounds the rank requests that one call has in flight, before hedging.
 const maxConcurrentBatches = 16
+
+const (
+	// minOverloadCount overload replies indicate busy replicas rather than one liar.
+	minOverloadCount = 2
+	// maxNarrowSweepCount is the number of shards that a seeker sweeps even if the replicas are busy.
+	maxNarrowSweepCount = 4
+)
 
 // Selection names ranks of one shard of a Pin. Ranks are strictly ascending.
 type Selection struct {
@@ -71,8 +79,17 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 
 // fetchBatch completes each element of batch. Batches with different indexes start at different servers.
 func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, batchIndex int) {
-	if c.newRankExchange(pin, batch).askTopicServers(ctx, pin, batchIndex) {
-		return
+	for delay := 4 * retryDelay; ; delay *= 2 {
+		overloadCount := c.overloadCount.Load()
+		if c.newRankExchange(pin, batch).askTopicServers(ctx, pin, batchIndex) {
+			return
+		}
+		// A wide sweep needs a descriptor per shard and costs ten lookups. It replaces absent
+		// replicas, but it would turn an overload of the replicas into one of the whole network.
+		isOverloaded := c.overloadCount.Load()-overloadCount >= minOverloadCount && len(batch) > maxNarrowSweepCount
+		if !isOverloaded || hedge.Sleep(ctx, delay) != nil {
+			break
+		}
 	}
 	var sweep sync.WaitGroup
 	for i := range batch {

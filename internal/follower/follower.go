@@ -61,6 +61,7 @@ type Follower struct {
 	cancel      context.CancelFunc
 	done        chan struct{}
 	loading     *semaphore.Weighted // held while a version is downloaded
+	base        *Version            // the result of the latest download, even a failed one; requires loading
 	loadLimiter *rate.Limiter
 
 	mutex    sync.RWMutex
@@ -213,10 +214,10 @@ func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
 	if f.holdsProof(pin.Proof) {
 		return nil
 	}
-	base := f.GetState().Latest
-	version, err := LoadVersion(ctx, f.config.Client, pin, base)
+	version, err := loadShards(ctx, f.config.Client, pin, f.base)
+	f.base = version
 	if err == nil && f.config.VerifyRecords {
-		err = version.VerifyRecords(base)
+		err = version.VerifyRecords(f.GetState().Latest)
 	}
 	if err == nil {
 		version.certificateDigest = pin.Proof.Certificate.ComputeDigest()

@@ -30,6 +30,9 @@ type Version struct {
 	// Records holds each shard's live records by rank. It is nil until VerifyRecords succeeds.
 	Records [][]record.Verified
 
+	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
+	// them, every replica would download the whole topic when an outage ends.
+	bases             []snapshot.Shard
 	loadedAt          time.Time
 	certificateDigest merkle.Hash
 }
@@ -47,24 +50,35 @@ func (e *ShardError) Unwrap() error { return e.Cause }
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
 // Its error is a *ShardError.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	shards := make([]snapshot.Shard, len(pin.Shards))
-	group, ctx := errgroup.WithContext(ctx)
+	version, err := loadShards(ctx, client, pin, base)
+	if err != nil {
+		return nil, err
+	}
+	return version, nil
+}
+
+// loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
+func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
+	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]snapshot.Shard, len(pin.Shards))}
+	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for i, entry := range pin.Shards {
-		if shards[i] = base.selectPrefix(entry.Prefix); shards[i].Root() == entry.Root {
+		v.bases[i] = base.selectPrefix(entry.Prefix)
+		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
 			continue
 		}
-		group.Go(func() (err error) {
-			if shards[i], err = client.FetchShard(ctx, pin, i, shards[i]); err != nil {
+		group.Go(func() error {
+			shard, err := client.FetchShard(ctx, pin, i, v.bases[i])
+			if err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
+			v.Shards[i], v.bases[i] = shard, shard
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return &Version{Pin: pin, Shards: shards, loadedAt: time.Now()}, nil
+	err := group.Wait()
+	v.loadedAt = time.Now()
+	return v, err
 }
 
 // selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.
@@ -75,12 +89,12 @@ func (v *Version) selectPrefix(prefix epoch.Prefix) (selected snapshot.Shard) {
 	changes := merkle.Changes[snapshot.Entry]{}
 	for i, entry := range v.Pin.Shards {
 		if entry.Prefix == prefix {
-			return v.Shards[i]
+			return v.bases[i]
 		}
 		if !entry.Prefix.Overlaps(prefix) {
 			continue
 		}
-		for leaf := range v.Shards[i].All() {
+		for leaf := range v.bases[i].All() {
 			if prefix.Contains(leaf.Key) {
 				changes.Put(leaf)
 			}
