@@ -54,7 +54,9 @@ func (r *Resolver) encodeFiles() map[string][]byte {
 	files := map[string][]byte{stateFileName: codec.Encode(state)}
 	if r.seated.Load() {
 		for digest, cached := range r.descriptors {
-			files[hex.EncodeToString(digest[:])+descriptorExtension] = cached.encoded
+			if r.config.ShouldStore == nil || r.config.ShouldStore(cached.cohort) {
+				files[hex.EncodeToString(digest[:])+descriptorExtension] = cached.encoded
+			}
 		}
 	}
 	return files
