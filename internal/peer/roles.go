@@ -107,13 +107,3 @@ func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 		}
 	}
 }
-
-// shouldStoreDescriptor selects the descriptors that give the peer a role, and a share of the others
-// such that about copyCount members of its cohort store each. Every stored descriptor costs two
-// syncs, and a few copies suffice to reconnect the cohorts after all peers restart.
-func (p *Peer) shouldStoreDescriptor(cohort *epoch.Cohort) bool {
-	const copyCount = 20
-	stride := max(1, len(cohort.Members)/copyCount)
-	return p.config.Mode != ModeServe || (int(p.ID()[0])+cohort.Index)%stride == 0 ||
-		cohort.FindSeat(p.ID(), p.config.Keys.Seat.PublicKey()) >= 0 || slices.Contains(cohort.Replicas, p.getPublicAddress())
-}

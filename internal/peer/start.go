@@ -108,7 +108,7 @@ func (p *Peer) startSeeker() (err error) {
 	p.clock = clock.New(clock.Config{Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, Logger: config.Logger})
 	p.resolver = resolver.New(resolver.Config{
 		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
-		FS: config.FS, Directory: config.getPath(resolverDirectory), ShouldStore: p.shouldStoreDescriptor,
+		FS: config.FS, Directory: config.getPath(resolverDirectory),
 		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
 	p.addCloser(p.resolver.SaveCache)

@@ -51,8 +51,6 @@ type Config struct {
 	// FS and Directory hold the cache across restarts, unless Directory is empty.
 	FS        store.FS
 	Directory string
-	// ShouldStore, if not nil, selects the descriptors that a seated peer writes to Directory.
-	ShouldStore func(*epoch.Cohort) bool
 	// BootstrapAddresses are peers to ask besides those that the resolver learns.
 	BootstrapAddresses []netip.AddrPort
 	// CheckClock, if not nil, is called when Now makes every header look inactive.

@@ -54,9 +54,7 @@ func (r *Resolver) encodeFiles() map[string][]byte {
 	files := map[string][]byte{stateFileName: codec.Encode(state)}
 	if r.seated.Load() {
 		for digest, cached := range r.descriptors {
-			if r.config.ShouldStore == nil || r.config.ShouldStore(cached.cohort) {
-				files[hex.EncodeToString(digest[:])+descriptorExtension] = cached.encoded
-			}
+			files[hex.EncodeToString(digest[:])+descriptorExtension] = cached.encoded
 		}
 	}
 	return files
