@@ -59,6 +59,7 @@ func RunLocally(ctx context.Context, options Options, logger *slog.Logger) (hist
 	if runErr != nil && !errors.Is(runErr, process.ErrShutdownTimeout) {
 		return "", runErr
 	}
+	logger.Info("merging histories and deleting data", "data_directory", config.DataDirectory)
 	historyPath, err = mergeHistories(config.OutputDirectory)
 	return historyPath, errors.Join(runErr, err, sumLiarCounts(config))
 }
