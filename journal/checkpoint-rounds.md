@@ -40,6 +40,28 @@ A fault run then showed honest peers sending 30 to 62 Mbit/s while their cohort 
 resent a full backlog to members that were catching up. Such members now say so, and a proposer that has
 failed leaves its backlog out.
 
+## Backlog after an outage
+
+At full load (40,000 providers, 5,000 lookups/s, 48 machines) we cut off a third of the machines for 25 s.
+No answer was wrong, but the hot topic was still unavailable when the run ended 160 s later.
+
+We first blamed the write path, where we did find three faults:
+
+- records that were signed but never certified accumulated, and every proposal had to repeat them;
+- with a backlog no certificate was adequate, so every backup proposed;
+- members kept states for 20 s, so after the outage they shared no base and downloaded whole shards.
+
+We bounded the first, stopped the second, and kept one certified state in eight for 2 minutes. The next
+run collapsed in the same way. Message counts then showed the larger cause, on the read path. A replica
+dropped the records of every shard that went stale, and downloaded them again afterwards: 15 times the
+normal bytes. Seekers that found replicas behind fell back to the direct sweep, with 13 rank requests
+and 40 descriptor requests per lookup. The machines' links, about 250 Mbit/s each, never drained.
+Replicas now keep those records, and seekers retry busy replicas instead of sweeping.
+`docs/performance.md` has the result. We did not measure the changes apart.
+
+The first version of the adequacy shortcut trusted the proposal's own size. A liar could pad a proposal
+and silence every backup, so it now applies only to a backup that has a backlog itself.
+
 ## Verifying certificates late
 
 A profile of one machine attributed 22% of all CPU time to members verifying their own cohort's

@@ -53,6 +53,10 @@ seats that have not signed yet. B does the same. C then completes the certificat
 certify a state without its records. A restarted seat therefore first waits until voting on anything
 that it signed has ended: 3 s plus two clock allowances. This adds 5 s to recovery from a mass restart.
 
+The first version asked all 160 members for their status every 1.5 s. With little CPU time to spare, a mass
+restart had not recovered after 24 s. Queries now go out 16 at a time, plus one per reply, and the same
+restart takes 11 s.
+
 Simulation seeds 255, 472, 684 and 834 of the first version showed that a retired seat, whose log is
 deleted, came back empty after a restart and voted for a second, empty seal. Retired seats are now listed
 durably before their logs are deleted.
