@@ -87,8 +87,14 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 		// A wide sweep needs a descriptor per shard and costs ten lookups. It replaces absent
 		// replicas, but it would turn an overload of the replicas into one of the whole network.
 		isOverloaded := c.overloadCount.Load()-overloadCount >= minOverloadCount && len(batch) > maxNarrowSweepCount
-		if !isOverloaded || hedge.Sleep(ctx, delay) != nil {
+		if !isOverloaded {
 			break
+		}
+		if hedge.Sleep(ctx, delay) != nil {
+			for i := range batch {
+				batch[i].Err = fmt.Errorf("no valid response: replicaCount=%d: %w", len(pin.servers), wire.ErrOverloaded)
+			}
+			return
 		}
 	}
 	var sweep sync.WaitGroup

@@ -149,3 +149,44 @@ func TestBudgetBoundsEgressAndReportsOverload(t *testing.T) {
 		requireSample(t, client, network.Topic)
 	})
 }
+
+func TestReplicasKeepRecordsThroughOutage(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		var deltaCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if wire.FetchShardDelta.Matches(request) {
+				deltaCount.Add(1)
+			}
+			return response
+		})
+		network.SetCondition(readnet.Condition{AreReportsMissing: true})
+		time.Sleep(40 * time.Second)
+		network.SetCondition(readnet.Condition{})
+		time.Sleep(5 * time.Second)
+		client := network.NewSeeker()
+		if requireSample(t, client, network.Topic); deltaCount.Load() != 0 || client.Stats().Fallbacks != 0 {
+			t.Errorf("deltaCount=%d, fallbackCount=%d, expected 0 for unchanged shards", deltaCount.Load(), client.Stats().Fallbacks)
+		}
+	})
+}
+
+func TestOverloadedReplicasCauseNoWideSweep(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if wire.FetchRanks.Matches(request) && peerIndex >= readnet.MemberCount {
+				return wire.EncodeError(wire.ErrOverloaded)
+			}
+			return response
+		})
+		client := network.NewSeeker()
+		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 50})
+		refusal, ok := errors.AsType[*seeker.RefusedError](err)
+		if !ok || refusal.Faults[0].Reason != seeker.ReasonOverloaded {
+			t.Fatalf("err=%v, expected a refusal with reason=%s", err, seeker.ReasonOverloaded)
+		}
+		network.Intercept(nil)
+		if _, err := client.Resume(t.Context(), refusal.Lookup); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -23,6 +23,8 @@ type Condition struct {
 	IsStalled bool
 	// StalePrefix, if valid, names a shard whose manifest entry is no longer updated.
 	StalePrefix epoch.Prefix
+	// AreReportsMissing replaces every manifest entry by one without a root, as a long outage does.
+	AreReportsMissing bool
 	// IsRecovering marks every new checkpoint incomplete.
 	IsRecovering bool
 }
@@ -130,7 +132,9 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 			manifest[i] = snapshot.ManifestEntry{
 				Prefix: leaf.Prefix, Cohort: id, Root: shard.Root(), Count: shard.Weight(), Timestamp: now, Incomplete: n.condition.IsRecovering,
 			}
-			if leaf.Prefix == n.condition.StalePrefix {
+			if n.condition.AreReportsMissing {
+				manifest[i] = snapshot.ManifestEntry{Prefix: leaf.Prefix, Incomplete: true}
+			} else if leaf.Prefix == n.condition.StalePrefix {
 				manifest[i] = n.rounds[0].proof.Summary.Manifest[i]
 			}
 		}
