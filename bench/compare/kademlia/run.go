@@ -88,8 +88,8 @@ func emulatesLinks(s *scenario.Scenario) bool {
 
 // Run executes s in worker processes on loopback addresses, and writes report.json and logs to outputDirectory.
 func Run(ctx context.Context, s *scenario.Scenario, options Options, outputDirectory string) (err error) {
-	// With TCP, a peer has up to several hundred open files.
-	const maxPeersPerWorker = 50
+	// With TCP, the average busy peer has over 400 open files.
+	const maxPeersPerWorker = 25
 	config := workerConfig{
 		Scenario:         s,
 		WorkerCount:      max(runtime.GOMAXPROCS(0)/2, 1+s.PeerCount/maxPeersPerWorker),
