@@ -89,3 +89,7 @@ unchanged. The check was not relaxed, and a long sweep still reports such seeds.
 - With ground keys, captures are not hypergeometric. Sampling is stratified by shard, so an attacker
   who crowds one prefix lowers the variance of its own count: z = -13 at 20% liars, and z = +17 at
   40%, where the mean is above 17 of 50. The checker reported the latter as a violation.
+- At 200 lookups/s, 7 of 18 behaviors still missed 99.9% complete (97.5% to 99.6%). Every window below
+  99.5% lay at the first of nine reshuffles, with up to 7.8 of 8 cores busy, and a run on another
+  machine failed in the same window. The suspected trigger is that all providers register together,
+  so their first renewals coincide with that handover. This was not confirmed.
