@@ -65,6 +65,9 @@ func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) 
 			s.successor.seal = certified
 		}
 	default:
+		if interval := s.config.Parameters.RoundInterval; s.now-decision.Certificate.Checkpoint.Timestamp > interval || s.now-s.durable.CertifiedAt > 3*interval {
+			s.congestedUntil = s.now + congestionPeriod
+		}
 		s.observeCertifiedCheckpoint(&decision.Certificate.Checkpoint)
 		s.view = s.view.addCertified(certified)
 		s.hasFailedTurn = false

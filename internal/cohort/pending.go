@@ -22,6 +22,9 @@ const (
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
 	// That many typical registrations fit the transport's limit for a datagram message.
 	maxProposedCount = 144
+	// congestedProposedCount replaces it for congestionPeriod after a late certificate.
+	congestedProposedCount = maxProposedCount / 3
+	congestionPeriod       = 5_000
 	// maxEarlyCount bounds the early replacements in one proposal. Without it, providers that renew
 	// in every round would fill every proposal.
 	maxEarlyCount = 32

@@ -82,7 +82,9 @@ func (s *Seat) getPendingQuota(uncertifiedCount int) int {
 	case s.hasFailedTurn:
 		return 0
 	case s.now-s.durable.CertifiedAt > 2*s.config.Parameters.RoundInterval:
-		return max(maxProposedCount/2-uncertifiedCount, 0)
+		return max(congestedProposedCount-uncertifiedCount, 0)
+	case s.now < s.congestedUntil:
+		return max(congestedProposedCount-uncertifiedCount, congestedProposedCount/2)
 	default:
 		return max(maxProposedCount-uncertifiedCount, maxProposedCount/2)
 	}

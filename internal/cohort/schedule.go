@@ -134,7 +134,7 @@ func (s *Seat) isAdequate(c *certifiedState) bool {
 	regular, early := s.listPending(cutoff, timestamp)
 	// A backlog drains at one full proposal per round. More would overload a cohort after an outage.
 	// A liar can inflate addedCount, so only a backup that has a backlog itself yields.
-	if s.round.rank > 0 && min(c.addedCount, len(regular)) >= maxProposedCount/2 {
+	if s.round.rank > 0 && min(c.addedCount, len(regular)) >= congestedProposedCount {
 		return true
 	}
 	if len(early) <= maxEarlyCount {

@@ -102,13 +102,14 @@ type Seat struct {
 	round     round
 	turn      *turn
 	// hasFailedTurn is set from a turn without a quorum until the next certificate.
-	hasFailedTurn bool
-	suspects      certificate.Bitmap // seats whose votes were invalid
-	recovery      recovery
-	catchUp       *catchUp
-	importer      importer
-	successor     successor
-	prunedAt      int64
+	hasFailedTurn  bool
+	congestedUntil int64
+	suspects       certificate.Bitmap // seats whose votes were invalid
+	recovery       recovery
+	catchUp        *catchUp
+	importer       importer
+	successor      successor
+	prunedAt       int64
 }
 
 // NewSeat returns the seat that config describes.

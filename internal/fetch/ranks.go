@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,8 +78,8 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 
 // fetchBatch completes each element of batch. Batches with different indexes start at different servers.
 func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, batchIndex int) {
+	overloadCount := c.overloadCount.Load()
 	for delay := 4 * retryDelay; ; delay *= 2 {
-		overloadCount := c.overloadCount.Load()
 		if c.newRankExchange(pin, batch).askTopicServers(ctx, pin, batchIndex) {
 			return
 		}
@@ -97,13 +96,17 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 			return
 		}
 	}
-	var sweep sync.WaitGroup
+	var sweep errgroup.Group
+	if pin.replicaCount > 0 {
+		sweep.SetLimit(maxNarrowSweepCount) // silent replicas can also mean congested links
+	}
 	for i := range batch {
-		sweep.Go(func() {
+		sweep.Go(func() error {
 			batch[i].Err = c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin.Shards[batch[i].Shard].Cohort)
+			return nil
 		})
 	}
-	sweep.Wait()
+	_ = sweep.Wait() // Errors are in the results.
 }
 
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.FetchRanksResponse] {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
+	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
@@ -20,6 +22,8 @@ const (
 	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
 	basePageLimit     = 256
 	minRecordsPerPage = 16
+	// maxHedgeWaitCount retry delays bound how long a liar's slow pages can hold back a hedge.
+	maxHedgeWaitCount = 6
 )
 
 // KeyResult describes one position of a pinned shard.
@@ -97,11 +101,19 @@ type shardTransfer struct {
 	base      snapshot.Shard
 	request   wire.FetchShardDeltaRequest
 	pageLimit int
+	// progressedAt is when a page other than the last arrived, in Unix nanoseconds.
+	progressedAt atomic.Int64
 	// fingerprints is set once a server has reported that it does not hold the base.
 	fingerprints atomic.Pointer[snapshot.Fingerprints]
 }
 
 func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort) (pages []*snapshot.DeltaPage, _ error) {
+	// A hedge waits while another server is delivering pages, because it would repeat all of them.
+	for waitCount := 0; waitCount < maxHedgeWaitCount && time.Since(time.Unix(0, t.progressedAt.Load())) < callTimeout/2; waitCount++ {
+		if err := hedge.Sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
 	request := t.request
 	request.Fingerprints = t.fingerprints.Load()
 	for len(pages) < t.pageLimit {
@@ -117,6 +129,7 @@ func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort) (
 		case response.Page.Next == nil:
 			return append(pages, response.Page), nil
 		default:
+			t.progressedAt.Store(time.Now().UnixNano())
 			pages, request.Start = append(pages, response.Page), *response.Page.Next
 		}
 	}

@@ -145,6 +145,9 @@ func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) er
 	if f.holdsProof(proof) {
 		return nil
 	}
+	if !f.GetState().Latest.Pin.IsComplete(f.config.Client.Now()) {
+		return fmt.Errorf("%w: replica is catching up after an outage", wire.ErrOverloaded)
+	}
 	pin, err := f.config.Client.VerifyCached(f.config.Topic, proof)
 	if err != nil {
 		return err

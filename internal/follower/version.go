@@ -18,6 +18,8 @@ import (
 
 const (
 	maxConcurrentShards = 32
+	// maxRecoveringShards applies after an outage, when all replicas fetch large deltas at once.
+	maxRecoveringShards = 3
 	// signatureBatchLength bounds the memory of one batch verification.
 	signatureBatchLength = 256
 )
@@ -62,6 +64,9 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]snapshot.Shard, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
+	if base != nil && !base.Pin.IsComplete(client.Now()) {
+		group.SetLimit(maxRecoveringShards)
+	}
 	for i, entry := range pin.Shards {
 		v.bases[i] = base.selectPrefix(entry.Prefix)
 		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
