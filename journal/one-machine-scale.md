@@ -15,6 +15,7 @@ share what would be 20,000 computers. The machine was shared with other work thr
 | 5 | 16 | disk, 33 registrations/s | 100% complete for 80 s on 16 cores. Collapsed before the epoch change, and had not recovered 100 s later |
 | 6 | 16 | tmpfs, cheaper split import | the same collapse, at 3.2 Gbit/s |
 | 7 | 4 | disk, 33 registrations/s | 100% complete through the epoch change, p99 350 ms, 16 cores |
+| 8 | 4 | as run 7, all descriptors stored | 100% complete, p99 361 ms, 14 cores; busiest honest peer 3.84 Mbit/s |
 
 No run that produced a report had a violation.
 
