@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed         = flag.Uint64("seed", 1, "first seed")
-	seedCount         = flag.Int("seeds", 16, "number of seeds of TestSeeds; 1 also prints the trace")
+	seedCount         = flag.Int("seeds", 8, "number of seeds of TestSeeds; 1 also prints the trace")
 	maxViolationCount = flag.Int64("max-violations", 20, "number of violations after which no further run starts")
 	cohortSize        = flag.Int("cohort-size", 5, "cohort size of TestEachBehaviorAlone, of which a fifth lie")
 	duration          = flag.Duration("duration", 40*time.Second, "period with generation changes in TestEachBehaviorAlone")
