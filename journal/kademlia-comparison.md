@@ -59,9 +59,11 @@ No run had a violation.
 
 We had predicted about 4 ms, from a roofline of 2.4 to 4 ms plus the rounds. The seeker processes alone took 4.9 to
 5.4 ms per lookup in the sustained runs, and the peers another 3.2 to 3.3 ms. We had also expected the cost to fall with the
-rate, as fixed work is spread, but it rose. We did not profile these runs. The seekers' memory, about 280 kB each for 15,000
-to 21,000 of them, makes garbage collection and cache misses the first suspects.
+rate, as fixed work is spread, but it rose. We suspected garbage collection, since each of the 15,000 seekers holds about
+280 kB. A profile of the seekers at 1,509/s, on a shared machine, refuted that: the BLS certificate takes 33% of their time, the
+record signatures 24%, the transport 11% and background garbage collection 4%. Five times needs 5 ms in total, so it needs
+cheaper peers as well as cheaper seekers.
 
-Kademlia's own limit is not measured. Its one run at 1,000/s ended when a worker with 48 peers exceeded 20,000 open
-files, a fault of our packing; workers now have at most 25 peers. At 802/s it used 20 of the 32 cores, and its cost per
-lookup was still falling, so the true ratio may be somewhat lower.
+Kademlia's own limit was not measured on an idle machine. Its run at 1,000/s there ended when a worker with 48 peers exceeded
+20,000 open files, a fault of our packing. With at most 25 peers per worker, 1,000/s ran on the shared machine but was not
+sustained: 93% complete, at 23.3 CPU ms per lookup. Against that figure our ratio is 2.7.

@@ -88,7 +88,7 @@ func emulatesLinks(s *scenario.Scenario) bool {
 
 // Run executes s in worker processes on loopback addresses, and writes report.json and logs to outputDirectory.
 func Run(ctx context.Context, s *scenario.Scenario, options Options, outputDirectory string) (err error) {
-	// With TCP, the average busy peer has over 400 open files.
+	// With TCP, the peers of a busy worker average over 400 open files each.
 	const maxPeersPerWorker = 25
 	config := workerConfig{
 		Scenario:         s,
