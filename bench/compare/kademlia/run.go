@@ -116,7 +116,7 @@ func runWorkers(ctx context.Context, config workerConfig, logDirectory string) (
 	if err != nil {
 		return nil, err
 	}
-	defer processes.Close()
+	defer func() { err = errors.Join(err, processes.Close()) }()
 
 	results := make([]workerResult, config.WorkerCount)
 	waiters, ctx := errgroup.WithContext(ctx)
