@@ -78,3 +78,29 @@ None gave a wrong answer.
 The 2,000-peer devnet failed to start within 4 minutes once, with 1,495 of 1,500 registrations saved, at a load
 average of 250. The cause of the last five was not found. The next attempt, on later code and about 14 free
 cores, stalled for 106 s, started after 157 s and passed every acceptance test.
+
+Two slow recoveries remain. Both were measured in `faults.json` on eight 8-core machines, with zero violations.
+
+- **Power loss at a handover** took over 20 s. A smaller reproduction took 11 and 14 s. Its seat dumps show a
+  split 8 s after the handover, and two seals of the generation in between: one with the inherited gap and one
+  without. Successor seats then hold three different gap lists, and sign together only once these converge.
+- **Losing half the peers for good** took 274 s. Half is below the 60% fence, so lookups are incomplete until
+  the old header expires and the longest lease has passed. The scenario first had the default header lifetime
+  of one hour and could not recover at all; it now uses 150 s. With defaults the wait is up to 70 minutes.
+
+## One-hour runs
+
+Two runs of `soak.json` had zero violations, and 0.85% and 0.89% of returned providers were offline. They were
+99.1% and 99.3% complete. All failures of both fell in the same two minutes of wall time, when other runs
+raised the load average above 500.
+
+| First run, MiB | 0 min | 15 min | 30 min | 45 min | 59 min |
+|---|---|---|---|---|---|
+| Memory of 1,000 peers | 618 | 1,157 | 1,126 | 1,261 | 1,329 |
+| Memory of 4 authorities | 310 | 370 | 396 | 428 | 476 |
+| Disk of 4 authorities | 19 | 100 | 177 | 187 | 211 |
+
+The peers' disk use cycles between 60 and 110 MiB with each epoch, and their memory varied between 1,120 and
+1,400 MiB in the last 12 minutes. The authorities' disk use stayed between 184 and 216 MiB then. Their resident
+memory did not level off. One authority's live heap was 41 MB at the end, over half of it LevelDB buffers; a
+longer run is needed to tell filling caches from a leak.
