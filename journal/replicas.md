@@ -43,20 +43,22 @@ topic for 10 changes among 1,200 records, across a split.
 
 ## Results
 
-One run each on 18 machines of 8 cores, 2,000 peers, default cohorts, at commit ebf5462:
+18 machines of 8 cores, 2,000 peers, default cohorts. Each cell has one run at commit ebf5462 and one at ee09bc2:
 
-| Scenario | Complete | p99 of the first 5 s | Steady p99 | Busiest honest peer |
+| Scenario | Complete | p99 of the first 5 s, ms | Steady p99, ms | Busiest honest peer, Mbit/s |
 |---|---|---|---|---|
-| `burst-unsplit` | 100% | 832 ms | 262 ms | 6.1 Mbit/s |
-| `burst-splitting` | 100% | 866 ms | 260 ms | 18.2 Mbit/s |
+| `burst-unsplit` | 100, 100% | 832, 618 | 262, 260 | 6.1, 7.0 |
+| `burst-splitting` | 100, 100% | 866, 655 | 260, 265 | 18.2, 31.1 |
 
-Both missed the limit of twice the steady p99. The 6,000 seekers of these scenarios know only a header,
-and looked for their first descriptor among random peers. They now start at their bootstrap addresses.
-The 18 Mbit/s coincide with 110 registrations/s and exceed what the read budget allows, so they are
-probably proposers. On one machine both bursts saturate the CPU: 84 to 99.6% and 25 to 39% complete.
+The 6,000 seekers of these scenarios know only a header. In the first run they looked for their first
+descriptor among random peers, and in the second they started at their bootstrap addresses. That saved
+210 ms, but both scenarios still miss the limit of twice the steady p99. The egress peak while splitting
+coincides with 110 registrations/s and exceeds what the read budget allows, so it probably comes from
+proposers. On one machine both bursts saturate the CPU: 84 to 99.6% and 25 to 39% complete.
 
-Killing the busiest fifth of the replicas and a third of the root coordinators raised the hot topic's
-p99 from 251 to 269 ms to at most 299 ms (three runs, one idle machine, 4 cohorts).
+Killing the busiest fifth of the replicas and a third of the root coordinators raised the p99 from about
+260 ms to at most 299 ms in three runs on one idle machine with 4 cohorts, and from 280 ms to 427 ms in one
+run on several machines with the default cohorts.
 
 ## What failed
 
@@ -67,4 +69,5 @@ p99 from 251 to 269 ms to at most 299 ms (three runs, one idle machine, 4 cohort
 - A replica dropped a shard whose manifest entry went missing. After a 25 s regional outage on 48
   machines, all replicas downloaded the topic again while seekers fell back to sweeps of 13 rank fetches
   and 40 descriptor requests each, and the links never drained. Replicas now keep the last records as
-  their base, and seekers do not sweep widely past replicas that report overload.
+  their base, and seekers do not sweep widely past replicas that report overload. A second change
+  limits catch-up to three shards at a time and a fallback sweep to four.
