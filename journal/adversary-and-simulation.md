@@ -69,6 +69,11 @@ Options, on 70 seeds of that worst case (about 12,300 lookups):
 None removes the tail, and the backoffs exist to prevent collapse under load, so the protocol is
 unchanged. The check was not relaxed, and a long sweep still reports such seeds.
 
+At commit 5491d70, 10,000 seeds again had no safety violation and four of `availability`. One of them,
+seed 14232, has exact clocks: 2 of 8 members were silent, and the one honest member that lacked the
+seal blocked the quorum for seconds. Seal polls back off when they go unanswered, which silent liars
+also cause. This is not fixed.
+
 ## Wrong guesses and failures
 
 - Generations were first drawn from the same random stream as message delays. Runs that differed
