@@ -59,16 +59,18 @@ func (v View) addCertified(certified *certifiedState) *View {
 
 // isLandmark selects about one certified state in eight, the same ones on every member. They are
 // kept longer, so that a member which was cut off still shares a base with the others.
-func (c *certifiedState) isLandmark(now int64) bool {
+func (c *certifiedState) isLandmark(since int64) bool {
 	checkpoint := &c.certificate.Checkpoint
-	return (int64(checkpoint.Root[0])+checkpoint.Timestamp)%8 == 0 && now-checkpoint.Timestamp <= landmarkRetention
+	return (int64(checkpoint.Root[0])+checkpoint.Timestamp)%8 == 0 && checkpoint.Timestamp >= since
 }
 
 // listBases returns the latest certified states and then the landmarks, the most recent first.
 func (v View) listBases(now int64) (bases []*certifiedState) {
 	const latestCount = 3
+	// After half a lease nearly every record has been renewed, so an older base saves nothing.
+	since := now - min(landmarkRetention, v.scope.Parameters.DefaultLease/2)
 	for _, c := range slices.Backward(v.certified) {
-		if len(bases) < latestCount || c.isLandmark(now) {
+		if len(bases) < latestCount || c.isLandmark(since) {
 			bases = append(bases, c)
 		}
 	}
