@@ -56,8 +56,13 @@ run collapsed in the same way. Message counts then showed the larger cause, on t
 dropped the records of every shard that went stale, and downloaded them again afterwards: 15 times the
 normal bytes. Seekers that found replicas behind fell back to the direct sweep, with 13 rank requests
 and 40 descriptor requests per lookup. The machines' links, about 250 Mbit/s each, never drained.
-Replicas now keep those records, and seekers retry busy replicas instead of sweeping.
-`docs/performance.md` has the result. We did not measure the changes apart.
+We made replicas keep those records, and seekers retry busy replicas instead of sweeping.
+
+That collapsed too. Lagging replicas timed out rather than reporting overload, so seekers still swept. Hedged
+delta downloads repeated all their pages, and proposals of 60 kB went to 160 members again and again. In the
+fourth run, lagging replicas report overload and fetch three shards at a time, a hedge waits while pages
+arrive, the fallback sweep asks four cohorts at a time, and proposals shrink to a third after a late
+certificate. Lookups were complete 17.5 s after the partition healed. We did not measure the changes apart.
 
 The first version of the adequacy shortcut trusted the proposal's own size. A liar could pad a proposal
 and silence every backup, so it now applies only to a backup that has a backlog itself.
