@@ -111,11 +111,17 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	return response, nil
 }
 
-// Commit saves a snapshot if one is due, and then lets CometBFT prune the blocks before the previous one.
+// Commit discards what a restart no longer needs. If a snapshot is due, it saves one, and then lets
+// CometBFT prune the blocks before the previous one.
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	clear(a.mempoolCounts[:])
 	e, response := a.engine, &abci.ResponseCommit{}
 	e.ViewLedger(func(l *ledger.Ledger) {
+		if l.Height()%min(truncationInterval, e.config.SnapshotInterval) == 0 {
+			if err := truncateWriteAheadLog(e.getChainDirectory(), l.Height()); err != nil {
+				e.config.Logger.Warn("write-ahead log not truncated", "height", l.Height(), "error", err)
+			}
+		}
 		if l.Height()%e.config.SnapshotInterval != 0 {
 			return
 		}
@@ -124,9 +130,6 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 			return
 		}
 		response.RetainHeight = l.Height() - e.config.SnapshotInterval
-		if err := pruneWriteAheadLog(e.getChainDirectory()); err != nil {
-			e.config.Logger.Warn("write-ahead log not pruned", "error", err)
-		}
 	})
 	return response, nil
 }

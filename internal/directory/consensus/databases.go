@@ -1,19 +1,15 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 
 	dbm "github.com/cometbft/cometbft-db"
 	cometconfig "github.com/cometbft/cometbft/config"
 	cometstate "github.com/cometbft/cometbft/state"
 	cometstore "github.com/cometbft/cometbft/store"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 
 	"example.com/cohortnet/internal/store"
 )
@@ -55,13 +51,19 @@ func (d *database) Close() error {
 	return d.DB.Close()
 }
 
+// newDatabaseOptions suits a database of a few megabytes that is rarely read. The defaults, 4 MiB per
+// memory table and 8 MiB of cache, take hours to fill. See journal/memory.md.
+func newDatabaseOptions() *opt.Options {
+	return &opt.Options{WriteBuffer: 256 * opt.KiB, DisableBlockCache: true, DisableBufferPool: true, DisableLargeBatchTransaction: true}
+}
+
 func openDatabases(chainDirectory string) (*databases, error) {
 	if err := (store.OS{}).MkdirAll(chainDirectory); err != nil {
 		return nil, err
 	}
 	d := &databases{byName: make(map[string]*database)}
 	for _, name := range []string{blockDatabaseName, stateDatabaseName, evidenceDatabaseName} {
-		opened, err := dbm.NewGoLevelDB(name, chainDirectory)
+		opened, err := dbm.NewGoLevelDBWithOpts(name, chainDirectory, newDatabaseOptions())
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open database: name=%s: %w", name, err), d.Close())
 		}
@@ -74,6 +76,14 @@ func openDatabases(chainDirectory string) (*databases, error) {
 func (d *databases) Close() (err error) {
 	for _, opened := range d.byName {
 		err = errors.Join(err, opened.Close())
+	}
+	return err
+}
+
+// compactTables frees the disk space of deleted values, which LevelDB otherwise keeps until a level is full.
+func (d *databases) compactTables() (err error) {
+	for _, opened := range d.byName {
+		err = errors.Join(err, opened.Compact(nil, nil))
 	}
 	return err
 }
@@ -109,18 +119,4 @@ func (d *databases) prepareStart(chainID string) error {
 	default:
 		return nil
 	}
-}
-
-// pruneWriteAheadLog removes all but the newest rotated 10 MB segments. CometBFT replays only the
-// current height, but would keep 1 GB.
-func pruneWriteAheadLog(chainDirectory string) error {
-	const retainedSegmentCount = 3
-	directory := filepath.Join(chainDirectory, writeAheadLogDirectory)
-	names, err := store.OS{}.List(directory)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, writeAheadLogName+".") })
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(len(a), len(b)) }) // wal.999 precedes wal.1000
-	for _, name := range names[:max(len(names)-retainedSegmentCount, 0)] {
-		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
-	}
-	return err
 }

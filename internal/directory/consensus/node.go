@@ -29,12 +29,12 @@ import (
 // 3 s at first and backs off to hours.
 const minDialDelay = 200 * time.Millisecond
 
-// runningNode is a CometBFT node with the goroutines that connect it to the other authorities.
+// runningNode is a CometBFT node with the goroutines that maintain its connections and databases.
 type runningNode struct {
 	*node.Node
 	databases *databases
 	cancel    context.CancelFunc
-	dialers   sync.WaitGroup
+	tasks     sync.WaitGroup
 }
 
 func getNodeID(authority epoch.Authority) p2p.ID {
@@ -56,8 +56,9 @@ func (e *Engine) startNode() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	running := &runningNode{Node: cometNode, databases: stores, cancel: cancel}
 	for index := range e.config.Genesis.Authorities {
-		running.dialers.Go(func() { e.maintainConnection(ctx, cometNode.Switch(), index) })
+		running.tasks.Go(func() { e.maintainConnection(ctx, cometNode.Switch(), index) })
 	}
+	running.tasks.Go(func() { e.compactAfterPruning(ctx, running) })
 	e.node.Store(running)
 	return nil
 }
@@ -93,7 +94,7 @@ func (e *Engine) stopNode() error {
 		return nil
 	}
 	running.cancel()
-	running.dialers.Wait()
+	running.tasks.Wait()
 	return errors.Join(running.Stop(), running.ProxyApp().Stop(), running.databases.Close())
 }
 
@@ -109,6 +110,23 @@ func (e *Engine) loadValidator() (*privval.FilePV, error) {
 		return nil, fmt.Errorf("load last vote: path=%q: %w", path, err)
 	}
 	return validator, nil
+}
+
+// compactAfterPruning compacts the databases whenever CometBFT has pruned blocks, until ctx ends.
+func (e *Engine) compactAfterPruning(ctx context.Context, running *runningNode) {
+	for compactedBase := int64(1); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.Committed():
+		}
+		if base := running.BlockStore().Base(); base > compactedBase {
+			compactedBase = base
+			if err := running.databases.compactTables(); err != nil {
+				e.config.Logger.Warn("databases not compacted", "error", err)
+			}
+		}
+	}
 }
 
 // maintainConnection keeps peers connected to whichever authority has index, until ctx ends.

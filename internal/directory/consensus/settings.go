@@ -14,11 +14,6 @@ import (
 	"example.com/cohortnet/internal/epoch"
 )
 
-const (
-	writeAheadLogDirectory = "wal"
-	writeAheadLogName      = "wal"
-)
-
 // newCometConfig returns the settings of a node that has no RPC server, peer exchange or indexer.
 func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometconfig.Config {
 	c := cometconfig.DefaultConfig().SetRoot(chainDirectory)
@@ -28,6 +23,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	c.TxIndex.Indexer = "null"
 	c.Storage.DiscardABCIResponses = true
 	c.Mempool.MaxTxBytes = ledger.MaxTransactionLength
+	c.Mempool.CacheSize = 2 * maxMempoolCountPerSender * epoch.MaxAuthorityCount // the ledger rejects older batches
 
 	c.P2P.ListenAddress = "tcp://" + listenAddress.String()
 	c.P2P.PexReactor = false
