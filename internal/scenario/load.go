@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/codec"
-	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/directory"
 )
 
 // ErrInvalid reports a scenario that cannot be decoded or has an invalid value.
@@ -69,13 +69,11 @@ func New() *Scenario {
 	const phase = Duration(10 * time.Second)
 	scenario := &Scenario{
 		Version: FormatVersion, Seed: 1, AuthorityCount: 4, RateScale: 1,
-		Parameters: epoch.DefaultParameters(),
+		Parameters: directory.LocalParameters(),
 		Timing:     Timing{Join: phase, Registration: phase, Settle: 2 * phase, Warmup: phase, Duration: 6 * phase, Window: phase},
 		Churn:      Churn{ParetoShape: 2},
 	}
-	parameters := &scenario.Parameters
-	parameters.MinRosterSize = 0
-	parameters.PuzzleBits, parameters.MaxKeysPerAddress, parameters.MaxKeysPerSubnet, parameters.AllowPrivateAddresses = 8, 0, 0, true
+	scenario.Parameters.MinRosterSize = 0 // see fillDefaults
 	return scenario
 }
 
