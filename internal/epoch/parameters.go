@@ -37,7 +37,7 @@ type Parameters struct {
 	CohortSize int `json:"cohort_size"`
 	// CohortCount is the initial and minimum number of cohorts.
 	CohortCount int `json:"cohort_count"`
-	// CohortCapacity is the mean number of live records per cohort above which their count doubles.
+	// CohortCapacity is the mean number of live records per cohort above which their count grows.
 	CohortCapacity int `json:"cohort_capacity"`
 	// MinRosterSize is the number of reachable peers at which the directory forms the first cohorts.
 	MinRosterSize int `json:"min_roster_size"`

@@ -164,20 +164,25 @@ func (l *Ledger) estimateCount(layout *epoch.Layout, shard epoch.ShardID) (recor
 	return l.genesis.Parameters.SplitThreshold
 }
 
-// planCohortCount doubles the cohort count above the capacity and halves it below a quarter of it.
-// Cohorts add capacity only while their seats fall on distinct peers.
+// planCohortCount keeps the mean records per cohort between half of the capacity and all of it. Outside
+// that range it aims at four fifths. Cohorts add capacity only while their seats fall on distinct peers.
+// The count at most halves, which bounds the predecessors from which a cohort must import.
 func (l *Ledger) planCohortCount(latest *epoch.Header) int {
 	parameters, cohortCount := &l.genesis.Parameters, latest.Layout.CohortCount
 	recordCount := 0
 	for _, observed := range l.state.Load.Cohorts {
 		recordCount += observed.Count
 	}
-	capacity, seatCount := cohortCount*parameters.CohortCapacity, cohortCount*parameters.CohortSize
-	switch {
-	case recordCount > capacity && 2*seatCount <= l.reachableCount && 2*cohortCount <= epoch.MaxCohortCount:
-		return 2 * cohortCount
-	case 4*recordCount < capacity || seatCount > 2*l.reachableCount:
-		return max(cohortCount/2, parameters.CohortCount)
+	targetLoad := parameters.CohortCapacity * 4 / 5
+	targetCount := (recordCount + targetLoad - 1) / targetLoad
+	minCount, maxCount := max(cohortCount/2, parameters.CohortCount), min(l.reachableCount/parameters.CohortSize, epoch.MaxCohortCount)
+	switch capacity := cohortCount * parameters.CohortCapacity; {
+	case cohortCount*parameters.CohortSize > 2*l.reachableCount:
+		return minCount
+	case recordCount > capacity:
+		return max(cohortCount, min(targetCount, maxCount))
+	case 2*recordCount < capacity:
+		return max(targetCount, minCount)
 	default:
 		return cohortCount
 	}

@@ -116,9 +116,12 @@ func TestCohortCountFollowsLoad(t *testing.T) {
 	for _, step := range []struct{ recordCount, expected int }{
 		{20, 2},
 		{21, 2}, // a change of at most an eighth is not recorded
-		{23, 4}, {90, 8},
+		{23, 3},
+		{56, 7}, // more than doubles
 		{90, 8}, // the roster has no peers for more seats
-		{20, 8}, {10, 4}, {1, 2}, {1, 2},
+		{40, 8},
+		{1, 4}, // at most halves
+		{19, 3}, {1, 2}, {1, 2},
 	} {
 		c.submitReport(c.certifyUnsplitTopic(step.recordCount))
 		expectEqual(t, "CohortCount", c.commitUntilHeader().Layout.CohortCount, step.expected)
