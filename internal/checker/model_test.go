@@ -69,7 +69,8 @@ func (m *model) startFile() {
 	})
 	m.writer = writer
 	writer.Write(history.Event{Run: &history.Run{
-		Scenario: "model", NetworkID: make([]byte, 32), PeerCount: 10, Start: getModelTime(0), End: getModelTime(modelDuration),
+		JoinStart: getModelTime(-10),
+		Scenario:  "model", NetworkID: make([]byte, 32), PeerCount: 10, Start: getModelTime(0), End: getModelTime(modelDuration),
 	}})
 }
 

@@ -42,6 +42,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		fmt.Fprintf(&text, "%-14s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	addRowf("scenario", "%q: %d peers, %.0f s", r.Scenario, r.PeerCount, r.DurationSeconds)
+	if r.Join.Seconds > 0 {
+		addRowf("join", "%.0f s, %d peers missing from the roster", r.Join.Seconds, r.Join.MissingPeerCount)
+	}
 	addRowf("lookups", "%s", r.formatFigures())
 	for _, name := range slices.Sorted(maps.Keys(r.Streams)) {
 		addRowf("  stream", "%q: %s", name, new(r.Streams[name]).formatFigures())
@@ -137,7 +140,10 @@ func (r *Report) plotResources() []byte {
 	const total = "all processes"
 	return plot.RenderSVG(
 		r.buildChart("CPU in cores", windowMetrics{total: func(w *WindowFigures) *float64 { return &w.CPUCores }}),
-		r.buildChart("Memory in MiB", windowMetrics{total: func(w *WindowFigures) *float64 { return &w.MemoryMiB }}),
+		r.buildChart("Memory in MiB", windowMetrics{
+			"resident":  func(w *WindowFigures) *float64 { return &w.MemoryMiB },
+			"live heap": func(w *WindowFigures) *float64 { return &w.LiveHeapMiB },
+		}),
 		r.buildChart("Disk in MiB", windowMetrics{total: func(w *WindowFigures) *float64 { return &w.DiskMiB }}),
 		r.buildChart("Egress in Mbit/s", windowMetrics{
 			"busiest honest peer": func(w *WindowFigures) *float64 { return &w.MaxPeerEgressMbitPerSecond },

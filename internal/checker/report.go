@@ -37,6 +37,7 @@ type Report struct {
 	MaxLiarEgressMbitPerSecond float64       `json:"max_liar_egress_mbit_s"`
 	AttackerShare              AttackerShare `json:"attacker_share"`
 
+	Join          JoinFigures              `json:"join"`
 	Registrations RegistrationFigures      `json:"registrations"`
 	Roles         map[string]UsageFigures  `json:"roles"`
 	PeerCost      PeerCost                 `json:"peer_cost"`
@@ -108,6 +109,7 @@ func (t *Truth) BuildReport(tally *Tally) (*Report, error) {
 			WriteCount: len(t.writes), ReceiptCount: len(t.receipts), LostHistories: t.options.LostHistories,
 		},
 		FailureReasons: tally.Reasons,
+		Join:           tally.Join,
 		Registrations:  t.computeRegistrationFigures(),
 		PeerCost:       computePeerCost(tally.Peers, duration),
 		Faults:         t.computeFaultFigures(tally),

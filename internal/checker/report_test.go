@@ -36,8 +36,9 @@ func writeMeasuredRun(m *model) {
 		}
 		sentBytes += 250_000 + 5_000_000*int64(countIf(second == 100))
 		m.writer.Write(history.Event{Resource: &history.Resource{
-			Time: getModelTime(float64(second)), CPUSeconds: 100 + float64(second)/2, MemoryBytes: 8 << 20,
-			Peers: []history.PeerTraffic{{Peer: 1, SentBytes: sentBytes}, {Peer: 2, SentBytes: 2 * sentBytes, Faulty: true}},
+			Time: getModelTime(float64(second)), CPUSeconds: 100 + float64(second)/2, MemoryBytes: 8 << 20, LiveHeapBytes: 3 << 20,
+			JoiningPeerCount: max(0, -5-second),
+			Peers:            []history.PeerTraffic{{Peer: 1, SentBytes: sentBytes}, {Peer: 2, SentBytes: 2 * sentBytes, Faulty: true}},
 		}})
 	}
 }
@@ -67,6 +68,8 @@ func TestReportFigures(t *testing.T) {
 		"failure_reasons":        {float64(report.FailureReasons["stale"]), 140},
 		"registrations.p99":      {*report.Registrations.LatencyMillis.P99, 2000},
 		"windows.memory_mib":     {report.Windows[19].MemoryMiB, 8},
+		"windows.live_heap_mib":  {report.Windows[19].LiveHeapMiB, 3},
+		"join.seconds":           {report.Join.Seconds, 6},
 	} {
 		if math.Abs(figure.actual-figure.expected) > 0.01*figure.expected {
 			t.Errorf("%s=%v, expected %v", name, figure.actual, figure.expected)

@@ -23,25 +23,36 @@ const (
 
 // Usage is the resource usage of some processes, integrated over time.
 type Usage struct {
-	CPUSeconds        float64 `json:"cpu"`
-	MemoryByteSeconds float64 `json:"memory"`
-	DiskByteSeconds   float64 `json:"disk"`
+	CPUSeconds          float64 `json:"cpu"`
+	MemoryByteSeconds   float64 `json:"memory"`
+	LiveHeapByteSeconds float64 `json:"live_heap"`
+	DiskByteSeconds     float64 `json:"disk"`
 }
 
 // UsageFigures is the mean resource usage of some processes, summed over them.
 type UsageFigures struct {
-	CPUCores  float64 `json:"cpu_cores"`
-	MemoryMiB float64 `json:"memory_mib"`
-	DiskMiB   float64 `json:"disk_mib"`
+	CPUCores    float64 `json:"cpu_cores"`
+	MemoryMiB   float64 `json:"memory_mib"`
+	LiveHeapMiB float64 `json:"live_heap_mib"`
+	DiskMiB     float64 `json:"disk_mib"`
 }
 
 func (u Usage) add(other Usage) Usage {
-	return Usage{u.CPUSeconds + other.CPUSeconds, u.MemoryByteSeconds + other.MemoryByteSeconds, u.DiskByteSeconds + other.DiskByteSeconds}
+	u.CPUSeconds += other.CPUSeconds
+	u.MemoryByteSeconds += other.MemoryByteSeconds
+	u.LiveHeapByteSeconds += other.LiveHeapByteSeconds
+	u.DiskByteSeconds += other.DiskByteSeconds
+	return u
 }
 
 func (u Usage) computeFigures(duration time.Duration) UsageFigures {
-	seconds := duration.Seconds()
-	return UsageFigures{u.CPUSeconds / seconds, u.MemoryByteSeconds / seconds / bytesPerMebibyte, u.DiskByteSeconds / seconds / bytesPerMebibyte}
+	mebibyteSeconds := bytesPerMebibyte * duration.Seconds()
+	return UsageFigures{
+		CPUCores:    u.CPUSeconds / duration.Seconds(),
+		MemoryMiB:   u.MemoryByteSeconds / mebibyteSeconds,
+		LiveHeapMiB: u.LiveHeapByteSeconds / mebibyteSeconds,
+		DiskMiB:     u.DiskByteSeconds / mebibyteSeconds,
+	}
 }
 
 // PeerTally is the cost of one honest peer in the measured interval. CPU and memory
@@ -132,12 +143,38 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 			next := sort.Search(len(samples), func(index int) bool { return samples[index].Time > (start+end)/2 })
 			if 0 < next && next < len(samples) {
 				usage.MemoryByteSeconds = float64(samples[next].MemoryBytes) * end.Sub(start).Seconds()
+				usage.LiveHeapByteSeconds = float64(samples[next].LiveHeapBytes) * end.Sub(start).Seconds()
 				usage.DiskByteSeconds = float64(samples[next].DiskBytes) * end.Sub(start).Seconds()
 			}
 			window.addUsage(role, usage)
 		}
 		t.tallyPeers(tally, samples, cpu.computeIncrease(t.run.Start, t.run.End))
+		tally.Join.merge(t.computeJoinFigures(samples))
 	}
+}
+
+// JoinFigures describes how the initial serving peers joined the roster.
+type JoinFigures struct {
+	// Seconds is the time from the start of the first peer until all had joined, rounded up to the next sample.
+	Seconds float64 `json:"seconds"`
+	// MissingPeerCount counts those that never did. Seconds is then only a lower bound.
+	MissingPeerCount int `json:"missing_peer_count"`
+}
+
+func (j *JoinFigures) merge(other JoinFigures) {
+	j.Seconds = max(j.Seconds, other.Seconds)
+	j.MissingPeerCount += other.MissingPeerCount
+}
+
+// computeJoinFigures evaluates the samples of one process, which are in time order.
+func (t *Truth) computeJoinFigures(samples []*history.Resource) (figures JoinFigures) {
+	for _, sample := range samples {
+		if figures.MissingPeerCount > 0 {
+			figures.Seconds = sample.Time.Sub(t.run.JoinStart).Seconds()
+		}
+		figures.MissingPeerCount = sample.JoiningPeerCount
+	}
+	return figures
 }
 
 // tallyPeers adds the peers of the process that took samples and used cpuSeconds.

@@ -31,6 +31,7 @@ type Tally struct {
 	Windows     map[int]*WindowTally   `json:"windows"`
 	Faults      map[int]*Outcomes      `json:"faults"`
 	Peers       map[int]*PeerTally     `json:"peers"`
+	Join        JoinFigures            `json:"join"`
 	// LiarPeakEgress is the highest PeerTally.PeakEgress among the liars, which Peers omits.
 	LiarPeakEgress float64 `json:"liar_peak_egress"`
 }
@@ -62,6 +63,7 @@ func (t *Tally) merge(other *Tally) {
 	t.LookupCount += other.LookupCount
 	t.RecordCount += other.RecordCount
 	t.LiarPeakEgress = max(t.LiarPeakEgress, other.LiarPeakEgress)
+	t.Join.merge(other.Join)
 	t.Reasons = addCounts(t.Reasons, other.Reasons)
 	mergeEntries(t.Violations, other.Violations, (*Violation).merge)
 	mergeEntries(t.Topics, other.Topics, (*TopicTally).merge)

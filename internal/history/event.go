@@ -64,6 +64,8 @@ type Run struct {
 	Scenario  string `json:"scenario"`
 	NetworkID []byte `json:"network_id"`
 	PeerCount int    `json:"peer_count"`
+	// JoinStart is when the first peer starts.
+	JoinStart Time `json:"join_start,omitempty"`
 	// Start and End bound the measured interval. Operations outside it are
 	// checked, but excluded from the performance figures.
 	Start Time `json:"start"`
@@ -170,6 +172,10 @@ type Resource struct {
 	CPUSeconds  float64 `json:"cpu_seconds"`
 	MemoryBytes int64   `json:"memory_bytes"`
 	DiskBytes   int64   `json:"disk_bytes,omitempty"`
+	// LiveHeapBytes is the part of MemoryBytes that the latest garbage collection found reachable.
+	LiveHeapBytes int64 `json:"live_heap_bytes,omitempty"`
+	// JoiningPeerCount counts the process's initial serving peers that have yet to appear on the roster.
+	JoiningPeerCount int `json:"joining_peer_count,omitempty"`
 	// SeekerBytes is the cumulative traffic, sent and received, of the
 	// process's seekers. It is the alternative to Lookup.ByteCount.
 	SeekerBytes int64         `json:"seeker_bytes,omitempty"`

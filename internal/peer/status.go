@@ -62,7 +62,7 @@ func (p *Peer) Status() Status {
 		ClockSynchronized: p.clock.IsSynchronized(),
 		Registrations:     []provider.RegistrationStatus{},
 		Lookups:           p.seeker.Stats(),
-		Traffic:           p.endpoint.Statistics(),
+		Traffic:           p.Traffic(),
 	}
 	if p.config.Mode != ModeSeek {
 		p.describeAdmission(&status)
@@ -85,6 +85,9 @@ func (p *Peer) Status() Status {
 	status.Warnings = status.listWarnings(now)
 	return status
 }
+
+// Traffic returns Status().Traffic at a fraction of the cost.
+func (p *Peer) Traffic() transport.Statistics { return p.endpoint.Statistics() }
 
 func (s *Status) listWarnings(now time.Time) []string {
 	warnings := []string{}

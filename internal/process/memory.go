@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/metrics"
 )
 
 // MeasureMemory returns the resident set size of the current process in bytes. On systems without
@@ -18,4 +19,11 @@ func MeasureMemory() int64 {
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.Sys - statistics.HeapReleased)
+}
+
+// MeasureLiveHeap returns the bytes that the latest garbage collection found reachable.
+func MeasureLiveHeap() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }

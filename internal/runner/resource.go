@@ -23,8 +23,8 @@ const (
 	diskScanInterval = 30 * time.Second
 )
 
-// startSampling records the resource usage of this process until stop is called. listTraffic may be nil.
-func (e *environment) startSampling(ctx context.Context, dataDirectory string, listTraffic func() []history.PeerTraffic) (stop func()) {
+// startSampling records the resource usage of this process until stop is called. describePeers may be nil.
+func (e *environment) startSampling(ctx context.Context, dataDirectory string, describePeers func(*history.Resource)) (stop func()) {
 	return startTask(ctx, func(ctx context.Context) {
 		var diskBytes atomic.Int64
 		go func() { // A busy disk must not delay the other measurements.
@@ -36,10 +36,11 @@ func (e *environment) startSampling(ctx context.Context, dataDirectory string, l
 			// Samples fall on multiples of the interval, so that one coincides with offset 0.
 			isLast = !e.sleepUntil(ctx, (e.getOffset() + samplingInterval).Round(samplingInterval))
 			sample := &history.Resource{
-				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(), MemoryBytes: process.MeasureMemory(), DiskBytes: diskBytes.Load(),
+				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(),
+				MemoryBytes: process.MeasureMemory(), LiveHeapBytes: process.MeasureLiveHeap(), DiskBytes: diskBytes.Load(),
 			}
-			if listTraffic != nil {
-				sample.Peers = listTraffic()
+			if describePeers != nil {
+				describePeers(sample)
 			}
 			e.history.Write(history.Event{Resource: sample})
 		}

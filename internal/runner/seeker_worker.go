@@ -158,7 +158,7 @@ func (w *seekerWorker) selectProvider(lookup scenario.Lookup) record.PublicKey {
 // takeTraffic returns the bytes sent and received since the last call. Replies that lose a race and
 // arrive after their lookup has ended therefore count towards the seeker's next lookup.
 func (h *hostedSeeker) takeTraffic() int64 {
-	traffic := h.peer.Status().Traffic
+	traffic := h.peer.Traffic()
 	total := int64(traffic.SentBytes + traffic.ReceivedBytes)
 	return max(0, total-h.recordedBytes.Swap(total))
 }

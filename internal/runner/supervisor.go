@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/history"
 	"example.com/cohortnet/internal/process"
 	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testbed"
 )
 
 // lookupTimeout bounds a lookup, and thereby how long peers must serve after the measured interval.
@@ -54,6 +55,9 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 		return fmt.Errorf("startTime=%s: the scenario has already ended", s.StartTime.Format(time.RFC3339))
 	}
 	s.recordRun()
+	if err := testbed.WriteJSON(filepath.Join(s.OutputDirectory, "genesis.json"), s.testbed.Genesis); err != nil {
+		return err
+	}
 	for _, id := range slices.Concat(s.listWorkers(RoleAuthority), s.listWorkers(RolePeer), s.listWorkers(RoleSeeker)) {
 		if slices.Contains(s.hostIndexes, s.locateWorker(id).hostIndex) {
 			s.workers[id] = &workerProcess{supervisor: s, id: id}
@@ -87,7 +91,7 @@ func (s *supervisor) recordRun() {
 	networkID := s.testbed.Genesis.NetworkID()
 	s.history.Write(history.Event{Run: &history.Run{
 		Scenario: s.Scenario.Name, NetworkID: networkID[:], PeerCount: s.Scenario.PeerCount + s.Scenario.UnreachablePeerCount,
-		Start: s.convertOffset(0), End: s.convertOffset(s.getEndOffset()),
+		JoinStart: history.Time(s.StartTime.UnixMicro()), Start: s.convertOffset(0), End: s.convertOffset(s.getEndOffset()),
 		WindowSeconds: int(s.Scenario.Timing.Window.Seconds()), ClockErrorMillis: int(s.ClockError.Milliseconds()),
 	}})
 }
