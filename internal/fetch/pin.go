@@ -64,7 +64,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	search := &pinSearch{client: c, topic: topic, previous: previous}
 	pin, err := search.findCompletePin(ctx)
 	if pin != nil {
-		c.pins.Add(topic, pin)
+		c.cachePin(pin)
 		return pin, nil
 	}
 	if pin = search.fallback; pin == nil {
@@ -77,6 +77,14 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, lead)
 	}
 	return pin, nil
+}
+
+// cachePin also evicts the pins that no longer serve as hints, since each keeps its epoch's cohort in memory.
+func (c *Client) cachePin(pin *Pin) {
+	c.pins.Add(pin.Topic, pin)
+	for topic, oldest, found := c.pins.GetOldest(); found && time.Since(oldest.pinnedAt) > replicaHintLifetime; topic, oldest, found = c.pins.GetOldest() {
+		c.pins.Remove(topic)
+	}
 }
 
 // isReusable reports whether pin is so recent that the cohort has certified at most one successor.

@@ -191,12 +191,14 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 }
 
 // evictEntries drops the headers that no handover can refer to any more, with
-// their descriptors. A resolver that can fetch also drops unused descriptors.
+// their descriptors. A resolver that can fetch also drops unused descriptors, and one
+// that serves nobody, and so takes part in no handover, the headers of past epochs.
 // It requires r.mutex.
 func (r *Resolver) evictEntries() {
 	oldestEpoch := r.latest.Epoch
 	for generation, signed := range r.headers {
 		if generation+retainedHeaderCount <= r.latest.Generation ||
+			r.config.Mux == nil && signed.Header.Epoch+retainedEpochCount < r.latest.Epoch ||
 			signed.Header.ExpiresAt+r.config.Genesis.Parameters.MaxLease < r.latest.ActivatesAt && generation+2 < r.latest.Generation {
 			delete(r.headers, generation)
 		} else {

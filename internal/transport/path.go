@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// pathGenerationSize is the number of recently used peers whose path is certain to be cached.
+	// A path stays cached for at least pathRetention, unless pathGenerationSize others are used meanwhile.
+	pathRetention      = 5 * time.Minute
 	pathGenerationSize = 2048
 	// flowPeriod is how long, at least, a destination counts towards Config.MaxFlowCount.
 	flowPeriod = time.Minute
@@ -59,8 +60,9 @@ type path struct {
 type pathTable struct {
 	maxFlowCount int
 
-	mutex sync.Mutex
-	paths rotatingCache[netip.AddrPort, path]
+	mutex          sync.Mutex
+	paths          rotatingCache[netip.AddrPort, path]
+	pathsRotatedAt time.Duration
 	// overall covers all servers and is the estimate for an unknown one.
 	overall        roundTripEstimator
 	flows          rotatingCache[netip.AddrPort, struct{}]
@@ -92,6 +94,10 @@ func (t *pathTable) recordReply(to netip.AddrPort, reply *packet, callStartedAt,
 	known, _ := t.paths.getValue(to)
 	known.token, known.updatedAt = reply.token, now
 	known.roundTrip.addSample(roundTrip)
+	if now-t.pathsRotatedAt >= pathRetention {
+		t.paths.rotateGenerations()
+		t.pathsRotatedAt = now
+	}
 	t.paths.setValue(to, known, 1)
 	// The cap limits how far one slow server can delay retransmissions to the others.
 	t.overall.addSample(min(roundTrip, t.overall.getRetransmissionTimeout()))
