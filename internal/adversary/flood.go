@@ -21,10 +21,11 @@ const (
 // not exist, which competes with their downloads.
 func (l *Liar) floodExcludedMember(c *seatCall) verdict {
 	proposal := c.request.Proposal
-	if proposal == nil || !l.isBeyondQuorum(c) {
+	if proposal == nil || !l.isOwnProposal(c.request) || !l.isBeyondQuorum(c) {
 		return unchanged
 	}
-	proposal.BaseRoot, proposal.Checkpoint.Root, proposal.Registrations, proposal.Reports = merkle.Hash{1}, merkle.Hash{1}, nil, nil
+	proposal.Checkpoint.Root = merkle.Hash{1}
+	*proposal = wire.Proposal{Proposer: proposal.Proposer, Checkpoint: proposal.Checkpoint, BaseRoot: merkle.Hash{1}}
 	proposal.Signature = l.signDigest(proposal.ComputeDigest(l.networkID()))
 	frame := wire.Seat.EncodeRequest(l.coalition.encoder, c.request)
 	for delay := time.Duration(0); delay < floodDuration; delay += floodInterval {

@@ -47,8 +47,15 @@ func (l *Liar) substituteProposal(c *seatCall, edit func(*Liar, *draft), isOnceP
 	if honest == nil {
 		return unchanged
 	}
+	if !l.isOwnProposal(c.request) {
+		return dropped // a relayed copy
+	}
 	// The calls to all members share one forgery.
-	getForgery, _ := l.forgeries.loadOrStore(l.now(), honest.Checkpoint.ComputeDigest(l.networkID()),
+	digest := honest.Checkpoint.ComputeDigest(l.networkID())
+	if _, isForged := l.forgeries.load(l.now(), digest); honest.OmitsInputs && !isForged {
+		return unchanged
+	}
+	getForgery, _ := l.forgeries.loadOrStore(l.now(), digest,
 		sync.OnceValue(func() *forgery { return l.buildForgery(honest, edit) }), forgeryLifetime)
 	f := getForgery()
 	if f == nil {

@@ -31,6 +31,12 @@ func (l *Liar) isAccompliceProposal(request *wire.SeatRequest) bool {
 	return cohort != nil && seat >= 0 && seat < len(cohort.Members) && l.coalition.config.IsAccomplice(cohort.Members[seat].IdentityKey)
 }
 
+// isOwnProposal reports whether request holds a proposal of the liar's own seat.
+func (l *Liar) isOwnProposal(request *wire.SeatRequest) bool {
+	cohort := l.findCohort(request.Cohort)
+	return cohort == nil || cohort.Members[request.Proposal.Proposer].SeatKey == l.seatKey.PublicKey()
+}
+
 // voteForAccomplice signs the coalition's proposals that the honest peer refused.
 func (l *Liar) voteForAccomplice(exchange *Exchange) verdict {
 	request, err := wire.Seat.DecodeRequest(exchange.Request)
@@ -129,10 +135,19 @@ func editTransfers(edit deltaEdit) rule {
 
 // demandForgedRecord refuses to vote until the proposal covers a forged record.
 func (l *Liar) demandForgedRecord(c *seatCall) verdict {
-	if c.request.Proposal == nil || len(c.request.Proposal.Registrations) == 0 {
+	if c.request.Proposal == nil {
 		return unchanged
 	}
-	registration := c.request.Proposal.Registrations[0]
+	registrations := c.request.Proposal.Registrations
+	if len(registrations) == 0 && len(c.request.Proposal.Renewals) > 0 {
+		if d := l.newDraft(c.request.Proposal); d != nil {
+			registrations = d.proposal.Registrations
+		}
+	}
+	if len(registrations) == 0 {
+		return unchanged
+	}
+	registration := registrations[0]
 	registration.Record = l.forgeRecord(registration.Record)
 	c.response = &wire.SeatResponse{Missing: []snapshot.Registration{registration}}
 	return altered

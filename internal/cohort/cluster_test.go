@@ -26,6 +26,8 @@ type cluster struct {
 	directory  *fixture.Directory
 	seats      []*Seat
 	isOffline  map[*Seat]bool
+	// filterMessage, if set, sees each message and reports whether to deliver it.
+	filterMessage func(sender *Seat, message *Message) bool
 }
 
 func newCluster(t testing.TB, seatCount int) (*cluster, []*Seat) {
@@ -86,6 +88,9 @@ func (c *cluster) runFor(duration int64) {
 
 func (c *cluster) deliverMessages(sender *Seat) {
 	for _, message := range sender.TakeMessages() {
+		if c.filterMessage != nil && !c.filterMessage(sender, message) {
+			continue
+		}
 		for _, seat := range c.seats {
 			index := slices.Index(message.Recipients, seat.config.Cohort.Members[seat.config.SeatIndex].Address)
 			if index < 0 || seat.id != message.Request.Cohort || c.isOffline[seat] {

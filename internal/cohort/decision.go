@@ -41,7 +41,7 @@ func (s *Seat) handleDecision(decision *wire.Decision) error {
 		s.proposers[decision.Proposer].isBanned = true
 		return fmt.Errorf("%w: certificate in the decision of seat=%d", snapshot.ErrInvalid, decision.Proposer)
 	}
-	s.acceptDecision(decision, b.proposed)
+	s.acceptDecision(decision, b.proposed, b.receivedAt)
 	return nil
 }
 
@@ -49,8 +49,8 @@ func (s *Seat) isFence(decision *wire.Decision) bool {
 	return decision.Certificate.Multisignature.Signers.Count() < s.config.Cohort.Keys.QuorumSize()
 }
 
-// acceptDecision stores and forwards a verified decision on proposed.
-func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) {
+// acceptDecision stores and forwards a verified decision on proposed, which the seat first saw at proposedAt.
+func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState, proposedAt int64) {
 	seats := selectSeats(s.config.Cohort, func(seat int) bool {
 		return seat != s.config.SeatIndex && seat != decision.Proposer && s.forwardsTo(seat, decision)
 	})
@@ -65,7 +65,8 @@ func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState) 
 			s.successor.seal = certified
 		}
 	default:
-		if interval := s.config.Parameters.RoundInterval; s.now-decision.Certificate.Checkpoint.Timestamp > interval || s.now-s.durable.CertifiedAt > 3*interval {
+		s.recordDecisionDelay(proposedAt)
+		if interval := s.config.Parameters.RoundInterval; s.now-proposedAt > interval || s.now-s.durable.CertifiedAt > 3*interval {
 			s.congestedUntil = s.now + congestionPeriod
 		}
 		s.observeCertifiedCheckpoint(&decision.Certificate.Checkpoint)

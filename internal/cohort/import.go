@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/epoch"
@@ -21,7 +22,7 @@ const (
 	maxSourceBaseCount = 4
 )
 
-// importer is the receiving side of a handover. It polls random members of each gap's source:
+// importer is the receiving side of a handover. It polls the members of each gap's source:
 // for their current records before the seal, and for the remaining delta after it.
 type importer struct {
 	startsAt     int64
@@ -33,7 +34,8 @@ type importer struct {
 }
 
 type source struct {
-	polledAt int64
+	polledAt  int64
+	pollCount int
 	// unansweredCount is the number of polls since the last transfer arrived.
 	unansweredCount int64
 	// bases holds states of the source, restricted to the shards that the seat inherits. Only the
@@ -136,12 +138,13 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 		bases = s.listVersions()
 	}
 	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, BaseRoots: bases.listBaseRoots()}}
-	seats := s.drawSeats(cohort, 1)
-	if len(bases) > 0 && s.now >= s.config.Header.ActivatesAt && s.random.IntN(3) == 0 {
-		seats[0] %= epoch.ProposerCount // proposers keep proposing until they themselves hold a seal
+	seat := s.selectSourceSeat(id, len(cohort.Members), src.pollCount)
+	if len(bases) > 0 && s.now >= s.config.Header.ActivatesAt+s.config.Parameters.RoundInterval && src.pollCount%3 == 0 {
+		seat %= epoch.ProposerCount // proposers keep proposing until they themselves hold a seal
 	}
+	src.pollCount++
 	src.unansweredCount++
-	s.call(cohort, seats, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+	s.call(cohort, []int{seat}, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
 		if !s.isAwaitingSeals() {
 			src.unansweredCount = 0 // a source that is catching up is reachable, and will seal soon
 		}
@@ -158,6 +161,13 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 		}
 		return s.importTransfer(response.Transfer, state, header, cohort)
 	})
+}
+
+// selectSourceSeat returns the member of source for the seat's poll with pollIndex. A seat asks every
+// member before it repeats one, and the seats of a cohort ask different members in each poll.
+func (s *Seat) selectSourceSeat(source epoch.CohortID, seatCount, pollIndex int) int {
+	offsets := rand.New(rand.NewPCG(s.id.Generation<<16|uint64(s.id.Index), source.Generation<<16|uint64(source.Index))).Perm(seatCount)
+	return (s.config.SeatIndex + offsets[pollIndex%seatCount]) % seatCount
 }
 
 func selectInheritedShards(successorLayout *epoch.Layout, successorIndex int) snapshot.ShardFilter {

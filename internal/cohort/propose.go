@@ -10,13 +10,11 @@ import (
 )
 
 const (
-	// timestampLag backdates a proposal so that members with slightly slower clocks sign at once.
-	timestampLag = 50
 	// turnDuration is how long a proposer collects votes for one timestamp.
 	turnDuration = 4_000
-	// retryInterval is the shortest time between resends to members that were not ready, and between
+	// retryInterval is the shortest time between requests to members that were not ready, and between
 	// amended proposals. It grows with the age of the turn.
-	retryInterval = 200
+	retryInterval = 150
 	// maxAttemptCount bounds the proposals of one turn.
 	maxAttemptCount = 5
 )
@@ -25,8 +23,10 @@ const (
 // the set that they must cover stops growing, whatever other proposers do meanwhile.
 type turn struct {
 	timestamp    int64
+	startedAt    int64
 	retriedAt    int64
 	attemptCount int
+	servedCount  int
 	latest       *attempt
 	// missing holds the entries that members required beyond the proposer's own.
 	missing   map[merkle.Key]snapshot.Entry
@@ -38,10 +38,13 @@ type turn struct {
 
 // attempt is one proposal and its votes. An earlier attempt of a turn can still win.
 type attempt struct {
-	proposal   *wire.Proposal
-	proposed   *proposedState
-	collector  *certificate.Collector
-	retrySeats []int
+	// proposal is unsigned, and holds every entry as a registration.
+	proposal  wire.Proposal
+	proposed  *proposedState
+	collector *certificate.Collector
+	// retrySeats were not ready to vote, and unservedSeats lack the inputs.
+	retrySeats, unservedSeats []int
+	deliveryCounts            []int // by seat
 }
 
 // describeCheckpoint returns the seat's own claims for timestamp, without root and record count.
@@ -57,7 +60,8 @@ func (s *Seat) describeCheckpoint(timestamp int64) snapshot.Checkpoint {
 
 func (s *Seat) startTurn() {
 	s.turn = &turn{
-		timestamp: max(s.now-timestampLag, s.config.Header.ActivatesAt),
+		timestamp: s.selectTimestamp(),
+		startedAt: s.now,
 		retriedAt: s.now,
 		missing:   map[merkle.Key]snapshot.Entry{},
 	}
@@ -66,13 +70,23 @@ func (s *Seat) startTurn() {
 
 func (s *Seat) startAttempt() {
 	t := s.turn
-	proposal, proposed := s.buildProposal()
+	base := s.selectBase()
+	s.history.addVersion(s.now, base)
+	proposal, proposed := s.buildProposal(base)
+	added := proposed.records.ListUncovered(s.config.Parameters, base, t.timestamp)
+	proposal.Registrations = encodeEntries(added)
 	digest := proposal.Checkpoint.ComputeDigest(s.config.Header.Network)
-	t.latest = &attempt{proposal: proposal, proposed: proposed, collector: certificate.NewCollector(s.config.Cohort.Keys, digest[:])}
+	t.latest = &attempt{
+		proposal:       proposal,
+		proposed:       proposed,
+		collector:      certificate.NewCollector(s.config.Cohort.Keys, digest[:]),
+		deliveryCounts: make([]int, s.seatCount()),
+	}
 	t.attemptCount++
 	t.isAmended = false
-	// The proposer calls itself too, so that its own vote passes the same checks and the same fsync.
-	s.requestVotes(t.latest, selectSeats(s.config.Cohort, func(int) bool { return true }))
+
+	proposal.Registrations, proposal.Renewals = base.CompressEntries(s.layout(), added)
+	s.distributeProposal(t.latest, proposal, selectSeats(s.config.Cohort, func(int) bool { return true }))
 }
 
 // getPendingQuota returns how many pending registrations a proposal adds to uncertifiedCount signed
@@ -100,11 +114,9 @@ func (s *Seat) selectBase() snapshot.State {
 	return latest.records
 }
 
-func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
+// buildProposal returns the turn's next state, and its proposal without entries.
+func (s *Seat) buildProposal(base snapshot.State) (wire.Proposal, *proposedState) {
 	timestamp := s.turn.timestamp
-	base := s.selectBase()
-	s.history.addVersion(s.now, base)
-
 	entries := s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp)
 	regular, early := s.listPending(s.now, timestamp)
 	pending := slices.Concat(early[:min(len(early), maxEarlyCount)], regular)
@@ -114,27 +126,36 @@ func (s *Seat) buildProposal() (*wire.Proposal, *proposedState) {
 	}
 	entries = slices.DeleteFunc(entries, func(e snapshot.Entry) bool { return !e.GetRetention(s.config.Parameters).Contains(timestamp) })
 
-	proposal := &wire.Proposal{Proposer: s.config.SeatIndex, Checkpoint: s.describeCheckpoint(timestamp), BaseRoot: base.Root()}
+	proposal := wire.Proposal{Proposer: s.config.SeatIndex, Checkpoint: s.describeCheckpoint(timestamp), BaseRoot: base.Root()}
 	if !s.durable.Sealed {
 		proposal.Reports = s.listReports()
 	}
 	proposed := s.buildState(base, entries, proposal.Reports, &proposal.Checkpoint)
-	proposal.Registrations = encodeEntries(proposed.records.ListUncovered(s.config.Parameters, base, timestamp))
 	proposal.Checkpoint.Root, proposal.Checkpoint.RecordCount = proposed.indexed.Root(), proposed.records.RecordCount()
-	proposal.Signature = s.signDigest(proposal.ComputeDigest(s.config.Header.Network))
 	return proposal, proposed
 }
 
-func (s *Seat) requestVotes(a *attempt, seats []int) {
-	t := s.turn
-	request := &wire.SeatRequest{Cohort: s.id, Proposal: a.proposal}
+// requestVotes signs proposal, a form of a, and sends it to seats. It appends those that need the
+// inputs to *unservedSeats.
+func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, unservedSeats *[]int) {
+	if len(seats) == 0 {
+		return
+	}
+	t, sentAt := s.turn, s.now
+	proposal.Signature = s.signDigest(proposal.ComputeDigest(s.config.Header.Network))
+	request := &wire.SeatRequest{Cohort: s.id, Proposal: &proposal}
 	s.call(s.config.Cohort, seats, request, turnDuration, func(seat int, response *wire.SeatResponse) error {
+		if response.LocalTime > 0 {
+			s.clockLags[seat] = sentAt - response.LocalTime
+		}
 		switch {
 		case s.turn != t || s.suspects.Contains(seat) || response.IsCatchingUp:
 		case response.Vote != nil:
 			s.addVote(a, seat, *response.Vote)
 		case len(response.Missing) > 0:
 			return s.amendTurn(seat, response.Missing)
+		case response.NeedsInputs:
+			*unservedSeats = append(*unservedSeats, seat)
 		default:
 			a.retrySeats = append(a.retrySeats, seat)
 		}
@@ -151,7 +172,7 @@ func (s *Seat) addVote(a *attempt, seat int, vote certificate.Signature) {
 		return
 	}
 	if t.quorate = a; t.decidesAt == 0 {
-		t.decidesAt = s.now + min((s.now-t.timestamp)/2, s.config.Parameters.RoundInterval/16)
+		t.decidesAt = s.now + min((s.now-t.startedAt+minTimestampLag)/2, s.config.Parameters.RoundInterval/16)
 	}
 	if a.collector.Count() == s.seatCount() || s.isDue(t.decidesAt) {
 		s.concludeAttempt(a)
@@ -208,25 +229,30 @@ func (s *Seat) decide(a *attempt, minSignerCount int) bool {
 		Certificate: snapshot.Certificate{Checkpoint: a.proposal.Checkpoint, Multisignature: multisignature},
 	}
 	decision.Signature = s.signDigest(decision.ComputeDigest(s.config.Header.Network))
-	s.acceptDecision(decision, a.proposed)
+	s.acceptDecision(decision, a.proposed, s.turn.startedAt)
 	return true
 }
 
 func (s *Seat) tickTurn() {
-	if t := s.turn; t != nil && t.quorate != nil && s.isDue(min(t.decidesAt, t.timestamp+turnDuration)) {
+	if t := s.turn; t != nil && t.quorate != nil && s.isDue(min(t.decidesAt, t.startedAt+turnDuration)) {
 		s.concludeAttempt(t.quorate)
 	}
 	t := s.turn
 	switch {
 	case t == nil:
-	case s.isDue(t.timestamp+turnDuration) || s.now < t.timestamp:
+	case s.isDue(t.startedAt+turnDuration) || s.now < t.timestamp:
 		s.abandonTurn()
-	case s.now > t.timestamp+maxProposalAge || !s.fireTimer(&t.retriedAt, max(retryInterval, (t.retriedAt-t.timestamp)/2)):
+	case s.now > t.startedAt+maxProposalAge || !s.fireTimer(&t.retriedAt, max(retryInterval, (t.retriedAt-t.startedAt)/4)):
+	case t.quorate != nil:
+	case s.selectTimestamp()+retryInterval < t.timestamp:
+		s.startTurn() // the responses have shown that this seat's clock is ahead
 	case t.isAmended && t.attemptCount < maxAttemptCount:
 		s.startAttempt()
 	default:
-		s.requestVotes(t.latest, t.latest.retrySeats)
-		t.latest.retrySeats = nil
+		a := t.latest
+		s.requestVotes(a, a.proposal.OmitInputs(), a.retrySeats, &a.unservedSeats)
+		s.distributeProposal(a, a.proposal, a.unservedSeats)
+		a.retrySeats, a.unservedSeats = nil, nil
 	}
 }
 

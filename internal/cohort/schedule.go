@@ -20,7 +20,8 @@ const (
 // round is a proposer's schedule for the current round.
 type round struct {
 	startsAt int64
-	interval int64
+	// proposalTimeout is how long the seat waits for the certificate of an earlier proposer.
+	proposalTimeout int64
 	// earlierSeats holds the proposers ranked before this one that have not proposed yet.
 	earlierSeats []int
 	rank         int
@@ -37,7 +38,7 @@ func (r *round) observeProposal(proposer int) {
 	r.hasProposal = true
 	if index := slices.Index(r.earlierSeats, proposer); index >= 0 {
 		r.earlierSeats = slices.Delete(r.earlierSeats, index, index+1)
-		r.delay += r.interval / 4
+		r.delay += r.proposalTimeout
 	}
 }
 
@@ -94,6 +95,18 @@ func (s *Seat) tickRound() {
 	}
 }
 
+// getProposalTimeout grows when rounds are slow, because backups would then add load but no progress.
+// It follows the fastest recent round, which a liar that delays its own rounds does not affect.
+func (s *Seat) getProposalTimeout() int64 {
+	interval := s.config.Parameters.RoundInterval
+	return min(max(3*slices.Min(s.decisionDelays[:])/2, interval/4), 2*interval/3)
+}
+
+func (s *Seat) recordDecisionDelay(proposedAt int64) {
+	copy(s.decisionDelays[1:], s.decisionDelays[:])
+	s.decisionDelays[0] = s.now - proposedAt
+}
+
 func (s *Seat) startRound(roundIndex, startsAt int64) {
 	order := orderProposers(s.id, roundIndex, s.seatCount())
 	rank, interval := slices.Index(order, s.config.SeatIndex), s.config.Parameters.RoundInterval
@@ -103,7 +116,7 @@ func (s *Seat) startRound(roundIndex, startsAt int64) {
 	}
 	s.round = round{
 		startsAt:          startsAt,
-		interval:          interval,
+		proposalTimeout:   s.getProposalTimeout(),
 		earlierSeats:      order[:rank],
 		rank:              rank,
 		delay:             int64(rank) * interval * 2 / 15, // 200 ms apart by default
@@ -115,7 +128,7 @@ func (s *Seat) startRound(roundIndex, startsAt int64) {
 func (s *Seat) isAdequate(c *certifiedState) bool {
 	checkpoint := &c.certificate.Checkpoint
 	timestamp := checkpoint.Timestamp
-	if s.durable.Sealed || timestamp < s.round.startsAt-timestampLag {
+	if s.durable.Sealed || timestamp < s.round.startsAt-s.getTimestampLag() {
 		return false
 	}
 	own := s.describeCheckpoint(timestamp)

@@ -15,6 +15,7 @@
 package cohort
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"math"
@@ -67,6 +68,9 @@ type Config struct {
 	ProcessStartedAt int64
 	// LocalPredecessors holds the records of the same peer's earlier seats, which saves a download.
 	LocalPredecessors map[epoch.CohortID]snapshot.State
+	// FanOutBurst is the number of bytes that the seat can spend on proposals at once. Zero selects
+	// the default. Tests lower it so that small cohorts use relays.
+	FanOutBurst int64
 }
 
 // Message is a request that the driver sends to each recipient.
@@ -101,6 +105,10 @@ type Seat struct {
 	reports   reportPool
 	round     round
 	turn      *turn
+	fanOut    byteBudget
+	clockLags clockLags
+	// decisionDelays holds the times from the latest proposals to their certificates.
+	decisionDelays [3]int64
 	// hasFailedTurn is set from a turn without a quorum until the next certificate.
 	hasFailedTurn  bool
 	congestedUntil int64
@@ -114,6 +122,7 @@ type Seat struct {
 
 // NewSeat returns the seat that config describes.
 func NewSeat(now int64, config Config) *Seat {
+	config.FanOutBurst = cmp.Or(config.FanOutBurst, defaultFanOutBurst)
 	source := rand.NewChaCha8(config.RandomSeed)
 	s := &Seat{
 		config:    config,
@@ -126,6 +135,7 @@ func NewSeat(now int64, config Config) *Seat {
 		ballots:   map[ballotKey]*ballot{},
 		pending:   pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[record.PublicKey]int{}},
 		verified:  verifiedCache{},
+		clockLags: clockLags{},
 		suspects:  certificate.NewBitmap(len(config.Cohort.Members)),
 		successor: successor{sealAt: math.MaxInt64},
 	}

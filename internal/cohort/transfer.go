@@ -10,6 +10,9 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
+// maxServedCount bounds the registrations of bases that a proposer serves during one turn.
+const maxServedCount = 4096
+
 // buildTransfer returns state as a delta from the first of baseRoots that the seat holds.
 func (s *Seat) buildTransfer(state snapshot.State, baseRoots []merkle.Hash, isSelected snapshot.ShardFilter) *wire.Transfer {
 	versions := s.listVersions()
@@ -52,7 +55,15 @@ func (s *Seat) serveVersion(request *wire.VersionRequest) *wire.Transfer {
 	if !found {
 		return nil
 	}
-	return s.buildTransfer(state, request.BaseRoots, s.isOwnLeaf)
+	transfer := s.buildTransfer(state, request.BaseRoots, s.isOwnLeaf)
+	if t := s.turn; t != nil {
+		// Many members ask a proposer at once. Those that it refuses then find the state on the others.
+		if t.servedCount > maxServedCount {
+			return nil
+		}
+		t.servedCount += len(transfer.Delta.ListRegistrations())
+	}
+	return transfer
 }
 
 // fetchVersion asks the member at seat for the state with root, and adds it to the versions.

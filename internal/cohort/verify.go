@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
@@ -30,10 +31,19 @@ type verifiedEntry struct {
 }
 
 // verifyRegistrations parses registrations and checks those that the seat has not verified before.
-// It is the only way in which an entry from the network enters the seat.
 func (s *Seat) verifyRegistrations(registrations []snapshot.Registration) ([]snapshot.Entry, error) {
+	entries, err := s.parseRegistrations(registrations)
+	if err == nil {
+		err = s.verifyEntries(entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (s *Seat) parseRegistrations(registrations []snapshot.Registration) ([]snapshot.Entry, error) {
 	entries := make([]snapshot.Entry, 0, len(registrations))
-	var unverified []snapshot.Entry
 	for _, registration := range registrations {
 		entry, err := registration.Parse()
 		if err != nil {
@@ -42,18 +52,21 @@ func (s *Seat) verifyRegistrations(registrations []snapshot.Registration) ([]sna
 		if lead := entry.Record.IssuedAt() - s.now; lead > maxIssueLead {
 			return nil, fmt.Errorf("%w by %d ms", errIssuedInFuture, lead)
 		}
-		if !s.isVerified(entry) {
-			unverified = append(unverified, entry)
-		}
 		entries = append(entries, entry)
 	}
-	if err := snapshot.VerifyEntries(s.config.Parameters, s.config.Header, unverified); err != nil {
-		return nil, err
+	return entries, nil
+}
+
+// verifyEntries must accept an entry from the network before the seat keeps it.
+func (s *Seat) verifyEntries(entries []snapshot.Entry) error {
+	unverified := slices.DeleteFunc(slices.Clone(entries), s.isVerified)
+	if err := snapshot.VerifyEntries(s.config.Parameters, s.config.Header, unverified, s.durable.Records); err != nil {
+		return err
 	}
 	for _, entry := range unverified[:min(len(unverified), maxVerifiedCount-len(s.verified))] {
 		s.verified[entry.ComputePosition()] = verifiedEntry{entry, s.now}
 	}
-	return entries, nil
+	return nil
 }
 
 func (s *Seat) isVerified(entry snapshot.Entry) bool {

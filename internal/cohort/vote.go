@@ -22,8 +22,6 @@ const (
 	ballotRetention = 6_000
 	// maxBallotCount bounds the work that one proposer can cause per ballotRetention.
 	maxBallotCount = 24
-	// pullInterval spaces a member's requests for one proposer's bases.
-	pullInterval = 300
 	// maxRegistrationCount bounds a proposal, and maxMissingCount the reply to one.
 	maxRegistrationCount = 4096
 	maxMissingCount      = 128
@@ -40,6 +38,10 @@ type proposerAccount struct {
 	busyUntil  int64
 	pulledAt   int64
 	pulledRoot merkle.Hash
+	relayed    byteBudget
+	// deferred is the latest proposal that the member could not recompute yet, and deferredBallot its ballot.
+	deferred       *wire.Proposal
+	deferredBallot *ballot
 }
 
 // charge reports whether the proposer has budget left at now, and if so deducts cost.
@@ -74,19 +76,22 @@ type proposedState struct {
 	addedCount int
 }
 
-// handleProposal fills response with a vote or with the missing registrations. It leaves response
-// empty if the seat may be able to vote later.
+// handleProposal fills response with a vote or with the missing registrations. It sets neither if
+// the seat may be able to vote later.
 func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatResponse) error {
 	checkpoint := &proposal.Checkpoint
 	digest := checkpoint.ComputeDigest(s.config.Header.Network)
 	b, err := s.openBallot(proposal, digest)
-	if response.IsCatchingUp = s.catchUp != nil; err != nil || response.IsCatchingUp {
+	if err != nil {
 		return err
 	}
-	account := &s.proposers[proposal.Proposer]
-	if b.proposed == nil && account.charge(s.now, recomputeCost+int64(len(proposal.Registrations))) {
-		if b.proposed, err = s.recomputeProposal(proposal); err != nil {
-			account.isBanned = !errors.Is(err, errIssuedInFuture)
+	s.relayProposal(proposal)
+	if response.IsCatchingUp = s.catchUp != nil; response.IsCatchingUp {
+		return nil
+	}
+	response.LocalTime = s.now
+	if b.proposed == nil {
+		if response.NeedsInputs, err = s.recomputeBallot(b, proposal); err != nil {
 			return err
 		}
 	}
@@ -107,6 +112,28 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 	return nil
 }
 
+// recomputeBallot sets b.proposed if it can, and otherwise keeps the inputs for the proposer's next request.
+func (s *Seat) recomputeBallot(b *ballot, proposal *wire.Proposal) (needsInputs bool, err error) {
+	account := &s.proposers[proposal.Proposer]
+	if !proposal.OmitsInputs {
+		account.deferred, account.deferredBallot = proposal, b
+	}
+	if account.deferredBallot != b {
+		return true, nil
+	}
+	if !account.charge(s.now, recomputeCost+int64(account.deferred.CountEntries())) {
+		return false, nil
+	}
+	if b.proposed, err = s.recomputeProposal(account.deferred); b.proposed != nil || err != nil {
+		account.deferred, account.deferredBallot = nil, nil
+	}
+	if errors.Is(err, errUnknownRenewal) {
+		return true, nil
+	}
+	account.isBanned = err != nil && !errors.Is(err, errIssuedInFuture)
+	return false, err
+}
+
 // openBallot authenticates proposal and returns its ballot.
 func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot, error) {
 	checkpoint, header := &proposal.Checkpoint, s.config.Header
@@ -116,8 +143,8 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 		return nil, fmt.Errorf("%w: proposal has cohort=%s, timestamp=%d; member has cohort=%s, time=%d",
 			wire.ErrRejected, checkpoint.Cohort, timestamp, s.id, s.now)
 	}
-	if !s.isProposer(proposal.Proposer) || s.proposers[proposal.Proposer].isBanned || len(proposal.Registrations) > maxRegistrationCount {
-		return nil, fmt.Errorf("%w: seat=%d may not propose %d registrations", wire.ErrRejected, proposal.Proposer, len(proposal.Registrations))
+	if !s.isProposer(proposal.Proposer) || s.proposers[proposal.Proposer].isBanned || proposal.CountEntries() > maxRegistrationCount {
+		return nil, fmt.Errorf("%w: seat=%d may not propose %d registrations", wire.ErrRejected, proposal.Proposer, proposal.CountEntries())
 	}
 	if !s.isSignedBy(proposal.Proposer, proposal.ComputeDigest(header.Network), proposal.Signature) {
 		return nil, fmt.Errorf("%w: proposal of seat=%d", record.ErrInvalidSignature, proposal.Proposer)
@@ -146,72 +173,17 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 
 func (s *Seat) pruneBallots() {
 	maps.DeleteFunc(s.ballots, func(_ ballotKey, b *ballot) bool { return s.now-b.receivedAt > ballotRetention })
+	for seat := range s.proposers {
+		if account := &s.proposers[seat]; account.deferred != nil && s.now-account.deferredBallot.receivedAt > ballotRetention {
+			account.deferred, account.deferredBallot = nil, nil
+		}
+	}
 }
 
 // agreesWith reports whether the seat's clock and knowledge support the claims in checkpoint.
 func (s *Seat) agreesWith(checkpoint *snapshot.Checkpoint) bool {
 	return checkpoint.Timestamp <= s.now && checkpoint.Sealed == s.durable.Sealed &&
 		s.agreesWithGaps(checkpoint) && s.agreesWithRecovery(checkpoint)
-}
-
-// recomputeProposal derives the proposed state from verified inputs. It returns nil without an
-// error while the seat lacks the base or a descriptor.
-func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error) {
-	checkpoint := &proposal.Checkpoint
-	if isVerified, err := s.verifyReports(proposal.Reports); !isVerified {
-		return nil, err
-	}
-	entries, err := s.verifyRegistrations(proposal.Registrations)
-	if err != nil {
-		return nil, err
-	}
-	base, hasBase := s.listVersions().find(proposal.BaseRoot)
-	if !hasBase {
-		base = s.durable.Records // often differs from the base only in weights
-	}
-	proposed := s.buildState(base, entries, proposal.Reports, checkpoint)
-	switch {
-	case proposed.indexed.Root() == checkpoint.Root && proposed.records.RecordCount() == checkpoint.RecordCount:
-		s.history.addVersion(s.now, proposed.records)
-		return proposed, nil
-	case hasBase:
-		return nil, fmt.Errorf("%w: proposal of seat=%d has a wrong root or record count", snapshot.ErrInvalid, proposal.Proposer)
-	case !s.isAwaitingSeals() && s.reservePull(proposal):
-		// Only the proposer is certain to hold the base, but it should not serve every member.
-		source := proposal.Proposer
-		if s.random.IntN(4) > 0 {
-			source = s.random.IntN(s.seatCount())
-		}
-		s.fetchVersion(source, proposal.BaseRoot)
-	}
-	return nil, nil
-}
-
-// reservePull reports whether the seat may request the base of proposal now. A repeated request
-// for one root waits long enough for a large download to finish.
-func (s *Seat) reservePull(proposal *wire.Proposal) bool {
-	account, interval := &s.proposers[proposal.Proposer], int64(pullInterval)
-	if account.pulledRoot == proposal.BaseRoot {
-		interval *= 4
-	}
-	if !s.fireTimer(&account.pulledAt, interval) {
-		return false
-	}
-	account.pulledRoot = proposal.BaseRoot
-	return true
-}
-
-// buildState is the deterministic function from a proposal's inputs to its state.
-func (s *Seat) buildState(base snapshot.State, entries []snapshot.Entry, reports []snapshot.IndexProof, checkpoint *snapshot.Checkpoint) *proposedState {
-	timestamp := checkpoint.Timestamp
-	records := base.Merge(s.scope, entries, timestamp).Advance(s.config.Parameters, timestamp)
-	proposed := &proposedState{records: records, indexed: records, addedCount: len(entries)}
-	if !checkpoint.Sealed {
-		for _, topic := range s.reports.topics {
-			proposed.indexed = proposed.indexed.SetManifest(topic, buildManifest(s.layout(), epoch.GetRootShard(topic), reports, timestamp))
-		}
-	}
-	return proposed
 }
 
 // recordVote extends the durable records by a state that the seat is about to sign.

@@ -28,7 +28,7 @@ func TestReachablePeersReceiveSeatsAndAllPeersReceiveTickets(t *testing.T) {
 		if expected := slices.Contains(peers, p); isListed != expected || slices.Equal(seats, []int{0, 1}) != expected {
 			t.Errorf("isListed=%t, announced seats=%v, expected seats=%t", isListed, seats, expected)
 		}
-		requireSuccess(t, snapshot.VerifyEntries(&n.genesis.Parameters, header, []snapshot.Entry{p.newEntry(t, record.TopicID{1})}))
+		requireSuccess(t, snapshot.VerifyEntries(&n.genesis.Parameters, header, []snapshot.Entry{p.newEntry(t, record.TopicID{1})}, snapshot.State{}))
 		if observed := p.Status().ObservedAddress; observed != p.endpoint.Address() {
 			t.Errorf("ObservedAddress=%s, expected %s", observed, p.endpoint.Address())
 		}
@@ -102,5 +102,5 @@ func TestSuccessorReplacesAuthorityWithoutNewGenesis(t *testing.T) {
 		t.Errorf("authority address=%s, expected %s", actual, successor.Address)
 	}
 	entries := []snapshot.Entry{earlierEntry, newcomer.newEntry(t, record.TopicID{1})}
-	requireSuccess(t, snapshot.VerifyEntries(&n.genesis.Parameters, header, entries))
+	requireSuccess(t, snapshot.VerifyEntries(&n.genesis.Parameters, header, entries, snapshot.State{}))
 }

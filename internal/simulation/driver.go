@@ -73,7 +73,8 @@ func (d *seatDriver) sendMessage(message *cohort.Message) {
 	s := d.simulation
 	request, deadline := wire.Seat.EncodeRequest(d.encoder, message.Request), s.now+message.Timeout
 	if proposal := message.Request.Proposal; proposal != nil {
-		s.recordEvent("proposal", "node=%d %v recipientCount=%d", d.index, checkpointFormatter{&proposal.Checkpoint}, len(message.Recipients))
+		s.recordEvent("proposal", "node=%d %v recipientCount=%d omitsInputs=%t",
+			d.index, checkpointFormatter{&proposal.Checkpoint}, len(message.Recipients), proposal.OmitsInputs)
 	}
 	for recipientIndex, recipient := range message.Recipients {
 		if message.Timeout == 0 {

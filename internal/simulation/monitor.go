@@ -16,12 +16,19 @@ import (
 type monitor struct {
 	simulation *simulation
 	// writes holds every record that a provider has signed, by its encoding.
-	writes     map[string]*write
-	saved      []*write
-	candidates map[merkle.Hash]*candidate
-	certified  []*candidate
+	writes             map[string]*write
+	recordsBySignature map[string][]byte
+	proposals          map[proposalKey]*wire.Proposal
+	saved              []*write
+	candidates         map[merkle.Hash]*candidate
+	certified          []*candidate
 	// rolledBack holds, by cohort, the nodes that have not voted since their disk was rolled back.
 	rolledBack map[epoch.CohortID][]*node
+}
+
+type proposalKey struct {
+	proposer         int
+	checkpointDigest merkle.Hash
 }
 
 // write is one record.
@@ -48,11 +55,19 @@ func (c *candidate) isReceipt() bool { return !c.Sealed && !c.IsProvisional() }
 func (c *candidate) owns(w *write) bool { return findOwner(c.header, w.Entry) == c.Cohort }
 
 func newMonitor(s *simulation) *monitor {
-	return &monitor{simulation: s, writes: map[string]*write{}, candidates: map[merkle.Hash]*candidate{}, rolledBack: map[epoch.CohortID][]*node{}}
+	return &monitor{
+		simulation:         s,
+		writes:             map[string]*write{},
+		recordsBySignature: map[string][]byte{},
+		proposals:          map[proposalKey]*wire.Proposal{},
+		candidates:         map[merkle.Hash]*candidate{},
+		rolledBack:         map[epoch.CohortID][]*node{},
+	}
 }
 
 func (m *monitor) observeIssue(p *provider, entry snapshot.Entry) {
 	m.writes[string(entry.Record.Bytes())] = &write{Entry: entry, provider: p}
+	m.recordsBySignature[string(entry.Record.Signature())] = entry.Record.Bytes()
 }
 
 // observeVote checks an honest vote that is about to leave the driver's process.
@@ -63,7 +78,7 @@ func (m *monitor) observeVote(driver *seatDriver, proposal *wire.Proposal) {
 	if c == nil {
 		c = &candidate{Checkpoint: proposal.Checkpoint, header: s.directory.FindHeader(driver.id.Generation)}
 		m.candidates[digest] = c
-		m.rebuildContents(c, append(m.listBaseRegistrations(driver, proposal), proposal.Registrations...))
+		m.rebuildContents(c, m.listInputs(driver, m.proposals[proposalKey{proposal.Proposer, digest}]))
 		m.checkRecomputation(c)
 	}
 	m.checkDurability(driver, c)
@@ -76,6 +91,31 @@ func (m *monitor) observeVote(driver *seatDriver, proposal *wire.Proposal) {
 	if !c.isCertified && len(c.signers)+m.countLiars(c.Cohort) >= certificate.ComputeQuorumSize(len(s.members[c.Cohort])) {
 		m.observeCertificate(c)
 	}
+}
+
+// observeInputs keeps an authentic proposal, because the vote can answer a later copy without inputs.
+func (m *monitor) observeInputs(driver *seatDriver, proposal *wire.Proposal) {
+	if len(proposal.Route) > 0 {
+		m.simulation.result.Coverage["relayed proposal"]++
+	}
+	network, members := m.simulation.directory.Network, m.simulation.directory.FindCohort(driver.id).Members
+	if digest := proposal.ComputeDigest(network); proposal.Proposer >= 0 && proposal.Proposer < len(members) &&
+		members[proposal.Proposer].IdentityKey.VerifySignature(digest[:], proposal.Signature) {
+		m.proposals[proposalKey{proposal.Proposer, proposal.Checkpoint.ComputeDigest(network)}] = proposal
+	}
+}
+
+// listInputs returns the registrations that the voter received with proposal or held in its base.
+// It identifies a renewal by its signature, independently of the code that expands renewals.
+func (m *monitor) listInputs(driver *seatDriver, proposal *wire.Proposal) []snapshot.Registration {
+	registrations := append(m.listBaseRegistrations(driver, proposal), proposal.Registrations...)
+	for _, group := range proposal.Renewals {
+		for _, renewal := range group.Renewals {
+			m.simulation.result.Coverage["compressed renewal"]++
+			registrations = append(registrations, snapshot.Registration{Record: m.recordsBySignature[string(renewal.Signature[:])]})
+		}
+	}
+	return registrations
 }
 
 // listBaseRegistrations returns the contents of the state on which the voter built the proposal.

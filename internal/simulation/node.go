@@ -71,6 +71,9 @@ func (n *node) handleSeatRequest(_ context.Context, from netip.AddrPort, request
 	}
 	defer driver.scheduleTick(0)
 	s := n.simulation
+	if proposal := request.Proposal; proposal != nil && !proposal.OmitsInputs {
+		s.monitor.observeInputs(driver, proposal)
+	}
 	response, err := driver.seat.HandleRequest(n.getLocalTime(), request)
 	switch {
 	case err != nil:

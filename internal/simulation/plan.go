@@ -33,6 +33,8 @@ type Plan struct {
 	FaultCount int
 	// DestroysPeers adds the permanent loss of up to half of the peers.
 	DestroysPeers bool
+	// FanOutBurst is cohort.Config.FanOutBurst. Proposals here are too small to need relays by default.
+	FanOutBurst int64
 }
 
 // DrawPlan returns the plan of seed. Most cohorts are small, because there every vote matters and
@@ -67,6 +69,9 @@ func DrawPlan(seed uint64) Plan {
 
 	random.Shuffle(len(plan.Behaviors), func(i, j int) { plan.Behaviors[i], plan.Behaviors[j] = plan.Behaviors[j], plan.Behaviors[i] })
 	plan.Behaviors = plan.Behaviors[:drawElement(random, 1, 3)]
+	if plan.FaultCount > 0 {
+		plan.FanOutBurst = drawElement[int64](random, 0, 0, 1, 10_000)
+	}
 	return plan
 }
 

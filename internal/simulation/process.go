@@ -163,6 +163,7 @@ func (p *process) startSeat(id epoch.CohortID, seatIndex int) {
 		IdentityKey:       p.IdentityKey,
 		SeatKey:           p.SeatKey,
 		Directory:         p,
+		FanOutBurst:       s.plan.FanOutBurst,
 		ProcessStartedAt:  p.startedAt + p.clockOffset,
 		LocalPredecessors: map[epoch.CohortID]snapshot.State{},
 	}

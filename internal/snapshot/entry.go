@@ -1,8 +1,10 @@
 package snapshot
 
 import (
+	"bytes"
 	"fmt"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
@@ -75,9 +77,16 @@ func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[E
 	return &merkle.Leaf[Entry]{Commitment: e.commit(isLive), Validity: validity, Value: e}
 }
 
-// VerifyEntries checks the network, lease length, ticket and signature of every entry.
-// The result does not depend on the current time.
-func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry) error {
+// reusesTicket reports whether e has the ticket of previous, an entry at the same position, and was
+// issued before that ticket expired.
+func (e Entry) reusesTicket(previous Entry) bool {
+	var ticket epoch.Ticket
+	return bytes.Equal(e.Ticket, previous.Ticket) && codec.Decode(e.Ticket, &ticket) == nil && e.Record.IssuedAt() < ticket.ExpiresAt
+}
+
+// VerifyEntries checks the network, lease length, ticket and signature of every entry. It trusts the
+// ticket signatures in verified. The result does not depend on the current time.
+func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, verified State) error {
 	const batchLength = 256 // bounds memory, and the work wasted on a forged state
 	for start := 0; start < len(entries); start += batchLength {
 		chunk := entries[start:min(start+batchLength, len(entries))]
@@ -90,8 +99,10 @@ func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries [
 			if lease := r.ExpiresAt() - r.IssuedAt(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
 				return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
 			}
-			if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
-				return err
+			if previous, found := verified.Find(&header.Layout, entry); !found || !entry.reusesTicket(previous) {
+				if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
+					return err
+				}
 			}
 			batch.AddRecord(r)
 		}

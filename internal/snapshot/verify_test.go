@@ -87,7 +87,7 @@ func TestProofsRejectEachCorruption(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return snapshot.VerifyEntries(c.Parameters, c.Header, []snapshot.Entry{entries[1], entry})
+		return snapshot.VerifyEntries(c.Parameters, c.Header, []snapshot.Entry{entries[1], entry}, snapshot.State{})
 	})
 }
 
@@ -135,7 +135,7 @@ func TestIndexProofRejectsSummariesThatHideProviders(t *testing.T) {
 func TestVerifyEntriesBoundsLeases(t *testing.T) {
 	c := newTestCohort()
 	for lease, isValid := range map[int64]bool{0: true, 29_999: false, 30_000: true, 60_000: true, 60_001: false} {
-		if err := snapshot.VerifyEntries(c.Parameters, c.Header, []snapshot.Entry{c.directory.NewEntry(0, c.unsplitTopic, 0, lease)}); (err == nil) != isValid {
+		if err := snapshot.VerifyEntries(c.Parameters, c.Header, []snapshot.Entry{c.directory.NewEntry(0, c.unsplitTopic, 0, lease)}, snapshot.State{}); (err == nil) != isValid {
 			t.Errorf("lease=%d: VerifyEntries = %v", lease, err)
 		}
 	}

@@ -32,7 +32,7 @@ type SeatRequest struct {
 	GetCertificate bool `cbor:"8,keyasint,omitempty"`
 }
 
-// SeatResponse has at most one field set. An empty response means that the seat cannot answer yet.
+// SeatResponse has at most one field set besides LocalTime. None means that the seat cannot answer yet.
 type SeatResponse struct {
 	// Vote is the seat's signature of the proposed checkpoint's digest.
 	Vote *certificate.Signature `cbor:"0,keyasint,omitempty"`
@@ -43,23 +43,48 @@ type SeatResponse struct {
 	// IsCatchingUp tells a proposer not to resend.
 	IsCatchingUp bool                  `cbor:"5,keyasint,omitempty"`
 	Certificate  *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
+	// NeedsInputs asks for the proposal with its inputs, and with renewals as whole registrations.
+	NeedsInputs bool `cbor:"6,keyasint,omitempty"`
+	// LocalTime is the seat's clock when it received a proposal.
+	LocalTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Proposal asks for votes on Checkpoint. It carries the inputs from which each member recomputes
-// the root: the state with BaseRoot, plus Registrations, plus manifests built from Reports.
+// the root: the state with BaseRoot, plus Registrations and Renewals, plus manifests built from Reports.
 type Proposal struct {
-	_             struct{} `cbor:",toarray"`
-	Proposer      int
-	Checkpoint    snapshot.Checkpoint
+	_          struct{} `cbor:",toarray"`
+	Proposer   int
+	Checkpoint snapshot.Checkpoint
+	// OmitsInputs refers the recipient to another copy of the proposal, which has the next four fields.
+	OmitsInputs   bool
 	BaseRoot      merkle.Hash
 	Registrations codec.List[snapshot.Registration]
+	Renewals      codec.List[snapshot.RenewalGroup]
 	Reports       codec.List[snapshot.IndexProof]
-	Signature     []byte
+	// Route asks the first of its seats to relay this copy to the others.
+	Route     []int
+	Signature []byte
 }
 
 // ComputeDigest returns the message that the proposer signs with its identity key.
 func (p *Proposal) ComputeDigest(network record.NetworkID) merkle.Hash {
-	return codec.ComputeDigest("cohortnet/proposal/1", network[:], p.Proposer, &p.Checkpoint, p.BaseRoot[:], p.Registrations, p.Reports)
+	unsigned := *p
+	unsigned.Signature = nil
+	return codec.ComputeDigest("cohortnet/proposal/1", network[:], &unsigned)
+}
+
+// OmitInputs returns an unsigned proposal of the same checkpoint without inputs.
+func (p *Proposal) OmitInputs() Proposal {
+	return Proposal{Proposer: p.Proposer, Checkpoint: p.Checkpoint, OmitsInputs: true}
+}
+
+// CountEntries returns the number of registrations and renewals.
+func (p *Proposal) CountEntries() int {
+	count := len(p.Registrations)
+	for _, group := range p.Renewals {
+		count += len(group.Renewals)
+	}
+	return count
 }
 
 // Decision distributes the certificate, or the fence, that a proposal obtained.

@@ -1,0 +1,85 @@
+package cohort
+
+import (
+	"math"
+	"slices"
+
+	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/wire"
+)
+
+// Lengths are in bytes and rates in bytes per millisecond.
+const (
+	// A proposer sends about 3 Mbit/s in its worst 10 s, however many turns it takes.
+	defaultFanOutBurst = 2_600_000
+	fanOutRate         = 100
+	// A member relays one proposal of a proposer at a time, and 0.4 Mbit/s for it on average.
+	maxRelayedLength = 1_000_000
+	relayRate        = 50
+	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. The last copy is
+	// direct whatever the budget, so lying relays cannot exclude a seat.
+	maxDeliveryCount = 3
+)
+
+// byteBudget is a token bucket that can be overdrawn. The zero value is full.
+type byteBudget struct{ spent, updatedAt int64 }
+
+// getSpent returns the bytes that rate has not replenished by now.
+func (b *byteBudget) getSpent(now, rate int64) int64 {
+	b.spent, b.updatedAt = max(b.spent-rate*max(now-b.updatedAt, 0), 0), now
+	return b.spent
+}
+
+// computeRouteLength returns the most seats, the relay included, that one copy of a proposal can reach.
+func (s *Seat) computeRouteLength(proposalLength int) int {
+	return min(int(math.Sqrt(float64(s.seatCount()))), 1+maxRelayedLength/proposalLength)
+}
+
+// distributeProposal delivers proposal, a form of a with inputs, to seats. It spends up to half of
+// the remaining budget on direct copies, and asks their recipients to relay it to the other seats.
+func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, seats []int) {
+	var directSeats []int
+	seats = slices.DeleteFunc(seats, func(seat int) bool {
+		// The proposer calls itself too, so that its own vote passes the same checks and the same fsync.
+		a.deliveryCounts[seat]++
+		isDirect := seat == s.config.SeatIndex || a.deliveryCounts[seat] == maxDeliveryCount
+		if isDirect {
+			directSeats = append(directSeats, seat)
+		}
+		return isDirect || a.deliveryCounts[seat] > maxDeliveryCount
+	})
+	if len(seats)+len(directSeats) == 0 {
+		return
+	}
+	length := len(codec.Encode(&proposal))
+	routeLength := s.computeRouteLength(length)
+	available := s.config.FanOutBurst - s.fanOut.getSpent(s.now, fanOutRate)
+	directCount := min(len(seats), max(int(available/2)/length, (len(seats)+routeLength-1)/routeLength))
+	s.fanOut.spent = min(s.fanOut.spent+int64((directCount+len(directSeats))*length), s.config.FanOutBurst)
+
+	s.random.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	relayCount := min(directCount, len(seats)-directCount)
+	s.requestVotes(a, proposal, append(directSeats, seats[relayCount:directCount]...), &a.unservedSeats)
+	for relay := range relayCount {
+		proposal.Route = nil
+		for index := relay; index < len(seats); index += directCount {
+			proposal.Route = append(proposal.Route, seats[index])
+		}
+		s.requestVotes(a, proposal, seats[relay:relay+1], &a.unservedSeats)
+	}
+	// This request can overtake the relayed copy, so a seat that lacks the inputs is asked once more.
+	s.requestVotes(a, a.proposal.OmitInputs(), seats[directCount:], &a.retrySeats)
+}
+
+// relayProposal forwards an authenticated proposal whose route starts at this seat.
+func (s *Seat) relayProposal(proposal *wire.Proposal) {
+	budget := &s.proposers[proposal.Proposer].relayed
+	if len(proposal.Route) < 2 || proposal.Route[0] != s.config.SeatIndex || budget.getSpent(s.now, relayRate) > 0 {
+		return
+	}
+	length := len(codec.Encode(proposal))
+	recipients := proposal.Route[1:min(len(proposal.Route), s.computeRouteLength(length))]
+	budget.spent = int64(len(recipients) * length)
+	seats := selectSeats(s.config.Cohort, func(seat int) bool { return slices.Contains(recipients, seat) })
+	s.send(s.config.Cohort, seats, &wire.SeatRequest{Cohort: s.id, Proposal: proposal})
+}

@@ -1,0 +1,56 @@
+package snapshot_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fixture"
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/snapshot"
+)
+
+func TestRenewalsReuseOnlyUnchangedContentAndValidTickets(t *testing.T) {
+	const lease, afterTicketExpiry = 300_000, 60_000
+	directory, parameters, topic := fixture.NewDirectory(), epoch.DefaultParameters(), record.TopicID{1}
+	header := directory.AddGeneration(0, lease, nil, fixture.NewPeers(1))
+	first := directory.NewEntry(0, topic, 0, lease)
+	base := snapshot.State{}.Merge(snapshot.Scope{Parameters: &parameters, Header: header}, []snapshot.Entry{first}, 0)
+	renewed := directory.NewEntry(0, topic, 1, lease)
+
+	registrations, groups := base.CompressEntries(&header.Layout, []snapshot.Entry{
+		renewed,
+		directory.NewEntry(0, topic, 1, lease+1),
+		directory.NewEntry(0, topic, 1, 0),
+		directory.NewEntry(0, topic, afterTicketExpiry, lease),
+		directory.NewEntry(1, topic, 1, lease),
+	})
+	expanded, ok := base.ExpandRenewals(&header.Layout, groups)
+	if len(registrations) != 4 || !ok || !reflect.DeepEqual(expanded, []snapshot.Registration{renewed.Registration()}) {
+		t.Fatalf("registrationCount=%d, ok=%t, expanded=%v; expected one renewal", len(registrations), ok, expanded)
+	}
+	if _, ok := (snapshot.State{}).ExpandRenewals(&header.Layout, groups); ok {
+		t.Error("renewal expanded without a previous entry")
+	}
+	groups[0].Renewals[0].IssuedAt = afterTicketExpiry
+	if _, ok := base.ExpandRenewals(&header.Layout, groups); ok {
+		t.Error("renewal expanded with an expired ticket")
+	}
+
+	forged, _ := first.Record.Renew(2, groups[0].Renewals[0].Signature)
+	for _, test := range []struct {
+		record   record.Record
+		expected error
+	}{
+		{renewed.Record, nil},
+		{forged, record.ErrInvalidSignature},
+		{directory.NewEntry(1, topic, 1, lease).Record, record.ErrInvalidSignature},
+		{directory.NewEntry(0, topic, afterTicketExpiry, lease).Record, epoch.ErrTicketExpired},
+	} {
+		err := snapshot.VerifyEntries(&parameters, header, []snapshot.Entry{{Record: test.record, Ticket: first.Ticket}}, base)
+		if !errors.Is(err, test.expected) {
+			t.Errorf("issuedAt=%d: error=%v, expected %v", test.record.IssuedAt(), err, test.expected)
+		}
+	}
+}
