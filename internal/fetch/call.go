@@ -80,6 +80,8 @@ type exchange[Response any] struct {
 	roundTripCount int
 	// roundTrip is the expected round-trip time of the first server, or 0.
 	roundTrip time.Duration
+	// responseLength is the expected size of the response in bytes, or 0 if it is small.
+	responseLength int
 }
 
 // errInconclusive marks a failed verification that may not be the server's fault.
@@ -89,26 +91,32 @@ func (e exchange[Response]) getHedgeDelay() time.Duration {
 	return max(e.client.roundTrips.getHedgeDelay(), min(e.roundTrip*5/4, 2*maxHedgeDelay)) * time.Duration(e.roundTripCount)
 }
 
-// askServers tries servers in order until one response is accepted.
-func (e exchange[Response]) askServers(ctx context.Context, servers []netip.AddrPort, hedgeCount int) error {
+// askServers tries servers in order until one response is accepted. It also returns the number of overload replies.
+func (e exchange[Response]) askServers(ctx context.Context, servers []netip.AddrPort, hedgeCount int) (overloadCount int, _ error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return 0, err
 	}
+	retries, cost := &e.client.retries, computeCost(e.responseLength)
+	retries.addExchanges(1)
+	defer retries.addExchanges(-1)
 	var lastErr error
-	askedCount, hedgeDelay := 0, e.getHedgeDelay()
-	window := newRequestWindow(e.initialCount, hedgeCount, hedgeDelay)
+	askedCount, pendingCount, hedgeDelay := 0, 0, e.getHedgeDelay()
 	err := hedge.Race[Response]{
-		InitialCount: e.initialCount, HedgeCount: hedgeCount, HedgeDelay: hedgeDelay, CallTimeout: callTimeout + 4*hedgeDelay,
+		InitialCount: e.initialCount, HedgeCount: hedgeCount, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2,
+		CallTimeout: callTimeout + 4*hedgeDelay,
 		Next: func() (netip.AddrPort, bool) {
-			if askedCount == len(servers) || !window.acquireSlot() {
+			if askedCount == len(servers) || askedCount >= e.initialCount && !retries.admitRetry(ctx, cost, pendingCount) {
 				return netip.AddrPort{}, false
 			}
 			askedCount++
+			pendingCount++
 			return servers[askedCount-1], true
 		},
 		Call: e.call,
 		Handle: func(server netip.AddrPort, response Response, err error) hedge.Verdict {
-			window.releaseSlot()
+			if pendingCount--; IsOverload(err) {
+				overloadCount++
+			}
 			if err == nil {
 				if err = e.accept(response); err != nil && !errors.Is(err, errInconclusive) {
 					err = e.client.banServer(server, err)
@@ -122,23 +130,24 @@ func (e exchange[Response]) askServers(ctx context.Context, servers []netip.Addr
 				e.client.reputation.avoidServer(servers[0], failureBackoff)
 			}
 			e.client.reputation.recordSuccess(server)
+			retries.recordSuccess(cost)
 			return hedge.Done
 		},
 	}.Run(ctx)
 	if err == nil {
-		return nil
+		return overloadCount, nil
 	}
 	if lastErr != nil {
 		err = lastErr
 	}
-	return fmt.Errorf("no valid response: queriedCount=%d, serverCount=%d: %w", askedCount, len(servers), err)
+	return overloadCount, fmt.Errorf("no valid response: queriedCount=%d, serverCount=%d: %w", askedCount, len(servers), err)
 }
 
 // askTopicServers tries the servers that hold every shard of pin, starting with the one at
-// startIndex, and reports whether one response was accepted.
-func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, startIndex int) bool {
+// startIndex. It reports whether one response was accepted, and the number of overload replies.
+func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, startIndex int) (isAccepted bool, overloadCount int) {
 	if len(pin.servers) == 0 {
-		return false
+		return false, 0
 	}
 	if e.roundTrip = pin.plan.roundTrip; e.roundTripCount == 1 {
 		e.initialCount = max(e.initialCount, pin.plan.initialCount)
@@ -147,11 +156,11 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 	defer cancel()
 	startIndex %= len(pin.servers)
 	servers := e.client.reputation.orderServers(slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]))
-	if err := e.askServers(ctx, servers, pin.plan.hedgeCount); err != nil {
+	overloadCount, err := e.askServers(ctx, servers, pin.plan.hedgeCount)
+	if err != nil {
 		e.client.fallbackCount.Add(1)
-		return false
 	}
-	return true
+	return err == nil, overloadCount
 }
 
 // limitToHalf returns timeout, or half of the time until the deadline of ctx if that is shorter.
@@ -162,9 +171,17 @@ func limitToHalf(ctx context.Context, timeout time.Duration) time.Duration {
 	return timeout
 }
 
-// askMembers repeats the request among the members of a cohort until one response is accepted or ctx ends.
-func (e exchange[Response]) askMembers(ctx context.Context, id epoch.CohortID) error {
-	if err := ctx.Err(); err != nil {
+// askMembers repeats the request among the members that certified pin.Shards[shard] until one
+// response is accepted or ctx ends. After the servers of pin have failed, it is a retry from the start.
+func (e exchange[Response]) askMembers(ctx context.Context, pin *Pin, shard int) error {
+	id, err := pin.Shards[shard].Cohort, ctx.Err()
+	if len(pin.servers) > 0 {
+		if !e.client.holdsCohort(id) {
+			e.responseLength += len(pin.Descriptor)
+		}
+		err = e.waitForRetry(ctx, 0)
+	}
+	if err != nil {
 		return fmt.Errorf("cohort=%s: %w", id, err)
 	}
 	var firstErr error
@@ -172,17 +189,29 @@ func (e exchange[Response]) askMembers(ctx context.Context, id epoch.CohortID) e
 		cohort, err := e.client.resolveCohort(ctx, id)
 		if err == nil {
 			members := ListReadMembers(cohort)
-			if err = e.askServers(ctx, e.client.reputation.orderServers(sampleAddresses(len(members), members, nil)), 1); err == nil {
+			if _, err = e.askServers(ctx, e.client.reputation.orderServers(sampleAddresses(len(members), members, nil)), 1); err == nil {
 				return nil
 			}
 		}
 		if firstErr == nil {
 			firstErr = fmt.Errorf("cohort=%s: %w", id, err)
 		}
-		if hedge.Sleep(ctx, delay) != nil {
+		if e.waitForRetry(ctx, delay) != nil {
 			return firstErr
 		}
 	}
+}
+
+// waitForRetry waits for delay, and then until the retry budget has paid for repeating the exchange.
+func (e exchange[Response]) waitForRetry(ctx context.Context, delay time.Duration) error {
+	if err := hedge.Sleep(ctx, delay); err != nil {
+		return err
+	}
+	return e.client.retries.waitForTokens(ctx, computeCost(e.responseLength))
+}
+
+func (c *Client) holdsCohort(id epoch.CohortID) bool {
+	return GetCachedCohort(c.config.Resolver, id) != nil
 }
 
 func (c *Client) resolveCohort(ctx context.Context, id epoch.CohortID) (*epoch.Cohort, error) {

@@ -63,6 +63,7 @@ type Client struct {
 	contacts   contactTable
 	pins       *lru.Cache[record.TopicID, *Pin]
 	roundTrips roundTripEstimator
+	retries    retryBudget
 
 	requestCount, banCount, overloadCount, fallbackCount atomic.Uint64
 }

@@ -2,8 +2,10 @@ package fetch
 
 import (
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,18 +106,52 @@ func TestContactsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
 	}
 }
 
-func TestRequestWindowWidensLogarithmically(t *testing.T) {
+func TestRetryBudgetRefillsWithTimeAndSuccess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := newRequestWindow(1, 3, time.Second)
-		for second, expected := range []int{1, 3, 3, 0, 3, 0, 0, 0, 3} {
-			acquiredCount := 0
-			for window.acquireSlot() {
-				acquiredCount++
+		var budget retryBudget
+		expectTokens := func(state string, expected int) {
+			t.Helper()
+			tokenCount := 0
+			for budget.takeTokens(1) {
+				tokenCount++
 			}
-			if acquiredCount != expected {
-				t.Errorf("second=%d: acquiredCount=%d, expected %d", second, acquiredCount, expected)
+			if tokenCount != expected {
+				t.Errorf("state=%q: tokenCount=%d, expected %d", state, tokenCount, expected)
 			}
-			time.Sleep(time.Second)
 		}
+		expectTokens("new", baseTokenCount)
+		time.Sleep(time.Second)
+		expectTokens("after one second", tokensPerSecond)
+		budget.recordSuccess(2)
+		expectTokens("after a success", 3)
+		budget.addExchanges(11)
+		time.Sleep(time.Hour)
+		expectTokens("concurrent failures", baseTokenCount)
+		for range 100 {
+			budget.recordSuccess(1)
+		}
+		expectTokens("concurrent successes", baseTokenCount+10*tokensPerExchange)
 	})
+}
+
+func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
+	if err := checkLocalLoad(time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var isStopped atomic.Bool
+	defer isStopped.Store(true)
+	for range 4 {
+		go func() {
+			for !isStopped.Load() { //nolint:revive // The loop occupies the CPU.
+			}
+		}()
+	}
+	// The scheduler sometimes resumes a yielding goroutine first.
+	for range 10 {
+		if IsOverload(checkLocalLoad(schedulingWaitCount * time.Millisecond)) {
+			return
+		}
+	}
+	t.Error("no overload was reported behind four goroutines that each run for 10 ms")
 }

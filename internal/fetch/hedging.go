@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"math/bits"
 	"sync"
 	"time"
 )
@@ -44,30 +43,6 @@ func (e *roundTripEstimator) getHedgeDelay() time.Duration {
 	}
 	return min(max(e.smoothed+max(e.smoothed/4, e.variation), minHedgeDelay), maxHedgeDelay)
 }
-
-// requestWindow bounds the unanswered requests of one race. It widens by hedgeCount after 1, 2, 4,
-// 8 and so on hedge delays. When the cause of a delay is overload, hedging at a constant rate
-// would multiply that overload.
-type requestWindow struct {
-	initialCount, hedgeCount, pendingCount int
-	hedgeDelay                             time.Duration
-	startedAt                              time.Time
-}
-
-func newRequestWindow(initialCount, hedgeCount int, hedgeDelay time.Duration) *requestWindow {
-	return &requestWindow{initialCount: initialCount, hedgeCount: hedgeCount, hedgeDelay: hedgeDelay, startedAt: time.Now()}
-}
-
-// acquireSlot reports whether another request may start. If so, releaseSlot must follow its outcome.
-func (w *requestWindow) acquireSlot() bool {
-	if w.pendingCount >= w.initialCount+w.hedgeCount*bits.Len64(uint64(time.Since(w.startedAt)/w.hedgeDelay)) {
-		return false
-	}
-	w.pendingCount++
-	return true
-}
-
-func (w *requestWindow) releaseSlot() { w.pendingCount-- }
 
 // fetchPlan says how many servers a fetch asks at once and per hedge, and what round trip it expects.
 type fetchPlan struct {

@@ -61,6 +61,11 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if c.isReusable(previous) && c.CheckClock(ctx, previous.Cohort) == nil && previous.IsComplete(c.Now()) {
 		return previous, nil
 	}
+	if err := checkLocalLoad(c.config.Options.Timeout); err != nil {
+		return nil, err
+	}
+	c.retries.addExchanges(1)
+	defer c.retries.addExchanges(-1)
 	search := &pinSearch{client: c, topic: topic, previous: previous}
 	pin, err := search.findCompletePin(ctx)
 	if pin != nil {

@@ -68,3 +68,13 @@ func GetReadHeader(cache *resolver.Resolver, now int64) *epoch.Header {
 func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
 	return header.Layout.FindCohort(epoch.GetRootShard(topic))
 }
+
+// GetCachedCohort returns the cohort with id, or nil unless cache holds its header and descriptor.
+func GetCachedCohort(cache *resolver.Resolver, id epoch.CohortID) *epoch.Cohort {
+	signed := cache.GetSignedHeader(id.Generation)
+	if signed == nil {
+		return nil
+	}
+	cohort, _ := cache.GetCachedCohort(&signed.Header, id.Index)
+	return cohort
+}

@@ -27,7 +27,7 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 		request.KnownRoot, request.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp
 	}
 	var pin *Pin
-	err = exchange[*wire.PinResponse]{
+	_, err = exchange[*wire.PinResponse]{
 		client: c, initialCount: 1, roundTripCount: 1,
 		call: func(ctx context.Context, server netip.AddrPort) (*wire.PinResponse, error) {
 			return callServer(ctx, c, wire.Pin, server, request)

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/transport"
@@ -78,18 +77,18 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 
 // fetchBatch completes each element of batch. Batches with different indexes start at different servers.
 func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, batchIndex int) {
-	overloadCount := c.overloadCount.Load()
+	e, overloadCount := c.newRankExchange(pin, batch), 0
 	for delay := 4 * retryDelay; ; delay *= 2 {
-		if c.newRankExchange(pin, batch).askTopicServers(ctx, pin, batchIndex) {
+		isAccepted, newOverloadCount := e.askTopicServers(ctx, pin, batchIndex)
+		if isAccepted {
 			return
 		}
 		// A wide sweep needs a descriptor per shard and costs ten lookups. It replaces absent
 		// replicas, but it would turn an overload of the replicas into one of the whole network.
-		isOverloaded := c.overloadCount.Load()-overloadCount >= minOverloadCount && len(batch) > maxNarrowSweepCount
-		if !isOverloaded {
+		if overloadCount += newOverloadCount; overloadCount < minOverloadCount || len(batch) <= maxNarrowSweepCount {
 			break
 		}
-		if hedge.Sleep(ctx, delay) != nil {
+		if e.waitForRetry(ctx, delay) != nil {
 			for i := range batch {
 				batch[i].Err = fmt.Errorf("no valid response: replicaCount=%d: %w", len(pin.servers), wire.ErrOverloaded)
 			}
@@ -97,12 +96,13 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 		}
 	}
 	var sweep errgroup.Group
-	if pin.replicaCount > 0 {
-		sweep.SetLimit(maxNarrowSweepCount) // silent replicas can also mean congested links
-	}
 	for i := range batch {
 		sweep.Go(func() error {
-			batch[i].Err = c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin.Shards[batch[i].Shard].Cohort)
+			err := c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin, batch[i].Shard)
+			if err != nil && overloadCount > 0 && !IsOverload(err) {
+				err = fmt.Errorf("%w, and then %w", wire.ErrOverloaded, err)
+			}
+			batch[i].Err = err
 			return nil
 		})
 	}
@@ -116,7 +116,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.Fe
 		shards[i] = wire.ShardRanks{Prefix: entry.Prefix, Root: entry.Root, Ranks: result.Ranks}
 		responseLength += snapshot.EstimateRankProofLength(len(result.Ranks), int(entry.Count))
 	}
-	e := exchange[*wire.FetchRanksResponse]{client: c, initialCount: 1, roundTripCount: 1}
+	e := exchange[*wire.FetchRanksResponse]{client: c, initialCount: 1, roundTripCount: 1, responseLength: responseLength}
 	if responseLength > maxPaddedResponseLength {
 		e.roundTripCount = 2
 	} else if c.config.Options.Dispatch == DispatchRace {

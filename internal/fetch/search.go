@@ -47,9 +47,11 @@ type pinSearch struct {
 	previous  *Pin // the last snapshot of the topic, or nil
 	passIndex int
 
-	route  route
-	queue  []netip.AddrPort
-	window *requestWindow
+	route      route
+	queue      []netip.AddrPort
+	hedgeDelay time.Duration
+	// freeCount requests form the first race. The retry budget pays for the others.
+	freeCount int
 	// candidates holds the servers that were asked in this pass and have not failed.
 	candidates []netip.AddrPort
 	// unansweredSince holds the start of each request in flight.
@@ -86,10 +88,12 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 	if s.route.needsReferral {
 		initialCount++
 	}
-	s.window = newRequestWindow(initialCount, pinRaceWidth, hedgeDelay)
+	if s.hedgeDelay = hedgeDelay; s.passIndex == 0 {
+		s.freeCount = initialCount
+	}
 	_ = hedge.Race[timedResponse]{ // s.pin and s.lastErr hold the outcome
-		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, CallTimeout: callTimeout,
-		Next: s.takeNextServer,
+		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
+		Next: func() (netip.AddrPort, bool) { return s.takeNextServer(ctx) },
 		Call: s.callServer,
 		Handle: func(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
 			verdict := s.handleResponse(server, response, err)
@@ -102,8 +106,9 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 	return s.pin
 }
 
-func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
-	if len(s.queue) == 0 || s.queriedCount >= s.requestLimit || !s.window.acquireSlot() {
+func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
+	if len(s.queue) == 0 || s.queriedCount >= s.requestLimit ||
+		s.queriedCount >= s.freeCount && !s.client.retries.admitRetry(ctx, computeCost(0), len(s.unansweredSince)) {
 		return netip.AddrPort{}, false
 	}
 	server := s.queue[0]
@@ -113,7 +118,7 @@ func (s *pinSearch) takeNextServer() (netip.AddrPort, bool) {
 	if s.passIndex == 0 && slices.Contains(s.route.servers[:min(pinRaceWidth, len(s.route.servers))], server) {
 		request.Weight = uint16((s.route.serverCount + pinRaceWidth - 1) / pinRaceWidth)
 	}
-	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.window.hedgeDelay*7/8 {
+	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
 	}
 	s.requests.Store(server, request)
@@ -147,7 +152,6 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (time
 }
 
 func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
-	s.window.releaseSlot()
 	delete(s.unansweredSince, server)
 	wasCarrier := server == s.carrier
 	if wasCarrier {
@@ -176,6 +180,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	}
 	isDescriptorMissing := s.verifyCompleteOffers()
 	if s.pin != nil {
+		s.client.retries.recordSuccess(0) // Pins still succeed where records do not, so they earn less.
 		return hedge.Done
 	}
 	s.updateRoute()
@@ -195,7 +200,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 // answered, and reports whether there were any.
 func (s *pinSearch) dropSilentServers(winner *offer) (hasDropped bool) {
 	for server, askedAt := range s.unansweredSince {
-		if winner.askedAt.Sub(askedAt) > s.window.hedgeDelay*7/8 {
+		if winner.askedAt.Sub(askedAt) > s.hedgeDelay*7/8 {
 			s.client.reputation.avoidServer(server, failureBackoff)
 			s.candidates, hasDropped = removeAddress(s.candidates, server), true
 		}

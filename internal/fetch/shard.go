@@ -60,10 +60,10 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 
 // askAnyHolder tries the servers of pin and then the members that certified the shard.
 func (e exchange[Response]) askAnyHolder(ctx context.Context, pin *Pin, shard int) error {
-	if e.askTopicServers(ctx, pin, shard) {
+	if isAccepted, _ := e.askTopicServers(ctx, pin, shard); isAccepted {
 		return nil
 	}
-	return e.askMembers(ctx, pin.Shards[shard].Cohort)
+	return e.askMembers(ctx, pin, shard)
 }
 
 // FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from
@@ -78,8 +78,9 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snaps
 	}
 	transfer := &shardTransfer{client: c, base: base, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
 	transfer.request = wire.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root()}
+	missingCount := max(int(entry.Count)-base.Len(), 0)
 	err = exchange[[]*snapshot.DeltaPage]{
-		client: c, initialCount: 1, roundTripCount: 2 + max(int(entry.Count)-base.Len(), 0)/recordsPerPage,
+		client: c, initialCount: 1, roundTripCount: 2 + missingCount/recordsPerPage, responseLength: estimateDeltaLength(missingCount),
 		call: transfer.fetchPages,
 		accept: func(pages []*snapshot.DeltaPage) error {
 			updated, err := base.ApplyDelta(&c.config.Genesis.Parameters, base.JoinPages(pages))
@@ -93,6 +94,24 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snaps
 		},
 	}.askAnyHolder(ctx, pin, shard)
 	return result, err
+}
+
+// RefetchShard is FetchShard for a caller whose earlier updates failed. After an outage all replicas
+// need large deltas at once, so the retry budget pays for each and limits how many are in flight.
+func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (snapshot.Shard, error) {
+	cost := computeCost(estimateDeltaLength(int(pin.Shards[shard].Count)))
+	if err := c.retries.waitForTokens(ctx, cost); err != nil {
+		return snapshot.Shard{}, err
+	}
+	result, err := c.FetchShard(ctx, pin, shard, base)
+	if err == nil {
+		c.retries.recordSuccess(cost)
+	}
+	return result, err
+}
+
+func estimateDeltaLength(recordCount int) int {
+	return snapshot.EstimateRankProofLength(recordCount, recordCount)
 }
 
 // shardTransfer downloads one delta, possibly from several servers at once.

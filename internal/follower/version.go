@@ -18,8 +18,6 @@ import (
 
 const (
 	maxConcurrentShards = 32
-	// maxRecoveringShards applies after an outage, when all replicas fetch large deltas at once.
-	maxRecoveringShards = 3
 	// signatureBatchLength bounds the memory of one batch verification.
 	signatureBatchLength = 256
 )
@@ -35,6 +33,7 @@ type Version struct {
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
 	bases             []snapshot.Shard
+	isPartial         bool // some shard failed to load
 	loadedAt          time.Time
 	certificateDigest merkle.Hash
 }
@@ -64,16 +63,21 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]snapshot.Shard, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
-	if base != nil && !base.Pin.IsComplete(client.Now()) {
-		group.SetLimit(maxRecoveringShards)
+	fetchShard := client.FetchShard
+	if base != nil && (base.isPartial || !base.Pin.IsComplete(client.Now())) {
+		fetchShard = client.RefetchShard
 	}
 	for i, entry := range pin.Shards {
 		v.bases[i] = base.selectPrefix(entry.Prefix)
 		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
 			continue
 		}
+		if entry.Root == v.bases[i].Root() {
+			v.Shards[i] = v.bases[i]
+			continue
+		}
 		group.Go(func() error {
-			shard, err := client.FetchShard(ctx, pin, i, v.bases[i])
+			shard, err := fetchShard(ctx, pin, i, v.bases[i])
 			if err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
@@ -82,7 +86,7 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 		})
 	}
 	err := group.Wait()
-	v.loadedAt = time.Now()
+	v.loadedAt, v.isPartial = time.Now(), err != nil
 	return v, err
 }
 

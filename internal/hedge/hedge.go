@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -64,7 +65,7 @@ func (r Race[Response]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	outcomes := make(chan outcome[Response])
+	outcomes := make(chan outcome[Response], 1)
 	pendingCount := 0
 	startCalls := func(count int) {
 		for range count {
@@ -75,7 +76,7 @@ func (r Race[Response]) Run(ctx context.Context) error {
 		}
 	}
 
-	delay := r.HedgeDelay
+	delay, isHedgeDue := r.HedgeDelay, false
 	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
 	for startCalls(r.InitialCount); pendingCount > 0; {
@@ -83,9 +84,8 @@ func (r Race[Response]) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			startCalls(r.HedgeCount)
-			delay += r.DelayIncrement
-			ticker.Reset(delay)
+			isHedgeDue = true
+			runtime.Gosched() // In a busy process, timers overtake the responses that wait for the CPU.
 		case result := <-outcomes:
 			pendingCount--
 			verdict := r.Handle(result.address, result.response, result.err)
@@ -95,6 +95,11 @@ func (r Race[Response]) Run(ctx context.Context) error {
 			if verdict == Replace || pendingCount == 0 {
 				startCalls(1)
 			}
+		}
+		if isHedgeDue && len(outcomes) == 0 {
+			startCalls(r.HedgeCount)
+			delay, isHedgeDue = delay+r.DelayIncrement, false
+			ticker.Reset(delay)
 		}
 	}
 	return ErrExhausted

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -31,6 +32,9 @@ const (
 	maxHostShare = 0.25
 	// maxHostCount bounds the hosts whose use is tracked per burstDuration.
 	maxHostCount = 4096
+	// maxRequestAge is the longest that a read may wait for the CPU. By then its sender has asked
+	// other servers, and the peer's remaining CPU time belongs to its checkpoint rounds.
+	maxRequestAge = 500 * time.Millisecond
 )
 
 // A priority is the share of the bucket that must remain after a response.
@@ -113,6 +117,15 @@ func (b *budget) serveRequest(client netip.AddrPort, level priority, build func(
 	return err
 }
 
+// shedRequest counts a request that has waited for age, and returns its overload error.
+func (b *budget) shedRequest(age time.Duration) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.stats.Requests++
+	b.stats.Overloads++
+	return fmt.Errorf("%w: request age=%d ms, limit is %d", wire.ErrOverloaded, age.Milliseconds(), maxRequestAge.Milliseconds())
+}
+
 func (b *budget) getStats() Stats {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -125,6 +138,9 @@ type handler[Request, Response any] func(ctx context.Context, client netip.AddrP
 // registerHandler serves method with handle, within b.
 func registerHandler[Request, Response any](mux *wire.Mux, b *budget, method wire.Method[Request, Response], level priority, handle handler[Request, Response]) {
 	method.Handle(mux, func(ctx context.Context, client netip.AddrPort, request *Request) (response *Response, _ error) {
+		if age := transport.GetRequestAge(ctx); age > maxRequestAge {
+			return nil, b.shedRequest(age)
+		}
 		err := b.serveRequest(client, level, func() (length int, err error) {
 			response, length, err = handle(ctx, client, request)
 			return length, err

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -77,6 +78,7 @@ func (c *datagramClient) runCall(ctx context.Context, pending *pendingCall) erro
 		case <-c.endpoint.lifetime.Done():
 			return ErrClosed
 		case <-pending.timer.C:
+			runtime.Gosched() // In a busy process, timers overtake the reader that holds the reply.
 			c.advanceCall(pending.id, nil)
 		}
 	}

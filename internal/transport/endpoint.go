@@ -167,8 +167,8 @@ func (e *Endpoint) acquireQuota(limiter *sourceLimiter, from source, amount int3
 	return admitted
 }
 
-func (e *Endpoint) invokeHandler(from source, request []byte) []byte {
-	return e.config.Handler(context.WithValue(e.lifetime, validatedKey{}, from.validated), from.address, request)
+func (e *Endpoint) invokeHandler(from source, request []byte, arrivedAt time.Time) []byte {
+	return e.config.Handler(NewRequestContext(e.lifetime, from.validated, arrivedAt), from.address, request)
 }
 
 func (e *Endpoint) getUptime() time.Duration { return time.Since(e.startedAt) }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/netip"
+	"time"
 )
 
 // Handler answers one request. It owns request and may retain it. A nil
@@ -11,11 +12,42 @@ import (
 // The transport authenticates nobody: from is only the sender's network address.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) []byte
 
-type validatedKey struct{}
+// requestContext is the context of a handler.
+type requestContext struct {
+	context.Context
+	validated bool
+	arrivedAt time.Time
+}
+
+type requestKey struct{}
+
+func (c *requestContext) Value(key any) any {
+	if key == (requestKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
+// NewRequestContext returns the context for the handler of a request that reached the socket at arrivedAt.
+func NewRequestContext(parent context.Context, validated bool, arrivedAt time.Time) context.Context {
+	return &requestContext{parent, validated, arrivedAt}
+}
 
 // IsValidated reports, given a handler's context, whether the sender has shown that it
 // receives traffic at its IP address. Otherwise that address may be forged.
-func IsValidated(ctx context.Context) bool { return ctx.Value(validatedKey{}) == true }
+func IsValidated(ctx context.Context) bool {
+	request, ok := ctx.Value(requestKey{}).(*requestContext)
+	return ok && request.validated
+}
+
+// GetRequestAge returns, given a handler's context, the time since its request arrived. On Linux
+// that includes the wait in the socket's buffer.
+func GetRequestAge(ctx context.Context) time.Duration {
+	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
+		return time.Since(request.arrivedAt)
+	}
+	return 0
+}
 
 // Network is the sending side of a transport. Implementations are safe for
 // concurrent use and never modify the slices passed to them.

@@ -94,11 +94,12 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 		return false
 	}
 	x.state = stateRunning
+	arrivedAt := endpoint.conn.GetArrivalTime()
 	endpoint.goroutines.Go(func() {
 		growStack(0)
 		var response []byte
 		if message, ok := request.restoreMessage(); ok {
-			response = endpoint.invokeHandler(from, message)
+			response = endpoint.invokeHandler(from, message, arrivedAt)
 		} else {
 			endpoint.counters.malformedDatagrams.Add(1)
 		}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 )
 
 // socketBufferSize absorbs a whole cohort's simultaneous replies. It is a limit, not an allocation.
@@ -22,6 +23,9 @@ type BatchConn interface {
 	// ReadBatch blocks until datagrams arrive and passes each to deliver, which must not
 	// retain it. Only one goroutine may call ReadBatch, and none may call ReadFrom afterwards.
 	ReadBatch(deliver func(datagram []byte, from netip.AddrPort)) error
+	// GetArrivalTime returns when the batch that ReadBatch is delivering reached the socket, or the
+	// current time if the system does not record that. Only deliver may call it.
+	GetArrivalTime() time.Time
 }
 
 // ListenUDP opens a UDP socket on address. Port 0 selects a free port.
@@ -79,6 +83,8 @@ func (c *portableConn) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
 	}
 	return err
 }
+
+func (*portableConn) GetArrivalTime() time.Time { return time.Now() }
 
 func writeSeparately(conn net.PacketConn, datagrams []byte, datagramSize int, to netip.AddrPort) error {
 	address := net.UDPAddrFromAddrPort(to)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,8 +28,9 @@ type offloadConn struct {
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
-	groRequested    bool
-	control         [32]byte
+	isConfigured    bool
+	control         [64]byte
+	arrivedAt       time.Time
 	batch           receivedBatch
 }
 
@@ -102,19 +104,28 @@ func (c *offloadConn) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
 		return batch.err
 	}
 	from := convertSocketAddress(batch.from)
-	datagramSize := decodeSegmentControl(c.control[:batch.controlSize], batch.size)
+	var datagramSize int
+	datagramSize, c.arrivedAt = decodeControl(c.control[:batch.controlSize], batch.size)
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, datagramSize)) {
 		deliver(datagram, from)
 	}
 	return nil
 }
 
+func (c *offloadConn) GetArrivalTime() time.Time {
+	if c.arrivedAt.IsZero() {
+		return time.Now()
+	}
+	return c.arrivedAt
+}
+
 // receiveBatch tries one read into c.batch. If that would block, it returns false and holds no buffer.
 func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
-	if !c.groRequested {
-		c.groRequested = true
+	if !c.isConfigured {
+		c.isConfigured = true
 		// A kernel without GRO delivers the datagrams one by one.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP_NEW, 1)
 	}
 	batch := receivedBatch{buffer: acquireScratchBuffer()}
 	// unix.Recvmsg would add a getsockopt system call per datagram.
@@ -127,16 +138,24 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 	return true
 }
 
-// decodeSegmentControl returns the datagram size in a UDP_GRO control message, or else batchSize.
-func decodeSegmentControl(control []byte, batchSize int) int {
-	if len(control) < unix.CmsgLen(4) {
-		return batchSize
+// decodeControl returns the datagram size in a UDP_GRO control message, or else batchSize, and the
+// time in a SO_TIMESTAMP_NEW control message, or else the zero time.
+func decodeControl(control []byte, batchSize int) (datagramSize int, arrivedAt time.Time) {
+	datagramSize = batchSize
+	for len(control) >= unix.CmsgLen(4) {
+		header, data, remainder, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
+			return datagramSize, arrivedAt
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			datagramSize = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMP_NEW && len(data) >= 16:
+			seconds, microseconds := int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:]))
+			arrivedAt = time.Unix(seconds, 1000*microseconds)
+		}
+		control = remainder
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(control)
-	if err != nil || header.Level != unix.IPPROTO_UDP || header.Type != unix.UDP_GRO {
-		return batchSize
-	}
-	return int(binary.NativeEndian.Uint32(data))
+	return datagramSize, arrivedAt
 }
 
 func convertSocketAddress(address syscall.Sockaddr) netip.AddrPort {

@@ -94,7 +94,7 @@ func (s *streamServer) serveStream(stream *quic.Stream, from source) error {
 	}
 	response := s.endpoint.server.takeResponse(exchangeKey{from.address, request.callID})
 	if response == nil {
-		response = s.endpoint.invokeHandler(from, request.body)
+		response = s.endpoint.invokeHandler(from, request.body, time.Now())
 	}
 	switch {
 	case request.kind == kindOneWay:

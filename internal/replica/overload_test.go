@@ -1,0 +1,116 @@
+package replica_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet/readnet"
+	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/wire"
+)
+
+func TestRetriesAddLittleToOverload(t *testing.T) {
+	for name, reply := range map[string][]byte{"silence": nil, "overload reply": wire.EncodeError(wire.ErrOverloaded)} {
+		t.Run(name, func(t *testing.T) {
+			runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+				var fetchCount atomic.Int64
+				for _, test := range []struct{ lookupCount, maxFetchCount int64 }{{1, 24}, {200, 500}} {
+					network.Intercept(nil)
+					client := network.NewSeeker()
+					requireSample(t, client, network.Topic)
+					network.Intercept(func(_ int, request, response []byte) []byte {
+						if !wire.FetchRanks.Matches(request) {
+							return response
+						}
+						fetchCount.Add(1)
+						return reply
+					})
+					var lookups sync.WaitGroup
+					for range test.lookupCount {
+						time.Sleep(20 * time.Millisecond)
+						lookups.Go(func() {
+							if _, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 50}); !errors.Is(err, seeker.ErrRefused) {
+								t.Errorf("err=%v, expected a refusal", err)
+							}
+						})
+					}
+					lookups.Wait()
+					actual := fetchCount.Swap(0)
+					if t.Logf("lookupCount=%d: fetchCount=%d", test.lookupCount, actual); actual > test.maxFetchCount {
+						t.Errorf("expected at most %d fetches", test.maxFetchCount)
+					}
+					network.Intercept(nil)
+					requireSample(t, client, network.Topic)
+				}
+			})
+		})
+	}
+}
+
+func TestOverloadOfOneLookupDoesNotSuppressSweepOfAnother(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			switch {
+			case peerIndex >= readnet.MemberCount && wire.FetchKey.Matches(request):
+				return wire.EncodeError(wire.ErrOverloaded)
+			case peerIndex >= readnet.MemberCount && wire.FetchRanks.Matches(request):
+				return nil
+			}
+			return response
+		})
+		client := network.NewSeeker()
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() { _, _ = client.FindProvider(t.Context(), network.Topic, readnet.GetProviderKey(0)) })
+		if requireSample(t, client, network.Topic); client.Stats().Overloads < 2 {
+			t.Errorf("overloadCount=%d, expected at least 2", client.Stats().Overloads)
+		}
+	})
+}
+
+func TestCatchUpAfterOutageStartsWithFewShards(t *testing.T) {
+	const providerCount, shardCount = 2400, 16
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(20 * time.Second)
+		for index := range providerCount / 8 {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		var deltaCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if !wire.FetchShardDelta.Matches(request) {
+				return response
+			}
+			deltaCount.Add(1)
+			return nil
+		})
+		network.SetCondition(readnet.Condition{})
+		time.Sleep(4 * time.Second)
+		if perReplica := int(deltaCount.Load()) / network.CountReplicas(); perReplica == 0 || perReplica >= shardCount {
+			t.Errorf("deltaCount=%d per replica on congested links, expected 1 to %d", perReplica, shardCount-1)
+		}
+		network.Intercept(nil)
+		time.Sleep(5 * time.Second)
+		client := network.NewSeeker()
+		if requireSample(t, client, network.Topic); client.Stats().Fallbacks != 0 {
+			t.Errorf("fallbackCount=%d, expected replicas that have caught up", client.Stats().Fallbacks)
+		}
+	})
+}
+
+func TestServerShedsStaleRequests(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 1}, func(t *testing.T, network *readnet.Network) {
+		request := wire.Pin.EncodeRequest(wire.NewClient(nil, network.Genesis.NetworkID()), &wire.PinRequest{Topic: network.Topic})
+		for age, expected := range map[time.Duration]error{100 * time.Millisecond: nil, time.Second: wire.ErrOverloaded} {
+			ctx := transport.NewRequestContext(t.Context(), true, time.Now().Add(-age))
+			if _, err := wire.Pin.DecodeResponse(network.ServeRequest(ctx, 0, request)); !errors.Is(err, expected) {
+				t.Errorf("age=%s: err=%v, expected %v", age, err, expected)
+			}
+		}
+	})
+}
