@@ -41,6 +41,9 @@ func withholdLatestHeader(_ *Liar, c *resolveCall) verdict {
 func (l *Liar) misrouteResolution(c *resolveCall) verdict {
 	response := c.response
 	response.Holders, response.Peers = []netip.AddrPort{c.Remote}, []netip.AddrPort{c.Remote}
+	for i := range response.Referrals.Members {
+		response.Referrals.Members[i] = response.Holders
+	}
 	member := epoch.Member{Address: c.Remote, IdentityKey: record.GetPublicKey(l.identityKey), SeatKey: l.seatKey.PublicKey()}
 	response.Descriptor = codec.Encode(epoch.Descriptor{Members: []epoch.Member{member}, AggregateKey: member.SeatKey})
 	switch l.drawInt(3) {

@@ -78,13 +78,13 @@ func corruptFrame(l *Liar, _ *Exchange, frame *[]byte) verdict {
 // stripHints removes the unauthenticated addresses from a response before corruptFrame sees it.
 // A corrupted address would direct traffic out of the test network.
 func stripHints(_ *Liar, c *resolveCall) verdict {
-	c.response.Holders, c.response.Peers = nil, nil
+	c.response.Holders, c.response.Peers, c.response.Referrals.Members = nil, nil, nil
 	return altered
 }
 
-// stripContacts is stripHints for a snapshot.
-func stripContacts(_ *Liar, c *pinCall) verdict {
-	c.response.Contacts = nil
+// stripReferrals is stripHints for a snapshot.
+func stripReferrals(_ *Liar, c *pinCall) verdict {
+	c.response.Referrals.Members = nil
 	return altered
 }
 

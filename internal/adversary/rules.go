@@ -11,7 +11,7 @@ func buildRules() map[Behavior][]rule {
 	rules := map[Behavior][]rule{
 		Silent:  editOutgoingFrames(dropFrame),
 		Delay:   editOutgoingFrames(delayFrame),
-		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints), newRule(OutgoingResponse, wire.Pin, stripContacts)),
+		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, wire.Resolve, stripHints), newRule(OutgoingResponse, wire.Pin, stripReferrals)),
 
 		RejoinCycling:  {{IncomingRequest, (*Liar).recordSeat}, newRule(OutgoingRequest, wire.CheckIn, (*Liar).leaveRoster)},
 		LyingAuthority: buildAuthorityRules(),

@@ -153,8 +153,8 @@ func (l *Liar) pinOldestFreshSnapshot(c *pinCall) verdict {
 func (l *Liar) misroutePin(c *pinCall) verdict {
 	response := c.response
 	response.ReplicaCount = uint16(l.drawInt(2) * math.MaxUint16)
-	for i := range response.Contacts {
-		response.Contacts[i] = []netip.AddrPort{c.Remote}
+	for i := range response.Referrals.Members {
+		response.Referrals.Members[i] = []netip.AddrPort{c.Remote}
 	}
 	switch variant := l.drawInt(3); {
 	case variant == 0:

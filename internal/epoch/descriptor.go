@@ -37,6 +37,12 @@ type Cohort struct {
 	Keys *certificate.KeySet
 }
 
+// EstimateDescriptorLength returns the size in bytes of an encoded descriptor with IPv4 addresses.
+func EstimateDescriptorLength(memberCount, replicaCount int) int {
+	const addressLength, memberLength = 7, 140
+	return (memberCount+1)*memberLength + replicaCount*addressLength
+}
+
 // HashDescriptor returns the entry of Header.Descriptors for the codec encoding of a descriptor.
 func HashDescriptor(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) }
 
@@ -60,6 +66,14 @@ func (h *Header) VerifyDescriptor(index int, encoded []byte) (*Cohort, error) {
 // FindSeat returns the seat that belongs to both keys, or -1.
 func (d *Descriptor) FindSeat(identityKey record.PublicKey, seatKey certificate.PublicKey) int {
 	return slices.IndexFunc(d.Members, func(m Member) bool { return m.IdentityKey == identityKey && m.SeatKey == seatKey })
+}
+
+// GetReadMembers returns the members that seekers ask. Coordinators are spared unless the cohort is small.
+func (d *Descriptor) GetReadMembers() []Member {
+	if len(d.Members) >= 4*CoordinatorCount {
+		return d.Members[CoordinatorCount:]
+	}
+	return d.Members
 }
 
 // CohortID names one cohort of one generation.

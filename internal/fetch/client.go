@@ -60,7 +60,6 @@ type Stats struct {
 type Client struct {
 	config     Config
 	reputation *reputation
-	contacts   contactTable
 	pins       *lru.Cache[record.TopicID, *Pin]
 	roundTrips roundTripEstimator
 	retries    retryBudget

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/testnet/memnet"
 	"example.com/cohortnet/internal/wire"
@@ -92,17 +91,6 @@ func TestBannedServerIsAskedLastAndOutlastsFailures(t *testing.T) {
 	}
 	if len(table.avoidedUntil) > maxAvoidedCount {
 		t.Errorf("avoidedCount=%d, limit is %d", len(table.avoidedUntil), maxAvoidedCount)
-	}
-}
-
-// No request is sent: the table only stores addresses.
-func TestContactsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
-	header := &epoch.Header{Epoch: 1, Descriptors: make([]merkle.Hash, 1)}
-	public := netip.MustParseAddrPort("192.0.2.1:1")
-	var table contactTable
-	table.addContacts(header, public, [][]netip.AddrPort{{netip.MustParseAddrPort("10.0.0.1:1"), memnet.GetAddress(0), {}, public, public}})
-	if actual := table.getContacts(header, 0); !slices.Equal(actual, []netip.AddrPort{public}) {
-		t.Errorf("contacts=%v, expected only %s", actual, public)
 	}
 }
 

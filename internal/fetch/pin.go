@@ -107,6 +107,9 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 	searchCtx, cancelSearch := context.WithTimeout(ctx, limitToHalf(ctx, s.client.config.Options.Timeout/2))
 	defer cancelSearch()
 
+	if err := s.client.config.Resolver.Bootstrap(ctx, s.topic); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
+	}
 	for ; ; s.passIndex++ {
 		if s.passIndex > 0 || !s.planRoute() {
 			_, cohort, err := s.client.config.Resolver.ResolveCohort(ctx, s.topic)
@@ -194,9 +197,7 @@ func (c *Client) absorbResponse(topic record.TopicID, server netip.AddrPort, res
 			return err
 		}
 	}
-	if header := GetReadHeader(cache, c.Now()); header != nil && header.Epoch == response.ContactEpoch {
-		c.contacts.addContacts(header, server, response.Contacts)
-	}
+	cache.AddReferrals(server, response.Referrals)
 	if response.Proof == nil {
 		return nil
 	}

@@ -14,9 +14,6 @@ const (
 	// replicasPerShard provisions a split topic before load arrives. The 64 replicas of the
 	// smallest split topic absorb 3,000 lookups/s from their burst allowance while more start.
 	replicasPerShard = 16
-	// handoverLag is how long reads stay with a generation after it has sealed, in milliseconds.
-	// Its successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
-	handoverLag = epoch.MaxSnapshotAge / 2
 )
 
 // CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
@@ -40,28 +37,14 @@ func ListReplicas(cohort *epoch.Cohort, topic record.TopicID, count int) []netip
 	return slices.Concat(pool[start:], pool[:end-len(pool)])
 }
 
-// ListReadMembers returns the members that seekers ask. Coordinators are spared unless the cohort is small.
+// ListReadMembers returns the addresses of the members that seekers ask.
 func ListReadMembers(cohort *epoch.Cohort) []netip.AddrPort {
-	members := cohort.Members
-	if len(members) >= 4*epoch.CoordinatorCount {
-		members = members[epoch.CoordinatorCount:]
-	}
+	members := cohort.GetReadMembers()
 	addresses := make([]netip.AddrPort, len(members))
 	for i := range members {
 		addresses[i] = members[i].Address
 	}
 	return addresses
-}
-
-// GetReadHeader returns the cached header whose cohorts serve reads at now, or nil.
-func GetReadHeader(cache *resolver.Resolver, now int64) *epoch.Header {
-	active := cache.GetActiveHeader(now)
-	if active != nil && now-active.ActivatesAt < handoverLag {
-		if previous := cache.GetSignedHeader(active.Generation - 1); previous != nil {
-			return &previous.Header
-		}
-	}
-	return active
 }
 
 // FindRootCohort returns the index of the cohort that certifies topic's snapshots under header.

@@ -21,7 +21,7 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	if err := c.CheckClock(ctx, cohort); err != nil {
 		return nil, err
 	}
-	request := &wire.PinRequest{Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), ContactEpoch: cohort.Epoch}
+	request := &wire.PinRequest{Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), ReferralEpoch: cohort.Epoch}
 	if current != nil {
 		checkpoint := &current.Proof.Certificate.Checkpoint
 		request.KnownRoot, request.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp
@@ -33,7 +33,7 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 			return callServer(ctx, c, wire.Pin, server, request)
 		},
 		accept: func(response *wire.PinResponse) error {
-			response.Contacts = nil
+			response.Referrals = wire.Referrals{}
 			err := c.absorbResponse(topic, netip.AddrPort{}, response)
 			if err != nil || response.Proof == nil || current != nil && response.Proof.CompareQuality(current.Proof, c.Now()) <= 0 {
 				return err
@@ -51,7 +51,7 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 // without one, the cohort that currently serves reads. They differ during a handover.
 func (c *Client) resolvePolledCohort(ctx context.Context, topic record.TopicID, current *Pin) (*epoch.Cohort, error) {
 	_, cohort, err := c.config.Resolver.ResolveCohort(ctx, topic)
-	if header := GetReadHeader(c.config.Resolver, c.Now()); err == nil && current == nil && header != nil {
+	if header := c.config.Resolver.GetReadHeader(c.Now()); err == nil && current == nil && header != nil {
 		return c.config.Resolver.GetCohort(ctx, header, FindRootCohort(header, topic))
 	}
 	return cohort, err

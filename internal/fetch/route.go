@@ -28,22 +28,23 @@ type route struct {
 	// serverCount is the size of the set that servers was drawn from. It includes replicaCount replicas.
 	serverCount  int
 	replicaCount int
-	// needsReferral is set if the client probably lacks the current header or descriptor.
-	needsReferral bool
+	// needsDescriptor is set if the client probably lacks the current header or descriptor.
+	needsDescriptor bool
 }
 
 // routeBasis identifies what the client knew when it planned a route.
 type routeBasis struct {
-	header      *epoch.Header
-	cohort      *epoch.Cohort
-	hasContacts bool
+	header *epoch.Header
+	cohort *epoch.Cohort
+	// referral is the first reported member of a cohort whose descriptor is missing.
+	referral netip.AddrPort
 }
 
 func (s *pinSearch) getRouteBasis() (basis routeBasis) {
 	c := s.client
 	now := c.Now()
 	active := c.config.Resolver.GetActiveHeader(now)
-	if basis.header = GetReadHeader(c.config.Resolver, now); basis.header == nil || active == nil {
+	if basis.header = c.config.Resolver.GetReadHeader(now); basis.header == nil || active == nil {
 		return routeBasis{}
 	}
 	// Retries alternate between the generations of a handover.
@@ -51,7 +52,9 @@ func (s *pinSearch) getRouteBasis() (basis routeBasis) {
 		basis.header = active
 	}
 	basis.cohort = c.getRootCohort(basis.header, s.topic)
-	basis.hasContacts = basis.cohort == nil && len(c.contacts.getContacts(basis.header, FindRootCohort(basis.header, s.topic))) > 0
+	if members := c.config.Resolver.GetReferrals(basis.header, FindRootCohort(basis.header, s.topic)); basis.cohort == nil && len(members) > 0 {
+		basis.referral = members[0]
+	}
 	return basis
 }
 
@@ -62,7 +65,7 @@ func (s *pinSearch) planRoute() bool {
 	if basis.header == nil {
 		return false
 	}
-	members := c.contacts.getContacts(basis.header, FindRootCohort(basis.header, s.topic))
+	members := c.config.Resolver.GetReferrals(basis.header, FindRootCohort(basis.header, s.topic))
 	if basis.cohort != nil {
 		members = ListReadMembers(basis.cohort)
 	}
@@ -72,7 +75,7 @@ func (s *pinSearch) planRoute() bool {
 		members = nil
 	}
 	s.route.serverCount, s.route.replicaCount = len(members)+len(replicas), len(replicas)
-	s.route.needsReferral = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
+	s.route.needsDescriptor = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
 
 	// One proven server joins the race. The others are random, which spreads the load evenly.
 	reliable := c.reputation.listReliable()
@@ -91,14 +94,13 @@ func (s *pinSearch) planRoute() bool {
 // buildQueue orders the route's servers. Backups, and referrers if needed, alternate with the
 // servers after the first race, so that the failure of one whole group costs one hedge delay.
 func (r *route) buildQueue(referrers []netip.AddrPort) []netip.AddrPort {
-	if !r.needsReferral {
+	if !r.needsDescriptor {
 		referrers = nil
 	}
-	// The first request carries the descriptor, so it goes to a referrer, whose token the client holds.
-	referrerCount, raceCount := min(1, len(referrers)), min(pinRaceWidth, len(r.servers))
-	queue := slices.Concat(referrers[:referrerCount], r.servers[:raceCount])
+	raceCount := min(pinRaceWidth, len(r.servers))
+	queue := slices.Clone(r.servers[:raceCount])
 	for i := range pinCandidateCount {
-		for _, group := range [...][]netip.AddrPort{r.servers[raceCount:], r.backups, referrers[referrerCount:]} {
+		for _, group := range [...][]netip.AddrPort{r.servers[raceCount:], r.backups, referrers} {
 			if i < len(group) {
 				queue = append(queue, group[i])
 			}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
@@ -85,9 +86,6 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 	s.requests.Clear()
 	s.unansweredSince = map[netip.AddrPort]time.Time{}
 	initialCount := pinRaceWidth
-	if s.route.needsReferral {
-		initialCount++
-	}
 	if s.hedgeDelay = hedgeDelay; s.passIndex == 0 {
 		s.freeCount = initialCount
 	}
@@ -120,6 +118,12 @@ func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
 	}
 	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
+		if s.route.needsDescriptor && slices.Contains(s.route.servers, server) && !s.hasAnswered(server) {
+			request.Padding = s.client.makePadding(s.estimateCarrierResponseLength())
+		}
+	}
+	if s.route.basis.cohort == nil && !slices.Contains(s.route.servers, server) {
+		request.ReferralEpoch = 0 // The referrals at hand may be false.
 	}
 	s.requests.Store(server, request)
 	s.candidates, s.unansweredSince[server] = append(s.candidates, server), time.Now()
@@ -127,14 +131,27 @@ func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
 	return server, true
 }
 
+// hasAnswered reports whether the client is known to hold the address token of server.
+func (s *pinSearch) hasAnswered(server netip.AddrPort) bool {
+	return slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server }) || slices.Contains(s.client.reputation.listReliable(), server)
+}
+
+// estimateCarrierResponseLength returns the size of a pin response with a descriptor and a header.
+func (s *pinSearch) estimateCarrierResponseLength() int {
+	parameters, rosterSize := &s.client.config.Genesis.Parameters, s.route.basis.header.RosterSize
+	return unpaddedResponseLength + epoch.EstimateDescriptorLength(min(parameters.CohortSize, rosterSize), min(parameters.ReplicaPoolSize, rosterSize))
+}
+
 func (s *pinSearch) buildRequest() *wire.PinRequest {
 	c, header := s.client, s.route.basis.header
 	request := &wire.PinRequest{
 		Topic:           s.topic,
 		KnownGeneration: c.config.Resolver.GetLatestGeneration(),
-		ContactEpoch:    c.contacts.getCompleteEpoch(),
 		ReplicaCount:    uint16(s.route.replicaCount),
 		Padding:         c.makePadding(snapshot.EstimateIndexProofLength(len(header.Layout.ListLeaves(s.topic)))),
+	}
+	if c.config.Resolver.HasAllReferrals(header) {
+		request.ReferralEpoch = header.Epoch
 	}
 	for generation := header.Generation - 1; generation <= header.Generation+1; generation++ {
 		if signed := c.config.Resolver.GetSignedHeader(generation); signed != nil && c.getRootCohort(&signed.Header, s.topic) != nil {

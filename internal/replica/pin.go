@@ -27,7 +27,7 @@ const (
 
 func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, int, error) {
 	now := s.fetcher.Now()
-	header := fetch.GetReadHeader(s.config.Resolver, now)
+	header := s.config.Resolver.GetReadHeader(now)
 	if header == nil {
 		return nil, 0, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
 	}
@@ -47,8 +47,8 @@ func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *w
 	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityNormal) {
 		s.attachDescriptor(request, response, descriptorGeneration)
 	}
-	if request.ContactEpoch < header.Epoch {
-		response.Contacts, response.ContactEpoch = fetch.SampleContacts(s.config.Resolver, header), header.Epoch
+	if request.ReferralEpoch < header.Epoch {
+		response.Referrals = s.config.Resolver.SampleReferrals(header)
 	}
 	if response.Proof != nil && request.Weight > 0 {
 		s.servedAt.Store(now)
@@ -59,7 +59,7 @@ func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *w
 
 func estimatePinLength(response *wire.PinResponse) int {
 	const addressLength = 8
-	length := len(response.Descriptor) + len(codec.Encode(response.Headers)) + len(response.Contacts)*wire.ContactsPerCohort*addressLength
+	length := len(response.Descriptor) + len(codec.Encode(response.Headers)) + len(response.Referrals.Members)*wire.ReferralsPerCohort*addressLength
 	if response.Proof != nil {
 		length += snapshot.EstimateIndexProofLength(len(response.Proof.Summary.Manifest))
 	}
@@ -84,7 +84,7 @@ func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapsho
 // attachHeaders adds the headers that the client lacks: those in use and the proof's.
 func (s *Service) attachHeaders(request *wire.PinRequest, response *wire.PinResponse, now int64) {
 	var generations []uint64
-	for _, header := range [...]*epoch.Header{fetch.GetReadHeader(s.config.Resolver, now), s.config.Resolver.GetActiveHeader(now)} {
+	for _, header := range [...]*epoch.Header{s.config.Resolver.GetReadHeader(now), s.config.Resolver.GetActiveHeader(now)} {
 		if header != nil {
 			generations = append(generations, header.Generation)
 		}
@@ -142,7 +142,7 @@ func (s *Service) scaleReplicas(header *epoch.Header, request *wire.PinRequest, 
 }
 
 func (s *Service) handleRecruit(_ context.Context, _ netip.AddrPort, request *wire.RecruitRequest) (*wire.Empty, error) {
-	if header := fetch.GetReadHeader(s.config.Resolver, s.fetcher.Now()); header != nil {
+	if header := s.config.Resolver.GetReadHeader(s.fetcher.Now()); header != nil {
 		s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
 	}
 	return &wire.Empty{}, nil

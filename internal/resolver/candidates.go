@@ -89,7 +89,7 @@ func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 	if header := r.GetActiveHeader(r.now()); header != nil {
 		for _, index := range rand.Perm(len(header.Descriptors)) {
 			if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(peers) < hintCount {
-				peers = append(peers, sampleMembers(cohort, hintCount/2)...)
+				peers = append(peers, sampleMembers(cohort.Members, hintCount/2)...)
 			}
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Resolver) samplePredecessor(header *epoch.Header, index int) []netip.Ad
 	defer r.mutex.RUnlock()
 	for _, cached := range r.descriptors {
 		if cached.cohort.Epoch+1 == header.Epoch && cached.cohort.Index == index {
-			return sampleMembers(cached.cohort, hintCount)
+			return sampleMembers(cached.cohort.GetReadMembers(), hintCount)
 		}
 	}
 	return nil
@@ -116,11 +116,11 @@ func (r *Resolver) isAuthority(address netip.AddrPort) bool {
 
 // sampleMembers returns the addresses of count consecutive seats from a random
 // start. Seats are assigned by a shuffle, so they are a random sample.
-func sampleMembers(cohort *epoch.Cohort, count int) []netip.AddrPort {
-	addresses := make([]netip.AddrPort, min(count, len(cohort.Members)))
-	start := rand.IntN(max(len(cohort.Members), 1))
+func sampleMembers(members []epoch.Member, count int) []netip.AddrPort {
+	addresses := make([]netip.AddrPort, min(count, len(members)))
+	start := rand.IntN(max(len(members), 1))
 	for i := range addresses {
-		addresses[i] = cohort.Members[(start+i)%len(cohort.Members)].Address
+		addresses[i] = members[(start+i)%len(members)].Address
 	}
 	return addresses
 }

@@ -104,6 +104,7 @@ func (r *Resolver) applyResponse(from netip.AddrPort, response *wire.ResolveResp
 	if r.isAuthority(from) {
 		r.addContacts(response.Peers)
 	}
+	r.AddReferrals(from, response.Referrals)
 	if len(response.Descriptor) > 0 {
 		return r.addListedDescriptor(response.Descriptor)
 	}

@@ -154,15 +154,8 @@ func (r *Resolver) checkClock(ctx context.Context) error {
 // ResolveCohort returns the active header and the root cohort of topic. With an
 // empty cache it fetches both in one request.
 func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*epoch.Header, *epoch.Cohort, error) {
-	if r.GetLatestHeader() == nil {
-		err := r.fetch(ctx, topic, &query{
-			request:     wire.ResolveRequest{Topic: new(topic)},
-			schedule:    schedule{3, 2, headerHedgeDelay},
-			isSatisfied: func() bool { return r.GetLatestHeader() != nil && !r.lacksRootCohort(topic) },
-		})
-		if err != nil {
-			return nil, nil, fmt.Errorf("resolve the first header: %w", err)
-		}
+	if err := r.fetchFirstHeader(ctx, topic, false); err != nil {
+		return nil, nil, err
 	}
 	header, err := r.ResolveActiveHeader(ctx)
 	if err != nil {
@@ -170,6 +163,29 @@ func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*ep
 	}
 	cohort, err := r.GetCohort(ctx, header, header.Layout.FindCohort(epoch.GetRootShard(topic)))
 	return header, cohort, err
+}
+
+// Bootstrap fills an empty cache with a header and with referrals to the root cohort of topic.
+// The caller then gets the descriptor from one member instead of from every peer that it races.
+func (r *Resolver) Bootstrap(ctx context.Context, topic record.TopicID) error {
+	return r.fetchFirstHeader(ctx, topic, true)
+}
+
+func (r *Resolver) fetchFirstHeader(ctx context.Context, topic record.TopicID, preferReferrals bool) error {
+	if r.GetLatestHeader() != nil {
+		return nil
+	}
+	err := r.fetch(ctx, topic, &query{
+		request:  wire.ResolveRequest{Topic: new(topic), PreferReferrals: preferReferrals},
+		schedule: schedule{3, 2, headerHedgeDelay},
+		isSatisfied: func() bool {
+			return r.GetLatestHeader() != nil && (preferReferrals || !r.lacksRootCohort(topic))
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("resolve the first header: %w", err)
+	}
+	return nil
 }
 
 // lacksRootCohort reports whether there is an active header whose root cohort of topic is not cached.
@@ -197,7 +213,7 @@ func (r *Resolver) refreshHeaders(ctx context.Context, plan schedule) error {
 		if err := hedge.Sleep(ctx, minRefreshInterval-time.Since(r.getRefreshTime())); err != nil {
 			return err
 		}
-		q := &query{schedule: plan, isSatisfied: hasNewerHeader}
+		q := &query{request: wire.ResolveRequest{PreferReferrals: known == 0}, schedule: plan, isSatisfied: hasNewerHeader}
 		if known > 0 {
 			q.sufficientAnswerCount = plan.initialCount
 			if r.isOverdue() && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval) {

@@ -35,6 +35,9 @@ const (
 	retainedHeaderCount = 128
 	// A descriptor is dropped when retainedEpochCount more epochs have been announced since its last use.
 	retainedEpochCount = 2
+	// handoverLag is how long reads stay with a generation after it has sealed, in milliseconds.
+	// Its successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
+	handoverLag = epoch.MaxSnapshotAge / 2
 )
 
 // ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
@@ -65,6 +68,7 @@ type Resolver struct {
 	// uploadBudget is shared by all descriptors of a peer.
 	uploadBudget    *rate.Limiter
 	fetches         fetchGroup
+	referrals       [2]atomic.Pointer[referralTable] // by the parity of the epoch
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
 	isDirty         atomic.Bool         // the cache differs from its files
@@ -138,6 +142,15 @@ func (r *Resolver) GetActiveHeader(now int64) *epoch.Header {
 		return nil
 	}
 	return header
+}
+
+// GetReadHeader returns the cached header whose cohorts serve reads at now, or nil.
+func (r *Resolver) GetReadHeader(now int64) *epoch.Header {
+	active := r.GetActiveHeader(now)
+	if active != nil && now-active.ActivatesAt < handoverLag {
+		return cmp.Or(r.getCachedHeader(active.Generation-1), active)
+	}
+	return active
 }
 
 // GetSignedHeader returns the cached header of generation with its signatures, or nil.
@@ -216,7 +229,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	if err != nil {
 		return nil, err
 	}
-	r.addContacts(sampleMembers(cohort, hintCount))
+	r.addContacts(sampleMembers(cohort.Members, hintCount))
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

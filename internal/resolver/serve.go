@@ -46,11 +46,20 @@ func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *w
 		}
 	}
 
-	if cached := r.findRequestedDescriptor(request); cached != nil {
+	if header := r.getCachedHeader(request.ReferralGeneration); header != nil {
+		response.Referrals = r.SampleReferrals(header)
+	}
+	cached := r.findRequestedDescriptor(request)
+	if header := r.GetReadHeader(r.now()); request.PreferReferrals && header != nil {
+		if response.Referrals = r.SampleReferrals(header); len(response.Referrals.Members) > 0 {
+			return response, nil
+		}
+	}
+	if cached != nil {
 		if cached.uploadBudget.AllowN(time.Now(), len(cached.encoded)) {
 			response.Descriptor = cached.encoded
 		} else {
-			response.Holders = sampleMembers(cached.cohort, hintCount)
+			response.Holders = sampleMembers(cached.cohort.GetReadMembers(), hintCount)
 		}
 	}
 	return response, nil

@@ -79,7 +79,7 @@ func TestMuxRefusesInvalidFrames(t *testing.T) {
 // A null element takes one byte on the wire and hundreds in memory.
 func TestResponseWithManyEmptyHeadersIsRejected(t *testing.T) {
 	for headerCount, expected := range map[int]error{1: nil, 1000: codec.ErrMalformed} {
-		frame := append([]byte{0}, codec.Encode([]any{make([]any, headerCount), nil, nil, nil})...)
+		frame := append([]byte{0}, codec.Encode([]any{make([]any, headerCount), nil, nil, nil, nil})...)
 		if _, err := wire.Resolve.DecodeResponse(frame); !errors.Is(err, expected) {
 			t.Errorf("headerCount=%d: error=%v, expected %v", headerCount, err, expected)
 		}

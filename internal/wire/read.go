@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"net/netip"
-
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
@@ -10,15 +8,8 @@ import (
 	"example.com/cohortnet/internal/snapshot"
 )
 
-// Limits on read messages.
-const (
-	// MaxRankCount bounds the ranks of one FetchRanksRequest, over all of its shards.
-	MaxRankCount = 112
-	// MaxContactCohortCount is the largest cohort count for which servers send contacts.
-	MaxContactCohortCount = 32
-	// ContactsPerCohort is the number of addresses per cohort in PinResponse.Contacts.
-	ContactsPerCohort = 4
-)
+// MaxRankCount bounds the ranks of one FetchRanksRequest, over all of its shards.
+const MaxRankCount = 112
 
 // PinRequest asks for the server's best snapshot of a topic, and for whatever the client lacks to
 // verify it. It reveals neither ranks nor a seed.
@@ -35,8 +26,8 @@ type PinRequest struct {
 	KnownEpochs []uint64
 	// IncludeDescriptor is set on one of several raced requests, because descriptors are large.
 	IncludeDescriptor bool
-	// ContactEpoch is the epoch for which the client knows members of every cohort.
-	ContactEpoch uint64
+	// ReferralEpoch is the epoch for which the client knows members of every cohort.
+	ReferralEpoch uint64
 	// Weight is the number of servers that the client chose from, divided by the number that it
 	// asked. Its sum at any one server estimates the topic's lookups in the whole network.
 	Weight uint16
@@ -66,9 +57,7 @@ type PinResponse struct {
 	ServesRecords bool
 	// ReplicaCount is the number of peers of the replica pool that follow the topic.
 	ReplicaCount uint16
-	// Contacts holds a few members of each cohort of ContactEpoch, by cohort index.
-	Contacts     [][]netip.AddrPort
-	ContactEpoch uint64
+	Referrals    Referrals
 }
 
 // ShardRanks selects records from the version of a shard that has Root. Ranks are strictly ascending.

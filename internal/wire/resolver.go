@@ -9,6 +9,21 @@ import (
 	"example.com/cohortnet/internal/record"
 )
 
+// Limits on Referrals.
+const (
+	// MaxReferralCohortCount is the largest cohort count for which servers send referrals.
+	MaxReferralCohortCount = 32
+	// ReferralsPerCohort is the number of addresses per cohort.
+	ReferralsPerCohort = 4
+)
+
+// Referrals is an unverified hint: a few members of each cohort of Epoch, by cohort index.
+type Referrals struct {
+	_       struct{} `cbor:",toarray"`
+	Epoch   uint64
+	Members [][]netip.AddrPort
+}
+
 // ResolveRequest asks any peer or authority for headers and at most one descriptor.
 type ResolveRequest struct {
 	_ struct{} `cbor:",toarray"`
@@ -22,6 +37,10 @@ type ResolveRequest struct {
 	// Topic asks for the descriptor of the topic's root cohort in the active
 	// generation, which saves a round trip for a client without a header.
 	Topic *record.TopicID
+	// PreferReferrals asks for referrals to the cohorts that serve reads, instead of a descriptor.
+	PreferReferrals bool
+	// ReferralGeneration asks for referrals to the cohorts of this generation, unless it is 0.
+	ReferralGeneration uint64
 }
 
 // ResolveResponse holds what the server had cached. The server never waits for a third party.
@@ -32,7 +51,8 @@ type ResolveResponse struct {
 	// Holders is an unverified hint: peers that should have the requested descriptor.
 	Holders []netip.AddrPort
 	// Peers is an unverified hint: other peers to ask.
-	Peers []netip.AddrPort
+	Peers     []netip.AddrPort
+	Referrals Referrals
 }
 
 // TimestampRequest asks a member for its time.
