@@ -55,7 +55,7 @@ func newNodeCommand() *cobra.Command {
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
 	flags.Var(newListValue(&f.peer.BootstrapAddresses, resolveAddress), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
-	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on answers to other peers' lookups, in `bit/s` (default 4000000)")
+	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on answers to other peers' lookups, in `bit/s` (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
 	flags.Var(newListValue(&f.replicatedTopics, record.NewTopicID), "replicate", "keep a local replica of this `topic`, which samples without a round trip (repeatable)")
 	flags.StringVar(&f.apiAddress, "api-listen", httpapi.DefaultAddress, "TCP `host:port` of the HTTP API; empty disables it")

@@ -7,61 +7,98 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
 // Values of Config.BandwidthBudget, in bit/s.
 const (
-	DefaultBandwidthBudget = 4_000_000
+	DefaultBandwidthBudget = 5_000_000
 	MinBandwidthBudget     = 64_000
 )
 
 const (
-	// burstDuration sizes the token bucket. It covers the time until more replicas have started,
-	// and limits any 10 s to 1.6 times the budget.
-	burstDuration = 6 * time.Second
-	// minBurstLength exceeds the largest response, in bytes.
-	minBurstLength = 512 << 10
-	// messageOverhead and 1/parityDivisor of the payload approximate the transport's headers and parity.
-	messageOverhead = 100
-	parityDivisor   = 6
-	// maxHostShare of the bucket is what one host may use per burstDuration once no bandwidth is spare.
-	maxHostShare = 0.25
-	// maxHostCount bounds the hosts whose use is tracked per burstDuration.
+	// budgetWindow is the interval over which the budget holds. All of it may be spent at once,
+	// which covers the time until more replicas have started.
+	budgetWindow = 10 * time.Second
+	slotCount    = 40
+	// recentSlotCount slots give the current rate.
+	recentSlotCount = 6
+	// minAllowance exceeds the largest response, in bytes. A small budget gets a longer window.
+	minAllowance = 256 << 10
+	// overheadShare of the budget is left for retransmissions and the peer's own requests. A peer
+	// with a seat leaves another seatShare, 1.5 Mbit/s by default, for its cohorts.
+	overheadShare = 0.05
+	seatShare     = 0.3
+	// framingLength approximates the encoding around a payload, in bytes.
+	framingLength = 100
+	// maxHostShare of the allowance is what one host may use per window once no bandwidth is spare.
+	maxHostShare = 0.2
+	// maxHostCount bounds the hosts whose use is tracked per window.
 	maxHostCount = 4096
 	// maxRequestAge is the longest that a read may wait for the CPU. By then its sender has asked
 	// other servers, and the peer's remaining CPU time belongs to its checkpoint rounds.
 	maxRequestAge = 500 * time.Millisecond
 )
 
-// A priority is the share of the bucket that must remain after a response.
+// A priority is the share of the allowance that must remain after a response.
 type priority float64
 
 const (
-	// priorityHigh serves snapshots, which redirect seekers, and deltas, which start replicas.
-	priorityHigh priority = 0
-	// priorityNormal serves records and descriptors.
-	priorityNormal priority = 0.2
+	// prioritySnapshot serves snapshots, which redirect seekers.
+	prioritySnapshot priority = 0
+	// priorityTransfer serves deltas and descriptors, without which replicas and seats cannot start.
+	priorityTransfer priority = 0.05
+	// priorityRecords serves the records of a lookup.
+	priorityRecords priority = 0.15
 	// prioritySpare is the level below which the server asks seekers to fetch elsewhere.
-	prioritySpare priority = 0.7
+	prioritySpare priority = 0.4
 )
 
-// budget is a token bucket over response bytes. A host that has had its share is served only from
-// spare bandwidth, so it cannot lock the others out.
+// budget limits the bytes of read responses in every window. A host that has had its share is served
+// only while the current rate is low, so it cannot lock the others out.
 type budget struct {
-	mutex     sync.Mutex
-	limiter   *rate.Limiter
-	hostBytes map[netip.AddrPort]int // since resetAt
-	resetAt   time.Time
-	stats     Stats
+	bitsPerSecond int
+	window        time.Duration
+	hasSeat       func() bool
+
+	mutex sync.Mutex
+	// slots holds the bytes sent in the current slot, which ends at slotEndsAt, and in those of the window before it.
+	slots                [slotCount + 1]int
+	slotEndsAt           time.Time
+	usedBytes, allowance int
+	// hostBytes counts since resetAt, and previousHostBytes in the window before.
+	hostBytes, previousHostBytes map[netip.AddrPort]int
+	resetAt                      time.Time
+	stats                        Stats
 }
 
-func newBudget(bitsPerSecond int) *budget {
-	bytesPerSecond := float64(bitsPerSecond) / 8
-	return &budget{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), max(int(bytesPerSecond*burstDuration.Seconds()), minBurstLength))}
+func newBudget(bitsPerSecond int, hasSeat func() bool) *budget {
+	return &budget{bitsPerSecond: bitsPerSecond, window: max(budgetWindow, 8*minAllowance*time.Second/time.Duration(bitsPerSecond)), hasSeat: hasSeat}
+}
+
+// advanceWindow requires b.mutex.
+func (b *budget) advanceWindow() {
+	now, slotDuration := time.Now(), b.window/slotCount
+	if now.Before(b.slotEndsAt) {
+		return
+	}
+	for ; b.usedBytes > 0 && !now.Before(b.slotEndsAt); b.slotEndsAt = b.slotEndsAt.Add(slotDuration) {
+		b.usedBytes -= b.slots[slotCount]
+		copy(b.slots[1:], b.slots[:])
+		b.slots[0] = 0
+	}
+	if b.usedBytes == 0 {
+		b.slotEndsAt = now.Add(slotDuration)
+	}
+	if now.Sub(b.resetAt) > b.window {
+		b.previousHostBytes, b.hostBytes, b.resetAt = b.hostBytes, map[netip.AddrPort]int{}, now
+	}
+	share := 1 - overheadShare
+	if b.hasSeat != nil && b.hasSeat() {
+		share -= seatShare
+	}
+	b.allowance = int(share * float64(b.bitsPerSecond) / 8 * b.window.Seconds())
 }
 
 // getHost returns the IPv4 address or IPv6 /64 of client. Each loopback socket counts as a host.
@@ -83,14 +120,22 @@ func (b *budget) hasCapacity(client netip.AddrPort, level priority) bool {
 
 // allowsResponse requires b.mutex.
 func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int) bool {
-	if time.Since(b.resetAt) > burstDuration {
-		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, time.Now()
+	b.advanceWindow()
+	if float64(max(b.hostBytes[host], b.previousHostBytes[host])) > maxHostShare*float64(b.allowance) {
+		recentBytes := 0
+		for _, slotBytes := range b.slots[:recentSlotCount] {
+			recentBytes += slotBytes
+		}
+		if float64(recentBytes)*slotCount/recentSlotCount > (1-float64(prioritySpare))*float64(b.allowance) {
+			return false
+		}
 	}
-	burst := float64(b.limiter.Burst())
-	if float64(b.hostBytes[host]) > maxHostShare*burst {
-		level = prioritySpare
-	}
-	return b.limiter.Tokens()-float64(length) >= float64(level)*burst
+	return float64(b.allowance-b.usedBytes-length) >= float64(level)*float64(b.allowance)
+}
+
+// admitDescriptor charges a descriptor of length bytes that the resolver serves, unless it does not fit.
+func (b *budget) admitDescriptor(client netip.AddrPort, length int) bool {
+	return b.serveRequest(client, priorityTransfer, func() (int, error) { return length, nil }) == nil
 }
 
 // serveRequest calls build, which returns the payload length of its response, and charges that
@@ -100,16 +145,17 @@ func (b *budget) serveRequest(client netip.AddrPort, level priority, build func(
 	if isAdmitted {
 		payloadLength, err = build()
 	}
-	host, length := getHost(client), messageOverhead+payloadLength+payloadLength/parityDivisor
+	host, length := getHost(client), transport.ComputeWireSize(framingLength+payloadLength)
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.stats.Requests++
 	if !isAdmitted || !b.allowsResponse(host, level, length) {
 		b.stats.Overloads++
-		return fmt.Errorf("%w: bandwidth budget=%.0f bit/s is used up", wire.ErrOverloaded, 8*float64(b.limiter.Limit()))
+		return fmt.Errorf("%w: bandwidth budget=%d bit/s is used up", wire.ErrOverloaded, b.bitsPerSecond)
 	}
-	b.limiter.ReserveN(time.Now(), length)
+	b.slots[0] += length
+	b.usedBytes += length
 	b.stats.BytesServed += uint64(length)
 	if len(b.hostBytes) < maxHostCount || b.hostBytes[host] > 0 {
 		b.hostBytes[host] += length

@@ -9,21 +9,42 @@ import (
 
 func TestGreedyHostCannotLockOutOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBudget(DefaultBandwidthBudget)
+		b := newBudget(DefaultBandwidthBudget, nil)
 		buildResponse := func() (int, error) { return 25_000, nil }
 		for step := range 200 {
 			for port := range 20 {
-				_ = b.serveRequest(netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(step*20+port)), priorityHigh, buildResponse)
+				_ = b.serveRequest(netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(step*20+port)), prioritySnapshot, buildResponse)
 			}
 			other := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(step)}), 1)
-			if err := b.serveRequest(other, priorityNormal, buildResponse); err != nil {
+			if err := b.serveRequest(other, priorityRecords, buildResponse); err != nil {
 				t.Fatalf("step=%d: %v", step, err)
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		limit := uint64((20*time.Second + burstDuration).Seconds() * DefaultBandwidthBudget / 8)
+		limit := uint64(20 * DefaultBandwidthBudget / 8)
 		if stats := b.getStats(); stats.BytesServed > limit || stats.BytesServed < limit*3/4 || stats.Overloads == 0 {
 			t.Errorf("stats=%+v, expected overloads and nearly %d bytes", stats, limit)
 		}
 	})
+}
+
+func TestEveryWindowStaysWithinBudget(t *testing.T) {
+	for hasSeat, limit := range map[bool]uint64{false: 5_000_000 * 10 / 8, true: 3_500_000 * 10 / 8} {
+		synctest.Test(t, func(t *testing.T) {
+			const stepsPerWindow = 500
+			b := newBudget(DefaultBandwidthBudget, func() bool { return hasSeat })
+			totals, peak := make([]uint64, stepsPerWindow), uint64(0)
+			for step := range 6 * stepsPerWindow {
+				client := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(step))
+				b.admitDescriptor(client, 28_000)
+				_ = b.serveRequest(client, priorityTransfer, func() (int, error) { return 56_000, nil })
+				totals = append(totals, b.getStats().BytesServed)
+				peak = max(peak, totals[step+stepsPerWindow]-totals[step])
+				time.Sleep(budgetWindow / stepsPerWindow)
+			}
+			if total := b.getStats().BytesServed; peak > limit || total < 5*limit {
+				t.Errorf("hasSeat=%t: peak=%d bytes in 10 s, total=%d in 60 s, limit is %d per 10 s", hasSeat, peak, total, limit)
+			}
+		})
+	}
 }

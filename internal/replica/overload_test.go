@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/replica"
 	"example.com/cohortnet/internal/seeker"
 	"example.com/cohortnet/internal/testnet/readnet"
 	"example.com/cohortnet/internal/transport"
@@ -112,5 +113,21 @@ func TestServerShedsStaleRequests(t *testing.T) {
 				t.Errorf("age=%s: err=%v, expected %v", age, err, expected)
 			}
 		}
+	})
+}
+
+func TestDescriptorsCountAgainstBandwidthBudget(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 1, BandwidthBudget: replica.MinBandwidthBudget}, func(t *testing.T, network *readnet.Network) {
+		request := wire.Resolve.EncodeRequest(wire.NewClient(nil, network.Genesis.NetworkID()), &wire.ResolveRequest{Topic: &network.Topic})
+		for range 1000 {
+			response, err := wire.Resolve.DecodeResponse(network.ServeRequest(t.Context(), 0, request))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(response.Descriptor) == 0 && len(response.Holders) > 0 && network.Services[0].Stats().Overloads > 0 {
+				return
+			}
+		}
+		t.Error("the budget never replaced the descriptor with a referral")
 	})
 }

@@ -44,7 +44,7 @@ func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *w
 		s.scaleReplicas(header, request, response)
 	}
 	s.attachHeaders(request, response, now)
-	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityNormal) {
+	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityRecords) {
 		s.attachDescriptor(request, response, descriptorGeneration)
 	}
 	if request.ReferralEpoch < header.Epoch {

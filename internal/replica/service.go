@@ -34,7 +34,7 @@ type Source interface {
 	GetShard(shard epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool)
 }
 
-// Config configures a Service. All fields but BandwidthBudget and Logger are required.
+// Config configures a Service. All fields but HasSeat, BandwidthBudget and Logger are required.
 type Config struct {
 	// Address returns the address under which the roster lists the peer.
 	Address  func() netip.AddrPort
@@ -43,7 +43,9 @@ type Config struct {
 	// Seeker is the peer's own. Unless its route is fetch.RouteReplica, the peer follows no topic.
 	Seeker *seeker.Seeker
 	Member Source
-	// BandwidthBudget limits read responses, in bit/s. Zero selects DefaultBandwidthBudget.
+	// HasSeat reports whether cohort traffic needs its share of BandwidthBudget.
+	HasSeat func() bool
+	// BandwidthBudget is the egress, in bit/s, within which reads are served. Zero selects DefaultBandwidthBudget.
 	BandwidthBudget int
 	Logger          *slog.Logger
 }
@@ -92,16 +94,17 @@ func New(config Config) (*Service, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget), demand: newDemandTable(),
+		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.HasSeat), demand: newDemandTable(),
 		cancel: cancel, wakeup: make(chan struct{}, 1),
 		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
 	}
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
+	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
 	wire.Recruit.Handle(config.Mux, s.handleRecruit)
-	registerHandler(config.Mux, s.budget, wire.Pin, priorityHigh, s.handlePin)
-	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, priorityHigh, s.handleFetchShardDelta)
-	registerHandler(config.Mux, s.budget, wire.FetchRanks, priorityNormal, s.handleFetchRanks)
-	registerHandler(config.Mux, s.budget, wire.FetchKey, priorityNormal, s.handleFetchKey)
+	registerHandler(config.Mux, s.budget, wire.Pin, prioritySnapshot, s.handlePin)
+	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, priorityTransfer, s.handleFetchShardDelta)
+	registerHandler(config.Mux, s.budget, wire.FetchRanks, priorityRecords, s.handleFetchRanks)
+	registerHandler(config.Mux, s.budget, wire.FetchKey, priorityRecords, s.handleFetchKey)
 	return s, nil
 }
 

@@ -65,15 +65,14 @@ type Config struct {
 type Resolver struct {
 	config           Config
 	prefetchFraction float64 // uniform in [0, 1); see deferPrefetch
-	// uploadBudget is shared by all descriptors of a peer.
-	uploadBudget    *rate.Limiter
-	fetches         fetchGroup
-	referrals       [2]atomic.Pointer[referralTable] // by the parity of the epoch
-	seated          atomic.Bool
-	saveMutex       sync.Mutex
-	isDirty         atomic.Bool         // the cache differs from its files
-	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}       // tells Run of the first header and of a changed seated flag
+	uploadBudget     atomic.Pointer[UploadBudget]
+	fetches          fetchGroup
+	referrals        [2]atomic.Pointer[referralTable] // by the parity of the epoch
+	seated           atomic.Bool
+	saveMutex        sync.Mutex
+	isDirty          atomic.Bool         // the cache differs from its files
+	requestedTopics  chan record.TopicID // root cohorts that Run fetches for other peers
+	wakeup           chan struct{}       // tells Run of the first header and of a changed seated flag
 
 	mutex       sync.RWMutex
 	headers     map[uint64]*epoch.SignedHeader
@@ -86,10 +85,10 @@ type Resolver struct {
 }
 
 type descriptor struct {
-	cohort       *epoch.Cohort
-	encoded      []byte
-	uploadBudget *rate.Limiter
-	usedInEpoch  atomic.Uint64 // the latest known epoch when this peer last needed it
+	cohort        *epoch.Cohort
+	encoded       []byte
+	uploadLimiter *rate.Limiter
+	usedInEpoch   atomic.Uint64 // the latest known epoch when this peer last needed it
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It
@@ -97,7 +96,6 @@ type descriptor struct {
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Resolver{
-		uploadBudget:     rate.NewLimiter(peerUploadBytesPerSecond, peerUploadBurstBytes),
 		config:           config,
 		prefetchFraction: rand.Float64(),
 		requestedTopics:  make(chan record.TopicID, 4),
@@ -235,7 +233,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	defer r.mutex.Unlock()
 	digest := header.Descriptors[index]
 	if r.descriptors[digest] == nil {
-		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadBudget: r.selectUploadBudget()}
+		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadLimiter: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
 		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
 		r.isDirty.Store(true)
 	}

@@ -5,33 +5,32 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/wire"
 )
 
-// Upload budgets. Beyond them, clients are referred to the cohort's own members, which keeps the
-// load on authorities and bootstrap peers independent of the network's size.
+// An authority sends each descriptor about 4 times per second after a burst of 8, which exceeds the
+// largest valid descriptor. Beyond that, clients are referred to the cohort's own members, so its
+// load is independent of the network's size.
 const (
-	// An authority sends each descriptor about 4 times per second after a burst of 8. The burst
-	// exceeds the largest valid descriptor.
 	uploadBytesPerSecond = 128 << 10
 	uploadBurstBytes     = 256 << 10
-	// A peer has one budget for all descriptors. With its burst, the members of one cohort supply
-	// 7,000 seekers, who each ask two of them, when a topic becomes hot.
-	peerUploadBytesPerSecond = 256 << 10
-	peerUploadBurstBytes     = 2560 << 10
 )
 
-func (r *Resolver) selectUploadBudget() *rate.Limiter {
-	if r.config.Client == nil {
-		return rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)
+// UploadBudget reports whether a descriptor of length bytes may be sent to client, and charges it if so.
+type UploadBudget func(client netip.AddrPort, length int) bool
+
+// SetUploadBudget replaces an authority's limit per descriptor with a peer's bandwidth budget.
+func (r *Resolver) SetUploadBudget(budget UploadBudget) { r.uploadBudget.Store(&budget) }
+
+func (r *Resolver) admitUpload(client netip.AddrPort, cached *descriptor) bool {
+	if budget := r.uploadBudget.Load(); budget != nil {
+		return (*budget)(client, len(cached.encoded))
 	}
-	return r.uploadBudget
+	return cached.uploadLimiter.AllowN(time.Now(), len(cached.encoded))
 }
 
-func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *wire.ResolveRequest) (*wire.ResolveResponse, error) {
+func (r *Resolver) handleResolve(_ context.Context, client netip.AddrPort, request *wire.ResolveRequest) (*wire.ResolveResponse, error) {
 	response := &wire.ResolveResponse{Peers: r.SamplePeers()}
 	addHeader := func(generation uint64) {
 		if signed := r.GetSignedHeader(generation); signed != nil {
@@ -56,7 +55,7 @@ func (r *Resolver) handleResolve(_ context.Context, _ netip.AddrPort, request *w
 		}
 	}
 	if cached != nil {
-		if cached.uploadBudget.AllowN(time.Now(), len(cached.encoded)) {
+		if r.admitUpload(client, cached) {
 			response.Descriptor = cached.encoded
 		} else {
 			response.Holders = sampleMembers(cached.cohort.GetReadMembers(), hintCount)

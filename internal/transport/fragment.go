@@ -68,6 +68,15 @@ func (l fragmentLayout) selectInitialFragments(disableParity bool) fragmentSet {
 	return l.getAllFragments()
 }
 
+// ComputeWireSize returns the bytes that sending a message of messageSize takes without loss, parity included.
+func ComputeWireSize(messageSize int) int {
+	layout := computeLayout(messageSize)
+	if layout.dataCount == 1 {
+		return layout.getDatagramSize()
+	}
+	return layout.totalCount * layout.getDatagramSize()
+}
+
 // getErasureCodes returns the immutable Reed-Solomon code for each data fragment count from 2.
 var getErasureCodes = sync.OnceValue(func() []reedsolomon.Encoder {
 	codes := make([]reedsolomon.Encoder, maxDataCount+1)
