@@ -18,6 +18,9 @@ const (
 	// fastPollInterval applies while a seal is expected, and slowPollInterval otherwise.
 	fastPollInterval = 150
 	slowPollInterval = 1_000
+	// overduePollInterval applies to deltas for eagerImportPeriod, during which a late seal is still likely.
+	overduePollInterval = 400
+	eagerImportPeriod   = 45_000
 	// maxSourceBaseCount is the number of states kept per source, so that a liar's cannot displace all.
 	maxSourceBaseCount = 4
 )
@@ -87,6 +90,8 @@ func (s *Seat) tickImport() {
 
 func (s *Seat) getPollInterval(src *source) int64 {
 	switch {
+	case !s.isAwaitingSeals() && len(src.bases) > 0 && s.now < s.config.Header.ActivatesAt+eagerImportPeriod:
+		return overduePollInterval * min(max(src.unansweredCount-1, 1), 6)
 	case !s.isAwaitingSeals():
 		return slowPollInterval * min(max(src.unansweredCount, 1), 3)
 	case len(src.bases) == 0:

@@ -242,7 +242,7 @@ func (s *Seat) tickTurn() {
 	case t == nil:
 	case s.isDue(t.startedAt+turnDuration) || s.now < t.timestamp:
 		s.abandonTurn()
-	case s.now > t.startedAt+maxProposalAge || !s.fireTimer(&t.retriedAt, max(retryInterval, (t.retriedAt-t.startedAt)/4)):
+	case s.now > t.startedAt-minTimestampLag+maxProposalAge || !s.fireTimer(&t.retriedAt, max(retryInterval, (t.retriedAt-t.startedAt)/4)):
 	case t.quorate != nil:
 	case s.selectTimestamp()+retryInterval < t.timestamp:
 		s.startTurn() // the responses have shown that this seat's clock is ahead

@@ -28,9 +28,10 @@ type View struct {
 	// AckCount is the number of votes in the latest certificate or failed turn.
 	AckCount int
 
-	scope     snapshot.Scope
-	certified []*certifiedState // unsealed, by ascending timestamp
-	signed    []timedState
+	scope         snapshot.Scope
+	certified     []*certifiedState // unsealed, by ascending timestamp
+	signed        []timedState
+	decisionCount int
 }
 
 func (v View) markSealed() *View {
@@ -51,6 +52,7 @@ func (v View) addSigned(signed timedState) *View {
 func (v View) addCertified(certified *certifiedState) *View {
 	v.AckCount = certified.certificate.Multisignature.Signers.Count()
 	v.certified = append(slices.Clip(v.certified), certified)
+	v.decisionCount++
 	slices.SortStableFunc(v.certified, func(a, b *certifiedState) int {
 		return cmp.Compare(a.certificate.Checkpoint.Timestamp, b.certificate.Checkpoint.Timestamp)
 	})
@@ -140,6 +142,11 @@ func (v View) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool
 		}
 	}
 	return snapshot.Shard{}, false
+}
+
+// HasSameReceipts reports whether a provider that waits on other gains nothing from v.
+func (v View) HasSameReceipts(other *View) bool {
+	return v.IsSealed == other.IsSealed && v.decisionCount == other.decisionCount
 }
 
 // FindReceipt returns a receipt for entry or for a record that supersedes it, or nil. It prefers

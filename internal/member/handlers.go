@@ -95,7 +95,7 @@ func (s *Service) handleSubmit(ctx context.Context, _ netip.AddrPort, request *w
 			return response, nil
 		}
 		select {
-		case <-view.replaced:
+		case <-view.receiptsChanged:
 		case <-ctx.Done():
 			return response, nil
 		}

@@ -18,10 +18,10 @@ import (
 // loadReportInterval is the mean time between one coordinator's reports of an oversized shard.
 const loadReportInterval = 4 * time.Second
 
-// publishedView is a seat's view and the signal that a newer one exists.
+// publishedView is a seat's view and the signal that a newer one has another certificate or is sealed.
 type publishedView struct {
 	*cohort.View
-	replaced chan struct{}
+	receiptsChanged chan struct{}
 }
 
 // seatRunner drives one state machine.
@@ -98,8 +98,7 @@ func (r *seatRunner) step(input func(now int64) error) error {
 	now := r.service.now()
 	r.timer.Reset(time.Duration(r.seat.Tick(now)-now) * time.Millisecond)
 	if published := r.getView(); published.View != r.seat.View() {
-		r.view.Store(&publishedView{r.seat.View(), make(chan struct{})})
-		close(published.replaced)
+		r.publishView(published)
 	}
 	messages := r.seat.TakeMessages()
 	r.mutex.Unlock()
@@ -108,6 +107,17 @@ func (r *seatRunner) step(input func(now int64) error) error {
 		r.transmit(message)
 	}
 	return err
+}
+
+// publishView replaces previous with the seat's view. It requires r.mutex.
+func (r *seatRunner) publishView(previous *publishedView) {
+	view := r.seat.View()
+	if view.HasSameReceipts(previous.View) {
+		r.view.Store(&publishedView{view, previous.receiptsChanged})
+		return
+	}
+	r.view.Store(&publishedView{view, make(chan struct{})})
+	close(previous.receiptsChanged)
 }
 
 func (r *seatRunner) transmit(message *cohort.Message) {

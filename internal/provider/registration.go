@@ -169,10 +169,15 @@ func (r *registration) saveRecord() error {
 func (r *registration) publishConfirmation(confirmation *Confirmation) {
 	r.provider.counters.saved.Add(1)
 	r.provider.config.OnWrite(Event{r.intent.Topic, confirmation.Record, confirmation})
-	// Renewing after 45 to 55% of the lease spreads out providers that started together.
 	issuedAt := confirmation.Record.IssuedAt()
 	lease := float64(confirmation.Record.ExpiresAt() - issuedAt)
-	renewAt := time.UnixMilli(issuedAt + int64(lease*(0.45+0.1*rand.Float64())))
+	// A renewal is due after 45 to 55% of the lease. The first has a wider range, which spreads out
+	// providers that started together.
+	jitter := 0.1
+	if r.getProgress().confirmation == nil {
+		jitter = 0.2
+	}
+	renewAt := time.UnixMilli(issuedAt + int64(lease*(0.55-jitter*rand.Float64())))
 	r.updateProgress(func(state *progress) {
 		state.confirmation, state.renewAt, state.lastError = confirmation, renewAt, nil
 	})

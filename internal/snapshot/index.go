@@ -2,6 +2,8 @@ package snapshot
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 
@@ -42,7 +44,8 @@ type Summary struct {
 }
 
 func computeIndexKey(shard epoch.ShardID) merkle.Key {
-	return codec.ComputeDigest("cohortnet/shard/1", shard.Topic[:], shard.Prefix)
+	input := append(append(make([]byte, 0, sha256.BlockSize), "cohortnet/shard/1"...), shard.Topic[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint16(input, uint16(shard.Prefix)))
 }
 
 func (s *Summary) commit() merkle.Commitment {
