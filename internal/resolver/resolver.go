@@ -194,7 +194,7 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 	if r.latest == nil || header.Generation > r.latest.Generation {
 		r.latest, r.announcedAt = header, time.Now()
 	}
-	r.evictEntries()
+	r.evictEntries(header)
 	close(r.changed)
 	r.changed = make(chan struct{})
 	r.isDirty.Store(true)
@@ -203,13 +203,13 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 
 // evictEntries drops the headers that no handover can refer to any more, with
 // their descriptors. A resolver that can fetch also drops unused descriptors, and one
-// that serves nobody, and so takes part in no handover, the headers of past epochs.
+// that serves nobody, and so takes part in no handover, the headers of epochs long before added.
 // It requires r.mutex.
-func (r *Resolver) evictEntries() {
+func (r *Resolver) evictEntries(added *epoch.Header) {
 	oldestEpoch := r.latest.Epoch
 	for generation, signed := range r.headers {
 		if generation+retainedHeaderCount <= r.latest.Generation ||
-			r.config.Mux == nil && signed.Header.Epoch+retainedEpochCount < r.latest.Epoch ||
+			r.config.Mux == nil && signed.Header.Epoch+retainedEpochCount < added.Epoch ||
 			signed.Header.ExpiresAt+r.config.Genesis.Parameters.MaxLease < r.latest.ActivatesAt && generation+2 < r.latest.Generation {
 			delete(r.headers, generation)
 		} else {
