@@ -81,14 +81,18 @@ func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
 // QuorumSize returns the number of signers that a certificate needs.
 func (s *KeySet) QuorumSize() int { return ComputeQuorumSize(len(s.keys)) }
 
+func (s *KeySet) getKey(index int) PublicKey {
+	if index < len(s.keys) {
+		return s.keys[index]
+	}
+	return s.aggregateKey
+}
+
 func (s *KeySet) getPoint(index int) (*blst.P2Affine, error) {
 	if point := s.points[index].Load(); point != nil {
 		return point, nil
 	}
-	key := s.aggregateKey
-	if index < len(s.keys) {
-		key = s.keys[index]
-	}
+	key := s.getKey(index)
 	point := new(blst.P2Affine).Uncompress(key[:])
 	if point == nil {
 		return nil, fmt.Errorf("%w: key at index=%d is not a curve point", ErrInvalidSignature, index)

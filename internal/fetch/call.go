@@ -61,6 +61,11 @@ func (c *Client) makePadding(responseLength int) []byte {
 	return make([]byte, responseLength/amplificationFactor)
 }
 
+// ComputeResponseLimit returns the largest response that a first request with paddingLength obtains in one round trip.
+func ComputeResponseLimit(paddingLength int) int {
+	return max(unpaddedResponseLength, amplificationFactor*paddingLength)
+}
+
 // banServer records that server sent a response that failed verification with cause.
 func (c *Client) banServer(server netip.AddrPort, cause error) error {
 	c.banCount.Add(1)

@@ -201,6 +201,9 @@ func (c *Client) absorbResponse(topic record.TopicID, server netip.AddrPort, res
 	if response.Proof == nil {
 		return nil
 	}
+	if cohort := GetCachedCohort(cache, response.Proof.Certificate.Checkpoint.Cohort); cohort != nil {
+		cohort.Keys.AddHints(response.KeyHints)
+	}
 	generation := response.Proof.Certificate.Checkpoint.Cohort.Generation
 	if signed := cache.GetSignedHeader(generation); signed != nil {
 		return response.Proof.VerifyPath(&signed.Header, epoch.GetRootShard(topic))

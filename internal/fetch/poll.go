@@ -21,7 +21,10 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	if err := c.CheckClock(ctx, cohort); err != nil {
 		return nil, err
 	}
-	request := &wire.PinRequest{Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), ReferralEpoch: cohort.Epoch}
+	request := &wire.PinRequest{
+		Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), ReferralEpoch: cohort.Epoch,
+		KnownKeys: cohort.Keys.ListDecompressed(), KeyEpoch: cohort.Epoch,
+	}
 	if current != nil {
 		checkpoint := &current.Proof.Certificate.Checkpoint
 		request.KnownRoot, request.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp

@@ -136,10 +136,11 @@ func (s *pinSearch) hasAnswered(server netip.AddrPort) bool {
 	return slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server }) || slices.Contains(s.client.reputation.listReliable(), server)
 }
 
-// estimateCarrierResponseLength returns the size of a pin response with a descriptor and a header.
+// estimateCarrierResponseLength returns the size of a pin response with a descriptor, a header and key hints.
 func (s *pinSearch) estimateCarrierResponseLength() int {
 	parameters, rosterSize := &s.client.config.Genesis.Parameters, s.route.basis.header.RosterSize
-	return unpaddedResponseLength + epoch.EstimateDescriptorLength(min(parameters.CohortSize, rosterSize), min(parameters.ReplicaPoolSize, rosterSize))
+	const otherLength = 5_000
+	return otherLength + epoch.EstimateDescriptorLength(min(parameters.CohortSize, rosterSize), min(parameters.ReplicaPoolSize, rosterSize))
 }
 
 func (s *pinSearch) buildRequest() *wire.PinRequest {
@@ -149,6 +150,9 @@ func (s *pinSearch) buildRequest() *wire.PinRequest {
 		KnownGeneration: c.config.Resolver.GetLatestGeneration(),
 		ReplicaCount:    uint16(s.route.replicaCount),
 		Padding:         c.makePadding(snapshot.EstimateIndexProofLength(len(header.Layout.ListLeaves(s.topic)))),
+	}
+	if cohort := s.route.basis.cohort; cohort != nil {
+		request.KnownKeys, request.KeyEpoch = cohort.Keys.ListDecompressed(), cohort.Epoch
 	}
 	if c.config.Resolver.HasAllReferrals(header) {
 		request.ReferralEpoch = header.Epoch

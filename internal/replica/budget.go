@@ -32,8 +32,10 @@ const (
 	seatShare     = 0.3
 	// framingLength approximates the encoding around a payload, in bytes.
 	framingLength = 100
-	// maxHostShare of the allowance is what one host may use per window once no bandwidth is spare.
+	// maxHostShare of the allowance is what one host may use per window, unless the current rate
+	// is below lowRateShare of the allowed one.
 	maxHostShare = 0.2
+	lowRateShare = 0.5
 	// maxHostCount bounds the hosts whose use is tracked per window.
 	maxHostCount = 4096
 	// maxRequestAge is the longest that a read may wait for the CPU. By then its sender has asked
@@ -126,7 +128,7 @@ func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int)
 		for _, slotBytes := range b.slots[:recentSlotCount] {
 			recentBytes += slotBytes
 		}
-		if float64(recentBytes)*slotCount/recentSlotCount > (1-float64(prioritySpare))*float64(b.allowance) {
+		if float64(recentBytes)*slotCount/recentSlotCount > lowRateShare*float64(b.allowance) {
 			return false
 		}
 	}

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/certificate"
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/fetch"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -25,7 +27,7 @@ const (
 	maxRecruitMessageCount = 32
 )
 
-func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, int, error) {
+func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request *wire.PinRequest) (*wire.PinResponse, int, error) {
 	now := s.fetcher.Now()
 	header := s.config.Resolver.GetReadHeader(now)
 	if header == nil {
@@ -54,12 +56,39 @@ func (s *Service) handlePin(_ context.Context, client netip.AddrPort, request *w
 		s.servedAt.Store(now)
 		s.startPrefetch()
 	}
-	return response, estimatePinLength(response), nil
+	length := estimatePinLength(response)
+	s.attachKeyHints(ctx, request, response, length)
+	return response, length + len(response.KeyHints.Coordinates), nil
+}
+
+// attachKeyHints adds hints to a response of length bytes, as far as they cost no round trip for address validation.
+func (s *Service) attachKeyHints(ctx context.Context, request *wire.PinRequest, response *wire.PinResponse, length int) {
+	if response.Proof == nil {
+		return
+	}
+	cohort := fetch.GetCachedCohort(s.config.Resolver, response.Proof.Certificate.Checkpoint.Cohort)
+	if cohort == nil {
+		return
+	}
+	known, maxCount := request.KnownKeys, len(cohort.Members)
+	if request.KeyEpoch != cohort.Epoch {
+		known = nil
+	}
+	switch {
+	case len(response.Descriptor) == 0 && known == nil:
+		return // The response that carries the descriptor has the hints.
+	case !transport.IsValidated(ctx):
+		maxCount = (fetch.ComputeResponseLimit(len(request.Padding)) - length) / certificate.KeyHintLength
+	}
+	response.KeyHints = cohort.Keys.BuildHints(response.Proof.Certificate.Multisignature.Signers, known, maxCount)
 }
 
 func estimatePinLength(response *wire.PinResponse) int {
 	const addressLength = 8
-	length := len(response.Descriptor) + len(codec.Encode(response.Headers)) + len(response.Referrals.Members)*wire.ReferralsPerCohort*addressLength
+	length := len(response.Descriptor) + len(response.Referrals.Members)*wire.ReferralsPerCohort*addressLength
+	if len(response.Headers) > 0 {
+		length += len(codec.Encode(response.Headers))
+	}
 	if response.Proof != nil {
 		length += snapshot.EstimateIndexProofLength(len(response.Proof.Summary.Manifest))
 	}

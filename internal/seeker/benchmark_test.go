@@ -39,7 +39,7 @@ func BenchmarkLocalReplica(b *testing.B) {
 }
 
 // BenchmarkRoofline times the checks that every cold 50-sample needs. The roofline counts the
-// certificate with cached keys; a seeker's first certificates of an epoch cost the uncached figure.
+// certificate with cached keys; a seeker's first certificate of an epoch comes with key hints.
 func BenchmarkRoofline(b *testing.B) {
 	network := startHotTopic(b)
 	result, err := network.NewSeeker().Sample(b.Context(), network.Topic, seeker.SampleOptions{Count: 50, Transcript: true})
@@ -79,6 +79,12 @@ func BenchmarkRoofline(b *testing.B) {
 	}
 	claim.Multisignature, _ = collector.Aggregate()
 	runBenchmark(b, "certificate", func() error { return certificate.Verify(claim) })
+	hints := claim.Keys.BuildHints(claim.Multisignature.Signers, nil, len(keys))
+	runBenchmark(b, "certificateWithKeyHints", func() error {
+		claim.Keys = certificate.NewKeySet(keys, aggregateKey)
+		claim.Keys.AddHints(hints)
+		return certificate.Verify(claim)
+	})
 	runBenchmark(b, "certificateWithUncachedKeys", func() error {
 		claim.Keys = certificate.NewKeySet(keys, aggregateKey)
 		return certificate.Verify(claim)

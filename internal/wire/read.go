@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"example.com/cohortnet/internal/certificate"
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
@@ -24,6 +25,9 @@ type PinRequest struct {
 	KnownGeneration uint64
 	// KnownEpochs lists the epochs for which the client holds the root cohort's descriptor.
 	KnownEpochs []uint64
+	// KnownKeys lists the keys of the root cohort of KeyEpoch for which the client needs no hint.
+	KnownKeys certificate.Bitmap
+	KeyEpoch  uint64
 	// IncludeDescriptor is set on one of several raced requests, because descriptors are large.
 	IncludeDescriptor bool
 	// ReferralEpoch is the epoch for which the client knows members of every cohort.
@@ -44,12 +48,14 @@ func (r *PinRequest) IsKnown(proof *snapshot.IndexProof) bool {
 	return checkpoint.Root == r.KnownRoot && checkpoint.Timestamp == r.KnownTimestamp
 }
 
-// PinResponse holds a snapshot or, if Proof is nil, only a referral. Proof, Headers and Descriptor
-// are verifiable. The other fields are hints, which can affect latency but not results.
+// PinResponse holds a snapshot or, if Proof is nil, only a referral. Proof, KeyHints, Headers and
+// Descriptor are verifiable. The other fields are hints, which can affect latency but not results.
 type PinResponse struct {
-	_       struct{} `cbor:",toarray"`
-	Proof   *snapshot.IndexProof
-	Headers codec.List[epoch.SignedHeader]
+	_     struct{} `cbor:",toarray"`
+	Proof *snapshot.IndexProof
+	// KeyHints speeds up the check of the certificate of Proof.
+	KeyHints certificate.KeyHints
+	Headers  codec.List[epoch.SignedHeader]
 	// Descriptor describes the topic's root cohort in DescriptorGeneration.
 	Descriptor           []byte
 	DescriptorGeneration uint64
