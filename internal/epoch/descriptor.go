@@ -25,10 +25,10 @@ type Descriptor struct {
 	_            struct{} `cbor:",toarray"`
 	Epoch        uint64
 	Index        int
-	Members      []Member
+	Members      MemberList
 	AggregateKey certificate.PublicKey
 	// Replicas is the ordered pool of untrusted peers that can serve topics rooted at this cohort.
-	Replicas []netip.AddrPort
+	Replicas AddressList
 }
 
 // Cohort is a descriptor prepared for verifying certificates. It is safe for concurrent use.
@@ -39,8 +39,7 @@ type Cohort struct {
 
 // EstimateDescriptorLength returns the size in bytes of an encoded descriptor with IPv4 addresses.
 func EstimateDescriptorLength(memberCount, replicaCount int) int {
-	const addressLength, memberLength = 7, 140
-	return (memberCount+1)*memberLength + replicaCount*addressLength
+	return (memberCount+1)*packedMemberLength + replicaCount*packedAddressLength
 }
 
 // HashDescriptor returns the entry of Header.Descriptors for the codec encoding of a descriptor.
