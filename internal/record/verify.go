@@ -61,17 +61,29 @@ func (v Verified) Record() Record { return v.checkedRecord }
 
 // VerifyAll checks that every record belongs to network and topic and has a valid signature.
 func VerifyAll(network NetworkID, topic TopicID, records []Record) ([]Verified, error) {
-	batch := NewBatch(len(records))
+	return (*SignatureCache)(nil).VerifyAll(network, topic, records)
+}
+
+// VerifyAll is the function VerifyAll, except that it does not check a cached record's signature again.
+func (c *SignatureCache) VerifyAll(network NetworkID, topic TopicID, records []Record) ([]Verified, error) {
+	unchecked := make([]Record, 0, len(records))
 	verified := make([]Verified, len(records))
 	for i, r := range records {
 		if r.Network() != network || r.Topic() != topic {
 			return nil, fmt.Errorf("%w: network=%s, topic=%s", ErrWrongScope, r.Network(), r.Topic())
 		}
-		batch.AddRecord(r)
+		if !c.containsRecord(r) {
+			unchecked = append(unchecked, r)
+		}
 		verified[i] = Verified{r}
+	}
+	batch := NewBatch(len(unchecked))
+	for _, r := range unchecked {
+		batch.AddRecord(r)
 	}
 	if err := batch.Verify(); err != nil {
 		return nil, err
 	}
+	c.addRecords(unchecked)
 	return verified, nil
 }

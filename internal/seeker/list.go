@@ -154,7 +154,7 @@ func (s *Seeker) fetchPage(ctx context.Context, result *Result, page []fetch.Sel
 
 // addAccepted verifies the selections that filter accepts and adds them to result.
 func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, filter sampling.Filter) {
-	verifier := newRecordVerifier(result.Pin, len(selections))
+	verifier := s.newRecordVerifier(result.Pin, len(selections))
 	// Signature checks take time, so leases are judged again after them.
 	for isPending := true; isPending; isPending = verifier.verifyPending(selections) {
 		result.CheckedAt = s.getLeaseHorizon()

@@ -69,7 +69,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	}
 	return s.runLookup(ctx, &Lookup{
 		options: options, query: query, pinned: *pinned, shardCounts: pinned.Pin.ListShardCounts(),
-		fetched: make(map[sampling.Position]record.Record, options.Count), verifier: newRecordVerifier(pinned.Pin, options.Count),
+		fetched: make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
 	})
 }
 

@@ -39,7 +39,8 @@ type Stats struct {
 
 // Seeker is safe for concurrent use. It does no background work unless a topic is followed.
 type Seeker struct {
-	fetcher *fetch.Client
+	fetcher    *fetch.Client
+	signatures record.SignatureCache
 
 	completeCount, partialCount, refusedCount atomic.Uint64
 

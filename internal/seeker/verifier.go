@@ -12,12 +12,13 @@ type verification struct {
 
 // recordVerifier checks the signature, network and topic of the records of one lookup, each once.
 type recordVerifier struct {
-	pin      *Pin
-	outcomes map[sampling.Position]verification
+	pin        *Pin
+	signatures *record.SignatureCache
+	outcomes   map[sampling.Position]verification
 }
 
-func newRecordVerifier(pin *Pin, capacity int) recordVerifier {
-	return recordVerifier{pin, make(map[sampling.Position]verification, capacity)}
+func (s *Seeker) newRecordVerifier(pin *Pin, capacity int) recordVerifier {
+	return recordVerifier{pin, &s.signatures, make(map[sampling.Position]verification, capacity)}
 }
 
 // verifyPending checks the selections that have no outcome yet, and reports whether there were any.
@@ -40,7 +41,7 @@ func (v recordVerifier) verifyBatch(batch []sampling.Selection) {
 	for i, selection := range batch {
 		records[i] = selection.Record
 	}
-	verified, err := record.VerifyAll(v.pin.Header.Network, v.pin.Topic, records)
+	verified, err := v.signatures.VerifyAll(v.pin.Header.Network, v.pin.Topic, records)
 	switch {
 	case err == nil:
 		for i, selection := range batch {

@@ -1,0 +1,40 @@
+package record
+
+import (
+	"crypto/sha256"
+	"sync"
+)
+
+// cacheGenerationLength bounds a SignatureCache to about 300 kB.
+const cacheGenerationLength = 2048
+
+// SignatureCache remembers the digests of the records whose signatures its owner has recently
+// checked. The zero value is empty, and a nil cache remembers nothing. It is safe for concurrent use.
+type SignatureCache struct {
+	mutex             sync.Mutex
+	current, previous map[[sha256.Size]byte]bool
+}
+
+func (c *SignatureCache) containsRecord(r Record) bool {
+	if c == nil {
+		return false
+	}
+	digest := r.ComputeDigest()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current[digest] || c.previous[digest]
+}
+
+func (c *SignatureCache) addRecords(records []Record) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, r := range records {
+		if c.current == nil || len(c.current) == cacheGenerationLength {
+			c.previous, c.current = c.current, make(map[[sha256.Size]byte]bool, min(len(records), cacheGenerationLength))
+		}
+		c.current[r.ComputeDigest()] = true
+	}
+}

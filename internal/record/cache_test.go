@@ -1,0 +1,35 @@
+package record
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+)
+
+func TestSignatureCacheAcceptsOnlyIdenticalRecordsInScope(t *testing.T) {
+	genuine, err := Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Content{ExpiresAt: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cache SignatureCache
+	if _, err := cache.VerifyAll(NetworkID{}, TopicID{}, []Record{genuine}); err != nil || !cache.containsRecord(genuine) {
+		t.Fatalf("err=%v, expected a cached record", err)
+	}
+	if _, err := cache.VerifyAll(NetworkID{}, TopicID{1}, []Record{genuine}); !errors.Is(err, ErrWrongScope) {
+		t.Errorf("err=%v, expected %v", err, ErrWrongScope)
+	}
+	for _, offset := range []int{capacityOffset, capacityOffset, len(genuine.data) - 2} {
+		forged := Record{bytes.Clone(genuine.data)}
+		forged.data[offset]++
+		if _, err := cache.VerifyAll(NetworkID{}, TopicID{}, []Record{genuine, forged}); !errors.Is(err, ErrInvalidSignature) {
+			t.Errorf("offset=%d: err=%v, expected %v", offset, err, ErrInvalidSignature)
+		}
+	}
+	for index := range 3 * cacheGenerationLength {
+		cache.addRecords([]Record{{[]byte{byte(index), byte(index >> 8)}}})
+	}
+	if entryCount := len(cache.current) + len(cache.previous); entryCount > 2*cacheGenerationLength {
+		t.Errorf("entryCount=%d, limit is %d", entryCount, 2*cacheGenerationLength)
+	}
+}
