@@ -69,10 +69,9 @@ type budget struct {
 	slots                [slotCount + 1]int
 	slotEndsAt           time.Time
 	usedBytes, allowance int
-	// hostBytes counts since resetAt, and previousHostBytes in the window before.
-	hostBytes, previousHostBytes map[netip.AddrPort]int
-	resetAt                      time.Time
-	stats                        Stats
+	hostBytes            map[netip.AddrPort]int // since resetAt
+	resetAt              time.Time
+	stats                Stats
 }
 
 func newBudget(bitsPerSecond int, hasSeat func() bool) *budget {
@@ -94,7 +93,7 @@ func (b *budget) advanceWindow() {
 		b.slotEndsAt = now.Add(slotDuration)
 	}
 	if now.Sub(b.resetAt) > b.window {
-		b.previousHostBytes, b.hostBytes, b.resetAt = b.hostBytes, map[netip.AddrPort]int{}, now
+		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, now
 	}
 	share := 1 - overheadShare
 	if b.hasSeat != nil && b.hasSeat() {
@@ -123,7 +122,7 @@ func (b *budget) hasCapacity(client netip.AddrPort, level priority) bool {
 // allowsResponse requires b.mutex.
 func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int) bool {
 	b.advanceWindow()
-	if float64(max(b.hostBytes[host], b.previousHostBytes[host])) > maxHostShare*float64(b.allowance) {
+	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) {
 		recentBytes := 0
 		for _, slotBytes := range b.slots[:recentSlotCount] {
 			recentBytes += slotBytes
