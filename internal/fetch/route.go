@@ -12,6 +12,9 @@ const (
 	// pinRaceWidth servers are asked for a snapshot at once. With 20% liars all of them withhold
 	// in 0.8% of lookups, which then take one hedge delay longer.
 	pinRaceWidth = 3
+	// provenRaceWidth applies if one of the servers has supplied records before. It fails in about 2%
+	// of lookups, mostly by packet loss, so both do in 0.4%.
+	provenRaceWidth = 2
 	// pinCandidateCount servers are drawn per lookup. All of them lie with probability 0.2^12 = 4e-9.
 	pinCandidateCount = 12
 	// replicaHintLifetime is how long a reported replica count is used: three typical lookup intervals.
@@ -23,6 +26,8 @@ type route struct {
 	basis routeBasis
 	// servers are expected to hold the snapshot, and unless the topic is split and read directly, its records.
 	servers []netip.AddrPort
+	// raceWidth servers are asked at once.
+	raceWidth int
 	// backups hold the snapshot but not the records.
 	backups []netip.AddrPort
 	// serverCount is the size of the set that servers was drawn from. It includes replicaCount replicas.
@@ -61,7 +66,7 @@ func (s *pinSearch) getRouteBasis() (basis routeBasis) {
 // planRoute replaces the route and its queue, and reports whether there is any server to ask.
 func (s *pinSearch) planRoute() bool {
 	c, basis := s.client, s.getRouteBasis()
-	s.route, s.queue = route{basis: basis}, nil
+	s.route, s.queue = route{basis: basis, raceWidth: pinRaceWidth}, nil
 	if basis.header == nil {
 		return false
 	}
@@ -75,13 +80,16 @@ func (s *pinSearch) planRoute() bool {
 		members = nil
 	}
 	s.route.serverCount, s.route.replicaCount = len(members)+len(replicas), len(replicas)
+	if basis.cohort == nil && len(members) > 0 { // Referrals are a sample of the whole cohort.
+		s.route.serverCount = min(c.config.Genesis.Parameters.CohortSize, basis.header.RosterSize) + len(replicas)
+	}
 	s.route.needsDescriptor = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
 
 	// One proven server joins the race. The others are random, which spreads the load evenly.
 	reliable := c.reputation.listReliable()
 	var proven []netip.AddrPort
 	if i := slices.IndexFunc(reliable, func(a netip.AddrPort) bool { return slices.Contains(replicas, a) || slices.Contains(members, a) }); i >= 0 {
-		proven = reliable[i : i+1]
+		proven, s.route.raceWidth = reliable[i:i+1], provenRaceWidth
 	}
 	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
 	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
@@ -97,7 +105,7 @@ func (r *route) buildQueue(referrers []netip.AddrPort) []netip.AddrPort {
 	if !r.needsDescriptor {
 		referrers = nil
 	}
-	raceCount := min(pinRaceWidth, len(r.servers))
+	raceCount := min(r.raceWidth, len(r.servers))
 	queue := slices.Clone(r.servers[:raceCount])
 	for i := range pinCandidateCount {
 		for _, group := range [...][]netip.AddrPort{r.servers[raceCount:], r.backups, referrers} {
@@ -144,16 +152,17 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
 		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
 	}
-	pin.plan = planFetch(winner, s.dropSilentServers(winner))
+	wereServersSilent := s.dropSilentServers(winner)
 	raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(server netip.AddrPort) bool {
 		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
 	})
 	others := c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas))
-	// A busy winner passes the fetch to a random server. The raced servers follow in either case,
+	// A busy winner passes the fetch to a random replica. The raced servers follow in either case,
 	// so a false hint costs one attempt.
-	first := others[:min(1, len(others))]
-	if winner.servesRecords && len(others) > 0 {
-		first = []netip.AddrPort{winner.server}
+	first := c.reputation.orderServers(sampleAddresses(pinRaceWidth, replicas, nil))
+	if first = first[:min(1, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
+		first, winner.servesRecords = []netip.AddrPort{winner.server}, true
 	}
+	pin.plan = planFetch(winner, wereServersSilent)
 	pin.servers, pin.contacted = joinAddresses(first, raced, others), slices.Clone(s.candidates)
 }

@@ -85,12 +85,11 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 	}
 	s.requests.Clear()
 	s.unansweredSince = map[netip.AddrPort]time.Time{}
-	initialCount := pinRaceWidth
 	if s.hedgeDelay = hedgeDelay; s.passIndex == 0 {
-		s.freeCount = initialCount
+		s.freeCount = s.route.raceWidth
 	}
 	_ = hedge.Race[timedResponse]{ // s.pin and s.lastErr hold the outcome
-		InitialCount: initialCount, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
+		InitialCount: s.route.raceWidth, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
 		Next: func() (netip.AddrPort, bool) { return s.takeNextServer(ctx) },
 		Call: s.callServer,
 		Handle: func(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
@@ -113,8 +112,8 @@ func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
 	s.queue = s.queue[1:]
 	request := s.buildRequest()
 	// Only a lookup's first race counts as demand.
-	if s.passIndex == 0 && slices.Contains(s.route.servers[:min(pinRaceWidth, len(s.route.servers))], server) {
-		request.Weight = uint16((s.route.serverCount + pinRaceWidth - 1) / pinRaceWidth)
+	if width := s.route.raceWidth; s.passIndex == 0 && slices.Contains(s.route.servers[:min(width, len(s.route.servers))], server) {
+		request.Weight = uint16((s.route.serverCount + width - 1) / width)
 	}
 	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
