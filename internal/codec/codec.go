@@ -3,9 +3,11 @@
 package codec
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -20,7 +22,7 @@ const (
 var ErrMalformed = errors.New("malformed input")
 
 var (
-	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	encoder = must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	decoder = must(cbor.DecOptions{
 		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
 		IndefLength:      cbor.IndefLengthForbidden,
@@ -34,6 +36,18 @@ var (
 // Encode returns the deterministic encoding of value. It panics if the type has no CBOR form.
 func Encode(value any) []byte {
 	return must(encoder.Marshal(value))
+}
+
+// encodeBuffers lends memory for one call of EncodeAfter.
+var encodeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// EncodeAfter returns prefix followed by Encode(value), in one allocation.
+func EncodeAfter(prefix []byte, value any) []byte {
+	buffer, _ := encodeBuffers.Get().(*bytes.Buffer)
+	defer encodeBuffers.Put(buffer)
+	buffer.Reset()
+	buffer.Write(prefix)
+	return bytes.Clone(must(buffer, encoder.MarshalToBuffer(value, buffer)).Bytes())
 }
 
 // Decode parses data into target, which does not alias data afterwards.

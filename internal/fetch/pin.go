@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/stack"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -61,6 +62,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if c.isReusable(previous) && c.CheckClock(ctx, previous.Cohort) == nil && previous.IsComplete(c.Now()) {
 		return previous, nil
 	}
+	stack.Reserve()
 	if err := checkLocalLoad(c.config.Options.Timeout); err != nil {
 		return nil, err
 	}

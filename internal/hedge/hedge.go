@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"example.com/cohortnet/internal/stack"
 )
 
 // ErrExhausted reports that every candidate was tried without a Done verdict.
@@ -71,7 +73,10 @@ func (r Race[Response]) Run(ctx context.Context) error {
 		for range count {
 			if address, ok := r.Next(); ok {
 				pendingCount++
-				calls.Go(func() { r.runCall(ctx, address, outcomes) })
+				calls.Go(func() {
+					stack.Reserve()
+					r.runCall(ctx, address, outcomes)
+				})
 			}
 		}
 	}

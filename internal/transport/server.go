@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"example.com/cohortnet/internal/stack"
 )
 
 const (
@@ -96,7 +98,7 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 	x.state = stateRunning
 	arrivedAt := endpoint.conn.GetArrivalTime()
 	endpoint.goroutines.Go(func() {
-		growStack(0)
+		stack.Reserve()
 		var response []byte
 		if message, ok := request.restoreMessage(); ok {
 			response = endpoint.invokeHandler(from, message, arrivedAt)
@@ -183,14 +185,4 @@ func (s *datagramServer) expireExchanges() {
 	if s.expiryScheduled {
 		time.AfterFunc(exchangeRetention, s.expireExchanges)
 	}
-}
-
-// growStack enlarges a new goroutine's stack to 16 KiB while it is nearly empty. Otherwise the runtime
-// doubles it several times inside the handler's decoder, and adjusts every frame each time.
-// See journal/transport.md.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
 }

@@ -112,7 +112,7 @@ func (m Method[Request, Response]) Send(client *Client, request *Request, recipi
 
 // EncodeRequest returns the frame of request.
 func (m Method[Request, Response]) EncodeRequest(client *Client, request *Request) []byte {
-	return append(append(client.preamble[:], byte(m.Kind)), codec.Encode(request)...)
+	return codec.EncodeAfter(append(client.preamble[:], byte(m.Kind)), request)
 }
 
 // Matches reports whether frame is a request for m.
@@ -131,7 +131,7 @@ func (m Method[Request, Response]) DecodeRequest(frame []byte) (*Request, error)
 
 // EncodeResponse returns the frame of a successful response.
 func (m Method[Request, Response]) EncodeResponse(response *Response) []byte {
-	return append([]byte{statusOK}, codec.Encode(response)...)
+	return codec.EncodeAfter([]byte{statusOK}, response)
 }
 
 // DecodeResponse parses a response frame. An error frame becomes the matching sentinel error.
