@@ -12,8 +12,6 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 	// maxHedgeDelay bounds what servers gain by delaying their responses.
 	maxHedgeDelay = 600 * time.Millisecond
-	// distantRoundTrip is assumed for a server that has not answered yet and may be on another continent.
-	distantRoundTrip = 180 * time.Millisecond
 	// congestedRoundTrip is more than distance explains for the fastest of several servers.
 	congestedRoundTrip = 300 * time.Millisecond
 )
@@ -59,7 +57,7 @@ func planFetch(winner *offer, wereServersSilent bool) fetchPlan {
 		return fetchPlan{1, pinRaceWidth - 1, winner.roundTrip}
 	case wereServersSilent:
 		return fetchPlan{pinRaceWidth, pinRaceWidth, winner.roundTrip}
-	default:
-		return fetchPlan{1, 1, max(winner.roundTrip, distantRoundTrip)}
+	default: // The server has not answered yet, and may be on another continent.
+		return fetchPlan{1, pinRaceWidth - 1, max(winner.roundTrip, min(winner.longRoundTrip, congestedRoundTrip))}
 	}
 }

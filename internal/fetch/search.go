@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -31,13 +32,15 @@ type offer struct {
 	servesRecords bool
 	replicaCount  int
 	askedAt       time.Time
-	roundTrip     time.Duration
+	timing
 }
 
-// timedResponse is a pin response with the duration of its call.
+// timing holds the duration of a call, and the round-trip time within which most servers reply.
+type timing struct{ roundTrip, longRoundTrip time.Duration }
+
 type timedResponse struct {
 	*wire.PinResponse
-	roundTrip time.Duration
+	timing
 }
 
 // pinSearch is the state of one search for a complete snapshot. Only requests is shared with the
@@ -167,8 +170,10 @@ func (s *pinSearch) buildRequest() *wire.PinRequest {
 func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (timedResponse, error) {
 	request, _ := s.requests.Load(server)
 	startedAt := time.Now()
+	var longRoundTrip time.Duration
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{ReportRoundTrip: func(estimate time.Duration) { longRoundTrip = estimate }})
 	response, err := callServer(ctx, s.client, wire.Pin, server, request.(*wire.PinRequest))
-	return timedResponse{response, time.Since(startedAt)}, err
+	return timedResponse{response, timing{time.Since(startedAt), longRoundTrip}}, err
 }
 
 func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
@@ -190,7 +195,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	isRepeated := slices.ContainsFunc(s.offers, func(o *offer) bool { return o.server == server })
 	isComplete := response.Proof != nil && s.isAcceptable(response.Proof)
 	if response.Proof != nil {
-		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount), time.Now().Add(-response.roundTrip), response.roundTrip})
+		s.offers = append(s.offers, &offer{server, response.Proof, response.ServesRecords, int(response.ReplicaCount), time.Now().Add(-response.roundTrip), response.timing})
 	}
 	if !isComplete {
 		s.candidates = removeAddress(s.candidates, server)

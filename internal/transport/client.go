@@ -56,6 +56,9 @@ func (c *datagramClient) callPeer(ctx context.Context, to netip.AddrPort, callID
 	if err := c.runCall(ctx, pending); err != nil {
 		return nil, err
 	}
+	if report := pending.options.ReportRoundTrip; report != nil {
+		report(c.endpoint.paths.estimateLongRoundTrip())
+	}
 	response, ok := pending.response.restoreMessage()
 	if !ok {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrMalformedResponse)

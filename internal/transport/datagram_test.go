@@ -261,3 +261,14 @@ func TestFlowCountIsBounded(t *testing.T) {
 		checkCall(t, client.Call, second, 4, 0)
 	})
 }
+
+func TestCallReportsRoundTripWithoutHandlerTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := newVirtualNetwork(t, 0).startPair(countRequests(new(atomic.Int64), 50*time.Millisecond))
+		var reported time.Duration
+		ctx := transport.WithCallOptions(t.Context(), transport.CallOptions{ReportRoundTrip: func(estimate time.Duration) { reported = estimate }})
+		if _, err := client.Call(ctx, server.Address(), makeRequest(4, 4)); err != nil || reported != roundTripTime*5/4 {
+			t.Errorf("roundTrip=%s, err=%v, expected %s", reported, err, roundTripTime*5/4)
+		}
+	})
+}

@@ -1,6 +1,9 @@
 package transport
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // CallOptions are performance hints for Call. They never change its result.
 type CallOptions struct {
@@ -13,6 +16,9 @@ type CallOptions struct {
 	// costs no timeout. It is off by default because it doubles the request's bytes.
 	// Set it on latency-critical calls that are not raced. See journal/transport.md.
 	DuplicateRequest bool
+	// ReportRoundTrip, if not nil, receives the round-trip time within which most of the endpoint's
+	// servers have replied, when the call succeeds. Unlike a caller that races, it sees the losers too.
+	ReportRoundTrip func(time.Duration)
 }
 
 type callOptionsKey struct{}

@@ -103,6 +103,13 @@ func (t *pathTable) recordReply(to netip.AddrPort, reply *packet, callStartedAt,
 	t.overall.addSample(min(roundTrip, t.overall.getRetransmissionTimeout()))
 }
 
+// estimateLongRoundTrip returns a time that few servers' round trips exceed.
+func (t *pathTable) estimateLongRoundTrip() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.overall.smoothed + 2*t.overall.variation
+}
+
 // admitFlow counts to as a recent destination, or fails if there are too many.
 func (t *pathTable) admitFlow(to netip.AddrPort, now time.Duration) error {
 	if t.maxFlowCount == 0 {
