@@ -50,7 +50,7 @@ func GetRequestAge(ctx context.Context) time.Duration {
 }
 
 // Network is the sending side of a transport. Implementations are safe for
-// concurrent use and never modify the slices passed to them.
+// concurrent use and never modify the slices passed to them. They may retain them, so neither may callers.
 type Network interface {
 	// Call sends request in handshake-free datagrams and returns the response.
 	// It switches to a QUIC stream when the request or the response is large.

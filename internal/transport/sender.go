@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -26,23 +25,18 @@ type sender struct {
 	mutex sync.Mutex
 }
 
-// sendTransmission writes t now or queues a copy of it. It fails with ErrOverloaded if the queue is full.
+// sendTransmission writes t now or queues it. It fails with ErrOverloaded if the queue is full.
 func (s *sender) sendTransmission(t *transmission, to netip.AddrPort) error {
 	delay, err := s.reserveBandwidth(t)
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	buffer := acquireScratchBuffer()
-	defer scratchBuffers.Put(buffer)
-	datagrams, datagramSize := t.encodeDatagrams(buffer), t.getDatagramSize()
 	if delay == 0 {
-		return s.writeDatagrams(datagrams, datagramSize, to)
+		return s.writeTransmission(t, to)
 	}
-	queued := bytes.Clone(datagrams)
+	queued := *t // The transmissions of a broadcast share its message until they are encoded.
 	time.AfterFunc(delay, func() {
-		_ = s.writeDatagrams(queued, datagramSize, to) // A failure is equivalent to a loss in the network.
+		_ = s.writeTransmission(&queued, to) // A failure is equivalent to a loss in the network.
 	})
 	return nil
 }
@@ -59,6 +53,14 @@ func (s *sender) reserveBandwidth(t *transmission) (time.Duration, error) {
 		return 0, fmt.Errorf("%w: egress queue is full: queuedBytes=%.0f", ErrOverloaded, backlog)
 	}
 	return s.pacer.ReserveN(now, t.getTotalSize()).DelayFrom(now), nil
+}
+
+func (s *sender) writeTransmission(t *transmission, to netip.AddrPort) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	buffer := acquireScratchBuffer()
+	defer scratchBuffers.Put(buffer)
+	return s.writeDatagrams(t.encodeDatagrams(buffer), t.getDatagramSize(), to)
 }
 
 func (s *sender) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) error {
