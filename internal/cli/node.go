@@ -16,6 +16,7 @@ import (
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/httpapi"
 	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/process"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/store"
 )
@@ -111,6 +112,10 @@ func (f *nodeFlags) serve(ctx context.Context, node *peer.Peer) error {
 	services, ctx := errgroup.WithContext(ctx)
 	services.Go(func() error {
 		monitorReadiness(ctx, node, f.peer.Logger)
+		return nil
+	})
+	services.Go(func() error {
+		process.MinimizeFootprint(ctx)
 		return nil
 	})
 	if f.apiAddress != "" {

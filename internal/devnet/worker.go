@@ -13,6 +13,7 @@ import (
 
 	"example.com/cohortnet/internal/httpapi"
 	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/process"
 	"example.com/cohortnet/internal/scenario"
 	"example.com/cohortnet/internal/testbed"
 )
@@ -84,6 +85,7 @@ func (w *worker) runAPINode(ctx context.Context, index int) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen for HTTP: %w", err)
 	}
+	go process.MinimizeFootprint(ctx)
 	w.reportEvent(eventListening + "http://" + listener.Addr().String())
 	return httpapi.Serve(ctx, listener, httpapi.Config{Peer: node})
 }
