@@ -123,7 +123,7 @@ func (f *initFlags) buildLoopbackGenesis() (*epoch.Genesis, []directory.Secret, 
 	if f.authorityCount < 1 || f.authorityCount > epoch.MaxAuthorityCount {
 		return nil, nil, fmt.Errorf("authority-count=%d, expected 1 to %d", f.authorityCount, epoch.MaxAuthorityCount)
 	}
-	parameters := directory.LocalParameters()
+	parameters := epoch.LocalParameters()
 	addresses, err := directory.FindLoopbackAddresses(f.authorityCount)
 	if err := errors.Join(err, f.completeParameters(&parameters)); err != nil {
 		return nil, nil, err

@@ -1,16 +1,22 @@
 package directory_test
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/cohortnet/internal/directory"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
+	"example.com/cohortnet/internal/resolver"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -19,7 +25,7 @@ import (
 func BenchmarkJoin(b *testing.B) {
 	for _, peerCount := range []int{1, 2_000, 19_000} {
 		b.Run(fmt.Sprint(peerCount), func(b *testing.B) {
-			n := newNetwork(b, 4, func(p *epoch.Parameters) { *p = directory.LocalParameters() })
+			n := newNetwork(b, 4, func(p *epoch.Parameters) { *p = epoch.LocalParameters() })
 			for index := range n.configs {
 				n.configs[index].SnapshotInterval = 0
 				n.startAuthorities(index)
@@ -75,4 +81,65 @@ func BenchmarkCheckIn(b *testing.B) {
 			b.Fatalf("response=%+v, error=%v", response, err)
 		}
 	}
+}
+
+// BenchmarkSeekerStart starts seekers that know only the genesis, open loop, each on its own socket.
+// All of them resolve the cohort of the same topic. Run it with -benchtime=1x.
+func BenchmarkSeekerStart(b *testing.B) {
+	const durationSeconds = 10
+	n := newNetwork(b, 4, func(p *epoch.Parameters) { *p = epoch.LocalParameters() })
+	var authorityBytes atomic.Int64
+	for index := range n.configs {
+		n.configs[index].WrapHandler = func(handler transport.Handler) transport.Handler {
+			return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+				response := handler(ctx, from, request)
+				authorityBytes.Add(int64(len(response)))
+				return response
+			}
+		}
+		n.startAuthorities(index)
+	}
+	for _, p := range n.startPeers(n.genesis.Parameters.CohortSize) {
+		time.Sleep(time.Until(time.UnixMilli(p.waitForGeneration(b, 1).ActivatesAt)))
+		_, _, err := p.resolver.ResolveCohort(b.Context(), record.TopicID{})
+		requireSuccess(b, err)
+	}
+	for _, rate := range []int{500, 1000, 2000, 5000} {
+		b.Run(fmt.Sprint(rate), func(b *testing.B) {
+			time.Sleep(durationSeconds * time.Second) // refills the upload budgets
+			authorityBytes.Store(0)
+			var seekers sync.WaitGroup
+			var failureCount, receivedBytes atomic.Uint64
+			startCount, startedAt := rate*durationSeconds*b.N, time.Now()
+			for index := range startCount {
+				time.Sleep(time.Until(startedAt.Add(time.Duration(index) * time.Second / time.Duration(rate))))
+				seekers.Go(func() {
+					if resolveFromGenesis(b.Context(), n.genesis, &receivedBytes) != nil {
+						failureCount.Add(1)
+					}
+				})
+			}
+			seekers.Wait()
+			b.ReportMetric(100*float64(failureCount.Load())/float64(startCount), "%failed")
+			b.ReportMetric(float64(authorityBytes.Load())/float64(startCount), "authority-B/start")
+			b.ReportMetric(float64(receivedBytes.Load())/float64(startCount), "received-B/start")
+		})
+	}
+}
+
+func resolveFromGenesis(ctx context.Context, genesis *epoch.Genesis, receivedBytes *atomic.Uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := transport.ListenUDP(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		return err
+	}
+	endpoint, err := transport.NewEndpoint(transport.Config{Conn: conn})
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	cache := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Client: wire.NewClient(endpoint, genesis.NetworkID())})
+	_, _, err = cache.ResolveCohort(ctx, record.TopicID{})
+	receivedBytes.Add(endpoint.Statistics().ReceivedBytes)
+	return errors.Join(err, endpoint.Close())
 }

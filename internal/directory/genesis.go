@@ -21,16 +21,6 @@ type Addresses struct {
 	Consensus netip.AddrPort
 }
 
-// LocalParameters returns the default parameters adapted to a network on one machine or LAN:
-// private addresses hold seats, addresses have no caps and the puzzle is negligible.
-func LocalParameters() epoch.Parameters {
-	parameters := epoch.DefaultParameters()
-	parameters.AllowPrivateAddresses = true
-	parameters.MaxKeysPerAddress, parameters.MaxKeysPerSubnet = 0, 0
-	parameters.PuzzleBits = 8
-	return parameters
-}
-
 // NewGenesis returns a finalized genesis.
 func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Authority) (*epoch.Genesis, error) {
 	if err := ledger.ValidateAuthorities(authorities); err != nil {

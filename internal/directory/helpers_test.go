@@ -81,7 +81,7 @@ type network struct {
 }
 
 func newNetwork(t testing.TB, authorityCount int, configure func(*epoch.Parameters)) *network {
-	parameters := directory.LocalParameters()
+	parameters := epoch.LocalParameters()
 	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize, parameters.EpochDuration = 4, 2, 4, 8_000
 	if configure != nil {
 		configure(&parameters)
@@ -154,7 +154,7 @@ func (n *network) startPeer(options peerOptions) *testPeer {
 	if !options.isSeatless {
 		p.config.SeatKey = certificate.GenerateKey()
 	}
-	p.resolver = resolver.New(resolver.Config{Genesis: n.genesis, Now: time.Now, Client: p.config.Client})
+	p.resolver = resolver.New(resolver.Config{Genesis: n.genesis, Now: time.Now, Client: p.config.Client, Mux: mux})
 	p.Client, err = admission.New(p.config)
 	requireSuccess(n.t, err)
 

@@ -62,7 +62,7 @@ func TestInvalidProofOfPossessionAffectsOnlyItsOwnClaim(t *testing.T) {
 }
 
 func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
-	genesis := &epoch.Genesis{Parameters: LocalParameters()}
+	genesis := &epoch.Genesis{Parameters: epoch.LocalParameters()}
 	table, l, now := newPresenceTable(genesis, nil), ledger.New(genesis), time.Now()
 	table.takeVotes(l, 0, now)
 	table.recordCheckIn(record.PublicKey{1}, netip.MustParseAddrPort("127.0.0.1:1"), netip.AddrPort{}, now)
@@ -76,7 +76,7 @@ func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
 }
 
 func TestAddressChangesCauseFewProbes(t *testing.T) {
-	table, startedAt := newPresenceTable(&epoch.Genesis{Parameters: LocalParameters()}, nil), time.Now()
+	table, startedAt := newPresenceTable(&epoch.Genesis{Parameters: epoch.LocalParameters()}, nil), time.Now()
 	for port := range uint16(600) {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 1+port)
 		table.recordCheckIn(record.PublicKey{1}, address, netip.AddrPort{}, startedAt.Add(time.Duration(port)*100*time.Millisecond))

@@ -104,6 +104,16 @@ func DefaultParameters() Parameters {
 	}
 }
 
+// LocalParameters returns the default parameters adapted to a network on one machine or LAN:
+// private addresses hold seats, addresses have no caps and the puzzle is negligible.
+func LocalParameters() Parameters {
+	parameters := DefaultParameters()
+	parameters.AllowPrivateAddresses = true
+	parameters.MaxKeysPerAddress, parameters.MaxKeysPerSubnet = 0, 0
+	parameters.PuzzleBits = 8
+	return parameters
+}
+
 // Validate checks the range of each parameter and the relations between them.
 func (p *Parameters) Validate() error {
 	for _, field := range []struct {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/codec"
-	"example.com/cohortnet/internal/directory"
+	"example.com/cohortnet/internal/epoch"
 )
 
 // ErrInvalid reports a scenario that cannot be decoded or has an invalid value.
@@ -69,7 +69,7 @@ func New() *Scenario {
 	const phase = Duration(10 * time.Second)
 	scenario := &Scenario{
 		Version: FormatVersion, Seed: 1, AuthorityCount: 4, RateScale: 1,
-		Parameters: directory.LocalParameters(),
+		Parameters: epoch.LocalParameters(),
 		Timing:     Timing{Join: phase, Registration: phase, Settle: 2 * phase, Warmup: phase, Duration: 6 * phase, Window: phase},
 		Churn:      Churn{ParetoShape: 2},
 	}

@@ -60,7 +60,7 @@ func Start(t testing.TB, options Options) *Network {
 func New(t testing.TB, options Options) *Network {
 	t.Helper()
 	n := &Network{t: t, options: options, directory: t.TempDir(), Peers: make([]*peer.Peer, cmp.Or(options.PeerCount, 7))}
-	parameters := directory.LocalParameters()
+	parameters := epoch.LocalParameters()
 	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize = 7, 2, len(n.Peers)
 	parameters.RoundInterval, parameters.MinLease = 500, 4_000
 	if options.Parameters != nil {
