@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/directory"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/resolver"
@@ -83,51 +82,40 @@ func BenchmarkCheckIn(b *testing.B) {
 	}
 }
 
-// BenchmarkSeekerStart starts seekers that know only the genesis, open loop, each on its own socket.
-// All of them resolve the cohort of the same topic. Run it with -benchtime=1x.
+// BenchmarkSeekerStart starts seekers that know only the genesis, open loop and each on its own socket,
+// and times how long the authorities take to supply headers and referrals. Run it with -benchtime=1x.
 func BenchmarkSeekerStart(b *testing.B) {
 	const durationSeconds = 10
-	n := newNetwork(b, 4, func(p *epoch.Parameters) { *p = epoch.LocalParameters() })
-	var authorityBytes atomic.Int64
-	for index := range n.configs {
-		n.configs[index].WrapHandler = func(handler transport.Handler) transport.Handler {
-			return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-				response := handler(ctx, from, request)
-				authorityBytes.Add(int64(len(response)))
-				return response
-			}
-		}
-		n.startAuthorities(index)
-	}
-	for _, p := range n.startPeers(n.genesis.Parameters.CohortSize) {
-		time.Sleep(time.Until(time.UnixMilli(p.waitForGeneration(b, 1).ActivatesAt)))
-		_, _, err := p.resolver.ResolveCohort(b.Context(), record.TopicID{})
-		requireSuccess(b, err)
-	}
-	for _, rate := range []int{500, 1000, 2000, 5000} {
+	n := newNetwork(b, 4, func(p *epoch.Parameters) {
+		p.CohortCount, p.EpochDuration = epoch.DefaultParameters().CohortCount, 20_000
+	})
+	n.startAuthorities(0, 1, 2, 3)
+	n.startPeers(4)[0].waitForGeneration(b, 2)
+	for _, rate := range []int{1000, 2500, 5000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
-			time.Sleep(durationSeconds * time.Second) // refills the upload budgets
-			authorityBytes.Store(0)
 			var seekers sync.WaitGroup
 			var failureCount, receivedBytes atomic.Uint64
-			startCount, startedAt := rate*durationSeconds*b.N, time.Now()
-			for index := range startCount {
-				time.Sleep(time.Until(startedAt.Add(time.Duration(index) * time.Second / time.Duration(rate))))
+			latencies, startedAt := make([]time.Duration, rate*durationSeconds*b.N), time.Now()
+			for index := range latencies {
+				scheduledAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(rate))
+				time.Sleep(time.Until(scheduledAt))
 				seekers.Go(func() {
-					if resolveFromGenesis(b.Context(), n.genesis, &receivedBytes) != nil {
+					if bootstrapSeeker(b.Context(), n.genesis, &receivedBytes) != nil {
 						failureCount.Add(1)
 					}
+					latencies[index] = time.Since(scheduledAt)
 				})
 			}
 			seekers.Wait()
-			b.ReportMetric(100*float64(failureCount.Load())/float64(startCount), "%failed")
-			b.ReportMetric(float64(authorityBytes.Load())/float64(startCount), "authority-B/start")
-			b.ReportMetric(float64(receivedBytes.Load())/float64(startCount), "received-B/start")
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[len(latencies)*99/100].Seconds(), "p99-s")
+			b.ReportMetric(float64(failureCount.Load()), "failures")
+			b.ReportMetric(float64(receivedBytes.Load())/float64(len(latencies)), "B/start")
 		})
 	}
 }
 
-func resolveFromGenesis(ctx context.Context, genesis *epoch.Genesis, receivedBytes *atomic.Uint64) error {
+func bootstrapSeeker(ctx context.Context, genesis *epoch.Genesis, receivedBytes *atomic.Uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	conn, err := transport.ListenUDP(netip.MustParseAddrPort("127.0.0.1:0"))
@@ -139,7 +127,7 @@ func resolveFromGenesis(ctx context.Context, genesis *epoch.Genesis, receivedByt
 		return errors.Join(err, conn.Close())
 	}
 	cache := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Client: wire.NewClient(endpoint, genesis.NetworkID())})
-	_, _, err = cache.ResolveCohort(ctx, record.TopicID{})
+	err = cache.Bootstrap(ctx, record.TopicID{})
 	receivedBytes.Add(endpoint.Statistics().ReceivedBytes)
 	return errors.Join(err, endpoint.Close())
 }
