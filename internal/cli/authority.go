@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/directory"
+	"example.com/cohortnet/internal/process"
 )
 
 // authorityFlags locates the files of an existing authority.
@@ -70,6 +71,7 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, authority.Close()) }()
+	go process.TuneAuthorityRuntime(command.Context())
 	if f.metricsAddress == "" {
 		<-command.Context().Done()
 		return nil

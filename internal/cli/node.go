@@ -115,7 +115,7 @@ func (f *nodeFlags) serve(ctx context.Context, node *peer.Peer) error {
 		return nil
 	})
 	services.Go(func() error {
-		process.MinimizeFootprint(ctx)
+		process.TuneNodeRuntime(ctx)
 		return nil
 	})
 	if f.apiAddress != "" {

@@ -85,7 +85,7 @@ func (w *worker) runAPINode(ctx context.Context, index int) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen for HTTP: %w", err)
 	}
-	go process.MinimizeFootprint(ctx)
+	go process.TuneNodeRuntime(ctx)
 	w.reportEvent(eventListening + "http://" + listener.Addr().String())
 	return httpapi.Serve(ctx, listener, httpapi.Config{Peer: node})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/directory"
+	"example.com/cohortnet/internal/process"
 	"example.com/cohortnet/internal/transport"
 )
 
@@ -24,8 +25,8 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 	return err
 }
 
-// RunAuthority runs the authority with the given index until ctx ends. It binds its sockets to
-// listenHost, and passes the UDP ones through wrapConn.
+// RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds
+// its sockets to listenHost, and passes the UDP ones through wrapConn.
 func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
 	wrapConn func(net.PacketConn) net.PacketConn,
 ) error {
@@ -49,6 +50,6 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 	if err != nil {
 		return err
 	}
-	<-ctx.Done()
+	process.TuneAuthorityRuntime(ctx)
 	return authority.Close()
 }

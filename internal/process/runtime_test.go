@@ -8,19 +8,19 @@ import (
 	"time"
 )
 
-func TestRuntimeIsCompactUnlessBusy(t *testing.T) {
+func TestIdleSettingsApplyUnlessBusy(t *testing.T) {
 	t.Setenv("GOGC", "")
 	if err := releaseExecutablePages(); err != nil {
 		t.Error(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		var cpuTime atomic.Int64
-		go adaptRuntime(t.Context(), func() time.Duration { return time.Duration(cpuTime.Load()) })
+		go adaptRuntime(t.Context(), runtimeSettings{gcPercent: 25, threadCount: 1}, 0.5, func() time.Duration { return time.Duration(cpuTime.Load()) })
 		synctest.Wait()
 		for _, step := range []struct {
 			cpuTime, duration time.Duration
 			expected          uint64
-		}{{busyCPUTime, loadInterval, compactGCPercent}, {loadInterval, busyRetention, 100}, {0, 2 * loadInterval, compactGCPercent}} {
+		}{{loadInterval / 2, loadInterval, 25}, {loadInterval, busyRetention, 100}, {0, 2 * loadInterval, 25}} {
 			cpuTime.Add(int64(step.cpuTime))
 			time.Sleep(step.duration)
 			synctest.Wait()
