@@ -36,7 +36,7 @@ func (l *Liar) newDraft(honest *wire.Proposal) *draft {
 
 // loadVersion returns the state with root from the honest peer's seat in the cohort with id.
 func (l *Liar) loadVersion(id epoch.CohortID, root merkle.Hash) (state snapshot.State, found bool) {
-	response := queryOwnPeer(l, wire.Seat, &wire.SeatRequest{Cohort: id, Version: &wire.VersionRequest{Root: root}})
+	response := queryOwnPeer(l, wire.Seat, &wire.SeatRequest{Cohort: id, Version: &wire.VersionRequest{Root: root, Offer: wire.TransferOffer{AllowsBulk: true}}})
 	if response == nil || response.Transfer == nil {
 		return state, false
 	}

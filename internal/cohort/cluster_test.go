@@ -20,12 +20,13 @@ var testTopic = record.TopicID{7}
 
 // cluster connects seats by a lossless network without delay. Package simulation adds random faults.
 type cluster struct {
-	t          testing.TB
-	now        int64
-	parameters epoch.Parameters
-	directory  *fixture.Directory
-	seats      []*Seat
-	isOffline  map[*Seat]bool
+	t            testing.TB
+	now          int64
+	parameters   epoch.Parameters
+	directory    *fixture.Directory
+	seats        []*Seat
+	isOffline    map[*Seat]bool
+	clockOffsets map[*Seat]int64
 	// filterMessage, if set, sees each message and reports whether to deliver it.
 	filterMessage func(sender *Seat, message *Message) bool
 }
@@ -75,11 +76,13 @@ func (c *cluster) setOffline(seats []*Seat, isOffline bool) {
 	}
 }
 
+func (c *cluster) getLocalTime(seat *Seat) int64 { return c.now + c.clockOffsets[seat] }
+
 func (c *cluster) runFor(duration int64) {
 	for end := c.now + duration; c.now < end; c.now += 50 {
 		for _, seat := range c.seats {
 			if !c.isOffline[seat] {
-				seat.Tick(c.now)
+				seat.Tick(c.getLocalTime(seat))
 				c.deliverMessages(seat)
 			}
 		}
@@ -96,9 +99,9 @@ func (c *cluster) deliverMessages(sender *Seat) {
 			if index < 0 || seat.id != message.Request.Cohort || c.isOffline[seat] {
 				continue
 			}
-			response, err := seat.HandleRequest(c.now, message.Request)
+			response, err := seat.HandleRequest(c.getLocalTime(seat), message.Request)
 			if err == nil && message.Timeout > 0 {
-				err = sender.HandleResponse(c.now, message, index, response)
+				err = sender.HandleResponse(c.getLocalTime(sender), message, index, response)
 			}
 			if err != nil {
 				c.t.Fatalf("an honest seat rejected another's message: %v", err)

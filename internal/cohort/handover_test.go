@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/fixture"
 	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
 )
 
 func TestSplitAndMergeKeepRecords(t *testing.T) {
@@ -72,4 +74,32 @@ func TestFencedGapEndsAfterLongestLease(t *testing.T) {
 	c.assertTopic(second[0], 0, false)
 	c.runFor(20_000)
 	c.assertTopic(second[0], 0, true)
+}
+
+func TestStateIsDownloadedOnceDespiteLongPause(t *testing.T) {
+	c, first := newCluster(t, testSeatCount)
+	const providerCount = bulkThreshold + 1
+	for provider := range providerCount {
+		c.submit(first[0], provider, testLease)
+	}
+	c.runFor(40_000)
+	source := first[0]
+	header := c.directory.AddGeneration(c.now+60_000, c.now+c.parameters.HeaderLifetime, nil, fixture.NewPeers(testSeatCount))
+	poll := func(offer wire.TransferOffer) *wire.Transfer {
+		return source.serveHandover(&wire.HandoverRequest{Successor: epoch.CohortID{Generation: header.Generation}, Offer: offer})
+	}
+	var limiter bulkLimiter
+	download := poll(limiter.buildOffer(c.now, nil))
+	if count := download.Delta.CountRegistrations(); count != providerCount || poll(limiter.buildOffer(c.now, nil)) != nil {
+		t.Fatalf("first download has %d registrations; expected %d, and no second download while it is unanswered", count, providerCount)
+	}
+	base, err := source.applyTransfer(download, nil, snapshot.SelectAllShards)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.save(source, providerCount, testLease)
+	c.runFor(2 * versionRetention)
+	if delta := poll(limiter.buildOffer(c.now, stateList{base})).Delta; delta.CountRegistrations() != 1 {
+		t.Errorf("late poll has %d registrations, expected 1", delta.CountRegistrations())
+	}
 }

@@ -43,14 +43,26 @@ type source struct {
 	unansweredCount int64
 	// bases holds states of the source, restricted to the shards that the seat inherits. Only the
 	// entries that the seat owns are verified.
-	bases stateList
+	bases   stateList
+	limiter bulkLimiter
+}
+
+// addBase never evicts the first base, which is usually a landmark.
+func (src *source) addBase(state snapshot.State) {
+	if _, isHeld := src.bases.find(state.Root()); isHeld && len(src.bases) > 0 {
+		return
+	}
+	src.bases = append(stateList{state}, src.bases...)
+	if len(src.bases) > maxSourceBaseCount {
+		src.bases = slices.Delete(src.bases, maxSourceBaseCount-1, maxSourceBaseCount)
+	}
 }
 
 func (s *Seat) startImport(localPredecessors map[epoch.CohortID]snapshot.State) {
-	// Members spread their downloads over the first half of the lead time.
+	// Members spread their downloads over the lead time, less what a few failed attempts take.
 	leadTime := max(s.config.Header.ActivatesAt-s.now, 0)
 	s.importer = importer{
-		startsAt:   s.now + s.random.Int64N(leadTime/2+1),
+		startsAt:   s.now + s.random.Int64N(max(leadTime/2, leadTime-2*sealTimeout)+1),
 		sources:    map[epoch.CohortID]*source{},
 		isResolved: map[epoch.CohortID]bool{},
 	}
@@ -96,9 +108,7 @@ func (s *Seat) getPollInterval(src *source) int64 {
 		return slowPollInterval * min(max(src.unansweredCount, 1), 3)
 	case len(src.bases) == 0:
 		// A full download can take seconds, so it is hedged only as fast as the lead time requires.
-		// Several unanswered polls indicate overload rather than liars, which more downloads would sustain.
-		minInterval := int64(slowPollInterval/2) << min(max(src.unansweredCount-2, 0), 2)
-		return min(max((s.config.Header.ActivatesAt-s.now)/4, minInterval), prefetchInterval)
+		return min(max((s.config.Header.ActivatesAt-s.now)/4, bulkHedgeDelay), prefetchInterval)
 	case s.isDue(s.config.Header.ActivatesAt + fastPollInterval):
 		return fastPollInterval << min(max(src.unansweredCount-2, 0), 3)
 	default:
@@ -142,14 +152,18 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 	if id == s.id {
 		bases = s.listVersions()
 	}
-	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, BaseRoots: bases.listBaseRoots()}}
+	offer := wire.TransferOffer{BaseRoots: bases.listBaseRoots()}
 	seat := s.selectSourceSeat(id, len(cohort.Members), src.pollCount)
 	if len(bases) > 0 && s.now >= s.config.Header.ActivatesAt+s.config.Parameters.RoundInterval && src.pollCount%3 == 0 {
 		seat %= epoch.ProposerCount // proposers keep proposing until they themselves hold a seal
+	} else {
+		offer = src.limiter.buildOffer(s.now, bases)
 	}
+	request := &wire.SeatRequest{Cohort: id, Handover: &wire.HandoverRequest{Successor: s.id, Offer: offer}}
 	src.pollCount++
 	src.unansweredCount++
 	s.call(cohort, []int{seat}, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+		src.limiter.observeResponse(offer)
 		if !s.isAwaitingSeals() {
 			src.unansweredCount = 0 // a source that is catching up is reachable, and will seal soon
 		}
@@ -161,9 +175,7 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 			return err
 		}
 		src.unansweredCount = 0
-		if _, isHeld := src.bases.find(state.Root()); !isHeld || len(src.bases) == 0 {
-			src.bases = append(stateList{state}, src.bases[:min(len(src.bases), maxSourceBaseCount-1)]...)
-		}
+		src.addBase(state)
 		return s.importTransfer(response.Transfer, state, header, cohort)
 	})
 }

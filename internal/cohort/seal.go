@@ -87,14 +87,20 @@ func (s *Seat) serveHandover(request *wire.HandoverRequest) *wire.Transfer {
 	if certified == nil && request.Successor == s.id {
 		certified = s.view.getLatest()
 	}
-	if certified == nil {
-		s.history.addVersion(s.now, s.durable.Records) // the requester's next base
-		transfer := s.buildTransfer(s.durable.Records, request.BaseRoots, isInherited)
-		transfer.Fence = s.successor.fence
-		return transfer
+	state, fence := s.durable.Records, s.successor.fence
+	var proof *snapshot.Certificate
+	switch landmark := s.view.findLandmark(s.now); {
+	case certified != nil:
+		state, proof, fence = certified.indexed, certified.certificate, nil
+	case landmark != nil && len(request.Offer.BaseRoots) == 0 && header.ActivatesAt-s.now > sealTimeout:
+		state = landmark.records // remains a base on every member, however late the next poll is
+	default:
+		s.history.addVersion(s.now, state) // the requester's next base
 	}
-	transfer := s.buildTransfer(certified.indexed, request.BaseRoots, isInherited)
-	transfer.Certificate = certified.certificate
+	transfer := s.buildTransfer(state, request.Offer, isInherited)
+	if transfer != nil {
+		transfer.Certificate, transfer.Fence = proof, fence
+	}
 	return transfer
 }
 

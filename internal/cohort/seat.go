@@ -116,6 +116,7 @@ type Seat struct {
 	recovery       recovery
 	catchUp        *catchUp
 	importer       importer
+	versionLimiter bulkLimiter
 	successor      successor
 	prunedAt       int64
 }

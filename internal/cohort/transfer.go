@@ -10,19 +10,54 @@ import (
 	"example.com/cohortnet/internal/wire"
 )
 
-// maxServedCount bounds the registrations of bases that a proposer serves during one turn.
-const maxServedCount = 4096
+const (
+	// maxServedCount bounds the registrations of bases that a proposer serves during one turn.
+	maxServedCount = 4096
+	// A transfer of more than bulkThreshold registrations is a bulk transfer.
+	bulkThreshold = 2 * maxProposedCount
+	// bulkHedgeDelay is the shortest time for which a bulk transfer excludes another.
+	bulkHedgeDelay = 500
+)
 
-// buildTransfer returns state as a delta from the first of baseRoots that the seat holds.
-func (s *Seat) buildTransfer(state snapshot.State, baseRoots []merkle.Hash, isSelected snapshot.ShardFilter) *wire.Transfer {
+// bulkLimiter keeps a seat from downloading one large state many times over. A few unanswered
+// requests indicate liars, but more indicate overload, which further downloads would sustain.
+type bulkLimiter struct {
+	requestedAt     int64
+	unansweredCount int
+}
+
+// buildOffer returns the offer of a request that is sent at now.
+func (l *bulkLimiter) buildOffer(now int64, bases stateList) wire.TransferOffer {
+	delay := int64(bulkHedgeDelay) << min(max(l.unansweredCount-2, 0), 3)
+	allowsBulk := l.unansweredCount == 0 || now >= l.requestedAt+delay || now < l.requestedAt
+	if allowsBulk {
+		l.requestedAt = now
+		l.unansweredCount++
+	}
+	return wire.TransferOffer{BaseRoots: bases.listBaseRoots(), AllowsBulk: allowsBulk}
+}
+
+func (l *bulkLimiter) observeResponse(offer wire.TransferOffer) {
+	if offer.AllowsBulk {
+		l.unansweredCount = 0
+	}
+}
+
+// buildTransfer returns state as a delta from the first offered base that the seat holds, or nil
+// if offer does not allow its size.
+func (s *Seat) buildTransfer(state snapshot.State, offer wire.TransferOffer, isSelected snapshot.ShardFilter) *wire.Transfer {
 	versions := s.listVersions()
 	var base snapshot.State
-	for _, root := range baseRoots[:min(len(baseRoots), maxBaseCount)] {
+	for _, root := range offer.BaseRoots[:min(len(offer.BaseRoots), maxBaseCount)] {
 		if base, _ = versions.find(root); base.Root() != (merkle.Hash{}) {
 			break
 		}
 	}
-	return &wire.Transfer{BaseRoot: base.Root(), Delta: state.ComputeDelta(base, isSelected)}
+	delta := state.ComputeDelta(base, isSelected)
+	if !offer.AllowsBulk && delta.CountRegistrations() > bulkThreshold {
+		return nil
+	}
+	return &wire.Transfer{BaseRoot: base.Root(), Delta: delta}
 }
 
 // applyTransfer rebuilds a transferred state from one of bases and verifies its new entries. It
@@ -55,13 +90,13 @@ func (s *Seat) serveVersion(request *wire.VersionRequest) *wire.Transfer {
 	if !found {
 		return nil
 	}
-	transfer := s.buildTransfer(state, request.BaseRoots, s.isOwnLeaf)
-	if t := s.turn; t != nil {
+	transfer := s.buildTransfer(state, request.Offer, s.isOwnLeaf)
+	if t := s.turn; t != nil && transfer != nil {
 		// Many members ask a proposer at once. Those that it refuses then find the state on the others.
 		if t.servedCount > maxServedCount {
 			return nil
 		}
-		t.servedCount += len(transfer.Delta.ListRegistrations())
+		t.servedCount += transfer.Delta.CountRegistrations()
 	}
 	return transfer
 }
@@ -69,8 +104,10 @@ func (s *Seat) serveVersion(request *wire.VersionRequest) *wire.Transfer {
 // fetchVersion asks the member at seat for the state with root, and adds it to the versions.
 func (s *Seat) fetchVersion(seat int, root merkle.Hash) {
 	bases := s.listVersions()
-	request := &wire.SeatRequest{Cohort: s.id, Version: &wire.VersionRequest{Root: root, BaseRoots: bases.listBaseRoots()}}
+	offer := s.versionLimiter.buildOffer(s.now, bases)
+	request := &wire.SeatRequest{Cohort: s.id, Version: &wire.VersionRequest{Root: root, Offer: offer}}
 	s.call(s.config.Cohort, []int{seat}, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
+		s.versionLimiter.observeResponse(offer)
 		if _, isHeld := s.listVersions().find(root); isHeld || response.Transfer == nil {
 			return nil
 		}

@@ -79,6 +79,16 @@ func (v View) listBases(now int64) (bases []*certifiedState) {
 	return bases
 }
 
+// findLandmark returns the latest landmark, or nil.
+func (v View) findLandmark(now int64) *certifiedState {
+	for _, c := range v.listBases(now) {
+		if c.isLandmark(now - landmarkRetention/2) {
+			return c
+		}
+	}
+	return nil
+}
+
 // prune drops old states, except for the bases. The latest of them still yields partial results.
 func (v View) prune(now int64) *View {
 	bases := v.listBases(now)

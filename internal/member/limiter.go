@@ -35,9 +35,7 @@ func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
 		return invalidRequestCost
 	}
 	if response.Transfer != nil {
-		for _, change := range response.Transfer.Delta.Changes {
-			cost += time.Duration(len(change.Delta.Puts)) * transferRecordCost
-		}
+		cost = time.Duration(response.Transfer.Delta.CountRegistrations()) * transferRecordCost
 	}
 	return cost
 }

@@ -36,6 +36,8 @@ type registration struct {
 	record      *record.Record // the latest one, or nil if a new one must be signed
 	grant       grant
 	storedGrant []byte // the content of the grant's file
+	// stalledGeneration is the generation in which the previous attempt timed out, or 0.
+	stalledGeneration uint64
 
 	mutex    sync.Mutex
 	progress progress

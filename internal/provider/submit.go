@@ -22,6 +22,9 @@ const (
 	// fanOut coordinators receive a record at once. With 20% liars, all of them lie
 	// for 0.16% of records; with three it would be 0.8%, too close to the 99th percentile.
 	fanOut = 4
+	// retryFanOut applies after an attempt has timed out. The cohort then holds the record already or
+	// has no quorum, and all of its providers are waiting too.
+	retryFanOut = 2
 	// roundMargin is the time that a round needs beyond the round interval.
 	roundMargin = 500 * time.Millisecond
 	// attemptTimeout exceeds the 3 s for which a seat holds a submission.
@@ -124,16 +127,23 @@ func (s *submission) run(ctx context.Context) error {
 		Generation:   s.header.Generation,
 		Registration: snapshot.Registration{Record: s.record.Bytes(), Ticket: codec.Encode(s.grant.Ticket)},
 	}
+	callCount, preferredCount := fanOut, epoch.CoordinatorCount
+	if s.stalledGeneration == s.header.Generation {
+		callCount, preferredCount = retryFanOut, epoch.ProposerCount
+	}
 	s.err = errNoReceipt
 	_ = hedge.Race[*wire.SubmitResponse]{ // s.err is more specific than the race's error
-		InitialCount: fanOut,
-		HedgeCount:   fanOut,
+		InitialCount: callCount,
+		HedgeCount:   callCount,
 		HedgeDelay:   time.Duration(config.Genesis.Parameters.RoundInterval)*time.Millisecond + roundMargin,
 		CallTimeout:  attemptTimeout,
-		Next:         hedge.Iterate(listProposers(s.cohort)),
+		Next:         hedge.Iterate(listProposers(s.cohort, preferredCount)),
 		Call:         wire.Submit.Prepare(config.Client, request),
 		Handle:       s.handleResponse,
 	}.Run(ctx)
+	if s.stalledGeneration = 0; ctx.Err() != nil {
+		s.stalledGeneration = s.header.Generation
+	}
 	return s.err
 }
 
@@ -144,7 +154,7 @@ func (s *submission) handleResponse(_ netip.AddrPort, response *wire.SubmitRespo
 	switch s.err = err; {
 	case err == nil || errors.Is(err, errOutdated):
 		return hedge.Done
-	case errors.Is(err, wire.ErrOverloaded):
+	case errors.Is(err, wire.ErrOverloaded) || errors.Is(err, errNoReceipt):
 		return hedge.Wait
 	case errors.Is(err, errGenerationEnded) || errors.Is(err, snapshot.ErrProvisional):
 		if s.objectionCount++; s.objectionCount == maxObjectionCount {
@@ -191,12 +201,12 @@ func (s *submission) checkResponse(response *wire.SubmitResponse) error {
 	return err
 }
 
-// listProposers returns the coordinators in random order, followed by the reserves.
-func listProposers(cohort *epoch.Cohort) []netip.AddrPort {
+// listProposers returns the first preferredCount proposers in random order, followed by the others.
+func listProposers(cohort *epoch.Cohort, preferredCount int) []netip.AddrPort {
 	addresses := make([]netip.AddrPort, min(len(cohort.Members), epoch.ProposerCount))
 	for seat := range addresses {
 		addresses[seat] = cohort.Members[seat].Address
 	}
-	rand.Shuffle(min(len(addresses), epoch.CoordinatorCount), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	rand.Shuffle(min(len(addresses), preferredCount), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return addresses
 }

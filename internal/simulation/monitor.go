@@ -120,7 +120,7 @@ func (m *monitor) listInputs(driver *seatDriver, proposal *wire.Proposal) []snap
 
 // listBaseRegistrations returns the contents of the state on which the voter built the proposal.
 func (m *monitor) listBaseRegistrations(driver *seatDriver, proposal *wire.Proposal) []snapshot.Registration {
-	request := &wire.SeatRequest{Cohort: driver.id, Version: &wire.VersionRequest{Root: proposal.BaseRoot}}
+	request := &wire.SeatRequest{Cohort: driver.id, Version: &wire.VersionRequest{Root: proposal.BaseRoot, Offer: wire.TransferOffer{AllowsBulk: true}}}
 	for _, n := range m.simulation.members[driver.id] {
 		if holder := n.process.findSeat(driver.id); holder != nil {
 			if response, err := holder.seat.HandleRequest(n.getLocalTime(), request); err == nil && response.Transfer != nil {

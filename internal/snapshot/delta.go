@@ -80,3 +80,11 @@ func (d *Delta) ListRegistrations() (registrations []Registration) {
 	}
 	return registrations
 }
+
+// CountRegistrations returns the number of registrations that d inserts.
+func (d *Delta) CountRegistrations() (count int) {
+	for _, change := range d.Changes {
+		count += len(change.Delta.Puts)
+	}
+	return count
+}

@@ -102,10 +102,9 @@ func (d *Decision) ComputeDigest(network record.NetworkID) merkle.Hash {
 
 // VersionRequest asks a seat of the same cohort for the state with Root.
 type VersionRequest struct {
-	_    struct{} `cbor:",toarray"`
-	Root merkle.Hash
-	// BaseRoots lists states that the requester holds, the most recent first.
-	BaseRoots []merkle.Hash
+	_     struct{} `cbor:",toarray"`
+	Root  merkle.Hash
+	Offer TransferOffer
 }
 
 // HandoverRequest asks for the shards that Successor inherits. A seat that names its own cohort
@@ -113,7 +112,16 @@ type VersionRequest struct {
 type HandoverRequest struct {
 	_         struct{} `cbor:",toarray"`
 	Successor epoch.CohortID
+	Offer     TransferOffer
+}
+
+// TransferOffer describes the deltas that a requester accepts.
+type TransferOffer struct {
+	_ struct{} `cbor:",toarray"`
+	// BaseRoots lists states that the requester holds, the most recent first.
 	BaseRoots []merkle.Hash
+	// AllowsBulk is clear while the requester waits for another transfer that can be large.
+	AllowsBulk bool
 }
 
 // Transfer is a state, as a delta from one of the requested bases or from the empty state.

@@ -17,7 +17,7 @@ const (
 	// A lead is the time from a header's publication to its activation, in which members prefetch.
 	splitLead        = 3_000
 	minReshuffleLead = 4_000
-	maxReshuffleLead = 30_000
+	maxReshuffleLead = 60_000
 	// minGenerationDuration lets one handover finish before the next begins.
 	minGenerationDuration = 8_000
 	maxHeaderCount        = 128
