@@ -5,20 +5,21 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/wire"
 )
 
 // Lengths are in bytes and rates in bytes per millisecond.
 const (
-	// A proposer sends about 3 Mbit/s in its worst 10 s, however many turns it takes.
+	// Direct copies beyond the necessary ones cost a proposer at most 2.9 Mbit/s in any 10 s.
 	defaultFanOutBurst = 2_600_000
 	fanOutRate         = 100
 	// A member relays one proposal of a proposer at a time, and 0.4 Mbit/s for it on average.
 	maxRelayedLength = 1_000_000
 	relayRate        = 50
-	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. The last copy is
-	// direct whatever the budget, so lying relays cannot exclude a seat.
-	maxDeliveryCount = 3
+	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. Each delivery
+	// draws new relays, so a lying relay only delays a seat.
+	maxDeliveryCount = 4
 )
 
 // byteBudget is a token bucket that can be overdrawn. The zero value is full.
@@ -35,26 +36,32 @@ func (s *Seat) computeRouteLength(proposalLength int) int {
 	return min(int(math.Sqrt(float64(s.seatCount()))), 1+maxRelayedLength/proposalLength)
 }
 
-// distributeProposal delivers proposal, a form of a with inputs, to seats. It spends up to half of
-// the remaining budget on direct copies, and asks their recipients to relay it to the other seats.
-func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, seats []int) {
-	var directSeats []int
-	seats = slices.DeleteFunc(seats, func(seat int) bool {
-		// The proposer calls itself too, so that its own vote passes the same checks and the same fsync.
-		a.deliveryCounts[seat]++
-		isDirect := seat == s.config.SeatIndex || a.deliveryCounts[seat] == maxDeliveryCount
-		if isDirect {
+// needsDirectCopy selects the proposers, which would start a turn of their own if they missed this one.
+// The seat calls itself too, so that its own vote passes the same checks and the same fsync.
+func (s *Seat) needsDirectCopy(seat int) bool {
+	return seat < epoch.CoordinatorCount || seat == s.config.SeatIndex || slices.Contains(s.round.proposers, seat)
+}
+
+// distributeProposal delivers proposal, a form of a with inputs, to recipients. It spends up to half
+// of the remaining budget on direct copies, and asks their recipients to relay it to the other seats.
+func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, recipients []int) {
+	var directSeats, seats []int
+	for _, seat := range recipients {
+		switch a.deliveryCounts[seat]++; {
+		case a.deliveryCounts[seat] > maxDeliveryCount:
+		case s.needsDirectCopy(seat):
 			directSeats = append(directSeats, seat)
+		default:
+			seats = append(seats, seat)
 		}
-		return isDirect || a.deliveryCounts[seat] > maxDeliveryCount
-	})
+	}
 	if len(seats)+len(directSeats) == 0 {
 		return
 	}
 	length := len(codec.Encode(&proposal))
 	routeLength := s.computeRouteLength(length)
-	available := s.config.FanOutBurst - s.fanOut.getSpent(s.now, fanOutRate)
-	directCount := min(len(seats), max(int(available/2)/length, (len(seats)+routeLength-1)/routeLength))
+	affordableCount := int(s.config.FanOutBurst-s.fanOut.getSpent(s.now, fanOutRate))/2/length - len(directSeats)
+	directCount := min(len(seats), max(affordableCount, (len(seats)+routeLength-1)/routeLength))
 	s.fanOut.spent = min(s.fanOut.spent+int64((directCount+len(directSeats))*length), s.config.FanOutBurst)
 
 	s.random.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })

@@ -33,22 +33,16 @@ func TestRelaysBoundEgressDespiteSilentMembers(t *testing.T) {
 	}
 }
 
-func TestProposerDeliversDirectlyIfNoRelayForwards(t *testing.T) {
-	c, seats := newCluster(t, 40)
-	for _, seat := range seats {
-		seat.config.FanOutBurst = 1
+func TestLargeProposalReachesBareQuorum(t *testing.T) {
+	c, seats := newCluster(t, 160)
+	for index := 2; index < len(seats); index += 3 {
+		c.isOffline[seats[index]] = true
 	}
-	droppedCount := 0
-	c.filterMessage = func(sender *Seat, message *Message) bool {
-		isRelayed := message.Request.Proposal != nil && message.Request.Proposal.Proposer != sender.config.SeatIndex
-		if isRelayed {
-			droppedCount++
-		}
-		return !isRelayed
+	for provider := range maxProposedCount {
+		c.submit(seats[0], provider, testLease)
 	}
-	if c.save(seats[0], 0, testLease); droppedCount == 0 {
-		t.Error("no proposal was relayed")
-	}
+	c.runFor(4_000)
+	c.assertTopic(seats[0], maxProposedCount, true)
 }
 
 func TestProposerCannotAmplifyThroughRelay(t *testing.T) {

@@ -78,7 +78,7 @@ func TestFencedGapEndsAfterLongestLease(t *testing.T) {
 
 func TestStateIsDownloadedOnceDespiteLongPause(t *testing.T) {
 	c, first := newCluster(t, testSeatCount)
-	const providerCount = bulkThreshold + 1
+	const providerCount = maxProposedCount
 	for provider := range providerCount {
 		c.submit(first[0], provider, testLease)
 	}
@@ -101,5 +101,36 @@ func TestStateIsDownloadedOnceDespiteLongPause(t *testing.T) {
 	c.runFor(2 * versionRetention)
 	if delta := poll(limiter.buildOffer(c.now, stateList{base})).Delta; delta.CountRegistrations() != 1 {
 		t.Errorf("late poll has %d registrations, expected 1", delta.CountRegistrations())
+	}
+}
+
+func TestSplitTransfersOnlyInheritedRecords(t *testing.T) {
+	c, first := newCluster(t, testSeatCount)
+	const providerCount = 40
+	for provider := range providerCount {
+		c.submit(first[0], provider, testLease)
+	}
+	c.runFor(4_000)
+	peers, config := fixture.NewPeers(testSeatCount), first[0].config
+	config.Header = c.directory.AddGeneration(c.now, c.now+c.parameters.HeaderLifetime, []epoch.ShardID{epoch.GetRootShard(testTopic)}, peers, peers)
+	config.Cohort = c.directory.FindCohort(epoch.CohortID{Generation: config.Header.Generation})
+	successor := NewSeat(c.now, config)
+	importAs := func(index int) (snapshot.State, error) {
+		request := &wire.HandoverRequest{Successor: epoch.CohortID{Generation: config.Header.Generation, Index: index}}
+		return successor.applyTransfer(first[0].serveHandover(request), nil, selectInheritedShards(successor.layout(), 0))
+	}
+
+	state, err := importAs(0)
+	if err != nil || state.Root() != first[0].durable.Records.Root() {
+		t.Fatalf("transfer does not have the source's root: error=%v", err)
+	}
+	successor.mergeRecords(state, c.now)
+	transferredCount := len(state.ListUncovered(&c.parameters, snapshot.State{}, c.now))
+	if mergedCount := int(successor.durable.Records.RecordCount()); mergedCount != transferredCount || mergedCount%providerCount == 0 {
+		t.Errorf("mergedCount=%d, transferredCount=%d; expected the same part of %d records", mergedCount, transferredCount, providerCount)
+	}
+	// This transfer has the right root too, but stubs in place of the seat's own records.
+	if _, err := importAs(1); !errors.Is(err, snapshot.ErrInvalid) {
+		t.Errorf("transfer for the other cohort: error=%v, expected ErrInvalid", err)
 	}
 }

@@ -41,8 +41,7 @@ type source struct {
 	pollCount int
 	// unansweredCount is the number of polls since the last transfer arrived.
 	unansweredCount int64
-	// bases holds states of the source, restricted to the shards that the seat inherits. Only the
-	// entries that the seat owns are verified.
+	// bases holds states of the source, restricted to the shards that the seat inherits.
 	bases   stateList
 	limiter bulkLimiter
 }

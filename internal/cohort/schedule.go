@@ -22,6 +22,7 @@ type round struct {
 	startsAt int64
 	// proposalTimeout is how long the seat waits for the certificate of an earlier proposer.
 	proposalTimeout int64
+	proposers       []int // by rank
 	// earlierSeats holds the proposers ranked before this one that have not proposed yet.
 	earlierSeats []int
 	rank         int
@@ -117,6 +118,7 @@ func (s *Seat) startRound(roundIndex, startsAt int64) {
 	s.round = round{
 		startsAt:          startsAt,
 		proposalTimeout:   s.getProposalTimeout(),
+		proposers:         order,
 		earlierSeats:      order[:rank],
 		rank:              rank,
 		delay:             int64(rank) * interval * 2 / 15, // 200 ms apart by default

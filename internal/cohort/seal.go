@@ -100,6 +100,7 @@ func (s *Seat) serveHandover(request *wire.HandoverRequest) *wire.Transfer {
 	transfer := s.buildTransfer(state, request.Offer, isInherited)
 	if transfer != nil {
 		transfer.Certificate, transfer.Fence = proof, fence
+		transfer.Delta.RestrictTo(snapshot.Scope{Header: header, Index: request.Successor.Index})
 	}
 	return transfer
 }

@@ -14,7 +14,7 @@ const (
 	// maxServedCount bounds the registrations of bases that a proposer serves during one turn.
 	maxServedCount = 4096
 	// A transfer of more than bulkThreshold registrations is a bulk transfer.
-	bulkThreshold = 2 * maxProposedCount
+	bulkThreshold = maxProposedCount / 2
 	// bulkHedgeDelay is the shortest time for which a bulk transfer excludes another.
 	bulkHedgeDelay = 500
 )
@@ -60,22 +60,19 @@ func (s *Seat) buildTransfer(state snapshot.State, offer wire.TransferOffer, isS
 	return &wire.Transfer{BaseRoot: base.Root(), Delta: delta}
 }
 
-// applyTransfer rebuilds a transferred state from one of bases and verifies its new entries. It
-// skips those that the seat does not own, three quarters of a splitting shard, because no merge keeps them.
+// applyTransfer rebuilds a transferred state from one of bases and verifies its new entries.
 func (s *Seat) applyTransfer(transfer *wire.Transfer, bases stateList, isSelected snapshot.ShardFilter) (snapshot.State, error) {
+	for _, change := range transfer.Delta.Changes {
+		isOwned := func(stub snapshot.Stub) bool { return s.scope.OwnsPosition(change.Shard.Topic, stub.Position) }
+		if slices.ContainsFunc(change.Stubs, isOwned) {
+			return snapshot.State{}, fmt.Errorf("%w: transfer omits an inherited record of shard=%s", snapshot.ErrInvalid, change.Shard)
+		}
+	}
 	base, found := bases.find(transfer.BaseRoot)
 	if !found {
 		return snapshot.State{}, fmt.Errorf("%w: transfer has a base that was not offered", snapshot.ErrInvalid)
 	}
-	owned := slices.DeleteFunc(transfer.Delta.ListRegistrations(), func(registration snapshot.Registration) bool {
-		entry, err := registration.Parse()
-		if err != nil {
-			return false
-		}
-		_, isOwned := s.scope.FindShard(entry)
-		return !isOwned
-	})
-	if _, err := s.verifyRegistrations(owned); err != nil {
+	if _, err := s.verifyRegistrations(transfer.Delta.ListRegistrations()); err != nil {
 		return snapshot.State{}, err
 	}
 	return base.ApplyDelta(s.config.Parameters, &transfer.Delta, isSelected)

@@ -59,11 +59,11 @@ func (v View) addCertified(certified *certifiedState) *View {
 	return &v
 }
 
-// isLandmark selects about one certified state in eight, the same ones on every member. They are
+// isLandmark selects the certified states of every eighth round, the same ones on every member. They are
 // kept longer, so that a member which was cut off still shares a base with the others.
-func (c *certifiedState) isLandmark(since int64) bool {
-	checkpoint := &c.certificate.Checkpoint
-	return (int64(checkpoint.Root[0])+checkpoint.Timestamp)%8 == 0 && checkpoint.Timestamp >= since
+func (v View) isLandmark(c *certifiedState, since int64) bool {
+	timestamp := c.certificate.Checkpoint.Timestamp
+	return timestamp/v.scope.Parameters.RoundInterval%8 == 0 && timestamp >= since
 }
 
 // listBases returns the latest certified states and then the landmarks, the most recent first.
@@ -72,7 +72,7 @@ func (v View) listBases(now int64) (bases []*certifiedState) {
 	// After half a lease nearly every record has been renewed, so an older base saves nothing.
 	since := now - min(landmarkRetention, v.scope.Parameters.DefaultLease/2)
 	for _, c := range slices.Backward(v.certified) {
-		if len(bases) < latestCount || c.isLandmark(since) {
+		if len(bases) < latestCount || v.isLandmark(c, since) {
 			bases = append(bases, c)
 		}
 	}
@@ -82,7 +82,7 @@ func (v View) listBases(now int64) (bases []*certifiedState) {
 // findLandmark returns the latest landmark, or nil.
 func (v View) findLandmark(now int64) *certifiedState {
 	for _, c := range v.listBases(now) {
-		if c.isLandmark(now - landmarkRetention/2) {
+		if v.isLandmark(c, now-landmarkRetention/2) {
 			return c
 		}
 	}

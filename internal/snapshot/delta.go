@@ -19,6 +19,7 @@ type ShardChange struct {
 	_     struct{} `cbor:",toarray"`
 	Shard epoch.ShardID
 	Delta ShardDelta
+	Stubs codec.List[Stub]
 }
 
 // Delta turns one State into another. Manifests and unselected shards travel as Summaries, so a
@@ -42,7 +43,7 @@ func (s State) ComputeDelta(base State, isSelected ShardFilter) (delta Delta) {
 }
 
 // ApplyDelta returns s with delta applied. In the result, the summary of every selected shard is
-// computed from records that belong in it. Signatures and tickets are left to the caller.
+// computed from records that belong in it. Signatures, tickets and stubs are left to the caller.
 func (s State) ApplyDelta(parameters *epoch.Parameters, delta *Delta, isSelected ShardFilter) (State, error) {
 	changes := merkle.Changes[indexItem]{}
 	for _, summary := range delta.Summaries {
@@ -65,6 +66,9 @@ func (s State) ApplyDelta(parameters *epoch.Parameters, delta *Delta, isSelected
 			if leaf != nil && (leaf.Value.Record.Topic() != id.Topic || !id.Prefix.Contains(leaf.Key)) {
 				return State{}, fmt.Errorf("%w: delta puts a foreign record in shard=%s", ErrInvalid, id)
 			}
+		}
+		if after, err = after.putStubs(id.Prefix, change.Stubs); err != nil {
+			return State{}, err
 		}
 		putShard(changes, id, after)
 	}

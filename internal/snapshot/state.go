@@ -22,6 +22,11 @@ func (s Scope) FindShard(entry Entry) (shard epoch.ShardID, isOwned bool) {
 	return shard, s.Header.Layout.FindCohort(shard) == s.Index
 }
 
+// OwnsPosition reports whether the scope owns the shard of topic that contains position.
+func (s Scope) OwnsPosition(topic record.TopicID, position merkle.Key) bool {
+	return s.Header.Layout.FindCohort(s.Header.Layout.FindShard(topic, position)) == s.Index
+}
+
 // ListManifestTopics returns the split topics whose root shard the scope owns.
 func (s Scope) ListManifestTopics() (topics []record.TopicID) {
 	for _, topic := range s.Header.Layout.ListSplitTopics() {
@@ -98,7 +103,7 @@ func (s State) Covers(layout *epoch.Layout, entry Entry) bool {
 func (s State) ListUncovered(parameters *epoch.Parameters, other State, timestamp int64) (entries []Entry) {
 	for before, after := range s.diff(other) {
 		for theirs, ours := range after.shard.Diff(before.shard.Tree) {
-			if ours != nil && timestamp < ours.Value.GetRetention(parameters).Until &&
+			if ours != nil && !ours.Value.isStub() && timestamp < ours.Value.GetRetention(parameters).Until &&
 				(theirs == nil || ours.Value.Record.Supersedes(theirs.Value.Record)) {
 				entries = append(entries, ours.Value)
 			}
