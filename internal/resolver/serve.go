@@ -38,9 +38,12 @@ func (r *Resolver) handleResolve(_ context.Context, client netip.AddrPort, reque
 		}
 	}
 	addHeader(request.Generation)
-	latest := r.GetLatestGeneration()
+	known, latest := request.KnownGeneration, r.GetLatestGeneration()
+	if header := r.getCachedHeader(latest); request.Topic != nil && header != nil && r.now()-header.ActivatesAt > epoch.MaxSnapshotAge {
+		known = max(known, latest-1) // a first-time seeker can use no snapshot of the previous generation
+	}
 	for _, generation := range [...]uint64{latest - 1, latest} {
-		if generation > request.KnownGeneration {
+		if generation > known {
 			addHeader(generation)
 		}
 	}

@@ -28,7 +28,7 @@ type Referrals struct {
 type ResolveRequest struct {
 	_ struct{} `cbor:",toarray"`
 	// KnownGeneration is the client's latest generation, or 0. The server sends
-	// those of its two latest headers that are newer.
+	// those of its two latest headers that are newer, and if Topic is set, still in use.
 	KnownGeneration uint64
 	// Generation asks for one older header, unless it is 0.
 	Generation uint64
