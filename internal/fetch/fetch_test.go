@@ -123,7 +123,7 @@ func TestRetryBudgetRefillsWithTimeAndSuccess(t *testing.T) {
 }
 
 func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
-	if err := checkLocalLoad(time.Hour); err != nil {
+	if err := admitLookup(t.Context(), time.Hour); err != nil {
 		t.Fatal(err)
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -137,7 +137,7 @@ func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
 	}
 	// The scheduler sometimes resumes a yielding goroutine first.
 	for range 10 {
-		if IsOverload(checkLocalLoad(schedulingWaitCount * time.Millisecond)) {
+		if IsOverload(admitLookup(t.Context(), schedulingDelayDivisor*time.Millisecond)) {
 			return
 		}
 	}

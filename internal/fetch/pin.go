@@ -63,7 +63,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return previous, nil
 	}
 	stack.Reserve()
-	if err := checkLocalLoad(c.config.Options.Timeout); err != nil {
+	if err := admitLookup(ctx, c.config.Options.Timeout); err != nil {
 		return nil, err
 	}
 	c.retries.addExchanges(1)

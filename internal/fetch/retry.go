@@ -3,12 +3,10 @@ package fetch
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/hedge"
-	"example.com/cohortnet/internal/transport"
 )
 
 // Parameters of the retry budget. See journal/overload.md.
@@ -22,9 +20,6 @@ const (
 	// tokensPerSecond is the rate at which a client continues while nothing succeeds.
 	tokensPerSecond   = 4
 	tokenPollInterval = 25 * time.Millisecond
-
-	// schedulingWaitCount is about how often one lookup waits for the CPU.
-	schedulingWaitCount = 20
 )
 
 // retryBudget is the token bucket that pays for every request beyond a client's first attempts:
@@ -94,15 +89,4 @@ func (b *retryBudget) admitRetry(ctx context.Context, cost, pendingCount int) bo
 		return b.takeTokens(cost)
 	}
 	return b.waitForTokens(ctx, cost) == nil
-}
-
-// checkLocalLoad fails if the process's run queue is so long that a lookup would use up timeout
-// in it. Refusing that lookup at once leaves the CPU to those that have started.
-func checkLocalLoad(timeout time.Duration) error {
-	yieldedAt := time.Now()
-	runtime.Gosched()
-	if delay, limit := time.Since(yieldedAt), timeout/schedulingWaitCount; delay > limit {
-		return fmt.Errorf("%w: local scheduling delay=%d ms, limit is %d", transport.ErrOverloaded, delay.Milliseconds(), limit.Milliseconds())
-	}
-	return nil
 }

@@ -1,0 +1,39 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/transport"
+)
+
+const (
+	// schedulingDelayDivisor gives the longest acceptable wait for the CPU as a share of the lookup
+	// timeout: 100 ms by default. A first lookup waits about 20 times, and its clock check allows 1 s.
+	schedulingDelayDivisor = 50
+	// admissionAttemptCount attempts take at most 30% of the timeout in backoff.
+	admissionAttemptCount = 5
+)
+
+// admitLookup defers a lookup while the process's run queue is long, and fails if it stays so. That
+// leaves the CPU to the lookups that have started, which would otherwise all time out together.
+// See journal/overload.md.
+func admitLookup(ctx context.Context, timeout time.Duration) error {
+	limit := timeout / schedulingDelayDivisor
+	for attempt := 1; ; attempt++ {
+		yieldedAt := time.Now()
+		runtime.Gosched()
+		// Random limits and backoffs keep the deferred lookups from starting together.
+		delay, randomLimit := time.Since(yieldedAt), limit-rand.N(limit/2+1)
+		if delay <= randomLimit {
+			return nil
+		}
+		if attempt == admissionAttemptCount || hedge.Sleep(ctx, randomLimit<<(attempt-1)) != nil {
+			return fmt.Errorf("%w: local scheduling delay=%d ms, limit is %d", transport.ErrOverloaded, delay.Milliseconds(), randomLimit.Milliseconds())
+		}
+	}
+}
