@@ -157,15 +157,19 @@ func (e exchange[Response]) askTopicServers(ctx context.Context, pin *Pin, start
 	if e.roundTrip = pin.plan.roundTrip; e.roundTripCount == 1 {
 		e.initialCount = max(e.initialCount, pin.plan.initialCount)
 	}
-	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2)))
-	defer cancel()
 	startIndex %= len(pin.servers)
-	servers := e.client.reputation.orderServers(slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]))
-	overloadCount, err := e.askServers(ctx, servers, pin.plan.hedgeCount)
+	overloadCount, err := e.askBriefly(ctx, slices.Concat(pin.servers[startIndex:], pin.servers[:startIndex]), pin.plan.hedgeCount)
 	if err != nil {
 		e.client.fallbackCount.Add(1)
 	}
 	return err == nil, overloadCount
+}
+
+// askBriefly is askServers with a timeout that leaves time for a fallback. It reorders servers.
+func (e exchange[Response]) askBriefly(ctx context.Context, servers []netip.AddrPort, hedgeCount int) (overloadCount int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, max(fetchWaveCount*e.getHedgeDelay(), callTimeout/2)))
+	defer cancel()
+	return e.askServers(ctx, e.client.reputation.orderServers(servers), hedgeCount)
 }
 
 // limitToHalf returns timeout, or half of the time until the deadline of ctx if that is shorter.
@@ -181,13 +185,19 @@ func limitToHalf(ctx context.Context, timeout time.Duration) time.Duration {
 func (e exchange[Response]) askMembers(ctx context.Context, pin *Pin, shard int) error {
 	id, err := pin.Shards[shard].Cohort, ctx.Err()
 	if len(pin.servers) > 0 {
-		if !e.client.holdsCohort(id) {
-			e.responseLength += len(pin.Descriptor)
-		}
 		err = e.waitForRetry(ctx, 0)
 	}
 	if err != nil {
 		return fmt.Errorf("cohort=%s: %w", id, err)
+	}
+	// Responses are checked against the pinned root, so addresses suffice and save the descriptor.
+	if referrals := e.client.listReferrals(id); len(referrals) > 0 {
+		if _, err := e.askBriefly(ctx, referrals, 1); err == nil {
+			return nil
+		}
+		if err := e.client.retries.waitForTokens(ctx, computeCost(len(pin.Descriptor))); err != nil {
+			return fmt.Errorf("cohort=%s: %w", id, err)
+		}
 	}
 	var firstErr error
 	for delay := retryDelay; ; delay += delay / 2 {
@@ -215,8 +225,14 @@ func (e exchange[Response]) waitForRetry(ctx context.Context, delay time.Duratio
 	return e.client.retries.waitForTokens(ctx, computeCost(e.responseLength))
 }
 
-func (c *Client) holdsCohort(id epoch.CohortID) bool {
-	return GetCachedCohort(c.config.Resolver, id) != nil
+// listReferrals returns reported members of the cohort with id in random order, unless its descriptor is cached.
+func (c *Client) listReferrals(id epoch.CohortID) []netip.AddrPort {
+	cache := c.config.Resolver
+	signed := cache.GetSignedHeader(id.Generation)
+	if signed == nil || GetCachedCohort(cache, id) != nil {
+		return nil
+	}
+	return sampleAddresses(wire.ReferralsPerCohort, cache.GetReferrals(&signed.Header, id.Index), nil)
 }
 
 func (c *Client) resolveCohort(ctx context.Context, id epoch.CohortID) (*epoch.Cohort, error) {

@@ -18,12 +18,12 @@ const (
 	maxPrefetchInterval = time.Minute
 )
 
-// runPrefetch keeps referrals to all cohorts while the peer is serving seekers, until ctx ends.
-// A seeker then finds any topic's cohort through a server that it already knows.
+// runPrefetch keeps referrals to all cohorts while the peer serves seekers or follows a topic, until
+// ctx ends. A seeker then finds any topic's cohort through a server that it already knows.
 func (s *Service) runPrefetch(ctx context.Context) {
 	epochDuration := s.fetcher.Config().Genesis.Parameters.EpochDuration
 	for interval := prefetchInterval; hedge.Sleep(ctx, interval/2+rand.N(interval)) == nil; {
-		if s.fetcher.Now()-s.servedAt.Load() > 2*epochDuration {
+		if s.fetcher.Now()-s.servedAt.Load() > 2*epochDuration && s.Stats().FollowedTopics == 0 {
 			continue
 		}
 		var err error

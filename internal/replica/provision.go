@@ -139,6 +139,7 @@ func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
 				hasWork = true
 			} else if s.isAmongReplicas(cohort, topic, max(fetch.CountBaseReplicas(&header.Layout, cohort, topic), requested[topic].replicaCount)) {
 				s.followTopic(topic)
+				s.startPrefetch()
 			}
 		}
 	}

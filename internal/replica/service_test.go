@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"errors"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/replica"
 	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet/memnet"
 	"example.com/cohortnet/internal/testnet/readnet"
 	"example.com/cohortnet/internal/wire"
 )
@@ -187,6 +190,32 @@ func TestOverloadedReplicasCauseNoWideSweep(t *testing.T) {
 		network.Intercept(nil)
 		if _, err := client.Resume(t.Context(), refusal.Lookup); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		for areReferralsFalse, expected := range map[bool]int{false: 1, true: readnet.CohortCount} {
+			client := network.NewSeeker(func(config *seeker.Config) { config.Options.Route = fetch.RouteDirect })
+			result, err := client.DescribeTopic(t.Context(), network.Topic)
+			if err != nil {
+				t.Fatal(err)
+			}
+			cache, header, silent := client.Fetcher().Config().Resolver, result.Pin.Header, memnet.GetAddress(1000)
+			if areReferralsFalse {
+				cache.AddReferrals(silent, wire.Referrals{Epoch: header.Epoch, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)})
+			}
+			requireSample(t, client, network.Topic)
+			descriptorCount := 0
+			for index := range readnet.CohortCount {
+				if cohort, _ := cache.GetCachedCohort(header, index); cohort != nil {
+					descriptorCount++
+				}
+			}
+			if descriptorCount != expected {
+				t.Errorf("areReferralsFalse=%t: descriptorCount=%d, expected %d", areReferralsFalse, descriptorCount, expected)
+			}
 		}
 	})
 }
