@@ -23,7 +23,7 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	}
 	request := &wire.PinRequest{
 		Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), ReferralEpoch: cohort.Epoch,
-		KnownKeys: cohort.Keys.ListDecompressed(), KeyEpoch: cohort.Epoch,
+		KnownKeys: cohort.Keys.ListDecompressed(), KeyEpoch: cohort.Epoch, PreferLatest: true,
 	}
 	if current != nil {
 		checkpoint := &current.Proof.Certificate.Checkpoint

@@ -157,10 +157,10 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
 	})
 	others := c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas))
-	// A busy winner passes the fetch to a random replica. The raced servers follow in either case,
-	// so a false hint costs one attempt.
-	first := c.reputation.orderServers(sampleAddresses(pinRaceWidth, replicas, nil))
-	if first = first[:min(1, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
+	// A busy winner passes the fetch to random replicas. The raced servers follow in either case,
+	// so a false hint costs one hedge.
+	first := c.reputation.orderServers(sampleAddresses(pinCandidateCount, replicas, nil))
+	if first = first[:min(2, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
 		first, winner.servesRecords = []netip.AddrPort{winner.server}, true
 	}
 	pin.plan = planFetch(winner, wereServersSilent)

@@ -122,16 +122,27 @@ func (b *budget) hasCapacity(client netip.AddrPort, level priority) bool {
 // allowsResponse requires b.mutex.
 func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int) bool {
 	b.advanceWindow()
-	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) {
-		recentBytes := 0
-		for _, slotBytes := range b.slots[:recentSlotCount] {
-			recentBytes += slotBytes
-		}
-		if float64(recentBytes)*slotCount/recentSlotCount > lowRateShare*float64(b.allowance) {
-			return false
-		}
+	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) && b.computeRateShare() > lowRateShare {
+		return false
 	}
 	return float64(b.allowance-b.usedBytes-length) >= float64(level)*float64(b.allowance)
+}
+
+// computeRateShare returns the current rate divided by the sustainable one. It requires b.mutex.
+func (b *budget) computeRateShare() float64 {
+	recentBytes := 0
+	for _, slotBytes := range b.slots[:recentSlotCount] {
+		recentBytes += slotBytes
+	}
+	return float64(recentBytes) * slotCount / recentSlotCount / float64(b.allowance)
+}
+
+// isAboveRate reports whether the current rate would use up the allowance before the window ends.
+func (b *budget) isAboveRate() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.advanceWindow()
+	return b.computeRateShare() > 1
 }
 
 // admitDescriptor charges a descriptor of length bytes that the resolver serves, unless it does not fit.

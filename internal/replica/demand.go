@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,15 +13,23 @@ import (
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 0.9 Mbit/s.
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1 Mbit/s.
 	// The rest of the budget covers liars, failures and the descriptors after an epoch change.
-	targetBytesPerSecond = DefaultBandwidthBudget / 8 * 9 / 40
+	targetBytesPerSecond = DefaultBandwidthBudget / 8 / 5
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
 
 	// demandWindow is the time constant of the load estimate.
-	demandWindow = 2 * time.Second
+	demandWindow = 4 * time.Second
+	// A surge is minSurgeCount requests within surgeWindow at surgeFactor times the estimated rate,
+	// which noise does not produce. For surgeDuration the estimate then has the time constant surgeWindow.
+	surgeWindow   = 400 * time.Millisecond
+	surgeDuration = 1500 * time.Millisecond
+	minSurgeCount = 6
+	surgeFactor   = 4
+	// recruitmentInterval separates two rounds of recruit messages.
+	recruitmentInterval = 250 * time.Millisecond
 	// startupDelay is the time that a recruited replica gets before seekers are sent to it.
 	startupDelay = time.Second
 	// recruitmentLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
@@ -33,10 +42,25 @@ const (
 // its own share of the requests up to the whole network and so reaches about the same replica count.
 type demand struct {
 	lookupsPerSecond float64
-	updatedAt        time.Time
-	// recruitedCount replicas were asked to start at recruitedAt, and readyCount before that.
-	readyCount, recruitedCount int
-	recruitedAt                time.Time
+	// recentWeight and recentCount are sums over requests that decay with surgeWindow.
+	recentWeight, recentCount float64
+	updatedAt, surgeEndsAt    time.Time
+	// ready is the latest recruitment whose replicas have had time to start, and starting holds the later ones.
+	ready    recruitment
+	starting []recruitment
+	// offers holds the snapshots that the peer's own seat has recently had, oldest first.
+	offers []timedProof
+}
+
+// recruitment records that replicaCount pool peers were asked to follow the topic.
+type recruitment struct {
+	replicaCount int
+	sentAt       time.Time
+}
+
+type timedProof struct {
+	proof  *snapshot.IndexProof
+	seenAt time.Time
 }
 
 // observation is one pin request together with the state of its topic.
@@ -60,32 +84,73 @@ func newDemandTable() *demandTable {
 	return &demandTable{topics: topics}
 }
 
-// recordRequest returns the replica count to report to the seeker. If recruitCount is positive,
-// the caller asks that many pool peers to follow topic.
-func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, recruitCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// getDemand requires t.mutex.
+func (t *demandTable) getDemand(topic record.TopicID) *demand {
 	d, isKnown := t.topics.Get(topic)
 	if !isKnown {
 		d = &demand{}
 		t.topics.Add(topic, d)
 	}
-	decay := math.Exp(-max(now.Sub(d.updatedAt), 0).Seconds() / demandWindow.Seconds())
-	d.lookupsPerSecond, d.updatedAt = d.lookupsPerSecond*decay+float64(observed.weight)/demandWindow.Seconds(), now
+	return d
+}
 
-	targetCount := observed.countReplicas(d.lookupsPerSecond)
-	if age := now.Sub(d.recruitedAt); age >= startupDelay {
-		if age > recruitmentLifetime {
-			d.recruitedCount = 0
-		}
-		d.readyCount = d.recruitedCount
-		if targetCount > max(d.readyCount, observed.baseCount) {
-			// The margin covers the noise of the estimate.
-			recruitCount = min(targetCount*5/4, observed.poolSize)
-			d.recruitedCount, d.recruitedAt = recruitCount, now
-		}
+// recordRequest returns the replica count to report to the seeker. If recruitCount is positive,
+// the caller asks that many pool peers to follow topic.
+func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, recruitCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	d := t.getDemand(topic)
+	d.updateEstimate(observed.weight, now)
+	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay {
+		d.ready, d.starting = d.starting[0], d.starting[1:]
 	}
-	return max(observed.baseCount, min(targetCount, max(d.readyCount, observed.claimedCount))), recruitCount
+	if now.Sub(d.ready.sentAt) > recruitmentLifetime {
+		d.ready.replicaCount = 0
+	}
+	latest := d.ready
+	if len(d.starting) > 0 {
+		latest = d.starting[len(d.starting)-1]
+	} else if now.Sub(latest.sentAt) > recruitmentLifetime/2 {
+		latest.replicaCount = 0 // due for renewal
+	}
+	// The margin covers the noise of the estimate.
+	targetCount, knownCount := observed.countReplicas(d.lookupsPerSecond), max(latest.replicaCount, observed.baseCount, observed.claimedCount)
+	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= recruitmentInterval {
+		recruitCount, d.starting = targetCount, append(d.starting, recruitment{targetCount, now})
+	}
+	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), recruitCount
+}
+
+func (d *demand) updateEstimate(weight int, now time.Time) {
+	elapsed := max(now.Sub(d.updatedAt), 0).Seconds()
+	decay, recentDecay := math.Exp(-elapsed/demandWindow.Seconds()), math.Exp(-elapsed/surgeWindow.Seconds())
+	d.lookupsPerSecond, d.updatedAt = d.lookupsPerSecond*decay+float64(weight)/demandWindow.Seconds(), now
+	d.recentWeight, d.recentCount = d.recentWeight*recentDecay+float64(weight), d.recentCount*recentDecay+float64(min(weight, 1))
+	recentRate := d.recentWeight / surgeWindow.Seconds()
+	if d.recentCount >= minSurgeCount && recentRate > surgeFactor*d.lookupsPerSecond {
+		d.surgeEndsAt = now.Add(surgeDuration)
+	}
+	if now.Before(d.surgeEndsAt) {
+		d.lookupsPerSecond = recentRate
+	}
+}
+
+// selectSettledProof remembers latest, the best snapshot of the peer's own seat. It returns the newest
+// one that replicas have had time to load and that is complete at horizon, or else latest.
+func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, now time.Time, horizon int64) *snapshot.IndexProof {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	d := t.getDemand(topic)
+	if len(d.offers) == 0 || d.offers[len(d.offers)-1].proof.Certificate.Checkpoint.Timestamp != latest.Certificate.Checkpoint.Timestamp {
+		d.offers = append(d.offers, timedProof{latest, now})
+	}
+	for len(d.offers) > 1 && (now.Sub(d.offers[1].seenAt) >= propagationDelay || !d.offers[0].proof.IsComplete(horizon)) {
+		d.offers = slices.Delete(d.offers, 0, 1)
+	}
+	if len(d.offers) == 1 {
+		return latest
+	}
+	return d.offers[0].proof
 }
 
 // countReplicas returns the replicas that lookupsPerSecond calls for. A member counts as half a

@@ -22,6 +22,10 @@ const (
 	// settlingDelay is how long a replica holds a version before it offers it. By then nearly all
 	// other replicas hold it too, so a seeker can fetch the same ranks from any of them.
 	settlingDelay = 600 * time.Millisecond
+	// propagationDelay is the same for a member of a topic with replicas, which first have to poll.
+	propagationDelay = 1200 * time.Millisecond
+	// surgeReplicaCount replicas can take all fetches of a surge until more have started.
+	surgeReplicaCount = 128
 	// maxRecruitMessageCount is the number of pool peers that one server recruits at a time. The
 	// 50 honest servers of a small split topic together reach 96% of 500 peers.
 	maxRecruitMessageCount = 32
@@ -33,17 +37,15 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	if header == nil {
 		return nil, 0, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
 	}
-	s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
+	// A needed replica gets several claims per second. A few come from seekers that a liar has misled.
+	if request.ReplicaCount > 0 && (s.getFollower(request.Topic) != nil || !s.ignoredClaims.Allow()) {
+		s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
+	}
 
 	response := &wire.PinResponse{}
-	proof, holdsRecords := s.findBestProof(request.Topic, now)
 	descriptorGeneration := header.Generation
-	if proof != nil && !request.IsKnown(proof) {
-		response.Proof, response.ServesRecords = proof, holdsRecords && s.budget.hasCapacity(client, prioritySpare)
-		if proof.IsComplete(now) {
-			descriptorGeneration = proof.Certificate.Checkpoint.Cohort.Generation
-		}
-		s.scaleReplicas(header, request, response)
+	if s.attachProof(header, client, request, response); response.Proof != nil && response.Proof.IsComplete(now) {
+		descriptorGeneration = response.Proof.Certificate.Checkpoint.Cohort.Generation
 	}
 	s.attachHeaders(request, response, now)
 	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityRecords) {
@@ -95,19 +97,38 @@ func estimatePinLength(response *wire.PinResponse) int {
 	return length
 }
 
-// findBestProof returns the snapshot to offer, or nil, and whether the peer holds all of its records.
-func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapshot.IndexProof, holdsRecords bool) {
+// attachProof adds the snapshot to offer, unless the client knows it, and says where to fetch its records.
+func (s *Service) attachProof(header *epoch.Header, client netip.AddrPort, request *wire.PinRequest, response *wire.PinResponse) {
+	now := s.fetcher.Now()
+	proof, isFromSeat := s.findBestProof(request.Topic, now, request.PreferLatest)
+	if proof == nil || request.IsKnown(proof) {
+		return
+	}
+	response.Proof = proof
+	if s.scaleReplicas(header, request, response); isFromSeat && response.ReplicaCount > 0 {
+		horizon := now + epoch.ClockAllowance + settlingDelay.Milliseconds()
+		if settled := s.demand.selectSettledProof(request.Topic, proof, time.Now(), horizon); !request.PreferLatest {
+			response.Proof = settled
+		}
+	}
+	holdsRecords := !isFromSeat || len(response.Proof.Summary.Manifest) == 0
+	passesSurgeOn := isFromSeat && rand.IntN(surgeReplicaCount) < int(response.ReplicaCount) && s.budget.isAboveRate()
+	response.ServesRecords = holdsRecords && !passesSurgeOn && s.budget.hasCapacity(client, prioritySpare)
+}
+
+// findBestProof returns the best snapshot of the peer's replica or seat, or nil.
+func (s *Service) findBestProof(topic record.TopicID, now int64, preferLatest bool) (proof *snapshot.IndexProof, isFromSeat bool) {
 	if replica := s.getFollower(topic); replica != nil {
 		if version := replica.GetSettledVersion(settlingDelay); version != nil {
-			if proof = version.Pin.Proof; proof.IsComplete(now + epoch.ClockAllowance) {
-				return proof, true
+			if proof = version.Pin.Proof; !preferLatest && proof.IsComplete(now+epoch.ClockAllowance) {
+				return proof, false
 			}
 		}
 	}
 	if own, isHeld := s.config.Member.GetIndexProof(topic); isHeld && (proof == nil || own.CompareQuality(proof, now) > 0) {
-		return own, len(own.Summary.Manifest) == 0
+		return own, true
 	}
-	return proof, proof != nil
+	return proof, false
 }
 
 // attachHeaders adds the headers that the client lacks: those in use and the proof's.

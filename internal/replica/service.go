@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/fetch"
 	"example.com/cohortnet/internal/merkle"
@@ -64,6 +66,8 @@ type Service struct {
 	fetcher *fetch.Client
 	budget  *budget
 	demand  *demandTable
+	// ignoredClaims admits the pin requests that do not make the peer follow a topic.
+	ignoredClaims *rate.Limiter
 	// servedAt is when the peer last served a snapshot to a seeker, in Unix milliseconds.
 	servedAt atomic.Int64
 	// downloads holds the digest of each descriptor that is being downloaded.
@@ -95,7 +99,7 @@ func New(config Config) (*Service, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
 		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.HasSeat), demand: newDemandTable(),
-		cancel: cancel, wakeup: make(chan struct{}, 1),
+		ignoredClaims: rate.NewLimiter(1, 2), cancel: cancel, wakeup: make(chan struct{}, 1),
 		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
 	}
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)

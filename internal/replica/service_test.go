@@ -89,7 +89,7 @@ func TestReplicaLoadsPinnedVersionThatItMissed(t *testing.T) {
 			return response
 		})
 		network.Register(40, time.Minute, record.Content{})
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second) // one round, and the delay until members offer it
 		client := network.NewSeeker()
 		if result := requireSample(t, client, network.Topic); len(result.Providers) != 41 || client.Stats().Fallbacks != 0 {
 			t.Errorf("providerCount=%d, fallbackCount=%d, expected 41 and 0", len(result.Providers), client.Stats().Fallbacks)

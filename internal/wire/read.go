@@ -21,6 +21,8 @@ type PinRequest struct {
 	// timestamp of its checkpoint. The server does not send that snapshot again.
 	KnownRoot      merkle.Hash
 	KnownTimestamp int64
+	// PreferLatest is set by replicas. Seekers get a snapshot that the replicas have had time to load.
+	PreferLatest bool
 	// KnownGeneration is the generation of the client's latest header.
 	KnownGeneration uint64
 	// KnownEpochs lists the epochs for which the client holds the root cohort's descriptor.
