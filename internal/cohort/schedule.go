@@ -126,6 +126,24 @@ func (s *Seat) startRound(roundIndex, startsAt int64) {
 	}
 }
 
+// canImproveManifests reports whether c omits a report that the seat held when the round started.
+// A later report counts only if it fills a hole or replaces a much older one, as after a handover.
+func (s *Seat) canImproveManifests(c *certifiedState) bool {
+	currentQualities := s.rateManifests()
+	for i, topic := range s.reports.topics {
+		isImprovedBy := func(own snapshot.Quality, ratedAt, minGain int64) bool {
+			quality := snapshot.RateEntries(c.indexed.GetSummary(epoch.GetRootShard(topic)).Manifest, ratedAt)
+			quality.OldestTimestamp += minGain
+			return own.IsBetterThan(quality)
+		}
+		if isImprovedBy(s.round.manifestQualities[i], s.round.startsAt, propagationDelay) ||
+			isImprovedBy(currentQualities[i], s.now, 3*s.config.Parameters.RoundInterval/2) {
+			return true
+		}
+	}
+	return false
+}
+
 // isAdequate reports whether c makes this seat's own proposal in the current round unnecessary.
 func (s *Seat) isAdequate(c *certifiedState) bool {
 	checkpoint := &c.certificate.Checkpoint
@@ -134,15 +152,8 @@ func (s *Seat) isAdequate(c *certifiedState) bool {
 		return false
 	}
 	own := s.describeCheckpoint(timestamp)
-	if own.IsComplete() && !checkpoint.IsComplete() || checkpoint.IsProvisional() && !own.IsProvisional() {
+	if own.IsComplete() && !checkpoint.IsComplete() || checkpoint.IsProvisional() && !own.IsProvisional() || s.canImproveManifests(c) {
 		return false
-	}
-	for i, topic := range s.reports.topics {
-		quality := snapshot.RateEntries(c.indexed.GetSummary(epoch.GetRootShard(topic)).Manifest, s.round.startsAt)
-		quality.OldestTimestamp += propagationDelay
-		if s.round.manifestQualities[i].IsBetterThan(quality) {
-			return false
-		}
 	}
 	cutoff := s.round.startsAt - propagationDelay
 	isOmitted := func(entry snapshot.Entry) bool { return !c.records.Covers(s.layout(), entry) }

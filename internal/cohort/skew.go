@@ -28,5 +28,9 @@ func (s *Seat) getTimestampLag() int64 {
 
 // selectTimestamp returns the timestamp of a turn that starts now.
 func (s *Seat) selectTimestamp() int64 {
-	return max(s.now-s.getTimestampLag(), s.config.Header.ActivatesAt)
+	timestamp := max(s.now-s.getTimestampLag(), s.config.Header.ActivatesAt)
+	if s.successor.sealAt <= s.now {
+		return max(timestamp, s.successor.sealAt) // no member signs a seal earlier
+	}
+	return timestamp
 }
