@@ -19,11 +19,18 @@ const proposerForwarderCount = 3
 func (s *Seat) handleDecision(decision *wire.Decision) error {
 	header, cohort := s.config.Header, s.config.Cohort
 	b := s.ballots[ballotKey{decision.Proposer, decision.Certificate.Checkpoint.ComputeDigest(header.Network)}]
-	if b == nil || b.proposed == nil || b.isDecided || decision.Proposer == s.config.SeatIndex {
+	if b == nil || b.isDecided || decision.Proposer == s.config.SeatIndex {
 		return nil
 	}
 	if !s.isSignedBy(decision.Proposer, decision.ComputeDigest(header.Network), decision.Signature) {
 		return fmt.Errorf("%w: decision of seat=%d", record.ErrInvalidSignature, decision.Proposer)
+	}
+	if b.proposed == nil {
+		// The base can have arrived since the proposer's last request, or be on its way.
+		b.earlyDecision = decision
+		if _, err := s.recomputeBallot(b, decision.Proposer); b.proposed == nil {
+			return err
+		}
 	}
 	b.isDecided = true
 	verify := (*snapshot.Certificate).Verify
@@ -43,6 +50,16 @@ func (s *Seat) handleDecision(decision *wire.Decision) error {
 	}
 	s.acceptDecision(decision, b.proposed, b.receivedAt)
 	return nil
+}
+
+// resumeDecisions accepts the decisions that arrived before the base of their proposal. A seat that
+// dropped them would lack the next base too, and a backup would repeat the round.
+func (s *Seat) resumeDecisions() {
+	for seat := range s.proposers {
+		if b := s.proposers[seat].deferredBallot; b != nil && b.earlyDecision != nil {
+			_ = s.handleDecision(b.earlyDecision) // bans the proposer if it fails
+		}
+	}
 }
 
 func (s *Seat) isFence(decision *wire.Decision) bool {

@@ -105,10 +105,10 @@ func (s *Seat) getPendingQuota(uncertifiedCount int) int {
 }
 
 // selectBase returns the state that most members hold: the latest certified one, unless this seat,
-// and probably the others, have since merged many records.
+// and probably the others, have since signed or merged many records.
 func (s *Seat) selectBase() snapshot.State {
 	latest := s.view.getLatest()
-	if latest == nil || len(s.durable.Records.ListUncovered(s.config.Parameters, latest.records, s.now)) > maxRegistrationCount/4 {
+	if latest == nil || len(s.durable.Records.ListUncovered(s.config.Parameters, latest.records, s.now)) > 3*maxProposedCount/2 {
 		return s.durable.Records
 	}
 	return latest.records

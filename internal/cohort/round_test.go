@@ -167,3 +167,24 @@ func TestBacklogOfOutageStaysOutOfProposals(t *testing.T) {
 	c.runFor(15_000)
 	c.assertTopic(seats[9], providerCount, true)
 }
+
+func TestDecisionThatPrecedesItsBaseIsAccepted(t *testing.T) {
+	c, seats := newCluster(t, 30)
+	late := seats[29]
+	c.isOffline[late] = true
+	entry := c.save(seats[0], 0, testLease)
+	c.isOffline[late] = false
+	var downloads []*Message
+	c.filterMessage = func(sender *Seat, message *Message) bool {
+		if sender == late {
+			downloads = append(downloads, message)
+		}
+		return sender != late
+	}
+	c.runFor(2 * c.parameters.RoundInterval)
+	c.filterMessage, late.outbox = nil, downloads
+	c.deliverMessages(late)
+	if err := c.verifyReceipt(late, entry); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -116,6 +116,7 @@ func (s *Seat) fetchVersion(seat int, root merkle.Hash) {
 			return fmt.Errorf("%w: transfer does not hold the records of root=%x", snapshot.ErrInvalid, root[:8])
 		}
 		s.history.addVersion(s.now, state)
+		s.resumeDecisions()
 		return nil
 	})
 }

@@ -65,6 +65,8 @@ type ballot struct {
 	proposed  *proposedState
 	vote      *certificate.Signature
 	isDecided bool
+	// earlyDecision is an authenticated decision that arrived while proposed was nil.
+	earlyDecision *wire.Decision
 }
 
 // proposedState is the content of a checkpoint.
@@ -91,7 +93,10 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 	}
 	response.LocalTime = s.now
 	if b.proposed == nil {
-		if response.NeedsInputs, err = s.recomputeBallot(b, proposal); err != nil {
+		if account := &s.proposers[proposal.Proposer]; !proposal.OmitsInputs {
+			account.deferred, account.deferredBallot = proposal, b
+		}
+		if response.NeedsInputs, err = s.recomputeBallot(b, proposal.Proposer); err != nil {
 			return err
 		}
 	}
@@ -112,12 +117,9 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 	return nil
 }
 
-// recomputeBallot sets b.proposed if it can, and otherwise keeps the inputs for the proposer's next request.
-func (s *Seat) recomputeBallot(b *ballot, proposal *wire.Proposal) (needsInputs bool, err error) {
-	account := &s.proposers[proposal.Proposer]
-	if !proposal.OmitsInputs {
-		account.deferred, account.deferredBallot = proposal, b
-	}
+// recomputeBallot sets b.proposed from the proposer's deferred inputs if it can, and otherwise keeps them.
+func (s *Seat) recomputeBallot(b *ballot, proposer int) (needsInputs bool, err error) {
+	account := &s.proposers[proposer]
 	if account.deferredBallot != b {
 		return true, nil
 	}
@@ -130,7 +132,7 @@ func (s *Seat) recomputeBallot(b *ballot, proposal *wire.Proposal) (needsInputs 
 	if errors.Is(err, errUnknownRenewal) {
 		return true, nil
 	}
-	account.isBanned = err != nil && !errors.Is(err, errIssuedInFuture)
+	account.isBanned = account.isBanned || err != nil && !errors.Is(err, errIssuedInFuture)
 	return false, err
 }
 
