@@ -36,7 +36,10 @@ const (
 // Serve answers timestamp requests on mux with the corrected time, signed by key.
 func (c *Clock) Serve(mux *wire.Mux, key ed25519.PrivateKey) {
 	limiter := rate.NewLimiter(maxSignaturesPerSecond, maxSignaturesPerSecond)
-	wire.GetTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *wire.TimestampRequest) (*wire.TimestampResponse, error) {
+	wire.GetTimestamp.Handle(mux, func(ctx context.Context, _ netip.AddrPort, request *wire.TimestampRequest) (*wire.TimestampResponse, error) {
+		if err := wire.CheckRequestAge(ctx); err != nil {
+			return nil, err
+		}
 		if !limiter.Allow() {
 			return nil, wire.ErrOverloaded
 		}
@@ -58,7 +61,7 @@ type reading struct {
 func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.Duration, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithCancel(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}))
+	ctx, cancel := context.WithCancel(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: len(cohort.Members) > hedgedSampleSize}))
 	defer cancel()
 
 	var request wire.TimestampRequest
@@ -84,6 +87,9 @@ func (c *Clock) measureOffset(ctx context.Context, cohort *epoch.Cohort) (time.D
 			growSample()
 		case r := <-readings:
 			readingCount++
+			if r.response != nil {
+				ticker.Reset(escalationDelay) // Answers that are still arriving indicate load, not silence.
+			}
 			if r.response != nil && r.signer.VerifySignature(request.ComputeDigest(c.config.Network, r.response.Timestamp), r.response.Signature) {
 				result.addOffset(r.offset)
 			}

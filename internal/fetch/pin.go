@@ -103,6 +103,7 @@ func (c *Client) isReusable(pin *Pin) bool {
 // findCompletePin repeats the search until it succeeds or has used half of the available time.
 func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 	var clockCheck sync.WaitGroup
+	var startClockCheck sync.Once
 	defer clockCheck.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -118,7 +119,9 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 			}
-			clockCheck.Go(func() { _ = s.client.CheckClock(ctx, cohort) }) // The call below reports its failure.
+			startClockCheck.Do(func() {
+				clockCheck.Go(func() { _ = s.client.CheckClock(ctx, cohort) }) // The call below reports its failure.
+			})
 			s.planRoute()
 		}
 		if pin := s.runPass(ctx, searchCtx); pin != nil {

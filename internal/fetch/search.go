@@ -92,7 +92,7 @@ func (s *pinSearch) runPass(ctx, searchCtx context.Context) *Pin {
 		s.freeCount = s.route.raceWidth
 	}
 	_ = hedge.Race[timedResponse]{ // s.pin and s.lastErr hold the outcome
-		InitialCount: s.route.raceWidth, HedgeCount: pinRaceWidth, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay / 2, CallTimeout: callTimeout,
+		InitialCount: s.route.raceWidth, HedgeCount: pinRaceWidth - 1, HedgeDelay: hedgeDelay, DelayIncrement: hedgeDelay, CallTimeout: callTimeout,
 		Next: func() (netip.AddrPort, bool) { return s.takeNextServer(ctx) },
 		Call: s.callServer,
 		Handle: func(server netip.AddrPort, response timedResponse, err error) hedge.Verdict {
@@ -171,7 +171,9 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (time
 	request, _ := s.requests.Load(server)
 	startedAt := time.Now()
 	var longRoundTrip time.Duration
-	ctx = transport.WithCallOptions(ctx, transport.CallOptions{ReportRoundTrip: func(estimate time.Duration) { longRoundTrip = estimate }})
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{
+		IsRedundant: true, ReportRoundTrip: func(estimate time.Duration) { longRoundTrip = estimate },
+	})
 	response, err := callServer(ctx, s.client, wire.Pin, server, request.(*wire.PinRequest))
 	return timedResponse{response, timing{time.Since(startedAt), longRoundTrip}}, err
 }

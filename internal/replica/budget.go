@@ -38,9 +38,6 @@ const (
 	lowRateShare = 0.5
 	// maxHostCount bounds the hosts whose use is tracked per window.
 	maxHostCount = 4096
-	// maxRequestAge is the longest that a read may wait for the CPU. By then its sender has asked
-	// other servers, and the peer's remaining CPU time belongs to its checkpoint rounds.
-	maxRequestAge = 500 * time.Millisecond
 )
 
 // A priority is the share of the allowance that must remain after a response.
@@ -175,13 +172,11 @@ func (b *budget) serveRequest(client netip.AddrPort, level priority, build func(
 	return err
 }
 
-// shedRequest counts a request that has waited for age, and returns its overload error.
-func (b *budget) shedRequest(age time.Duration) error {
+func (b *budget) countShedRequest() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.stats.Requests++
 	b.stats.Overloads++
-	return fmt.Errorf("%w: request age=%d ms, limit is %d", wire.ErrOverloaded, age.Milliseconds(), maxRequestAge.Milliseconds())
 }
 
 func (b *budget) getStats() Stats {
@@ -196,8 +191,9 @@ type handler[Request, Response any] func(ctx context.Context, client netip.AddrP
 // registerHandler serves method with handle, within b.
 func registerHandler[Request, Response any](mux *wire.Mux, b *budget, method wire.Method[Request, Response], level priority, handle handler[Request, Response]) {
 	method.Handle(mux, func(ctx context.Context, client netip.AddrPort, request *Request) (response *Response, _ error) {
-		if age := transport.GetRequestAge(ctx); age > maxRequestAge {
-			return nil, b.shedRequest(age)
+		if err := wire.CheckRequestAge(ctx); err != nil {
+			b.countShedRequest()
+			return nil, err
 		}
 		err := b.serveRequest(client, level, func() (length int, err error) {
 			response, length, err = handle(ctx, client, request)

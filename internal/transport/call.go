@@ -12,6 +12,8 @@ const (
 	datagramCallTimeout = 30 * time.Second
 	// maxPollInterval bounds the delay that losing the response of a slow handler adds.
 	maxPollInterval = 400 * time.Millisecond
+	// redundantCallTimeout exceeds the time after which servers shed a request.
+	redundantCallTimeout = 700 * time.Millisecond
 	// maxReactionCount bounds the retransmissions and buffers that a server can elicit from one call.
 	maxReactionCount = 16
 )
@@ -46,6 +48,9 @@ func (c *call) isFinished() bool { return c.err != nil || c.response.isComplete(
 func (c *call) startCall(now time.Duration, disableParity bool) transmission {
 	c.startedAt, c.lastReplyAt, c.lastTimestamp = now, now, -1
 	c.backoff = c.path.roundTrip.getRetransmissionTimeout()
+	if c.options.IsRedundant {
+		c.backoff = max(c.backoff, redundantCallTimeout)
+	}
 	layout := computeLayout(len(c.request))
 	if c.options.DuplicateRequest {
 		return c.makeRequest(now, layout.getAllFragments())

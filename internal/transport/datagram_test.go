@@ -272,3 +272,13 @@ func TestCallReportsRoundTripWithoutHandlerTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRedundantCallIsRetransmittedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := newVirtualNetwork(t, 0).startPair(countRequests(new(atomic.Int64), 500*time.Millisecond))
+		_, err := client.Call(transport.WithCallOptions(t.Context(), transport.CallOptions{IsRedundant: true}), server.Address(), makeRequest(4, 4))
+		if sentCount := client.Statistics().SentDatagrams; err != nil || sentCount != 1 {
+			t.Errorf("sentCount=%d, err=%v, expected one datagram", sentCount, err)
+		}
+	})
+}

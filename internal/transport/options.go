@@ -16,6 +16,10 @@ type CallOptions struct {
 	// costs no timeout. It is off by default because it doubles the request's bytes.
 	// Set it on latency-critical calls that are not raced. See journal/transport.md.
 	DuplicateRequest bool
+	// IsRedundant delays the first retransmission to redundantCallTimeout. It is off by default because
+	// a lost request then costs that long. Set it when other servers are asked the same, so that
+	// retransmissions do not multiply an overload. See journal/overload.md.
+	IsRedundant bool
 	// ReportRoundTrip, if not nil, receives the round-trip time within which most of the endpoint's
 	// servers have replied, when the call succeeds. Unlike a caller that races, it sees the losers too.
 	ReportRoundTrip func(time.Duration)

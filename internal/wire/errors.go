@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/codec"
+	"example.com/cohortnet/internal/transport"
 )
 
 // Errors that a server can report, besides codec.ErrMalformed. The server is untrusted, so each
@@ -41,4 +44,16 @@ func decodeError(frame []byte) error {
 		return fmt.Errorf("%w: response of %d bytes has no valid status", codec.ErrMalformed, len(frame))
 	}
 	return fmt.Errorf("%w: server replied %q", statusErrors[frame[0]-1], frame[1:])
+}
+
+// maxRequestAge is the longest that a redundant request may wait for the CPU. By then its sender has
+// asked other servers, and the peer's remaining CPU time belongs to its checkpoint rounds.
+const maxRequestAge = 500 * time.Millisecond
+
+// CheckRequestAge returns ErrOverloaded if the request of a handler's ctx is no longer worth answering.
+func CheckRequestAge(ctx context.Context) error {
+	if age := transport.GetRequestAge(ctx); age > maxRequestAge {
+		return fmt.Errorf("%w: request age=%d ms, limit is %d", ErrOverloaded, age.Milliseconds(), maxRequestAge.Milliseconds())
+	}
+	return nil
 }
