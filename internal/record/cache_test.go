@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestSignatureCacheAcceptsOnlyIdenticalRecordsInScope(t *testing.T) {
@@ -32,4 +34,17 @@ func TestSignatureCacheAcceptsOnlyIdenticalRecordsInScope(t *testing.T) {
 	if entryCount := len(cache.current) + len(cache.previous); entryCount > 2*cacheGenerationLength {
 		t.Errorf("entryCount=%d, limit is %d", entryCount, 2*cacheGenerationLength)
 	}
+}
+
+func TestSignatureCacheForgetsOldRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache SignatureCache
+		for index := range byte(10) {
+			cache.addRecords([]Record{{[]byte{index}}})
+			time.Sleep(cacheRetention)
+		}
+		if entryCount := len(cache.current) + len(cache.previous); entryCount != 2 {
+			t.Errorf("entryCount=%d, expected 2", entryCount)
+		}
+	})
 }
