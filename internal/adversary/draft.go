@@ -29,7 +29,7 @@ func (l *Liar) newDraft(honest *wire.Proposal) *draft {
 	scope := snapshot.Scope{Parameters: &l.coalition.config.Genesis.Parameters, Header: cohort.header, Index: id.Index}
 	d := &draft{proposal: *honest, cohort: cohort, scope: scope, base: base}
 	renewed, _ := base.ExpandRenewals(&cohort.header.Layout, honest.Renewals) // the honest peer compressed them on this base
-	d.proposal.Registrations, d.proposal.Renewals, d.proposal.Route = append(renewed, honest.Registrations...), nil, nil
+	d.proposal.Registrations, d.proposal.Renewals, d.proposal.Route = slices.Concat(renewed, honest.Registrations), nil, nil
 	d.computeState()
 	return d
 }

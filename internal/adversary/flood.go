@@ -21,7 +21,10 @@ const (
 // not exist, which competes with their downloads.
 func (l *Liar) floodExcludedMember(c *seatCall) verdict {
 	proposal := c.request.Proposal
-	if proposal == nil || !l.isOwnProposal(c.request) || !l.isBeyondQuorum(c) {
+	if proposal != nil && !l.isOwnProposal(c.request) {
+		return dropped // a relayed copy
+	}
+	if proposal == nil || !l.isBeyondQuorum(c) {
 		return unchanged
 	}
 	proposal.Checkpoint.Root = merkle.Hash{1}
@@ -32,6 +35,15 @@ func (l *Liar) floodExcludedMember(c *seatCall) verdict {
 		c.followUps = append(c.followUps, FollowUp{To: c.Remote, Frame: frame, Delay: delay})
 	}
 	return dropped
+}
+
+// demandInputsFromRival withholds the vote, asks for the proposal again and claims a slow clock.
+func (l *Liar) demandInputsFromRival(c *seatCall) verdict {
+	if c.request.Proposal == nil || l.isAccompliceProposal(c.request) {
+		return unchanged
+	}
+	c.response = &wire.SeatResponse{NeedsInputs: true, LocalTime: 1}
+	return altered
 }
 
 // isBeyondQuorum reports whether the accomplices and the honest seats before the recipient of c make a quorum.

@@ -65,7 +65,7 @@ func buildSeatRules() map[Behavior][]rule {
 			newRule(IncomingRequest, wire.Submit, redirectProvider),
 		},
 		FloodProposals: {
-			newRule(OutgoingResponse, wire.Seat, (*Liar).withholdVoteFromRival),
+			newRule(OutgoingResponse, wire.Seat, (*Liar).demandInputsFromRival),
 			// Without the rivals' decisions, the honest peer proposes in every round in which it is eligible.
 			newRule(IncomingRequest, wire.Seat, func(_ *Liar, c *seatCall) verdict { return dropIf(c.request.Decision != nil) }),
 			newRule(OutgoingRequest, wire.Seat, (*Liar).floodExcludedMember),

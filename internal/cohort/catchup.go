@@ -30,6 +30,7 @@ type catchUp struct {
 	pulledAt    int64
 	// pullInterval grows with each download, so that slow ones are not duplicated many times.
 	pullInterval int64
+	pullLimiter  bulkLimiter
 	// statuses holds, by seat, the verified statuses whose state is not merged yet.
 	statuses []*wire.SeatStatus
 	merged   certificate.Bitmap
@@ -70,7 +71,7 @@ func (s *Seat) tickCatchUp() {
 		c.pullInterval = min(c.pullInterval+pullInterval, statusQueryInterval)
 		// A random seat's root is probably one that many seats share.
 		seat := unmergedSeats[s.random.IntN(len(unmergedSeats))]
-		s.fetchVersion(seat, c.statuses[seat].Root)
+		s.fetchVersion(seat, c.statuses[seat].Root, &c.pullLimiter)
 	}
 	if s.fireTimer(&c.batchSentAt, statusBatchInterval) {
 		s.queryStatuses(c, statusBatchLength)

@@ -27,6 +27,8 @@ type cluster struct {
 	seats        []*Seat
 	isOffline    map[*Seat]bool
 	clockOffsets map[*Seat]int64
+	// interceptRequest, if it returns a response, answers in place of recipient.
+	interceptRequest func(recipient *Seat, request *wire.SeatRequest) *wire.SeatResponse
 	// filterMessage, if set, sees each message and reports whether to deliver it.
 	filterMessage func(sender *Seat, message *Message) bool
 }
@@ -99,7 +101,7 @@ func (c *cluster) deliverMessages(sender *Seat) {
 			if index < 0 || seat.id != message.Request.Cohort || c.isOffline[seat] {
 				continue
 			}
-			response, err := seat.HandleRequest(c.getLocalTime(seat), message.Request)
+			response, err := c.handleRequest(seat, message.Request)
 			if err == nil && message.Timeout > 0 {
 				err = sender.HandleResponse(c.getLocalTime(sender), message, index, response)
 			}
@@ -107,6 +109,27 @@ func (c *cluster) deliverMessages(sender *Seat) {
 				c.t.Fatalf("an honest seat rejected another's message: %v", err)
 			}
 		}
+	}
+}
+
+func (c *cluster) handleRequest(recipient *Seat, request *wire.SeatRequest) (*wire.SeatResponse, error) {
+	if c.interceptRequest != nil {
+		if response := c.interceptRequest(recipient, request); response != nil {
+			return response, nil
+		}
+	}
+	return recipient.HandleRequest(c.getLocalTime(recipient), request)
+}
+
+// replaceByLiars makes the last of every stride seats send nothing, and answer with respond.
+func (c *cluster) replaceByLiars(stride int, respond func(*wire.SeatRequest) *wire.SeatResponse) {
+	isLiar := func(seat *Seat) bool { return seat.config.SeatIndex%stride == stride-1 }
+	c.filterMessage = func(sender *Seat, _ *Message) bool { return !isLiar(sender) }
+	c.interceptRequest = func(recipient *Seat, request *wire.SeatRequest) *wire.SeatResponse {
+		if isLiar(recipient) {
+			return respond(request)
+		}
+		return nil
 	}
 }
 

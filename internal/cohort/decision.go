@@ -1,7 +1,9 @@
 package cohort
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"example.com/cohortnet/internal/epoch"
@@ -28,7 +30,7 @@ func (s *Seat) handleDecision(decision *wire.Decision) error {
 	if b.proposed == nil {
 		// The base can have arrived since the proposer's last request, or be on its way.
 		b.earlyDecision = decision
-		if _, err := s.recomputeBallot(b, decision.Proposer); b.proposed == nil {
+		if err := s.retryInputs(b); b.proposed == nil {
 			return err
 		}
 	}
@@ -55,10 +57,18 @@ func (s *Seat) handleDecision(decision *wire.Decision) error {
 // resumeDecisions accepts the decisions that arrived before the base of their proposal. A seat that
 // dropped them would lack the next base too, and a backup would repeat the round.
 func (s *Seat) resumeDecisions() {
-	for seat := range s.proposers {
-		if b := s.proposers[seat].deferredBallot; b != nil && b.earlyDecision != nil {
-			_ = s.handleDecision(b.earlyDecision) // bans the proposer if it fails
+	var decisions []*wire.Decision
+	for _, b := range s.ballots {
+		if b.earlyDecision != nil && !b.isDecided {
+			decisions = append(decisions, b.earlyDecision)
 		}
+	}
+	// Each state can be the base of the next.
+	slices.SortFunc(decisions, func(a, b *wire.Decision) int {
+		return cmp.Or(cmp.Compare(a.Certificate.Checkpoint.Timestamp, b.Certificate.Checkpoint.Timestamp), slices.Compare(a.Signature, b.Signature))
+	})
+	for _, decision := range decisions {
+		_ = s.handleDecision(decision) // bans the proposer if it fails
 	}
 }
 

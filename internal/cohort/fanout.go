@@ -17,9 +17,9 @@ const (
 	// A member relays one proposal of a proposer at a time, and 0.4 Mbit/s for it on average.
 	maxRelayedLength = 1_000_000
 	relayRate        = 50
-	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. Each delivery
-	// draws new relays, so a lying relay only delays a seat.
-	maxDeliveryCount = 4
+	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. The last copy is
+	// direct whatever the budget, so lying relays cannot exclude a seat.
+	maxDeliveryCount = 3
 )
 
 // byteBudget is a token bucket that can be overdrawn. The zero value is full.
@@ -49,7 +49,7 @@ func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, recipients
 	for _, seat := range recipients {
 		switch a.deliveryCounts[seat]++; {
 		case a.deliveryCounts[seat] > maxDeliveryCount:
-		case s.needsDirectCopy(seat):
+		case s.needsDirectCopy(seat) || a.deliveryCounts[seat] == maxDeliveryCount:
 			directSeats = append(directSeats, seat)
 		default:
 			seats = append(seats, seat)

@@ -33,11 +33,9 @@ func TestRelaysBoundEgressDespiteSilentMembers(t *testing.T) {
 	}
 }
 
-func TestLargeProposalReachesBareQuorum(t *testing.T) {
+func TestLargeProposalReachesQuorumIfLiarsDemandInputs(t *testing.T) {
 	c, seats := newCluster(t, 160)
-	for index := 2; index < len(seats); index += 3 {
-		c.isOffline[seats[index]] = true
-	}
+	c.replaceByLiars(3, func(*wire.SeatRequest) *wire.SeatResponse { return &wire.SeatResponse{NeedsInputs: true} })
 	for provider := range maxProposedCount {
 		c.submit(seats[0], provider, testLease)
 	}
@@ -84,7 +82,7 @@ func TestImportPollsAreBalancedAndDoNotRepeat(t *testing.T) {
 	}
 }
 
-func TestRenewalSucceedsIfMembersHoldAnExpiredTicket(t *testing.T) {
+func TestRenewalSucceedsDespiteExpiredTicketsAndReplays(t *testing.T) {
 	c, seats := newCluster(t, testSeatCount)
 	entry := c.directory.NewEntry(0, testTopic, c.now-60_000, testLease)
 	for _, seat := range seats {
@@ -96,12 +94,38 @@ func TestRenewalSucceedsIfMembersHoldAnExpiredTicket(t *testing.T) {
 		seat.view = &View{scope: seat.scope}
 	}
 	renewed := c.submit(seats[0], 0, testLease)
+	c.replaceByLiars(5, func(request *wire.SeatRequest) *wire.SeatResponse {
+		for replay := 0; replay < 1_000 && request.Proposal != nil && len(request.Proposal.Renewals) > 0; replay++ {
+			_, _ = seats[replay%len(seats)].HandleRequest(c.now, request)
+		}
+		return &wire.SeatResponse{}
+	})
 	c.filterMessage = func(sender *Seat, message *Message) bool {
 		return sender == seats[0] || message.Request.Proposal == nil
 	}
 	seats[0].startTurn()
 	c.runFor(1_000)
 	if err := c.verifyReceipt(seats[0], renewed); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLaggingProposerAdoptsTheMembersState(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	c.isOffline[seats[1]] = true
+	for provider := range maxProposedCount {
+		c.submit(seats[0], provider, testLease)
+	}
+	c.runFor(4_000)
+	c.isOffline[seats[1]] = false
+	c.filterMessage = func(sender *Seat, message *Message) bool {
+		proposal := message.Request.Proposal
+		return proposal == nil || sender == seats[1] && proposal.CountEntries() <= 1
+	}
+	entry := c.submit(seats[1], maxProposedCount, testLease)
+	seats[1].startTurn()
+	c.runFor(1_000)
+	if err := c.verifyReceipt(seats[1], entry); err != nil {
 		t.Fatal(err)
 	}
 }

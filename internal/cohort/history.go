@@ -29,6 +29,8 @@ type history struct {
 	obligations []timedState
 	// versions can be the base of a proposal or a transfer. The most recently used comes last.
 	versions []timedState
+	// addedCount is the number of times that a new root entered versions.
+	addedCount int
 }
 
 func newHistory(records snapshot.State) history {
@@ -58,8 +60,10 @@ func (h *history) getObligation(timestamp int64) snapshot.State {
 }
 
 func (h *history) addVersion(now int64, state snapshot.State) {
+	previousCount := len(h.versions)
 	h.versions = slices.DeleteFunc(h.versions, func(v timedState) bool { return v.state.Root() == state.Root() })
 	h.versions = append(h.versions, timedState{now, state})
+	h.addedCount += len(h.versions) - previousCount
 }
 
 func (h *history) prune(now int64) {

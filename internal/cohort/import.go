@@ -182,7 +182,7 @@ func (s *Seat) pollSource(id epoch.CohortID) {
 // selectSourceSeat returns the member of source for the seat's poll with pollIndex. A seat asks every
 // member before it repeats one, and the seats of a cohort ask different members in each poll.
 func (s *Seat) selectSourceSeat(source epoch.CohortID, seatCount, pollIndex int) int {
-	offsets := rand.New(rand.NewPCG(s.id.Generation<<16|uint64(s.id.Index), source.Generation<<16|uint64(source.Index))).Perm(seatCount)
+	offsets := rand.New(rand.NewPCG(deriveSeed(s.id), deriveSeed(source))).Perm(seatCount)
 	return (s.config.SeatIndex + offsets[pollIndex%seatCount]) % seatCount
 }
 

@@ -18,7 +18,9 @@ func (c *cluster) proposeOnUnknownBase(proposer, voter *Seat) bool {
 	if _, err := voter.HandleRequest(c.now, &wire.SeatRequest{Cohort: voter.id, Proposal: proposal}); err != nil {
 		c.t.Fatal(err)
 	}
-	return slices.ContainsFunc(voter.TakeMessages(), func(message *Message) bool { return message.Request.Version != nil })
+	return slices.ContainsFunc(voter.TakeMessages(), func(message *Message) bool {
+		return message.Request.Version != nil && message.Request.Version.Offer.AllowsBulk
+	})
 }
 
 func TestProposerCannotBlockDownloadsForAnother(t *testing.T) {

@@ -31,6 +31,9 @@ type turn struct {
 	// missing holds the entries that members required beyond the proposer's own.
 	missing   map[merkle.Key]snapshot.Entry
 	isAmended bool
+	// rootHolders lists, by root, the members that required a state.
+	rootHolders map[merkle.Hash][]int
+	commonRoot  *merkle.Hash
 	// quorate is an attempt with a quorum of unverified votes. It collects more until decidesAt.
 	quorate   *attempt
 	decidesAt int64
@@ -60,17 +63,17 @@ func (s *Seat) describeCheckpoint(timestamp int64) snapshot.Checkpoint {
 
 func (s *Seat) startTurn() {
 	s.turn = &turn{
-		timestamp: s.selectTimestamp(),
-		startedAt: s.now,
-		retriedAt: s.now,
-		missing:   map[merkle.Key]snapshot.Entry{},
+		timestamp:   s.selectTimestamp(),
+		startedAt:   s.now,
+		retriedAt:   s.now,
+		missing:     map[merkle.Key]snapshot.Entry{},
+		rootHolders: map[merkle.Hash][]int{},
 	}
-	s.startAttempt()
+	s.startAttempt(s.selectBase())
 }
 
-func (s *Seat) startAttempt() {
+func (s *Seat) startAttempt(base snapshot.State) {
 	t := s.turn
-	base := s.selectBase()
 	s.history.addVersion(s.now, base)
 	proposal, proposed := s.buildProposal(base)
 	added := proposed.records.ListUncovered(s.config.Parameters, base, t.timestamp)
@@ -136,8 +139,8 @@ func (s *Seat) buildProposal(base snapshot.State) (wire.Proposal, *proposedState
 }
 
 // requestVotes signs proposal, a form of a, and sends it to seats. It appends those that need the
-// inputs to *unservedSeats.
-func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, unservedSeats *[]int) {
+// inputs to *seatsWithoutInputs.
+func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, seatsWithoutInputs *[]int) {
 	if len(seats) == 0 {
 		return
 	}
@@ -153,9 +156,10 @@ func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, uns
 		case response.Vote != nil:
 			s.addVote(a, seat, *response.Vote)
 		case len(response.Missing) > 0:
+			s.observeRequiredRoot(seat, response.RequiredRoot)
 			return s.amendTurn(seat, response.Missing)
 		case response.NeedsInputs:
-			*unservedSeats = append(*unservedSeats, seat)
+			*seatsWithoutInputs = append(*seatsWithoutInputs, seat)
 		default:
 			a.retrySeats = append(a.retrySeats, seat)
 		}
@@ -185,31 +189,6 @@ func (s *Seat) concludeAttempt(a *attempt) {
 	if s.decide(a, s.config.Cohort.Keys.QuorumSize()) {
 		s.turn = nil
 	}
-}
-
-// amendTurn adds the registrations that the member at seat requires to the turn's next attempt.
-func (s *Seat) amendTurn(seat int, registrations []snapshot.Registration) error {
-	t := s.turn
-	isNew := func(entry snapshot.Entry) bool {
-		known, isKnown := t.missing[entry.ComputePosition()]
-		return (!isKnown || entry.Record.Supersedes(known.Record)) && !t.latest.proposed.records.Covers(s.layout(), entry)
-	}
-	// Most members report the same registrations, which need verifying only once.
-	registrations = slices.DeleteFunc(slices.Clone(registrations[:min(len(registrations), maxMissingCount)]), func(registration snapshot.Registration) bool {
-		entry, err := registration.Parse()
-		return err == nil && !isNew(entry)
-	})
-	entries, err := s.verifyRegistrations(registrations)
-	if err != nil {
-		s.suspects.Add(seat)
-		return err
-	}
-	for _, entry := range entries[:min(len(entries), maxRegistrationCount/2-len(t.missing))] {
-		if _, isOwned := s.scope.FindShard(entry); isOwned && isNew(entry) && entry.GetRetention(s.config.Parameters).Contains(t.timestamp) {
-			t.missing[entry.ComputePosition()], t.isAmended = entry, true
-		}
-	}
-	return nil
 }
 
 // decide publishes the votes of a if at least minSignerCount of them are valid.
@@ -247,7 +226,7 @@ func (s *Seat) tickTurn() {
 	case s.selectTimestamp()+retryInterval < t.timestamp:
 		s.startTurn() // the responses have shown that this seat's clock is ahead
 	case t.isAmended && t.attemptCount < maxAttemptCount:
-		s.startAttempt()
+		s.startAmendedAttempt()
 	default:
 		a := t.latest
 		s.requestVotes(a, a.proposal.OmitInputs(), a.retrySeats, &a.unservedSeats)

@@ -4,16 +4,81 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
 
-// pullInterval spaces a member's requests for one proposer's bases.
-const pullInterval = 300
+const (
+	// pullInterval spaces a member's requests for one proposer's bases.
+	pullInterval = 300
+	// maxDeferredLength bounds the bytes of one proposer's deferred inputs.
+	maxDeferredLength = 2 << 20
+)
 
 // errUnknownRenewal means that the seat needs the proposal's renewals as whole registrations.
 var errUnknownRenewal = errors.New("renewal does not match the base")
+
+// deferredInputs is a proposal that the seat could not recompute at triedAt, with triedVersionCount
+// as history.addedCount.
+type deferredInputs struct {
+	proposal          *wire.Proposal
+	length            int
+	triedAt           int64
+	triedVersionCount int
+}
+
+// acceptInputs tries to set b.proposed from proposal or from the deferred inputs. Anyone can replay
+// a proposal, so a repeated copy must not spend its proposer's budget.
+func (s *Seat) acceptInputs(b *ballot, proposal *wire.Proposal) error {
+	if b.proposed != nil || b.deferred != nil || proposal.OmitsInputs || b.rejectsRenewals && len(proposal.Renewals) > 0 {
+		return s.retryInputs(b)
+	}
+	b.deferred = &deferredInputs{proposal: proposal}
+	err := s.retryInputs(b)
+	if b.deferred != nil {
+		b.deferred.length = len(codec.Encode(proposal))
+		if s.sumDeferredLengths(proposal.Proposer) > maxDeferredLength {
+			b.deferred = nil
+		}
+	}
+	return err
+}
+
+func (s *Seat) sumDeferredLengths(proposer int) (length int) {
+	for key, b := range s.ballots {
+		if key.proposer == proposer && b.deferred != nil {
+			length += b.deferred.length
+		}
+	}
+	return length
+}
+
+// retryInputs recomputes the deferred inputs of b, unless the result is unlikely to have changed.
+func (s *Seat) retryInputs(b *ballot) (err error) {
+	inputs := b.deferred
+	if inputs == nil || inputs.triedVersionCount == s.history.addedCount && s.now-inputs.triedAt < retryInterval {
+		return nil
+	}
+	account, cost := &s.proposers[inputs.proposal.Proposer], recomputeCost+int64(inputs.proposal.CountEntries())
+	if inputs.triedAt != 0 {
+		cost /= 8 // the first charge covered the signature checks
+	}
+	if !account.charge(s.now, cost) {
+		return nil
+	}
+	inputs.triedAt, inputs.triedVersionCount = s.now, s.history.addedCount
+	if b.proposed, err = s.recomputeProposal(inputs.proposal); b.proposed != nil || err != nil {
+		b.deferred = nil
+	}
+	if errors.Is(err, errUnknownRenewal) {
+		b.rejectsRenewals = true
+		return nil
+	}
+	account.isBanned = account.isBanned || err != nil && !errors.Is(err, errIssuedInFuture)
+	return err
+}
 
 // recomputeProposal derives the proposed state from verified inputs. It returns nil without an
 // error while the seat lacks the base or a descriptor.
@@ -51,7 +116,7 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 		if s.random.IntN(4) > 0 {
 			source = s.random.IntN(s.seatCount())
 		}
-		s.fetchVersion(source, proposal.BaseRoot)
+		s.fetchVersion(source, proposal.BaseRoot, &s.proposers[proposal.Proposer].pullLimiter)
 	}
 	return nil, nil
 }

@@ -43,12 +43,15 @@ func (r *round) observeProposal(proposer int) {
 	}
 }
 
+// deriveSeed returns a seed for choices that all seats must make alike.
+func deriveSeed(id epoch.CohortID) uint64 { return id.Generation<<16 | uint64(id.Index) }
+
 // orderProposers returns the proposers of a round by rank. The first rotates among the
 // coordinators, which spreads the fan-out cost evenly. The backups are shuffled, so no run of liars
 // persists. The last ranks rotate among the reserves.
 func orderProposers(id epoch.CohortID, roundIndex int64, seatCount int) []int {
 	coordinatorCount := min(seatCount, epoch.CoordinatorCount)
-	order := rand.New(rand.NewPCG(id.Generation<<16|uint64(id.Index), uint64(roundIndex))).Perm(coordinatorCount)
+	order := rand.New(rand.NewPCG(deriveSeed(id), uint64(roundIndex))).Perm(coordinatorCount)
 	primary := slices.Index(order, int((id.Generation+uint64(roundIndex))%uint64(coordinatorCount)))
 	order[0], order[primary] = order[primary], order[0]
 	order = order[:min(coordinatorCount, coordinatorTurnCount)]

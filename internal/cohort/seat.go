@@ -116,7 +116,6 @@ type Seat struct {
 	recovery       recovery
 	catchUp        *catchUp
 	importer       importer
-	versionLimiter bulkLimiter
 	successor      successor
 	prunedAt       int64
 }

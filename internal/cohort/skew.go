@@ -16,7 +16,7 @@ type clockLags map[int]int64
 
 // getTimestampLag returns how far the seat backdates its proposals, so that the clocks of a quorum
 // have passed the timestamp on arrival. Otherwise a proposer with a fast clock would wait up to two
-// clock allowances for its votes. A quorum excludes the f largest lags, so liars cannot increase it.
+// clock allowances for its votes. Liars can increase the lag only while no quorum answers without them.
 func (s *Seat) getTimestampLag() int64 {
 	quorumSize := s.config.Cohort.Keys.QuorumSize()
 	if len(s.clockLags) < quorumSize {

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxServedCount bounds the registrations of bases that a proposer serves during one turn.
+	// maxServedCount bounds the registrations of certified bases that a proposer serves during one turn.
 	maxServedCount = 4096
+	// maxStubCount exceeds the records that a cohort can save within the default longest lease.
+	maxStubCount = 1 << 16
 	// A transfer of more than bulkThreshold registrations is a bulk transfer.
 	bulkThreshold = maxProposedCount / 2
 	// bulkHedgeDelay is the shortest time for which a bulk transfer excludes another.
@@ -62,7 +64,11 @@ func (s *Seat) buildTransfer(state snapshot.State, offer wire.TransferOffer, isS
 
 // applyTransfer rebuilds a transferred state from one of bases and verifies its new entries.
 func (s *Seat) applyTransfer(transfer *wire.Transfer, bases stateList, isSelected snapshot.ShardFilter) (snapshot.State, error) {
+	stubCount := 0
 	for _, change := range transfer.Delta.Changes {
+		if stubCount += len(change.Stubs); stubCount > maxStubCount {
+			return snapshot.State{}, fmt.Errorf("%w: transfer has more than %d stubs", snapshot.ErrInvalid, maxStubCount)
+		}
 		isOwned := func(stub snapshot.Stub) bool { return s.scope.OwnsPosition(change.Shard.Topic, stub.Position) }
 		if slices.ContainsFunc(change.Stubs, isOwned) {
 			return snapshot.State{}, fmt.Errorf("%w: transfer omits an inherited record of shard=%s", snapshot.ErrInvalid, change.Shard)
@@ -88,7 +94,8 @@ func (s *Seat) serveVersion(request *wire.VersionRequest) *wire.Transfer {
 		return nil
 	}
 	transfer := s.buildTransfer(state, request.Offer, s.isOwnLeaf)
-	if t := s.turn; t != nil && transfer != nil {
+	isCertified := func(c *certifiedState) bool { return c.records.Root() == request.Root }
+	if t := s.turn; t != nil && transfer != nil && slices.ContainsFunc(s.view.certified, isCertified) {
 		// Many members ask a proposer at once. Those that it refuses then find the state on the others.
 		if t.servedCount > maxServedCount {
 			return nil
@@ -99,12 +106,12 @@ func (s *Seat) serveVersion(request *wire.VersionRequest) *wire.Transfer {
 }
 
 // fetchVersion asks the member at seat for the state with root, and adds it to the versions.
-func (s *Seat) fetchVersion(seat int, root merkle.Hash) {
+func (s *Seat) fetchVersion(seat int, root merkle.Hash, limiter *bulkLimiter) {
 	bases := s.listVersions()
-	offer := s.versionLimiter.buildOffer(s.now, bases)
+	offer := limiter.buildOffer(s.now, bases)
 	request := &wire.SeatRequest{Cohort: s.id, Version: &wire.VersionRequest{Root: root, Offer: offer}}
 	s.call(s.config.Cohort, []int{seat}, request, transferTimeout, func(_ int, response *wire.SeatResponse) error {
-		s.versionLimiter.observeResponse(offer)
+		limiter.observeResponse(offer)
 		if _, isHeld := s.listVersions().find(root); isHeld || response.Transfer == nil {
 			return nil
 		}

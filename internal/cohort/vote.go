@@ -1,7 +1,6 @@
 package cohort
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 
@@ -34,14 +33,12 @@ const (
 // proposerAccount limits what one proposer can make a member do, without affecting the others.
 type proposerAccount struct {
 	// isBanned is set once the proposer has signed a message that is invalid on any clock.
-	isBanned   bool
-	busyUntil  int64
-	pulledAt   int64
-	pulledRoot merkle.Hash
-	relayed    byteBudget
-	// deferred is the latest proposal that the member could not recompute yet, and deferredBallot its ballot.
-	deferred       *wire.Proposal
-	deferredBallot *ballot
+	isBanned    bool
+	busyUntil   int64
+	pulledAt    int64
+	pulledRoot  merkle.Hash
+	pullLimiter bulkLimiter
+	relayed     byteBudget
 }
 
 // charge reports whether the proposer has budget left at now, and if so deducts cost.
@@ -65,6 +62,10 @@ type ballot struct {
 	proposed  *proposedState
 	vote      *certificate.Signature
 	isDecided bool
+	// deferred holds the inputs while the member lacks their base or a descriptor.
+	deferred *deferredInputs
+	// rejectsRenewals is set once the proposal's renewals have failed to expand on its base.
+	rejectsRenewals bool
 	// earlyDecision is an authenticated decision that arrived while proposed was nil.
 	earlyDecision *wire.Decision
 }
@@ -92,14 +93,10 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 		return nil
 	}
 	response.LocalTime = s.now
-	if b.proposed == nil {
-		if account := &s.proposers[proposal.Proposer]; !proposal.OmitsInputs {
-			account.deferred, account.deferredBallot = proposal, b
-		}
-		if response.NeedsInputs, err = s.recomputeBallot(b, proposal.Proposer); err != nil {
-			return err
-		}
+	if err := s.acceptInputs(b, proposal); err != nil {
+		return err
 	}
+	response.NeedsInputs = b.proposed == nil && b.deferred == nil
 	if b.vote == nil && b.proposed != nil && s.agreesWith(checkpoint) {
 		obligation := s.history.getObligation(checkpoint.Timestamp)
 		if checkpoint.Sealed {
@@ -108,32 +105,15 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 		missing := obligation.ListUncovered(s.config.Parameters, b.proposed.records, checkpoint.Timestamp)
 		// Members report random windows of a long list, and together they report all of it.
 		start := s.random.IntN(max(len(missing)-maxMissingCount, 0) + 1)
-		if response.Missing = encodeEntries(missing[start:min(start+maxMissingCount, len(missing))]); len(missing) == 0 {
+		if response.Missing = encodeEntries(missing[start:min(start+maxMissingCount, len(missing))]); len(missing) > 0 {
+			response.RequiredRoot = new(obligation.Root())
+		} else {
 			s.recordVote(b.proposed.records, checkpoint.Timestamp)
 			b.vote = new(s.config.SeatKey.Sign(digest[:]))
 		}
 	}
 	response.Vote = b.vote
 	return nil
-}
-
-// recomputeBallot sets b.proposed from the proposer's deferred inputs if it can, and otherwise keeps them.
-func (s *Seat) recomputeBallot(b *ballot, proposer int) (needsInputs bool, err error) {
-	account := &s.proposers[proposer]
-	if account.deferredBallot != b {
-		return true, nil
-	}
-	if !account.charge(s.now, recomputeCost+int64(account.deferred.CountEntries())) {
-		return false, nil
-	}
-	if b.proposed, err = s.recomputeProposal(account.deferred); b.proposed != nil || err != nil {
-		account.deferred, account.deferredBallot = nil, nil
-	}
-	if errors.Is(err, errUnknownRenewal) {
-		return true, nil
-	}
-	account.isBanned = account.isBanned || err != nil && !errors.Is(err, errIssuedInFuture)
-	return false, err
 }
 
 // openBallot authenticates proposal and returns its ballot.
@@ -175,11 +155,6 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 
 func (s *Seat) pruneBallots() {
 	maps.DeleteFunc(s.ballots, func(_ ballotKey, b *ballot) bool { return s.now-b.receivedAt > ballotRetention })
-	for seat := range s.proposers {
-		if account := &s.proposers[seat]; account.deferred != nil && s.now-account.deferredBallot.receivedAt > ballotRetention {
-			account.deferred, account.deferredBallot = nil, nil
-		}
-	}
 }
 
 // agreesWith reports whether the seat's clock and knowledge support the claims in checkpoint.

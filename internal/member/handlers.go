@@ -42,7 +42,7 @@ func (s *Service) handleSeatRequest(ctx context.Context, from netip.AddrPort, re
 		if !s.sources.isAllowed(source) {
 			return nil, fmt.Errorf("%w: address=%s exceeded its budget", wire.ErrOverloaded, from)
 		}
-		defer func() { s.sources.charge(source, computeCost(response, err)) }()
+		defer func() { s.sources.charge(source, computeCost(request, response, err)) }()
 	}
 	err = runner.step(func(now int64) (err error) {
 		if response, err = runner.seat.HandleRequest(now, request); err != nil || response.Vote == nil {

@@ -10,12 +10,13 @@ import (
 )
 
 // A source address is refused while its accumulated cost exceeds maxBacklog. Cost drains in real time, so
-// one address can sustain 2 invalid requests or 500 transferred records per second.
+// one address can sustain 2 invalid requests, 20 transfer requests or 500 transferred records per second.
 const (
-	invalidRequestCost = 500 * time.Millisecond
-	transferRecordCost = 2 * time.Millisecond
-	maxBacklog         = 10 * time.Second
-	maxSourceCount     = 1024
+	invalidRequestCost  = 500 * time.Millisecond
+	transferRequestCost = 50 * time.Millisecond
+	transferRecordCost  = 2 * time.Millisecond
+	maxBacklog          = 10 * time.Second
+	maxSourceCount      = 1024
 )
 
 // requestSource separates forgeable requests from validated ones, so that an attacker cannot spend another peer's budget.
@@ -30,12 +31,15 @@ type sourceLimiter struct {
 	availableAt map[requestSource]time.Time
 }
 
-func computeCost(response *wire.SeatResponse, err error) (cost time.Duration) {
+func computeCost(request *wire.SeatRequest, response *wire.SeatResponse, err error) (cost time.Duration) {
 	if err != nil {
 		return invalidRequestCost
 	}
+	if request.Version != nil || request.Handover != nil {
+		cost = transferRequestCost
+	}
 	if response.Transfer != nil {
-		cost = time.Duration(response.Transfer.Delta.CountRegistrations()) * transferRecordCost
+		cost += time.Duration(response.Transfer.Delta.CountRegistrations()) * transferRecordCost
 	}
 	return cost
 }

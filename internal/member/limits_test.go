@@ -17,7 +17,7 @@ func TestLimiterRefusesOnlyTheExpensiveSource(t *testing.T) {
 		source := requestSource{address: netip.MustParseAddrPort("127.0.0.1:1")}
 		other := requestSource{address: netip.MustParseAddrPort("127.0.0.1:2")}
 		for range maxBacklog/invalidRequestCost + 1 {
-			limiter.charge(source, computeCost(nil, wire.ErrRejected))
+			limiter.charge(source, computeCost(nil, nil, wire.ErrRejected))
 		}
 		if limiter.isAllowed(source) || !limiter.isAllowed(other) || !limiter.isAllowed(requestSource{source.address, true}) {
 			t.Fatal("expected only the source to be refused")

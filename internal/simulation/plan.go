@@ -69,9 +69,7 @@ func DrawPlan(seed uint64) Plan {
 
 	random.Shuffle(len(plan.Behaviors), func(i, j int) { plan.Behaviors[i], plan.Behaviors[j] = plan.Behaviors[j], plan.Behaviors[i] })
 	plan.Behaviors = plan.Behaviors[:drawElement(random, 1, 3)]
-	if plan.FaultCount > 0 {
-		plan.FanOutBurst = drawElement[int64](random, 0, 0, 1, 10_000)
-	}
+	plan.FanOutBurst = drawElement[int64](random, 0, 1, 1, 30_000)
 	return plan
 }
 

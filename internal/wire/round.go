@@ -32,7 +32,7 @@ type SeatRequest struct {
 	GetCertificate bool `cbor:"8,keyasint,omitempty"`
 }
 
-// SeatResponse has at most one field set besides LocalTime. None means that the seat cannot answer yet.
+// SeatResponse has at most one answer. None means that the seat cannot answer yet.
 type SeatResponse struct {
 	// Vote is the seat's signature of the proposed checkpoint's digest.
 	Vote *certificate.Signature `cbor:"0,keyasint,omitempty"`
@@ -45,6 +45,8 @@ type SeatResponse struct {
 	Certificate  *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
 	// NeedsInputs asks for the proposal with its inputs, and with renewals as whole registrations.
 	NeedsInputs bool `cbor:"6,keyasint,omitempty"`
+	// RequiredRoot accompanies Missing, and names a state that would cover all of it.
+	RequiredRoot *merkle.Hash `cbor:"8,keyasint,omitempty"`
 	// LocalTime is the seat's clock when it received a proposal.
 	LocalTime int64 `cbor:"7,keyasint,omitempty"`
 }

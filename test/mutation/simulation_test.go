@@ -17,7 +17,7 @@ func TestSimulationDetectsMutants(t *testing.T) {
 	}{
 		{"vote ignores earlier votes", edit{"internal/cohort/vote.go", "s.history.getObligation(checkpoint.Timestamp)", "snapshot.State{}"}, "completeness|withdrawal"},
 		{"vote is not stored", edit{"internal/cohort/vote.go", "s.durable.Records = records.Merge(", "_ = records.Merge("}, "durability"},
-		{"root is not recomputed", edit{"internal/cohort/vote.go", "case proposed.indexed.Root() == checkpoint.Root &&", "case hasBase ||"}, "recomputation"},
+		{"root is not recomputed", edit{"internal/cohort/recompute.go", "case proposed.indexed.Root() == checkpoint.Root &&", "case hasBase ||"}, "recomputation"},
 		{"signatures are not checked", edit{"internal/snapshot/entry.go", "batch.Verify()", "error(nil)"}, "recomputation"},
 		{"restart skips catching up", edit{"internal/cohort/seat.go", "if config.ProcessStartedAt >=", "if false && config.ProcessStartedAt >="}, "catch-up"},
 		{"gaps count as complete", edit{"internal/snapshot/checkpoint.go", "len(c.Gaps) == 0 && ", ""}, "completeness|withdrawal"},
