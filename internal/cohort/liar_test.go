@@ -32,11 +32,12 @@ func TestProposerCannotBlockDownloadsForAnother(t *testing.T) {
 	}
 }
 
-func TestResendsExhaustOnlyTheProposersOwnBudget(t *testing.T) {
+func TestProposalsExhaustOnlyTheProposersOwnBudget(t *testing.T) {
 	c, seats := newCluster(t, testSeatCount)
 	liar, honest, voter := seats[0], seats[1], seats[2]
-	for range 2 * recomputeBurst / recomputeCost {
-		c.proposeOnUnknownBase(liar, voter)
+	padding := slices.Repeat([]snapshot.Entry{c.directory.NewEntry(0, testTopic, c.now, testLease)}, recomputeBurst)
+	if _, err := c.propose(liar, voter, keepCheckpoint, padding...); err != nil {
+		t.Fatal(err)
 	}
 	for _, proposer := range []*Seat{liar, honest} {
 		if response, err := c.propose(proposer, voter, keepCheckpoint); err != nil || (response.Vote != nil) != (proposer == honest) {
