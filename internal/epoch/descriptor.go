@@ -67,12 +67,17 @@ func (d *Descriptor) FindSeat(identityKey record.PublicKey, seatKey certificate.
 	return slices.IndexFunc(d.Members, func(m Member) bool { return m.IdentityKey == identityKey && m.SeatKey == seatKey })
 }
 
-// GetReadMembers returns the members that seekers ask. Coordinators are spared unless the cohort is small.
-func (d *Descriptor) GetReadMembers() []Member {
-	if len(d.Members) >= 4*CoordinatorCount {
-		return d.Members[CoordinatorCount:]
+// CountReadMembers returns how many of memberCount members seekers ask. Coordinators are spared unless the cohort is small.
+func CountReadMembers(memberCount int) int {
+	if memberCount >= 4*CoordinatorCount {
+		return memberCount - CoordinatorCount
 	}
-	return d.Members
+	return memberCount
+}
+
+// GetReadMembers returns the members that seekers ask.
+func (d *Descriptor) GetReadMembers() []Member {
+	return d.Members[len(d.Members)-CountReadMembers(len(d.Members)):]
 }
 
 // CohortID names one cohort of one generation.

@@ -39,6 +39,13 @@ func (r *reputation) recordSuccess(server netip.AddrPort) {
 	}
 }
 
+// forgetServer stops preferring a server that is busy.
+func (r *reputation) forgetServer(server netip.AddrPort) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reliable = removeAddress(r.reliable, server)
+}
+
 func (r *reputation) avoidServer(server netip.AddrPort, duration time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -28,6 +28,8 @@ type route struct {
 	servers []netip.AddrPort
 	// raceWidth servers are asked at once.
 	raceWidth int
+	// drawn holds those of them that were chosen at random.
+	drawn []netip.AddrPort
 	// backups hold the snapshot but not the records.
 	backups []netip.AddrPort
 	// serverCount is the size of the set that servers was drawn from. It includes replicaCount replicas.
@@ -81,7 +83,7 @@ func (s *pinSearch) planRoute() bool {
 	}
 	s.route.serverCount, s.route.replicaCount = len(members)+len(replicas), len(replicas)
 	if basis.cohort == nil && len(members) > 0 { // Referrals are a sample of the whole cohort.
-		s.route.serverCount = min(c.config.Genesis.Parameters.CohortSize, basis.header.RosterSize) + len(replicas)
+		s.route.serverCount = epoch.CountReadMembers(min(c.config.Genesis.Parameters.CohortSize, basis.header.RosterSize)) + len(replicas)
 	}
 	s.route.needsDescriptor = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
 
@@ -92,6 +94,7 @@ func (s *pinSearch) planRoute() bool {
 		proven, s.route.raceWidth = reliable[i:i+1], provenRaceWidth
 	}
 	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
+	s.route.drawn = s.route.servers[len(proven):min(s.route.raceWidth, len(s.route.servers))]
 	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
 	if s.passIndex%2 == 1 {
 		s.queue = joinAddresses(s.route.backups, s.queue)
@@ -158,10 +161,13 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 	})
 	others := c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas))
 	// A busy winner passes the fetch to random replicas. The raced servers follow in either case,
-	// so a false hint costs one hedge.
+	// so a false hint costs two hedges.
 	first := c.reputation.orderServers(sampleAddresses(pinCandidateCount, replicas, nil))
-	if first = first[:min(2, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
+	if first = first[:min(pinRaceWidth, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
 		first, winner.servesRecords = []netip.AddrPort{winner.server}, true
+	}
+	if !winner.servesRecords && len(members) > 0 {
+		c.reputation.forgetServer(winner.server)
 	}
 	pin.plan = planFetch(winner, wereServersSilent)
 	pin.servers, pin.contacted = joinAddresses(first, raced, others), slices.Clone(s.candidates)

@@ -114,9 +114,9 @@ func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
 	server := s.queue[0]
 	s.queue = s.queue[1:]
 	request := s.buildRequest()
-	// Only a lookup's first race counts as demand.
-	if width := s.route.raceWidth; s.passIndex == 0 && slices.Contains(s.route.servers[:min(width, len(s.route.servers))], server) {
-		request.Weight = uint16((s.route.serverCount + width - 1) / width)
+	// Only the random choices of a lookup's first race count as demand. Proven servers are not spread evenly.
+	if drawn := s.route.drawn; s.passIndex == 0 && slices.Contains(drawn, server) {
+		request.Weight = uint16((s.route.serverCount + len(drawn) - 1) / len(drawn))
 	}
 	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true

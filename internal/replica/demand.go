@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1 Mbit/s.
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.25 Mbit/s.
 	// The rest of the budget covers liars, failures and the descriptors after an epoch change.
-	targetBytesPerSecond = DefaultBandwidthBudget / 8 / 5
+	targetBytesPerSecond = DefaultBandwidthBudget / 8 / 4
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
@@ -100,7 +100,7 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic)
-	d.updateEstimate(observed.weight, now)
+	d.updateEstimate(observed, now)
 	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay {
 		d.ready, d.starting = d.starting[0], d.starting[1:]
 	}
@@ -121,13 +121,14 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), recruitCount
 }
 
-func (d *demand) updateEstimate(weight int, now time.Time) {
-	elapsed := max(now.Sub(d.updatedAt), 0).Seconds()
+func (d *demand) updateEstimate(observed observation, now time.Time) {
+	weight, elapsed := observed.weight, max(now.Sub(d.updatedAt), 0).Seconds()
 	decay, recentDecay := math.Exp(-elapsed/demandWindow.Seconds()), math.Exp(-elapsed/surgeWindow.Seconds())
 	d.lookupsPerSecond, d.updatedAt = d.lookupsPerSecond*decay+float64(weight)/demandWindow.Seconds(), now
 	d.recentWeight, d.recentCount = d.recentWeight*recentDecay+float64(weight), d.recentCount*recentDecay+float64(min(weight, 1))
 	recentRate := d.recentWeight / surgeWindow.Seconds()
-	if d.recentCount >= minSurgeCount && recentRate > surgeFactor*d.lookupsPerSecond {
+	// Once seekers know of recruited replicas, a surge is only the start of such a replica.
+	if observed.claimedCount <= observed.baseCount && d.recentCount >= minSurgeCount && recentRate > surgeFactor*d.lookupsPerSecond {
 		d.surgeEndsAt = now.Add(surgeDuration)
 	}
 	if now.Before(d.surgeEndsAt) {

@@ -37,10 +37,7 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	if header == nil {
 		return nil, 0, fmt.Errorf("%w: no active header", wire.ErrUnavailable)
 	}
-	// A needed replica gets several claims per second. A few come from seekers that a liar has misled.
-	if request.ReplicaCount > 0 && (s.getFollower(request.Topic) != nil || !s.ignoredClaims.Allow()) {
-		s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
-	}
+	s.requestFollowing(header, request.Topic, int(request.ReplicaCount))
 
 	response := &wire.PinResponse{}
 	descriptorGeneration := header.Generation

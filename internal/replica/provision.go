@@ -52,6 +52,11 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil && !s.isAmongReplicas(cohort, topic, replicaCount) {
 		return
 	}
+	// A needed replica gets several claims per second. Single ones come from one server's noisy
+	// estimate, or from seekers that a liar has misled.
+	if s.getFollower(topic) == nil && s.ignoredClaims.Allow() {
+		return
+	}
 	s.mutex.Lock()
 	previous, isKnown := s.requested[topic]
 	if !isKnown && len(s.requested) >= maxRequestedCount {

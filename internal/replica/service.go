@@ -66,7 +66,7 @@ type Service struct {
 	fetcher *fetch.Client
 	budget  *budget
 	demand  *demandTable
-	// ignoredClaims admits the pin requests that do not make the peer follow a topic.
+	// ignoredClaims admits the claims that do not yet make the peer follow a topic.
 	ignoredClaims *rate.Limiter
 	// servedAt is when the peer last served a snapshot to a seeker, in Unix milliseconds.
 	servedAt atomic.Int64
