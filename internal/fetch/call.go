@@ -194,8 +194,7 @@ func (e exchange[Response]) askMembers(ctx context.Context, pin *Pin, shard int)
 	if referrals := e.client.listReferrals(id); len(referrals) > 0 {
 		if _, err := e.askBriefly(ctx, referrals, 1); err == nil {
 			return nil
-		}
-		if err := e.client.retries.waitForTokens(ctx, computeCost(len(pin.Descriptor))); err != nil {
+		} else if e.waitForRetry(ctx, 0) != nil {
 			return fmt.Errorf("cohort=%s: %w", id, err)
 		}
 	}
@@ -225,14 +224,16 @@ func (e exchange[Response]) waitForRetry(ctx context.Context, delay time.Duratio
 	return e.client.retries.waitForTokens(ctx, computeCost(e.responseLength))
 }
 
-// listReferrals returns reported members of the cohort with id in random order, unless its descriptor is cached.
+// listReferrals returns two members of the cohort with id, unless its descriptor is cached. It
+// uses only an authority's referrals, because one false table would delay every shard of a sweep.
 func (c *Client) listReferrals(id epoch.CohortID) []netip.AddrPort {
 	cache := c.config.Resolver
 	signed := cache.GetSignedHeader(id.Generation)
-	if signed == nil || GetCachedCohort(cache, id) != nil {
+	if signed == nil || GetCachedCohort(cache, id) != nil || !cache.HasAuthorityReferrals(&signed.Header) {
 		return nil
 	}
-	return sampleAddresses(wire.ReferralsPerCohort, cache.GetReferrals(&signed.Header, id.Index), nil)
+	referrals := c.reputation.orderServers(sampleAddresses(wire.ReferralsPerCohort, cache.GetReferrals(&signed.Header, id.Index), nil))
+	return referrals[:min(2, len(referrals))]
 }
 
 func (c *Client) resolveCohort(ctx context.Context, id epoch.CohortID) (*epoch.Cohort, error) {

@@ -168,13 +168,17 @@ func (s *pinSearch) buildRequest() *wire.PinRequest {
 }
 
 func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (timedResponse, error) {
-	request, _ := s.requests.Load(server)
+	stored, _ := s.requests.Load(server)
+	request := stored.(*wire.PinRequest)
 	startedAt := time.Now()
 	var longRoundTrip time.Duration
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{
 		IsRedundant: true, ReportRoundTrip: func(estimate time.Duration) { longRoundTrip = estimate },
 	})
-	response, err := callServer(ctx, s.client, wire.Pin, server, request.(*wire.PinRequest))
+	response, err := callServer(ctx, s.client, wire.Pin, server, request)
+	if err == nil && response.Referrals.Epoch <= request.ReferralEpoch {
+		response.Referrals = wire.Referrals{} // not requested
+	}
 	return timedResponse{response, timing{time.Since(startedAt), longRoundTrip}}, err
 }
 

@@ -204,7 +204,7 @@ func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 			}
 			cache, header, silent := client.Fetcher().Config().Resolver, result.Pin.Header, memnet.GetAddress(1000)
 			if areReferralsFalse {
-				cache.AddReferrals(silent, wire.Referrals{Epoch: header.Epoch, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)})
+				cache.AddReferrals(network.Genesis.Authorities[0].Address, wire.Referrals{Epoch: header.Epoch, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)})
 			}
 			requireSample(t, client, network.Topic)
 			descriptorCount := 0
@@ -216,6 +216,25 @@ func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 			if descriptorCount != expected {
 				t.Errorf("areReferralsFalse=%t: descriptorCount=%d, expected %d", areReferralsFalse, descriptorCount, expected)
 			}
+		}
+	})
+}
+
+func TestUnrequestedReferralsAreIgnored(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
+		silent := memnet.GetAddress(1000)
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			decoded, err := wire.Pin.DecodeResponse(response)
+			if !wire.Pin.Matches(request) || err != nil {
+				return response
+			}
+			decoded.Referrals = wire.Referrals{Epoch: 1, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)}
+			return wire.Pin.EncodeResponse(decoded)
+		})
+		client := network.NewSeeker()
+		header := requireSample(t, client, network.Topic).Pin.Header
+		if actual := client.Fetcher().Config().Resolver.GetReferrals(header, 1); slices.Contains(actual, silent) {
+			t.Errorf("referrals=%v, expected those of the authority", actual)
 		}
 	})
 }

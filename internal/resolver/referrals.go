@@ -96,9 +96,14 @@ func (r *Resolver) HasAllReferrals(header *epoch.Header) bool {
 	return r.getReferralTable(header).isComplete()
 }
 
+// HasAuthorityReferrals reports whether the referrals for header come from an authority.
+func (r *Resolver) HasAuthorityReferrals(header *epoch.Header) bool {
+	return r.getReferralTable(header).isFromAuthority
+}
+
 // FetchReferrals asks one authority for a table of header's epoch, unless the resolver holds one.
 func (r *Resolver) FetchReferrals(ctx context.Context, header *epoch.Header) error {
-	if r.getReferralTable(header).isFromAuthority || len(header.Descriptors) > wire.MaxReferralCohortCount {
+	if r.HasAuthorityReferrals(header) || len(header.Descriptors) > wire.MaxReferralCohortCount {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, backgroundHedgeDelay)
@@ -109,7 +114,7 @@ func (r *Resolver) FetchReferrals(ctx context.Context, header *epoch.Header) err
 	if err == nil {
 		err = r.applyResponse(authority, response)
 	}
-	if err == nil && !r.getReferralTable(header).isFromAuthority {
+	if err == nil && !r.HasAuthorityReferrals(header) {
 		err = fmt.Errorf("%w: authority=%s sent no referrals for epoch=%d", ErrNotFound, authority, header.Epoch)
 	}
 	return err
