@@ -20,6 +20,9 @@ const (
 	// maxDeliveryCount bounds how often a seat is sent the inputs of one attempt. The last copy is
 	// direct whatever the budget, so lying relays cannot exclude a seat.
 	maxDeliveryCount = 3
+	// A proposal above streamThreshold needs a QUIC handshake and slow start on each of its two hops.
+	streamThreshold  = 64_000
+	streamRelayDelay = 1_000
 )
 
 // byteBudget is a token bucket that can be overdrawn. The zero value is full.
@@ -63,6 +66,9 @@ func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, recipients
 	affordableCount := int(s.config.FanOutBurst-s.fanOut.getSpent(s.now, fanOutRate))/2/length - len(directSeats)
 	directCount := min(len(seats), max(affordableCount, (len(seats)+routeLength-1)/routeLength))
 	s.fanOut.spent = min(s.fanOut.spent+int64((directCount+len(directSeats))*length), s.config.FanOutBurst)
+	if length > streamThreshold {
+		a.redeliversAt = s.now + streamRelayDelay
+	}
 
 	s.random.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	relayCount := min(directCount, len(seats)-directCount)
@@ -76,6 +82,16 @@ func (s *Seat) distributeProposal(a *attempt, proposal wire.Proposal, recipients
 	}
 	// This request can overtake the relayed copy, so a seat that lacks the inputs is asked once more.
 	s.requestVotes(a, a.proposal.OmitInputs(), seats[directCount:], &a.retrySeats)
+}
+
+// retryAttempt asks again the seats that have answered without a vote.
+func (s *Seat) retryAttempt(a *attempt) {
+	if s.now < a.redeliversAt {
+		a.retrySeats, a.unservedSeats = append(a.retrySeats, a.unservedSeats...), nil
+	}
+	s.requestVotes(a, a.proposal.OmitInputs(), a.retrySeats, &a.unservedSeats)
+	s.distributeProposal(a, a.proposal, a.unservedSeats)
+	a.retrySeats, a.unservedSeats = nil, nil
 }
 
 // relayProposal forwards an authenticated proposal whose route starts at this seat.

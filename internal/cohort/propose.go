@@ -48,6 +48,7 @@ type attempt struct {
 	// retrySeats were not ready to vote, and unservedSeats lack the inputs.
 	retrySeats, unservedSeats []int
 	deliveryCounts            []int // by seat
+	redeliversAt              int64
 }
 
 // describeCheckpoint returns the seat's own claims for timestamp, without root and record count.
@@ -102,6 +103,8 @@ func (s *Seat) getPendingQuota(uncertifiedCount int) int {
 		return max(congestedProposedCount-uncertifiedCount, 0)
 	case s.now < s.congestedUntil:
 		return max(congestedProposedCount-uncertifiedCount, congestedProposedCount/2)
+	case s.round.rank > 0:
+		return max(maxProposedCount-uncertifiedCount, maxProposedCount/16) // usually repeats a failed proposal
 	default:
 		return max(maxProposedCount-uncertifiedCount, maxProposedCount/2)
 	}
@@ -228,10 +231,7 @@ func (s *Seat) tickTurn() {
 	case t.isAmended && t.attemptCount < maxAttemptCount:
 		s.startAmendedAttempt()
 	default:
-		a := t.latest
-		s.requestVotes(a, a.proposal.OmitInputs(), a.retrySeats, &a.unservedSeats)
-		s.distributeProposal(a, a.proposal, a.unservedSeats)
-		a.retrySeats, a.unservedSeats = nil, nil
+		s.retryAttempt(t.latest)
 	}
 }
 
