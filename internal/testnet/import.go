@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,10 @@ import (
 // ImportProviders saves count records under topic with the longest lease, without running a peer
 // for each. It signs their tickets itself, so the network must have a single authority.
 func (n *Network) ImportProviders(topic string, count int) {
-	const concurrency = 2_000
+	// Every seat verifies every record, and all of them share this process's cores. A round must not
+	// take them longer than the protocol's timeouts.
+	const verificationsPerCore = 4_000
+	concurrency := min(2_000, verificationsPerCore*runtime.GOMAXPROCS(0)/n.Genesis.Parameters.CohortSize)
 	topicID, err := record.NewTopicID(topic)
 	n.requireNoError(err)
 	issuer := &fixture.Directory{Key: n.secrets[0].DeriveSigningKey(), Network: n.Genesis.NetworkID()}
