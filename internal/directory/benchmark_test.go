@@ -127,7 +127,7 @@ func bootstrapSeeker(ctx context.Context, genesis *epoch.Genesis, receivedBytes 
 		return errors.Join(err, conn.Close())
 	}
 	cache := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Client: wire.NewClient(endpoint, genesis.NetworkID())})
-	err = cache.Bootstrap(ctx, record.TopicID{})
+	_, err = cache.Bootstrap(ctx, record.TopicID{})
 	receivedBytes.Add(endpoint.Statistics().ReceivedBytes)
 	return errors.Join(err, endpoint.Close())
 }

@@ -110,7 +110,8 @@ func (s *pinSearch) findCompletePin(ctx context.Context) (*Pin, error) {
 	searchCtx, cancelSearch := context.WithTimeout(ctx, limitToHalf(ctx, s.client.config.Options.Timeout/2))
 	defer cancelSearch()
 
-	if err := s.client.config.Resolver.Bootstrap(ctx, s.topic); err != nil {
+	var err error
+	if s.holders, err = s.client.config.Resolver.Bootstrap(ctx, s.topic); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
 	for ; ; s.passIndex++ {

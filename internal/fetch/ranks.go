@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -122,6 +123,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.Fe
 	} else if c.config.Options.Dispatch == DispatchRace {
 		e.initialCount = 2
 	}
+	var hasSeenOverload atomic.Bool // Padding would then cost more than the replies.
 	e.call = func(ctx context.Context, server netip.AddrPort) (*wire.FetchRanksResponse, error) {
 		request := &wire.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
 		index := slices.Index(pin.servers, server)
@@ -129,11 +131,15 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.Fe
 		if pin.replicaCount > 0 && (index > 0 || index == 0 && !isContacted) {
 			request.Proof = pin.Proof
 		}
-		if !isContacted {
+		if !isContacted && !hasSeenOverload.Load() {
 			request.Padding = c.makePadding(responseLength)
 		}
 		ctx = transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: isContacted && index == 0})
-		return callServer(ctx, c, wire.FetchRanks, server, request)
+		response, err := callServer(ctx, c, wire.FetchRanks, server, request)
+		if IsOverload(err) {
+			hasSeenOverload.Store(true)
+		}
+		return response, err
 	}
 	e.accept = func(response *wire.FetchRanksResponse) error { return acceptRanks(response, shards, batch) }
 	return e

@@ -96,6 +96,11 @@ func (s *pinSearch) planRoute() bool {
 	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
 	s.route.drawn = s.route.servers[len(proven):min(s.route.raceWidth, len(s.route.servers))]
 	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
+	if basis.cohort == nil && len(s.holders) > 0 { // The first request of each wave asks for the descriptor.
+		raceCount := min(s.route.raceWidth, len(s.queue))
+		s.queue = joinAddresses(s.holders[:1], s.queue[:raceCount], s.holders[1:min(3, len(s.holders))], s.queue)
+		s.route.raceWidth++
+	}
 	if s.passIndex%2 == 1 {
 		s.queue = joinAddresses(s.route.backups, s.queue)
 	}

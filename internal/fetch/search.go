@@ -50,6 +50,8 @@ type pinSearch struct {
 	topic     record.TopicID
 	previous  *Pin // the last snapshot of the topic, or nil
 	passIndex int
+	// holders are said to have the descriptor that a first-time seeker lacks.
+	holders []netip.AddrPort
 
 	route      route
 	queue      []netip.AddrPort
@@ -120,11 +122,11 @@ func (s *pinSearch) takeNextServer(ctx context.Context) (netip.AddrPort, bool) {
 	}
 	if !s.carrier.IsValid() || time.Since(s.carrierAskedAt) >= s.hedgeDelay*7/8 {
 		s.carrier, s.carrierAskedAt, request.IncludeDescriptor = server, time.Now(), true
-		if s.route.needsDescriptor && slices.Contains(s.route.servers, server) && !s.hasAnswered(server) {
+		if s.route.needsDescriptor && !s.hasAnswered(server) {
 			request.Padding = s.client.makePadding(s.estimateCarrierResponseLength())
 		}
 	}
-	if s.route.basis.cohort == nil && !slices.Contains(s.route.servers, server) {
+	if s.route.basis.cohort == nil && slices.Contains(s.client.reputation.listReliable(), server) && !slices.Contains(s.route.servers, server) {
 		request.ReferralEpoch = 0 // The referrals at hand may be false.
 	}
 	s.requests.Store(server, request)
@@ -218,7 +220,7 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	if !isDescriptorMissing {
 		return hedge.Replace
 	}
-	if isComplete && !wasCarrier && !isRepeated {
+	if isComplete && !wasCarrier && !isRepeated && len(s.holders) == 0 {
 		s.queue = slices.Insert(s.queue, 0, server) // It holds the descriptor, and the client now holds its token.
 	}
 	if s.carrier.IsValid() {

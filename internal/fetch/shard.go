@@ -23,7 +23,7 @@ const (
 	basePageLimit     = 256
 	minRecordsPerPage = 16
 	// maxHedgeWaitCount retry delays bound how long a liar's slow pages can hold back a hedge.
-	maxHedgeWaitCount = 6
+	maxHedgeWaitCount = 10
 )
 
 // KeyResult describes one position of a pinned shard.
@@ -68,7 +68,12 @@ func (e exchange[Response]) askAnyHolder(ctx context.Context, pin *Pin, shard in
 
 // FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from
 // base, which may be empty or hold any earlier records under the shard's prefix.
-func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (result snapshot.Shard, err error) {
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (snapshot.Shard, error) {
+	return c.fetchDelta(ctx, pin, shard, base, 0)
+}
+
+// fetchDelta is FetchShard with timeouts for at least minRecordCount records.
+func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base snapshot.Shard, minRecordCount int) (result snapshot.Shard, err error) {
 	entry := &pin.Shards[shard]
 	switch entry.Root {
 	case base.Root():
@@ -78,7 +83,7 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snaps
 	}
 	transfer := &shardTransfer{client: c, base: base, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
 	transfer.request = wire.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root()}
-	missingCount := max(int(entry.Count)-base.Len(), 0)
+	missingCount := max(int(entry.Count)-base.Len(), minRecordCount)
 	err = exchange[[]*snapshot.DeltaPage]{
 		client: c, initialCount: 1, roundTripCount: 2 + missingCount/recordsPerPage, responseLength: estimateDeltaLength(missingCount),
 		call: transfer.fetchPages,
@@ -103,7 +108,7 @@ func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base sna
 	if err := c.retries.waitForTokens(ctx, cost); err != nil {
 		return snapshot.Shard{}, err
 	}
-	result, err := c.FetchShard(ctx, pin, shard, base)
+	result, err := c.fetchDelta(ctx, pin, shard, base, base.Len()/3)
 	if err == nil {
 		c.retries.recordSuccess(cost)
 	}

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
@@ -40,18 +42,22 @@ const (
 	maxHostCount = 4096
 )
 
-// A priority is the share of the allowance that must remain after a response.
-type priority float64
+// A priority is the share of the allowance that must remain after a response. Members put replicas
+// before seekers: a replica that misses its deltas sends all of its seekers to the members.
+type priority struct{ withSeat, withoutSeat float64 }
 
-const (
+var (
+	// priorityUpdate keeps replicas current.
+	priorityUpdate = priority{0, 0}
+	// priorityNextPage finishes the downloads that priorityFirstPage has admitted, and lets the next epoch's seats start.
+	priorityNextPage  = priority{0.06, 0.05}
+	priorityFirstPage = priority{0.18, 0.15}
 	// prioritySnapshot serves snapshots, which redirect seekers.
-	prioritySnapshot priority = 0
-	// priorityTransfer serves deltas and descriptors, without which replicas and seats cannot start.
-	priorityTransfer priority = 0.05
-	// priorityRecords serves the records of a lookup.
-	priorityRecords priority = 0.15
+	prioritySnapshot   = priority{0.22, 0}
+	priorityDescriptor = priority{0.25, 0.1}
+	priorityRecords    = priority{0.35, 0.15}
 	// prioritySpare is the level below which the server asks seekers to fetch elsewhere.
-	prioritySpare priority = 0.4
+	prioritySpare = priority{0.45, 0.3}
 )
 
 // budget limits the bytes of read responses in every window. A host that has had its share is served
@@ -66,6 +72,7 @@ type budget struct {
 	slots                [slotCount + 1]int
 	slotEndsAt           time.Time
 	usedBytes, allowance int
+	isSeated             bool
 	hostBytes            map[netip.AddrPort]int // since resetAt
 	resetAt              time.Time
 	stats                Stats
@@ -93,7 +100,7 @@ func (b *budget) advanceWindow() {
 		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, now
 	}
 	share := 1 - overheadShare
-	if b.hasSeat != nil && b.hasSeat() {
+	if b.isSeated = b.hasSeat != nil && b.hasSeat(); b.isSeated {
 		share -= seatShare
 	}
 	b.allowance = int(share * float64(b.bitsPerSecond) / 8 * b.window.Seconds())
@@ -122,7 +129,11 @@ func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int)
 	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) && b.computeRateShare() > lowRateShare {
 		return false
 	}
-	return float64(b.allowance-b.usedBytes-length) >= float64(level)*float64(b.allowance)
+	reserve := level.withoutSeat
+	if b.isSeated {
+		reserve = level.withSeat
+	}
+	return float64(b.allowance-b.usedBytes-length) >= reserve*float64(b.allowance)
 }
 
 // computeRateShare returns the current rate divided by the sustainable one. It requires b.mutex.
@@ -143,25 +154,38 @@ func (b *budget) isAboveRate() bool {
 }
 
 // admitDescriptor charges a descriptor of length bytes that the resolver serves, unless it does not fit.
-func (b *budget) admitDescriptor(client netip.AddrPort, length int) bool {
-	return b.serveRequest(client, priorityTransfer, func() (int, error) { return length, nil }) == nil
+func (b *budget) admitDescriptor(client netip.AddrPort, length int, isAnnounced bool) bool {
+	level := priorityDescriptor
+	if isAnnounced {
+		level = priorityNextPage
+	}
+	return b.chargeResponse(client, level, length) == nil
 }
 
 // serveRequest calls build, which returns the payload length of its response, and charges that
 // length. It returns wire.ErrOverloaded, if possible without calling build, when the response must not be sent.
-func (b *budget) serveRequest(client netip.AddrPort, level priority, build func() (int, error)) (err error) {
-	payloadLength, isAdmitted := 0, b.hasCapacity(client, level)
-	if isAdmitted {
-		payloadLength, err = build()
+func (b *budget) serveRequest(client netip.AddrPort, level priority, build func() (int, error)) error {
+	if !b.hasCapacity(client, level) {
+		b.countShedRequest()
+		return b.describeOverload()
 	}
+	payloadLength, err := build()
+	return cmp.Or(b.chargeResponse(client, level, payloadLength), err)
+}
+
+func (b *budget) describeOverload() error {
+	return fmt.Errorf("%w: bandwidth budget=%d bit/s is used up", wire.ErrOverloaded, b.bitsPerSecond)
+}
+
+func (b *budget) chargeResponse(client netip.AddrPort, level priority, payloadLength int) error {
 	host, length := getHost(client), transport.ComputeWireSize(framingLength+payloadLength)
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.stats.Requests++
-	if !isAdmitted || !b.allowsResponse(host, level, length) {
+	if !b.allowsResponse(host, level, length) {
 		b.stats.Overloads++
-		return fmt.Errorf("%w: bandwidth budget=%d bit/s is used up", wire.ErrOverloaded, b.bitsPerSecond)
+		return b.describeOverload()
 	}
 	b.slots[0] += length
 	b.usedBytes += length
@@ -169,7 +193,7 @@ func (b *budget) serveRequest(client netip.AddrPort, level priority, build func(
 	if len(b.hostBytes) < maxHostCount || b.hostBytes[host] > 0 {
 		b.hostBytes[host] += length
 	}
-	return err
+	return nil
 }
 
 func (b *budget) countShedRequest() {
@@ -188,14 +212,34 @@ func (b *budget) getStats() Stats {
 // handler builds the response to request and returns it with its approximate length in bytes.
 type handler[Request, Response any] func(ctx context.Context, client netip.AddrPort, request *Request) (*Response, int, error)
 
+func selectRecordPriority[Request any](*Request) priority { return priorityRecords }
+
+func selectPinPriority(request *wire.PinRequest) priority {
+	if request.PreferLatest {
+		return priorityUpdate
+	}
+	return prioritySnapshot
+}
+
+// selectDeltaPriority tells a round's delta from a download of most of a shard.
+func selectDeltaPriority(request *wire.FetchShardDeltaRequest) priority {
+	switch {
+	case request.Start != merkle.Key{}:
+		return priorityNextPage
+	case request.BaseRoot == merkle.Hash{} || request.Fingerprints != nil:
+		return priorityFirstPage
+	}
+	return priorityUpdate
+}
+
 // registerHandler serves method with handle, within b.
-func registerHandler[Request, Response any](mux *wire.Mux, b *budget, method wire.Method[Request, Response], level priority, handle handler[Request, Response]) {
+func registerHandler[Request, Response any](mux *wire.Mux, b *budget, method wire.Method[Request, Response], selectPriority func(*Request) priority, handle handler[Request, Response]) {
 	method.Handle(mux, func(ctx context.Context, client netip.AddrPort, request *Request) (response *Response, _ error) {
 		if err := wire.CheckRequestAge(ctx); err != nil {
 			b.countShedRequest()
 			return nil, err
 		}
-		err := b.serveRequest(client, level, func() (length int, err error) {
+		err := b.serveRequest(client, selectPriority(request), func() (length int, err error) {
 			response, length, err = handle(ctx, client, request)
 			return length, err
 		})

@@ -36,8 +36,8 @@ func TestEveryWindowStaysWithinBudget(t *testing.T) {
 			totals, peak := make([]uint64, stepsPerWindow), uint64(0)
 			for step := range 6 * stepsPerWindow {
 				client := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(step))
-				b.admitDescriptor(client, 28_000)
-				_ = b.serveRequest(client, priorityTransfer, func() (int, error) { return 56_000, nil })
+				b.admitDescriptor(client, 28_000, true)
+				_ = b.serveRequest(client, priorityNextPage, func() (int, error) { return 56_000, nil })
 				totals = append(totals, b.getStats().BytesServed)
 				peak = max(peak, totals[step+stepsPerWindow]-totals[step])
 				time.Sleep(budgetWindow / stepsPerWindow)

@@ -14,11 +14,13 @@ import (
 
 const (
 	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.25 Mbit/s.
-	// The rest of the budget covers liars, failures and the descriptors after an epoch change.
+	// The rest of the budget covers liars, failures and uneven load.
 	targetBytesPerSecond = DefaultBandwidthBudget / 8 / 4
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
+	// descriptorBytesPerLookup is a margin for split topics, whose replicas alone supply the descriptors after an epoch change.
+	descriptorBytesPerLookup = 8_000
 
 	// demandWindow is the time constant of the load estimate.
 	demandWindow = 4 * time.Second
@@ -68,6 +70,7 @@ type observation struct {
 	// weight is the number of lookups that the request stands for.
 	weight     int
 	population int
+	isSplit    bool
 	// memberCount is the number of members that hold the whole topic.
 	memberCount int
 	// baseCount replicas follow without load, and the seeker believes that claimedCount do.
@@ -158,6 +161,9 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 // replica, because it also serves its cohort's other topics.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
 	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
+	if o.isSplit {
+		lookupLength += descriptorBytesPerLookup
+	}
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
 	return min(max(serverCount-o.memberCount/2, 0), o.poolSize)
 }

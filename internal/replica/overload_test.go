@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/replica"
 	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/testnet/memnet"
 	"example.com/cohortnet/internal/testnet/readnet"
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
@@ -129,5 +130,30 @@ func TestDescriptorsCountAgainstBandwidthBudget(t *testing.T) {
 			}
 		}
 		t.Error("the budget never replaced the descriptor with a referral")
+	})
+}
+
+func TestReplicasStayCurrentWhileSeekersOverloadMembers(t *testing.T) {
+	options := readnet.Options{ProviderCount: 200, Depth: 1, BandwidthBudget: replica.DefaultBandwidthBudget / 5}
+	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
+		client := wire.NewClient(nil, network.Genesis.NetworkID())
+		requests := [][]byte{
+			wire.Pin.EncodeRequest(client, &wire.PinRequest{Topic: network.Topic, IncludeDescriptor: true}),
+			wire.Resolve.EncodeRequest(client, &wire.ResolveRequest{Topic: &network.Topic}),
+		}
+		returning := network.NewSeeker()
+		requireSample(t, returning, network.Topic)
+		for step := range 2000 {
+			for index := range 2 * readnet.MemberCount {
+				network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000+step), index/2, requests[index%2])
+			}
+			if time.Sleep(10 * time.Millisecond); step%100 == 0 {
+				network.Register(step/100, time.Minute, record.Content{})
+			}
+		}
+		startedAt := time.Now()
+		if requireSample(t, returning, network.Topic); time.Since(startedAt) > 2*memnet.RoundTripTime {
+			t.Errorf("virtual duration=%s, expected two round trips to a replica", time.Since(startedAt))
+		}
 	})
 }

@@ -45,7 +45,7 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 		descriptorGeneration = response.Proof.Certificate.Checkpoint.Cohort.Generation
 	}
 	s.attachHeaders(request, response, now)
-	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityRecords) {
+	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityDescriptor) {
 		s.attachDescriptor(request, response, descriptorGeneration)
 	}
 	if request.ReferralEpoch < header.Epoch {
@@ -169,6 +169,7 @@ func (s *Service) scaleReplicas(header *epoch.Header, request *wire.PinRequest, 
 		weight:       min(int(request.Weight), len(cohort.Members)+len(cohort.Replicas)),
 		baseCount:    fetch.CountBaseReplicas(&header.Layout, cohort, request.Topic),
 		claimedCount: int(request.ReplicaCount),
+		isSplit:      header.Layout.IsSplit(epoch.GetRootShard(request.Topic)),
 		poolSize:     len(cohort.Replicas),
 	}
 	for _, entry := range response.Proof.ListEntries() {

@@ -105,10 +105,10 @@ func New(config Config) (*Service, error) {
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
 	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
 	wire.Recruit.Handle(config.Mux, s.handleRecruit)
-	registerHandler(config.Mux, s.budget, wire.Pin, prioritySnapshot, s.handlePin)
-	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, priorityTransfer, s.handleFetchShardDelta)
-	registerHandler(config.Mux, s.budget, wire.FetchRanks, priorityRecords, s.handleFetchRanks)
-	registerHandler(config.Mux, s.budget, wire.FetchKey, priorityRecords, s.handleFetchKey)
+	registerHandler(config.Mux, s.budget, wire.Pin, selectPinPriority, s.handlePin)
+	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, selectDeltaPriority, s.handleFetchShardDelta)
+	registerHandler(config.Mux, s.budget, wire.FetchRanks, selectRecordPriority, s.handleFetchRanks)
+	registerHandler(config.Mux, s.budget, wire.FetchKey, selectRecordPriority, s.handleFetchKey)
 	return s, nil
 }
 

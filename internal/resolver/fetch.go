@@ -40,6 +40,8 @@ type query struct {
 	// holders are asked before other peers.
 	holders     []netip.AddrPort
 	isSatisfied func() bool
+	// reportedHolders is set to the Holders of the last valid response.
+	reportedHolders []netip.AddrPort
 	// sufficientAnswerCount valid answers, unless it is 0, also end the query. So
 	// do fewer, if the other candidates are unreachable.
 	sufficientAnswerCount int
@@ -72,6 +74,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 			} else {
 				answerCount++
 				queue.addHints(response)
+				q.reportedHolders = response.Holders
 			}
 			switch {
 			case q.isSatisfied() || err == nil && answerCount == q.sufficientAnswerCount:

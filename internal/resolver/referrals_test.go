@@ -15,7 +15,8 @@ func TestBootstrapGetsReferralsInsteadOfDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		header, r := &f.publishEpoch().Header, New(f.newConfig(""))
-		if f.check(r.Bootstrap(t.Context(), record.TopicID{})); !r.HasAllReferrals(header) || f.uploadCount.Load() != 0 {
+		_, err := r.Bootstrap(t.Context(), record.TopicID{})
+		if f.check(err); !r.HasAllReferrals(header) || f.uploadCount.Load() != 0 {
 			t.Errorf("referrals=%v, uploadCount=%d, expected referrals and no descriptor", r.GetReferrals(header, 0), f.uploadCount.Load())
 		}
 	})

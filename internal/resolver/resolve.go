@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -154,7 +155,7 @@ func (r *Resolver) checkClock(ctx context.Context) error {
 // ResolveCohort returns the active header and the root cohort of topic. With an
 // empty cache it fetches both in one request.
 func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*epoch.Header, *epoch.Cohort, error) {
-	if err := r.fetchFirstHeader(ctx, topic, false); err != nil {
+	if _, err := r.fetchFirstHeader(ctx, topic, false); err != nil {
 		return nil, nil, err
 	}
 	header, err := r.ResolveActiveHeader(ctx)
@@ -166,26 +167,27 @@ func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*ep
 }
 
 // Bootstrap fills an empty cache with a header and with referrals to the root cohort of topic.
-// The caller then gets the descriptor from one member instead of from every peer that it races.
-func (r *Resolver) Bootstrap(ctx context.Context, topic record.TopicID) error {
+// The caller then gets the descriptor from one peer instead of from every peer that it races.
+// For a split topic it may return holders of the descriptor, unverified, to ask before the members.
+func (r *Resolver) Bootstrap(ctx context.Context, topic record.TopicID) (holders []netip.AddrPort, _ error) {
 	return r.fetchFirstHeader(ctx, topic, true)
 }
 
-func (r *Resolver) fetchFirstHeader(ctx context.Context, topic record.TopicID, preferReferrals bool) error {
+func (r *Resolver) fetchFirstHeader(ctx context.Context, topic record.TopicID, preferReferrals bool) ([]netip.AddrPort, error) {
 	if r.GetLatestHeader() != nil {
-		return nil
+		return nil, nil
 	}
-	err := r.fetch(ctx, topic, &query{
+	q := &query{
 		request:  wire.ResolveRequest{Topic: new(topic), PreferReferrals: preferReferrals},
 		schedule: schedule{3, 2, headerHedgeDelay},
 		isSatisfied: func() bool {
 			return r.GetLatestHeader() != nil && (preferReferrals || !r.lacksRootCohort(topic))
 		},
-	})
-	if err != nil {
-		return fmt.Errorf("resolve the first header: %w", err)
 	}
-	return nil
+	if err := r.fetch(ctx, topic, q); err != nil {
+		return nil, fmt.Errorf("resolve the first header: %w", err)
+	}
+	return q.reportedHolders, nil
 }
 
 // lacksRootCohort reports whether there is an active header whose root cohort of topic is not cached.

@@ -2,10 +2,13 @@ package resolver
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -18,14 +21,16 @@ const (
 )
 
 // UploadBudget reports whether a descriptor of length bytes may be sent to client, and charges it if so.
-type UploadBudget func(client netip.AddrPort, length int) bool
+// isAnnounced is set until its epoch begins, when only seats and replicas ask for it.
+type UploadBudget func(client netip.AddrPort, length int, isAnnounced bool) bool
 
 // SetUploadBudget replaces an authority's limit per descriptor with a peer's bandwidth budget.
 func (r *Resolver) SetUploadBudget(budget UploadBudget) { r.uploadBudget.Store(&budget) }
 
 func (r *Resolver) admitUpload(client netip.AddrPort, cached *descriptor) bool {
 	if budget := r.uploadBudget.Load(); budget != nil {
-		return (*budget)(client, len(cached.encoded))
+		active := r.GetActiveHeader(r.now())
+		return (*budget)(client, len(cached.encoded), active == nil || cached.cohort.Epoch > active.Epoch)
 	}
 	return cached.uploadLimiter.AllowN(time.Now(), len(cached.encoded))
 }
@@ -54,6 +59,9 @@ func (r *Resolver) handleResolve(_ context.Context, client netip.AddrPort, reque
 	cached := r.findRequestedDescriptor(request)
 	if header := r.GetReadHeader(r.now()); request.PreferReferrals && header != nil {
 		if response.Referrals = r.SampleReferrals(header); len(response.Referrals.Members) > 0 {
+			if cached != nil {
+				response.Holders = r.samplePool(cached.cohort, wire.ReferralsPerCohort)
+			}
 			return response, nil
 		}
 	}
@@ -61,10 +69,26 @@ func (r *Resolver) handleResolve(_ context.Context, client netip.AddrPort, reque
 		if r.admitUpload(client, cached) {
 			response.Descriptor = cached.encoded
 		} else {
-			response.Holders = sampleMembers(cached.cohort.GetReadMembers(), hintCount)
+			response.Holders = r.samplePool(cached.cohort, hintCount/2)
+			response.Holders = append(response.Holders, sampleMembers(cached.cohort.GetReadMembers(), hintCount-len(response.Holders))...)
 		}
 	}
 	return response, nil
+}
+
+// samplePool returns count peers of the replica pool if cohort is the active root of a split topic. They
+// all hold its descriptor then, and its members alone could not supply that topic's seekers.
+func (r *Resolver) samplePool(cohort *epoch.Cohort, count int) (peers []netip.AddrPort) {
+	header := r.GetActiveHeader(r.now())
+	if header == nil || header.Epoch != cohort.Epoch || !slices.ContainsFunc(header.Layout.ListSplitTopics(), func(topic record.TopicID) bool {
+		return header.Layout.FindCohort(epoch.GetRootShard(topic)) == cohort.Index
+	}) {
+		return nil
+	}
+	for range min(count, len(cohort.Replicas)) {
+		peers = append(peers, cohort.Replicas[rand.IntN(len(cohort.Replicas))])
+	}
+	return peers
 }
 
 func (r *Resolver) findRequestedDescriptor(request *wire.ResolveRequest) *descriptor {

@@ -106,7 +106,8 @@ func (n *Network) startServer(index int) {
 	n.requireSuccess(err)
 	service, err := replica.New(replica.Config{
 		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
-		Seeker: own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
+		HasSeat: func() bool { return index < MemberCount },
+		Seeker:  own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
 	})
 	n.requireSuccess(err)
 	n.t.Cleanup(service.Close)
@@ -149,7 +150,12 @@ func (n *Network) Intercept(rewrite func(peerIndex int, request, response []byte
 
 // ServeRequest returns the honest response of the peer at peerIndex, without delay.
 func (n *Network) ServeRequest(ctx context.Context, peerIndex int, request []byte) []byte {
-	return n.handlers[peerIndex](ctx, netip.AddrPort{}, request)
+	return n.ServeRequestFrom(ctx, netip.AddrPort{}, peerIndex, request)
+}
+
+// ServeRequestFrom is ServeRequest for a client with its own address.
+func (n *Network) ServeRequestFrom(ctx context.Context, client netip.AddrPort, peerIndex int, request []byte) []byte {
+	return n.handlers[peerIndex](ctx, client, request)
 }
 
 // CountReplicas returns the number of peers that follow the topic.
