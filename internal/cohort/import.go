@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
@@ -44,6 +45,9 @@ type source struct {
 	// bases holds states of the source, restricted to the shards that the seat inherits.
 	bases   stateList
 	limiter bulkLimiter
+	// mergedRoot is the latest unsealed state that the seat merged, at mergedAt.
+	mergedRoot merkle.Hash
+	mergedAt   int64
 }
 
 // addBase never evicts the first base, which is usually a landmark.
@@ -193,7 +197,10 @@ func selectInheritedShards(successorLayout *epoch.Layout, successorIndex int) sn
 // importTransfer applies what a member of the source cohort sent. state is the transferred state.
 func (s *Seat) importTransfer(transfer *wire.Transfer, state snapshot.State, header *epoch.Header, cohort *epoch.Cohort) error {
 	if transfer.Certificate == nil {
-		if !s.isAwaitingSeals() {
+		src := s.importer.sources[epoch.CohortID{Generation: header.Generation, Index: cohort.Index}]
+		// A merge scans the whole state, and most polls return the same one.
+		if !s.isAwaitingSeals() && (src.mergedRoot != state.Root() || s.now-src.mergedAt > maxIssueLead) {
+			src.mergedRoot, src.mergedAt = state.Root(), s.now
 			s.mergeRecords(state, s.now) // the source has no quorum, so the cohort serves what it can reach
 		}
 		return s.importFence(transfer.Fence, header, cohort)
