@@ -54,10 +54,12 @@ func (b *retryBudget) addExchanges(delta int) {
 }
 
 // recordSuccess credits an accepted response of the given cost.
-func (b *retryBudget) recordSuccess(cost int) {
+func (b *retryBudget) recordSuccess(cost int) { b.addTokens(cost + 1) }
+
+func (b *retryBudget) addTokens(count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.tokenCount += float64(cost + 1)
+	b.tokenCount += float64(count)
 	b.refillTokens()
 }
 

@@ -146,6 +146,9 @@ func (s *pinSearch) listReplicas(header *epoch.Header) []netip.AddrPort {
 	if s.previous != nil && time.Since(s.previous.pinnedAt) < replicaHintLifetime {
 		replicaCount = max(replicaCount, s.previous.replicaCount)
 	}
+	if s.passIndex > 0 && IsOverload(s.lastErr) { // Members that cannot answer have recruited replicas.
+		replicaCount = max(replicaCount, len(cohort.Members))
+	}
 	return ListReplicas(cohort, s.topic, replicaCount)
 }
 
@@ -171,7 +174,7 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 	if first = first[:min(pinRaceWidth, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
 		first, winner.servesRecords = []netip.AddrPort{winner.server}, true
 	}
-	if !winner.servesRecords && len(members) > 0 {
+	if !winner.servesRecords && len(replicas) > 0 {
 		c.reputation.forgetServer(winner.server)
 	}
 	pin.plan = planFetch(winner, wereServersSilent)

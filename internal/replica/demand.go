@@ -34,8 +34,10 @@ const (
 	recruitmentInterval = 250 * time.Millisecond
 	// startupDelay is the time that a recruited replica gets before seekers are sent to it.
 	startupDelay = time.Second
+	// startupDelayPerRecord adds 9 s for the download of 30,000 records.
+	startupDelayPerRecord = 300 * time.Microsecond
 	// recruitmentLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
-	recruitmentLifetime = idleTimeout / 2
+	recruitmentLifetime = idleTimeout * 4 / 5
 
 	maxDemandTopicCount = 128
 )
@@ -71,6 +73,8 @@ type observation struct {
 	weight     int
 	population int
 	isSplit    bool
+	// isBusy is set if the server has no bandwidth to spare, whichever topic has used it.
+	isBusy bool
 	// memberCount is the number of members that hold the whole topic.
 	memberCount int
 	// baseCount replicas follow without load, and the seeker believes that claimedCount do.
@@ -104,7 +108,7 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic)
 	d.updateEstimate(observed, now)
-	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay {
+	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay+time.Duration(observed.population)*startupDelayPerRecord {
 		d.ready, d.starting = d.starting[0], d.starting[1:]
 	}
 	if now.Sub(d.ready.sentAt) > recruitmentLifetime {
@@ -165,5 +169,9 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 		lookupLength += descriptorBytesPerLookup
 	}
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
-	return min(max(serverCount-o.memberCount/2, 0), o.poolSize)
+	replicaCount := max(serverCount-o.memberCount/2, 0)
+	if o.isBusy {
+		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
+	}
+	return min(replicaCount, o.poolSize)
 }

@@ -36,3 +36,18 @@ func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyMembersRecruitAndLargeTopicsWaitForTheDownload(t *testing.T) {
+	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024}
+	idleCount := observed.countReplicas(300)
+	if observed.isBusy = true; idleCount != 0 || observed.countReplicas(300) < 50 {
+		t.Errorf("replicaCount=%d when idle and %d when busy, expected 0 and at least 50", idleCount, observed.countReplicas(300))
+	}
+	table, start := newDemandTable(), time.Now()
+	observed.weight = 300
+	for second := range 12 {
+		if reportedCount, _ := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(second)*time.Second)); (reportedCount > 0) != (second >= 10) {
+			t.Errorf("second=%d: reportedCount=%d, expected replicas from second 10", second, reportedCount)
+		}
+	}
+}

@@ -170,6 +170,7 @@ func (s *Service) scaleReplicas(header *epoch.Header, request *wire.PinRequest, 
 		baseCount:    fetch.CountBaseReplicas(&header.Layout, cohort, request.Topic),
 		claimedCount: int(request.ReplicaCount),
 		isSplit:      header.Layout.IsSplit(epoch.GetRootShard(request.Topic)),
+		isBusy:       !s.budget.hasCapacity(netip.AddrPort{}, prioritySpare),
 		poolSize:     len(cohort.Replicas),
 	}
 	for _, entry := range response.Proof.ListEntries() {
