@@ -45,6 +45,7 @@ const (
 // demand is one server's view of the load on one topic. Servers do not coordinate: each scales
 // its own share of the requests up to the whole network and so reaches about the same replica count.
 type demand struct {
+	usedAt           time.Time
 	lookupsPerSecond float64
 	// recentWeight and recentCount are sums over requests that decay with surgeWindow.
 	recentWeight, recentCount float64
@@ -91,13 +92,17 @@ func newDemandTable() *demandTable {
 	return &demandTable{topics: topics}
 }
 
-// getDemand requires t.mutex.
-func (t *demandTable) getDemand(topic record.TopicID) *demand {
+// getDemand also forgets idle topics. It requires t.mutex.
+func (t *demandTable) getDemand(topic record.TopicID, now time.Time) *demand {
+	for _, oldest, found := t.topics.GetOldest(); found && now.Sub(oldest.usedAt) > idleTimeout; _, oldest, found = t.topics.GetOldest() {
+		t.topics.RemoveOldest()
+	}
 	d, isKnown := t.topics.Get(topic)
 	if !isKnown {
 		d = &demand{}
 		t.topics.Add(topic, d)
 	}
+	d.usedAt = now
 	return d
 }
 
@@ -106,7 +111,7 @@ func (t *demandTable) getDemand(topic record.TopicID) *demand {
 func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, recruitCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	d := t.getDemand(topic)
+	d := t.getDemand(topic, now)
 	d.updateEstimate(observed, now)
 	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay+time.Duration(observed.population)*startupDelayPerRecord {
 		d.ready, d.starting = d.starting[0], d.starting[1:]
@@ -148,7 +153,7 @@ func (d *demand) updateEstimate(observed observation, now time.Time) {
 func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, now time.Time, horizon int64) *snapshot.IndexProof {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	d := t.getDemand(topic)
+	d := t.getDemand(topic, now)
 	if len(d.offers) == 0 || d.offers[len(d.offers)-1].proof.Certificate.Checkpoint.Timestamp != latest.Certificate.Checkpoint.Timestamp {
 		d.offers = append(d.offers, timedProof{latest, now})
 	}
