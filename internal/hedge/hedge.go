@@ -140,6 +140,9 @@ func Iterate(addresses []netip.AddrPort) func() (netip.AddrPort, bool) {
 // Sleep waits for duration between retries. It returns the error of ctx if ctx
 // ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

@@ -113,7 +113,8 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
 	d.updateEstimate(observed, now)
-	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= startupDelay+time.Duration(observed.population)*startupDelayPerRecord {
+	readyDelay := min(startupDelay+time.Duration(observed.population)*startupDelayPerRecord, recruitmentLifetime/2)
+	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= readyDelay {
 		d.ready, d.starting = d.starting[0], d.starting[1:]
 	}
 	if now.Sub(d.ready.sentAt) > recruitmentLifetime {
