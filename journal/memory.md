@@ -66,7 +66,7 @@ queue held one copy of each proposal per member (14% of all allocation). Both we
 Half of 5,000 starts per second had been refused, and the authorities were blamed. But with real authorities and 160
 members, resolving one topic's cohort failed for 0% of the seekers at 500 starts/s and 43% at 1,000. Each start
 received 53 kB, of which 6 came from authorities: it downloaded the descriptor from two members, whose upload budgets
-allowed about 1,800 copies per second. Referrals (see [the read path](read-path.md)) now replace the duplicates.
+allowed about 1,800 copies per second. A seeker now gets referrals first, and then the descriptor.
 
 `BenchmarkSeekerStart` times the authorities' part alone, with the seekers on the same 6 cores. At 5,000 starts/s, 242
 of 50,000 failed and p99 was 8.2 s. Leaving out the previous header once no snapshot of it is usable: none failed, 62 ms.
