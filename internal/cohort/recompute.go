@@ -104,6 +104,9 @@ func (s *Seat) recomputeProposal(proposal *wire.Proposal) (*proposedState, error
 	switch {
 	case proposed.indexed.Root() == checkpoint.Root && proposed.records.RecordCount() == checkpoint.RecordCount:
 		if err := s.verifyEntries(entries); err != nil {
+			if !hasBase && len(renewed) > 0 {
+				return nil, errUnknownRenewal // a wrong expansion that the state supersedes leaves the root right
+			}
 			return nil, err
 		}
 		s.history.addVersion(s.now, proposed.records)

@@ -141,11 +141,20 @@ func (t Tree[V]) Validity() Interval {
 
 // Get returns the leaf with key, or nil.
 func (t Tree[V]) Get(key Key) *Leaf[V] {
+	if leaf := t.GetNearest(key); leaf != nil && leaf.Key == key {
+		return leaf
+	}
+	return nil
+}
+
+// GetNearest returns the leaf at which the path of key ends, or nil. Its key can differ from key
+// after the prefix that distinguishes it from the other leaves.
+func (t Tree[V]) GetNearest(key Key) *Leaf[V] {
 	n := t.root
 	for depth := 0; n != nil && n.leaf == nil; depth++ {
 		n = n.children[key.getBit(depth)]
 	}
-	if n == nil || n.leaf.Key != key {
+	if n == nil {
 		return nil
 	}
 	return n.leaf

@@ -77,11 +77,10 @@ func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[E
 	return &merkle.Leaf[Entry]{Commitment: e.commit(isLive), Validity: validity, Value: e}
 }
 
-// reusesTicket reports whether e has the ticket of previous, an entry at the same position, and was
-// issued before that ticket expired.
-func (e Entry) reusesTicket(previous Entry) bool {
+// hasUnexpiredTicket reports whether e was issued before its ticket expired. It checks no signature.
+func (e Entry) hasUnexpiredTicket() bool {
 	var ticket epoch.Ticket
-	return bytes.Equal(e.Ticket, previous.Ticket) && codec.Decode(e.Ticket, &ticket) == nil && e.Record.IssuedAt() < ticket.ExpiresAt
+	return codec.Decode(e.Ticket, &ticket) == nil && e.Record.IssuedAt() < ticket.ExpiresAt
 }
 
 // VerifyEntries checks the network, lease length, ticket and signature of every entry. It trusts the
@@ -99,7 +98,7 @@ func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries [
 			if lease := r.ExpiresAt() - r.IssuedAt(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
 				return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
 			}
-			if previous, found := verified.Find(&header.Layout, entry); !found || !entry.reusesTicket(previous) {
+			if previous, found := verified.Find(&header.Layout, entry); !found || !bytes.Equal(entry.Ticket, previous.Ticket) || !entry.hasUnexpiredTicket() {
 				if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
 					return err
 				}

@@ -1,10 +1,12 @@
 package snapshot
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 )
@@ -13,7 +15,8 @@ const (
 	// deltaPageLength is the size at which a page ends. It keeps a page within one datagram message.
 	deltaPageLength = 56 << 10
 	// putOverhead is the encoding overhead of one Put, in bytes.
-	putOverhead = 7
+	putOverhead   = 7
+	renewalLength = 81
 )
 
 // Fingerprints summarizes a shard in 256 buckets, so that two peers without a common version can
@@ -41,6 +44,8 @@ func (s Shard) ComputeFingerprints(targetRoot merkle.Hash) *Fingerprints {
 type DeltaPage struct {
 	_     struct{} `cbor:",toarray"`
 	Delta ShardDelta
+	// Renewals holds further puts, of live records.
+	Renewals codec.List[Renewal]
 	// ReplacedBuckets lists the fingerprint buckets whose whole contents the pages replace.
 	ReplacedBuckets []byte
 	// Next is the position at which the next page starts, or nil on the last page.
@@ -49,7 +54,7 @@ type DeltaPage struct {
 
 // ComputeLength returns the approximate size of the encoded page, in bytes.
 func (p *DeltaPage) ComputeLength() int {
-	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{})
+	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{}) + len(p.Renewals)*renewalLength
 	for _, put := range p.Delta.Puts {
 		length += putOverhead + len(put.Registration.Record) + len(put.Registration.Ticket)
 	}
@@ -63,13 +68,13 @@ func (p *DeltaPage) IsOversized() bool {
 
 // ComputeDeltaPage returns the changes from base to s at positions from start.
 func (s Shard) ComputeDeltaPage(base Shard, start merkle.Key) *DeltaPage {
-	return buildPage(s.Diff(base.Tree), start)
+	return buildPage(base, s.Diff(base.Tree), start)
 }
 
 // ComputeBucketPage returns the records of s, at positions from start, in the buckets that differ from base.
 func (s Shard) ComputeBucketPage(base *Fingerprints, start merkle.Key) *DeltaPage {
 	own := s.ComputeFingerprints(s.Root())
-	page := buildPage(func(yield func(before, after *merkle.Leaf[Entry]) bool) {
+	page := buildPage(Shard{}, func(yield func(before, after *merkle.Leaf[Entry]) bool) {
 		for leaf := range s.All() {
 			if bucket := getBucket(leaf.Key); own[bucket] != base[bucket] && !yield(nil, leaf) {
 				return
@@ -84,7 +89,13 @@ func (s Shard) ComputeBucketPage(base *Fingerprints, start merkle.Key) *DeltaPag
 	return page
 }
 
-func buildPage(changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], start merkle.Key) *DeltaPage {
+// isRenewedBy reports whether a holder of s can derive leaf from a Renewal.
+func (s Shard) isRenewedBy(leaf *merkle.Leaf[Entry]) bool {
+	expanded, ok := s.expandRenewal(newRenewal(leaf.Key, leaf.Value.Record))
+	return ok && leaf.Weight > 0 && bytes.Equal(expanded.Record.Bytes(), leaf.Value.Record.Bytes())
+}
+
+func buildPage(base Shard, changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], start merkle.Key) *DeltaPage {
 	page, length := &DeltaPage{}, 0
 	for before, after := range changes {
 		changed := after
@@ -99,6 +110,9 @@ func buildPage(changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], star
 		case after == nil:
 			page.Delta.Deletes = append(page.Delta.Deletes, changed.Key)
 			length += len(changed.Key)
+		case before != nil && base.isRenewedBy(after):
+			page.Renewals = append(page.Renewals, newRenewal(after.Key, after.Value.Record))
+			length += renewalLength
 		default:
 			encoded := after.Value.Record.Bytes()
 			page.Delta.Puts = append(page.Delta.Puts, Put{Registration: Registration{Record: encoded}, IsLive: after.Weight > 0})
@@ -110,10 +124,16 @@ func buildPage(changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], star
 
 // JoinPages returns the delta for s that consists of pages. It is as untrusted as they are.
 func (s Shard) JoinPages(pages []*DeltaPage) (delta ShardDelta) {
-	isReplaced := map[byte]bool{}
+	isReplaced, renewableCount := map[byte]bool{}, s.Len()
 	for _, page := range pages {
 		delta.Puts = append(delta.Puts, page.Delta.Puts...)
 		delta.Deletes = append(delta.Deletes, page.Delta.Deletes...)
+		for _, renewal := range page.Renewals[:min(len(page.Renewals), renewableCount)] {
+			renewableCount--
+			if entry, ok := s.expandRenewal(renewal); ok {
+				delta.Puts = append(delta.Puts, Put{Registration: entry.Registration(), IsLive: true})
+			}
+		}
 		for _, bucket := range page.ReplacedBuckets {
 			isReplaced[bucket] = true
 		}

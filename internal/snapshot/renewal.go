@@ -6,16 +6,37 @@ import (
 
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 )
 
 // Renewal stands for an entry that differs from its provider's previous one only in issue time and
-// signature. It has about a quarter of the length of a Registration.
+// signature. It has a third of the length of a typical record.
 type Renewal struct {
-	_         struct{} `cbor:",toarray"`
-	Provider  record.PublicKey
-	IssuedAt  int64
-	Signature [ed25519.SignatureSize]byte
+	_ struct{} `cbor:",toarray"`
+	// PositionPrefix identifies the previous entry within its shard.
+	PositionPrefix [4]byte
+	IssuedAt       int64
+	Signature      [ed25519.SignatureSize]byte
+}
+
+func newRenewal(position merkle.Key, r record.Record) Renewal {
+	return Renewal{PositionPrefix: [4]byte(position[:]), IssuedAt: r.IssuedAt(), Signature: [ed25519.SignatureSize]byte(r.Signature())}
+}
+
+func (r Renewal) getPosition() (position merkle.Key) {
+	copy(position[:], r.PositionPrefix[:])
+	return position
+}
+
+// expandRenewal returns the unverified entry that renewal stands for in s.
+func (s Shard) expandRenewal(renewal Renewal) (Entry, bool) {
+	previous := s.GetNearest(renewal.getPosition())
+	if previous == nil {
+		return Entry{}, false
+	}
+	renewed, err := previous.Value.Record.Renew(renewal.IssuedAt, renewal.Signature)
+	return Entry{renewed, previous.Value.Ticket}, err == nil
 }
 
 // RenewalGroup holds the renewals of one topic.
@@ -30,7 +51,7 @@ type RenewalGroup struct {
 func (s State) CompressEntries(layout *epoch.Layout, entries []Entry) (registrations []Registration, groups []RenewalGroup) {
 	for _, entry := range entries {
 		r := entry.Record
-		renewal := Renewal{Provider: r.Provider(), IssuedAt: r.IssuedAt(), Signature: [ed25519.SignatureSize]byte(r.Signature())}
+		renewal := newRenewal(entry.ComputePosition(), r)
 		if expanded, ok := s.expandRenewal(layout, r.Topic(), renewal); !ok || !expanded.Equals(entry) {
 			registrations = append(registrations, entry.Registration())
 			continue
@@ -61,11 +82,6 @@ func (s State) ExpandRenewals(layout *epoch.Layout, groups []RenewalGroup) (regi
 }
 
 func (s State) expandRenewal(layout *epoch.Layout, topic record.TopicID, renewal Renewal) (Entry, bool) {
-	previous, found := s.findByProvider(layout, topic, renewal.Provider)
-	if !found {
-		return Entry{}, false
-	}
-	renewed, err := previous.Record.Renew(renewal.IssuedAt, renewal.Signature)
-	entry := Entry{renewed, previous.Ticket}
-	return entry, err == nil && entry.reusesTicket(previous)
+	entry, ok := s.GetShard(layout.FindShard(topic, renewal.getPosition())).expandRenewal(renewal)
+	return entry, ok && entry.hasUnexpiredTicket()
 }

@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"testing"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/fixture"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 )
@@ -52,5 +54,28 @@ func TestRenewalsReuseOnlyUnchangedContentAndValidTickets(t *testing.T) {
 		if !errors.Is(err, test.expected) {
 			t.Errorf("issuedAt=%d: error=%v, expected %v", test.record.IssuedAt(), err, test.expected)
 		}
+	}
+}
+
+func TestDeltaPageCarriesRenewalsWithoutTheirRecords(t *testing.T) {
+	const lease, providerCount = 300_000, 100
+	directory, parameters, topic := fixture.NewDirectory(), epoch.DefaultParameters(), record.TopicID{1}
+	scope := snapshot.Scope{Parameters: &parameters, Header: directory.AddGeneration(0, lease, nil, fixture.NewPeers(1))}
+	buildShard := func(issuedAt int64, entries ...snapshot.Entry) snapshot.Shard {
+		for provider := range providerCount {
+			entries = append(entries, directory.NewEntry(provider, topic, issuedAt, lease))
+		}
+		return snapshot.State{}.Merge(scope, entries, 2).GetShard(epoch.GetRootShard(topic))
+	}
+	withdrawal, arrival := directory.NewEntry(0, topic, 2, 0), directory.NewEntry(providerCount, topic, 2, lease)
+	base, target := buildShard(0), buildShard(1, withdrawal, arrival)
+
+	page := target.ComputeDeltaPage(base, merkle.Key{})
+	updated, err := base.ApplyDelta(&parameters, base.JoinPages([]*snapshot.DeltaPage{page}))
+	if err != nil || updated.Root() != target.Root() || len(page.Renewals) != providerCount-1 {
+		t.Fatalf("error=%v, root=%x, renewalCount=%d; expected root=%x, %d", err, updated.Root(), len(page.Renewals), target.Root(), providerCount-1)
+	}
+	if excess := len(codec.Encode(page)) - page.ComputeLength(); excess > 20 {
+		t.Errorf("encoded page exceeds ComputeLength by %d bytes", excess)
 	}
 }

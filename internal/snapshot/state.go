@@ -81,12 +81,8 @@ func (s State) Prove(certificate *Certificate, id epoch.ShardID) *IndexProof {
 
 // Find returns the entry that s holds for the topic and provider of entry.
 func (s State) Find(layout *epoch.Layout, entry Entry) (Entry, bool) {
-	return s.findByProvider(layout, entry.Record.Topic(), entry.Record.Provider())
-}
-
-func (s State) findByProvider(layout *epoch.Layout, topic record.TopicID, provider record.PublicKey) (Entry, bool) {
-	position := epoch.ComputePosition(topic, provider)
-	if leaf := s.GetShard(layout.FindShard(topic, position)).Get(position); leaf != nil {
+	position := entry.ComputePosition()
+	if leaf := s.GetShard(layout.FindShard(entry.Record.Topic(), position)).Get(position); leaf != nil {
 		return leaf.Value, true
 	}
 	return Entry{}, false
