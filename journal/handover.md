@@ -31,6 +31,28 @@ complete lookups.
 Successors poll for the seal rather than wait for a push. Polling needs no list of recipients and is also
 the recovery path. It costs about 12 small requests per seat and generation.
 
+## Clock skew and late imports
+
+Four of 10,000 simulation seeds had a handover that outlasted the last snapshot. In three, proposers with fast clocks
+waited up to 2 s for each vote, while the backups waited for them. In the fourth, an honest member imported the
+seal seconds late. We took 400 new seeds without machine faults, two thirds of them with clocks up to 2 s apart, and
+removed one change at a time:
+
+| Variant | Seeds whose oldest snapshot passes 6 s | Unavailable (8 s) |
+|---|---|---|
+| all changes | 8 | 0 |
+| timestamps not backdated to the quorum's clocks | 37 | 2 |
+| sources polled at random, not by a permutation | 13 | 0 |
+| vote requests repeated after 200 ms or half the turn's age, not 150 ms or a quarter | 13 | 0 |
+| backups ignore reports that arrive during the round | 11 | 0 |
+
+Only the first difference is clearly more than noise. Backdating a seal to before the handover was a mistake:
+its voting window closed on fast members while slow ones had not yet begun.
+
+A power loss at a handover, followed by another split, had taken over 19 s to recover. We had blamed the rule that gap lists
+be equal. A trace showed instead that successors took 2 to 3 s to find each late seal, at one poll per second. With polls every
+400 ms, three runs of that case on 500 peers recovered in 6.9 to 8.3 s.
+
 ## Placement
 
 Hashing 16 shards onto 16 cohorts puts three on the busiest cohort in a typical draw, and a proposer's
