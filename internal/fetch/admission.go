@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/hedge"
@@ -17,7 +18,12 @@ const (
 	schedulingDelayDivisor = 50
 	// admissionAttemptCount attempts take at most 30% of the timeout in backoff.
 	admissionAttemptCount = 5
+	// freeSearchCount searches always start: with so few, lookups are not what occupies the CPU.
+	freeSearchCount = 32
 )
+
+// searchCount is the number of snapshot searches in the process, whose clients share one run queue.
+var searchCount atomic.Int64
 
 // admitLookup defers a lookup while the process's run queue is long, and fails if it stays so. That
 // leaves the CPU to the lookups that have started, which would otherwise all time out together.
@@ -25,6 +31,9 @@ const (
 func admitLookup(ctx context.Context, timeout time.Duration) error {
 	limit := timeout / schedulingDelayDivisor
 	for attempt := 1; ; attempt++ {
+		if searchCount.Load() < freeSearchCount {
+			return nil
+		}
 		yieldedAt := time.Now()
 		runtime.Gosched()
 		// Random limits and backoffs keep the deferred lookups from starting together.

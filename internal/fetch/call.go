@@ -121,8 +121,9 @@ func (e exchange[Response]) askServers(ctx context.Context, servers []netip.Addr
 		Handle: func(server netip.AddrPort, response Response, err error) hedge.Verdict {
 			if pendingCount--; IsOverload(err) {
 				overloadCount++
-			} else if errors.Is(err, wire.ErrUnavailable) {
-				retries.addTokens(cost - 1) // A replica that is still starting sent almost nothing.
+			}
+			if errors.Is(err, wire.ErrUnavailable) || IsOverload(err) && e.roundTripCount > 1 {
+				retries.addTokens(cost - 1) // A starting replica, or a refused download, sent almost nothing.
 			}
 			if err == nil {
 				if err = e.accept(response); err != nil && !errors.Is(err, errInconclusive) {

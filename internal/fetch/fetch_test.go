@@ -135,6 +135,11 @@ func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
 			}
 		}()
 	}
+	if err := admitLookup(t.Context(), time.Nanosecond); err != nil {
+		t.Fatalf("a lone lookup was refused: %v", err)
+	}
+	searchCount.Add(freeSearchCount)
+	defer searchCount.Add(-freeSearchCount)
 	// The scheduler sometimes resumes a yielding goroutine first.
 	for range 10 {
 		if IsOverload(admitLookup(t.Context(), schedulingDelayDivisor*time.Millisecond)) {

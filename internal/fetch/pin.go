@@ -66,6 +66,8 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if err := admitLookup(ctx, c.config.Options.Timeout); err != nil {
 		return nil, err
 	}
+	searchCount.Add(1)
+	defer searchCount.Add(-1)
 	c.retries.addExchanges(1)
 	defer c.retries.addExchanges(-1)
 	search := &pinSearch{client: c, topic: topic, previous: previous}

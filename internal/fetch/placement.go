@@ -14,15 +14,21 @@ const (
 	// replicasPerShard provisions a split topic before load arrives. The 64 replicas of the
 	// smallest split topic absorb 3,000 lookups/s from their burst allowance while more start.
 	replicasPerShard = 16
+	// largeShardThreshold doubles that. A replica of such shards takes too long to start during a surge.
+	largeShardThreshold = 1024
 )
 
 // CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
 // topic needs none, because each member of its cohort holds all of it.
-func CountBaseReplicas(layout *epoch.Layout, cohort *epoch.Cohort, topic record.TopicID) int {
+func CountBaseReplicas(parameters *epoch.Parameters, layout *epoch.Layout, cohort *epoch.Cohort, topic record.TopicID) int {
 	if !layout.IsSplit(epoch.GetRootShard(topic)) {
 		return 0
 	}
-	return min(replicasPerShard*len(layout.ListLeaves(topic)), (len(cohort.Replicas)+1)/2)
+	replicaCount := replicasPerShard * len(layout.ListLeaves(topic))
+	if parameters.SplitThreshold > largeShardThreshold {
+		replicaCount *= 2
+	}
+	return min(replicaCount, (len(cohort.Replicas)+1)/2)
 }
 
 // ListReplicas returns the first count peers of the pool of topic's root cohort. Each topic starts

@@ -142,7 +142,7 @@ func (s *pinSearch) listReplicas(header *epoch.Header) []netip.AddrPort {
 	if cohort == nil {
 		return nil
 	}
-	replicaCount := CountBaseReplicas(&header.Layout, cohort, s.topic)
+	replicaCount := CountBaseReplicas(&s.client.config.Genesis.Parameters, &header.Layout, cohort, s.topic)
 	if s.previous != nil && time.Since(s.previous.pinnedAt) < replicaHintLifetime {
 		replicaCount = max(replicaCount, s.previous.replicaCount)
 	}
@@ -160,7 +160,7 @@ func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
 		members = ListReadMembers(pin.Cohort)
 	}
 	if c.config.Options.Route == RouteReplica {
-		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&pin.Header.Layout, pin.Cohort, s.topic))
+		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&c.config.Genesis.Parameters, &pin.Header.Layout, pin.Cohort, s.topic))
 		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
 	}
 	wereServersSilent := s.dropSilentServers(winner)

@@ -22,6 +22,8 @@ const (
 	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
 	basePageLimit     = 256
 	minRecordsPerPage = 16
+	// maxPauseCount bounds the waits of one download for its server's bandwidth budget.
+	maxPauseCount = 5
 	// maxHedgeWaitCount retry delays bound how long a liar's slow pages can hold back a hedge.
 	maxHedgeWaitCount = 10
 )
@@ -101,7 +103,7 @@ func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base snaps
 	return result, err
 }
 
-// RefetchShard is FetchShard for a caller whose earlier updates failed. After an outage all replicas
+// RefetchShard is FetchShard for a base that servers no longer hold. After an outage all replicas
 // need large deltas at once, so the retry budget pays for each and limits how many are in flight.
 func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (snapshot.Shard, error) {
 	cost := computeCost(estimateDeltaLength(int(pin.Shards[shard].Count)))
@@ -140,9 +142,11 @@ func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort) (
 	}
 	request := t.request
 	request.Fingerprints = t.fingerprints.Load()
-	for len(pages) < t.pageLimit {
+	for pauseCount := 0; len(pages) < t.pageLimit; {
 		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
 		switch {
+		case IsOverload(err) && len(pages) > 0 && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
+			pauseCount++ // Another server would have to repeat the pages.
 		case err != nil:
 			return nil, err
 		case response.Page == nil && request.Fingerprints == nil:

@@ -33,7 +33,7 @@ type Version struct {
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
 	bases             []snapshot.Shard
-	isPartial         bool // some shard failed to load
+	baseTimestamps    []int64
 	loadedAt          time.Time
 	certificateDigest merkle.Hash
 }
@@ -61,33 +61,44 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 // loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
 func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]snapshot.Shard, len(pin.Shards))}
+	v.baseTimestamps = make([]int64, len(pin.Shards))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
-	fetchShard := client.FetchShard
-	if base != nil && (base.isPartial || !base.Pin.IsComplete(client.Now())) {
-		fetchShard = client.RefetchShard
-	}
 	for i, entry := range pin.Shards {
-		v.bases[i] = base.selectPrefix(entry.Prefix)
+		v.bases[i], v.baseTimestamps[i] = base.selectPrefix(entry.Prefix), base.getBaseTimestamp(entry.Prefix)
 		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
 			continue
 		}
 		if entry.Root == v.bases[i].Root() {
-			v.Shards[i] = v.bases[i]
+			v.Shards[i], v.baseTimestamps[i] = v.bases[i], entry.Timestamp
 			continue
+		}
+		fetchShard := client.FetchShard
+		if base != nil && entry.Timestamp-v.baseTimestamps[i] >= versionRetention.Milliseconds() {
+			fetchShard = client.RefetchShard // No server holds the base any more.
 		}
 		group.Go(func() error {
 			shard, err := fetchShard(ctx, pin, i, v.bases[i])
 			if err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
-			v.Shards[i], v.bases[i] = shard, shard
+			v.Shards[i], v.bases[i], v.baseTimestamps[i] = shard, shard, entry.Timestamp
 			return nil
 		})
 	}
 	err := group.Wait()
-	v.loadedAt, v.isPartial = time.Now(), err != nil
+	v.loadedAt = time.Now()
 	return v, err
+}
+
+// getBaseTimestamp returns when the records of v under prefix were certified, or 0.
+func (v *Version) getBaseTimestamp(prefix epoch.Prefix) (timestamp int64) {
+	for i := 0; v != nil && i < len(v.baseTimestamps); i++ {
+		if v.Pin.Shards[i].Prefix.Overlaps(prefix) {
+			timestamp = max(timestamp, v.baseTimestamps[i])
+		}
+	}
+	return timestamp
 }
 
 // selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.

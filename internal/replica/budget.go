@@ -38,6 +38,8 @@ const (
 	// is below lowRateShare of the allowed one.
 	maxHostShare = 0.2
 	lowRateShare = 0.5
+	// maxDownloadShare replaces maxHostShare for finishing a download.
+	maxDownloadShare = 0.6
 	// maxHostCount bounds the hosts whose use is tracked per window.
 	maxHostCount = 4096
 )
@@ -53,11 +55,11 @@ var (
 	priorityNextPage  = priority{0.06, 0.05}
 	priorityFirstPage = priority{0.18, 0.15}
 	// prioritySnapshot serves snapshots, which redirect seekers.
-	prioritySnapshot   = priority{0.22, 0}
-	priorityDescriptor = priority{0.25, 0.1}
+	prioritySnapshot   = priority{0.22, 0.08}
+	priorityDescriptor = priority{0.25, 0.35}
 	priorityRecords    = priority{0.35, 0.15}
 	// prioritySpare is the level below which the server asks seekers to fetch elsewhere.
-	prioritySpare = priority{0.45, 0.3}
+	prioritySpare = priority{0.45, 0.38}
 )
 
 // budget limits the bytes of read responses in every window. A host that has had its share is served
@@ -126,7 +128,11 @@ func (b *budget) hasCapacity(client netip.AddrPort, level priority) bool {
 // allowsResponse requires b.mutex.
 func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int) bool {
 	b.advanceWindow()
-	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) && b.computeRateShare() > lowRateShare {
+	hostShare := maxHostShare
+	if level == priorityNextPage {
+		hostShare = maxDownloadShare
+	}
+	if float64(b.hostBytes[host]) > hostShare*float64(b.allowance) && b.computeRateShare() > lowRateShare {
 		return false
 	}
 	reserve := level.withoutSeat

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 )
@@ -150,14 +151,17 @@ func (d *demand) updateEstimate(observed observation, now time.Time) {
 }
 
 // selectSettledProof remembers latest, the best snapshot of the peer's own seat. It returns the newest
-// one that replicas have had time to load and that is complete at horizon, or else latest.
-func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, now time.Time, horizon int64) *snapshot.IndexProof {
+// one that replicas have had time to load and that will stay complete, or else latest.
+func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, now time.Time, networkTime int64) *snapshot.IndexProof {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
 	if len(d.offers) == 0 || d.offers[len(d.offers)-1].proof.Certificate.Checkpoint.Timestamp != latest.Certificate.Checkpoint.Timestamp {
-		d.offers = append(d.offers, timedProof{latest, now})
+		// Without requests, the seat may have had it for a while.
+		heldFor := max(time.Duration(networkTime-latest.Certificate.Checkpoint.Timestamp)*time.Millisecond-settlingDelay, 0)
+		d.offers = append(d.offers, timedProof{latest, now.Add(-heldFor)})
 	}
+	horizon := networkTime + epoch.ClockAllowance + settlingDelay.Milliseconds()
 	for len(d.offers) > 1 && (now.Sub(d.offers[1].seenAt) >= propagationDelay || !d.offers[0].proof.IsComplete(horizon)) {
 		d.offers = slices.Delete(d.offers, 0, 1)
 	}

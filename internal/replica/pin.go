@@ -103,8 +103,7 @@ func (s *Service) attachProof(header *epoch.Header, client netip.AddrPort, reque
 	}
 	response.Proof = proof
 	if s.scaleReplicas(header, request, response); isFromSeat && response.ReplicaCount > 0 {
-		horizon := now + epoch.ClockAllowance + settlingDelay.Milliseconds()
-		if settled := s.demand.selectSettledProof(request.Topic, proof, time.Now(), horizon); !request.PreferLatest {
+		if settled := s.demand.selectSettledProof(request.Topic, proof, time.Now(), now); !request.PreferLatest {
 			response.Proof = settled
 		}
 	}
@@ -167,7 +166,7 @@ func (s *Service) scaleReplicas(header *epoch.Header, request *wire.PinRequest, 
 	}
 	observed := observation{
 		weight:       min(int(request.Weight), len(cohort.Members)+len(cohort.Replicas)),
-		baseCount:    fetch.CountBaseReplicas(&header.Layout, cohort, request.Topic),
+		baseCount:    fetch.CountBaseReplicas(&s.fetcher.Config().Genesis.Parameters, &header.Layout, cohort, request.Topic),
 		claimedCount: int(request.ReplicaCount),
 		isSplit:      header.Layout.IsSplit(epoch.GetRootShard(request.Topic)),
 		isBusy:       !s.budget.hasCapacity(netip.AddrPort{}, prioritySpare),

@@ -142,7 +142,7 @@ func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
 			}
 			if cohort := s.requestCohort(ctx, header, index); cohort == nil {
 				hasWork = true
-			} else if s.isAmongReplicas(cohort, topic, max(fetch.CountBaseReplicas(&header.Layout, cohort, topic), requested[topic].replicaCount)) {
+			} else if s.isAmongReplicas(cohort, topic, max(fetch.CountBaseReplicas(&s.fetcher.Config().Genesis.Parameters, &header.Layout, cohort, topic), requested[topic].replicaCount)) {
 				s.followTopic(topic)
 				s.startPrefetch()
 			}

@@ -89,7 +89,7 @@ func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 	if header := r.GetActiveHeader(r.now()); header != nil {
 		for _, index := range rand.Perm(len(header.Descriptors)) {
 			if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(peers) < hintCount {
-				peers = append(peers, sampleMembers(cohort.Members, hintCount/2)...)
+				peers = append(peers, sampleMembers(cohort.GetReadMembers(), hintCount/2)...)
 			}
 		}
 	}

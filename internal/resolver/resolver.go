@@ -227,7 +227,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	if err != nil {
 		return nil, err
 	}
-	r.addContacts(sampleMembers(cohort.Members, hintCount))
+	r.addContacts(sampleMembers(cohort.GetReadMembers(), hintCount))
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
