@@ -42,7 +42,7 @@ func (l *Liar) demandInputsFromRival(c *seatCall) verdict {
 	if c.request.Proposal == nil || l.isAccompliceProposal(c.request) {
 		return unchanged
 	}
-	c.response = &wire.SeatResponse{NeedsInputs: true, LocalTime: 1}
+	c.response = &wire.SeatResponse{NeedsInputs: true, RejectsRenewals: true, LocalTime: 1}
 	return altered
 }
 

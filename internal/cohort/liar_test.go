@@ -19,7 +19,11 @@ func (c *cluster) proposeOnUnknownBase(proposer, voter *Seat) bool {
 		c.t.Fatal(err)
 	}
 	return slices.ContainsFunc(voter.TakeMessages(), func(message *Message) bool {
-		return message.Request.Version != nil && message.Request.Version.Offer.AllowsBulk
+		request := message.Request.Version
+		if request != nil && !request.Offer.AllowsBulk {
+			c.t.Error("download does not allow a bulk transfer")
+		}
+		return request != nil
 	})
 }
 
@@ -42,6 +46,29 @@ func TestProposalsExhaustOnlyTheProposersOwnBudget(t *testing.T) {
 	for _, proposer := range []*Seat{liar, honest} {
 		if response, err := c.propose(proposer, voter, keepCheckpoint); err != nil || (response.Vote != nil) != (proposer == honest) {
 			t.Errorf("proposer=%d: response=%+v, error=%v", proposer.config.SeatIndex, response, err)
+		}
+	}
+}
+
+func TestReplaysDoNotSpendTheProposersBudget(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	for range 2 * recomputeBurst / recomputeCost {
+		c.proposeOnUnknownBase(seats[0], seats[1])
+	}
+	if response, err := c.propose(seats[0], seats[1], keepCheckpoint); err != nil || response.Vote == nil {
+		t.Errorf("response=%+v, error=%v; expected a vote", response, err)
+	}
+}
+
+func TestUnsignedCopyCannotSupplyInputsOrRoute(t *testing.T) {
+	c, seats := newCluster(t, testSeatCount)
+	signed := wire.Proposal{Checkpoint: seats[0].describeCheckpoint(c.now), OmitsInputs: true}
+	signed.Signature = seats[0].signDigest(signed.ComputeDigest(c.directory.Network))
+	withInputs, withRoute := signed, signed
+	withInputs.OmitsInputs, withRoute.Route = false, []int{1, 2}
+	for index, proposal := range []wire.Proposal{signed, withInputs, withRoute} {
+		if _, err := seats[1].HandleRequest(c.now, &wire.SeatRequest{Proposal: &proposal}); (err == nil) != (index == 0) {
+			t.Errorf("index=%d: error=%v", index, err)
 		}
 	}
 }

@@ -41,10 +41,11 @@ type turn struct {
 
 // attempt is one proposal and its votes. An earlier attempt of a turn can still win.
 type attempt struct {
-	// proposal is unsigned, and holds every entry as a registration.
-	proposal  wire.Proposal
-	proposed  *proposedState
-	collector *certificate.Collector
+	proposal wire.Proposal // unsigned
+	// registrations holds all entries of proposal, for members that cannot expand its renewals.
+	registrations []snapshot.Registration
+	proposed      *proposedState
+	collector     *certificate.Collector
 	// retrySeats were not ready to vote, and unservedSeats lack the inputs.
 	retrySeats, unservedSeats []int
 	deliveryCounts            []int // by seat
@@ -78,10 +79,11 @@ func (s *Seat) startAttempt(base snapshot.State) {
 	s.history.addVersion(s.now, base)
 	proposal, proposed := s.buildProposal(base)
 	added := proposed.records.ListUncovered(s.config.Parameters, base, t.timestamp)
-	proposal.Registrations = encodeEntries(added)
+	proposal.Registrations, proposal.Renewals = base.CompressEntries(s.layout(), added)
 	digest := proposal.Checkpoint.ComputeDigest(s.config.Header.Network)
 	t.latest = &attempt{
 		proposal:       proposal,
+		registrations:  encodeEntries(added),
 		proposed:       proposed,
 		collector:      certificate.NewCollector(s.config.Cohort.Keys, digest[:]),
 		deliveryCounts: make([]int, s.seatCount()),
@@ -89,7 +91,6 @@ func (s *Seat) startAttempt(base snapshot.State) {
 	t.attemptCount++
 	t.isAmended = false
 
-	proposal.Registrations, proposal.Renewals = base.CompressEntries(s.layout(), added)
 	s.distributeProposal(t.latest, proposal, selectSeats(s.config.Cohort, func(int) bool { return true }))
 }
 
@@ -162,6 +163,9 @@ func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, sea
 			s.observeRequiredRoot(seat, response.RequiredRoot)
 			return s.amendTurn(seat, response.Missing)
 		case response.NeedsInputs:
+			if response.RejectsRenewals {
+				a.proposal.Registrations, a.proposal.Renewals = a.registrations, nil
+			}
 			*seatsWithoutInputs = append(*seatsWithoutInputs, seat)
 		default:
 			a.retrySeats = append(a.retrySeats, seat)

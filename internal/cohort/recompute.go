@@ -32,7 +32,7 @@ type deferredInputs struct {
 // acceptInputs tries to set b.proposed from proposal or from the deferred inputs. Anyone can replay
 // a proposal, so a repeated copy must not spend its proposer's budget.
 func (s *Seat) acceptInputs(b *ballot, proposal *wire.Proposal) error {
-	if b.proposed != nil || b.deferred != nil || proposal.OmitsInputs || b.rejectsRenewals && len(proposal.Renewals) > 0 {
+	if !b.needsInputsOf(proposal) {
 		return s.retryInputs(b)
 	}
 	b.deferred = &deferredInputs{proposal: proposal}

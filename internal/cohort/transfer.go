@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxServedCount bounds the registrations of certified bases that a proposer serves during one turn.
-	maxServedCount = 4096
+	maxServedCount = 1024
 	// maxStubCount exceeds the records that a cohort can save within the default longest lease.
 	maxStubCount = 1 << 16
 	// A transfer of more than bulkThreshold registrations is a bulk transfer.

@@ -70,6 +70,11 @@ type ballot struct {
 	earlyDecision *wire.Decision
 }
 
+// needsInputsOf reports whether proposal has inputs that b lacks and can use.
+func (b *ballot) needsInputsOf(proposal *wire.Proposal) bool {
+	return b.proposed == nil && b.deferred == nil && !proposal.OmitsInputs && (!b.rejectsRenewals || len(proposal.Renewals) == 0)
+}
+
 // proposedState is the content of a checkpoint.
 type proposedState struct {
 	records snapshot.State
@@ -97,6 +102,7 @@ func (s *Seat) handleProposal(proposal *wire.Proposal, response *wire.SeatRespon
 		return err
 	}
 	response.NeedsInputs = b.proposed == nil && b.deferred == nil
+	response.RejectsRenewals = response.NeedsInputs && b.rejectsRenewals
 	if b.vote == nil && b.proposed != nil && s.agreesWith(checkpoint) {
 		obligation := s.history.getObligation(checkpoint.Timestamp)
 		if checkpoint.Sealed {
@@ -128,10 +134,13 @@ func (s *Seat) openBallot(proposal *wire.Proposal, digest merkle.Hash) (*ballot,
 	if !s.isProposer(proposal.Proposer) || s.proposers[proposal.Proposer].isBanned || proposal.CountEntries() > maxRegistrationCount {
 		return nil, fmt.Errorf("%w: seat=%d may not propose %d registrations", wire.ErrRejected, proposal.Proposer, proposal.CountEntries())
 	}
+	key := ballotKey{proposal.Proposer, digest}
+	if b := s.ballots[key]; b != nil && len(proposal.Route) == 0 && !b.needsInputsOf(proposal) {
+		return b, nil // the seat uses only the checkpoint, which an earlier copy authenticated
+	}
 	if !s.isSignedBy(proposal.Proposer, proposal.ComputeDigest(header.Network), proposal.Signature) {
 		return nil, fmt.Errorf("%w: proposal of seat=%d", record.ErrInvalidSignature, proposal.Proposer)
 	}
-	key := ballotKey{proposal.Proposer, digest}
 	if b := s.ballots[key]; b != nil {
 		return b, nil
 	}

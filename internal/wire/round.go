@@ -43,8 +43,9 @@ type SeatResponse struct {
 	// IsCatchingUp tells a proposer not to resend.
 	IsCatchingUp bool                  `cbor:"5,keyasint,omitempty"`
 	Certificate  *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
-	// NeedsInputs asks for the proposal with its inputs, and with renewals as whole registrations.
-	NeedsInputs bool `cbor:"6,keyasint,omitempty"`
+	// NeedsInputs asks for the proposal with its inputs, and RejectsRenewals for whole registrations in it.
+	NeedsInputs     bool `cbor:"6,keyasint,omitempty"`
+	RejectsRenewals bool `cbor:"9,keyasint,omitempty"`
 	// RequiredRoot accompanies Missing, and names a state that would cover all of it.
 	RequiredRoot *merkle.Hash `cbor:"8,keyasint,omitempty"`
 	// LocalTime is the seat's clock when it received a proposal.
