@@ -14,14 +14,16 @@ current file:
 
 An idle 32-core AMD EPYC, three alternating runs each. All lookups were complete, with no violation.
 
-| | `baseline` | 7322eb6 (replicas, datagrams) |
+| | `baseline` | 126e82e (replicas, datagrams) |
 |---|---|---|
-| p50, ms | 440, 436, 427 | 169, 168, 168 |
-| p99, ms | 1,122, 746, 717 | 252, 255, 252 |
-| kB per lookup | 107, 101, 100 | 29, 31, 29 |
-| CPU ms per lookup, all processes | 121, 112, 108 | 50, 45, 46 |
-| CPU ms per lookup, seekers only | 38, 35, 33 | 6.3, 6.0, 5.8 |
-| Memory of the seekers, MiB | 1,965, 1,866, 1,870 | 126, 128, 127 |
+| p50, ms | 436, 432, 432 | 168, 168, 168 |
+| p99, ms | 1,191, 746, 724 | 252, 255, 270 |
+| kB per lookup | 105, 103, 99 | 28, 28, 29 |
+| CPU ms per lookup, all processes | 130, 113, 111 | 40, 39, 38 |
+| CPU ms per lookup, seekers only | 42, 35, 35 | 5.5, 5.5, 5.2 |
+| Memory of the seekers, MiB | 1,985, 1,931, 1,975 | 131, 130, 131 |
+
+An earlier comparison, at 7322eb6, had the same latencies and 50, 45 and 46 CPU ms.
 
 At this rate most of the remaining CPU time is rounds, replicas and authorities, which does not grow with
 lookups. The baseline was not run at peak load: by the figure above, its seekers alone would need 70 cores.

@@ -25,26 +25,29 @@ We did not try QUIC on loopback: an earlier library benchmark put a warm QUIC re
 Kademlia's returning seekers are serving peers. A separate host per seeker, as cohortnet gets, would have charged
 it for thousands more connected routing tables. On our side the only tuning is four cohorts instead of 16.
 
-## Latency: compare-wan, three runs each
+## Latency: compare-wan at b935d6f, three runs each
 
 | | cohortnet | Kademlia |
 |---|---|---|
-| p50 | 173 ms | 170 ms |
-| p99 | 343, 343, 343 ms (1% histogram buckets) | 1,037, 962, 972 ms |
-| Hot topic, p50 and p99 | 171 to 173, 257 to 260 ms | 95 to 96, 179 to 181 ms |
-| Smaller topics | 173, 279 to 284 ms | 603 to 604, 5,429 to 5,441 ms |
-| First-time seekers | 340, 432 to 436 ms | 521, 538 to 606 ms |
-| Attackers in samples | 19.9 to 20.1% | 48.0 to 48.5% |
-| Busiest peer | 0.6 to 0.7 Mbit/s | 4.8 to 4.9 Mbit/s |
-| Busy cores | 3.3 to 3.7 | 13.9 to 14.4 |
+| p50 | 171 to 173 ms | 170 to 176 ms |
+| p99 | 347, 350, 343 ms | 1,157, 985, 955 ms |
+| Hot topic, p50 and p99 | 171, 257 ms | 95 to 110, 179 to 269 ms |
+| Smaller topics | 173, 279 to 281 ms | 604 to 674, 5,427 to 5,574 ms |
+| First-time seekers | 343, 458 to 496 ms | 520 to 564, 527 to 860 ms |
+| Attackers in samples | 19.9 to 20.1% | 44.1 to 48.7% |
+| Busiest peer | 0.4 to 0.7 Mbit/s | 4.6 to 4.8 Mbit/s |
+| Busy cores | 2.7 to 3.1 | 16.9 to 17.5 |
 
-The ratio of 0.33 to 0.36 depends on the mix. On the hot topic alone, a Kademlia peer with open connections is
-faster than we are, though its answer is unverified: 47% of its 50-samples were more than a third attackers. Its tail
+Kademlia's first run, its slowest, waited most for the host's CPUs. Our first-time p99 was 432 to 436 ms while three
+peers were raced for the descriptor; it now comes from one.
+
+The ratio of 0.30 to 0.36 depends on the mix. On the hot topic alone, a Kademlia peer with open connections is
+faster than we are, though its answer is unverified: in earlier runs 47% of its 50-samples were more than a third attackers. Its tail
 comes from topics with fewer providers than requested, where the caller waits for the whole walk, probably including a
 5 s timeout on a departed peer. Timed to the last provider's arrival instead, which a caller cannot observe, its p99 is
-522 to 524 ms and the ratio 0.66.
+522 to 604 ms and the ratio 0.57 to 0.67.
 
-## CPU time: compare-saturation
+## CPU time: the first measurement
 
 | System | Lookups/s | CPU ms per lookup | p99 | Complete |
 |---|---|---|---|---|
@@ -64,6 +67,33 @@ rate, as fixed work is spread, but it rose. We suspected garbage collection, sin
 record signatures 24%, the transport 11% and background garbage collection 4%. Five times needs 5 ms in total, so it needs
 cheaper peers as well as cheaper seekers.
 
-Kademlia's own limit was not measured on an idle machine. Its run at 1,000/s there ended when a worker with 48 peers exceeded
-20,000 open files, a fault of our packing. With at most 25 peers per worker, 1,000/s ran on the shared machine but was not
-sustained: 93% complete, at 23.3 CPU ms per lookup. Against that figure our ratio is 2.7.
+That compared against Kademlia at 802/s, because a worker with 48 peers exceeded 20,000 open files at 1,000/s. Workers
+now hold at most 25.
+
+## CPU time at each system's limit
+
+| System | Lookups/s | CPU ms per lookup | p99, ms | Complete |
+|---|---|---|---|---|
+| Kademlia | 1,000 | 24.4 | 551 | 100% |
+| | 1,200 | 20.8 | 86 | 100% |
+| | **1,403** | 18.8, 18.6, 20.2 | 97, 101, 5,567 | 100% |
+| | 1,603 | 24.0 | infinite | 81% |
+| | 1,799, 2,302, 2,800 | 20.8, 18.3, 18.3 | infinite | 85, 75, 62% |
+| cohortnet, bc8d343 | 2,500 | 6.6 | 106 | 100% |
+| cohortnet, b935d6f | **3,005** | 6.7, 6.9, 6.5 | 372, 776, 107 | 100% |
+| cohortnet, bc8d343 | 3,506 | 7.8 | infinite | 93% |
+
+We had assumed that Kademlia's 25 ms were a cost per lookup. Most of it is fixed: 400 more lookups per second took only
+two more cores. So although we went from 8.5 to 6.7 ms and doubled our sustained rate, the ratio of the medians is
+**2.8**, and five times means 3.8 ms.
+
+| Part of our 6.7 ms | ms |
+|---|---|
+| Seekers | 4.3 to 4.5 |
+| of which certificate, 41 signatures and proofs, at the speed of an idle machine | about 2.5 |
+| Peers: serving, replicas and rounds | 2.1 to 2.2 |
+| of which continues without lookups (2.3 to 2.5 cores) | about 0.8 |
+| Authorities | 0.07 |
+
+Verification, rounds and authorities are 3.4 ms before a datagram is sent. Five times needs cheaper cryptography;
+[read-path.md](read-path.md) lists what we rejected.

@@ -19,6 +19,13 @@ work overloaded (load average 110 to 160 on 32 cores). Latencies are inflated; t
 | Datagrams | 100, 100, 94, 100% | 197, 185, 1,111, 191 | 33, 32, 53, 31 | 0.31 to 0.40 | 1.6 to 2.1 |
 | QUIC | 70, 100, 26, 95% | 2,058, 228, infinite, 311 | 120, 31, 166, 67 | 0.68 to 1.39 | 3.4 to 5.3 |
 
+On a quiet machine at 126e82e, side by side on 8 cores each, three runs, all lookups complete:
+
+| Transport | p50, ms | p99, ms | kB per lookup | CPU ms per lookup | of which seekers | Seekers' MiB |
+|---|---|---|---|---|---|---|
+| Datagrams | 168 | 260, 252, 270 | 28 to 29 | 38, 38, 36 | 5.0 to 5.3 | 132 |
+| QUIC | 178 | 343, 340, 350 | 26 | 66, 65, 62 | 8.8 to 9.5 | 420 to 434 |
+
 Every answer proves itself, so a handshake buys nothing, and under CPU pressure handshakes for hedges
 add to the pressure. Datagrams are the default. The pin request doubles as address validation: its
 reply carries the token that lets the large second reply come in one round trip.
@@ -36,6 +43,9 @@ Both ask three servers for the snapshot. Hedging then fetches from the winner an
 Racing has the better tail but misses the 60 kB limit. Hedging meets both limits and is the default.
 In the collapsed run the topic was still splitting when the load began, the CPU saturated, and only
 38% of the lookups were complete.
+
+In the quiet `read-path.json` runs above, racing had a p99 of 226, 191 and 199 ms at 47 to 48 kB, against 260, 252
+and 270 ms at 28 to 29 kB. It cost the seekers 0.2 to 0.4 ms more.
 
 ## Changes, each by itself
 
@@ -61,21 +71,53 @@ The following were part of the first design and have no measurement of their own
   it is still fetching.
 - Reads stay with a sealed generation for 4 s, until its successor has a certificate.
 
+### A second pass over CPU time
+
+Commit 7ba44c6 with one change removed at a time, side by side on 5 cores each of a quiet machine, three runs with
+rotated cores: `compare-saturation.json` at 250/s with 700 peers and 2 cohorts.
+
+| Variant | Seekers, CPU ms per lookup | Peers | Mean gain of the change |
+|---|---|---|---|
+| All changes | 4.46, 4.35, 4.00 | 6.9, 6.8, 6.4 | |
+| No y coordinates for absent signers' keys | 4.81, 4.37, 4.19 | 7.0, 6.4, 6.3 | 0.19 ms |
+| No cache of a seeker's own signature checks | 4.83, 4.42, 4.27 | 6.8, 6.2, 6.6 | 0.24 ms |
+| Three raced pins even with a proven server | 4.53, 4.31, 4.12 | 7.5, 7.1, 6.8 | 0.4 ms at peers, and 1.3 kB |
+| No stack reservation in calls | 4.48, 4.48, 4.16 | 6.8, 6.7, 6.4 | 0.10 ms |
+| 2f921a9, before all of them (67 to 91% complete) | 7.04, 6.67, 6.50 | 10.1, 10.4, 8.7 | |
+
+The differences are as small as the spread between runs, but except for the race's effect on seekers each has the same
+sign in all three. The cache's gain depends on the workload: these topics have at most 300 providers, and with 30,000
+it gains nothing. In microbenchmarks, key hints cut a certificate with 53 absent signers from 3.6 to 4.0 ms to 1.5 ms,
+and packing a descriptor cut its decoding from 227 to 295 µs to 77 to 83 µs. Encoding frames in one allocation was
+not measured by itself.
+
+Rejected without being built:
+
+- Ed25519 votes, of which a seeker checks a random few. A certificate just short of a quorum would pass.
+- Schnorr multisignatures. A liar can abort their second round.
+- A witness that replaces the final exponentiation, x coordinates for Ed25519 points, and AVX-512 IFMA. The libraries
+  that we use expose none of them, so each would be our own cryptography.
+
 ## Roofline
 
-`go test -run NONE -bench . -cpu 1 ./internal/seeker`, 30,000 providers, on a busy machine:
+`go test -run NONE -bench Roofline -cpu 1 ./internal/seeker`, and then the read path on the same quiet machine, at
+7ba44c6 without the signature cache: 2,000 50-samples per second of the hot topic of `compare-saturation.json`. Serving is the
+peers' CPU time less that of the 10 s after the load, so it omits the replicas' upkeep.
 
-| Work | ms |
-|---|---|
-| 50 signatures in one batch | 1.42 |
-| Certificate | 1.49 |
-| Merkle proofs | 0.19 |
-| Sum | 3.10 |
+| Work, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 50 signatures in one batch | 1.34 | 1.24 | 1.20 |
+| Certificate | 1.35 | 1.46 | 1.26 |
+| Merkle proofs | 0.18 | 0.18 | 0.17 |
+| Roofline | 2.88 | 2.87 | 2.62 |
+| Seeker, with history recording | 4.6 | 4.5 | 4.6 |
+| Serving | 1.2 | 1.2 | 1.3 |
+| Ratio | 2.0 | 2.0 | 2.2 |
 
-Seekers' processes used 4.4 to 4.7 ms per lookup in peak-wan on the idle machine, where 40% of the
-samples are small, and 5.1 ms with only 50-samples. That includes link emulation and history recording,
-about 6%. Serving adds up to 1 ms. The read path is thus at about 1.8 times the roofline, and misses the
-target of 1.5. No single item is left: the rest is system calls, goroutines, CBOR and garbage collection.
+That misses the target of 1.5. The seeker alone is at 1.6 to 1.7. An earlier figure of 1.8 divided by a roofline from a busy
+machine and estimated the serving. In profiles on a shared machine, certificate and signatures are about 65% of a
+seeker's time. The rest is system calls, allocation, garbage collection and CBOR, at 3 to 6% each. The largest item of
+serving is that a member checks each certificate before it first offers it.
 
 A local replica answers a 50-sample of 30,000 in 22 µs. It keeps verified records in arrays by rank.
 
@@ -90,5 +132,4 @@ With three regions, a 20 ms neighbor set a hedge delay that a 200 ms server coul
 epoch change, busy servers passed seekers to random distant ones, and a lookup made 2.1 rank fetches
 instead of 1.15. Such a fetch now waits 225 ms and adds one server. This change was not measured by itself.
 
-Overload still does not shed itself when the CPU is the limit and seekers share it with cohorts: late
-certificates make lookups stale, and the failing lookups keep the CPU busy.
+A retry budget has since replaced the window, and measured round trips the 225 ms: see [overload.md](overload.md).

@@ -16,8 +16,15 @@ variants ran side by side, four times, on a machine that other work overloaded.
 | Replicas | 100, 100, 94, 100% | 197, 185, 1,111, 191 | 656, 350, infinite, 537 | 33, 32, 53, 31 | 46, 46, 49, 39 |
 | Direct sweep | 100, 100, 85, 100% | 314, 281, 1,738, 350 | 1,410, 427, infinite, 957 | 49, 51, 97, 49 | 44, 42, 51, 36 |
 
-A sweep waits for the slowest of 16 members, so its median already includes a hedge. With 16 cohorts it
-also needs 16 descriptors per epoch. Replicas are not free: about 190 of them cost 0.35 cores, which at
+On a quiet machine at 126e82e, side by side on 8 cores each, three runs, all lookups complete:
+
+| Route | p50, ms | p99, ms | kB per lookup | CPU ms per lookup | of which seekers |
+|---|---|---|---|---|---|
+| Replicas | 168 | 260, 252, 270 | 28 to 29 | 38, 38, 36 | 5.0 to 5.3 |
+| Direct sweep | 247 to 250 | 511, 379, 445 | 34 to 36 | 38, 36, 36 | 7.3 to 7.7 |
+
+A sweep waits for the slowest of 16 members, so its median already includes a hedge.
+Replicas are not free: about 190 of them cost 0.35 cores, which at
 this low rate is more than they save. They are the default, and the sweep is the fallback.
 
 ## How many, and who decides
@@ -25,7 +32,7 @@ this low rate is more than they save. They are the default, and the sweep is the
 The descriptor fixes an ordered pool, so the only open question is the length of the prefix in use.
 Nobody coordinates it. A pin request says how many servers its sender chose from; the sum at one server
 estimates the load of the whole network. A server that sees too few replicas recruits 32 random pool
-peers and reports the larger count a second later. A split topic also gets 16 replicas per shard from
+peers and reports the larger count a second later. A split topic also gets 16 or 32 replicas per shard from
 the moment the split is announced.
 
 An order signed by the directory was rejected without being built: generations are at least 8 s apart,
@@ -41,7 +48,7 @@ After an epoch change, new members do not hold a replica's base root. The replic
 fingerprints (2 kB) and receives only the buckets that differ. A test bounds this at a tenth of the
 topic for 10 changes among 1,200 records, across a split.
 
-## Results
+## First results
 
 18 machines of 8 cores, 2,000 peers, default cohorts. Each cell has one run at commit ebf5462 and one at ee09bc2:
 
@@ -60,6 +67,45 @@ Killing the busiest fifth of the replicas and a third of the root coordinators r
 260 ms to at most 299 ms in three runs on one idle machine with 4 cohorts, and from 280 ms to 427 ms in one
 run on several machines with the default cohorts.
 
+## Bursts within 5 Mbit/s
+
+Nearly half of the lookups in a burst's first 5 s are a seeker's first. Those took five round trips: a referral from an
+authority, two for the descriptor, a pin and a fetch. Referrals now come with the header, and a padded pin request
+brings the descriptor at once. The first 5 s then had a p99 of 340 to 403 ms at 0.35 of the size on a quiet machine.
+
+At the same time the budget became strict. Two token buckets had allowed about 10 Mbit/s over 10 s. One sliding
+window now allows a member 4 MB, and a member that has spent them serves nothing for up to 10 s. That exposed waste.
+`burst-splitting` at full size on 15 or 16 machines, one run each:
+
+| Commit | Change | Complete | p99 of the first three 5 s windows, ms |
+|---|---|---|---|
+| 39dca55 | strict budget, referrals | 98.4% | infinite, infinite, 4,049 |
+| f97f66e | surge detection; members offer a settled snapshot; sweeps use referrals | 99.72% | 605, infinite, 2,038 |
+| 46a6818 | only random choices count as demand; three claims start a replica; 1.25 Mbit/s each | 99.996% | 486, 432, 436 |
+| b935d6f | members reserve bandwidth for replicas, for the reason below | 99.91% | 423, 4,214, 2,720 |
+
+The demand estimate had a feedback loop. A seeker's proven server was usually a member, which scaled that request up as
+if it had been drawn from all servers. So the whole pool was recruited, and its deltas used up the members' budgets. Before
+finding that, we let replicas copy deltas from each other after a random delay. Most such requests came too early, and we removed it.
+
+## 30,000 records within 5 Mbit/s
+
+Sending new seekers to the members broke `meshwork-full`, whose warmup is 3,000 new seekers per second on one topic:
+at f97f66e its hot lookups started 1% complete. Descriptors alone asked for 650 kB/s from each root member. Replicas got no
+deltas and went stale, and their seekers fell back on the same members. No smaller scenario had shown it.
+
+Members now serve replicas first, and new seekers get a split topic's descriptor from the pool. We reproduced part of it with a
+fifth of the budget and of the rate, 1,500 records and three regions, on a quiet machine, one run each:
+
+| Commit | Complete in the first two 5 s windows | Recovery from a 25 s region cut |
+|---|---|---|
+| b41e259 | 97.6%, 82.4% | 19 s |
+| cff54c7 | 100%, 99.9% | 13 s |
+
+At full size, at da0f896, the hot topic was 78% complete in the first 5 s and nearly 100% after that, but only 51% complete 20 s after
+a region cut had healed, while replicas downloaded 2.7 GB per 10 s. The small run lacks those 8 MB downloads. Large shards
+then got twice the base replicas, and only shards with an expired base are paced. Neither change has a measurement of its own.
+
 ## What failed
 
 - The budget first admitted a request and charged it afterwards. Concurrent responses overdrew it, which
@@ -70,4 +116,4 @@ run on several machines with the default cohorts.
   machines, all replicas downloaded the topic again while seekers fell back to sweeps of 13 rank fetches
   and 40 descriptor requests each, and the links never drained. Replicas now keep the last records as
   their base, and seekers do not sweep widely past replicas that report overload. A second change
-  limits catch-up to three shards at a time and a fallback sweep to four.
+  limited catch-up to three shards at a time and a fallback sweep to four; the [retry budget](overload.md) has replaced it.
