@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -96,6 +97,9 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 			return
 		}
 	}
+	if overloadCount >= minOverloadCount && c.askRecruits(ctx, *pin, batch) {
+		return
+	}
 	var sweep errgroup.Group
 	for i := range batch {
 		sweep.Go(func() error {
@@ -108,6 +112,25 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 		})
 	}
 	_ = sweep.Wait() // Errors are in the results.
+}
+
+// askRecruits reports whether batch was completed by the replicas that overloaded servers recruit.
+// Those servers stay overloaded for longer than a lookup lasts.
+func (c *Client) askRecruits(ctx context.Context, pin Pin, batch []RankResult) bool {
+	const passCount = 2
+	pin.replicaCount = max(pin.replicaCount, len(pin.Cohort.Members)/2)
+	replicas := ListReplicas(pin.Cohort, pin.Topic, pin.replicaCount)
+	for pass := 0; pass < passCount && len(replicas) > 0 && c.config.Options.Route == RouteReplica; pass++ {
+		pin.servers = sampleAddresses(pinRaceWidth, replicas, nil)
+		e := c.newRankExchange(&pin, batch)
+		if e.waitForRetry(ctx, time.Duration(pass)*4*retryDelay) != nil {
+			return false
+		}
+		if isAccepted, _ := e.askTopicServers(ctx, &pin, 0); isAccepted {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.FetchRanksResponse] {

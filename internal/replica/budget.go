@@ -55,9 +55,10 @@ var (
 	priorityNextPage  = priority{0.06, 0.05}
 	priorityFirstPage = priority{0.18, 0.15}
 	// prioritySnapshot serves snapshots, which redirect seekers.
-	prioritySnapshot   = priority{0.22, 0.08}
-	priorityDescriptor = priority{0.25, 0.35}
-	priorityRecords    = priority{0.35, 0.15}
+	prioritySnapshot   = priority{0.14, 0.08}
+	priorityDescriptor = priority{0.2, 0.35}
+	priorityRecords    = priority{0.26, 0.15}
+	priorityHeavyHost  = priority{0.35, 0.21}
 	// prioritySpare is the level below which the server asks seekers to fetch elsewhere.
 	prioritySpare = priority{0.45, 0.38}
 )
@@ -135,11 +136,20 @@ func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int)
 	if float64(b.hostBytes[host]) > hostShare*float64(b.allowance) && b.computeRateShare() > lowRateShare {
 		return false
 	}
-	reserve := level.withoutSeat
-	if b.isSeated {
-		reserve = level.withSeat
+	reserve := b.getReserve(level)
+	// Clients choose their priority, so one that has had its share must leave the others theirs.
+	if float64(b.hostBytes[host]) > maxHostShare*float64(b.allowance) {
+		reserve = max(reserve, b.getReserve(priorityHeavyHost))
 	}
 	return float64(b.allowance-b.usedBytes-length) >= reserve*float64(b.allowance)
+}
+
+// getReserve requires b.mutex.
+func (b *budget) getReserve(level priority) float64 {
+	if b.isSeated {
+		return level.withSeat
+	}
+	return level.withoutSeat
 }
 
 // computeRateShare returns the current rate divided by the sustainable one. It requires b.mutex.

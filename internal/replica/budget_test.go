@@ -48,3 +48,24 @@ func TestEveryWindowStaysWithinBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestGreedyHostGainsNoLockoutFromItsPriority(t *testing.T) {
+	for _, level := range []priority{prioritySnapshot, priorityUpdate, priorityNextPage} {
+		for _, hasSeat := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBudget(DefaultBandwidthBudget, func() bool { return hasSeat })
+				buildResponse := func() (int, error) { return 25_000, nil }
+				for second := range 60 {
+					for range 200 {
+						_ = b.serveRequest(netip.MustParseAddrPort("192.0.2.1:1"), level, buildResponse)
+						time.Sleep(5 * time.Millisecond)
+					}
+					other := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(second)}), 1)
+					if err := b.serveRequest(other, priorityRecords, buildResponse); err != nil {
+						t.Fatalf("level=%v, hasSeat=%t, second=%d: %v", level, hasSeat, second, err)
+					}
+				}
+			})
+		}
+	}
+}
