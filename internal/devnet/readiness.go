@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/peer"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/seeker"
@@ -84,6 +85,10 @@ func (n *Network) WaitReady(ctx context.Context) error {
 		if err := n.waitUntil(ctx, isDone); err != nil {
 			return err
 		}
+	}
+	// Servers offer a snapshot only once replicas hold it, so others can lag the observer's by two rounds.
+	if err := hedge.Sleep(ctx, 3*time.Duration(n.Testbed.Genesis.Parameters.RoundInterval)*time.Millisecond); err != nil {
+		return err
 	}
 	return testbed.WriteJSON(n.GetManifestPath(), &n.Manifest)
 }

@@ -157,3 +157,21 @@ func TestReplicasStayCurrentWhileSeekersOverloadMembers(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchReachesRecruitsWhileMembersAreOverloaded(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
+		const poolSize = readnet.PeerCount - readnet.MemberCount
+		recruit := wire.Recruit.EncodeRequest(wire.NewClient(nil, network.Genesis.NetworkID()), &wire.RecruitRequest{Topic: network.Topic, ReplicaCount: poolSize})
+		for index := range 4 * poolSize {
+			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), readnet.MemberCount+index%poolSize, recruit)
+		}
+		time.Sleep(3 * time.Second)
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if wire.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount {
+				return wire.EncodeError(wire.ErrOverloaded)
+			}
+			return response
+		})
+		requireSample(t, network.NewSeeker(), network.Topic)
+	})
+}
