@@ -35,6 +35,13 @@ These caches evicted only by count. They now also evict by age. I measured what 
 Wrong guess: that the peers' growth up to minute 16 is a leak. It is three epochs of descriptors and ten minutes of
 tombstones. Between minutes 18 and 28 their live heap grew by 1.5%.
 
+## The full hour
+
+From the second ten minutes to the last, resident memory grew by 4.7% (authorities), 5.2% (peers) and 3.4% (seekers).
+The live heap of authorities and peers did not grow in the last twenty. The authorities' disks still gained 0.5 MiB per
+ten minutes in all. I attribute that to the ledger, which keeps departed keys and topic slots for a ticket lifetime of
+four hours, but ran nothing long enough to confirm it.
+
 ## A standalone node
 
 It had been measured with 150 records: 47 MiB. But `cohortnet version` alone takes 39 MiB, of which 34 are pages of the
