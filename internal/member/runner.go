@@ -26,12 +26,12 @@ type publishedView struct {
 
 // seatRunner drives one state machine.
 type seatRunner struct {
-	service       *Service
-	logger        *slog.Logger
-	generation    uint64
-	isCoordinator bool
-	view          atomic.Pointer[publishedView]
-	timer         *time.Timer
+	service    *Service
+	logger     *slog.Logger
+	generation uint64
+	seatIndex  int
+	view       atomic.Pointer[publishedView]
+	timer      *time.Timer
 
 	mutex     sync.Mutex
 	seat      *cohort.Seat
@@ -41,13 +41,13 @@ type seatRunner struct {
 
 func newSeatRunner(service *Service, config cohort.Config, log *seatLog) *seatRunner {
 	r := &seatRunner{
-		service:       service,
-		logger:        service.config.Logger.With("generation", config.Header.Generation, "cohort", config.Cohort.Index, "seat", config.SeatIndex),
-		generation:    config.Header.Generation,
-		isCoordinator: config.SeatIndex < epoch.CoordinatorCount,
-		timer:         time.NewTimer(0),
-		seat:          cohort.NewSeat(service.now(), config),
-		log:           log,
+		service:    service,
+		logger:     service.config.Logger.With("generation", config.Header.Generation, "cohort", config.Cohort.Index, "seat", config.SeatIndex),
+		generation: config.Header.Generation,
+		seatIndex:  config.SeatIndex,
+		timer:      time.NewTimer(0),
+		seat:       cohort.NewSeat(service.now(), config),
+		log:        log,
 	}
 	_ = r.observeHeaders(service.now()) // a seat that starts after its generation ended never signs unsealed
 	r.view.Store(&publishedView{r.seat.View(), make(chan struct{})})
@@ -61,7 +61,7 @@ func (r *seatRunner) run() {
 	var reportTimer <-chan time.Time
 	headerAdded := r.service.config.Resolver.Changed()
 	for r.step(r.observeHeaders) == nil {
-		if reportTimer == nil && r.isCoordinator && !r.getView().IsSealed {
+		if reportTimer == nil && r.seatIndex < epoch.CoordinatorCount && !r.getView().IsSealed {
 			reportTimer = time.After(rand.N(2 * loadReportInterval))
 		}
 		select {

@@ -163,6 +163,18 @@ func (s *Service) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, 
 	return snapshot.Shard{}, false
 }
 
+// OnlyVotes reports whether none of the peer's seats can propose.
+func (s *Service) OnlyVotes() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, runner := range s.seats {
+		if runner.seatIndex < epoch.ProposerCount {
+			return false
+		}
+	}
+	return true
+}
+
 // Stats describes the seats of a peer.
 type Stats struct {
 	// SeatCount counts the seats of the current and the next generation.

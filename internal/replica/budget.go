@@ -29,9 +29,10 @@ const (
 	// minAllowance exceeds the largest response, in bytes. A small budget gets a longer window.
 	minAllowance = 256 << 10
 	// overheadShare of the budget is left for retransmissions and the peer's own requests. A peer
-	// with a seat leaves another seatShare, 1.5 Mbit/s by default, for its cohorts.
+	// with a seat leaves another proposerShare or voterShare for its cohorts.
 	overheadShare = 0.05
-	seatShare     = 0.3
+	proposerShare = 0.3
+	voterShare    = 0.1
 	// framingLength approximates the encoding around a payload, in bytes.
 	framingLength = 100
 	// maxHostShare of the allowance is what one host may use per window, unless the current rate
@@ -69,6 +70,7 @@ type budget struct {
 	bitsPerSecond int
 	window        time.Duration
 	hasSeat       func() bool
+	onlyVotes     func() bool
 
 	mutex sync.Mutex
 	// slots holds the bytes sent in the current slot, which ends at slotEndsAt, and in those of the window before it.
@@ -103,8 +105,11 @@ func (b *budget) advanceWindow() {
 		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, now
 	}
 	share := 1 - overheadShare
-	if b.isSeated = b.hasSeat != nil && b.hasSeat(); b.isSeated {
-		share -= seatShare
+	switch b.isSeated = b.hasSeat != nil && b.hasSeat(); {
+	case b.isSeated && b.onlyVotes != nil && b.onlyVotes():
+		share -= voterShare
+	case b.isSeated:
+		share -= proposerShare
 	}
 	b.allowance = int(share * float64(b.bitsPerSecond) / 8 * b.window.Seconds())
 }

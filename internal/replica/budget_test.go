@@ -69,3 +69,14 @@ func TestGreedyHostGainsNoLockoutFromItsPriority(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterReservesLessBandwidthThanProposer(t *testing.T) {
+	for onlyVotes, expected := range map[bool]int{true: 4_250_000, false: 3_250_000} {
+		b := newBudget(DefaultBandwidthBudget, func() bool { return true })
+		b.onlyVotes = func() bool { return onlyVotes }
+		b.advanceWindow()
+		if bitsPerSecond := b.allowance * 8 / 10; bitsPerSecond > expected || bitsPerSecond < expected-1 {
+			t.Errorf("onlyVotes=%t: reads get %d bit/s, expected %d", onlyVotes, bitsPerSecond, expected)
+		}
+	}
+}

@@ -36,7 +36,7 @@ type Source interface {
 	GetShard(shard epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool)
 }
 
-// Config configures a Service. All fields but HasSeat, BandwidthBudget and Logger are required.
+// Config configures a Service. All fields but HasSeat, OnlyVotes, BandwidthBudget and Logger are required.
 type Config struct {
 	// Address returns the address under which the roster lists the peer.
 	Address  func() netip.AddrPort
@@ -47,6 +47,8 @@ type Config struct {
 	Member Source
 	// HasSeat reports whether cohort traffic needs its share of BandwidthBudget.
 	HasSeat func() bool
+	// OnlyVotes reports whether none of the seats proposes, which makes that share smaller.
+	OnlyVotes func() bool
 	// BandwidthBudget is the egress, in bit/s, within which reads are served. Zero selects DefaultBandwidthBudget.
 	BandwidthBudget int
 	Logger          *slog.Logger
@@ -105,6 +107,7 @@ func New(config Config) (*Service, error) {
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
 	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
 	wire.Recruit.Handle(config.Mux, s.handleRecruit)
+	s.budget.onlyVotes = config.OnlyVotes
 	registerHandler(config.Mux, s.budget, wire.Pin, selectPinPriority, s.handlePin)
 	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, selectDeltaPriority, s.handleFetchShardDelta)
 	registerHandler(config.Mux, s.budget, wire.FetchRanks, selectRecordPriority, s.handleFetchRanks)
