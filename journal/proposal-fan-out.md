@@ -27,7 +27,7 @@ These counts are deterministic.
 | relays | busiest seat, 144 new registrations | 6.64 MB | 1.99 MB |
 | relays | all seats, the same case | 6.82 MB | 12.63 MB |
 | relays | busiest seat, 25 new registrations | 1.17 MB | 1.17 MB |
-| renewals of 110 bytes (later 81) | busiest seat, 25 renewals | 1.17 MB | 0.47 MB |
+| renewals of 110 bytes (now 81) | busiest seat, 25 renewals | 1.17 MB | 0.47 MB |
 | stubs for records that a successor does not inherit | one transfer of a splitting shard of 2,048 | 592 kB | 252 kB |
 
 Relays cost bytes in total, and one or two more round trips. A renewal also needs one signature check

@@ -83,6 +83,11 @@ window now allows a member 4 MB, and a member that has spent them serves nothing
 | f97f66e | surge detection; members offer a settled snapshot; sweeps use referrals | 99.72% | 605, infinite, 2,038 |
 | 46a6818 | only random choices count as demand; three claims start a replica; 1.25 Mbit/s each | 99.996% | 486, 432, 436 |
 | b935d6f | members reserve bandwidth for replicas, for the reason below | 99.91% | 423, 4,214, 2,720 |
+| 97c6f1e | smaller reserves; seekers try recruits when members are busy (10 machines) | 99.47% | 449, infinite, infinite |
+| 5269e8b | members that never propose may use 85% of the budget, not 65% (10 machines) | 100% | 582, 532, 391 |
+
+`burst-unsplit` went from 99.90% complete with a worst p99 of 1,755 ms at b935d6f to 100% with 521 and 516 ms at the last two commits.
+In a burst's first 10 s, we estimate that descriptors, replica downloads and deltas need 470 MB from members that were allowed 480 MB.
 
 The demand estimate had a feedback loop. A seeker's proven server was usually a member, which scaled that request up as
 if it had been drawn from all servers. So the whole pool was recruited, and its deltas used up the members' budgets. Before
@@ -105,6 +110,11 @@ fifth of the budget and of the rate, 1,500 records and three regions, on a quiet
 At full size, at da0f896, the hot topic was 78% complete in the first 5 s and nearly 100% after that, but only 51% complete 20 s after
 a region cut had healed, while replicas downloaded 2.7 GB per 10 s. The small run lacks those 8 MB downloads. Large shards
 then got twice the base replicas, and only shards with an expired base are paced. Neither change has a measurement of its own.
+
+With those and renewals of 81 bytes in deltas (b935d6f), the start was complete and recovery took about 25 s. The strict budget still
+has a price. Before it, on 45 machines, all but 4 of 4.5 million lookups were complete, recovery took 17.5 s and the load could rise to
+15,700/s, at 23 Mbit/s. With it, on 30 machines, the figures are 99.897%, 25 s and about 9,000/s, at 6.3 Mbit/s. The machine counts
+differ, so we do not know how much of this is the budget.
 
 ## What failed
 

@@ -188,7 +188,7 @@ func (c *Client) VerifyProof(ctx context.Context, topic record.TopicID, proof *s
 	return c.VerifyCached(topic, proof)
 }
 
-// absorbResponse caches the headers, descriptor and contacts of response, and checks its proof
+// absorbResponse caches the headers, descriptor and referrals of response, and checks its proof
 // except for the certificate. An error means that the server is faulty.
 func (c *Client) absorbResponse(topic record.TopicID, server netip.AddrPort, response *wire.PinResponse) error {
 	cache := c.config.Resolver

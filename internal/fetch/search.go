@@ -241,7 +241,7 @@ func (s *pinSearch) dropSilentServers(winner *offer) (hasDropped bool) {
 	return hasDropped
 }
 
-// updateRoute plans again if a response has supplied a header, a descriptor or contacts.
+// updateRoute plans again if a response has supplied a header, a descriptor or referrals.
 func (s *pinSearch) updateRoute() {
 	if basis := s.getRouteBasis(); basis != s.route.basis && basis.header != nil {
 		s.planRoute()
