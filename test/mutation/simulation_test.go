@@ -22,7 +22,7 @@ func TestSimulationDetectsMutants(t *testing.T) {
 		{"restart skips catching up", edit{"internal/cohort/seat.go", "if config.ProcessStartedAt >=", "if false && config.ProcessStartedAt >="}, "catch-up"},
 		{"gaps count as complete", edit{"internal/snapshot/checkpoint.go", "len(c.Gaps) == 0 && ", ""}, "completeness|withdrawal"},
 		{"receipts precede the fence", edit{"internal/snapshot/checkpoint.go", "gap.FencedAt > c.Timestamp", "false"}, "completeness|withdrawal|exclusivity"},
-		{"seal is not awaited", edit{"internal/cohort/import.go", "return s.importFence(", "s.resolveGap(epoch.CohortID{Generation: header.Generation, Index: cohort.Index}, nil); return s.importFence("}, "completeness|withdrawal"},
+		{"seal is not awaited", edit{"internal/cohort/import.go", "return s.importFence(", "if header.Generation != s.id.Generation { s.resolveGap(epoch.CohortID{Generation: header.Generation, Index: cohort.Index}, nil) }; return s.importFence("}, "completeness|withdrawal"},
 		{"seat retires unconditionally", edit{"internal/cohort/seal.go", " && len(s.successor.unconfirmedIndexes) == 0", ""}, "recovery"},
 	} {
 		t.Run(mutant.name, func(t *testing.T) {
