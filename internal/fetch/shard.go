@@ -68,36 +68,40 @@ func (e exchange[Response]) askAnyHolder(ctx context.Context, pin *Pin, shard in
 	return e.askMembers(ctx, pin, shard)
 }
 
-// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from
-// base, which may be empty or hold any earlier records under the shard's prefix.
-func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (snapshot.Shard, error) {
+// Base is what a client holds of a shard before a download. The zero value is empty.
+type Base struct {
+	// Shard may hold any earlier records under the shard's prefix.
+	snapshot.Shard
+	// Timestamp is when they were certified.
+	Timestamp int64
+}
+
+// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base.
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base) (snapshot.Shard, error) {
 	return c.fetchDelta(ctx, pin, shard, base, 0)
 }
 
 // fetchDelta is FetchShard with timeouts for at least minRecordCount records.
-func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base snapshot.Shard, minRecordCount int) (result snapshot.Shard, err error) {
+func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base Base, minRecordCount int) (result snapshot.Shard, err error) {
 	entry := &pin.Shards[shard]
 	switch entry.Root {
 	case base.Root():
-		return base, nil
+		return base.Shard, nil
 	case merkle.Hash{}:
 		return snapshot.Shard{}, nil
 	}
-	transfer := &shardTransfer{client: c, base: base, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
-	transfer.request = wire.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root()}
+	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
+	transfer.request = wire.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
 	missingCount := max(int(entry.Count)-base.Len(), minRecordCount)
-	err = exchange[[]*snapshot.DeltaPage]{
+	err = exchange[snapshot.Shard]{
 		client: c, initialCount: 1, roundTripCount: 2 + missingCount/recordsPerPage, responseLength: estimateDeltaLength(missingCount),
-		call: transfer.fetchPages,
-		accept: func(pages []*snapshot.DeltaPage) error {
-			updated, err := base.ApplyDelta(&c.config.Genesis.Parameters, base.JoinPages(pages))
-			if err == nil && updated.Root() != entry.Root {
-				err = fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
+		call: transfer.downloadShard,
+		accept: func(downloaded snapshot.Shard) error {
+			if downloaded.Root() != entry.Root {
+				return fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
 			}
-			if err == nil {
-				result = updated
-			}
-			return err
+			result = downloaded
+			return nil
 		},
 	}.askAnyHolder(ctx, pin, shard)
 	return result, err
@@ -105,12 +109,12 @@ func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base snaps
 
 // RefetchShard is FetchShard for a base that servers no longer hold. After an outage all replicas
 // need large deltas at once, so the retry budget pays for each and limits how many are in flight.
-func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base snapshot.Shard) (snapshot.Shard, error) {
+func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base Base) (snapshot.Shard, error) {
 	cost := computeCost(estimateDeltaLength(int(pin.Shards[shard].Count)))
 	if err := c.retries.waitForTokens(ctx, cost); err != nil {
 		return snapshot.Shard{}, err
 	}
-	result, err := c.fetchDelta(ctx, pin, shard, base, base.Len()/3)
+	result, err := c.fetchDelta(ctx, pin, shard, base, base.Len()/8)
 	if err == nil {
 		c.retries.recordSuccess(cost)
 	}
@@ -129,37 +133,49 @@ type shardTransfer struct {
 	pageLimit int
 	// progressedAt is when a page other than the last arrived, in Unix nanoseconds.
 	progressedAt atomic.Int64
-	// fingerprints is set once a server has reported that it does not hold the base.
-	fingerprints atomic.Pointer[snapshot.Fingerprints]
 }
 
-func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort) (pages []*snapshot.DeltaPage, _ error) {
+// downloadShard returns the base with the changes that server sends. The result is unverified.
+func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort) (snapshot.Shard, error) {
 	// A hedge waits while another server is delivering pages, because it would repeat all of them.
 	for waitCount := 0; waitCount < maxHedgeWaitCount && time.Since(time.Unix(0, t.progressedAt.Load())) < callTimeout/2; waitCount++ {
 		if err := hedge.Sleep(ctx, retryDelay); err != nil {
-			return nil, err
+			return snapshot.Shard{}, err
 		}
 	}
-	request := t.request
-	request.Fingerprints = t.fingerprints.Load()
+	for shard, request := t.base, t.request; ; request.Fingerprints = shard.ComputeFingerprints(request.Root) {
+		pages, lacksBase, err := t.fetchPages(ctx, server, request)
+		if err != nil {
+			return shard, err
+		}
+		if shard, err = shard.ApplyDelta(&t.client.config.Genesis.Parameters, shard.JoinPages(pages)); err != nil {
+			return shard, t.client.banServer(server, err)
+		}
+		if shard.Root() == request.Root || !lacksBase || request.Fingerprints != nil {
+			return shard, nil
+		}
+	}
+}
+
+// fetchPages returns all pages of the answer to request, and whether server lacked the base for any.
+func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, request wire.FetchShardDeltaRequest) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
 	for pauseCount := 0; len(pages) < t.pageLimit; {
 		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
 		switch {
 		case IsOverload(err) && len(pages) > 0 && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
 			pauseCount++ // Another server would have to repeat the pages.
+			continue
 		case err != nil:
-			return nil, err
-		case response.Page == nil && request.Fingerprints == nil:
-			request.Fingerprints, request.Start, pages = t.base.ComputeFingerprints(request.Root), merkle.Key{}, nil
-			t.fingerprints.Store(request.Fingerprints)
+			return nil, false, err
 		case response.Page == nil || response.Page.IsOversized():
-			return nil, t.client.banServer(server, errors.New("delta page is missing or oversized"))
-		case response.Page.Next == nil:
-			return append(pages, response.Page), nil
-		default:
-			t.progressedAt.Store(time.Now().UnixNano())
-			pages, request.Start = append(pages, response.Page), *response.Page.Next
+			return nil, false, t.client.banServer(server, errors.New("delta page is missing or oversized"))
 		}
+		pages, lacksBase = append(pages, response.Page), lacksBase || response.LacksBase
+		if response.Page.Next == nil {
+			return pages, lacksBase, nil
+		}
+		request.Start = *response.Page.Next
+		t.progressedAt.Store(time.Now().UnixNano())
 	}
-	return nil, t.client.banServer(server, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit))
+	return nil, false, t.client.banServer(server, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit))
 }

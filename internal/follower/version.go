@@ -32,8 +32,7 @@ type Version struct {
 
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
-	bases             []snapshot.Shard
-	baseTimestamps    []int64
+	bases             []fetch.Base
 	loadedAt          time.Time
 	certificateDigest merkle.Hash
 }
@@ -60,21 +59,20 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 
 // loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
 func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]snapshot.Shard, len(pin.Shards))}
-	v.baseTimestamps = make([]int64, len(pin.Shards))
+	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for i, entry := range pin.Shards {
-		v.bases[i], v.baseTimestamps[i] = base.selectPrefix(entry.Prefix), base.getBaseTimestamp(entry.Prefix)
+		v.bases[i] = base.selectPrefix(entry.Prefix)
 		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
 			continue
 		}
 		if entry.Root == v.bases[i].Root() {
-			v.Shards[i], v.baseTimestamps[i] = v.bases[i], entry.Timestamp
+			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
 			continue
 		}
 		fetchShard := client.FetchShard
-		if base != nil && entry.Timestamp-v.baseTimestamps[i] >= versionRetention.Milliseconds() {
+		if base != nil && entry.Timestamp-v.bases[i].Timestamp >= versionRetention.Milliseconds() {
 			fetchShard = client.RefetchShard // No server holds the base any more.
 		}
 		group.Go(func() error {
@@ -82,7 +80,7 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 			if err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
-			v.Shards[i], v.bases[i], v.baseTimestamps[i] = shard, shard, entry.Timestamp
+			v.Shards[i], v.bases[i] = shard, fetch.Base{Shard: shard, Timestamp: entry.Timestamp}
 			return nil
 		})
 	}
@@ -91,18 +89,8 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 	return v, err
 }
 
-// getBaseTimestamp returns when the records of v under prefix were certified, or 0.
-func (v *Version) getBaseTimestamp(prefix epoch.Prefix) (timestamp int64) {
-	for i := 0; v != nil && i < len(v.baseTimestamps); i++ {
-		if v.Pin.Shards[i].Prefix.Overlaps(prefix) {
-			timestamp = max(timestamp, v.baseTimestamps[i])
-		}
-	}
-	return timestamp
-}
-
 // selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.
-func (v *Version) selectPrefix(prefix epoch.Prefix) (selected snapshot.Shard) {
+func (v *Version) selectPrefix(prefix epoch.Prefix) (selected fetch.Base) {
 	if v == nil {
 		return selected
 	}
@@ -114,13 +102,15 @@ func (v *Version) selectPrefix(prefix epoch.Prefix) (selected snapshot.Shard) {
 		if !entry.Prefix.Overlaps(prefix) {
 			continue
 		}
+		selected.Timestamp = max(selected.Timestamp, v.bases[i].Timestamp)
 		for leaf := range v.bases[i].All() {
 			if prefix.Contains(leaf.Key) {
 				changes.Put(leaf)
 			}
 		}
 	}
-	return snapshot.Shard{Tree: selected.Update(changes)}
+	selected.Tree = selected.Update(changes)
+	return selected
 }
 
 // VerifyRecords checks the signature, network and topic of every live record that base, which can

@@ -72,19 +72,19 @@ func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, req
 	if err != nil {
 		return nil, 0, err
 	}
-	var page *snapshot.DeltaPage
+	var response wire.FetchShardDeltaResponse
 	if request.Fingerprints != nil {
-		page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
+		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
-		page = shard.ComputeDeltaPage(base, request.Start)
+		response.Page = shard.ComputeDeltaPage(base, request.Start)
 	} else {
-		return &wire.FetchShardDeltaResponse{}, 0, nil
+		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
-	length := page.ComputeLength()
-	if request.Fingerprints != nil || request.Start != (merkle.Key{}) {
+	length := response.Page.ComputeLength()
+	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
 		length = max(length, scanCostPerLeaf*shard.Len())
 	}
-	return &wire.FetchShardDeltaResponse{Page: page}, length, nil
+	return &response, length, nil
 }
 
 // findShard returns the version of a shard that has root, from a followed topic or an own seat.

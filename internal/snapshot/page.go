@@ -17,6 +17,8 @@ const (
 	// putOverhead is the encoding overhead of one Put, in bytes.
 	putOverhead   = 7
 	renewalLength = 81
+	// typicalSaveDelay is the time, in milliseconds, within which nearly every record is certified.
+	typicalSaveDelay = 4_000
 )
 
 // Fingerprints summarizes a shard in 256 buckets, so that two peers without a common version can
@@ -68,19 +70,24 @@ func (p *DeltaPage) IsOversized() bool {
 
 // ComputeDeltaPage returns the changes from base to s at positions from start.
 func (s Shard) ComputeDeltaPage(base Shard, start merkle.Key) *DeltaPage {
-	return buildPage(base, s.Diff(base.Tree), start)
+	return buildPage(s.Diff(base.Tree), base.isRenewedBy, start)
+}
+
+// ComputeRenewalPage returns, as renewals, the live records at positions from start that the version
+// certified at baseTimestamp probably lacks. Nearly all changes are renewals, so that takes a tenth
+// of the bytes of the buckets that hold them.
+func (s Shard) ComputeRenewalPage(baseTimestamp int64, start merkle.Key) *DeltaPage {
+	recent := s.selectInsertions(func(leaf *merkle.Leaf[Entry]) bool {
+		return leaf.Weight > 0 && leaf.Value.Record.IssuedAt()+typicalSaveDelay > baseTimestamp
+	})
+	return buildPage(recent, func(*merkle.Leaf[Entry]) bool { return true }, start)
 }
 
 // ComputeBucketPage returns the records of s, at positions from start, in the buckets that differ from base.
 func (s Shard) ComputeBucketPage(base *Fingerprints, start merkle.Key) *DeltaPage {
 	own := s.ComputeFingerprints(s.Root())
-	page := buildPage(Shard{}, func(yield func(before, after *merkle.Leaf[Entry]) bool) {
-		for leaf := range s.All() {
-			if bucket := getBucket(leaf.Key); own[bucket] != base[bucket] && !yield(nil, leaf) {
-				return
-			}
-		}
-	}, start)
+	differing := s.selectInsertions(func(leaf *merkle.Leaf[Entry]) bool { return own[getBucket(leaf.Key)] != base[getBucket(leaf.Key)] })
+	page := buildPage(differing, func(*merkle.Leaf[Entry]) bool { return false }, start)
 	for bucket := range own {
 		if own[bucket] != base[bucket] {
 			page.ReplacedBuckets = append(page.ReplacedBuckets, byte(bucket))
@@ -89,13 +96,27 @@ func (s Shard) ComputeBucketPage(base *Fingerprints, start merkle.Key) *DeltaPag
 	return page
 }
 
+// changeSequence yields leaves before and after a change, in position order.
+type changeSequence = iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]]
+
+// selectInsertions yields each selected leaf of s as an insertion.
+func (s Shard) selectInsertions(isSelected func(*merkle.Leaf[Entry]) bool) changeSequence {
+	return func(yield func(before, after *merkle.Leaf[Entry]) bool) {
+		for leaf := range s.All() {
+			if isSelected(leaf) && !yield(nil, leaf) {
+				return
+			}
+		}
+	}
+}
+
 // isRenewedBy reports whether a holder of s can derive leaf from a Renewal.
 func (s Shard) isRenewedBy(leaf *merkle.Leaf[Entry]) bool {
 	expanded, ok := s.expandRenewal(newRenewal(leaf.Key, leaf.Value.Record))
 	return ok && leaf.Weight > 0 && bytes.Equal(expanded.Record.Bytes(), leaf.Value.Record.Bytes())
 }
 
-func buildPage(base Shard, changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]], start merkle.Key) *DeltaPage {
+func buildPage(changes changeSequence, isRenewal func(*merkle.Leaf[Entry]) bool, start merkle.Key) *DeltaPage {
 	page, length := &DeltaPage{}, 0
 	for before, after := range changes {
 		changed := after
@@ -110,7 +131,7 @@ func buildPage(base Shard, changes iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[E
 		case after == nil:
 			page.Delta.Deletes = append(page.Delta.Deletes, changed.Key)
 			length += len(changed.Key)
-		case before != nil && base.isRenewedBy(after):
+		case isRenewal(after):
 			page.Renewals = append(page.Renewals, newRenewal(after.Key, after.Value.Record))
 			length += renewalLength
 		default:

@@ -32,7 +32,7 @@ func (r Renewal) getPosition() (position merkle.Key) {
 // expandRenewal returns the unverified entry that renewal stands for in s.
 func (s Shard) expandRenewal(renewal Renewal) (Entry, bool) {
 	previous := s.GetNearest(renewal.getPosition())
-	if previous == nil {
+	if previous == nil || [4]byte(previous.Key[:]) != renewal.PositionPrefix {
 		return Entry{}, false
 	}
 	renewed, err := previous.Value.Record.Renew(renewal.IssuedAt, renewal.Signature)

@@ -108,17 +108,21 @@ type FetchShardDeltaRequest struct {
 	Root  merkle.Hash
 	// BaseRoot is the root of the client's version; the zero hash asks for the whole shard.
 	BaseRoot merkle.Hash
+	// BaseTimestamp is when that version was certified.
+	BaseTimestamp int64
 	// Fingerprints, if set, describes the client's version instead of BaseRoot.
 	Fingerprints *snapshot.Fingerprints
 	// Start is the Next field of the previous page, or zero.
 	Start merkle.Key
 }
 
-// FetchShardDeltaResponse holds one page. Page is nil if the server does not hold BaseRoot; the
-// client then sends fingerprints.
+// FetchShardDeltaResponse holds one page.
 type FetchShardDeltaResponse struct {
 	_    struct{} `cbor:",toarray"`
 	Page *snapshot.DeltaPage
+	// LacksBase is set if the server does not hold BaseRoot. Page then has only the renewals since
+	// BaseTimestamp, and the client finds any other change with fingerprints.
+	LacksBase bool
 }
 
 // RecruitRequest asks its recipient to follow Topic if it is among the first ReplicaCount peers of the pool.
