@@ -56,13 +56,14 @@ type Stats struct {
 	Fallbacks uint64 `json:"fallbacks"`
 }
 
-// Client is safe for concurrent use. It runs no goroutine between calls.
+// Client is safe for concurrent use. Between calls it runs at most one prefetch.
 type Client struct {
 	config     Config
 	reputation *reputation
 	pins       *lru.Cache[record.TopicID, *Pin]
 	roundTrips roundTripEstimator
 	retries    retryBudget
+	prefetch   backgroundTask
 
 	requestCount, banCount, overloadCount, fallbackCount atomic.Uint64
 }
@@ -83,6 +84,9 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{config: config, reputation: newReputation(), pins: pins}, nil
 }
+
+// Close ends the prefetch in progress and prevents further ones. Lookups remain possible.
+func (c *Client) Close() { c.prefetch.close() }
 
 // Config returns the configuration with its defaults applied. Callers must not modify it.
 func (c *Client) Config() *Config { return &c.config }

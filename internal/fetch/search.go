@@ -214,6 +214,9 @@ func (s *pinSearch) handleResponse(server netip.AddrPort, response timedResponse
 	isDescriptorMissing := s.verifyCompleteOffers()
 	if s.pin != nil {
 		s.client.retries.recordSuccess(0) // Pins still succeed where records do not, so they earn less.
+		if s.previous != nil && response.AnnouncedDescriptor != nil {
+			s.client.prefetchDescriptor(server, *response.AnnouncedDescriptor)
+		}
 		return hedge.Done
 	}
 	s.updateRoute()

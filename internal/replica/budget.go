@@ -62,6 +62,8 @@ var (
 	priorityHeavyHost  = priority{0.35, 0.21}
 	// prioritySpare is the level below which the server asks seekers to fetch elsewhere.
 	prioritySpare = priority{0.45, 0.38}
+	// priorityIdle offers what seekers do not need yet.
+	priorityIdle = priority{0.7, 0.5}
 )
 
 // budget limits the bytes of read responses in every window. A host that has had its share is served

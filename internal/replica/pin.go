@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/fetch"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/transport"
@@ -48,6 +49,7 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	if request.IncludeDescriptor && s.budget.hasCapacity(client, priorityDescriptor) {
 		s.attachDescriptor(request, response, descriptorGeneration)
 	}
+	response.AnnouncedDescriptor = s.offerAnnouncedDescriptor(client, request, now)
 	if request.ReferralEpoch < header.Epoch {
 		response.Referrals = s.config.Resolver.SampleReferrals(header)
 	}
@@ -155,6 +157,20 @@ func (s *Service) attachDescriptor(request *wire.PinRequest, response *wire.PinR
 	if _, encoded := s.config.Resolver.GetCachedCohort(&signed.Header, fetch.FindRootCohort(&signed.Header, request.Topic)); encoded != nil {
 		response.Descriptor, response.DescriptorGeneration = encoded, generation
 	}
+}
+
+// offerAnnouncedDescriptor returns the digest of the next epoch's root descriptor, or nil. Without the
+// offer, all seekers of a topic would need it within seconds of the handover. See journal/replicas.md.
+func (s *Service) offerAnnouncedDescriptor(client netip.AddrPort, request *wire.PinRequest, now int64) *merkle.Hash {
+	active, latest := s.config.Resolver.GetActiveHeader(now), s.config.Resolver.GetLatestHeader()
+	if active == nil || latest.Epoch == active.Epoch || slices.Contains(request.KnownEpochs, latest.Epoch) {
+		return nil
+	}
+	index := fetch.FindRootCohort(latest, request.Topic)
+	if cohort, _ := s.config.Resolver.GetCachedCohort(latest, index); cohort == nil || !s.budget.hasCapacity(client, priorityIdle) {
+		return nil
+	}
+	return &latest.Descriptors[index]
 }
 
 // scaleReplicas adds request to its topic's load, recruits replicas if that calls for more, and

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/hedge"
+	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/wire"
 )
@@ -78,6 +79,17 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)
 	}
 	return cohort, nil
+}
+
+// FetchOfferedDescriptor asks server alone for the descriptor with digest, and for the header that lists it.
+func (r *Resolver) FetchOfferedDescriptor(ctx context.Context, server netip.AddrPort, digest merkle.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := wire.Resolve.Call(ctx, r.config.Client, server, &wire.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), Descriptor: &digest})
+	if err != nil {
+		return err
+	}
+	return r.applyResponse(server, &wire.ResolveResponse{Headers: response.Headers, Descriptor: response.Descriptor})
 }
 
 func (r *Resolver) countDescriptors() int {

@@ -37,7 +37,8 @@ type Stats struct {
 	fetch.Stats
 }
 
-// Seeker is safe for concurrent use. It does no background work unless a topic is followed.
+// Seeker is safe for concurrent use. Unless a topic is followed, its only background work is to fetch
+// the next epoch's descriptor just after a lookup.
 type Seeker struct {
 	fetcher    *fetch.Client
 	signatures record.SignatureCache
@@ -71,6 +72,7 @@ func (s *Seeker) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	s.fetcher.Close()
 	for _, followed := range s.followed {
 		followed.follower.Close()
 	}

@@ -61,6 +61,9 @@ type PinResponse struct {
 	// Descriptor describes the topic's root cohort in DescriptorGeneration.
 	Descriptor           []byte
 	DescriptorGeneration uint64
+	// AnnouncedDescriptor is the digest of that cohort's descriptor in the next epoch. It is set if the
+	// client lacks it and the server has idle bandwidth to supply it.
+	AnnouncedDescriptor *merkle.Hash
 	// ServesRecords is set if the server holds every shard of Proof and has bandwidth to spare.
 	ServesRecords bool
 	// ReplicaCount is the number of peers of the replica pool that follow the topic.

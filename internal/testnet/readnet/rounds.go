@@ -1,6 +1,7 @@
 package readnet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,11 +54,14 @@ func findCohort(header *epoch.Header, peerIndex int) int {
 }
 
 // AdvanceEpoch activates a new epoch in which the topic has 4^depth shards.
-func (n *Network) AdvanceEpoch(depth int) {
-	generation, now := n.directory.GetLatestGeneration()+1, time.Now().UnixMilli()
+func (n *Network) AdvanceEpoch(depth int) { n.AnnounceEpoch(depth, 0) }
+
+// AnnounceEpoch is AdvanceEpoch for an epoch that activates after lead.
+func (n *Network) AnnounceEpoch(depth int, lead time.Duration) {
+	generation, activatesAt := n.directory.GetLatestGeneration()+1, time.Now().Add(lead).UnixMilli()
 	header := &epoch.Header{
 		Network: n.Genesis.NetworkID(), Generation: generation, Epoch: generation,
-		ActivatesAt: now, ExpiresAt: now + n.Genesis.Parameters.HeaderLifetime, Layout: epoch.Layout{CohortCount: CohortCount},
+		ActivatesAt: activatesAt, ExpiresAt: activatesAt + n.Genesis.Parameters.HeaderLifetime, Layout: epoch.Layout{CohortCount: CohortCount},
 	}
 	for prefix := epoch.RootPrefix; prefix.Depth() < depth; prefix++ {
 		if prefix.IsValid() {
@@ -109,7 +113,7 @@ func (n *Network) certifyRound() {
 		return
 	}
 	now := time.Now().UnixMilli()
-	next := round{header: n.directory.GetLatestHeader()}
+	next := round{header: cmp.Or(n.directory.GetActiveHeader(now), n.directory.GetLatestHeader())}
 	if len(n.rounds) > 0 && n.rounds[0].header == next.header {
 		next = n.rounds[0]
 	}
