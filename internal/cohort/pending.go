@@ -1,10 +1,8 @@
 package cohort
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"example.com/cohortnet/internal/epoch"
@@ -15,7 +13,8 @@ import (
 )
 
 const (
-	// maxPendingCount bounds the registrations that wait for a checkpoint.
+	// maxPendingCount bounds the registrations that wait for a checkpoint. Renewals are exempt, and
+	// bounded by the held records.
 	maxPendingCount = 8192
 	// maxPendingPerProvider applies while there is a backlog, so that a few keys cannot fill the pool.
 	maxPendingPerProvider = 4
@@ -43,14 +42,23 @@ type pendingEntry struct {
 type pendingPool struct {
 	entries         map[merkle.Key]pendingEntry
 	countByProvider map[record.PublicKey]int
-	unsent          []snapshot.Registration
-	gossipedAt      int64
+	// signedAt holds when the seat last signed a pending entry of each provider.
+	signedAt   map[record.PublicKey]int64
+	unsent     []snapshot.Registration
+	gossipedAt int64
 }
 
-func (p *pendingPool) hasCapacity(entry snapshot.Entry) bool {
-	_, isQueued := p.entries[entry.ComputePosition()]
-	return isQueued || len(p.entries) < maxProposedCount ||
-		len(p.entries) < maxPendingCount && p.countByProvider[entry.Record.Provider()] < maxPendingPerProvider
+func newPendingPool() pendingPool {
+	return pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[record.PublicKey]int{}, signedAt: map[record.PublicKey]int64{}}
+}
+
+func (s *Seat) hasPendingCapacity(entry snapshot.Entry) bool {
+	p := &s.pending
+	if _, isQueued := p.entries[entry.ComputePosition()]; isQueued || len(p.entries) < maxProposedCount {
+		return true
+	}
+	class, _ := s.classifyEntry(entry)
+	return (len(p.entries) < maxPendingCount || class == classRenewal) && p.countByProvider[entry.Record.Provider()] < maxPendingPerProvider
 }
 
 // Submit verifies a provider's registration and queues it for the next checkpoint.
@@ -66,7 +74,7 @@ func (s *Seat) Submit(now int64, registration snapshot.Registration) error {
 	if entries[0].GetRetention(s.config.Parameters).Until <= now {
 		return fmt.Errorf("%w: record was issued %d ms ago", wire.ErrRejected, now-entries[0].Record.IssuedAt())
 	}
-	if !s.pending.hasCapacity(entries[0]) {
+	if !s.hasPendingCapacity(entries[0]) {
 		return fmt.Errorf("%w: pendingCount=%d", wire.ErrOverloaded, len(s.pending.entries))
 	}
 	if s.addPending(entries[0]) {
@@ -81,7 +89,7 @@ func (s *Seat) handleGossip(registrations []snapshot.Registration) error {
 	}
 	entries, err := s.verifyRegistrations(registrations)
 	for _, entry := range entries {
-		if _, isOwned := s.scope.FindShard(entry); isOwned && s.pending.hasCapacity(entry) {
+		if _, isOwned := s.scope.FindShard(entry); isOwned && s.hasPendingCapacity(entry) {
 			s.addPending(entry)
 		}
 	}
@@ -118,36 +126,15 @@ func (s *Seat) tickGossip() {
 	s.pending.unsent = nil
 }
 
-// listPending returns the oldest pending entries that arrived by receivedBy and that a checkpoint
-// with timestamp can hold. Early replacements are listed apart, those of the oldest records first.
-func (s *Seat) listPending(receivedBy, timestamp int64) (regular, early []snapshot.Entry) {
-	s.prunePending()
-	queue := slices.SortedFunc(maps.Values(s.pending.entries), func(a, b pendingEntry) int {
-		return cmp.Or(cmp.Compare(a.receivedAt, b.receivedAt), a.position.Compare(b.position))
-	})
-	getHeldAge := func(entry snapshot.Entry) int64 {
-		if held, isHeld := s.durable.Records.Find(s.layout(), entry); isHeld && (held.Record.IsWithdrawal() || !entry.Record.IsWithdrawal()) {
-			return timestamp - held.Record.IssuedAt()
-		}
-		return math.MaxInt64 // a first record or a first withdrawal is never early
-	}
-	for _, queued := range queue {
-		switch {
-		case queued.receivedAt > receivedBy || !queued.GetRetention(s.config.Parameters).Contains(timestamp):
-		case getHeldAge(queued.Entry) < s.config.Parameters.MinLease/3:
-			early = append(early, queued.Entry)
-		case len(regular) < maxProposedCount:
-			regular = append(regular, queued.Entry)
-		}
-	}
-	slices.SortStableFunc(early, func(a, b snapshot.Entry) int { return cmp.Compare(getHeldAge(b), getHeldAge(a)) })
-	return regular, early
-}
-
 func (s *Seat) prunePending() {
 	maps.DeleteFunc(s.pending.entries, func(_ merkle.Key, queued pendingEntry) bool {
-		return queued.GetRetention(s.config.Parameters).Until <= s.now || s.durable.Records.Covers(s.layout(), queued.Entry)
+		isSigned := s.durable.Records.Covers(s.layout(), queued.Entry)
+		if isSigned {
+			s.pending.signedAt[queued.Record.Provider()] = s.now
+		}
+		return isSigned || queued.GetRetention(s.config.Parameters).Until <= s.now
 	})
+	maps.DeleteFunc(s.pending.signedAt, func(_ record.PublicKey, signedAt int64) bool { return s.now-signedAt > s.config.Parameters.MaxLease })
 	clear(s.pending.countByProvider)
 	for _, queued := range s.pending.entries {
 		s.pending.countByProvider[queued.Record.Provider()]++

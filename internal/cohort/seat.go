@@ -26,7 +26,6 @@ import (
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
-	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 	"example.com/cohortnet/internal/wire"
 )
@@ -133,7 +132,7 @@ func NewSeat(now int64, config Config) *Seat {
 		durable:   config.State,
 		history:   newHistory(config.State.Records),
 		ballots:   map[ballotKey]*ballot{},
-		pending:   pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[record.PublicKey]int{}},
+		pending:   newPendingPool(),
 		verified:  verifiedCache{},
 		clockLags: clockLags{},
 		suspects:  certificate.NewBitmap(len(config.Cohort.Members)),
