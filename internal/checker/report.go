@@ -62,8 +62,8 @@ type Coverage struct {
 // RegistrationFigures describes the honest providers' writes, renewals and withdrawals included.
 type RegistrationFigures struct {
 	SavedCount int64 `json:"saved_count"`
-	// UnsavedCount counts writes that never got a receipt, although their
-	// provider was online and the run continued 10 s later.
+	// UnsavedCount counts writes that never got a receipt, although 10 s later their
+	// provider was online, had not saved a later write, and the run continued.
 	UnsavedCount  int64   `json:"unsaved_count"`
 	LatencyMillis Latency `json:"latency_ms"`
 }
@@ -173,7 +173,7 @@ func (t *Truth) computeRegistrationFigures() RegistrationFigures {
 		case write.savedAt != infiniteTime:
 			figures.SavedCount++
 			latencies[findBucket(write.savedAt.Sub(write.issuedAt))]++
-		case t.isMeasured(deadline) && write.provider.isOnline(deadline):
+		case t.isMeasured(deadline) && write.provider.isOnline(deadline) && write.provider.findSupersedingTime(write.sequence) > deadline:
 			figures.UnsavedCount++
 		}
 	}
