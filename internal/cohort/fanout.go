@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 	// direct whatever the budget, so lying relays cannot exclude a seat.
 	maxDeliveryCount = 3
 	// A proposal above streamThreshold needs a QUIC handshake and slow start on each of its two hops.
-	streamThreshold  = 64_000
+	streamThreshold  = transport.MaxDatagramMessageSize - 1_536 // less the frame, route and signature
 	streamRelayDelay = 1_000
 )
 

@@ -42,10 +42,10 @@ type turn struct {
 // attempt is one proposal and its votes. An earlier attempt of a turn can still win.
 type attempt struct {
 	proposal wire.Proposal // unsigned
-	// registrations holds all entries of proposal, for members that cannot expand its renewals.
-	registrations []snapshot.Registration
-	proposed      *proposedState
-	collector     *certificate.Collector
+	// entries holds the inputs of proposal whole, for members that cannot expand its renewals.
+	entries   []snapshot.Entry
+	proposed  *proposedState
+	collector *certificate.Collector
 	// retrySeats were not ready to vote, and unservedSeats lack the inputs.
 	retrySeats, unservedSeats []int
 	deliveryCounts            []int // by seat
@@ -83,7 +83,7 @@ func (s *Seat) startAttempt(base snapshot.State) {
 	digest := proposal.Checkpoint.ComputeDigest(s.config.Header.Network)
 	t.latest = &attempt{
 		proposal:       proposal,
-		registrations:  encodeEntries(added),
+		entries:        added,
 		proposed:       proposed,
 		collector:      certificate.NewCollector(s.config.Cohort.Keys, digest[:]),
 		deliveryCounts: make([]int, s.seatCount()),
@@ -164,7 +164,7 @@ func (s *Seat) requestVotes(a *attempt, proposal wire.Proposal, seats []int, sea
 			return s.amendTurn(seat, response.Missing)
 		case response.NeedsInputs:
 			if response.RejectsRenewals {
-				a.proposal.Registrations, a.proposal.Renewals = a.registrations, nil
+				a.proposal.Registrations, a.proposal.Renewals = encodeEntries(a.entries), nil
 			}
 			*seatsWithoutInputs = append(*seatsWithoutInputs, seat)
 		default:

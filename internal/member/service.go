@@ -163,16 +163,17 @@ func (s *Service) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, 
 	return snapshot.Shard{}, false
 }
 
-// OnlyVotes reports whether none of the peer's seats can propose.
-func (s *Service) OnlyVotes() bool {
+// GetSeatRole returns the highest role among the peer's seats.
+func (s *Service) GetSeatRole() (role epoch.SeatRole) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, runner := range s.seats {
 		if runner.seatIndex < epoch.ProposerCount {
-			return false
+			return epoch.RoleProposer
 		}
+		role = epoch.RoleVoter
 	}
-	return true
+	return role
 }
 
 // Stats describes the seats of a peer.

@@ -142,9 +142,7 @@ func (p *Peer) startServices() (err error) {
 	p.closers = append(p.closers, p.member.Close)
 	p.replica, err = replica.New(replica.Config{
 		Address: p.getPublicAddress, Mux: p.mux, Resolver: p.resolver, Seeker: p.seeker, Member: p.member,
-		OnlyVotes:       p.member.OnlyVotes,
-		HasSeat:         func() bool { stats := p.member.Stats(); return stats.SeatCount+stats.SealedSeatCount > 0 },
-		BandwidthBudget: config.BandwidthBudget, Logger: config.Logger,
+		GetSeatRole: p.member.GetSeatRole, BandwidthBudget: config.BandwidthBudget, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
@@ -71,22 +72,21 @@ var (
 type budget struct {
 	bitsPerSecond int
 	window        time.Duration
-	hasSeat       func() bool
-	onlyVotes     func() bool
+	getSeatRole   func() epoch.SeatRole
 
 	mutex sync.Mutex
 	// slots holds the bytes sent in the current slot, which ends at slotEndsAt, and in those of the window before it.
 	slots                [slotCount + 1]int
 	slotEndsAt           time.Time
 	usedBytes, allowance int
-	isSeated             bool
+	role                 epoch.SeatRole
 	hostBytes            map[netip.AddrPort]int // since resetAt
 	resetAt              time.Time
 	stats                Stats
 }
 
-func newBudget(bitsPerSecond int, hasSeat func() bool) *budget {
-	return &budget{bitsPerSecond: bitsPerSecond, window: max(budgetWindow, 8*minAllowance*time.Second/time.Duration(bitsPerSecond)), hasSeat: hasSeat}
+func newBudget(bitsPerSecond int, getSeatRole func() epoch.SeatRole) *budget {
+	return &budget{bitsPerSecond: bitsPerSecond, window: max(budgetWindow, 8*minAllowance*time.Second/time.Duration(bitsPerSecond)), getSeatRole: getSeatRole}
 }
 
 // advanceWindow requires b.mutex.
@@ -107,10 +107,11 @@ func (b *budget) advanceWindow() {
 		b.hostBytes, b.resetAt = map[netip.AddrPort]int{}, now
 	}
 	share := 1 - overheadShare
-	switch b.isSeated = b.hasSeat != nil && b.hasSeat(); {
-	case b.isSeated && b.onlyVotes != nil && b.onlyVotes():
+	switch b.role = b.getSeatRole(); b.role {
+	case epoch.RoleNone:
+	case epoch.RoleVoter:
 		share -= voterShare
-	case b.isSeated:
+	case epoch.RoleProposer:
 		share -= proposerShare
 	}
 	b.allowance = int(share * float64(b.bitsPerSecond) / 8 * b.window.Seconds())
@@ -153,7 +154,7 @@ func (b *budget) allowsResponse(host netip.AddrPort, level priority, length int)
 
 // getReserve requires b.mutex.
 func (b *budget) getReserve(level priority) float64 {
-	if b.isSeated {
+	if b.role != epoch.RoleNone {
 		return level.withSeat
 	}
 	return level.withoutSeat

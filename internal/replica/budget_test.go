@@ -5,11 +5,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/cohortnet/internal/epoch"
 )
 
 func TestGreedyHostCannotLockOutOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBudget(DefaultBandwidthBudget, nil)
+		b := newBudget(DefaultBandwidthBudget, func() epoch.SeatRole { return epoch.RoleNone })
 		buildResponse := func() (int, error) { return 25_000, nil }
 		for step := range 200 {
 			for port := range 20 {
@@ -29,10 +31,10 @@ func TestGreedyHostCannotLockOutOthers(t *testing.T) {
 }
 
 func TestEveryWindowStaysWithinBudget(t *testing.T) {
-	for hasSeat, limit := range map[bool]uint64{false: 5_000_000 * 10 / 8, true: 3_500_000 * 10 / 8} {
+	for role, limit := range map[epoch.SeatRole]uint64{epoch.RoleNone: 5_000_000 * 10 / 8, epoch.RoleProposer: 3_500_000 * 10 / 8} {
 		synctest.Test(t, func(t *testing.T) {
 			const stepsPerWindow = 500
-			b := newBudget(DefaultBandwidthBudget, func() bool { return hasSeat })
+			b := newBudget(DefaultBandwidthBudget, func() epoch.SeatRole { return role })
 			totals, peak := make([]uint64, stepsPerWindow), uint64(0)
 			for step := range 6 * stepsPerWindow {
 				client := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(step))
@@ -43,7 +45,7 @@ func TestEveryWindowStaysWithinBudget(t *testing.T) {
 				time.Sleep(budgetWindow / stepsPerWindow)
 			}
 			if total := b.getStats().BytesServed; peak > limit || total < 5*limit {
-				t.Errorf("hasSeat=%t: peak=%d bytes in 10 s, total=%d in 60 s, limit is %d per 10 s", hasSeat, peak, total, limit)
+				t.Errorf("role=%d: peak=%d bytes in 10 s, total=%d in 60 s, limit is %d per 10 s", role, peak, total, limit)
 			}
 		})
 	}
@@ -51,9 +53,9 @@ func TestEveryWindowStaysWithinBudget(t *testing.T) {
 
 func TestGreedyHostGainsNoLockoutFromItsPriority(t *testing.T) {
 	for _, level := range []priority{prioritySnapshot, priorityUpdate, priorityNextPage} {
-		for _, hasSeat := range []bool{false, true} {
+		for _, role := range []epoch.SeatRole{epoch.RoleNone, epoch.RoleVoter, epoch.RoleProposer} {
 			synctest.Test(t, func(t *testing.T) {
-				b := newBudget(DefaultBandwidthBudget, func() bool { return hasSeat })
+				b := newBudget(DefaultBandwidthBudget, func() epoch.SeatRole { return role })
 				buildResponse := func() (int, error) { return 25_000, nil }
 				for second := range 60 {
 					for range 200 {
@@ -62,7 +64,7 @@ func TestGreedyHostGainsNoLockoutFromItsPriority(t *testing.T) {
 					}
 					other := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(second)}), 1)
 					if err := b.serveRequest(other, priorityRecords, buildResponse); err != nil {
-						t.Fatalf("level=%v, hasSeat=%t, second=%d: %v", level, hasSeat, second, err)
+						t.Fatalf("level=%v, role=%d, second=%d: %v", level, role, second, err)
 					}
 				}
 			})
@@ -71,12 +73,11 @@ func TestGreedyHostGainsNoLockoutFromItsPriority(t *testing.T) {
 }
 
 func TestVoterReservesLessBandwidthThanProposer(t *testing.T) {
-	for onlyVotes, expected := range map[bool]int{true: 4_250_000, false: 3_250_000} {
-		b := newBudget(DefaultBandwidthBudget, func() bool { return true })
-		b.onlyVotes = func() bool { return onlyVotes }
+	for role, expected := range map[epoch.SeatRole]int{epoch.RoleVoter: 4_250_000, epoch.RoleProposer: 3_250_000} {
+		b := newBudget(DefaultBandwidthBudget, func() epoch.SeatRole { return role })
 		b.advanceWindow()
 		if bitsPerSecond := b.allowance * 8 / 10; bitsPerSecond > expected || bitsPerSecond < expected-1 {
-			t.Errorf("onlyVotes=%t: reads get %d bit/s, expected %d", onlyVotes, bitsPerSecond, expected)
+			t.Errorf("role=%d: reads get %d bit/s, expected %d", role, bitsPerSecond, expected)
 		}
 	}
 }

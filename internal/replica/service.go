@@ -36,7 +36,7 @@ type Source interface {
 	GetShard(shard epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool)
 }
 
-// Config configures a Service. All fields but HasSeat, OnlyVotes, BandwidthBudget and Logger are required.
+// Config configures a Service. All fields but BandwidthBudget and Logger are required.
 type Config struct {
 	// Address returns the address under which the roster lists the peer.
 	Address  func() netip.AddrPort
@@ -45,10 +45,8 @@ type Config struct {
 	// Seeker is the peer's own. Unless its route is fetch.RouteReplica, the peer follows no topic.
 	Seeker *seeker.Seeker
 	Member Source
-	// HasSeat reports whether cohort traffic needs its share of BandwidthBudget.
-	HasSeat func() bool
-	// OnlyVotes reports whether none of the seats proposes, which makes that share smaller.
-	OnlyVotes func() bool
+	// GetSeatRole determines the share of BandwidthBudget that is left to cohort traffic.
+	GetSeatRole func() epoch.SeatRole
 	// BandwidthBudget is the egress, in bit/s, within which reads are served. Zero selects DefaultBandwidthBudget.
 	BandwidthBudget int
 	Logger          *slog.Logger
@@ -90,8 +88,8 @@ type Service struct {
 
 // New validates config and registers the read handlers with config.Mux.
 func New(config Config) (*Service, error) {
-	if config.Address == nil || config.Mux == nil || config.Resolver == nil || config.Seeker == nil || config.Member == nil {
-		return nil, errors.New("replica configuration requires Address, Mux, Resolver, Seeker and Member")
+	if config.Address == nil || config.Mux == nil || config.Resolver == nil || config.Seeker == nil || config.Member == nil || config.GetSeatRole == nil {
+		return nil, errors.New("replica configuration requires Address, Mux, Resolver, Seeker, Member and GetSeatRole")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.BandwidthBudget = cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget)
@@ -100,14 +98,13 @@ func New(config Config) (*Service, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.HasSeat), demand: newDemandTable(),
+		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.GetSeatRole), demand: newDemandTable(),
 		ignoredClaims: rate.NewLimiter(1, 2), cancel: cancel, wakeup: make(chan struct{}, 1),
 		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
 	}
 	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
 	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
 	wire.Recruit.Handle(config.Mux, s.handleRecruit)
-	s.budget.onlyVotes = config.OnlyVotes
 	registerHandler(config.Mux, s.budget, wire.Pin, selectPinPriority, s.handlePin)
 	registerHandler(config.Mux, s.budget, wire.FetchShardDelta, selectDeltaPriority, s.handleFetchShardDelta)
 	registerHandler(config.Mux, s.budget, wire.FetchRanks, selectRecordPriority, s.handleFetchRanks)

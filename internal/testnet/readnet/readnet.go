@@ -106,8 +106,8 @@ func (n *Network) startServer(index int) {
 	n.requireSuccess(err)
 	service, err := replica.New(replica.Config{
 		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
-		HasSeat: func() bool { return index < MemberCount },
-		Seeker:  own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
+		GetSeatRole: memberSource{n, index}.getSeatRole,
+		Seeker:      own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
 	})
 	n.requireSuccess(err)
 	n.t.Cleanup(service.Close)

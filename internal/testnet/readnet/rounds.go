@@ -162,6 +162,13 @@ type memberSource struct {
 	peerIndex int
 }
 
+func (m memberSource) getSeatRole() epoch.SeatRole {
+	if m.peerIndex < MemberCount {
+		return epoch.RoleProposer
+	}
+	return epoch.RoleNone
+}
+
 func (m memberSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, bool) {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
