@@ -65,17 +65,19 @@ func AggregateKeys(keys []PublicKey) (PublicKey, error) {
 
 // KeySet verifies the multisignatures of one cohort. It derives the signers' key by subtracting
 // the other members from the aggregate key, so it decompresses only those, each once.
+// It also remembers its last valid claims, because one peer meets a certificate in several roles.
 // It is safe for concurrent use.
 type KeySet struct {
 	keys         []PublicKey
 	aggregateKey PublicKey
 	points       []atomic.Pointer[blst.P2Affine] // one per seat, then the aggregate key
+	valid        recentClaims
 }
 
 // NewKeySet returns the set of keys, indexed by seat, and retains the slice. The caller vouches
 // for every proof of possession and for aggregateKey being the sum of keys.
 func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
-	return &KeySet{keys, aggregateKey, make([]atomic.Pointer[blst.P2Affine], len(keys)+1)}
+	return &KeySet{keys: keys, aggregateKey: aggregateKey, points: make([]atomic.Pointer[blst.P2Affine], len(keys)+1)}
 }
 
 // QuorumSize returns the number of signers that a certificate needs.
@@ -109,14 +111,19 @@ type Claim struct {
 	MinSignerCount int
 }
 
-func (c Claim) buildEquation() (equation, error) {
+func (c Claim) checkSigners() error {
 	signers, seatCount := c.Multisignature.Signers, len(c.Keys.keys)
 	if len(signers) != (seatCount+7)/8 || seatCount%8 != 0 && signers[seatCount/8]>>(seatCount%8) != 0 {
-		return equation{}, fmt.Errorf("%w: signer bitmap does not match seatCount=%d", ErrInvalidSignature, seatCount)
+		return fmt.Errorf("%w: signer bitmap does not match seatCount=%d", ErrInvalidSignature, seatCount)
 	}
 	if count := signers.Count(); count < max(c.MinSignerCount, 1) {
-		return equation{}, fmt.Errorf("%w: signerCount=%d, quorumSize=%d", ErrNoQuorum, count, c.MinSignerCount)
+		return fmt.Errorf("%w: signerCount=%d, quorumSize=%d", ErrNoQuorum, count, c.MinSignerCount)
 	}
+	return nil
+}
+
+func (c Claim) buildEquation() (equation, error) {
+	signers, seatCount := c.Multisignature.Signers, len(c.Keys.keys)
 	aggregateKey, err := c.Keys.getPoint(seatCount)
 	if err != nil {
 		return equation{}, err
@@ -136,15 +143,27 @@ func (c Claim) buildEquation() (equation, error) {
 }
 
 // Verify checks all claims in one batch. An error does not identify the invalid claim.
-func Verify(claims ...Claim) (err error) {
-	equations := make([]equation, len(claims))
-	for i, claim := range claims {
-		if equations[i], err = claim.buildEquation(); err != nil {
+func Verify(claims ...Claim) error {
+	var equations []equation
+	var unverified []Claim
+	for _, claim := range claims {
+		if err := claim.checkSigners(); err != nil {
 			return err
 		}
+		if claim.Keys.valid.containsClaim(claim) {
+			continue
+		}
+		built, err := claim.buildEquation()
+		if err != nil {
+			return err
+		}
+		equations, unverified = append(equations, built), append(unverified, claim)
 	}
 	if len(equations) > 0 && !checkEquations(equations...) {
 		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, len(claims))
+	}
+	for _, claim := range unverified {
+		claim.Keys.valid.addClaim(claim)
 	}
 	return nil
 }

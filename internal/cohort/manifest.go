@@ -17,12 +17,10 @@ import (
 type reportPool struct {
 	topics []record.TopicID
 	best   map[epoch.ShardID]snapshot.IndexProof
-	// verified maps the digest of each recently verified certificate to its timestamp.
-	verified map[merkle.Hash]int64
 }
 
 func newReportPool(scope snapshot.Scope) reportPool {
-	return reportPool{scope.ListManifestTopics(), map[epoch.ShardID]snapshot.IndexProof{}, map[merkle.Hash]int64{}}
+	return reportPool{scope.ListManifestTopics(), map[epoch.ShardID]snapshot.IndexProof{}}
 }
 
 // buildManifest returns the best cover of shard by reports. Any cover by fresh certified shards is
@@ -93,7 +91,7 @@ func (s *Seat) verifyReports(reports []snapshot.IndexProof) (bool, error) {
 		return false, fmt.Errorf("%w: reportCount=%d, topicCount=%d", snapshot.ErrInvalid, len(reports), len(s.reports.topics))
 	}
 	var claims []certificate.Claim
-	timestamps := map[merkle.Hash]int64{}
+	isClaimed := map[merkle.Hash]bool{}
 	isAvailable := true
 	for i := range reports {
 		report := &reports[i]
@@ -113,16 +111,13 @@ func (s *Seat) verifyReports(reports []snapshot.IndexProof) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		// The key includes the signature, because a proposer passes on the certificate that it stores.
-		digest := report.Certificate.ComputeDigest()
-		if s.reports.verified[digest] == 0 && timestamps[digest] == 0 {
-			claims, timestamps[digest] = append(claims, claim), checkpoint.Timestamp
+		if digest := report.Certificate.ComputeDigest(); !isClaimed[digest] {
+			claims, isClaimed[digest] = append(claims, claim), true
 		}
 	}
 	if err := certificate.Verify(claims...); err != nil {
 		return false, err
 	}
-	maps.Copy(s.reports.verified, timestamps)
 	return isAvailable, nil
 }
 
@@ -139,7 +134,6 @@ func (s *Seat) pruneReports() {
 	maps.DeleteFunc(s.reports.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool {
 		return s.now-report.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge
 	})
-	maps.DeleteFunc(s.reports.verified, func(_ merkle.Hash, timestamp int64) bool { return s.now-timestamp > versionRetention })
 }
 
 // prefetchDescriptors requests the descriptors that the first reports of the generation need.

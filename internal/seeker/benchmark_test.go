@@ -72,13 +72,21 @@ func BenchmarkRoofline(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	claim := certificate.Claim{Keys: certificate.NewKeySet(keys, aggregateKey), Message: []byte("checkpoint")}
-	collector := certificate.NewCollector(claim.Keys, claim.Message)
-	for seat, peer := range peers[:claim.Keys.QuorumSize()] {
-		collector.Add(seat, peer.SeatKey.Sign(claim.Message))
+	// A key set remembers fewer claims than this, so each iteration computes a pairing.
+	claims, keySet := make([]certificate.Claim, 16), certificate.NewKeySet(keys, aggregateKey)
+	for i := range claims {
+		claims[i] = certificate.Claim{Keys: keySet, Message: []byte{byte(i)}}
+		collector := certificate.NewCollector(keySet, claims[i].Message)
+		for seat, peer := range peers[:keySet.QuorumSize()] {
+			collector.Add(seat, peer.SeatKey.Sign(claims[i].Message))
+		}
+		claims[i].Multisignature, _ = collector.Aggregate()
 	}
-	claim.Multisignature, _ = collector.Aggregate()
-	runBenchmark(b, "certificate", func() error { return certificate.Verify(claim) })
+	claim, iteration := claims[0], 0
+	runBenchmark(b, "certificate", func() error {
+		iteration++
+		return certificate.Verify(claims[iteration%len(claims)])
+	})
 	hints := claim.Keys.BuildHints(claim.Multisignature.Signers, nil, len(keys))
 	runBenchmark(b, "certificateWithKeyHints", func() error {
 		claim.Keys = certificate.NewKeySet(keys, aggregateKey)
