@@ -15,6 +15,8 @@ const (
 	// The first retry follows about one directory block; later ones back off by half each time.
 	minRetryDelay = 400 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// overloadDelayFactor lengthens the delay after an overload reply.
+	overloadDelayFactor = 4
 	// MaxAnnouncementCount is the number of recent generations that a check-in response covers.
 	MaxAnnouncementCount = 4
 )
@@ -32,9 +34,12 @@ type session struct {
 
 func increaseDelay(delay, limit time.Duration) time.Duration { return min(delay*3/2, limit) }
 
-// applyRetryHint extends delay to the authority's estimate. response may be nil.
-func applyRetryHint(delay time.Duration, response *wire.CheckInResponse) time.Duration {
-	if response == nil {
+// applyRetryHint extends delay according to the outcome of a check-in.
+func applyRetryHint(delay time.Duration, response *wire.CheckInResponse, err error) time.Duration {
+	switch {
+	case wire.IsOverload(err):
+		return overloadDelayFactor * delay
+	case err != nil:
 		return delay
 	}
 	return max(delay, time.Duration(response.RetryAfter)*time.Millisecond)
@@ -54,7 +59,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		}
 		c.recordResponse(s, response, err)
 
-		delay := applyRetryHint(retryDelay, response)
+		delay := applyRetryHint(retryDelay, response, err)
 		switch {
 		case err == nil && response.Outcome == wire.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil):
 			delay, retryDelay = interval, minRetryDelay

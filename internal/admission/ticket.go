@@ -53,7 +53,7 @@ func (c *Client) pollTicket(ctx context.Context, s *session, topic record.TopicI
 		case replies <- ticketReply{s.index, response, err}:
 		case <-ctx.Done():
 		}
-		if hedge.Sleep(ctx, addJitter(applyRetryHint(delay, response))) != nil {
+		if hedge.Sleep(ctx, addJitter(applyRetryHint(delay, response, err))) != nil {
 			return
 		}
 	}

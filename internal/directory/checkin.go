@@ -16,7 +16,7 @@ import (
 )
 
 // handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
-func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, request *wire.CheckInRequest) (*wire.CheckInResponse, error) {
+func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, request *wire.CheckInRequest) (*wire.CheckInResponse, error) {
 	now := time.Now()
 	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
 	response := &wire.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
@@ -27,6 +27,10 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 	})
 	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
 		return response, nil
+	}
+	// An authority that has fallen behind would otherwise work only for peers that have timed out.
+	if err := wire.CheckRequestAge(ctx); err != nil {
+		return nil, err
 	}
 	claim, err := a.verifyCheckIn(request, from.Addr())
 	if err != nil {

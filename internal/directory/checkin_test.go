@@ -127,3 +127,19 @@ func TestStartRejectsDirectoryThatIsInUseOrForeign(t *testing.T) {
 		t.Errorf("directory of another network: error=%v, expected it to name the genesis", err)
 	}
 }
+
+func TestLaggingAuthorityShedsCheckInsAndThenAdmits(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	var lag atomic.Int64
+	lag.Store(int64(time.Second))
+	n.configs[0].WrapHandler = func(handler transport.Handler) transport.Handler {
+		return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+			return handler(transport.NewRequestContext(ctx, true, time.Now().Add(-time.Duration(lag.Load()))), from, request)
+		}
+	}
+	n.startAuthorities(0)
+	peer := n.startPeer(peerOptions{})
+	waitUntil(t, "the check-in was shed", func() bool { return errors.Is(peer.Status().Err, wire.ErrOverloaded) })
+	lag.Store(0)
+	requireSuccess(t, peer.WaitAdmitted(newTestContext(t)))
+}

@@ -10,7 +10,6 @@ import (
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/hedge"
-	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
 
@@ -41,15 +40,10 @@ func callServer[Request, Response any](ctx context.Context, c *Client, method wi
 		call = method.CallStream
 	}
 	response, err := call(ctx, c.config.Client, server, request)
-	if IsOverload(err) {
+	if wire.IsOverload(err) {
 		c.overloadCount.Add(1)
 	}
 	return response, err
-}
-
-// IsOverload reports whether err is an explicit overload reply.
-func IsOverload(err error) bool {
-	return errors.Is(err, wire.ErrOverloaded) || errors.Is(err, transport.ErrOverloaded)
 }
 
 // makePadding returns the padding with which a first request to a server obtains a response of
@@ -119,10 +113,10 @@ func (e exchange[Response]) askServers(ctx context.Context, servers []netip.Addr
 		},
 		Call: e.call,
 		Handle: func(server netip.AddrPort, response Response, err error) hedge.Verdict {
-			if pendingCount--; IsOverload(err) {
+			if pendingCount--; wire.IsOverload(err) {
 				overloadCount++
 			}
-			if errors.Is(err, wire.ErrUnavailable) || IsOverload(err) && e.roundTripCount > 1 {
+			if errors.Is(err, wire.ErrUnavailable) || wire.IsOverload(err) && e.roundTripCount > 1 {
 				retries.addTokens(cost - 1) // A starting replica, or a refused download, sent almost nothing.
 			}
 			if err == nil {

@@ -142,7 +142,7 @@ func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
 	defer searchCount.Add(-freeSearchCount)
 	// The scheduler sometimes resumes a yielding goroutine first.
 	for range 10 {
-		if IsOverload(admitLookup(t.Context(), schedulingDelayDivisor*time.Millisecond)) {
+		if wire.IsOverload(admitLookup(t.Context(), schedulingDelayDivisor*time.Millisecond)) {
 			return
 		}
 	}

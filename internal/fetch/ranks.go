@@ -104,7 +104,7 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, b
 	for i := range batch {
 		sweep.Go(func() error {
 			err := c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin, batch[i].Shard)
-			if err != nil && overloadCount > 0 && !IsOverload(err) {
+			if err != nil && overloadCount > 0 && !wire.IsOverload(err) {
 				err = fmt.Errorf("%w, and then %w", wire.ErrOverloaded, err)
 			}
 			batch[i].Err = err
@@ -159,7 +159,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*wire.Fe
 		}
 		ctx = transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: isContacted && index == 0})
 		response, err := callServer(ctx, c, wire.FetchRanks, server, request)
-		if IsOverload(err) {
+		if wire.IsOverload(err) {
 			hasSeenOverload.Store(true)
 		}
 		return response, err

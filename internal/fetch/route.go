@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/wire"
 )
 
 const (
@@ -146,7 +147,7 @@ func (s *pinSearch) listReplicas(header *epoch.Header) []netip.AddrPort {
 	if s.previous != nil && time.Since(s.previous.pinnedAt) < replicaHintLifetime {
 		replicaCount = max(replicaCount, s.previous.replicaCount)
 	}
-	if s.passIndex > 0 && IsOverload(s.lastErr) { // Members that cannot answer have recruited replicas.
+	if s.passIndex > 0 && wire.IsOverload(s.lastErr) { // Members that cannot answer have recruited replicas.
 		replicaCount = max(replicaCount, len(cohort.Members))
 	}
 	return ListReplicas(cohort, s.topic, replicaCount)

@@ -162,7 +162,7 @@ func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, r
 	for pauseCount := 0; len(pages) < t.pageLimit; {
 		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
 		switch {
-		case IsOverload(err) && len(pages) > 0 && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
+		case wire.IsOverload(err) && len(pages) > 0 && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
 			pauseCount++ // Another server would have to repeat the pages.
 			continue
 		case err != nil:

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/sampling"
 	"example.com/cohortnet/internal/snapshot"
+	"example.com/cohortnet/internal/wire"
 )
 
 // Status is the outcome of a lookup.
@@ -52,7 +53,7 @@ func newFault(prefix epoch.Prefix, err error) Fault {
 		reason = ReasonClock
 	case errors.Is(err, fetch.ErrNoHeader):
 		reason = ReasonNoHeader
-	case fetch.IsOverload(err):
+	case wire.IsOverload(err):
 		reason = ReasonOverloaded
 	case errors.Is(err, fetch.ErrNoSnapshot):
 		reason = ReasonNoSnapshot

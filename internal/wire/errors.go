@@ -57,3 +57,8 @@ func CheckRequestAge(ctx context.Context) error {
 	}
 	return nil
 }
+
+// IsOverload reports whether err is an explicit overload reply.
+func IsOverload(err error) bool {
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, transport.ErrOverloaded)
+}
