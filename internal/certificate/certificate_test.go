@@ -110,9 +110,6 @@ func TestVerifyRequiresQuorum(t *testing.T) {
 func TestVerifyRejectsEachCorruption(t *testing.T) {
 	c := newTestCohort(t)
 	first, second := c.signClaim("a", 11), c.signClaim("b", 11)
-	if err := certificate.Verify(first, second); err != nil {
-		t.Fatal(err)
-	}
 	for offset, multisignature := range fixture.CorruptElements(&second.Multisignature) {
 		corrupted := second
 		if corrupted.Multisignature = *multisignature; certificate.Verify(corrupted) == nil || certificate.Verify(first, corrupted) == nil {
@@ -123,6 +120,10 @@ func TestVerifyRejectsEachCorruption(t *testing.T) {
 	first.Multisignature, second.Multisignature = second.Multisignature, first.Multisignature
 	if err := certificate.Verify(first, second); !errors.Is(err, certificate.ErrInvalidSignature) {
 		t.Errorf("Verify of swapped signatures = %v, expected ErrInvalidSignature", err)
+	}
+	// This comes last, because a verified claim is left out of later batches.
+	if err := certificate.Verify(c.signClaim("a", 11), c.signClaim("b", 11)); err != nil {
+		t.Fatal(err)
 	}
 }
 

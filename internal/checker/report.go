@@ -61,9 +61,10 @@ type Coverage struct {
 
 // RegistrationFigures describes the honest providers' writes, renewals and withdrawals included.
 type RegistrationFigures struct {
+	// SavedCount includes a write whose replacement was saved within 10 s. Its latency ends then.
 	SavedCount int64 `json:"saved_count"`
-	// UnsavedCount counts writes that never got a receipt, although 10 s later their
-	// provider was online, had not saved a later write, and the run continued.
+	// UnsavedCount counts the other writes that never got a receipt, although their
+	// provider was online and the run continued 10 s later.
 	UnsavedCount  int64   `json:"unsaved_count"`
 	LatencyMillis Latency `json:"latency_ms"`
 }
@@ -168,12 +169,16 @@ func (t *Truth) computeRegistrationFigures() RegistrationFigures {
 	var figures RegistrationFigures
 	latencies := Histogram{}
 	for _, write := range t.writes {
-		switch deadline := write.issuedAt.Add(visibilityDelay); {
+		savedAt, deadline := write.savedAt, write.issuedAt.Add(visibilityDelay)
+		if replacedAt := write.provider.findSupersedingTime(write.sequence); savedAt == infiniteTime && replacedAt <= deadline {
+			savedAt = replacedAt
+		}
+		switch {
 		case write.provider.faulty || !t.isMeasured(write.issuedAt):
-		case write.savedAt != infiniteTime:
+		case savedAt != infiniteTime:
 			figures.SavedCount++
-			latencies[findBucket(write.savedAt.Sub(write.issuedAt))]++
-		case t.isMeasured(deadline) && write.provider.isOnline(deadline) && write.provider.findSupersedingTime(write.sequence) > deadline:
+			latencies[findBucket(savedAt.Sub(write.issuedAt))]++
+		case t.isMeasured(deadline) && write.provider.isOnline(deadline):
 			figures.UnsavedCount++
 		}
 	}

@@ -106,3 +106,18 @@ func TestCheckerImportsNoProtocolPackage(t *testing.T) {
 		t.Errorf("packages=%q, expected %q", actual, expected)
 	}
 }
+
+func TestReplacedWriteLastsUntilItsReplacementIsSaved(t *testing.T) {
+	t.Parallel()
+	for replacedAt, expectedUnsavedCount := range map[float64]int64{17.5: 0, 18.5: 1} {
+		m := newModel(t, 1)
+		writeMeasuredRun(m)
+		provider := m.addProvider(false)
+		m.writer.Write(history.Event{Issued: &history.Issued{Time: getModelTime(10), Topic: modelTopic, Record: provider.signRecord(10, 30).Record}})
+		m.saveRecord(provider, replacedAt, 30) // takes 2 s
+		figures := m.checkHistory(Options{}).Registrations
+		if p99 := figures.LatencyMillis.P99; figures.UnsavedCount != expectedUnsavedCount || p99 != nil && *p99 < 9_400 {
+			t.Errorf("replacedAt=%v: unsavedCount=%d, %s; expected %d and a p99 of 9.5 s or more", replacedAt, figures.UnsavedCount, figures.LatencyMillis, expectedUnsavedCount)
+		}
+	}
+}
