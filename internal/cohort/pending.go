@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// maxPendingCount bounds the registrations that wait for a checkpoint. Renewals are exempt, and
-	// bounded by the held records.
+	// maxPendingCount bounds the registrations of each entryClass that wait for a checkpoint.
 	maxPendingCount = 8192
+	// maxSoleRenewalCount replaces it for a renewal whose key has no other pending entry.
+	maxSoleRenewalCount = 2 * maxPendingCount
 	// maxPendingPerProvider applies while there is a backlog, so that a few keys cannot fill the pool.
 	maxPendingPerProvider = 4
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
@@ -36,13 +37,16 @@ type pendingEntry struct {
 	snapshot.Entry
 	position   merkle.Key
 	receivedAt int64
+	// admittedAs is the class whose limit applies to the entry.
+	admittedAs entryClass
 }
 
 // pendingPool holds verified registrations that the durable records do not cover yet.
 type pendingPool struct {
 	entries         map[merkle.Key]pendingEntry
 	countByProvider map[record.PublicKey]int
-	// signedAt holds when the seat last signed a pending entry of each provider.
+	countByClass    [classCount]int
+	// signedAt holds when the seat last signed a new record of each provider.
 	signedAt   map[record.PublicKey]int64
 	unsent     []snapshot.Registration
 	gossipedAt int64
@@ -58,7 +62,11 @@ func (s *Seat) hasPendingCapacity(entry snapshot.Entry) bool {
 		return true
 	}
 	class, _ := s.classifyEntry(entry)
-	return (len(p.entries) < maxPendingCount || class == classRenewal) && p.countByProvider[entry.Record.Provider()] < maxPendingPerProvider
+	providerCount := p.countByProvider[entry.Record.Provider()]
+	if class == classRenewal && providerCount == 0 {
+		return p.countByClass[class] < maxSoleRenewalCount
+	}
+	return p.countByClass[class] < maxPendingCount && providerCount < maxPendingPerProvider
 }
 
 // Submit verifies a provider's registration and queues it for the next checkpoint.
@@ -104,9 +112,11 @@ func (s *Seat) addPending(entry snapshot.Entry) bool {
 		return false
 	}
 	if !isQueued {
+		queued.admittedAs, _ = s.classifyEntry(entry)
+		s.pending.countByClass[queued.admittedAs]++
 		s.pending.countByProvider[entry.Record.Provider()]++
 	}
-	s.pending.entries[position] = pendingEntry{entry, position, s.now}
+	s.pending.entries[position] = pendingEntry{entry, position, s.now, queued.admittedAs}
 	return true
 }
 
@@ -128,15 +138,13 @@ func (s *Seat) tickGossip() {
 
 func (s *Seat) prunePending() {
 	maps.DeleteFunc(s.pending.entries, func(_ merkle.Key, queued pendingEntry) bool {
-		isSigned := s.durable.Records.Covers(s.layout(), queued.Entry)
-		if isSigned {
-			s.pending.signedAt[queued.Record.Provider()] = s.now
-		}
-		return isSigned || queued.GetRetention(s.config.Parameters).Until <= s.now
+		return queued.GetRetention(s.config.Parameters).Until <= s.now || s.durable.Records.Covers(s.layout(), queued.Entry)
 	})
 	maps.DeleteFunc(s.pending.signedAt, func(_ record.PublicKey, signedAt int64) bool { return s.now-signedAt > s.config.Parameters.MaxLease })
 	clear(s.pending.countByProvider)
+	clear(s.pending.countByClass[:])
 	for _, queued := range s.pending.entries {
 		s.pending.countByProvider[queued.Record.Provider()]++
+		s.pending.countByClass[queued.admittedAs]++
 	}
 }

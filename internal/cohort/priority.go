@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/cohortnet/internal/record"
 	"example.com/cohortnet/internal/snapshot"
 )
 
@@ -37,23 +38,36 @@ func (s *Seat) classifyEntry(entry snapshot.Entry) (_ entryClass, heldAge int64)
 	return classEarly, heldAge
 }
 
-// computeIdleTime returns the priority of a replacement: the time since its provider's last write,
-// shared among the provider's pending entries. More topics therefore give a key no more writes.
-func (s *Seat) computeIdleTime(entry snapshot.Entry, heldAge int64) int64 {
-	provider := entry.Record.Provider()
-	return min(heldAge, s.now-s.pending.signedAt[provider]) / int64(s.pending.countByProvider[provider])
+// recordWrites notes the providers whose records are new in a state that the seat is about to sign.
+func (s *Seat) recordWrites(records snapshot.State, timestamp int64) {
+	if !s.isProposer(s.config.SeatIndex) {
+		return
+	}
+	for _, entry := range records.ListUncovered(s.config.Parameters, s.durable.Records, timestamp) {
+		s.pending.signedAt[entry.Record.Provider()] = s.now
+	}
 }
 
 type rankedEntry struct {
 	pendingEntry
+	// idleTime is the time since the provider's last write to any topic. It is 0 for a first record.
 	idleTime int64
+	// providerRank is the number of more urgent entries of the same provider.
+	providerRank int
 }
 
-// selectMostUrgent returns up to maxProposedCount of queue, by idle time and then by arrival.
+// selectMostUrgent returns up to maxProposedCount of queue, in round-robin order among the
+// providers. They are ordered by idle time, and then by arrival.
 func selectMostUrgent(queue []rankedEntry) []snapshot.Entry {
 	slices.SortFunc(queue, func(a, b rankedEntry) int {
 		return cmp.Or(cmp.Compare(b.idleTime, a.idleTime), cmp.Compare(a.receivedAt, b.receivedAt), a.position.Compare(b.position))
 	})
+	countByProvider := map[record.PublicKey]int{}
+	for i := range queue {
+		queue[i].providerRank = countByProvider[queue[i].Record.Provider()]
+		countByProvider[queue[i].Record.Provider()]++
+	}
+	slices.SortStableFunc(queue, func(a, b rankedEntry) int { return cmp.Compare(a.providerRank, b.providerRank) })
 	entries := make([]snapshot.Entry, min(len(queue), maxProposedCount))
 	for i := range entries {
 		entries[i] = queue[i].Entry
@@ -69,7 +83,8 @@ func (s *Seat) listPending(receivedBy, timestamp int64) (regular, early []snapsh
 	for _, queued := range s.pending.entries {
 		if queued.receivedAt <= receivedBy && queued.GetRetention(s.config.Parameters).Contains(timestamp) {
 			class, heldAge := s.classifyEntry(queued.Entry)
-			queues[class] = append(queues[class], rankedEntry{queued, s.computeIdleTime(queued.Entry, heldAge)})
+			idleTime := min(heldAge, s.now-s.pending.signedAt[queued.Record.Provider()])
+			queues[class] = append(queues[class], rankedEntry{pendingEntry: queued, idleTime: idleTime})
 		}
 	}
 	regular = selectMostUrgent(queues[classRenewal])
@@ -77,4 +92,13 @@ func (s *Seat) listPending(receivedBy, timestamp int64) (regular, early []snapsh
 		regular = slices.Insert(regular, min(i*(renewalsPerFirstRecord+1), len(regular)), first)
 	}
 	return regular[:min(len(regular), maxProposedCount)], selectMostUrgent(queues[classEarly])
+}
+
+// selectPending returns up to quota pending entries for a proposal. A reduced quota shrinks the
+// guaranteed share of early replacements in proportion.
+func (s *Seat) selectPending(timestamp int64, quota int) []snapshot.Entry {
+	regular, early := s.listPending(s.now, timestamp)
+	guaranteedCount := min(len(early), quota*maxEarlyCount/maxProposedCount)
+	selected := slices.Concat(early[:guaranteedCount], regular, early[guaranteedCount:min(len(early), maxEarlyCount)])
+	return selected[:min(len(selected), quota)]
 }

@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/record"
@@ -30,31 +31,83 @@ func TestRenewalIsSavedWhileFirstRecordsFillThePool(t *testing.T) {
 	}
 }
 
-func TestKeysWithManyOlderRecordsDoNotDelayRenewal(t *testing.T) {
+func TestEachKeyPrecedesRenewalAtMostOnce(t *testing.T) {
 	t.Parallel()
-	const keyCount, topicCount = 4 * maxProposedCount, 2
-	for name, pause := range map[string]int64{"all topics at once": 0, "one topic at a time": 8_000} {
+	const keyCount, topicCount = 2 * maxProposedCount, maxPendingPerProvider
+	// With a pause between the topics, the keys have had their turn before the renewal arrives.
+	for pause, roundCount := range map[int64]int64{0: 3, 4_000: 1} {
 		c, seats := newCluster(t, 1)
-		submitFlood := func() {
+		floodTopics := func() {
 			for topic := range byte(topicCount) {
 				c.runFor(pause)
-				for provider := 1; provider <= keyCount; provider++ {
-					if err := seats[0].Submit(c.now, c.directory.NewEntry(provider, record.TopicID{topic}, c.now, floodLease).Registration()); err != nil {
-						t.Fatal(err)
-					}
-				}
+				c.submitFlood(seats[0], keyCount, topic, c.now)
 			}
 		}
-		submitFlood()
+		floodTopics()
 		c.runFor(15_000)
 		c.save(seats[0], 0, floodLease)
 		c.runFor(40_000)
-		submitFlood()
+		floodTopics()
 		c.now++
 		renewal := c.submit(seats[0], 0, floodLease)
-		c.runFor(2 * c.parameters.RoundInterval)
+		c.runFor(roundCount*c.parameters.RoundInterval + 100)
 		if err := c.verifyReceipt(seats[0], renewal); err != nil {
-			t.Errorf("%s: the renewal is not saved: %v", name, err)
+			t.Errorf("pause=%d: the renewal is not saved: %v", pause, err)
 		}
+	}
+}
+
+// submitFlood submits one record for each provider from 1 to keyCount, and ignores refusals.
+func (c *cluster) submitFlood(seat *Seat, keyCount int, topic byte, issuedAt int64) {
+	for provider := 1; provider <= keyCount; provider++ {
+		_ = seat.Submit(c.now, c.directory.NewEntry(provider, record.TopicID{0, topic}, issuedAt, c.parameters.MaxLease).Registration())
+	}
+}
+
+func TestBackdatedReplacementsDoNotKeepTheirPriority(t *testing.T) {
+	t.Parallel()
+	const keyCount = 2 * maxProposedCount
+	c, seats := newCluster(t, 1)
+	issuedAt := c.now - 200_000
+	c.submitFlood(seats[0], keyCount, 1, issuedAt)
+	c.save(seats[0], 0, floodLease)
+	c.runFor(20_000)
+	renewal := c.submit(seats[0], 0, floodLease)
+	for range 4 {
+		issuedAt++
+		c.submitFlood(seats[0], keyCount, 1, issuedAt)
+		for certifiedAt := seats[0].durable.CertifiedAt; seats[0].durable.CertifiedAt == certifiedAt; {
+			c.runFor(50)
+		}
+	}
+	if err := c.verifyReceipt(seats[0], renewal); err != nil {
+		t.Errorf("the renewal is not saved: %v", err)
+	}
+}
+
+func TestFirstRecordIsAdmittedWhileRenewalsFillThePool(t *testing.T) {
+	t.Parallel()
+	const keyCount = maxPendingCount / maxPendingPerProvider
+	c, seats := newCluster(t, 1)
+	for _, pause := range []int64{30_000, 0} {
+		for topic := range byte(maxPendingPerProvider) {
+			c.submitFlood(seats[0], keyCount, topic, c.now)
+			c.runFor(pause)
+		}
+	}
+	if count := seats[0].pending.countByClass[classRenewal]; count != maxPendingCount {
+		t.Fatalf("renewalCount=%d, expected %d", count, maxPendingCount)
+	}
+	c.save(seats[0], 0, floodLease)
+}
+
+func TestEarlyReplacementsLeaveRoomInReducedQuota(t *testing.T) {
+	c, seats := newCluster(t, 1)
+	c.submitFlood(seats[0], maxEarlyCount, 1, c.now)
+	c.runFor(2_000)
+	c.submitFlood(seats[0], maxEarlyCount, 1, c.now)
+	first := c.submit(seats[0], 0, floodLease)
+	if selected := seats[0].selectPending(c.now, maxEarlyCount/2); !slices.ContainsFunc(selected, first.Equals) {
+		t.Error("the proposal holds only early replacements")
 	}
 }

@@ -125,9 +125,7 @@ func (s *Seat) selectBase() snapshot.State {
 func (s *Seat) buildProposal(base snapshot.State) (wire.Proposal, *proposedState) {
 	timestamp := s.turn.timestamp
 	entries := s.durable.Records.ListUncovered(s.config.Parameters, base, timestamp)
-	regular, early := s.listPending(s.now, timestamp)
-	pending := slices.Concat(early[:min(len(early), maxEarlyCount)], regular)
-	entries = append(entries, pending[:min(len(pending), s.getPendingQuota(len(entries)))]...)
+	entries = append(entries, s.selectPending(timestamp, s.getPendingQuota(len(entries)))...)
 	for _, entry := range s.turn.missing {
 		entries = append(entries, entry)
 	}

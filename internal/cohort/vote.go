@@ -174,6 +174,7 @@ func (s *Seat) agreesWith(checkpoint *snapshot.Checkpoint) bool {
 
 // recordVote extends the durable records by a state that the seat is about to sign.
 func (s *Seat) recordVote(records snapshot.State, timestamp int64) {
+	s.recordWrites(records, timestamp)
 	signedLater := s.durable.Records.ListUncovered(s.config.Parameters, records, timestamp)
 	s.durable.Records = records.Merge(s.scope, signedLater, timestamp)
 	s.history.obligations = append(s.history.obligations, timedState{s.now, s.durable.Records})
