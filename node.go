@@ -28,7 +28,7 @@ const (
 	ModeServe = peer.ModeServe
 	// ModeProvide looks up and advertises, but never holds a seat.
 	ModeProvide = peer.ModeProvide
-	// ModeSeek only looks up. It needs no identity or disk, and does no background work.
+	// ModeSeek only looks up. It needs no identity or disk, and is idle a few seconds after each lookup.
 	ModeSeek = peer.ModeSeek
 )
 

@@ -116,7 +116,7 @@ func (e exchange[Response]) askServers(ctx context.Context, servers []netip.Addr
 			if pendingCount--; wire.IsOverload(err) {
 				overloadCount++
 			}
-			if errors.Is(err, wire.ErrUnavailable) || wire.IsOverload(err) && e.roundTripCount > 1 {
+			if errors.Is(err, wire.ErrUnavailable) || wire.IsOverload(err) && e.roundTripCount > 1 && !errors.Is(err, errInterrupted) {
 				retries.addTokens(cost - 1) // A starting replica, or a refused download, sent almost nothing.
 			}
 			if err == nil {

@@ -2,9 +2,11 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"sync"
 
+	"example.com/cohortnet/internal/codec"
 	"example.com/cohortnet/internal/hedge"
 	"example.com/cohortnet/internal/merkle"
 )
@@ -51,8 +53,9 @@ func (c *Client) prefetchDescriptor(server netip.AddrPort, digest merkle.Hash) {
 		if hedge.Sleep(ctx, maxHedgeDelay) != nil {
 			return
 		}
-		if err := c.config.Resolver.FetchOfferedDescriptor(ctx, server, digest); err != nil {
-			c.config.Logger.Debug("descriptor prefetch failed", "address", server, "error", err)
+		// After any failure, a later lookup obtains the descriptor.
+		if err := c.config.Resolver.FetchOfferedDescriptor(ctx, server, digest); errors.Is(err, codec.ErrMalformed) {
+			_ = c.banServer(server, err)
 		}
 	})
 }

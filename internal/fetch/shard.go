@@ -28,6 +28,9 @@ const (
 	maxHedgeWaitCount = 10
 )
 
+// errInterrupted marks a download that was refused after it had used bandwidth.
+var errInterrupted = errors.New("download was interrupted")
+
 // KeyResult describes one position of a pinned shard.
 type KeyResult struct {
 	// Record is valid if IsLive is set, which means that the snapshot counts it.
@@ -131,7 +134,7 @@ type shardTransfer struct {
 	base      snapshot.Shard
 	request   wire.FetchShardDeltaRequest
 	pageLimit int
-	// progressedAt is when a page other than the last arrived, in Unix nanoseconds.
+	// progressedAt is when a server was last known to be partway through a download, in Unix nanoseconds.
 	progressedAt atomic.Int64
 }
 
@@ -145,6 +148,9 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 	}
 	for shard, request := t.base, t.request; ; request.Fingerprints = shard.ComputeFingerprints(request.Root) {
 		pages, lacksBase, err := t.fetchPages(ctx, server, request)
+		if wire.IsOverload(err) && request.Fingerprints != nil {
+			err = errors.Join(errInterrupted, err)
+		}
 		if err != nil {
 			return shard, err
 		}
@@ -154,6 +160,7 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 		if shard.Root() == request.Root || !lacksBase || request.Fingerprints != nil {
 			return shard, nil
 		}
+		t.progressedAt.Store(time.Now().UnixNano())
 	}
 }
 
@@ -162,8 +169,9 @@ func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, r
 	for pauseCount := 0; len(pages) < t.pageLimit; {
 		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
 		switch {
-		case wire.IsOverload(err) && len(pages) > 0 && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
+		case wire.IsOverload(err) && (len(pages) > 0 || request.Fingerprints != nil) && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
 			pauseCount++ // Another server would have to repeat the pages.
+			t.progressedAt.Store(time.Now().UnixNano())
 			continue
 		case err != nil:
 			return nil, false, err

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cohortnet/internal/epoch"
 	"example.com/cohortnet/internal/merkle"
+	"example.com/cohortnet/internal/resolver"
 	"example.com/cohortnet/internal/transport"
 	"example.com/cohortnet/internal/wire"
 )
@@ -178,12 +179,9 @@ func (b *budget) isAboveRate() bool {
 }
 
 // admitDescriptor charges a descriptor of length bytes that the resolver serves, unless it does not fit.
-func (b *budget) admitDescriptor(client netip.AddrPort, length int, isAnnounced bool) bool {
-	level := priorityDescriptor
-	if isAnnounced {
-		level = priorityNextPage
-	}
-	return b.chargeResponse(client, level, length) == nil
+func (b *budget) admitDescriptor(client netip.AddrPort, length int, urgency resolver.Urgency) bool {
+	levels := [...]priority{resolver.UrgencyPrefetch: priorityIdle, resolver.UrgencyLookup: priorityDescriptor, resolver.UrgencyHandover: priorityNextPage}
+	return b.chargeResponse(client, levels[urgency], length) == nil
 }
 
 // serveRequest calls build, which returns the payload length of its response, and charges that

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/epoch"
+	"example.com/cohortnet/internal/resolver"
 )
 
 func TestGreedyHostCannotLockOutOthers(t *testing.T) {
@@ -38,7 +39,7 @@ func TestEveryWindowStaysWithinBudget(t *testing.T) {
 			totals, peak := make([]uint64, stepsPerWindow), uint64(0)
 			for step := range 6 * stepsPerWindow {
 				client := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(step))
-				b.admitDescriptor(client, 28_000, true)
+				b.admitDescriptor(client, 28_000, resolver.UrgencyHandover)
 				_ = b.serveRequest(client, priorityNextPage, func() (int, error) { return 56_000, nil })
 				totals = append(totals, b.getStats().BytesServed)
 				peak = max(peak, totals[step+stepsPerWindow]-totals[step])

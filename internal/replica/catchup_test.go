@@ -46,3 +46,27 @@ func TestCatchUpWithoutCommonBaseCostsLittleMoreThanItsRenewals(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
+	const providerCount, shardCount, maxAttemptCount = 400, 4, 8
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		var pageCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if decoded, err := wire.FetchShardDelta.DecodeRequest(request); err == nil && decoded.Fingerprints != nil {
+				return wire.EncodeError(wire.ErrOverloaded)
+			} else if err == nil {
+				pageCount.Add(1)
+			}
+			return response
+		})
+		for index := range providerCount + 40 {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		network.AdvanceEpoch(1)
+		time.Sleep(10 * time.Second)
+		attemptCount := int(pageCount.Load()) / network.CountReplicas() / shardCount
+		if t.Logf("attemptCount=%d", attemptCount); attemptCount == 0 || attemptCount > maxAttemptCount {
+			t.Errorf("expected 1 to %d", maxAttemptCount)
+		}
+	})
+}

@@ -38,6 +38,9 @@ func TestOnlyRepeatingSeekerPrefetchesAnnouncedDescriptor(t *testing.T) {
 					requireSample(t, client, network.Topic)
 					time.Sleep(2 * time.Second)
 				}
+				if banCount := client.Stats().Bans; (banCount > 0) != test.isForged {
+					t.Errorf("banCount=%d, isForged=%t", banCount, test.isForged)
+				}
 				time.Sleep(lead + 5*time.Second)
 				attachedCount.Store(0)
 				result := requireSample(t, client, network.Topic)

@@ -19,7 +19,9 @@ const (
 	loadTimeout = time.Second
 	// scanCostPerLeaf charges the CPU time of walking a whole shard to the bandwidth budget, in bytes.
 	scanCostPerLeaf = 4
-	// certificateCost does the same for a certificate check: at most 50 per second with the default budget.
+	// maxCatchUpLength covers the renewals of a handover. More of them have the priority of a download.
+	maxCatchUpLength = 16 << 10
+	// certificateCost is the charge for a certificate check: at most 50 per second with the default budget.
 	certificateCost = 10_000
 )
 
@@ -67,7 +69,7 @@ func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *w
 	return &proof, len(proof.Record) + len(proof.Path), nil
 }
 
-func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, request *wire.FetchShardDeltaRequest) (*wire.FetchShardDeltaResponse, int, error) {
+func (s *Service) handleFetchShardDelta(_ context.Context, client netip.AddrPort, request *wire.FetchShardDeltaRequest) (*wire.FetchShardDeltaResponse, int, error) {
 	shard, err := s.findShard(request.Shard, request.Root)
 	if err != nil {
 		return nil, 0, err
@@ -81,6 +83,9 @@ func (s *Service) handleFetchShardDelta(_ context.Context, _ netip.AddrPort, req
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
 	length := response.Page.ComputeLength()
+	if response.LacksBase && length > maxCatchUpLength && !s.budget.hasCapacity(client, priorityFirstPage) {
+		return nil, scanCostPerLeaf * shard.Len(), s.budget.describeOverload()
+	}
 	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
 		length = max(length, scanCostPerLeaf*shard.Len())
 	}

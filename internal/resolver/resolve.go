@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -82,14 +83,18 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 }
 
 // FetchOfferedDescriptor asks server alone for the descriptor with digest, and for the header that lists it.
+// The error is codec.ErrMalformed if either is invalid.
 func (r *Resolver) FetchOfferedDescriptor(ctx context.Context, server netip.AddrPort, digest merkle.Hash) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := wire.Resolve.Call(ctx, r.config.Client, server, &wire.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), Descriptor: &digest})
+	response, err := wire.Resolve.Call(ctx, r.config.Client, server, &wire.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), Descriptor: &digest, IsOptional: true})
 	if err != nil {
 		return err
 	}
-	return r.applyResponse(server, &wire.ResolveResponse{Headers: response.Headers, Descriptor: response.Descriptor})
+	if err := r.applyResponse(server, &wire.ResolveResponse{Headers: response.Headers, Descriptor: response.Descriptor}); err != nil {
+		return errors.Join(codec.ErrMalformed, err)
+	}
+	return nil
 }
 
 func (r *Resolver) countDescriptors() int {

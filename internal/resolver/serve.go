@@ -20,17 +20,34 @@ const (
 	uploadBurstBytes     = 256 << 10
 )
 
+// Urgency says why a client needs a descriptor.
+type Urgency int
+
+// Values of Urgency.
+const (
+	// UrgencyPrefetch is that of a seeker whose next lookup may need it.
+	UrgencyPrefetch Urgency = iota
+	// UrgencyLookup applies once its epoch has begun.
+	UrgencyLookup
+	// UrgencyHandover is that of the seats and replicas of an announced epoch.
+	UrgencyHandover
+)
+
 // UploadBudget reports whether a descriptor of length bytes may be sent to client, and charges it if so.
-// isAnnounced is set until its epoch begins, when only seats and replicas ask for it.
-type UploadBudget func(client netip.AddrPort, length int, isAnnounced bool) bool
+type UploadBudget func(client netip.AddrPort, length int, urgency Urgency) bool
 
 // SetUploadBudget replaces an authority's limit per descriptor with a peer's bandwidth budget.
 func (r *Resolver) SetUploadBudget(budget UploadBudget) { r.uploadBudget.Store(&budget) }
 
-func (r *Resolver) admitUpload(client netip.AddrPort, cached *descriptor) bool {
+func (r *Resolver) admitUpload(client netip.AddrPort, cached *descriptor, isOptional bool) bool {
 	if budget := r.uploadBudget.Load(); budget != nil {
-		active := r.GetActiveHeader(r.now())
-		return (*budget)(client, len(cached.encoded), active == nil || cached.cohort.Epoch > active.Epoch)
+		urgency := UrgencyLookup
+		if active := r.GetActiveHeader(r.now()); isOptional {
+			urgency = UrgencyPrefetch
+		} else if active == nil || cached.cohort.Epoch > active.Epoch {
+			urgency = UrgencyHandover
+		}
+		return (*budget)(client, len(cached.encoded), urgency)
 	}
 	return cached.uploadLimiter.AllowN(time.Now(), len(cached.encoded))
 }
@@ -66,7 +83,7 @@ func (r *Resolver) handleResolve(_ context.Context, client netip.AddrPort, reque
 		}
 	}
 	if cached != nil {
-		if r.admitUpload(client, cached) {
+		if r.admitUpload(client, cached, request.IsOptional) {
 			response.Descriptor = cached.encoded
 		} else {
 			response.Holders = r.samplePool(cached.cohort, hintCount/2)

@@ -75,8 +75,11 @@ func (s Shard) ComputeDeltaPage(base Shard, start merkle.Key) *DeltaPage {
 
 // ComputeRenewalPage returns, as renewals, the live records at positions from start that the version
 // certified at baseTimestamp probably lacks. Nearly all changes are renewals, so that takes a tenth
-// of the bytes of the buckets that hold them.
+// of the bytes of the buckets that hold them. The page is empty if the buckets are too small for a gain.
 func (s Shard) ComputeRenewalPage(baseTimestamp int64, start merkle.Key) *DeltaPage {
+	if s.Len() <= 2*len(Fingerprints{}) {
+		return &DeltaPage{}
+	}
 	recent := s.selectInsertions(func(leaf *merkle.Leaf[Entry]) bool {
 		return leaf.Weight > 0 && leaf.Value.Record.IssuedAt()+typicalSaveDelay > baseTimestamp
 	})

@@ -34,6 +34,8 @@ type ResolveRequest struct {
 	Generation uint64
 	// Descriptor asks for the descriptor with this digest.
 	Descriptor *merkle.Hash
+	// IsOptional marks a seeker's prefetch of Descriptor, which uses only idle bandwidth.
+	IsOptional bool
 	// Topic asks for the descriptor of the topic's root cohort in the active
 	// generation, which saves a round trip for a client without a header.
 	Topic *record.TopicID
