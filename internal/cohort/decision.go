@@ -93,13 +93,23 @@ func (s *Seat) acceptDecision(decision *wire.Decision, proposed *proposedState, 
 		}
 	default:
 		s.recordDecisionDelay(proposedAt)
-		if interval := s.config.Parameters.RoundInterval; s.now-proposedAt > interval || s.now-s.durable.CertifiedAt > 3*interval {
-			s.congestedUntil = s.now + congestionPeriod
-		}
+		s.detectCongestion(proposedAt)
 		s.observeCertifiedCheckpoint(&decision.Certificate.Checkpoint)
 		s.view = s.view.addCertified(certified)
 		s.hasFailedTurn = false
 		s.sendReports(certified, decision)
+	}
+}
+
+// detectCongestion shrinks proposals after an outage, or after a late decision in a round without
+// a prompt one. A late decision alone proves nothing, because a liar can delay its own at any time.
+func (s *Seat) detectCongestion(proposedAt int64) {
+	interval := s.config.Parameters.RoundInterval
+	if s.now-proposedAt <= interval {
+		s.promptDecisionAt = s.now
+	}
+	if s.now-s.promptDecisionAt > 7*interval/4 || s.now-s.durable.CertifiedAt > 3*interval {
+		s.congestedUntil = s.now + congestionPeriod
 	}
 }
 

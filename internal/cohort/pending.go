@@ -15,9 +15,9 @@ import (
 const (
 	// maxPendingCount bounds the registrations of each entryClass that wait for a checkpoint.
 	maxPendingCount = 8192
-	// maxSoleRenewalCount replaces it for a renewal whose key has no other pending entry.
+	// maxSoleRenewalCount replaces it for a renewal whose key has no other pending renewal.
 	maxSoleRenewalCount = 2 * maxPendingCount
-	// maxPendingPerProvider applies while there is a backlog, so that a few keys cannot fill the pool.
+	// maxPendingPerProvider applies to each class while there is a backlog, so that a few keys cannot fill the pool.
 	maxPendingPerProvider = 4
 	// maxProposedCount bounds the pending registrations in one proposal, and so its fan-out cost.
 	// That many typical registrations fit the transport's limit for a datagram message.
@@ -37,14 +37,21 @@ type pendingEntry struct {
 	snapshot.Entry
 	position   merkle.Key
 	receivedAt int64
+	// queuedAt is when the first of the entries that this one replaced arrived.
+	queuedAt int64
 	// admittedAs is the class whose limit applies to the entry.
 	admittedAs entryClass
+}
+
+type providerClass struct {
+	provider record.PublicKey
+	class    entryClass
 }
 
 // pendingPool holds verified registrations that the durable records do not cover yet.
 type pendingPool struct {
 	entries         map[merkle.Key]pendingEntry
-	countByProvider map[record.PublicKey]int
+	countByProvider map[providerClass]int
 	countByClass    [classCount]int
 	// signedAt holds when the seat last signed a new record of each provider.
 	signedAt   map[record.PublicKey]int64
@@ -53,7 +60,7 @@ type pendingPool struct {
 }
 
 func newPendingPool() pendingPool {
-	return pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[record.PublicKey]int{}, signedAt: map[record.PublicKey]int64{}}
+	return pendingPool{entries: map[merkle.Key]pendingEntry{}, countByProvider: map[providerClass]int{}, signedAt: map[record.PublicKey]int64{}}
 }
 
 func (s *Seat) hasPendingCapacity(entry snapshot.Entry) bool {
@@ -62,7 +69,7 @@ func (s *Seat) hasPendingCapacity(entry snapshot.Entry) bool {
 		return true
 	}
 	class, _ := s.classifyEntry(entry)
-	providerCount := p.countByProvider[entry.Record.Provider()]
+	providerCount := p.countByProvider[providerClass{entry.Record.Provider(), class}]
 	if class == classRenewal && providerCount == 0 {
 		return p.countByClass[class] < maxSoleRenewalCount
 	}
@@ -112,11 +119,12 @@ func (s *Seat) addPending(entry snapshot.Entry) bool {
 		return false
 	}
 	if !isQueued {
+		queued.queuedAt = s.now
 		queued.admittedAs, _ = s.classifyEntry(entry)
 		s.pending.countByClass[queued.admittedAs]++
-		s.pending.countByProvider[entry.Record.Provider()]++
+		s.pending.countByProvider[providerClass{entry.Record.Provider(), queued.admittedAs}]++
 	}
-	s.pending.entries[position] = pendingEntry{entry, position, s.now, queued.admittedAs}
+	s.pending.entries[position] = pendingEntry{entry, position, s.now, queued.queuedAt, queued.admittedAs}
 	return true
 }
 
@@ -144,7 +152,7 @@ func (s *Seat) prunePending() {
 	clear(s.pending.countByProvider)
 	clear(s.pending.countByClass[:])
 	for _, queued := range s.pending.entries {
-		s.pending.countByProvider[queued.Record.Provider()]++
+		s.pending.countByProvider[providerClass{queued.Record.Provider(), queued.admittedAs}]++
 		s.pending.countByClass[queued.admittedAs]++
 	}
 }

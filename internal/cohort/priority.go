@@ -60,7 +60,7 @@ type rankedEntry struct {
 // providers. They are ordered by idle time, and then by arrival.
 func selectMostUrgent(queue []rankedEntry) []snapshot.Entry {
 	slices.SortFunc(queue, func(a, b rankedEntry) int {
-		return cmp.Or(cmp.Compare(b.idleTime, a.idleTime), cmp.Compare(a.receivedAt, b.receivedAt), a.position.Compare(b.position))
+		return cmp.Or(cmp.Compare(b.idleTime, a.idleTime), cmp.Compare(a.queuedAt, b.queuedAt), a.position.Compare(b.position))
 	})
 	countByProvider := map[record.PublicKey]int{}
 	for i := range queue {
@@ -83,8 +83,9 @@ func (s *Seat) listPending(receivedBy, timestamp int64) (regular, early []snapsh
 	for _, queued := range s.pending.entries {
 		if queued.receivedAt <= receivedBy && queued.GetRetention(s.config.Parameters).Contains(timestamp) {
 			class, heldAge := s.classifyEntry(queued.Entry)
-			idleTime := min(heldAge, s.now-s.pending.signedAt[queued.Record.Provider()])
-			queues[class] = append(queues[class], rankedEntry{pendingEntry: queued, idleTime: idleTime})
+			signedAt := s.pending.signedAt[queued.Record.Provider()]
+			queued.queuedAt = max(queued.queuedAt, signedAt) // a key that has had its turn queues again
+			queues[class] = append(queues[class], rankedEntry{pendingEntry: queued, idleTime: min(heldAge, s.now-signedAt)})
 		}
 	}
 	regular = selectMostUrgent(queues[classRenewal])

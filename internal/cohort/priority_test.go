@@ -111,3 +111,26 @@ func TestEarlyReplacementsLeaveRoomInReducedQuota(t *testing.T) {
 		t.Error("the proposal holds only early replacements")
 	}
 }
+
+func TestReplacedFirstRecordKeepsItsTurn(t *testing.T) {
+	c, seats := newCluster(t, 1)
+	c.submit(seats[0], 0, floodLease)
+	c.now++
+	c.submitFlood(seats[0], maxProposedCount, 1, c.now)
+	c.now++
+	if replacement := c.submit(seats[0], 0, floodLease); !seats[0].selectPending(c.now, 1)[0].Equals(replacement) {
+		t.Error("the replacement was queued behind later records")
+	}
+}
+
+func TestLateDecisionShrinksProposalsOnlyWithoutPromptOnes(t *testing.T) {
+	for silence, expected := range map[int64]int{0: maxProposedCount, 2_700: congestedProposedCount} {
+		c, seats := newCluster(t, 1)
+		seat := seats[0]
+		seat.setTime(c.now + silence)
+		seat.durable.CertifiedAt = seat.now
+		if seat.detectCongestion(seat.now - 1_600); seat.getPendingQuota(0) != expected {
+			t.Errorf("silence=%d ms: quota=%d, expected %d", silence, seat.getPendingQuota(0), expected)
+		}
+	}
+}

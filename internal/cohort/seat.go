@@ -108,6 +108,8 @@ type Seat struct {
 	clockLags clockLags
 	// decisionDelays holds the times from the latest proposals to their certificates.
 	decisionDelays [3]int64
+	// promptDecisionAt is when the latest of them that took at most one round interval ended.
+	promptDecisionAt int64
 	// hasFailedTurn is set from a turn without a quorum until the next certificate.
 	hasFailedTurn  bool
 	congestedUntil int64
