@@ -134,7 +134,7 @@ type shardTransfer struct {
 	base      snapshot.Shard
 	request   wire.FetchShardDeltaRequest
 	pageLimit int
-	// progressedAt is when a server was last known to be partway through a download, in Unix nanoseconds.
+	// progressedAt is when a server was last asked to continue a download, in Unix nanoseconds.
 	progressedAt atomic.Int64
 }
 
@@ -146,9 +146,10 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 			return snapshot.Shard{}, err
 		}
 	}
+	hasProgress := false
 	for shard, request := t.base, t.request; ; request.Fingerprints = shard.ComputeFingerprints(request.Root) {
-		pages, lacksBase, err := t.fetchPages(ctx, server, request)
-		if wire.IsOverload(err) && request.Fingerprints != nil {
+		pages, lacksBase, err := t.fetchPages(ctx, server, request, hasProgress)
+		if wire.IsOverload(err) && hasProgress {
 			err = errors.Join(errInterrupted, err)
 		}
 		if err != nil {
@@ -160,18 +161,21 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 		if shard.Root() == request.Root || !lacksBase || request.Fingerprints != nil {
 			return shard, nil
 		}
-		t.progressedAt.Store(time.Now().UnixNano())
+		hasProgress = len(pages[0].Renewals) > recordsPerPage
 	}
 }
 
 // fetchPages returns all pages of the answer to request, and whether server lacked the base for any.
-func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, request wire.FetchShardDeltaRequest) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
+// hasProgress is set if server has already sent too much to ask another one at once.
+func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, request wire.FetchShardDeltaRequest, hasProgress bool) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
 	for pauseCount := 0; len(pages) < t.pageLimit; {
+		if hasProgress {
+			t.progressedAt.Store(time.Now().UnixNano())
+		}
 		response, err := callServer(ctx, t.client, wire.FetchShardDelta, server, &request)
 		switch {
-		case wire.IsOverload(err) && (len(pages) > 0 || request.Fingerprints != nil) && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
+		case wire.IsOverload(err) && hasProgress && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
 			pauseCount++ // Another server would have to repeat the pages.
-			t.progressedAt.Store(time.Now().UnixNano())
 			continue
 		case err != nil:
 			return nil, false, err
@@ -182,8 +186,7 @@ func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, r
 		if response.Page.Next == nil {
 			return pages, lacksBase, nil
 		}
-		request.Start = *response.Page.Next
-		t.progressedAt.Store(time.Now().UnixNano())
+		request.Start, hasProgress = *response.Page.Next, true
 	}
 	return nil, false, t.client.banServer(server, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit))
 }

@@ -48,7 +48,7 @@ func TestCatchUpWithoutCommonBaseCostsLittleMoreThanItsRenewals(t *testing.T) {
 }
 
 func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
-	const providerCount, shardCount, maxAttemptCount = 400, 4, 8
+	const providerCount, shardCount, maxAttemptCount = 2400, 4, 8
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		var pageCount atomic.Int64
 		network.Intercept(func(_ int, request, response []byte) []byte {

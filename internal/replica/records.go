@@ -19,8 +19,8 @@ const (
 	loadTimeout = time.Second
 	// scanCostPerLeaf charges the CPU time of walking a whole shard to the bandwidth budget, in bytes.
 	scanCostPerLeaf = 4
-	// maxCatchUpLength covers the renewals of a handover. More of them have the priority of a download.
-	maxCatchUpLength = 16 << 10
+	// maxUpdateAge covers a handover, in milliseconds. Catching up from an older base has the priority of a download.
+	maxUpdateAge = 10_000
 	// certificateCost is the charge for a certificate check: at most 50 per second with the default budget.
 	certificateCost = 10_000
 )
@@ -79,13 +79,12 @@ func (s *Service) handleFetchShardDelta(_ context.Context, client netip.AddrPort
 		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
 		response.Page = shard.ComputeDeltaPage(base, request.Start)
+	} else if request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge && !s.budget.hasCapacity(client, priorityFirstPage) {
+		return nil, 0, s.budget.describeOverload()
 	} else {
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
 	length := response.Page.ComputeLength()
-	if response.LacksBase && length > maxCatchUpLength && !s.budget.hasCapacity(client, priorityFirstPage) {
-		return nil, scanCostPerLeaf * shard.Len(), s.budget.describeOverload()
-	}
 	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
 		length = max(length, scanCostPerLeaf*shard.Len())
 	}
