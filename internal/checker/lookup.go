@@ -29,12 +29,9 @@ func (c *lookupCheck) run(previous previousSamples) {
 	if !c.Filtered && (c.Count == 0 || len(c.records) < c.Count) {
 		c.checkExhaustive(returnedKeys)
 	}
-	if c.TargetKey != nil {
-		return
-	}
 	interval := Interval{c.truth.getSecond(c.Start), c.truth.getSecond(c.End)}
 	population := c.truth.getPopulation(c.topic, interval)
-	shards, err := parseShards(c.Shards)
+	shards, err := parseShards(c.Shards, c.TargetKey == nil)
 	if err != nil {
 		c.failf(CheckMalformedResult, "%v", err)
 		return

@@ -103,6 +103,9 @@ func TestWriteVisibility(t *testing.T) {
 		}},
 		{"stale snapshot", CheckStaleSnapshot, func(f *listingFixture) { f.lookup.SnapshotTime = getModelTime(38.9) }},
 		{"deflated count", CheckDeflatedCount, func(f *listingFixture) { f.lookup.Shards[""] = 2 }},
+		{"deflated count in a read by ID", CheckDeflatedCount, func(f *listingFixture) {
+			f.lookup.TargetKey, f.records, f.lookup.Shards[""] = f.records[0].PublicKey, f.records[:1], 2
+		}},
 		{"inflated count", CheckInflatedCount, func(f *listingFixture) { f.lookup.Shards[""] = 4 }},
 	})
 }

@@ -14,8 +14,8 @@ type shard struct {
 	populationCount int
 }
 
-// parseShards requires a prefix-free, complete cover of the positions.
-func parseShards(populationCounts map[string]int) ([]shard, error) {
+// parseShards returns the shards in position order. With requireCover they must be a prefix-free, complete cover.
+func parseShards(populationCounts map[string]int, requireCover bool) ([]shard, error) {
 	shards := make([]shard, 0, len(populationCounts))
 	for prefix, populationCount := range populationCounts {
 		first, end, err := parsePrefix(prefix)
@@ -29,7 +29,7 @@ func parseShards(populationCounts map[string]int) ([]shard, error) {
 	for _, shard := range shards {
 		next, contiguous = shard.end, contiguous && shard.first == next
 	}
-	if !contiguous || next != positionCount {
+	if requireCover && (!contiguous || next != positionCount) {
 		return nil, fmt.Errorf("shards=%v is not a prefix-free, complete cover", populationCounts)
 	}
 	return shards, nil

@@ -76,7 +76,8 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 }
 
 // FindProvider returns the registration of provider. A complete result without providers proves
-// that it has none. Only the shard that would hold it needs to be available.
+// that it has none. Only the shard that would hold it needs to be available, so the result
+// describes only that shard.
 func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*Result, error) {
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
@@ -98,6 +99,7 @@ func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provide
 	if located.IsLive {
 		s.addAccepted(result, []sampling.Selection{{Position: sampling.Position{Shard: shard}, Record: located.Record}}, sampling.Filter{})
 	}
+	result.Shards, result.Population = result.Shards[shard:shard+1], result.Shards[shard].Count
 	return s.finishLookup(result, false)
 }
 

@@ -68,8 +68,8 @@ func TestStaleShardAffectsOnlyItsPrefix(t *testing.T) {
 		for index := range 8 {
 			if result, err := client.FindProvider(t.Context(), network.Topic, readnet.GetProviderKey(index)); getPrefix(index) == getPrefix(0) {
 				_ = requireRefusal(t, err, seeker.ReasonStale)
-			} else {
-				requireComplete(t, result, err)
+			} else if requireComplete(t, result, err); len(result.Shards) != 1 || result.Shards[0].Prefix != getPrefix(index) || result.Population != result.Shards[0].Count {
+				t.Errorf("shards=%+v, population=%d, expected only those of prefix=%q", result.Shards, result.Population, getPrefix(index))
 			}
 		}
 	})

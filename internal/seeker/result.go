@@ -85,6 +85,7 @@ type Result struct {
 	Status    Status
 	Providers []Provider
 	// Shards lists every leaf shard, including empty ones, and Population is the sum of their counts.
+	// FindProvider lists only the shard that it read.
 	Shards     []Shard
 	Population uint64
 	// SnapshotTime is the timestamp of the oldest shard.
