@@ -104,3 +104,13 @@ The peers' disk use cycles between 60 and 110 MiB with each epoch, and their mem
 1,400 MiB in the last 12 minutes. The authorities' disk use stayed between 184 and 216 MiB then. Their resident
 memory did not level off. One authority's live heap was 41 MB at the end, over half of it LevelDB buffers; a
 longer run is needed to tell filling caches from a leak.
+
+## What the checker missed
+
+It skipped the shard counts of reads by ID. A separate script did not, and found 38 of 5,223 complete ones in a run of
+`faults.json` that reported 0 for unavailable shards, and so a false population. The answers about the requested providers were
+right. Such a result now describes only the shard that it read. The checker flags the old history, so earlier fault runs with "no
+violation" probably had this defect too.
+
+The few "unsaved" writes of fault-free runs were renewals that the provider withdrew within a second. A write now ends when its
+replacement is saved. Ignoring such writes altogether, our first fix, would have hidden the wait of a record that is signed again.

@@ -38,6 +38,21 @@ admission control. Servers refuse reads that have waited 500 ms, by the kernel's
 | | 32 quiet cores, 16 seeker processes | 4,521 | 3% |
 | feda0d8 and later: raced requests are retransmitted after 700 ms | 14 shared cores, 16 seeker processes | 2,006 | 24% |
 
+## Authorities
+
+30,500 peers on 12 cores left the authorities more than 5 s behind. They went on verifying check-ins whose senders had timed
+out, and for a minute nearly all of 22,000 calls per second failed. They now shed check-ins as servers shed reads. A test covers the
+shedding, but that run was not repeated, so the gain is not measured.
+
+## Liar runs and CPU time
+
+On 8-core virtual machines, 3 of the 20 liar runs had missed 99.9% (99.4, 98.5 and 95.1%), and 11 when another job shared the
+machines. At 279cdbd those three behaviors completed 38, 0 and 52% on 4 cores and 100% on 9, so the cause was CPU time. The sweep
+at b66aab1, on 8 cores each, was complete throughout. That is due to the machine rather than to a change of the code.
+
+Likewise `faults.json` on 21 cores used all of them after its two restarts and took 17 and 18 s. On 32 cores it took 13 and
+11 s. With only those two faults on a quiet machine, 279cdbd and b66aab1 both took 7 to 10 s in three runs each.
+
 ## What failed
 
 - **Overloaded servers still collapse.** With 7 seeker processes the seekers run short of CPU first, and shed load. With 16

@@ -119,6 +119,21 @@ machine and estimated the serving. In profiles on a shared machine, certificate 
 seeker's time. The rest is system calls, allocation, garbage collection and CBOR, at 3 to 6% each. The largest item of
 serving is that a member checks each certificate before it first offers it.
 
+A later measurement at 25a44fb added the transport (0.09 ms) to the roofline, and also ran it during the load:
+
+| ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Roofline, idle machine | 2.78 | 3.02 | 3.28 |
+| Roofline, during the load | 3.25 | 3.31 | 3.24 |
+| Seeker and serving | 4.22 + 1.05 | 4.31 + 1.15 | 4.43 + 1.20 |
+| the same at 279cdbd, alternating | 4.49 + 0.97 | 4.37 + 1.23 | 4.53 + 1.15 |
+
+Beyond verification the profile is flat. System calls and thread wakeups are the largest items on both sides, and no function
+of ours takes more than about 2%. Pairings on BN254 should cost about half, but have only about 100 bits of security; not built.
+
+A key set now remembers its last valid certificates, so a peer checks one once for all of its roles. We expected to save a tenth of
+the peers' CPU time in `liars.json`. Single runs, with the other changes up to c7a0d69, gave 2.96 and 2.82 cores.
+
 A local replica answers a 50-sample of 30,000 in 22 µs. It keeps verified records in arrays by rank.
 
 ## What failed: hedging under overload

@@ -116,6 +116,40 @@ has a price. Before it, on 45 machines, all but 4 of 4.5 million lookups were co
 15,700/s, at 23 Mbit/s. With it, on 30 machines, the figures are 99.897%, 25 s and about 9,000/s, at 6.3 Mbit/s. The machine counts
 differ, so we do not know how much of this is the budget.
 
+## Catching up without a common base
+
+`hot-recovery.json` keeps all 30,000 records and scales down replicas, seats and lookups together. On 23 cores, 279cdbd took
+23 s to recover from its region cut and reached 5.25 Mbit/s, much as the full run had. Earlier small runs had scaled down the
+records too, which hid the cause: a bucket of a 1,875-record shard holds seven records, so one 81-byte renewal cost 2 kB.
+
+Two designs were considered. Members could retain a minute of versions and their predecessors' seals as delta bases. Or a
+server without the base could send every record issued since the base's timestamp, less 4 s, as a renewal. We built only the
+second: it needs no state, and covers handovers, splits and outages of any length. Fingerprints then find the few other changes.
+
+The other burst at an epoch change is that every seeker needs the new descriptor within one lookup interval. Attaching it to a pin
+response in advance was rejected, because the larger response would lose the race and be canceled. Servers now offer its digest.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Renewals before fingerprints: bytes per renewal, 200 among 3,000 records, half of the servers lying | 727 | 99 |
+| Descriptor prefetch: pin traffic in the 40 s after an epoch change, 200 lookups/s, 160 seats, one run each | 261 MB | 41 MB |
+| the same runs: busiest honest peer | 2.85 Mbit/s | 2.43 Mbit/s |
+
+The prefetch moves bytes and saves none. All changes up to b66aab1 together, alternating on a quiet 32-core machine:
+
+| | 279cdbd | b66aab1 |
+|---|---|---|
+| `hot-recovery`: recovery, s | 11, 10, 4 | 1, 1, 2 |
+| egress, Mbit/s | 4.7, 4.1, 4.5 | 3.6, 3.7, 3.5 |
+| worst p99 in the 35 s after the epoch change, ms | 501, 477, 532 | 415, 415, 440 |
+| `burst-splitting`, half the rate, 4 cohorts: worst p99, ms | 411, 350, 403 | 403, 403, 357 |
+| egress, Mbit/s | 5.6, 5.6, 5.2 | 6.4, 4.5, 4.6 |
+
+Neither commit refuses a lookup at that scenario's epoch change, so it does not reproduce the refusals of `meshwork-full`.
+
+Reviews found that renewal pages had the priority of round updates, that prefetches used the seats' reserve, and that a refused
+fingerprint request discarded the renewals. The first fix for that let one busy server block all hedges for 2.3 s.
+
 ## What failed
 
 - The budget first admitted a request and charged it afterwards. Concurrent responses overdrew it, which
