@@ -51,7 +51,7 @@ machines. At 279cdbd those three behaviors completed 38, 0 and 52% on 4 cores an
 at b66aab1, on 8 cores each, was complete throughout. That is due to the machine rather than to a change of the code.
 
 Likewise `faults.json` on 21 cores used all of them after its two restarts and took 17 and 18 s. On 32 cores it took 13 and
-11 s. With only those two faults on a quiet machine, 279cdbd and b66aab1 both took 7 to 10 s in three runs each.
+11 s, and 9 and 10 s in a later run that shared them with the test suite. With only those two faults on a quiet machine, 279cdbd and b66aab1 both took 7 to 10 s in three runs each.
 
 ## What failed
 
