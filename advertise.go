@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cohortnet/internal/provider"
+	"example.com/cohortnet/internal/node/write/provider"
 )
 
 // Advertisement is what a node publishes about itself: Addresses (multiaddrs, by default

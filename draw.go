@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/cohortnet/internal/proof"
+	"example.com/cohortnet/internal/node/read/proof"
 )
 
 // Proof is a snapshot or a draw that can be verified with only the genesis. Its JSON encoding is the

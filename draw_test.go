@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 func TestPublicDrawVerifiesOnlyWithItsDigestAndSeed(t *testing.T) {

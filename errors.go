@@ -3,9 +3,9 @@ package cohortnet
 import (
 	"errors"
 
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/write/provider"
 )
 
 // Errors to test with errors.Is.
@@ -19,11 +19,11 @@ var (
 	// ErrTopicLimit reports that the node has no free topic slot.
 	ErrTopicLimit = provider.ErrTopicLimit
 	// ErrSeekOnly reports a write on a node in ModeSeek.
-	ErrSeekOnly = peer.ErrSeekOnly
+	ErrSeekOnly = node.ErrSeekOnly
 	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.
 	ErrInvalidArgument = seeker.ErrInvalidArgument
 	// ErrInvalidConfig reports a Config or a data directory that New cannot use.
-	ErrInvalidConfig = peer.ErrInvalidConfig
+	ErrInvalidConfig = node.ErrInvalidConfig
 )
 
 // RefusedError lists the Faults that prevented a complete result. Its Lookup, unless nil, can be resumed.

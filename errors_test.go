@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 func expectError(t *testing.T, err, expected error, expectedText string) {

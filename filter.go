@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cohortnet/internal/record"
-	"example.com/cohortnet/internal/sampling"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 // Filter selects providers. A filtered sample is uniform over the matching providers.

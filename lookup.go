@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 // SampleOptions parameterizes Node.Sample.

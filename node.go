@@ -7,29 +7,29 @@ import (
 	"log/slog"
 	"net/netip"
 
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
 )
 
 // Genesis is a network's root of trust: its authorities and parameters.
 type Genesis = epoch.Genesis
 
 // LoadGenesis reads and validates the genesis file at path.
-func LoadGenesis(path string) (*Genesis, error) { return peer.LoadGenesis(path) }
+func LoadGenesis(path string) (*Genesis, error) { return node.LoadGenesis(path) }
 
 // ParseGenesis validates the contents of a genesis file, such as an embedded one.
 func ParseGenesis(data []byte) (*Genesis, error) { return epoch.ParseGenesis(data) }
 
 // Mode selects what a node does for the network.
-type Mode = peer.Mode
+type Mode = node.Mode
 
 const (
 	// ModeServe is the default. It looks up, advertises, and holds seats if other peers can reach it.
-	ModeServe = peer.ModeServe
+	ModeServe = node.ModeServe
 	// ModeProvide looks up and advertises, but never holds a seat.
-	ModeProvide = peer.ModeProvide
+	ModeProvide = node.ModeProvide
 	// ModeSeek only looks up. It needs no identity or disk, and is idle a few seconds after each lookup.
-	ModeSeek = peer.ModeSeek
+	ModeSeek = node.ModeSeek
 )
 
 // Config configures a Node.
@@ -59,19 +59,19 @@ type Config struct {
 }
 
 // Status is a snapshot of a node's health and counters. It encodes to JSON.
-type Status = peer.Status
+type Status = node.Status
 
 // Node is one participant of a network. It is safe for concurrent use.
-type Node struct{ peer *peer.Peer }
+type Node struct{ peer *node.Peer }
 
 // New starts a node. It returns at once: the node joins in the background and
 // retries until it is closed.
 func New(config Config) (*Node, error) {
-	peerConfig := peer.Config{
+	peerConfig := node.Config{
 		Genesis:            config.Genesis,
 		Mode:               config.Mode,
 		Directory:          config.DataDirectory,
-		Keys:               peer.Keys{Identity: config.IdentityKey},
+		Keys:               node.Keys{Identity: config.IdentityKey},
 		ListenAddress:      config.ListenAddress,
 		BootstrapAddresses: make([]netip.AddrPort, len(config.BootstrapAddresses)),
 		Invitation:         config.Invitation,
@@ -90,7 +90,7 @@ func New(config Config) (*Node, error) {
 			return nil, fmt.Errorf("%w: BootstrapAddresses[%d]=%q is not ip:port", ErrInvalidConfig, i, text)
 		}
 	}
-	started, err := peer.New(peerConfig)
+	started, err := node.New(peerConfig)
 	if err != nil {
 		return nil, err
 	}

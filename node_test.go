@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 const (

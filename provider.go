@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 // Provider is a record whose signature, topic and network this node verified, and whose

@@ -3,7 +3,7 @@ package cohortnet
 import (
 	"time"
 
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 // ResultStatus tells a complete result from a partial one.

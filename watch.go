@@ -3,7 +3,7 @@ package cohortnet
 import (
 	"context"
 
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 // EventKind classifies an Event.

@@ -11,13 +11,13 @@ import (
 	"testing"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/api"
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/httpapi"
-	"example.com/cohortnet/internal/proof"
-	"example.com/cohortnet/internal/sampling"
-	"example.com/cohortnet/internal/seeker"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 var cohortSize = flag.Int("cohort-size", epoch.DefaultParameters().CohortSize, "seats per cohort in BenchmarkOperations")

@@ -10,8 +10,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 func TestBoxoListsAProviderUntilItWithdraws(t *testing.T) {

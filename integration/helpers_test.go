@@ -4,8 +4,8 @@ import (
 	"net"
 	"testing"
 
-	"example.com/cohortnet/internal/httpapi"
-	"example.com/cohortnet/internal/peer"
+	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/node"
 )
 
 func must[Value any](value Value, err error) Value {
@@ -23,7 +23,7 @@ func requireNoError(tb testing.TB, err error) {
 }
 
 // serveAPI returns the URL at which node serves its API until the test ends.
-func serveAPI(tb testing.TB, node *peer.Peer) string {
+func serveAPI(tb testing.TB, node *node.Peer) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	result := make(chan error)
 	go func() { result <- httpapi.Serve(tb.Context(), listener, httpapi.Config{Peer: node}) }()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 // TestResponsesMatchTheOpenAPIFile calls every operation with all of its documented parameters.

@@ -22,7 +22,7 @@ number of keys, which defeated the f+1 votes everywhere else. Invitations now ne
 
 ## Join cost
 
-`go test ./internal/directory -run '^$' -bench Join -benchtime 1x` starts all peers at once, each with
+`go test ./internal/authority -run '^$' -bench Join -benchtime 1x` starts all peers at once, each with
 its own socket, against four authorities in the same process. A peer has joined when it is on the
 roster and holds two tickets, requested one after the other.
 

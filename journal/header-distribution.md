@@ -4,7 +4,7 @@ Every participant needs the current header and at least one descriptor of 20 to 
 themselves, so any peer can serve them. The problem is finding a peer that has them, without leaning on
 the authorities, when some peers lie.
 
-Unless stated otherwise, figures come from `go test -v ./internal/resolver`: the real resolver in virtual
+Unless stated otherwise, figures come from `go test -v ./internal/node/discovery/resolver`: the real resolver in virtual
 time, with 80 ms round trips, 320 members in 2 cohorts and one authority. It does not model the
 transport's extra round trip for a large first response.
 

@@ -27,7 +27,7 @@ emulated filter.
 
 ## Measurements
 
-`go test ./internal/directory/ledger -run '^$' -bench Churn -benchtime 1x` executes one hour of
+`go test ./internal/authority/ledger -run '^$' -bench Churn -benchtime 1x` executes one hour of
 blocks at 15% churn with the production ledger. It excludes networking and CometBFT. One run:
 
 | members | execution time per hour | longest block | transactions per hour | heap | snapshot |

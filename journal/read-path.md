@@ -100,7 +100,7 @@ Rejected without being built:
 
 ## Roofline
 
-`go test -run NONE -bench Roofline -cpu 1 ./internal/seeker`, and then the read path on the same quiet machine, at
+`go test -run NONE -bench Roofline -cpu 1 ./internal/node/read/seeker`, and then the read path on the same quiet machine, at
 7ba44c6 without the signature cache: 2,000 50-samples per second of the hot topic of `compare-saturation.json`. Serving is the
 peers' CPU time less that of the 10 s after the load, so it omits the replicas' upkeep.
 

@@ -17,7 +17,7 @@ no further fetch or signature check. The last call thereby judges leases at the 
 ## Dividing the sample among shards
 
 50 draws over 16 shards of 1,801 to 1,944 providers, 200,000 samples each, on a shared machine
-(`go test -run NONE -bench Allocation -benchtime 200000x ./internal/sampling`):
+(`go test -run NONE -bench Allocation -benchtime 200000x ./internal/protocol/sampling`):
 
 | Method | Worst deviation of a shard in one sample | Worst error of a provider's probability | Time |
 |---|---|---|---|

@@ -9,7 +9,7 @@ at least one, which would decide the 99th percentile.
 
 ## CPU time
 
-`go test -run '^$' -bench . -cpu 1 ./internal/transport`: both ends of one loopback call with a 200-byte request,
+`go test -run '^$' -bench . -cpu 1 ./internal/network/transport`: both ends of one loopback call with a 200-byte request,
 in microseconds. One run on an AMD EPYC virtual machine that was shared but lightly loaded. "New endpoint"
 includes opening and closing a socket, about 38 µs.
 
@@ -33,7 +33,7 @@ readable and starts QUIC only on first use.
 
 ## Latency under loss
 
-`go test -v -run 'Redundancy|StreamsAreReleased' ./internal/transport`: sequential calls with a 25 kB response at
+`go test -v -run 'Redundancy|StreamsAreReleased' ./internal/network/transport`: sequential calls with a 25 kB response at
 80 ms and 0.5% independent loss, production code in virtual time. 4,000 calls, 300 for QUIC.
 
 | Option | Slower than one round trip | p50 | p99 | p99.9 | Bytes per call |

@@ -11,8 +11,8 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/cidtopic"
-	"example.com/cohortnet/internal/seeker"
+	"example.com/cohortnet/internal/frontend/cidtopic"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 // DefaultLimit is the sample size of FindPeers without discovery.Limit, as in go-libp2p's own discovery.

@@ -19,8 +19,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 const lease = 30 * time.Second

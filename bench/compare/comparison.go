@@ -14,7 +14,7 @@ import (
 
 	"example.com/cohortnet/bench/compare/jsonfile"
 	"example.com/cohortnet/bench/compare/kademlia"
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 const (

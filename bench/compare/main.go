@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/bench/compare/kademlia"
-	"example.com/cohortnet/internal/process"
+	"example.com/cohortnet/internal/testing/process"
 )
 
 func main() {

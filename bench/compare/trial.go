@@ -5,7 +5,7 @@ import (
 	"io"
 	"text/tabwriter"
 
-	"example.com/cohortnet/internal/checker"
+	"example.com/cohortnet/internal/testing/checker"
 )
 
 // trial is one run of one system.

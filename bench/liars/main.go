@@ -17,8 +17,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/plot"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/plot"
 )
 
 const tableHeader = `| run | complete samples | complete | p99 ms | attacker share | population | captures | expected | z-score | violations |

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/history"
 )
 
 // checkFlags are the flags of the commands that process histories.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cohortnet/internal/runner"
+	"example.com/cohortnet/internal/testing/runner"
 )
 
 type hostFlags struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cohortnet/internal/cli"
+	"example.com/cohortnet/internal/frontend/cli"
 )
 
 func main() {

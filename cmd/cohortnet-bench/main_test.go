@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/cli"
-	"example.com/cohortnet/internal/runner"
+	"example.com/cohortnet/internal/frontend/cli"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/runner"
 )
 
 const testScenario = "testdata/small.json"

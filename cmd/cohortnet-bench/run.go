@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/process"
-	"example.com/cohortnet/internal/runner"
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/process"
+	"example.com/cohortnet/internal/testing/runner"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 // runFlags are common to local and multi-host runs.

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"example.com/cohortnet/internal/cli"
+	"example.com/cohortnet/internal/frontend/cli"
 )
 
 func main() {

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 func TestDrawQuorum(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/testing/history"
 )
 
 // response is the union of the API's response bodies. It is declared here, not

@@ -16,8 +16,8 @@ import (
 
 	"github.com/mr-tron/base58"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/history"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/history"
+	"example.com/cohortnet/internal/testing/history"
 )
 
 func (d *devnet) testWriteVisibility(t *testing.T) {

@@ -14,19 +14,19 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 func TestPeersBehindNATAdvertiseAndSeekWithoutSeats(t *testing.T) {
 	t.Parallel()
 	network := testnet.New(t, testnet.Options{PeerCount: 4, Parameters: func(p *epoch.Parameters) { p.CohortSize, p.EpochDuration = 16, 8_000 }})
 	network.StartAuthorities()
-	var hidden []*peer.Peer
+	var hidden []*node.Peer
 	for range 6 {
-		hidden = append(hidden, network.AddPeer(func(c *peer.Config) { c.Conn = newNATRouter(t) }))
+		hidden = append(hidden, network.AddPeer(func(c *node.Config) { c.Conn = newNATRouter(t) }))
 	}
 	for _, p := range hidden {
 		advertiseTopic(t, p, 0)
@@ -44,7 +44,7 @@ func TestPeersBehindNATAdvertiseAndSeekWithoutSeats(t *testing.T) {
 // This test checks a deadline, so it does not compete with the other networks of the package.
 func TestChangedExternalAddressIsSuperseded(t *testing.T) {
 	network, router := testnet.Start(t, testnet.Options{}), newNATRouter(t)
-	laptop, seeker := network.AddPeer(func(c *peer.Config) { c.Conn, c.Mode = router, peer.ModeProvide }), network.AddSeeker()
+	laptop, seeker := network.AddPeer(func(c *node.Config) { c.Conn, c.Mode = router, node.ModeProvide }), network.AddSeeker()
 	advertiseTopic(t, laptop, 0)
 
 	expected := []string{fmt.Sprint("/ip4/127.0.0.1/udp/", router.changeAddress(t))}
@@ -60,7 +60,7 @@ func TestProviderRegistersAgainAfterSleepingPastItsLease(t *testing.T) {
 	t.Parallel()
 	network, router := testnet.Start(t, testnet.Options{}), newNATRouter(t)
 	var suspendedAt atomic.Pointer[time.Time]
-	laptop, seeker := network.AddPeer(func(c *peer.Config) {
+	laptop, seeker := network.AddPeer(func(c *node.Config) {
 		c.Conn = router
 		c.Now = func() time.Time {
 			if frozen := suspendedAt.Load(); frozen != nil {
@@ -86,7 +86,7 @@ func TestLateRenewalWarnsBeforeExpiry(t *testing.T) {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, logFile.Close()) })
 	network, router := testnet.Start(t, testnet.Options{}), newNATRouter(t)
-	laptop := network.AddPeer(func(c *peer.Config) { c.Conn, c.Logger = router, slog.New(slog.NewTextHandler(logFile, nil)) })
+	laptop := network.AddPeer(func(c *node.Config) { c.Conn, c.Logger = router, slog.New(slog.NewTextHandler(logFile, nil)) })
 	advertiseTopic(t, laptop, 12*time.Second)
 
 	router.isOffline.Store(true)
@@ -118,7 +118,7 @@ func TestAdvertiseWithoutPeersNamesBothCountsAndRetriesUntilTheyStart(t *testing
 func TestEveryPeerRestartsWhileAllAuthoritiesAreDown(t *testing.T) {
 	t.Parallel()
 	seekerDirectory := t.TempDir()
-	configureSeeker := func(c *peer.Config) { c.Mode, c.Directory = peer.ModeSeek, seekerDirectory }
+	configureSeeker := func(c *node.Config) { c.Mode, c.Directory = node.ModeSeek, seekerDirectory }
 	network := testnet.Start(t, testnet.Options{PeerCount: 12})
 	key := advertiseTopic(t, network.Peers[0], 0).Provider()
 	seeker := network.AddPeer(configureSeeker)
@@ -134,8 +134,8 @@ func TestEveryPeerRestartsWhileAllAuthoritiesAreDown(t *testing.T) {
 		network.RestartPeer(index)
 	}
 	waitForRecord(t, network.AddPeer(configureSeeker), key, restartedAt)
-	waitForRecord(t, network.AddPeer(func(c *peer.Config) {
-		c.Mode, c.BootstrapAddresses = peer.ModeSeek, []netip.AddrPort{network.Peers[1].Address()}
+	waitForRecord(t, network.AddPeer(func(c *node.Config) {
+		c.Mode, c.BootstrapAddresses = node.ModeSeek, []netip.AddrPort{network.Peers[1].Address()}
 	}), key, restartedAt)
 }
 
@@ -144,7 +144,7 @@ func TestFlowCountIsBounded(t *testing.T) {
 	const maxFlowCount = 30
 	network := testnet.Start(t, testnet.Options{PeerCount: 42, Parameters: func(p *epoch.Parameters) { p.CohortCount, p.RoundInterval = 6, 1_500 }})
 	router := newNATRouter(t)
-	laptop := network.AddPeer(func(c *peer.Config) { c.Conn, c.MaxFlowCount = router, maxFlowCount })
+	laptop := network.AddPeer(func(c *node.Config) { c.Conn, c.MaxFlowCount = router, maxFlowCount })
 	advertiseTopic(t, laptop, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
@@ -161,11 +161,11 @@ func TestWrongClocksAreCorrected(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
 	for _, clockError := range []time.Duration{-48 * time.Hour, -3 * time.Second, 30 * time.Second, 48 * time.Hour} {
-		startPeer := func(mode peer.Mode) *peer.Peer {
-			return network.AddPeer(func(c *peer.Config) { c.Mode, c.Now = mode, func() time.Time { return time.Now().Add(clockError) } })
+		startPeer := func(mode node.Mode) *node.Peer {
+			return network.AddPeer(func(c *node.Config) { c.Mode, c.Now = mode, func() time.Time { return time.Now().Add(clockError) } })
 		}
 		start := time.Now()
-		saved, seeker := advertiseTopic(t, startPeer(peer.ModeProvide), 0), startPeer(peer.ModeSeek)
+		saved, seeker := advertiseTopic(t, startPeer(node.ModeProvide), 0), startPeer(node.ModeSeek)
 		if issuedAt := time.UnixMilli(saved.IssuedAt()); issuedAt.Before(start.Add(-time.Second)) || time.Until(issuedAt) > time.Second {
 			t.Errorf("clockError=%v: issuedAt=%v, start=%v", clockError, issuedAt, start)
 		}

@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/hedge"
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/record"
-	"example.com/cohortnet/internal/seeker"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 // savedWrite is a provider's latest saved write, while it has no other write in progress.
@@ -33,7 +33,7 @@ type visibilityMonitor struct {
 }
 
 // writeRecord advertises or withdraws p, and records the write once it is saved.
-func (m *visibilityMonitor) writeRecord(ctx context.Context, p *peer.Peer, isListed bool) {
+func (m *visibilityMonitor) writeRecord(ctx context.Context, p *node.Peer, isListed bool) {
 	m.mutex.Lock()
 	delete(m.writes, p.ID())
 	m.mutex.Unlock()
@@ -68,7 +68,7 @@ func (m *visibilityMonitor) checkListing(calledAt time.Time, result *seeker.Resu
 }
 
 // toggleProvider alternately advertises and withdraws p, slowly enough for each write to be checked.
-func (m *visibilityMonitor) toggleProvider(ctx context.Context, p *peer.Peer, firstDelay time.Duration) {
+func (m *visibilityMonitor) toggleProvider(ctx context.Context, p *node.Peer, firstDelay time.Duration) {
 	for delay, isListed := firstDelay, true; hedge.Sleep(ctx, delay) == nil; delay, isListed = visibilityBound+time.Second, !isListed {
 		m.writeRecord(ctx, p, isListed)
 	}
@@ -112,7 +112,7 @@ func TestWritesAreVisibleThroughSplitMergeAndEpochChanges(t *testing.T) {
 		})
 	}
 
-	providers := make([]*peer.Peer, splitThreshold+1)
+	providers := make([]*node.Peer, splitThreshold+1)
 	for index := range providers {
 		providers[index] = network.AddPeer(setProvideMode)
 		load.Go(func() { monitor.writeRecord(ctx, providers[index], true) })

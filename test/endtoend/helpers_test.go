@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/record"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 const (
@@ -27,9 +27,9 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func setProvideMode(config *peer.Config) { config.Mode = peer.ModeProvide }
+func setProvideMode(config *node.Config) { config.Mode = node.ModeProvide }
 
-func advertiseTopic(t *testing.T, p *peer.Peer, lease time.Duration) record.Record {
+func advertiseTopic(t *testing.T, p *node.Peer, lease time.Duration) record.Record {
 	t.Helper()
 	confirmation, err := p.Advertise(testnet.NewContext(t), topicName, provider.Advertisement{Lease: lease})
 	requireNoError(t, err)
@@ -37,7 +37,7 @@ func advertiseTopic(t *testing.T, p *peer.Peer, lease time.Duration) record.Reco
 }
 
 // findRecord returns the live record of key, or nil if its absence is proven.
-func findRecord(ctx context.Context, seeker *peer.Peer, key record.PublicKey) (*record.Verified, error) {
+func findRecord(ctx context.Context, seeker *node.Peer, key record.PublicKey) (*record.Verified, error) {
 	result, err := seeker.Seeker().FindProvider(ctx, topicID, key)
 	if err != nil || len(result.Providers) == 0 {
 		return nil, err
@@ -46,7 +46,7 @@ func findRecord(ctx context.Context, seeker *peer.Peer, key record.PublicKey) (*
 }
 
 // waitForRecord returns once seeker finds a live record of key with an issue time after issuedAfter.
-func waitForRecord(t *testing.T, seeker *peer.Peer, key record.PublicKey, issuedAfter int64) {
+func waitForRecord(t *testing.T, seeker *node.Peer, key record.PublicKey, issuedAfter int64) {
 	t.Helper()
 	testnet.WaitForSuccess(t, func() error {
 		found, err := findRecord(t.Context(), seeker, key)
@@ -57,7 +57,7 @@ func waitForRecord(t *testing.T, seeker *peer.Peer, key record.PublicKey, issued
 	})
 }
 
-func waitForAbsence(t *testing.T, seeker *peer.Peer, key record.PublicKey) {
+func waitForAbsence(t *testing.T, seeker *node.Peer, key record.PublicKey) {
 	t.Helper()
 	testnet.WaitUntil(t, testnet.Timeout, "the record is proven absent", func() bool {
 		found, err := findRecord(t.Context(), seeker, key)

@@ -10,32 +10,33 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/seeker"
-	"example.com/cohortnet/internal/testnet"
-	"example.com/cohortnet/internal/transport"
-	"example.com/cohortnet/internal/wire"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 // submissionRecorder keeps the latest submission that a peer sent.
 type submissionRecorder struct {
 	transport.Network
-	latest atomic.Pointer[wire.SubmitRequest]
+	latest atomic.Pointer[message.SubmitRequest]
 }
 
 func (r *submissionRecorder) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
-	if request, err := wire.Submit.DecodeRequest(frame); err == nil {
+	if request, err := rpc.Submit.DecodeRequest(frame); err == nil {
 		r.latest.Store(request)
 	}
 	return r.Network.Call(ctx, to, frame)
 }
 
 // addRecordedProvider returns a saved provider and its submission.
-func addRecordedProvider(t *testing.T, network *testnet.Network, lease time.Duration) (*peer.Peer, *wire.SubmitRequest) {
+func addRecordedProvider(t *testing.T, network *testnet.Network, lease time.Duration) (*node.Peer, *message.SubmitRequest) {
 	t.Helper()
 	recorder := &submissionRecorder{}
-	p := network.AddPeer(func(c *peer.Config) {
-		c.Mode = peer.ModeProvide
+	p := network.AddPeer(func(c *node.Config) {
+		c.Mode = node.ModeProvide
 		c.WrapNetwork = func(inner transport.Network) transport.Network { recorder.Network = inner; return recorder }
 	})
 	advertiseTopic(t, p, lease)
@@ -43,14 +44,14 @@ func addRecordedProvider(t *testing.T, network *testnet.Network, lease time.Dura
 }
 
 // broadcastSubmission sends request to every serving peer and returns the number of receipts.
-func broadcastSubmission(t *testing.T, network *testnet.Network, request *wire.SubmitRequest) int64 {
+func broadcastSubmission(t *testing.T, network *testnet.Network, request *message.SubmitRequest) int64 {
 	t.Helper()
 	var calls sync.WaitGroup
 	var receiptCount atomic.Int64
 	client := network.AddSeeker().Client()
 	for _, p := range network.Peers {
 		calls.Go(func() {
-			if response, err := wire.Submit.Call(t.Context(), client, p.Address(), request); err == nil && response.Receipt != nil {
+			if response, err := rpc.Submit.Call(t.Context(), client, p.Address(), request); err == nil && response.Receipt != nil {
 				receiptCount.Add(1)
 			}
 		})
@@ -110,7 +111,7 @@ func TestTwoNetworksRejectEachOther(t *testing.T) {
 	t.Parallel()
 	home, foreign := testnet.Start(t, testnet.Options{PeerCount: 4}), testnet.Start(t, testnet.Options{PeerCount: 4})
 	visitor, submission := addRecordedProvider(t, foreign, 0)
-	if _, err := wire.Submit.Call(t.Context(), visitor.Client(), home.Peers[0].Address(), submission); !errors.Is(err, wire.ErrWrongNetwork) {
+	if _, err := rpc.Submit.Call(t.Context(), visitor.Client(), home.Peers[0].Address(), submission); !errors.Is(err, rpc.ErrWrongNetwork) {
 		t.Errorf("foreign peer: err=%v", err)
 	}
 	if receiptCount := broadcastSubmission(t, home, submission); receiptCount > 0 || sampleLaterSnapshot(t, home, 1).Population > 0 {
@@ -119,7 +120,7 @@ func TestTwoNetworksRejectEachOther(t *testing.T) {
 	if _, err := home.AddSeeker().Resolver().AddHeader(visitor.Resolver().GetSignedHeader(1)); err == nil {
 		t.Error("a foreign header was accepted")
 	}
-	waitForAbsence(t, home.AddPeer(func(c *peer.Config) {
-		c.Mode, c.BootstrapAddresses = peer.ModeSeek, []netip.AddrPort{foreign.Peers[0].Address()}
+	waitForAbsence(t, home.AddPeer(func(c *node.Config) {
+		c.Mode, c.BootstrapAddresses = node.ModeSeek, []netip.AddrPort{foreign.Peers[0].Address()}
 	}), visitor.ID())
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // natRouter is a socket behind a port-restricted NAT: it receives only from

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cohortnet/internal/epoch"
-	"example.com/cohortnet/internal/peer"
-	"example.com/cohortnet/internal/provider"
-	"example.com/cohortnet/internal/testnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 // measureMemory returns the live heap and the goroutine stacks, in bytes.
@@ -53,7 +53,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
 		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
 	}})
-	p := network.AddPeer(func(config *peer.Config) { config.Mode = peer.ModeProvide })
+	p := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
 	runBatch := func(batch int) (heapBytes int64) {
 		group, ctx := errgroup.WithContext(testnet.NewContext(t))
 		group.SetLimit(200)

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 // TestStandaloneNodesWithFullSeatsFitTheirBudget takes 7 minutes and 4 cores. With probability 98%,

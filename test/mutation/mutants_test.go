@@ -2,7 +2,7 @@
 
 package mutation
 
-import "example.com/cohortnet/internal/checker"
+import "example.com/cohortnet/internal/testing/checker"
 
 // edit replaces the only occurrence of original in the file at path, relative to the module root.
 type edit struct{ path, original, replacement string }
@@ -20,10 +20,10 @@ type mutant struct {
 const withTurnover = "topics.0.turnover_per_second=2"
 
 func listMutants() []mutant {
-	ignoreSnapshotAge := edit{"internal/seeker/result.go", "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:"}
+	ignoreSnapshotAge := edit{"internal/node/read/seeker/result.go", "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:"}
 	return []mutant{{
 		name: "seeker redraws after a timeout",
-		edits: []edit{{"internal/seeker/sample.go", "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
+		edits: []edit{{"internal/node/read/seeker/sample.go", "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
 			attemptCtx, cancel := context.WithTimeout(ctx, 80_000_000) // 80 ms
 			l.fetchRecords(attemptCtx, s.fetcher, missing, failures)
 			cancel()
@@ -35,7 +35,7 @@ func listMutants() []mutant {
 		expected:  checker.CheckAttackerShare,
 	}, {
 		name: "member signs before fsync",
-		edits: []edit{{"internal/member/handlers.go", "runner.log.save(runner.seat.GetDurableState())", `func() error {
+		edits: []edit{{"internal/node/write/member/handlers.go", "runner.log.save(runner.seat.GetDurableState())", `func() error {
 			state := runner.seat.GetDurableState()
 			time.AfterFunc(5*time.Second, func() { _ = runner.step(func(int64) error { return runner.log.save(state) }) })
 			return nil
@@ -52,19 +52,19 @@ func listMutants() []mutant {
 		name: "stale snapshot is complete and reports a fresh time",
 		edits: []edit{
 			ignoreSnapshotAge,
-			{"internal/seeker/result.go", "min(result.SnapshotTime, entry.Timestamp)", "now"},
-			{"internal/fetch/pin.go", "if c.isReusable(previous) &&", "if previous != nil && time.Since(previous.pinnedAt) < 15*time.Second || c.isReusable(previous) &&"},
+			{"internal/node/read/seeker/result.go", "min(result.SnapshotTime, entry.Timestamp)", "now"},
+			{"internal/node/read/fetch/pin.go", "if c.isReusable(previous) &&", "if previous != nil && time.Since(previous.pinnedAt) < 15*time.Second || c.isReusable(previous) &&"},
 		},
 		overrides: []string{withTurnover},
 		expected:  checker.CheckMissingProvider,
 	}, {
 		name: "replay revives a withdrawn provider",
-		edits: []edit{{"internal/snapshot/entry.go", "issuedAt := e.Record.IssuedAt()", `issuedAt := e.Record.IssuedAt()
+		edits: []edit{{"internal/format/snapshot/entry.go", "issuedAt := e.Record.IssuedAt()", `issuedAt := e.Record.IssuedAt()
 			if e.Record.IsWithdrawal() {
 				return merkle.Interval{From: issuedAt - MaxIssueLead, Until: issuedAt + 6_000}
 			}`}},
 		// Every submission is replayed every 10 s, as anyone who saw it could do.
-		stimulus: []edit{{"internal/member/handlers.go", "entry, err := request.Registration.Parse()", `
+		stimulus: []edit{{"internal/node/write/member/handlers.go", "entry, err := request.Registration.Parse()", `
 			time.AfterFunc(10*time.Second, func() {
 				replay := wire.SubmitRequest{Generation: s.config.Resolver.GetLatestGeneration(), Registration: request.Registration}
 				s.startTask(func() { _, _ = s.handleSubmit(s.ctx, netip.AddrPort{}, &replay) })

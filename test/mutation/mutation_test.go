@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cohortnet/internal/checker"
+	"example.com/cohortnet/internal/testing/checker"
 )
 
 func TestCheckerDetectsMutants(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 const (

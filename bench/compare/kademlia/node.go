@@ -20,7 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 
-	"example.com/cohortnet/internal/transport"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // node is one libp2p host with its DHT.

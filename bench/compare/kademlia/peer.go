@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/multiformats/go-multihash"
 
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 // provideTimeout is the timeout that libp2p's routing discovery gives an advertisement.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/checker"
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 const (

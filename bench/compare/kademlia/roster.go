@@ -8,7 +8,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 const (

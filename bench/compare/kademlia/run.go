@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/bench/compare/jsonfile"
-	"example.com/cohortnet/internal/process"
-	"example.com/cohortnet/internal/scenario"
+	"example.com/cohortnet/internal/testing/process"
+	"example.com/cohortnet/internal/testing/scenario"
 )
 
 // WorkerCommand is the subcommand of the current executable that must pass its argument to RunWorker.

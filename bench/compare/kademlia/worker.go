@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/bench/compare/jsonfile"
-	"example.com/cohortnet/internal/hedge"
-	"example.com/cohortnet/internal/netem"
-	"example.com/cohortnet/internal/process"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/testing/netem"
+	"example.com/cohortnet/internal/testing/process"
 )
 
 // workerResult is what one worker observed in the measured interval.

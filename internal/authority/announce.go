@@ -1,0 +1,76 @@
+package authority
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// announcementsPerSecond reaches the seats of two default epochs in about 1 s. With the
+	// transport's timeout it also bounds the calls in flight.
+	announcementsPerSecond = 5000
+	announcementBurst      = 64
+	announceAttemptCount   = 3
+	announceRetryDelay     = 500 * time.Millisecond
+	// maxAnnouncementAge is the time since activation after which only check-ins spread a header.
+	maxAnnouncementAge = time.Minute
+)
+
+// listRecipients returns the peers that the authority at index tells of the last of generations:
+// the seats of that generation, then those of the one before, then their replicas by slot. Every
+// authority tells every seat, and f+1 authorities tell each replica.
+func listRecipients(generations []*generation, authorities epoch.AuthoritySet, index int) []netip.AddrPort {
+	ranks := make(map[netip.AddrPort]int)
+	lowerRank := func(address netip.AddrPort, rank int) {
+		if previous, ok := ranks[address]; !ok || rank < previous {
+			ranks[address] = rank
+		}
+	}
+	for i, g := range generations[max(len(generations)-2, 0):] {
+		for address, assigned := range g.assignments {
+			if len(assigned.seats) > 0 {
+				lowerRank(address, -1-i)
+			}
+			if isPrimary(authorities, index, address.AppendTo(nil)) {
+				for _, replica := range assigned.replicas {
+					lowerRank(address, replica.Slot)
+				}
+			}
+		}
+	}
+	// Equal ranks keep the map's random order, so the authorities start with different peers.
+	return slices.SortedFunc(maps.Keys(ranks), func(a, b netip.AddrPort) int { return cmp.Compare(ranks[a], ranks[b]) })
+}
+
+// sendAnnouncements returns when every recipient has acknowledged g or has had all attempts.
+func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipients []netip.AddrPort) {
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true})
+	limiter := rate.NewLimiter(announcementsPerSecond, announcementBurst)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, recipient := range recipients {
+		if limiter.Wait(ctx) != nil {
+			return
+		}
+		calls.Go(func() {
+			announcement := g.buildAnnouncement(recipient)
+			for range announceAttemptCount {
+				if _, err := rpc.Announce.Call(ctx, p.client, recipient, &announcement); err == nil || hedge.Sleep(ctx, announceRetryDelay) != nil {
+					return
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,213 @@
+// Package authority runs one of the 3f+1 authorities that admit peers and assign them to cohorts.
+//
+// An authority verifies what peers send it, submits what it saw in batches, and publishes the
+// headers that result. Package ledger decides, package consensus replicates and package beacon
+// supplies the seeds. Up to f authorities may lie or stop. Authorities hold no provider records, and
+// lookups and renewals continue without them until the latest header expires.
+package authority
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+
+	"example.com/cohortnet/internal/authority/consensus"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/storage"
+)
+
+// Config configures an Authority. Genesis, Secret and Directory are required.
+type Config struct {
+	Genesis   *epoch.Genesis
+	Secret    Secret
+	Directory string
+	// ListenHost is the local IP address of all sockets. The default is the authority's public one.
+	ListenHost netip.Addr
+	// ProbeHost is the local IP address from which probes are sent. A second address also detects
+	// NATs that filter by address but not by port. The default is ListenHost, because most hosts
+	// have one address. See journal/membership.md.
+	ProbeHost netip.Addr
+	// BootstrapAddresses are UDP addresses of current authorities. A successor needs one if no
+	// authority of the genesis remains.
+	BootstrapAddresses []netip.AddrPort
+	Logger             *slog.Logger
+
+	// Conn replaces the UDP socket for peers. Close closes it.
+	Conn net.PacketConn
+	// ProbeConn replaces the UDP socket that sends probes, which no peer contacts first. Close closes it.
+	ProbeConn net.PacketConn
+	// SnapshotInterval replaces consensus.DefaultSnapshotInterval. All authorities must use the same.
+	SnapshotInterval int64
+	// WrapHandler, WrapNetwork and RewriteBatch let a test alter what the authority answers, sends and submits.
+	WrapHandler  func(transport.Handler) transport.Handler
+	WrapNetwork  func(transport.Network) transport.Network
+	RewriteBatch func(*ledger.Batch)
+}
+
+// Authority is a running authority.
+type Authority struct {
+	config     Config
+	signer     *ledger.Signer
+	key        record.PublicKey
+	cookieKey  cookieKey
+	engine     *consensus.Engine
+	claims     *claimQueue
+	presence   *presenceTable
+	reports    *reportQueue
+	publisher  *publisher
+	resources  []io.Closer
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Start restores the authority from config.Directory and runs it until Close. It does not wait
+// for the other authorities.
+func Start(config Config) (*Authority, error) {
+	if config.Genesis == nil || config.Directory == "" {
+		return nil, errors.New("start authority: Genesis and Directory are required")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &Authority{
+		config:    config,
+		signer:    config.Secret.deriveSigner(),
+		cookieKey: generateCookieKey(),
+		claims:    newClaimQueue(&config.Genesis.Parameters),
+		reports:   newReportQueue(),
+		cancel:    cancel,
+	}
+	a.key = record.GetPublicKey(a.signer.SigningKey)
+	if err := a.openResources(); err != nil {
+		return nil, errors.Join(fmt.Errorf("start authority: %w", err), a.Close())
+	}
+	a.goroutines.Go(func() { a.submitBatches(ctx) })
+	a.goroutines.Go(func() { a.publishHeaders(ctx) })
+	a.goroutines.Go(func() { a.logStalls(ctx) })
+	a.goroutines.Go(func() { a.presence.sendProbes(ctx) })
+	for range max(runtime.GOMAXPROCS(0)/2, 1) { // leaves cores for consensus and check-ins
+		a.goroutines.Go(func() { a.verifySeatKeys(ctx) })
+	}
+	return a, nil
+}
+
+func (a *Authority) openResources() error {
+	config := &a.config
+	self, err := a.findDescription()
+	if err != nil {
+		return err
+	}
+	if err := (storage.OS{}).MkdirAll(config.Directory); err != nil {
+		return err
+	}
+	lock, err := storage.LockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	a.resources = append(a.resources, lock)
+
+	mux := rpc.NewMux(config.Genesis.NetworkID())
+	client, err := a.openEndpoint(config.Conn, a.getListenAddress(self.Address), mux.Serve)
+	if err != nil {
+		return err
+	}
+	probeClient, err := a.openEndpoint(config.ProbeConn, netip.AddrPortFrom(cmp.Or(config.ProbeHost, config.ListenHost, self.Address.Addr()), 0), nil)
+	if err != nil {
+		return err
+	}
+	a.presence = newPresenceTable(config.Genesis, probeClient)
+	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
+	a.engine, err = consensus.Start(consensus.Config{
+		Genesis:            config.Genesis,
+		SigningKey:         a.signer.SigningKey,
+		ConsensusKey:       config.Secret.deriveConsensusKey(),
+		Directory:          config.Directory,
+		ListenAddress:      a.getListenAddress(self.ConsensusAddress),
+		BootstrapAddresses: config.BootstrapAddresses,
+		SnapshotInterval:   cmp.Or(config.SnapshotInterval, consensus.DefaultSnapshotInterval),
+		Client:             client,
+		Mux:                mux,
+		Logger:             config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	a.resources = append(a.resources, a.engine)
+	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	rpc.ReportShard.Handle(mux, a.handleReport)
+	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
+	return nil
+}
+
+// findDescription returns the authority's entry in the genesis, or that of a successor in its directory.
+func (a *Authority) findDescription() (epoch.Authority, error) {
+	authorities := epoch.AuthoritySet(a.config.Genesis.Authorities)
+	if err := ledger.ValidateAuthorities(authorities); err != nil {
+		return epoch.Authority{}, err
+	}
+	if index := authorities.FindIndex(a.key); index >= 0 {
+		return authorities[index], nil
+	}
+	self, err := LoadDescription(GetDescriptionPath(a.config.Directory))
+	if err != nil {
+		return self, fmt.Errorf("key=%s is not an authority of the genesis: %w", a.key, err)
+	}
+	a.config.Logger.Info("key is not in the genesis; it takes part only as an approved successor", "key", a.key)
+	return self, nil
+}
+
+func (a *Authority) getListenAddress(public netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(cmp.Or(a.config.ListenHost, public.Addr()), public.Port())
+}
+
+// openEndpoint serves handler on conn, or on a new socket at address if conn is nil.
+func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, handler transport.Handler) (_ *rpc.Client, err error) {
+	if conn == nil {
+		if conn, err = transport.ListenUDP(address); err != nil {
+			return nil, err
+		}
+	}
+	if handler != nil && a.config.WrapHandler != nil {
+		handler = a.config.WrapHandler(handler)
+	}
+	endpoint, err := transport.NewEndpoint(transport.Config{Conn: conn, Handler: handler})
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	a.resources = append(a.resources, endpoint)
+	var network transport.Network = endpoint
+	if a.config.WrapNetwork != nil {
+		network = a.config.WrapNetwork(network)
+	}
+	return rpc.NewClient(network, a.config.Genesis.NetworkID()), nil
+}
+
+// Close stops the authority and waits for its goroutines. Further calls do nothing.
+func (a *Authority) Close() (err error) {
+	a.cancel()
+	a.goroutines.Wait()
+	for _, resource := range slices.Backward(a.resources) {
+		err = errors.Join(err, resource.Close())
+	}
+	a.resources = nil
+	return err
+}
+
+// isPrimary reports whether the authority at index is among the f+1 that are first responsible for
+// subject. It divides work that needs only one honest authority, or only f+1 votes.
+func isPrimary(authorities epoch.AuthoritySet, index int, subject []byte) bool {
+	offset := int(crc32.ChecksumIEEE(subject) % uint32(len(authorities)))
+	return (offset+index)%len(authorities) < authorities.WeakQuorumSize()
+}

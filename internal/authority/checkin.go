@@ -1,0 +1,118 @@
+package authority
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
+)
+
+// handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
+func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+	now := time.Now()
+	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
+	response := &message.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		if len(l.Replacements()) > request.KnownReplacementCount {
+			response.Replacements = l.Replacements()
+		}
+	})
+	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
+		return response, nil
+	}
+	// An authority that has fallen behind would otherwise work only for peers that have timed out.
+	if err := rpc.CheckRequestAge(ctx); err != nil {
+		return nil, err
+	}
+	claim, err := a.verifyCheckIn(request, from.Addr())
+	if err != nil {
+		return nil, err
+	}
+	var seatAddress netip.AddrPort
+	if request.Seat != nil {
+		seatAddress = netip.AddrPortFrom(from.Addr(), cmp.Or(request.Seat.Port, from.Port()))
+	}
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		err = a.answerClaim(l, claim, request.Seat, response)
+		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
+			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
+		}
+	})
+	if request.Topic == nil {
+		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration)
+	}
+	return response, err
+}
+
+// verifyCheckIn checks everything in request except the costly proof of possession.
+func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.Addr) (*ledger.Claim, error) {
+	genesis := a.config.Genesis
+	if request.Invitation == nil && !enrollment.NewPuzzle(genesis, request.Key).IsSolution(request.PuzzleNonce) {
+		return nil, fmt.Errorf("%w: nonce=%d does not solve the puzzle with puzzle_bits=%d",
+			rpc.ErrRejected, request.PuzzleNonce, genesis.Parameters.PuzzleBits)
+	}
+	if !request.Key.VerifySignature(request.ComputeDigest(genesis.NetworkID(), a.key), request.Signature[:]) {
+		return nil, fmt.Errorf("%w: check-in of key=%s", record.ErrInvalidSignature, request.Key)
+	}
+	claim := &ledger.Claim{Key: request.Key, Address: source, Topic: request.Topic}
+	if request.Seat != nil {
+		claim.SeatKey = &request.Seat.Key
+	}
+	if proof := request.Invitation; proof != nil {
+		if err := enrollment.VerifyInvitation(genesis, proof, request.Key); err != nil {
+			return nil, err
+		}
+		grant := &proof.Grant
+		claim.Invitation = &ledger.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
+		claim.Issuers = grant.ListIssuers()
+	}
+	return claim, nil
+}
+
+// answerClaim fills in response, and queues the authority's vote if claim needs one.
+func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *message.SeatOffer, response *message.CheckInResponse) error {
+	index := a.signer.FindIndex(l)
+	if index < 0 {
+		return fmt.Errorf("%w: key=%s is not a current authority", rpc.ErrUnavailable, a.key)
+	}
+	admitted := l.GetAdmission(claim.Key)
+	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
+	if !isCurrent(l) {
+		response.Outcome = message.OutcomePending
+		return nil
+	}
+	response.Outcome = l.EvaluateClaim(claim)
+	switch {
+	case response.Outcome == message.OutcomePending:
+		queued := queuedClaim{claim: claim, isPrimary: isPrimary(l.Authorities(), index, claim.Key[:])}
+		if seat != nil && (admitted.SeatKey == nil || *admitted.SeatKey != seat.Key) {
+			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
+		}
+		return a.claims.addClaim(queued, time.Now())
+	case response.Outcome == message.OutcomeGranted && claim.Topic != nil:
+		response.Ticket = l.GetTicket(claim)
+		return a.signTicket(l, claim, response.Ticket)
+	default:
+		return nil
+	}
+}
+
+func (a *Authority) signTicket(l *ledger.Ledger, claim *ledger.Claim, ticket *epoch.Ticket) error {
+	genesis := a.config.Genesis
+	signerIndex := slices.Index(genesis.ListTicketSigners(l.Replacements()), a.key)
+	if active := a.publisher.resolver.GetActiveHeader(l.Time()); active != nil && signerIndex >= len(active.TicketSigners) {
+		return fmt.Errorf("%w: generation=%d does not accept tickets of this successor yet", rpc.ErrUnavailable, active.Generation)
+	}
+	digest := ticket.ComputeDigest(genesis.NetworkID(), claim.Key, *claim.Topic)
+	ticket.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(signerIndex, a.signer.SigningKey, digest)}
+	return nil
+}

@@ -1,0 +1,135 @@
+package authority
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+const (
+	maxQueuedClaimCount = 1 << 15
+	// revoteDelay is the least time between two votes on the same key and topic.
+	revoteDelay = 3 * time.Second
+	// A subnet causes at most claimsPerKey * MaxKeysPerSubnet votes per claimWindow. The ledger's caps
+	// do not bound claims that are sent to too few authorities to be granted.
+	claimWindow  = time.Minute
+	claimsPerKey = 4
+)
+
+type claimID struct {
+	key   record.PublicKey
+	topic record.TopicID
+}
+
+func getClaimID(claim *ledger.Claim) claimID {
+	if claim.Topic == nil {
+		return claimID{key: claim.Key}
+	}
+	return claimID{claim.Key, *claim.Topic}
+}
+
+type queuedClaim struct {
+	claim *ledger.Claim
+	// possessionProof is nil unless the claim has a seat key that is not yet in the ledger.
+	possessionProof *certificate.Signature
+	isPrimary       bool
+}
+
+// claimQueue holds the claims on which the authority has yet to vote.
+type claimQueue struct {
+	maxCountPerSubnet int
+	// primary and secondary hold the claims with unverified proofs. isQueued bounds their lengths.
+	primary, secondary chan queuedClaim
+
+	mutex           sync.Mutex
+	verified        []*ledger.Claim
+	isQueued        map[claimID]bool
+	dequeuedAt      map[claimID]time.Time
+	subnetCounts    map[netip.Prefix]int
+	windowStartedAt time.Time
+}
+
+func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
+	return &claimQueue{
+		maxCountPerSubnet: claimsPerKey * parameters.MaxKeysPerSubnet,
+		primary:           make(chan queuedClaim, maxQueuedClaimCount),
+		secondary:         make(chan queuedClaim, maxQueuedClaimCount),
+		isQueued:          make(map[claimID]bool),
+		dequeuedAt:        make(map[claimID]time.Time),
+		subnetCounts:      make(map[netip.Prefix]int),
+	}
+}
+
+// addClaim queues a claim unless it is a repetition.
+func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.windowStartedAt) > claimWindow {
+		q.windowStartedAt = now
+		clear(q.subnetCounts)
+		maps.DeleteFunc(q.dequeuedAt, func(_ claimID, at time.Time) bool { return now.Sub(at) > revoteDelay })
+	}
+	id, subnet := getClaimID(queued.claim), ledger.GetSubnet(queued.claim.Address)
+	switch {
+	case q.isQueued[id] || now.Sub(q.dequeuedAt[id]) < revoteDelay:
+		return nil
+	case len(q.isQueued) >= maxQueuedClaimCount:
+		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
+	case q.maxCountPerSubnet > 0 && q.subnetCounts[subnet] >= q.maxCountPerSubnet:
+		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, q.maxCountPerSubnet, claimWindow)
+	}
+	q.isQueued[id] = true
+	q.subnetCounts[subnet]++
+	switch {
+	case queued.possessionProof == nil:
+		q.verified = append(q.verified, queued.claim)
+	case queued.isPrimary:
+		q.primary <- queued
+	default:
+		q.secondary <- queued
+	}
+	return nil
+}
+
+// finishVerification queues the vote for claim, or drops claim.
+func (q *claimQueue) finishVerification(claim *ledger.Claim, needsVote bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if needsVote {
+		q.verified = append(q.verified, claim)
+	} else {
+		q.markDequeued(claim, time.Now())
+	}
+}
+
+// markDequeued requires q.mutex.
+func (q *claimQueue) markDequeued(claim *ledger.Claim, now time.Time) {
+	id := getClaimID(claim)
+	delete(q.isQueued, id)
+	q.dequeuedAt[id] = now
+}
+
+// takeClaims removes one batch of claims that still need votes. If the batch is lost, the peers ask again.
+func (q *claimQueue) takeClaims(l *ledger.Ledger, now time.Time) (claims []ledger.Claim) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for weight := 0; len(q.verified) > 0 && weight < ledger.MaxClaimCount; {
+		claim := q.verified[0]
+		q.verified = q.verified[1:]
+		q.markDequeued(claim, now)
+		if l.EvaluateClaim(claim) == message.OutcomePending {
+			claims = append(claims, *claim)
+			weight += 1 + len(claim.Issuers) // keeps the batch below ledger.MaxTransactionLength
+		}
+	}
+	return claims
+}

@@ -1,0 +1,138 @@
+// Package consensus replicates the directory's ledger with an embedded CometBFT node.
+//
+// The ledger lives in memory. It is saved every SnapshotInterval blocks, and after a restart
+// CometBFT replays the blocks since then. Blocks before the previous snapshot are pruned; an
+// authority that needs them installs a snapshot on which f+1 authorities agree.
+//
+// The data directory holds:
+//
+//	last-vote.json   the latest consensus vote, which prevents double signing
+//	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
+package consensus
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/mempool"
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// DefaultSnapshotInterval is about 6 minutes under load and 20 minutes on an idle network.
+const DefaultSnapshotInterval = 1024
+
+// ErrNotRunning reports that the node is closed or is installing a snapshot.
+var ErrNotRunning = errors.New("consensus node is not running")
+
+// Config configures an Engine. All fields but BootstrapAddresses are required.
+type Config struct {
+	Genesis      *epoch.Genesis
+	SigningKey   ed25519.PrivateKey
+	ConsensusKey ed25519.PrivateKey
+	Directory    string
+	// ListenAddress is the local TCP address for connections from other authorities.
+	ListenAddress netip.AddrPort
+	// BootstrapAddresses are UDP addresses of authorities that the genesis does not list.
+	BootstrapAddresses []netip.AddrPort
+	// SnapshotInterval is in blocks. It must be the same on all authorities.
+	SnapshotInterval int64
+	// Client and Mux carry snapshots.
+	Client *rpc.Client
+	Mux    *rpc.Mux
+	Logger *slog.Logger
+}
+
+// Engine is one replica of the ledger. It is safe for concurrent use.
+type Engine struct {
+	config       Config
+	snapshots    snapshotStore
+	node         atomic.Pointer[runningNode] // nil while stopped
+	offerLimiter *rate.Limiter
+	chunkLimiter *rate.Limiter
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+
+	mutex     sync.RWMutex
+	ledger    *ledger.Ledger
+	committed chan struct{}
+	// reportedReplacements is the longest verified chain that another authority reported, and
+	// reportedAuthorities its result. They are ahead of the ledger while it catches up.
+	reportedReplacements []epoch.Replacement
+	reportedAuthorities  epoch.AuthoritySet
+}
+
+// Start restores the ledger from config.Directory and joins the other authorities.
+func Start(config Config) (*Engine, error) {
+	e := &Engine{
+		config:       config,
+		offerLimiter: rate.NewLimiter(maxOffersPerSecond, maxOffersPerSecond),
+		chunkLimiter: rate.NewLimiter(maxChunksPerSecond, maxChunksPerSecond),
+		committed:    make(chan struct{}),
+	}
+	e.snapshots = newSnapshotStore(e.getChainDirectory())
+	if err := e.startNode(); err != nil {
+		return nil, fmt.Errorf("start consensus: directory=%q: %w", config.Directory, err)
+	}
+	rpc.GetLedgerOffer.Handle(config.Mux, e.handleGetOffer)
+	rpc.GetLedgerChunk.Handle(config.Mux, e.handleGetChunk)
+	ctx, cancel := context.WithCancel(context.Background())
+	e.cancel = cancel
+	e.goroutines.Go(func() { e.monitorProgress(ctx) })
+	return e, nil
+}
+
+func (e *Engine) getChainDirectory() string { return filepath.Join(e.config.Directory, "chain") }
+
+// Close stops the node. ViewLedger still works afterwards.
+func (e *Engine) Close() error {
+	e.cancel()
+	e.goroutines.Wait()
+	return e.stopNode()
+}
+
+// ViewLedger calls view with the ledger of the latest decided block. view must not call ViewLedger.
+func (e *Engine) ViewLedger(view func(*ledger.Ledger)) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	view(e.ledger)
+}
+
+// Committed returns a channel that is closed by the next block.
+func (e *Engine) Committed() <-chan struct{} {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.committed
+}
+
+// SubmitTransaction offers transaction for a later block. It can be lost.
+func (e *Engine) SubmitTransaction(transaction []byte) error {
+	running := e.node.Load()
+	if running == nil {
+		return ErrNotRunning
+	}
+	if err := running.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}); err != nil && !errors.Is(err, mempool.ErrTxInCache) {
+		return fmt.Errorf("submit transaction of %d bytes: %w", len(transaction), err)
+	}
+	return nil
+}
+
+// getAuthorities returns the latest known authority set.
+func (e *Engine) getAuthorities() epoch.AuthoritySet {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if len(e.reportedReplacements) > len(e.ledger.Replacements()) {
+		return e.reportedAuthorities
+	}
+	return e.ledger.Authorities()
+}

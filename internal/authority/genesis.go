@@ -1,0 +1,90 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// Addresses are the public addresses of one authority.
+type Addresses struct {
+	// Peer is the UDP address for peers.
+	Peer netip.AddrPort
+	// Consensus is the TCP address for other authorities.
+	Consensus netip.AddrPort
+}
+
+// NewGenesis returns a finalized genesis.
+func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Authority) (*epoch.Genesis, error) {
+	if err := ledger.ValidateAuthorities(authorities); err != nil {
+		return nil, err
+	}
+	for index, authority := range authorities {
+		if !parameters.IsDialable(authority.Address) {
+			return nil, fmt.Errorf("peers cannot dial address=%s of authorities[%d] with allow_private_addresses=%t",
+				authority.Address, index, parameters.AllowPrivateAddresses)
+		}
+		// Authorities must observe the same source address of a peer.
+		if first := authorities[0].Address; authority.Address.Addr().Is4() != first.Addr().Is4() {
+			return nil, fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
+		}
+	}
+	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters}
+	if err := genesis.Finalize(); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// GenerateNetwork returns a genesis with one authority per element of addresses, and their secrets.
+// The result depends only on the arguments. The caller knows every secret, so this suits local networks only.
+func GenerateNetwork(random io.Reader, name string, parameters epoch.Parameters, addresses []Addresses) (*epoch.Genesis, []Secret, error) {
+	var secrets []Secret
+	var authorities []epoch.Authority
+	for _, pair := range addresses {
+		secret, err := GenerateSecret(random)
+		if err != nil {
+			return nil, nil, err
+		}
+		secrets, authorities = append(secrets, secret), append(authorities, secret.DescribeAuthority(pair))
+	}
+	genesis, err := NewGenesis(name, parameters, authorities)
+	return genesis, secrets, err
+}
+
+// FindLoopbackAddresses returns addresses for authorityCount authorities on 127.0.0.1 that are free now.
+// The ports lie below the usual ephemeral ranges, so that no other socket takes one during a restart.
+func FindLoopbackAddresses(authorityCount int) ([]Addresses, error) {
+	const firstPort, portCount, maxFailureCount = 10_000, 22_000, 1000
+	var found []Addresses
+	for failureCount := 0; len(found) < authorityCount; {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), firstPort+rand.N[uint16](portCount))
+		pair := Addresses{Peer: address, Consensus: address}
+		err := checkPortIsFree(address)
+		if err == nil && !slices.Contains(found, pair) {
+			found = append(found, pair)
+		} else if failureCount++; failureCount == maxFailureCount {
+			return nil, errors.Join(fmt.Errorf("found %d free loopback ports for authorityCount=%d", len(found), authorityCount), err)
+		}
+	}
+	return found, nil
+}
+
+func checkPortIsFree(address netip.AddrPort) error {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err == nil {
+		err = socket.Close()
+	}
+	return errors.Join(err, listener.Close())
+}

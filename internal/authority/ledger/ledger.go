@@ -1,0 +1,156 @@
+// Package ledger is the directory's replicated state machine. It performs no I/O and reads no
+// clock or randomness, so every authority derives the same state from the same blocks.
+//
+// A block holds at most one signed Batch per authority. What an authority merely observed, such
+// as a peer's source address or reachability, takes effect once f+1 authorities state the same.
+// What proves itself, such as a cohort's certified count, is verified here.
+//
+// A reshuffle takes three steps, each in a later block than the previous one:
+//
+//	roster frozen -> seed released (f+1 shares) and header drafted -> header signed (2f+1)
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// formatVersion starts every transaction and every encoded state.
+const formatVersion = 1
+
+// state is everything that a snapshot holds.
+type state struct {
+	Height int64
+	// Time is the latest block's time: the median of the authorities' clocks at the block before it.
+	Time int64
+	// Hash commits to all applied batches and to the headers that they produced.
+	Hash merkle.Hash
+
+	Authorities epoch.AuthoritySet
+	Voters      []voter // by authority index
+	Succession  succession
+
+	Members map[record.PublicKey]*member
+	SweptAt int64
+
+	SeedKeys    seedKeys
+	Load        load
+	Shuffle     *pendingShuffle
+	Draft       *epoch.SignedHeader  // lacks a quorum of signatures
+	Headers     []epoch.SignedHeader // ascending
+	Descriptors map[uint64][][]byte  // encoded, by epoch and cohort index
+	ReshuffleAt int64
+}
+
+// voter is what the ledger records of one authority.
+type voter struct {
+	// Sequence is that of the latest applied batch.
+	Sequence uint64
+	// Claims maps the digests of the claims that still lack f+1 votes to the votes' expiry times.
+	Claims      map[merkle.Hash]int64
+	Replacement *epoch.Replacement
+}
+
+func newVoter() voter { return voter{Claims: make(map[merkle.Hash]int64)} }
+
+// Ledger is one replica of the state machine. ExecuteBlock needs exclusive access; the other
+// methods only read. Callers must not modify what they return.
+type Ledger struct {
+	genesis *epoch.Genesis
+	state   state
+
+	// Derived from state.
+	keyCounts      map[quotaScope]int
+	reachableCount int
+	cohorts        map[uint64][]*epoch.Cohort // of the two latest epochs
+}
+
+// New returns the ledger before the first block.
+func New(genesis *epoch.Genesis) *Ledger {
+	initial := state{
+		Authorities: slices.Clone(genesis.Authorities),
+		Members:     make(map[record.PublicKey]*member),
+		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
+		Load:        load{Shards: make(map[epoch.ShardID]observation), Cohorts: make(map[int]observation)},
+		Descriptors: make(map[uint64][][]byte),
+	}
+	for range genesis.Authorities {
+		initial.Voters = append(initial.Voters, newVoter())
+	}
+	return newFromState(genesis, initial)
+}
+
+// Decode restores a ledger from the result of Encode, which must come from a trusted source.
+func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return nil, fmt.Errorf("%w: ledger snapshot does not have version=%d", codec.ErrMalformed, formatVersion)
+	}
+	var decoded state
+	if err := codec.Decode(encoded[1:], &decoded); err != nil {
+		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
+	}
+	return newFromState(genesis, decoded), nil
+}
+
+func newFromState(genesis *epoch.Genesis, s state) *Ledger {
+	l := &Ledger{genesis: genesis, state: s, keyCounts: make(map[quotaScope]int), cohorts: make(map[uint64][]*epoch.Cohort)}
+	for _, m := range s.Members {
+		l.countMember(m, 1)
+	}
+	l.decodeRecentCohorts()
+	return l
+}
+
+// Encode returns the state. The bytes are the same on every replica at the same height.
+func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.Encode(&l.state)...) }
+
+// ExecuteBlock applies the next block. It skips invalid transactions.
+func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
+	s := &l.state
+	s.Height++
+	l.postponeAfterOutage(blockTime)
+	s.Time = max(s.Time, blockTime)
+	l.removeExpired()
+
+	var digests []merkle.Hash
+	hasSubmitted := make([]bool, len(s.Authorities))
+	for _, encoded := range transactions[:min(len(transactions), len(s.Authorities))] {
+		envelope, err := l.verifyTransaction(encoded)
+		if err != nil || hasSubmitted[envelope.Authority] {
+			continue
+		}
+		hasSubmitted[envelope.Authority] = true
+		l.applyTransaction(envelope)
+		digests = append(digests, sha256.Sum256(encoded))
+	}
+	l.advanceSchedule()
+
+	// An empty block keeps the hash, because CometBFT follows every change with another block.
+	if len(digests) > 0 {
+		s.Hash = codec.ComputeDigest("cohortnet/ledger/1", s.Hash, s.Time, digests, len(s.Members), s.Draft)
+	}
+}
+
+// Height returns the number of executed blocks.
+func (l *Ledger) Height() int64 { return l.state.Height }
+
+// Time returns the time of the latest block.
+func (l *Ledger) Time() int64 { return l.state.Time }
+
+// Hash returns the value by which replicas detect divergence.
+func (l *Ledger) Hash() merkle.Hash { return l.state.Hash }
+
+// Authorities returns the current authorities.
+func (l *Ledger) Authorities() epoch.AuthoritySet { return l.state.Authorities }
+
+// MemberCount returns the number of admitted keys.
+func (l *Ledger) MemberCount() int { return len(l.state.Members) }
+
+// RosterSize returns the number of members that f+1 authorities can reach.
+func (l *Ledger) RosterSize() int { return l.reachableCount }

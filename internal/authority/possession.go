@@ -1,0 +1,77 @@
+package authority
+
+import (
+	"context"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/message"
+)
+
+const (
+	possessionBatchLength = 32
+	// maxRetryAfter is in milliseconds.
+	maxRetryAfter = 20_000
+)
+
+// estimateDelay returns the milliseconds until a new proof of possession is verified, at 1 ms each.
+func (q *claimQueue) estimateDelay() uint16 { return uint16(min(len(q.primary), maxRetryAfter)) }
+
+// verifySeatKeys checks proofs of possession, the main cost of admission, until ctx ends. Several
+// goroutines may run it. Secondary claims wait for primary ones, so during a burst other
+// authorities admit them first and this one skips them.
+func (a *Authority) verifySeatKeys(ctx context.Context) {
+	q := a.claims
+	for ctx.Err() == nil {
+		batch := drainQueue(drainQueue(nil, q.primary), q.secondary)
+		if len(batch) == 0 {
+			select {
+			case <-ctx.Done():
+			case queued := <-q.primary:
+				batch = append(batch, queued)
+			case queued := <-q.secondary:
+				batch = append(batch, queued)
+			}
+		}
+		if batch = a.dropDecidedClaims(batch); len(batch) > 0 {
+			q.verifyBatch(batch)
+		}
+	}
+}
+
+// drainQueue fills batch from queue without blocking.
+func drainQueue(batch []queuedClaim, queue <-chan queuedClaim) []queuedClaim {
+	for len(batch) < possessionBatchLength {
+		select {
+		case queued := <-queue:
+			batch = append(batch, queued)
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+func (a *Authority) dropDecidedClaims(batch []queuedClaim) (pending []queuedClaim) {
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		for _, queued := range batch {
+			if l.EvaluateClaim(queued.claim) == message.OutcomePending {
+				pending = append(pending, queued)
+			} else {
+				a.claims.finishVerification(queued.claim, false)
+			}
+		}
+	})
+	return pending
+}
+
+func (q *claimQueue) verifyBatch(batch []queuedClaim) {
+	keys, proofs := make([]certificate.PublicKey, len(batch)), make([]certificate.Signature, len(batch))
+	for i, queued := range batch {
+		keys[i], proofs[i] = *queued.claim.SeatKey, *queued.possessionProof
+	}
+	areAllValid := certificate.VerifyPossessions(keys, proofs) == nil
+	for i, queued := range batch {
+		q.finishVerification(queued.claim, areAllValid || keys[i].VerifyPossession(proofs[i]) == nil)
+	}
+}

@@ -1,0 +1,188 @@
+package authority
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	probeTimeout            = 3 * time.Second
+	maxConcurrentProbeCount = 4096
+	maxQueuedProbeCount     = 1 << 15
+	// A failed probe is repeated after minProbeDelay, doubling up to maxProbeDelay. A successful one
+	// is repeated after maxProbeDelay. Probes follow check-ins, so a departed peer receives none.
+	minProbeDelay = time.Second
+	maxProbeDelay = 10 * time.Minute
+)
+
+// presence is what the authority knows of one peer that offers a seat.
+type presence struct {
+	key         record.PublicKey // immutable
+	address     netip.AddrPort   // immutable
+	isReachable bool
+	seenAt      time.Time
+	nextProbeAt time.Time
+	retryDelay  time.Duration
+
+	// Another address is accepted changeDelay after createdAt. The delay doubles with each change,
+	// so that a peer cannot fill the probe queue by alternating between ports.
+	createdAt   time.Time
+	changeDelay time.Duration
+}
+
+func increaseProbeDelay(delay time.Duration) time.Duration {
+	return min(max(2*delay, minProbeDelay), maxProbeDelay)
+}
+
+// presenceTable decides the authority's presence votes. A peer is present while it checks in and
+// answers probes. Probes come from a socket that the peer never contacted, so a NAT drops them.
+type presenceTable struct {
+	genesis        *epoch.Genesis
+	probeClient    *rpc.Client
+	probeQueue     chan *presence
+	absenceTimeout time.Duration
+
+	mutex        sync.Mutex
+	peers        map[record.PublicKey]*presence
+	outdatedKeys map[record.PublicKey]bool // the committed vote can differ from peers
+	nextSweepAt  time.Time
+}
+
+func newPresenceTable(genesis *epoch.Genesis, probeClient *rpc.Client) *presenceTable {
+	return &presenceTable{
+		genesis:        genesis,
+		probeClient:    probeClient,
+		probeQueue:     make(chan *presence, maxQueuedProbeCount),
+		absenceTimeout: genesis.Parameters.GetAbsenceTimeout(),
+		peers:          make(map[record.PublicKey]*presence),
+		outdatedKeys:   make(map[record.PublicKey]bool),
+	}
+}
+
+// recordCheckIn notes that key offers a seat at address. committedVote is the authority's vote in the ledger.
+func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVote netip.AddrPort, now time.Time) {
+	if !t.genesis.Parameters.IsDialable(address) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[key]
+	if p == nil && len(t.peers) >= ledger.MaxMemberCount || p != nil && p.address != address && now.Sub(p.createdAt) < p.changeDelay {
+		return
+	}
+	if previous := p; previous == nil || previous.address != address {
+		p = &presence{key: key, address: address, isReachable: address == committedVote, createdAt: now}
+		if previous != nil {
+			p.changeDelay = increaseProbeDelay(previous.changeDelay)
+		}
+		t.peers[key] = p
+	}
+	p.seenAt = now
+	if t.getVote(key).Address != committedVote {
+		t.outdatedKeys[key] = true
+	}
+	if now.After(p.nextProbeAt) {
+		select {
+		case t.probeQueue <- p:
+			p.nextProbeAt = now.Add(maxProbeDelay)
+		default: // the next check-in tries again
+		}
+	}
+}
+
+// getVote requires t.mutex.
+func (t *presenceTable) getVote(key record.PublicKey) ledger.PresenceVote {
+	if p := t.peers[key]; p != nil && p.isReachable {
+		return ledger.PresenceVote{Key: key, Address: p.address}
+	}
+	return ledger.PresenceVote{Key: key}
+}
+
+// sendProbes probes the queued peers until ctx ends.
+func (t *presenceTable) sendProbes(ctx context.Context) {
+	var probes errgroup.Group
+	probes.SetLimit(maxConcurrentProbeCount)
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case p := <-t.probeQueue:
+			probes.Go(func() error {
+				t.recordProbe(p, t.probePeer(ctx, p))
+				return nil
+			})
+		}
+	}
+	_ = probes.Wait() // no probe returns an error
+}
+
+func (t *presenceTable) probePeer(ctx context.Context, p *presence) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), probeTimeout)
+	defer cancel()
+	var request message.ProbeRequest
+	_, _ = rand.Read(request.Nonce[:]) // never fails
+	response, err := rpc.Probe.Call(ctx, t.probeClient, p.address, &request)
+	return err == nil && p.key.VerifySignature(request.ComputeDigest(t.genesis.NetworkID()), response.Signature)
+}
+
+func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p.isReachable != isAnswered {
+		p.isReachable, t.outdatedKeys[p.key] = isAnswered, true
+	}
+	if isAnswered {
+		p.retryDelay = 0
+	} else {
+		p.retryDelay = increaseProbeDelay(p.retryDelay)
+		p.nextProbeAt = time.Now().Add(p.retryDelay)
+	}
+}
+
+// takeVotes removes one batch of votes that differ from those of the authority at index in l.
+// If the batch is lost, the next check-in or sweep finds the difference again.
+func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (votes []ledger.PresenceVote) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if overdue := now.Sub(t.nextSweepAt); overdue > t.absenceTimeout/4 {
+		// The authority itself was stopped or paused. Its votes stand until peers could check in.
+		t.nextSweepAt = now.Add(t.absenceTimeout)
+	} else if overdue > 0 {
+		t.removeAbsentPeers(l, index, now)
+	}
+	for key := range t.outdatedKeys {
+		switch vote := t.getVote(key); {
+		case len(votes) == ledger.MaxPresenceVoteCount:
+			return votes
+		case vote.Address == l.GetPresenceVote(index, key):
+			delete(t.outdatedKeys, key)
+		case l.IsApplicableVote(vote): // otherwise the vote waits for the peer's admission
+			votes = append(votes, vote)
+			delete(t.outdatedKeys, key)
+		}
+	}
+	return votes
+}
+
+// removeAbsentPeers requires t.mutex.
+func (t *presenceTable) removeAbsentPeers(l *ledger.Ledger, index int, now time.Time) {
+	t.nextSweepAt = now.Add(t.absenceTimeout / 8)
+	maps.DeleteFunc(t.peers, func(_ record.PublicKey, p *presence) bool { return now.Sub(p.seenAt) > t.absenceTimeout })
+	for key := range l.IterateReachableKeys(index) {
+		if t.peers[key] == nil {
+			t.outdatedKeys[key] = true
+		}
+	}
+}

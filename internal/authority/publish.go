@@ -1,0 +1,135 @@
+package authority
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// assignment holds the seats and replica slots of one address in one epoch.
+type assignment struct {
+	seats    []int
+	replicas []message.ReplicaSlot
+}
+
+// generation is a published header. It is immutable.
+type generation struct {
+	signed      epoch.SignedHeader
+	assignments map[netip.AddrPort]assignment
+}
+
+func (g *generation) buildAnnouncement(recipient netip.AddrPort) message.Announcement {
+	assigned := g.assignments[recipient]
+	return message.Announcement{Header: g.signed, Seats: assigned.seats, Replicas: assigned.replicas}
+}
+
+// publisher serves the ledger's headers and descriptors, and tells peers of their assignments.
+type publisher struct {
+	client   *rpc.Client
+	resolver *resolver.Resolver
+
+	mutex       sync.RWMutex
+	generations []*generation // the most recent ones, ascending
+}
+
+func newPublisher(genesis *epoch.Genesis, client *rpc.Client, mux *rpc.Mux, logger *slog.Logger) *publisher {
+	return &publisher{client: client, resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Mux: mux, Logger: logger})}
+}
+
+// publishHeaders follows the ledger until ctx ends.
+func (a *Authority) publishHeaders(ctx context.Context) {
+	for {
+		committed := a.engine.Committed()
+		a.engine.ViewLedger(func(l *ledger.Ledger) { a.publishNewHeaders(ctx, l) })
+		select {
+		case <-ctx.Done():
+			return
+		case <-committed:
+		}
+	}
+}
+
+func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
+	p, latest, publishedGeneration := a.publisher, l.GetLatestHeader(), a.publisher.resolver.GetLatestGeneration()
+	if latest == nil || latest.Generation <= publishedGeneration {
+		return
+	}
+	for _, signed := range l.Headers() {
+		if signed.Header.Generation > publishedGeneration {
+			if err := p.addGeneration(signed, l.GetDescriptors(&signed.Header)); err != nil {
+				panic(fmt.Sprintf("directory: the ledger produced an invalid header: %v", err))
+			}
+		}
+	}
+	lead := time.Until(time.UnixMilli(latest.ActivatesAt))
+	a.config.Logger.Info("header published", "generation", latest.Generation, "epoch", latest.Epoch, "roster_size", latest.RosterSize,
+		"cohort_count", latest.Layout.CohortCount, "split_count", len(latest.Layout.Splits), "lead", lead.Round(time.Millisecond))
+	if index := a.signer.FindIndex(l); index >= 0 && lead > -maxAnnouncementAge {
+		authorities, generations := l.Authorities(), p.getGenerations()
+		a.goroutines.Go(func() {
+			p.sendAnnouncements(ctx, generations[len(generations)-1], listRecipients(generations, authorities, index))
+		})
+	}
+}
+
+func (p *publisher) getGenerations() []*generation {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.generations
+}
+
+func (p *publisher) hasSeat(address netip.AddrPort) bool {
+	return slices.ContainsFunc(p.getGenerations(), func(g *generation) bool { return len(g.assignments[address].seats) > 0 })
+}
+
+func (p *publisher) addGeneration(signed epoch.SignedHeader, descriptors [][]byte) error {
+	header, err := p.resolver.AddHeader(&signed)
+	if err != nil {
+		return err
+	}
+	assignments := make(map[netip.AddrPort]assignment)
+	for index, encoded := range descriptors {
+		cohort, err := p.resolver.AddDescriptor(header, index, encoded)
+		if err != nil {
+			return err
+		}
+		for _, member := range cohort.Members {
+			assigned := assignments[member.Address]
+			assigned.seats = slices.Compact(append(assigned.seats, index)) // two keys can share an address
+			assignments[member.Address] = assigned
+		}
+		for slot, address := range cohort.Replicas {
+			assigned := assignments[address]
+			assigned.replicas = append(assigned.replicas, message.ReplicaSlot{Cohort: index, Slot: slot})
+			assignments[address] = assigned
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.generations = append(p.generations, &generation{signed, assignments})
+	p.generations = p.generations[max(len(p.generations)-enrollment.MaxAnnouncementCount, 0):]
+	return nil
+}
+
+// listAnnouncements returns, of the generations after knownGeneration, the two latest and those in
+// which recipient has a seat.
+func (p *publisher) listAnnouncements(recipient netip.AddrPort, knownGeneration uint64) (announcements []message.Announcement) {
+	generations := p.getGenerations()
+	for i, g := range generations {
+		if g.signed.Header.Generation > knownGeneration && (i+2 >= len(generations) || len(g.assignments[recipient].seats) > 0) {
+			announcements = append(announcements, g.buildAnnouncement(recipient))
+		}
+	}
+	return announcements
+}

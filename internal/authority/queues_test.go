@@ -1,0 +1,88 @@
+package authority
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+func TestCookieIsBoundToSourceAndExpires(t *testing.T) {
+	key, source, now := generateCookieKey(), netip.MustParseAddrPort("127.0.0.1:1"), time.Now()
+	cookie := key.issueCookie(source, now)
+	actual := [...]bool{
+		key.isValidCookie(cookie, source, now.Add(cookiePeriod)),
+		key.isValidCookie(cookie, source, now.Add(2*cookiePeriod)),
+		key.isValidCookie(cookie, netip.MustParseAddrPort("127.0.0.2:1"), now),
+	}
+	if expected := [...]bool{true, false, false}; actual != expected {
+		t.Errorf("validity after one period, after two, and from another source=%v, expected %v", actual, expected)
+	}
+}
+
+func TestClaimQueueLimitsEachSubnet(t *testing.T) {
+	q, now := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1}), time.Now()
+	addClaim := func(key, subnet byte) error {
+		return q.addClaim(queuedClaim{claim: &ledger.Claim{Key: record.PublicKey{key}, Address: netip.AddrFrom4([4]byte{127, 0, subnet, key})}}, now)
+	}
+	for i := range byte(2 * claimsPerKey) {
+		if err := addClaim(i/2, 0); err != nil { // a repetition does not count
+			t.Fatal(err)
+		}
+	}
+	if err := addClaim(100, 0); !errors.Is(err, rpc.ErrOverloaded) {
+		t.Errorf("error=%v, expected ErrOverloaded", err)
+	}
+	otherSubnetError := addClaim(101, 1)
+	now = now.Add(2 * claimWindow)
+	if err := errors.Join(otherSubnetError, addClaim(100, 0)); err != nil || len(q.verified) != claimsPerKey+2 {
+		t.Errorf("error=%v, claimCount=%d, expected %d", err, len(q.verified), claimsPerKey+2)
+	}
+}
+
+func TestInvalidProofOfPossessionAffectsOnlyItsOwnClaim(t *testing.T) {
+	var batch []queuedClaim
+	for range 3 {
+		key := certificate.GenerateKey()
+		batch = append(batch, queuedClaim{claim: &ledger.Claim{SeatKey: new(key.PublicKey())}, possessionProof: new(key.ProvePossession())})
+	}
+	// Swapped proofs have the correct sum.
+	batch[0].possessionProof, batch[2].possessionProof = batch[2].possessionProof, batch[0].possessionProof
+	q := newClaimQueue(&epoch.Parameters{})
+	q.verifyBatch(batch)
+	if len(q.verified) != 1 || q.verified[0] != batch[1].claim {
+		t.Errorf("verified=%v, expected only %p", q.verified, batch[1].claim)
+	}
+}
+
+func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
+	genesis := &epoch.Genesis{Parameters: epoch.LocalParameters()}
+	table, l, now := newPresenceTable(genesis, nil), ledger.New(genesis), time.Now()
+	table.takeVotes(l, 0, now)
+	table.recordCheckIn(record.PublicKey{1}, netip.MustParseAddrPort("127.0.0.1:1"), netip.AddrPort{}, now)
+	resumedAt := now.Add(time.Hour)
+	table.takeVotes(l, 0, resumedAt)
+	countAfterPause := len(table.peers)
+	table.takeVotes(l, 0, resumedAt.Add(table.absenceTimeout+time.Second))
+	if countAfterPause != 1 || len(table.peers) != 0 {
+		t.Errorf("peerCount=%d after the pause and %d after the timeout, expected 1 and 0", countAfterPause, len(table.peers))
+	}
+}
+
+func TestAddressChangesCauseFewProbes(t *testing.T) {
+	table, startedAt := newPresenceTable(&epoch.Genesis{Parameters: epoch.LocalParameters()}, nil), time.Now()
+	for port := range uint16(600) {
+		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 1+port)
+		table.recordCheckIn(record.PublicKey{1}, address, netip.AddrPort{}, startedAt.Add(time.Duration(port)*100*time.Millisecond))
+	}
+	// The first address, one immediate change, and one after each delay of 1, 2, 4, 8 and 16 s.
+	if probeCount := len(table.probeQueue); probeCount != 7 {
+		t.Errorf("probeCount=%d in one minute, expected 7", probeCount)
+	}
+}

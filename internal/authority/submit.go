@@ -1,0 +1,88 @@
+package authority
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"example.com/cohortnet/internal/authority/ledger"
+)
+
+const (
+	// batchInterval is the longest time that a vote waits when no batch is in flight.
+	batchInterval = 100 * time.Millisecond
+	// batchTimeout is the time after which a batch in flight counts as lost.
+	batchTimeout = 5 * time.Second
+	// approvalInterval is the time between reads of the operator's approval of a replacement.
+	approvalInterval = time.Second
+)
+
+// submitter keeps at most one batch in flight, so batches grow with the load.
+type submitter struct {
+	*Authority
+	sequence       uint64 // of the batch in flight
+	submittedAt    time.Time
+	approvalReadAt time.Time
+}
+
+// submitBatches runs until ctx ends.
+func (a *Authority) submitBatches(ctx context.Context) {
+	s := &submitter{Authority: a}
+	for {
+		committed := a.engine.Committed()
+		var transaction []byte
+		a.engine.ViewLedger(func(l *ledger.Ledger) { transaction = s.buildTransaction(l, time.Now()) })
+		if transaction != nil {
+			if err := a.engine.SubmitTransaction(transaction); err != nil {
+				a.config.Logger.Warn("batch not submitted", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-committed:
+		case <-time.After(batchInterval):
+		}
+	}
+}
+
+// buildTransaction returns the next transaction, or nil if none is due.
+func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
+	index := s.signer.FindIndex(l)
+	if index < 0 || !isCurrent(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
+		return nil
+	}
+	batch := &ledger.Batch{
+		Claims:   s.claims.takeClaims(l, now),
+		Presence: s.presence.takeVotes(l, index, now),
+		Reports:  s.reports.listReports(l),
+	}
+	if err := errors.Join(s.signer.AddContributions(l, batch), s.addApproval(l, batch, now)); err != nil {
+		s.config.Logger.Warn("batch is incomplete", "error", err)
+	}
+	if batch.IsEmpty() {
+		return nil
+	}
+	if s.config.RewriteBatch != nil {
+		s.config.RewriteBatch(batch)
+	}
+	s.sequence, s.submittedAt = l.GetSequence(index)+1, now
+	return s.signer.SignBatch(l, batch)
+}
+
+func (s *submitter) addApproval(l *ledger.Ledger, batch *ledger.Batch, now time.Time) error {
+	if now.Sub(s.approvalReadAt) < approvalInterval {
+		return nil
+	}
+	s.approvalReadAt = now
+	approval, err := loadDescriptionFile(filepath.Join(s.config.Directory, approvalFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		s.signer.AddReplacementVote(l, batch, approval.Predecessor, approval.Authority)
+	}
+	return err
+}

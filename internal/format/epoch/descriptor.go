@@ -1,0 +1,101 @@
+package epoch
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Member is the holder of one seat.
+type Member struct {
+	_           struct{} `cbor:",toarray"`
+	Address     netip.AddrPort
+	IdentityKey record.PublicKey
+	SeatKey     certificate.PublicKey
+}
+
+// SeatRole says how much work a seat does. Roles are in ascending order.
+type SeatRole int
+
+// Values of SeatRole.
+const (
+	RoleNone SeatRole = iota
+	RoleVoter
+	RoleProposer
+)
+
+// Descriptor lists one cohort's members, by seat, for one epoch.
+type Descriptor struct {
+	_            struct{} `cbor:",toarray"`
+	Epoch        uint64
+	Index        int
+	Members      MemberList
+	AggregateKey certificate.PublicKey
+	// Replicas is the ordered pool of untrusted peers that can serve topics rooted at this cohort.
+	Replicas AddressList
+}
+
+// Cohort is a descriptor prepared for verifying certificates. It is safe for concurrent use.
+type Cohort struct {
+	Descriptor
+	Keys *certificate.KeySet
+}
+
+// EstimateDescriptorLength returns the size in bytes of an encoded descriptor with IPv4 addresses.
+func EstimateDescriptorLength(memberCount, replicaCount int) int {
+	return (memberCount+1)*packedMemberLength + replicaCount*packedAddressLength
+}
+
+// HashDescriptor returns the entry of Header.Descriptors for the codec encoding of a descriptor.
+func HashDescriptor(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) }
+
+// VerifyDescriptor checks that encoded is the descriptor that h lists at index, and decodes it.
+func (h *Header) VerifyDescriptor(index int, encoded []byte) (*Cohort, error) {
+	if index < 0 || index >= len(h.Descriptors) || HashDescriptor(encoded) != h.Descriptors[index] {
+		return nil, fmt.Errorf("%w: descriptor does not match cohort=%d of generation=%d", codec.ErrMalformed, index, h.Generation)
+	}
+	var cohort Cohort
+	if err := codec.Decode(encoded, &cohort.Descriptor); err != nil {
+		return nil, err
+	}
+	keys := make([]certificate.PublicKey, len(cohort.Members))
+	for seat, member := range cohort.Members {
+		keys[seat] = member.SeatKey
+	}
+	cohort.Keys = certificate.NewKeySet(keys, cohort.AggregateKey)
+	return &cohort, nil
+}
+
+// FindSeat returns the seat that belongs to both keys, or -1.
+func (d *Descriptor) FindSeat(identityKey record.PublicKey, seatKey certificate.PublicKey) int {
+	return slices.IndexFunc(d.Members, func(m Member) bool { return m.IdentityKey == identityKey && m.SeatKey == seatKey })
+}
+
+// CountReadMembers returns how many of memberCount members seekers ask. Coordinators are spared unless the cohort is small.
+func CountReadMembers(memberCount int) int {
+	if memberCount >= 4*CoordinatorCount {
+		return memberCount - CoordinatorCount
+	}
+	return memberCount
+}
+
+// GetReadMembers returns the members that seekers ask.
+func (d *Descriptor) GetReadMembers() []Member {
+	return d.Members[len(d.Members)-CountReadMembers(len(d.Members)):]
+}
+
+// CohortID names one cohort of one generation.
+type CohortID struct {
+	_          struct{} `cbor:",toarray"`
+	Generation uint64
+	Index      int
+}
+
+// String formats the ID as generation/index.
+func (c CohortID) String() string { return fmt.Sprintf("%d/%d", c.Generation, c.Index) }

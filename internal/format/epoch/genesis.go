@@ -1,0 +1,72 @@
+// Package epoch defines what the directory signs and how any node verifies it, starting from the
+// genesis file: headers, cohort descriptors, the shard layout and admission tickets.
+package epoch
+
+import (
+	"fmt"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Format version and limits of a genesis file.
+const (
+	GenesisVersion    = 1
+	MaxGenesisLength  = 1 << 20
+	MaxAuthorityCount = 64
+)
+
+// Genesis is a network's root of trust. It is immutable after Finalize.
+type Genesis struct {
+	Version     int         `json:"version"`
+	Name        string      `json:"name"`
+	Authorities []Authority `json:"authorities"`
+	Parameters  Parameters  `json:"parameters"`
+
+	networkID record.NetworkID
+}
+
+// ParseGenesis decodes and validates the contents of a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	if len(data) > MaxGenesisLength {
+		return nil, fmt.Errorf("%w: genesis has %d bytes, limit is %d", codec.ErrMalformed, len(data), MaxGenesisLength)
+	}
+	var genesis Genesis
+	if err := codec.DecodeJSON("genesis", data, &genesis); err != nil {
+		return nil, err
+	}
+	if err := genesis.Finalize(); err != nil {
+		return nil, err
+	}
+	return &genesis, nil
+}
+
+// Finalize validates g and computes its network ID.
+func (g *Genesis) Finalize() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("%w: genesis version=%d, expected %d", codec.ErrMalformed, g.Version, GenesisVersion)
+	}
+	if count := len(g.Authorities); count < 1 || count > MaxAuthorityCount {
+		return fmt.Errorf("%w: genesis has %d authorities, expected 1 to %d", codec.ErrMalformed, count, MaxAuthorityCount)
+	}
+	isUsed := map[record.PublicKey]bool{{}: true}
+	for i, authority := range g.Authorities {
+		if isUsed[authority.Key] || !authority.Address.IsValid() {
+			return fmt.Errorf("%w: genesis authorities[%d] needs a unique key and an address", codec.ErrMalformed, i)
+		}
+		isUsed[authority.Key] = true
+	}
+	if err := g.Parameters.Validate(); err != nil {
+		return err
+	}
+	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
+	return nil
+}
+
+// NetworkID returns the digest of the genesis values. It does not depend on the file's formatting.
+func (g *Genesis) NetworkID() record.NetworkID { return g.networkID }
+
+// GetAuthorityKeys returns the authorities' signing keys, in genesis order.
+func (g *Genesis) GetAuthorityKeys() []record.PublicKey {
+	return AuthoritySet(g.Authorities).listKeys()
+}

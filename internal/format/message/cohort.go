@@ -1,0 +1,21 @@
+package message
+
+import "example.com/cohortnet/internal/format/snapshot"
+
+// SubmitRequest asks the cohort that owns a record in Generation to save it.
+type SubmitRequest struct {
+	_            struct{} `cbor:",toarray"`
+	Generation   uint64
+	Registration snapshot.Registration
+}
+
+// SubmitResponse is a seat's answer to a SubmitRequest.
+type SubmitResponse struct {
+	_ struct{} `cbor:",toarray"`
+	// Receipt is nil if no certificate covered the record within 3 s, or if the seat has sealed.
+	Receipt *snapshot.Receipt
+	// ActiveGeneration is an unverified hint. If it exceeds the request's, the seat has sealed.
+	ActiveGeneration uint64
+	// AckCount is an unverified hint: the number of votes for the seat's latest proposal.
+	AckCount int
+}

@@ -1,0 +1,152 @@
+package message
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// ReplicaSlot is the index Slot in the replica pool of a cohort.
+type ReplicaSlot struct {
+	_      struct{} `cbor:",toarray"`
+	Cohort int
+	Slot   int
+}
+
+// Announcement tells one peer of a header. Seats and Replicas are unverified hints, which the
+// receiver checks against the descriptors.
+type Announcement struct {
+	_      struct{} `cbor:",toarray"`
+	Header epoch.SignedHeader
+	// Seats holds the indexes of the cohorts in which the peer has a seat.
+	Seats    []int
+	Replicas []ReplicaSlot
+}
+
+// Cookie is an authority's short-lived proof that a peer receives datagrams at its source address.
+type Cookie [16]byte
+
+// SeatOffer volunteers a peer for seats.
+type SeatOffer struct {
+	_               struct{} `cbor:",toarray"`
+	Key             certificate.PublicKey
+	PossessionProof certificate.Signature
+	// Port is the peer's public UDP port, or 0 for the request's source port.
+	Port uint16
+}
+
+// InvitationGrant states that the holder of Key may admit MaxKeyCount keys. It needs f+1 authorities as issuers.
+type InvitationGrant struct {
+	_           struct{} `cbor:",toarray"`
+	Key         record.PublicKey
+	MaxKeyCount uint32
+	ExpiresAt   int64
+	Signatures  []IssuerSignature
+}
+
+// IssuerSignature names its signer by key, because an invitation can outlast an authority's index.
+type IssuerSignature struct {
+	_         struct{} `cbor:",toarray"`
+	Issuer    record.PublicKey
+	Signature [ed25519.SignatureSize]byte
+}
+
+// ListIssuers returns the keys that signed g.
+func (g *InvitationGrant) ListIssuers() (issuers []record.PublicKey) {
+	for _, signature := range g.Signatures {
+		issuers = append(issuers, signature.Issuer)
+	}
+	return issuers
+}
+
+// InvitationProof applies a grant to one peer key without revealing the invitation's secret.
+type InvitationProof struct {
+	_         struct{} `cbor:",toarray"`
+	Grant     InvitationGrant
+	Signature [ed25519.SignatureSize]byte
+}
+
+// CheckInRequest asks one authority to admit Key, and shows that the peer is online.
+type CheckInRequest struct {
+	_           struct{} `cbor:",toarray"`
+	Key         record.PublicKey
+	Cookie      Cookie
+	PuzzleNonce uint64
+	Invitation  *InvitationProof
+	Seat        *SeatOffer
+	// Topic asks for a ticket instead of announcements.
+	Topic *record.TopicID
+	// KnownGeneration is the latest generation that this authority reported to the peer.
+	KnownGeneration uint64
+	// KnownReplacementCount is the length of the peer's chain of authority replacements.
+	KnownReplacementCount int
+	Signature             [ed25519.SignatureSize]byte
+}
+
+// ComputeDigest returns the message that the peer signs. It names the authority, so that a lying
+// authority cannot relay the request to another one from an address of its choice.
+func (r CheckInRequest) ComputeDigest(network record.NetworkID, authority record.PublicKey) []byte {
+	clear(r.Signature[:])
+	digest := codec.ComputeDigest("cohortnet/check-in/1", network[:], authority[:], r)
+	return digest[:]
+}
+
+// Outcome is an authority's answer to a check-in.
+type Outcome uint8
+
+// Outcomes after OutcomeGranted are refusals.
+const (
+	// OutcomeRetry asks for the same request with the response's Cookie and Replacements applied.
+	OutcomeRetry Outcome = iota
+	// OutcomePending means that the request is valid and not yet committed.
+	OutcomePending
+	OutcomeGranted
+	OutcomeAddressLimit
+	OutcomeSubnetLimit
+	OutcomeInvitationLimit
+	OutcomeInvitationInvalid
+	OutcomeTopicLimit
+	OutcomeDirectoryFull
+)
+
+// CheckInResponse is one authority's view. A peer believes what f+1 authorities agree on.
+type CheckInResponse struct {
+	_               struct{} `cbor:",toarray"`
+	Outcome         Outcome
+	Cookie          Cookie
+	ObservedAddress netip.AddrPort
+	// RetryAfter estimates, in milliseconds, how long a pending request waits in the authority's queue.
+	RetryAfter uint16
+	// ExpiresAt is the end of the key's admission.
+	ExpiresAt int64
+	// Reachable reports whether the peer would be on a roster agreed now.
+	Reachable bool
+	// Ticket holds this authority's signature only.
+	Ticket *epoch.Ticket
+	// Announcements covers the recent generations after KnownGeneration, in ascending order.
+	Announcements codec.List[Announcement]
+	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
+	Replacements codec.List[epoch.Replacement]
+}
+
+// ProbeRequest tests whether a peer accepts datagrams from an address that it has not contacted.
+type ProbeRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce [32]byte
+}
+
+// ComputeDigest returns the message that the peer signs with its identity key.
+func (r *ProbeRequest) ComputeDigest(network record.NetworkID) []byte {
+	digest := codec.ComputeDigest("cohortnet/probe/1", network[:], r.Nonce[:])
+	return digest[:]
+}
+
+// ProbeResponse answers a ProbeRequest.
+type ProbeResponse struct {
+	_         struct{} `cbor:",toarray"`
+	Signature []byte
+}

@@ -1,0 +1,113 @@
+package snapshot
+
+import (
+	"bytes"
+	"fmt"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+)
+
+const (
+	// MaxIssueLead is how far, in milliseconds, a record's issue time may be ahead of a checkpoint
+	// that holds it: the clock errors of the provider and of the coordinator.
+	MaxIssueLead = 2 * epoch.ClockAllowance
+	// retentionMargin exceeds the spread between the timestamps of concurrent checkpoints.
+	retentionMargin = 10_000
+)
+
+// Registration is the wire form of an Entry.
+type Registration struct {
+	_      struct{} `cbor:",toarray"`
+	Record []byte
+	Ticket []byte // an encoded epoch.Ticket
+}
+
+// Entry is a record with the ticket that admits it. Only the record is hashed, and replicas hold no tickets.
+type Entry struct {
+	Record record.Record
+	Ticket []byte
+}
+
+// Parse checks the structure of the record.
+func (r Registration) Parse() (Entry, error) {
+	parsed, err := record.Parse(r.Record)
+	return Entry{parsed, r.Ticket}, err
+}
+
+// Registration returns the wire form of e.
+func (e Entry) Registration() Registration {
+	return Registration{Record: e.Record.Bytes(), Ticket: e.Ticket}
+}
+
+// ComputePosition returns the entry's key in its shard.
+func (e Entry) ComputePosition() merkle.Key {
+	return epoch.ComputePosition(e.Record.Topic(), e.Record.Provider())
+}
+
+// GetRetention returns the period during which checkpoints hold e. It ends only after every older
+// record of the provider has expired, so a replay cannot undo a withdrawal or a replacement.
+func (e Entry) GetRetention(parameters *epoch.Parameters) merkle.Interval {
+	issuedAt := e.Record.IssuedAt()
+	return merkle.Interval{From: issuedAt - MaxIssueLead, Until: issuedAt + parameters.MaxLease + retentionMargin}
+}
+
+func (e Entry) commit(isLive bool) merkle.Commitment {
+	commitment := merkle.Commitment{Key: e.ComputePosition(), Digest: e.Record.ComputeDigest()}
+	if isLive {
+		commitment.Weight = 1
+	}
+	return commitment
+}
+
+// newLeaf returns e with weight 1 or 0, valid for exactly the timestamps that justify that weight.
+func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[Entry] {
+	validity := e.GetRetention(parameters)
+	lapsesAt := e.Record.ExpiresAt()
+	if e.Record.IsWithdrawal() {
+		lapsesAt = validity.From
+	}
+	if isLive {
+		validity.Until = lapsesAt
+	} else {
+		validity.From = lapsesAt
+	}
+	return &merkle.Leaf[Entry]{Commitment: e.commit(isLive), Validity: validity, Value: e}
+}
+
+// hasUnexpiredTicket reports whether e was issued before its ticket expired. It checks no signature.
+func (e Entry) hasUnexpiredTicket() bool {
+	var ticket epoch.Ticket
+	return codec.Decode(e.Ticket, &ticket) == nil && e.Record.IssuedAt() < ticket.ExpiresAt
+}
+
+// VerifyEntries checks the network, lease length, ticket and signature of every entry. It trusts the
+// ticket signatures in verified. The result does not depend on the current time.
+func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, verified State) error {
+	const batchLength = 256 // bounds memory, and the work wasted on a forged state
+	for start := 0; start < len(entries); start += batchLength {
+		chunk := entries[start:min(start+batchLength, len(entries))]
+		batch := record.NewBatch(3 * len(chunk))
+		for _, entry := range chunk {
+			r := entry.Record
+			if r.Network() != header.Network {
+				return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())
+			}
+			if lease := r.ExpiresAt() - r.IssuedAt(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
+				return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
+			}
+			if previous, found := verified.Find(&header.Layout, entry); !found || !bytes.Equal(entry.Ticket, previous.Ticket) || !entry.hasUnexpiredTicket() {
+				if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
+					return err
+				}
+			}
+			batch.AddRecord(r)
+		}
+		if err := batch.Verify(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

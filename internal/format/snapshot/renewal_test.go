@@ -1,0 +1,81 @@
+package snapshot_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/fixture"
+)
+
+func TestRenewalsReuseOnlyUnchangedContentAndValidTickets(t *testing.T) {
+	const lease, afterTicketExpiry = 300_000, 60_000
+	directory, parameters, topic := fixture.NewDirectory(), epoch.DefaultParameters(), record.TopicID{1}
+	header := directory.AddGeneration(0, lease, nil, fixture.NewPeers(1))
+	first := directory.NewEntry(0, topic, 0, lease)
+	base := snapshot.State{}.Merge(snapshot.Scope{Parameters: &parameters, Header: header}, []snapshot.Entry{first}, 0)
+	renewed := directory.NewEntry(0, topic, 1, lease)
+
+	registrations, groups := base.CompressEntries(&header.Layout, []snapshot.Entry{
+		renewed,
+		directory.NewEntry(0, topic, 1, lease+1),
+		directory.NewEntry(0, topic, 1, 0),
+		directory.NewEntry(0, topic, afterTicketExpiry, lease),
+		directory.NewEntry(1, topic, 1, lease),
+	})
+	expanded, ok := base.ExpandRenewals(&header.Layout, groups)
+	if len(registrations) != 4 || !ok || !reflect.DeepEqual(expanded, []snapshot.Registration{renewed.Registration()}) {
+		t.Fatalf("registrationCount=%d, ok=%t, expanded=%v; expected one renewal", len(registrations), ok, expanded)
+	}
+	if _, ok := (snapshot.State{}).ExpandRenewals(&header.Layout, groups); ok {
+		t.Error("renewal expanded without a previous entry")
+	}
+	groups[0].Renewals[0].IssuedAt = afterTicketExpiry
+	if _, ok := base.ExpandRenewals(&header.Layout, groups); ok {
+		t.Error("renewal expanded with an expired ticket")
+	}
+
+	forged, _ := first.Record.Renew(2, groups[0].Renewals[0].Signature)
+	for _, test := range []struct {
+		record   record.Record
+		expected error
+	}{
+		{renewed.Record, nil},
+		{forged, record.ErrInvalidSignature},
+		{directory.NewEntry(1, topic, 1, lease).Record, record.ErrInvalidSignature},
+		{directory.NewEntry(0, topic, afterTicketExpiry, lease).Record, epoch.ErrTicketExpired},
+	} {
+		err := snapshot.VerifyEntries(&parameters, header, []snapshot.Entry{{Record: test.record, Ticket: first.Ticket}}, base)
+		if !errors.Is(err, test.expected) {
+			t.Errorf("issuedAt=%d: error=%v, expected %v", test.record.IssuedAt(), err, test.expected)
+		}
+	}
+}
+
+func TestDeltaPageCarriesRenewalsWithoutTheirRecords(t *testing.T) {
+	const lease, providerCount = 300_000, 100
+	directory, parameters, topic := fixture.NewDirectory(), epoch.DefaultParameters(), record.TopicID{1}
+	scope := snapshot.Scope{Parameters: &parameters, Header: directory.AddGeneration(0, lease, nil, fixture.NewPeers(1))}
+	buildShard := func(issuedAt int64, entries ...snapshot.Entry) snapshot.Shard {
+		for provider := range providerCount {
+			entries = append(entries, directory.NewEntry(provider, topic, issuedAt, lease))
+		}
+		return snapshot.State{}.Merge(scope, entries, 2).GetShard(epoch.GetRootShard(topic))
+	}
+	withdrawal, arrival := directory.NewEntry(0, topic, 2, 0), directory.NewEntry(providerCount, topic, 2, lease)
+	base, target := buildShard(0), buildShard(1, withdrawal, arrival)
+
+	page := target.ComputeDeltaPage(base, merkle.Key{})
+	updated, err := base.ApplyDelta(&parameters, base.JoinPages([]*snapshot.DeltaPage{page}))
+	if err != nil || updated.Root() != target.Root() || len(page.Renewals) != providerCount-1 {
+		t.Fatalf("error=%v, root=%x, renewalCount=%d; expected root=%x, %d", err, updated.Root(), len(page.Renewals), target.Root(), providerCount-1)
+	}
+	if excess := len(codec.Encode(page)) - page.ComputeLength(); excess > 20 {
+		t.Errorf("encoded page exceeds ComputeLength by %d bytes", excess)
+	}
+}

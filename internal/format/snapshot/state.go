@@ -1,0 +1,189 @@
+package snapshot
+
+import (
+	"bytes"
+	"iter"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Scope is the set of shards that one cohort owns in one generation.
+type Scope struct {
+	Parameters *epoch.Parameters
+	Header     *epoch.Header
+	Index      int
+}
+
+// FindShard returns the leaf shard of entry, and whether the scope owns it.
+func (s Scope) FindShard(entry Entry) (shard epoch.ShardID, isOwned bool) {
+	shard = s.Header.Layout.FindShard(entry.Record.Topic(), entry.ComputePosition())
+	return shard, s.Header.Layout.FindCohort(shard) == s.Index
+}
+
+// OwnsPosition reports whether the scope owns the shard of topic that contains position.
+func (s Scope) OwnsPosition(topic record.TopicID, position merkle.Key) bool {
+	return s.Header.Layout.FindCohort(s.Header.Layout.FindShard(topic, position)) == s.Index
+}
+
+// ListManifestTopics returns the split topics whose root shard the scope owns.
+func (s Scope) ListManifestTopics() (topics []record.TopicID) {
+	for _, topic := range s.Header.Layout.ListSplitTopics() {
+		if s.Header.Layout.FindCohort(epoch.GetRootShard(topic)) == s.Index {
+			topics = append(topics, topic)
+		}
+	}
+	return topics
+}
+
+// indexItem is a summary with the records below it. shard is empty for a manifest, and for a shard
+// that a Delta transferred as a summary only.
+type indexItem struct {
+	summary Summary
+	shard   Shard
+}
+
+// State is one immutable version of a cohort's shards. The zero value is empty.
+type State struct{ index merkle.Tree[indexItem] }
+
+// Root returns the hash that a checkpoint commits to.
+func (s State) Root() merkle.Hash { return s.index.Root() }
+
+// RecordCount returns the number of live records.
+func (s State) RecordCount() uint32 { return s.index.Weight() }
+
+func (s State) getItem(id epoch.ShardID) indexItem {
+	if leaf := s.index.Get(computeIndexKey(id)); leaf != nil {
+		return leaf.Value
+	}
+	return indexItem{summary: Summary{Shard: id}}
+}
+
+// GetShard returns the records of the shard with id.
+func (s State) GetShard(id epoch.ShardID) Shard { return s.getItem(id).shard }
+
+// GetSummary returns the index element of the shard with id.
+func (s State) GetSummary(id epoch.ShardID) Summary { return s.getItem(id).summary }
+
+// Summaries iterates over the index.
+func (s State) Summaries() iter.Seq[*Summary] {
+	return func(yield func(*Summary) bool) {
+		s.index.All()(func(leaf *merkle.Leaf[indexItem]) bool { return yield(&leaf.Value.summary) })
+	}
+}
+
+// Prove returns the proof of the shard with id under certificate, which must certify s.
+func (s State) Prove(certificate *Certificate, id epoch.ShardID) *IndexProof {
+	_, path := s.index.ProveKey(computeIndexKey(id))
+	return &IndexProof{Certificate: *certificate, Summary: s.GetSummary(id), Path: path}
+}
+
+// Find returns the entry that s holds for the topic and provider of entry.
+func (s State) Find(layout *epoch.Layout, entry Entry) (Entry, bool) {
+	position := entry.ComputePosition()
+	if leaf := s.GetShard(layout.FindShard(entry.Record.Topic(), position)).Get(position); leaf != nil {
+		return leaf.Value, true
+	}
+	return Entry{}, false
+}
+
+// Covers reports whether s holds the record of entry or one that supersedes it.
+func (s State) Covers(layout *epoch.Layout, entry Entry) bool {
+	held, found := s.Find(layout, entry)
+	return found && !entry.Record.Supersedes(held.Record)
+}
+
+// ListUncovered returns the entries of s that other, a state with the same layout, does not cover
+// and whose retention has not ended at timestamp. Its cost follows the size of the difference.
+func (s State) ListUncovered(parameters *epoch.Parameters, other State, timestamp int64) (entries []Entry) {
+	for before, after := range s.diff(other) {
+		for theirs, ours := range after.shard.Diff(before.shard.Tree) {
+			if ours != nil && !ours.Value.isStub() && timestamp < ours.Value.GetRetention(parameters).Until &&
+				(theirs == nil || ours.Value.Record.Supersedes(theirs.Value.Record)) {
+				entries = append(entries, ours.Value)
+			}
+		}
+	}
+	return entries
+}
+
+// diff iterates over the (base, s) items that differ. A missing item is an empty shard.
+func (s State) diff(base State) iter.Seq2[indexItem, indexItem] {
+	return func(yield func(before, after indexItem) bool) {
+		s.index.Diff(base.index)(func(before, after *merkle.Leaf[indexItem]) bool {
+			switch {
+			case before == nil:
+				return yield(indexItem{}, after.Value)
+			case after == nil:
+				return yield(before.Value, indexItem{summary: Summary{Shard: before.Value.summary.Shard}})
+			}
+			return yield(before.Value, after.Value)
+		})
+	}
+}
+
+// Merge returns s with those entries added that scope owns and s does not cover, weighted at
+// timestamp. The result does not depend on the order of entries or of calls.
+func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
+	changesByShard := map[epoch.ShardID]merkle.Changes[Entry]{}
+	for _, entry := range entries {
+		id, isOwned := scope.FindShard(entry)
+		if !isOwned || s.Covers(&scope.Header.Layout, entry) {
+			continue
+		}
+		if changesByShard[id] == nil {
+			changesByShard[id] = merkle.Changes[Entry]{}
+		}
+		leaf := entry.newLeaf(scope.Parameters, entry.Record.IsLive(timestamp))
+		if queued := changesByShard[id][leaf.Key]; queued == nil || entry.Record.Supersedes(queued.Value.Record) {
+			changesByShard[id].Put(leaf)
+		}
+	}
+	indexChanges := merkle.Changes[indexItem]{}
+	for id, changes := range changesByShard {
+		putShard(indexChanges, id, Shard{s.GetShard(id).Update(changes)})
+	}
+	return State{s.index.Update(indexChanges)}
+}
+
+// Advance returns s as of timestamp: leases decide the weights, and entries outside their
+// retention period are removed.
+func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
+	indexChanges := merkle.Changes[indexItem]{}
+	for item := range s.index.FindInvalid(timestamp) {
+		changes := merkle.Changes[Entry]{}
+		for leaf := range item.Value.shard.FindInvalid(timestamp) {
+			changes[leaf.Key] = nil
+			if entry := leaf.Value; entry.GetRetention(parameters).Contains(timestamp) {
+				changes.Put(entry.newLeaf(parameters, entry.Record.IsLive(timestamp)))
+			}
+		}
+		putShard(indexChanges, item.Value.summary.Shard, Shard{item.Value.shard.Update(changes)})
+	}
+	return State{s.index.Update(indexChanges)}
+}
+
+// SetManifest returns s with the manifest of the split topic replaced.
+func (s State) SetManifest(topic record.TopicID, manifest []ManifestEntry) State {
+	changes := merkle.Changes[indexItem]{}
+	putItem(changes, indexItem{summary: Summary{Shard: epoch.GetRootShard(topic), Manifest: manifest}})
+	return State{s.index.Update(changes)}
+}
+
+func putShard(changes merkle.Changes[indexItem], id epoch.ShardID, shard Shard) {
+	putItem(changes, indexItem{Summary{Shard: id, Root: shard.Root(), Count: shard.Weight()}, shard})
+}
+
+func putItem(changes merkle.Changes[indexItem], item indexItem) {
+	commitment := item.summary.commit()
+	changes[commitment.Key] = nil
+	if !item.summary.isEmpty() {
+		changes.Put(&merkle.Leaf[indexItem]{Commitment: commitment, Validity: item.shard.Validity(), Value: item})
+	}
+}
+
+// Equals reports whether e and other have the same record and the same ticket.
+func (e Entry) Equals(other Entry) bool {
+	return bytes.Equal(e.Record.Bytes(), other.Record.Bytes()) && bytes.Equal(e.Ticket, other.Ticket)
+}

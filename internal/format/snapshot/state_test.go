@@ -1,0 +1,164 @@
+package snapshot_test
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/fixture"
+)
+
+// testCohort is cohort 0 of two. It owns an unsplit topic, and the manifest and two leaves of a split one.
+type testCohort struct {
+	snapshot.Scope
+	directory                *fixture.Directory
+	peers                    []fixture.Peer
+	cohort                   *epoch.Cohort
+	splitTopic, unsplitTopic record.TopicID
+}
+
+func newTestCohort() *testCohort {
+	c := &testCohort{directory: fixture.NewDirectory(), peers: fixture.NewPeers(4), splitTopic: record.TopicID{1}, unsplitTopic: record.TopicID{2}}
+	c.Parameters = new(epoch.DefaultParameters())
+	c.Parameters.MaxLease = 60_000
+	c.Header = c.directory.AddGeneration(1_000, 1_000_000, []epoch.ShardID{epoch.GetRootShard(c.splitTopic)}, c.peers, c.peers)
+	c.cohort = c.directory.FindCohort(epoch.CohortID{Generation: 1})
+	return c
+}
+
+// drawEntries returns records and withdrawals of 20 providers, some with equal issue times.
+func (c *testCohort) drawEntries(random *rand.Rand, count int) (entries []snapshot.Entry) {
+	for range count {
+		topic := []record.TopicID{c.splitTopic, c.unsplitTopic}[random.IntN(2)]
+		entries = append(entries, c.directory.NewEntry(random.IntN(20), topic, 10_000*random.Int64N(6), 30_000*random.Int64N(3)))
+	}
+	return entries
+}
+
+// drawState returns a state at a timestamp after every issue time, and the entries merged into it.
+func (c *testCohort) drawState(random *rand.Rand) (state snapshot.State, entries []snapshot.Entry, timestamp int64) {
+	entries, timestamp = c.drawEntries(random, random.IntN(60)), 50_000+10_000*random.Int64N(8)-random.Int64N(2)
+	return state.Merge(c.Scope, entries, timestamp).Advance(c.Parameters, timestamp), entries, timestamp
+}
+
+// buildReferenceState maps the encoding of each record that a state must hold to whether it is live.
+func (c *testCohort) buildReferenceState(entries []snapshot.Entry, timestamp int64) map[string]bool {
+	isLive := map[string]bool{}
+	for _, entry := range entries {
+		r := entry.Record
+		isSuperseded := slices.ContainsFunc(entries, func(other snapshot.Entry) bool {
+			return other.Record.Provider() == r.Provider() && other.Record.Topic() == r.Topic() && other.Record.Supersedes(r)
+		})
+		if _, isOwned := c.FindShard(entry); isOwned && !isSuperseded && timestamp < r.IssuedAt()+c.Parameters.MaxLease+10_000 {
+			isLive[string(r.Bytes())] = r.IssuedAt() < r.ExpiresAt() && timestamp < r.ExpiresAt()
+		}
+	}
+	return isLive
+}
+
+func TestStateMatchesReferenceInAnyMergeOrder(t *testing.T) {
+	c, random := newTestCohort(), rand.New(rand.NewPCG(1, 1))
+	for trial := range 100 {
+		state, entries, timestamp := c.drawState(random)
+		actual, liveCount := map[string]bool{}, uint32(0)
+		for summary := range state.Summaries() {
+			for leaf := range state.GetShard(summary.Shard).All() {
+				actual[string(leaf.Value.Record.Bytes())], liveCount = leaf.Weight == 1, liveCount+leaf.Weight
+			}
+		}
+		if !maps.Equal(actual, c.buildReferenceState(entries, timestamp)) || state.RecordCount() != liveCount {
+			t.Fatalf("trial=%d: state differs from the reference", trial)
+		}
+		random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+		var incremental snapshot.State
+		for batch := range slices.Chunk(slices.Repeat(entries, 2), 7) {
+			incremental = incremental.Merge(c.Scope, batch, random.Int64N(150_000))
+		}
+		if incremental.Advance(c.Parameters, timestamp).Root() != state.Root() {
+			t.Fatalf("trial=%d: root depends on the order or the times of the merges", trial)
+		}
+	}
+}
+
+func TestReplayNeverRevivesWithdrawnRecord(t *testing.T) {
+	c := newTestCohort()
+	replayed, withdrawal := c.directory.NewEntry(0, c.unsplitTopic, 999, c.Parameters.MaxLease), c.directory.NewEntry(0, c.unsplitTopic, 1_000, 0)
+	state := snapshot.State{}.Merge(c.Scope, []snapshot.Entry{withdrawal}, 1_000)
+	for timestamp := int64(1_000); timestamp < 100_000; timestamp += 250 {
+		if state = state.Merge(c.Scope, []snapshot.Entry{replayed}, timestamp).Advance(c.Parameters, timestamp); state.RecordCount() != 0 {
+			t.Fatalf("withdrawn record is live at timestamp=%d", timestamp)
+		}
+	}
+	if state.Root() != (merkle.Hash{}) {
+		t.Error("the state is not empty after the retention period")
+	}
+}
+
+func TestListUncoveredMatchesCovers(t *testing.T) {
+	c, random := newTestCohort(), rand.New(rand.NewPCG(2, 2))
+	for trial := range 50 {
+		state, entries, timestamp := c.drawState(random)
+		other, _, _ := c.drawState(random)
+		other, timestamp = other.Merge(c.Scope, entries[:len(entries)/2], 0), timestamp+10_000
+		expected := c.buildReferenceState(entries, timestamp)
+		for _, entry := range entries {
+			if other.Covers(&c.Header.Layout, entry) {
+				delete(expected, string(entry.Record.Bytes()))
+			}
+		}
+		actual := state.ListUncovered(c.Parameters, other, timestamp)
+		if len(actual) != len(expected) || !maps.Equal(c.buildReferenceState(actual, timestamp), expected) {
+			t.Fatalf("trial=%d: %d uncovered entries differ from the %d expected", trial, len(actual), len(expected))
+		}
+	}
+}
+
+func TestDeltaReproducesRootWithOnlySelectedRecords(t *testing.T) {
+	c, random := newTestCohort(), rand.New(rand.NewPCG(3, 3))
+	for _, isSelected := range []snapshot.ShardFilter{snapshot.SelectAllShards, func(shard epoch.ShardID) bool { return shard.Topic == c.splitTopic }} {
+		var base, replica snapshot.State
+		for trial := range 40 {
+			state, _, _ := c.drawState(random)
+			if trial%3 == 0 {
+				state = state.SetManifest(c.splitTopic, []snapshot.ManifestEntry{{Prefix: epoch.RootPrefix, Count: uint32(trial)}})
+			}
+			delta := state.ComputeDelta(base, isSelected)
+			var err error
+			if replica, err = replica.ApplyDelta(c.Parameters, &delta, isSelected); err != nil || replica.Root() != state.Root() {
+				t.Fatalf("trial=%d: delta gives another root, error=%v", trial, err)
+			}
+			for summary := range replica.Summaries() {
+				if len(summary.Manifest) == 0 && (replica.GetShard(summary.Shard).Root() == summary.Root) != isSelected(summary.Shard) {
+					t.Fatalf("trial=%d: the records of shard=%s must be present exactly if it is selected", trial, summary.Shard)
+				}
+			}
+			base = state
+		}
+	}
+}
+
+func TestApplyDeltaRejectsHiddenAndMisplacedRecords(t *testing.T) {
+	c := newTestCohort()
+	entry := c.directory.NewEntry(0, c.splitTopic, 0, 30_000)
+	shard, _ := c.FindShard(entry)
+	putInto := func(topic record.TopicID, prefix epoch.Prefix) snapshot.Delta {
+		puts := []snapshot.Put{{Registration: entry.Registration(), IsLive: true}}
+		return snapshot.Delta{Changes: []snapshot.ShardChange{{Shard: epoch.ShardID{Topic: topic, Prefix: prefix}, Delta: snapshot.ShardDelta{Puts: puts}}}}
+	}
+	for name, delta := range map[string]snapshot.Delta{
+		"summary instead of records": {Summaries: []snapshot.Summary{{Shard: shard, Root: merkle.Hash{1}, Count: 1}}},
+		"another topic":              putInto(c.unsplitTopic, shard.Prefix),
+		"another prefix":             putInto(c.splitTopic, shard.Prefix^1),
+		"invalid prefix":             putInto(c.splitTopic, 0),
+	} {
+		if _, err := (snapshot.State{}).ApplyDelta(c.Parameters, &delta, snapshot.SelectAllShards); !errors.Is(err, snapshot.ErrInvalid) {
+			t.Errorf("%s: ApplyDelta = %v, expected ErrInvalid", name, err)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// probeTimeout bounds each network request of a diagnostic operation.
+const probeTimeout = 5 * time.Second
+
+// CohortList holds all cohorts of the active generation, in index order.
+type CohortList struct {
+	Cohorts []Cohort `json:"cohorts"`
+}
+
+// Cohort describes a cohort by its latest certificate. Status is that of a lookup in its range.
+type Cohort struct {
+	Index           int    `json:"index"`
+	Status          Status `json:"status"`
+	Reason          string `json:"reason,omitempty"`
+	Size            int    `json:"size"`
+	SignerCount     int    `json:"signer_count"`
+	RecordCount     uint32 `json:"record_count"`
+	AgeMilliseconds int64  `json:"age_ms"`
+}
+
+// ListCohorts implements Service.
+func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
+	header, err := l.resolveHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cohorts := make([]Cohort, header.Layout.CohortCount)
+	var probes sync.WaitGroup
+	for index := range cohorts {
+		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, len(cohorts)) })
+	}
+	probes.Wait()
+	return &CohortList{Cohorts: cohorts}, nil
+}
+
+func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	header, err := l.peer.Resolver().ResolveActiveHeader(ctx)
+	if err != nil {
+		return nil, NewError(StatusRefused, "%v", err)
+	}
+	return header, nil
+}
+
+// probeCohort looks up the topic ID in the middle of the cohort's range. The proof that the topic
+// is empty carries the cohort's certificate.
+func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort {
+	var topic record.TopicID
+	binary.BigEndian.PutUint32(topic[:], uint32(uint64(2*index+1)<<31/uint64(cohortCount)))
+	result, err := l.peer.Seeker().DescribeTopic(ctx, topic)
+	if err != nil {
+		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error()}
+	}
+	certificate := &result.Pin.Proof.Certificate
+	cohort := Cohort{
+		Index:           index,
+		Status:          Status(result.Status),
+		Size:            len(result.Pin.Cohort.Members),
+		SignerCount:     certificate.Multisignature.Signers.Count(),
+		RecordCount:     certificate.Checkpoint.RecordCount,
+		AgeMilliseconds: computeAge(certificate.Checkpoint.Timestamp, l.peer.Now()),
+	}
+	if len(result.Faults) > 0 {
+		cohort.Reason = result.Faults[0].Detail
+	}
+	return cohort
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/frontend/cidtopic"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+// NodeStatus is the state of a node. Its counters are exported as metrics instead.
+type NodeStatus struct {
+	NetworkID     string         `json:"network_id"`
+	NetworkName   string         `json:"network_name"`
+	ProviderID    string         `json:"provider_id,omitempty"`
+	Mode          node.Mode      `json:"mode"`
+	Ready         bool           `json:"ready"`
+	ListenAddress netip.AddrPort `json:"listen_address"`
+	PublicAddress netip.AddrPort `json:"public_address,omitzero"`
+	Epoch         uint64         `json:"epoch"`
+	Generation    uint64         `json:"generation"`
+	RosterSize    int            `json:"roster_size"`
+	SeatCount     int            `json:"seat_count"`
+	// ClockOffsetMilliseconds is network time minus system time.
+	ClockOffsetMilliseconds int64 `json:"clock_offset_ms"`
+	// SplitTopics names topics by ID, because the network does not know their names.
+	SplitTopics   []string       `json:"split_topics"`
+	Registrations []Registration `json:"registrations"`
+	Warnings      []string       `json:"warnings"`
+}
+
+// RegistrationState is the progress of a Registration.
+type RegistrationState string
+
+// Values of Registration.State.
+const (
+	StatePending     RegistrationState = "pending"
+	StateSaved       RegistrationState = "saved"
+	StateLagging     RegistrationState = "lagging" // the renewal is so late that the lease is at risk
+	StateWithdrawing RegistrationState = "withdrawing"
+)
+
+// Registration is a topic that the node advertises or is withdrawing from.
+type Registration struct {
+	Topic     string            `json:"topic"`
+	State     RegistrationState `json:"state"`
+	ExpiresAt time.Time         `json:"expires_at,omitzero"`
+	LastError string            `json:"last_error,omitempty"`
+}
+
+// GetStatus implements Service.
+func (l *Local) GetStatus(context.Context) (*NodeStatus, error) {
+	current := l.peer.Status()
+	status := &NodeStatus{
+		NetworkID:               current.Network,
+		NetworkName:             l.peer.Genesis().Name,
+		ProviderID:              current.ID,
+		Mode:                    current.Mode,
+		Ready:                   current.Ready,
+		ListenAddress:           current.ListenAddress,
+		PublicAddress:           current.PublicAddress,
+		Epoch:                   current.Epoch,
+		Generation:              current.Generation,
+		SeatCount:               current.SeatCount,
+		ClockOffsetMilliseconds: current.ClockOffset.Milliseconds(),
+		SplitTopics:             []string{},
+		Registrations:           convertAll(current.Registrations, newRegistration),
+		Warnings:                current.Warnings,
+	}
+	if header := l.peer.Resolver().GetLatestHeader(); header != nil {
+		status.RosterSize = header.RosterSize
+		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), cidtopic.FormatID)
+	}
+	return status, nil
+}
+
+func newRegistration(status provider.RegistrationStatus) Registration {
+	registration := Registration{Topic: status.Topic, State: StatePending, ExpiresAt: status.ExpiresAt.UTC(), LastError: status.LastError}
+	switch {
+	case status.Withdrawing:
+		registration.State = StateWithdrawing
+	case status.Lagging:
+		registration.State = StateLagging
+	case status.Saved:
+		registration.State = StateSaved
+	}
+	return registration
+}

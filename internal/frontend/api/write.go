@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+// saveTimeout covers admission, a ticket and a handover. After it, the peer continues in the background.
+const saveTimeout = 25 * time.Second
+
+// Advertise implements Service.
+func (l *Local) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error) {
+	content := provider.Advertisement{
+		Addresses:    advertisement.Addresses,
+		Tags:         advertisement.Tags,
+		Capacity:     advertisement.Capacity,
+		Payload:      advertisement.Payload,
+		Endorsements: advertisement.Endorsements,
+	}
+	if seconds := advertisement.LeaseSeconds; seconds != nil {
+		if content.Lease = time.Duration(*seconds) * time.Second; content.Lease == 0 {
+			return nil, NewError(StatusInvalid, "lease_seconds=0, expected a positive number; omit it for the default")
+		}
+	}
+	return l.runWrite(ctx, topic, func(ctx context.Context, topic string) (*provider.Confirmation, error) {
+		return l.peer.Advertise(ctx, topic, content)
+	})
+}
+
+// Withdraw implements Service.
+func (l *Local) Withdraw(ctx context.Context, topic string) (*Confirmation, error) {
+	return l.runWrite(ctx, topic, l.peer.Withdraw)
+}
+
+func (l *Local) runWrite(ctx context.Context, topic string, write func(context.Context, string) (*provider.Confirmation, error)) (*Confirmation, error) {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	saved, err := write(ctx, topic)
+	if err != nil {
+		return nil, err
+	}
+	confirmation := &Confirmation{
+		Status:     StatusSaved,
+		ProviderID: saved.Record.Provider().String(),
+		AckCount:   saved.AckCount,
+		QuorumSize: saved.QuorumSize,
+		CohortSize: saved.CohortSize,
+	}
+	if !saved.Record.IsWithdrawal() {
+		confirmation.ExpiresAt = saved.ExpiresAt.UTC()
+	}
+	confirmation.Receipt, err = proof.NewReceipt(topic, saved.Receipt, l.peer.Resolver())
+	return confirmation, err
+}

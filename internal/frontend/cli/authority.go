@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/testing/process"
+)
+
+// authorityFlags locates the files of an existing authority.
+type authorityFlags struct{ genesisPath, dataDirectory string }
+
+func (f *authorityFlags) register(command *cobra.Command) {
+	requireGenesisFlag(command, &f.genesisPath)
+	command.Flags().StringVar(&f.dataDirectory, "dir", "", "the authority's data `directory`, which holds "+authority.SecretFileName)
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+}
+
+// loadFiles sets the Genesis, Secret and Directory of config.
+func (f *authorityFlags) loadFiles(config *authority.Config) (err error) {
+	config.Directory = f.dataDirectory
+	if config.Genesis, err = loadGenesis(f.genesisPath); err != nil {
+		return err
+	}
+	config.Secret, err = authority.LoadSecret(f.dataDirectory)
+	return err
+}
+
+type authorityRunFlags struct {
+	files          authorityFlags
+	logging        logFlags
+	config         authority.Config
+	metricsAddress string
+}
+
+func newAuthorityCommand() *cobra.Command {
+	var f authorityRunFlags
+	command := &cobra.Command{
+		Use:     "authority",
+		Short:   "Run a directory authority",
+		Long:    "Run a directory authority until SIGINT or SIGTERM. It listens on the ports that the genesis lists for its key.",
+		Example: "  cohortnet authority --genesis net/genesis.json --dir net/authority-0",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	f.files.register(command)
+	f.logging.register(command)
+	flags := command.Flags()
+	flags.TextVar(&f.config.ListenHost, "listen-host", netip.Addr{}, "local `IP` address, if the public one is on no interface")
+	flags.TextVar(&f.config.ProbeHost, "probe-host", netip.Addr{}, "second local `IP` address for probes, which detects more kinds of NAT")
+	flags.Var(newListValue(&f.config.BootstrapAddresses, resolveAddress), "bootstrap",
+		"`host:port` of a current authority, if none of the genesis remains (repeatable)")
+	flags.StringVar(&f.metricsAddress, "metrics-listen", "", "`host:port` at which to serve /metrics and /healthz")
+	command.AddCommand(newKeygenCommand(), newInviteCommand(), newReplaceCommand())
+	return addConfigFlag(command)
+}
+
+func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
+	if f.config.Logger, err = f.logging.newLogger(command); err != nil {
+		return err
+	}
+	if err := f.files.loadFiles(&f.config); err != nil {
+		return err
+	}
+	authority, err := authority.Start(f.config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, authority.Close()) }()
+	go process.TuneAuthorityRuntime(command.Context())
+	if f.metricsAddress == "" {
+		<-command.Context().Done()
+		return nil
+	}
+	listener, err := net.Listen("tcp", f.metricsAddress)
+	if err != nil {
+		return newUsageError("metrics-listen=%q: %w", f.metricsAddress, err)
+	}
+	return authority.ServeMetrics(command.Context(), listener)
+}

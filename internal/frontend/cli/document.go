@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"example.com/cohortnet/internal/node/read/proof"
+)
+
+// writeDocument stores document at path. An empty path means that none was requested.
+func writeDocument(path string, document *proof.Document) error {
+	if path == "" {
+		return nil
+	}
+	if document == nil {
+		return fmt.Errorf("write %s: the lookup was started without --proof", path)
+	}
+	encoded, err := encodeDocument(document)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
+}
+
+func encodeDocument(document *proof.Document) ([]byte, error) {
+	encoded, err := json.MarshalIndent(document, "", "  ")
+	return append(encoded, '\n'), err
+}
+
+func readDocument(path string) (*proof.Document, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	data, err := io.ReadAll(io.LimitReader(file, proof.MaxLength+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	document, err := proof.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w\nExpected a file that cohortnet wrote, or the \"proof\" or \"receipt\" member of an API response", path, err)
+	}
+	return document, nil
+}
+
+// createFile durably writes data that cannot be produced again, so it never replaces a file.
+func createFile(path string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+func isSameFile(path, otherPath string) bool {
+	info, err := os.Stat(path)
+	otherInfo, otherErr := os.Stat(otherPath)
+	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
+}

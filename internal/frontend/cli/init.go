@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/protocol/risk"
+	"example.com/cohortnet/internal/storage"
+)
+
+type initFlags struct {
+	outputFlags
+	outputDirectory  string
+	name             string
+	descriptionPaths []string
+	authorityCount   int
+	liarShare        float64
+	assignments      []string
+}
+
+type initResult struct {
+	GenesisPath          string          `json:"genesis"`
+	Network              string          `json:"network"`
+	AuthorityCount       int             `json:"authority_count"`
+	FaultyAuthorityLimit int             `json:"faulty_authority_limit"`
+	MinRosterSize        int             `json:"min_roster_size"`
+	Cohort               risk.CohortRisk `json:"cohort"`
+	AuthorityDirectories []string        `json:"authority_directories,omitempty"`
+}
+
+func newInitCommand() *cobra.Command {
+	f := initFlags{liarShare: risk.DefaultCohorts().LiarShare}
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a network's genesis file",
+		Long: `Create genesis.json, which every node of a network needs.
+
+With --authority, it lists authorities whose operators ran "cohortnet authority keygen".
+Without it, the network is for this machine only, and init also creates the authorities' keys.`,
+		Example: `  cohortnet init --dir net --set cohort_size=4
+  cohortnet init --dir net --name meshwork --authority a.json --authority b.json --authority c.json --authority d.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.outputDirectory, "dir", ".", "output `directory`")
+	flags.StringVar(&f.name, "name", "cohortnet", "network name")
+	flags.StringArrayVar(&f.descriptionPaths, "authority", nil, "an authority's public authority.json `file` (repeatable)")
+	flags.IntVar(&f.authorityCount, "authority-count", 4, "number of loopback authorities to create")
+	flags.Var((*fractionValue)(&f.liarShare), "liar-share", "share of lying peers to survive, which determines cohort_size")
+	flags.StringArrayVar(&f.assignments, "set", nil, "genesis parameter as `name=value`, such as cohort_size=16 (repeatable)")
+	command.MarkFlagsMutuallyExclusive("authority", "authority-count")
+	f.register(command)
+	return command
+}
+
+func (f *initFlags) run(command *cobra.Command) error {
+	result := &initResult{GenesisPath: filepath.Join(f.outputDirectory, "genesis.json")}
+	if _, err := os.Lstat(result.GenesisPath); err == nil {
+		return fmt.Errorf("path=%q: %w; choose another --dir", result.GenesisPath, fs.ErrExist)
+	}
+	genesis, secrets, err := f.buildGenesis()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	authorities := epoch.AuthoritySet(genesis.Authorities)
+	result.Network, result.MinRosterSize = genesis.NetworkID().String(), genesis.Parameters.MinRosterSize
+	result.AuthorityCount, result.FaultyAuthorityLimit = len(authorities), authorities.WeakQuorumSize()-1
+	if result.Cohort, err = f.getRiskModel(&genesis.Parameters).ComputeRisk(genesis.Parameters.CohortSize); err != nil {
+		return newUsageError("%w", err)
+	}
+	if err := (storage.OS{}).MkdirAll(f.outputDirectory); err != nil {
+		return err
+	}
+	for index, secret := range secrets {
+		path := filepath.Join(f.outputDirectory, fmt.Sprintf("authority-%d", index))
+		if err := authority.SaveAuthority(path, secret, authorities[index]); err != nil {
+			return err
+		}
+		result.AuthorityDirectories = append(result.AuthorityDirectories, path)
+	}
+	if err := authority.SaveGenesis(result.GenesisPath, genesis); err != nil {
+		return err
+	}
+	return f.writeResult(command, result, result.formatText)
+}
+
+// buildGenesis returns secrets only for a network on this machine.
+func (f *initFlags) buildGenesis() (*epoch.Genesis, []authority.Secret, error) {
+	if len(f.descriptionPaths) == 0 {
+		return f.buildLoopbackGenesis()
+	}
+	parameters := epoch.DefaultParameters()
+	var authorities []epoch.Authority
+	isPrivate := true
+	for _, path := range f.descriptionPaths {
+		description, err := authority.LoadDescription(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		authorities = append(authorities, description)
+		isPrivate = isPrivate && !parameters.IsDialable(description.Address)
+	}
+	parameters.AllowPrivateAddresses = isPrivate
+	if err := f.completeParameters(&parameters); err != nil {
+		return nil, nil, err
+	}
+	genesis, err := authority.NewGenesis(f.name, parameters, authorities)
+	return genesis, nil, err
+}
+
+func (f *initFlags) buildLoopbackGenesis() (*epoch.Genesis, []authority.Secret, error) {
+	if f.authorityCount < 1 || f.authorityCount > epoch.MaxAuthorityCount {
+		return nil, nil, fmt.Errorf("authority-count=%d, expected 1 to %d", f.authorityCount, epoch.MaxAuthorityCount)
+	}
+	parameters := epoch.LocalParameters()
+	addresses, err := authority.FindLoopbackAddresses(f.authorityCount)
+	if err := errors.Join(err, f.completeParameters(&parameters)); err != nil {
+		return nil, nil, err
+	}
+	return authority.GenerateNetwork(rand.Reader, f.name, parameters, addresses)
+}
+
+// completeParameters applies --set, then derives cohort_size and min_roster_size unless they were set.
+func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
+	isSet := make(map[string]bool)
+	for _, assignment := range f.assignments {
+		name, value, hasValue := strings.Cut(strings.ToLower(assignment), "=")
+		if !hasValue || strings.Contains(value, ",") {
+			return fmt.Errorf("set=%q, expected one name=value", assignment)
+		}
+		name = strings.ReplaceAll(name, "-", "_")
+		if err := codec.DecodeJSON(fmt.Sprintf("set=%q", assignment), fmt.Appendf(nil, "{%q:%s}", name, value), parameters); err != nil {
+			return err
+		}
+		isSet[name] = true
+	}
+	if err := parameters.Validate(); err != nil {
+		return err
+	}
+	if !isSet["cohort_size"] {
+		cohort, err := f.getRiskModel(parameters).FindSize(risk.DefaultMaxStallProbability)
+		if err != nil {
+			return err
+		}
+		parameters.CohortSize = cohort.Size
+	}
+	if !isSet["min_roster_size"] {
+		parameters.MinRosterSize = parameters.CohortSize
+	}
+	return nil
+}
+
+func (f *initFlags) getRiskModel(parameters *epoch.Parameters) risk.Cohorts {
+	model := risk.DefaultCohorts()
+	model.LiarShare, model.Count = f.liarShare, parameters.CohortCount
+	return model
+}
+
+func (r *initResult) formatText(text *textBuilder) {
+	text.addRow("Genesis:", r.GenesisPath)
+	text.addRow("Network:", r.Network)
+	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
+	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d peers are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
+	text.addRow("Stall risk:", formatProbability(r.Cohort.AnyStallProbability, "epochs"))
+	if len(r.AuthorityDirectories) > 0 {
+		text.addLine("")
+		text.addLine("Start the authorities:")
+	}
+	for _, path := range r.AuthorityDirectories {
+		text.addLine("  cohortnet authority --genesis %q --dir %q", r.GenesisPath, path)
+	}
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/storage"
+	"example.com/cohortnet/internal/testing/process"
+)
+
+const (
+	// apiURLFile, in the data directory, tells scripts the port that --api-listen HOST:0 selected.
+	apiURLFile        = "api.url"
+	readinessInterval = 15 * time.Second
+)
+
+type nodeFlags struct {
+	logFlags
+	peer             node.Config
+	server           httpapi.Config
+	genesisPath      string
+	apiAddress       string
+	tokenPath        string
+	replicatedTopics []record.TopicID
+	checksOnly       bool
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a peer with its HTTP API and dashboard, until SIGINT or SIGTERM",
+		Example: `  cohortnet node --genesis genesis.json --dir data --listen :7400
+  cohortnet node --config /etc/cohortnet/node.toml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	flags := command.Flags()
+	requireGenesisFlag(command, &f.genesisPath)
+	flags.StringVar(&f.peer.Directory, "dir", "", "data `directory` (default: one per user and network)")
+	addChoiceFlag(command, (*string)(&f.peer.Mode), "mode", "whether the node holds seats, only advertises, or only looks up", "serve", "provide", "seek")
+	flags.StringVar(&f.peer.ListenAddress, "listen", ":0", "UDP `host:port` for other peers")
+	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
+	flags.Var(newListValue(&f.peer.BootstrapAddresses, resolveAddress), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
+	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
+	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on answers to other peers' lookups, in `bit/s` (default 5000000)")
+	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
+	flags.Var(newListValue(&f.replicatedTopics, record.NewTopicID), "replicate", "keep a local replica of this `topic`, which samples without a round trip (repeatable)")
+	flags.StringVar(&f.apiAddress, "api-listen", httpapi.DefaultAddress, "TCP `host:port` of the HTTP API; empty disables it")
+	flags.StringVar(&f.tokenPath, "api-token-file", "", "`file` with the API's bearer token, required off loopback (default $"+tokenVariable+")")
+	flags.StringArrayVar(&f.server.AllowedHosts, "api-allowed-host", nil, "DNS `name` under which the API is reached (repeatable)")
+	flags.BoolVar(&f.server.EnableProfiling, "profiling", false, "serve /debug/pprof/ to loopback clients")
+	flags.BoolVar(&f.checksOnly, "check", false, "read the config, genesis and token files, print the settings and exit")
+	f.register(command)
+	return addConfigFlag(command)
+}
+
+func (f *nodeFlags) run(command *cobra.Command) error {
+	if err := f.completeConfig(command); err != nil {
+		return err
+	}
+	if f.checksOnly {
+		return printSettings(command, f.peer.Genesis.NetworkID())
+	}
+	node, err := startPeer(f.peer)
+	if err != nil {
+		return err
+	}
+	f.peer.Logger.Info("node started", "id", node.FormatID(), "mode", f.peer.Mode, "address", node.Address(), "directory", f.peer.Directory, "version", getVersion())
+	err = errors.Join(f.serve(command.Context(), node), node.Close())
+	f.peer.Logger.Info("node stopped")
+	return err
+}
+
+func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
+	if f.peer.Logger, err = f.newLogger(command); err != nil {
+		return err
+	}
+	if f.server.Token, err = readToken(f.tokenPath); err != nil {
+		return err
+	}
+	if f.apiAddress != "" {
+		address, err := net.ResolveTCPAddr("tcp", f.apiAddress)
+		if err != nil {
+			return newUsageError("api-listen=%q: %w", f.apiAddress, err)
+		}
+		if err := f.server.Validate(address); err != nil {
+			return newUsageError("%w; see --api-token-file", err)
+		}
+	}
+	return loadPeerConfig(f.genesisPath, &f.peer)
+}
+
+// serve runs the services around node until ctx ends.
+func (f *nodeFlags) serve(ctx context.Context, node *node.Peer) error {
+	for _, topic := range f.replicatedTopics {
+		node.Seeker().Follow(topic) // until node is closed
+	}
+	services, ctx := errgroup.WithContext(ctx)
+	services.Go(func() error {
+		monitorReadiness(ctx, node, f.peer.Logger)
+		return nil
+	})
+	services.Go(func() error {
+		process.TuneNodeRuntime(ctx)
+		return nil
+	})
+	if f.apiAddress != "" {
+		services.Go(func() error { return f.serveAPI(ctx, node) })
+	}
+	return services.Wait()
+}
+
+func (f *nodeFlags) serveAPI(ctx context.Context, node *node.Peer) error {
+	listener, err := net.Listen("tcp", f.apiAddress)
+	if err != nil {
+		return fmt.Errorf("%w; select another address with --api-listen", err)
+	}
+	url := "http://" + listener.Addr().String()
+	if address := listener.Addr().(*net.TCPAddr); address.IP.IsUnspecified() {
+		url = fmt.Sprintf("http://localhost:%d", address.Port)
+	}
+	if f.peer.Directory != "" {
+		if err := storage.WriteFile(storage.OS{}, filepath.Join(f.peer.Directory, apiURLFile), []byte(url+"\n")); err != nil {
+			f.peer.Logger.Warn("cannot write the API URL", "error", err)
+		}
+	}
+	f.peer.Logger.Info("serving the API and the dashboard", "url", url)
+	f.server.Peer, f.server.Logger = node, f.peer.Logger
+	return httpapi.Serve(ctx, listener, f.server)
+}
+
+// monitorReadiness logs when node becomes ready, and periodically why it is not. Its polling also
+// keeps the header of a seek-only node current, which does no background work of its own.
+func monitorReadiness(ctx context.Context, node *node.Peer, logger *slog.Logger) {
+	for wasReady := false; ; {
+		attempt, cancel := context.WithTimeout(ctx, readinessInterval)
+		err := node.WaitReady(attempt)
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			logger.Warn("node is not ready; run 'cohortnet doctor'", "error", err)
+		case !wasReady:
+			logger.Info("node is ready", "generation", node.Status().Generation)
+		}
+		if wasReady = err == nil; wasReady && hedge.Sleep(ctx, readinessInterval) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/storage"
+)
+
+func requireGenesisFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "genesis", "", "genesis `file` of the network (required)")
+	cobra.CheckErr(command.MarkFlagRequired("genesis"))
+}
+
+func loadGenesis(path string) (*epoch.Genesis, error) {
+	genesis, err := node.LoadGenesis(path)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return genesis, nil
+}
+
+// loadPeerConfig completes config with the genesis file and the default data directory.
+func loadPeerConfig(genesisPath string, config *node.Config) (err error) {
+	if config.Genesis, err = loadGenesis(genesisPath); err != nil || config.Directory != "" || config.Mode == node.ModeSeek {
+		return err
+	}
+	userDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return newUsageError("--dir is required: %w", err)
+	}
+	config.Directory = filepath.Join(userDirectory, "cohortnet", config.Genesis.NetworkID().String()[:16])
+	return nil
+}
+
+func startPeer(config node.Config) (*node.Peer, error) {
+	started, err := node.New(config)
+	switch {
+	case errors.Is(err, storage.ErrLocked):
+		err = fmt.Errorf("%w\nA node runs there. Reach it with --api URL, or select another --dir", err)
+	case errors.Is(err, node.ErrInvalidConfig):
+		err = newUsageError("%w", err)
+	}
+	return started, err
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/protocol/risk"
+)
+
+func newRiskCommand() *cobra.Command {
+	return newParentCommand("risk", "Compute capture probabilities, quorum sizes and cohort sizes",
+		newQuorumRiskCommand(), newCohortRiskCommand())
+}
+
+func newQuorumRiskCommand() *cobra.Command {
+	model := risk.Quorum{AttackerShare: 0.2, CaptureShare: 1.0 / 3}
+	var flags riskFlags
+	command := &cobra.Command{
+		Use:   "quorum",
+		Short: "Compute the capture probability of a fair quorum, or the size for a risk limit",
+		Example: `  cohortnet risk quorum --size 50 --attacker-share 20%
+  cohortnet risk quorum --max-risk 1e-6 --population 30000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := evaluateRisk(command, &flags, model.ComputeRisk, model.FindSize)
+			if err != nil {
+				return err
+			}
+			return flags.writeResult(command, result, func(text *textBuilder) {
+				text.addRow("Quorum size:", result.Size)
+				text.addRow("Captured by:", fmt.Sprintf("%d or more attackers", result.CaptureCount))
+				text.addRow("Capture probability:", formatProbability(result.CaptureProbability, "draws"))
+			})
+		},
+	}
+	flags.register(command)
+	command.Flags().Var((*fractionValue)(&model.AttackerShare), "attacker-share", "share of the providers that the attacker controls")
+	command.Flags().Var((*fractionValue)(&model.CaptureShare), "capture-share", "share of the seats that captures the quorum")
+	command.Flags().IntVar(&model.Population, "population", 0, "number of providers (default unbounded)")
+	return command
+}
+
+func newCohortRiskCommand() *cobra.Command {
+	model := risk.DefaultCohorts()
+	var flags riskFlags
+	command := &cobra.Command{
+		Use:   "cohort",
+		Short: "Compute the failure probabilities of a cohort size, or the size for a risk limit",
+		Example: `  cohortnet risk cohort --size 160
+  cohortnet risk cohort --max-risk 0.003 --liar-share 10%`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := evaluateRisk(command, &flags, model.ComputeRisk, model.FindSize)
+			if err != nil {
+				return err
+			}
+			return flags.writeResult(command, result, func(text *textBuilder) {
+				text.addRow("Cohort size:", result.Size)
+				text.addRow("Quorum size:", result.QuorumSize)
+				text.addRow("A third or more lie:", formatProbability(result.OverLimitProbability, "cohorts"))
+				text.addRow("Liars can forge:", formatProbability(result.ForgeProbability, "cohorts"))
+				text.addRow("Liars can stall:", formatProbability(result.StallProbability, "cohorts"))
+				text.addRow("Liars can stall any cohort:", formatProbability(result.AnyStallProbability, "epochs"))
+			})
+		},
+	}
+	flags.register(command)
+	command.Flags().Var((*fractionValue)(&model.LiarShare), "liar-share", "share of the peers that lie")
+	command.Flags().Var((*fractionValue)(&model.OfflineShare), "offline-share", "share of the honest members that are offline")
+	command.Flags().IntVar(&model.Count, "cohort-count", model.Count, "number of cohorts")
+	return command
+}
+
+// riskFlags selects the direction of a calculation: from size to risk, or from risk to size.
+type riskFlags struct {
+	outputFlags
+	size           int
+	maxProbability float64
+}
+
+func (f *riskFlags) register(command *cobra.Command) {
+	f.outputFlags.register(command)
+	command.Flags().IntVar(&f.size, "size", 0, "compute the risk of this size")
+	command.Flags().Var((*fractionValue)(&f.maxProbability), "max-risk", "find the smallest size with at most this risk")
+	command.MarkFlagsOneRequired("size", "max-risk")
+	command.MarkFlagsMutuallyExclusive("size", "max-risk")
+}
+
+func evaluateRisk[Risk any](command *cobra.Command, flags *riskFlags, computeRisk func(int) (Risk, error), findSize func(float64) (Risk, error)) (result Risk, err error) {
+	if command.Flags().Changed("size") {
+		result, err = computeRisk(flags.size)
+	} else {
+		result, err = findSize(flags.maxProbability)
+	}
+	if errors.Is(err, risk.ErrInvalidArgument) {
+		err = newUsageError("%w", err)
+	}
+	return result, err
+}
+
+func formatProbability(probability float64, trialName string) string {
+	if probability < 1e-12 || probability > 0.1 {
+		return fmt.Sprintf("%.3g", probability)
+	}
+	return fmt.Sprintf("%.3g (1 in %.0f %s)", probability, 1/probability, trialName)
+}
+
+// fractionValue is a flag between 0 and 1 that can be written as 0.2, 1/5 or 20%.
+type fractionValue float64
+
+func (f *fractionValue) Type() string   { return "fraction" }
+func (f *fractionValue) String() string { return strconv.FormatFloat(float64(*f), 'g', 4, 64) }
+
+func (f *fractionValue) Set(text string) error {
+	number, isPercentage := strings.CutSuffix(text, "%")
+	fraction, ok := new(big.Rat).SetString(strings.TrimSpace(number))
+	if ok && isPercentage {
+		fraction.Mul(fraction, big.NewRat(1, 100))
+	}
+	if !ok || fraction.Sign() < 0 || fraction.Cmp(big.NewRat(1, 1)) > 0 {
+		return errors.New("expected a fraction from 0 to 1, such as 0.2, 1/5 or 20%")
+	}
+	value, _ := fraction.Float64()
+	*f = fractionValue(value)
+	return nil
+}

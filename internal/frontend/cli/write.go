@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/frontend/api"
+)
+
+// writeFlags holds what advertise and withdraw have in common.
+type writeFlags struct {
+	clientFlags
+	receiptPath string
+}
+
+func (f *writeFlags) registerWriteFlags(command *cobra.Command) {
+	f.registerIdentity(command)
+	command.Flags().StringVar(&f.receiptPath, "receipt", "", "write the receipt to this `file`, for 'cohortnet verify'")
+}
+
+// runWrite calls write, prints its confirmation and stores its receipt.
+func (f *writeFlags) runWrite(command *cobra.Command, description string, write func() (*api.Confirmation, error)) error {
+	stopProgress := startProgress(command, func() string { return "waiting for a quorum to save the " + description })
+	confirmation, err := write()
+	stopProgress()
+	if err != nil {
+		return f.reportFailure(command, err)
+	}
+	err = f.writeResult(command, confirmation, func(text *textBuilder) {
+		text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
+		text.addRow("Provider:", confirmation.ProviderID)
+		if !confirmation.ExpiresAt.IsZero() {
+			text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return writeDocument(f.receiptPath, confirmation.Receipt)
+}

@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"crypto/subtle"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/cohortnet/internal/frontend/api"
+)
+
+// MinTokenLength is the length of the shortest accepted API token.
+const MinTokenLength = 16
+
+// Access controls who can use a server.
+type Access struct {
+	// Token is the bearer token that clients must send. It is optional on a loopback listener.
+	Token string
+	// AllowedHosts lists the DNS names under which the server is reached, besides localhost.
+	AllowedHosts []string
+}
+
+// Validate returns an error if a is unsafe for a server that listens at address.
+func (a Access) Validate(address net.Addr) error {
+	if a.Token == "" && !isLoopback(address.String()) {
+		return fmt.Errorf("API address=%s is not a loopback address, so it requires a token", address)
+	}
+	if a.Token != "" && len(a.Token) < MinTokenLength {
+		return fmt.Errorf("API token has %d characters, expected at least %d", len(a.Token), MinTokenLength)
+	}
+	return nil
+}
+
+func isLoopback(hostPort string) bool {
+	address, err := netip.ParseAddrPort(hostPort)
+	return err == nil && address.Addr().IsLoopback()
+}
+
+// checkOrigin refuses foreign Host headers, which DNS rebinding produces, and cross-site writes.
+func (a Access) checkOrigin(next http.Handler) http.Handler {
+	protection := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A cached response would outlive leases and withdrawals.
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if !a.isAllowedHost(request.Host) {
+			writeError(writer, api.NewError(api.StatusDenied, "Host=%.256q is not allowed; see the node's --api-allowed-host", request.Host))
+		} else if err := protection.Check(request); err != nil {
+			writeError(writer, api.NewError(api.StatusDenied, "%v", err))
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (a Access) isAllowedHost(header string) bool {
+	host := (&url.URL{Host: header}).Hostname()
+	// Behind NAT, a server with a token cannot know the IP address under which it is reached.
+	if address, err := netip.ParseAddr(host); err == nil && (address.IsLoopback() || a.Token != "") {
+		return true
+	}
+	matchesHost := func(name string) bool { return strings.EqualFold(name, host) }
+	return matchesHost("localhost") || slices.ContainsFunc(a.AllowedHosts, matchesHost)
+}
+
+func (a Access) requireToken(next http.Handler) http.Handler {
+	if a.Token == "" {
+		return next
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(a.Token)) == 1 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writeJSON(writer, http.StatusUnauthorized,
+			api.NewError(api.StatusDenied, "the API token is missing or wrong; send Authorization: Bearer TOKEN, or use --api-token-file"))
+	})
+}
+
+func requireLoopback(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isLoopback(request.RemoteAddr) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		writeError(writer, api.NewError(api.StatusDenied, "client address=%s is not a loopback address", request.RemoteAddr))
+	})
+}

@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// handlers decodes /v1 requests into calls of the api.Service method with the same name.
+type handlers struct {
+	service  api.Service
+	lifetime context.Context
+}
+
+func (h *handlers) advertise(request *http.Request) (any, error) {
+	if request.URL.RawQuery != "" {
+		return nil, api.NewError(api.StatusInvalid, "query=%.64q, expected the registration in a JSON body", request.URL.RawQuery)
+	}
+	var advertisement api.Advertisement
+	if err := decodeBody(request, &advertisement); err != nil {
+		return nil, err
+	}
+	return h.service.Advertise(request.Context(), request.PathValue("topic"), advertisement)
+}
+
+func (h *handlers) withdraw(request *http.Request) (any, error) {
+	return h.service.Withdraw(request.Context(), request.PathValue("topic"))
+}
+
+func (h *handlers) describeTopic(request *http.Request) (any, error) {
+	return h.service.DescribeTopic(request.Context(), request.PathValue("topic"))
+}
+
+func (h *handlers) sample(request *http.Request) (any, error) {
+	query := api.SampleQuery{Count: api.DefaultSampleCount}
+	if err := bindSampleQuery(&query).decode(request.URL.RawQuery); err != nil {
+		return nil, err
+	}
+	return h.service.Sample(request.Context(), request.PathValue("topic"), query)
+}
+
+func (h *handlers) list(request *http.Request) (any, error) {
+	var query api.ListQuery
+	if err := bindListQuery(&query).decode(request.URL.RawQuery); err != nil {
+		return nil, err
+	}
+	return h.service.List(request.Context(), request.PathValue("topic"), query)
+}
+
+func (h *handlers) findProvider(request *http.Request) (any, error) {
+	return h.service.FindProvider(request.Context(), request.PathValue("topic"), request.PathValue("provider_id"))
+}
+
+func (h *handlers) downloadSnapshot(request *http.Request) (any, error) {
+	rules := proof.Rules{Count: api.DefaultSampleCount}
+	if err := bindRules(&rules).decode(request.URL.RawQuery); err != nil {
+		return nil, err
+	}
+	return h.service.DownloadSnapshot(request.Context(), request.PathValue("topic"), rules)
+}
+
+func (h *handlers) checkHealth(request *http.Request) (any, error) {
+	status, err := h.service.GetStatus(request.Context())
+	if err == nil && !status.Ready {
+		err = api.NewError(api.StatusRefused, "the node has not joined the network; run cohortnet doctor")
+	}
+	return map[string]string{"status": "ok"}, err
+}
+
+// streamEvents writes one line of JSON per event until the client disconnects or the server stops.
+func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Request) {
+	var filter sampling.Filter
+	if err := (parameters{}).addFilter(&filter).decode(request.URL.RawQuery); err != nil {
+		writeError(writer, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(h.lifetime, cancel)()
+
+	writer.Header().Set("Content-Type", mediaTypeNDJSON)
+	hasStarted := false
+	for event, err := range h.service.Watch(ctx, request.PathValue("topic"), filter) {
+		if err != nil && !hasStarted {
+			writeError(writer, err)
+		}
+		if err != nil || writeLine(writer, event) != nil || http.NewResponseController(writer).Flush() != nil {
+			return
+		}
+		hasStarted = true
+	}
+}

@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// parameters maps query parameter names to pointers to their fields. The server decodes and the
+// client encodes through the same binding, so the two cannot diverge.
+type parameters map[string]any
+
+func bindSampleQuery(query *api.SampleQuery) parameters {
+	return parameters{
+		"count":         &query.Count,
+		"allow_partial": &query.AllowPartial,
+		"proof":         &query.IncludeProof,
+		"resume":        &query.ResumeToken,
+	}.addFilter(&query.Filter)
+}
+
+func bindListQuery(query *api.ListQuery) parameters {
+	return parameters{"cursor": &query.Cursor, "limit": &query.Limit, "allow_partial": &query.AllowPartial}.addFilter(&query.Filter)
+}
+
+func bindRules(rules *proof.Rules) parameters {
+	return parameters{"count": &rules.Count}.addFilter(&rules.Filter)
+}
+
+func (p parameters) addFilter(filter *sampling.Filter) parameters {
+	p["tag"] = &filter.RequiredTags
+	p["exclude_tag"] = &filter.ExcludedTags
+	p["min_capacity"] = &filter.MinCapacity
+	p["exclude_id"] = &filter.ExcludedProviders
+	p["issuer"] = &filter.Issuers
+	return p
+}
+
+// decode sets the fields that rawQuery names. An unknown name is an error, because a misspelled
+// filter would otherwise yield an unfiltered sample.
+func (p parameters) decode(rawQuery string) error {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return api.NewError(api.StatusInvalid, "parse query: %v", err)
+	}
+	for name, values := range query {
+		field, isKnown := p[name]
+		if !isKnown {
+			return api.NewError(api.StatusInvalid, "unknown query parameter %.64q, expected one of %v", name, slices.Sorted(maps.Keys(p)))
+		}
+		if err := decodeField(field, values); err != nil {
+			return api.NewError(api.StatusInvalid, "query parameter %s=%.64q: %v", name, values[len(values)-1], err)
+		}
+	}
+	return nil
+}
+
+func decodeField(field any, values []string) error {
+	switch field := field.(type) {
+	case *[]string:
+		*field = values
+	case *[]record.PublicKey:
+		*field = make([]record.PublicKey, len(values))
+		for i, value := range values {
+			if err := (*field)[i].UnmarshalText([]byte(value)); err != nil {
+				return err
+			}
+		}
+	default:
+		if len(values) > 1 {
+			return fmt.Errorf("given %d times, expected once", len(values))
+		}
+		return decodeScalar(field, values[0])
+	}
+	return nil
+}
+
+func decodeScalar(field any, value string) (err error) {
+	expected := "a non-negative integer"
+	switch field := field.(type) {
+	case *string:
+		*field = value
+	case *bool:
+		expected = "true or false"
+		*field, err = strconv.ParseBool(value)
+	case *int:
+		*field, err = strconv.Atoi(value)
+	case *uint64:
+		*field, err = strconv.ParseUint(value, 10, 64)
+	}
+	if err != nil {
+		return errors.New("expected " + expected)
+	}
+	return nil
+}
+
+// encode returns the query string of all fields.
+func (p parameters) encode() string {
+	query := url.Values{}
+	for name, field := range p {
+		switch field := field.(type) {
+		case *string:
+			query.Set(name, *field)
+		case *bool:
+			query.Set(name, strconv.FormatBool(*field))
+		case *int:
+			query.Set(name, strconv.Itoa(*field))
+		case *uint64:
+			query.Set(name, strconv.FormatUint(*field, 10))
+		case *[]string:
+			query[name] = *field
+		case *[]record.PublicKey:
+			for _, key := range *field {
+				query.Add(name, key.String())
+			}
+		}
+	}
+	return query.Encode()
+}

@@ -1,0 +1,143 @@
+// Package httpapi serves an api.Service over HTTP and provides the matching client. The server
+// also offers Delegated Routing V1, Prometheus metrics and the dashboard. openapi.yaml specifies /v1.
+//
+// Whoever can use the API acts with the node's identity. Without a token the server accepts only
+// loopback connections, and it refuses the requests that a foreign web page can make a browser send.
+package httpapi
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/dashboard"
+	"example.com/cohortnet/internal/node"
+)
+
+// DefaultAddress is the TCP address at which a node serves the API unless configured otherwise.
+const DefaultAddress = "127.0.0.1:7480"
+
+// Limits of the server. A request above a concurrency limit is refused at once.
+const (
+	maxConnectionCount = 2048
+	maxRequestCount    = 1024
+	maxWatchCount      = 64 // each follows a whole topic
+	maxDownloadCount   = 4  // each holds a whole topic in memory
+	maxHeaderLength    = 64 << 10
+	maxBodyLength      = 16 << 10
+
+	readTimeout     = 10 * time.Second
+	writeTimeout    = 60 * time.Second
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 5 * time.Second
+)
+
+//go:embed openapi.yaml
+var specification []byte
+
+// Config configures a server.
+type Config struct {
+	Peer *node.Peer
+	Access
+	// EnableProfiling serves net/http/pprof to loopback clients, for finding a node's bottleneck.
+	// It is off because profiles cost CPU and expose the command line. See journal/http-api.md.
+	EnableProfiling bool
+	// Logger receives connection errors. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Serve answers requests on listener, which it closes. When ctx ends, it waits up to
+// shutdownTimeout for running requests and returns nil.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	if err := config.Validate(listener.Addr()); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	logHandler := slog.DiscardHandler
+	if config.Logger != nil {
+		logHandler = config.Logger.Handler()
+	}
+	server := &http.Server{
+		Handler:        newHandler(ctx, config),
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderLength,
+		ErrorLog:       slog.NewLogLogger(logHandler, slog.LevelWarn),
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(netutil.LimitListener(listener, maxConnectionCount)) }()
+	select {
+	case err := <-failure:
+		return fmt.Errorf("serve HTTP API: address=%s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// newHandler returns the routes. Event streams end when lifetime does.
+func newHandler(lifetime context.Context, config Config) http.Handler {
+	h := &handlers{service: api.NewLocal(config.Peer), lifetime: lifetime}
+	mux := http.NewServeMux()
+	metrics := newMetrics(config.Peer)
+	requests := make(limiter, maxRequestCount)
+	for pattern, handler := range map[string]http.Handler{
+		"PUT /v1/topics/{topic}/registration":            requests.wrap(jsonHandler(h.advertise)),
+		"DELETE /v1/topics/{topic}/registration":         requests.wrap(jsonHandler(h.withdraw)),
+		"GET /v1/topics/{topic}":                         requests.wrap(jsonHandler(h.describeTopic)),
+		"GET /v1/topics/{topic}/sample":                  requests.wrap(jsonHandler(h.sample)),
+		"GET /v1/topics/{topic}/providers":               requests.wrap(jsonHandler(h.list)),
+		"GET /v1/topics/{topic}/providers/{provider_id}": requests.wrap(jsonHandler(h.findProvider)),
+		"GET /v1/topics/{topic}/snapshot":                make(limiter, maxDownloadCount).wrap(jsonHandler(h.downloadSnapshot)),
+		"GET /v1/topics/{topic}/events":                  make(limiter, maxWatchCount).wrap(http.HandlerFunc(h.streamEvents)),
+		"GET /v1/cohorts":                                requests.wrap(adaptGetter(h.service.ListCohorts)),
+		"GET /v1/checks":                                 requests.wrap(adaptGetter(h.service.RunChecks)),
+		"GET /v1/status":                                 adaptGetter(h.service.GetStatus),
+		"GET /metrics":                                   metrics,
+	} {
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(handler)))
+	}
+	routing := config.requireToken(requests.wrap(newRoutingHandler(h.service)))
+	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
+	if config.EnableProfiling {
+		mux.Handle("GET /debug/pprof/", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Index))))
+		mux.Handle("GET /debug/pprof/profile", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Profile))))
+	}
+
+	mux.Handle("GET /healthz", jsonHandler(h.checkHealth))
+	mux.HandleFunc("GET /v1/openapi.yaml", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/yaml")
+		_, _ = writer.Write(specification) // fails only if the client has disconnected
+	})
+	dashboard.Register(mux)
+	return config.checkOrigin(mux)
+}
+
+// limiter is a semaphore whose capacity bounds the number of concurrent requests.
+type limiter chan struct{}
+
+func (l limiter) wrap(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case l <- struct{}{}:
+			defer func() { <-l }()
+			next.ServeHTTP(writer, request)
+		default:
+			writer.Header().Set("Retry-After", "1")
+			writeError(writer, api.NewError(api.StatusRefused, "node is overloaded: %d requests of this kind are running", cap(l)))
+		}
+	})
+}

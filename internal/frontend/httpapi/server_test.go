@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/protocol/sampling"
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+func (s *testServer) waitForPopulation(t *testing.T, topic string, expected uint64) {
+	t.Helper()
+	testnet.WaitUntil(t, testnet.Timeout, "the expected population of "+topic, func() bool {
+		described, err := s.DescribeTopic(t.Context(), topic)
+		return err == nil && described.Status == api.StatusComplete && described.Population == expected
+	})
+}
+
+func TestTopicNamesSurviveURLEncoding(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{})
+	server := startServer(t, Config{Peer: network.Peers[0], Access: Access{Token: testToken}})
+	for _, topic := range []string{"/app/1.0/sample", "..", "/", "50% + <b>?#é"} {
+		t.Run(topic, func(t *testing.T) {
+			t.Parallel()
+			advertisement := api.Advertisement{Addresses: []string{"/ip4/192.0.2.1/tcp/1"}, Tags: []string{"a&b=c"}, Capacity: 3, LeaseSeconds: new(uint32(120))}
+			saved := must(server.Advertise(t.Context(), topic, advertisement))
+			if _, err := proof.Verify(network.Genesis, saved.Receipt); err != nil || 3*saved.AckCount <= 2*saved.CohortSize {
+				t.Fatalf("confirmation=%+v, err=%v", saved, err)
+			}
+			server.waitForPopulation(t, topic, 1)
+			found := must(server.Sample(t.Context(), topic, api.SampleQuery{Count: 5, Filter: sampling.Filter{RequiredTags: advertisement.Tags}})).Providers[0]
+			if !ed25519.Verify(found.PublicKey, found.SignedBytes, found.Signature) || found.ProviderID != saved.ProviderID ||
+				found.Capacity != 3 || !slices.Equal(found.Addresses, advertisement.Addresses) || time.Until(found.ExpiresAt) > 121*time.Second {
+				t.Errorf("provider=%+v does not match the advertisement", found)
+			}
+			must(server.Withdraw(t.Context(), topic))
+			server.waitForPopulation(t, topic, 0)
+		})
+	}
+}
+
+func TestReadEndpoints(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{})
+	network.AddProviders("workers", 3)
+	server := startServer(t, Config{Peer: network.Peers[0]})
+	server.waitForPopulation(t, "workers", 3)
+	server.sendAll(t, []exchange{
+		{"GET /v1/topics/empty/sample", "", 200, `"providers":[]`},
+		{"GET /v1/topics/workers/providers?limit=2", "", 200, `"next_cursor"`},
+		{"GET /v1/cohorts", "", 200, `"record_count":3`},
+		{"GET /v1/openapi.yaml", "", 200, "openapi:"},
+		{"GET /healthz", "", 200, "ok"},
+		{"GET /routing/v1/providers/" + computeCID("empty"), "", 200, `{"Providers":[]}`},
+	})
+	header, text := server.send(t, exchange{"GET /routing/v1/providers/" + computeCID("workers"), "Accept: " + mediaTypeNDJSON, 200, `"Schema":"peer"`})
+	if strings.Count(text, "\n") != 3 || header.Get("Cache-Control") != "no-store" || header.Get("Access-Control-Allow-Origin") != "*" {
+		t.Errorf("routing response has header=%v, body=%s", header, text)
+	}
+	_, text = server.send(t, exchange{"GET /metrics", "", 200, "cohortnet_ready 1"})
+	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
+		t.Errorf("metrics have problems=%v, err=%v", problems, err)
+	}
+}
+
+func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
+	t.Parallel()
+	var withholdsRecords atomic.Bool
+	network := testnet.Start(t, testnet.Options{Configure: func(_ int, config *node.Config) {
+		config.WrapHandler = func(next transport.Handler) transport.Handler {
+			return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+				response := next(ctx, from, request)
+				if withholdsRecords.Load() && strings.Contains(string(response), "even") { // the provider's tag
+					return nil
+				}
+				return response
+			}
+		}
+	}})
+	network.AddProviders("workers", 1)
+	server := startServer(t, Config{Peer: network.AddPeer(func(config *node.Config) {
+		config.Mode, config.Lookup.Timeout = node.ModeSeek, 2*time.Second
+	})})
+	server.waitForPopulation(t, "workers", 1)
+
+	withholdsRecords.Store(true)
+	server.send(t, exchange{"GET /v1/topics/workers/sample?allow_partial=true", "", 200, `"status":"partial"`})
+	server.send(t, exchange{"GET /routing/v1/providers/" + computeCID("workers"), "", 503, `"status":"refused"`})
+	_, err := server.Sample(t.Context(), "workers", api.SampleQuery{Count: 1, IncludeProof: true})
+	if err == nil || api.ClassifyError(err).ResumeToken == "" {
+		t.Fatalf("err=%v, expected a refusal with a resume token", err)
+	}
+	withholdsRecords.Store(false)
+	resumed := must(server.Sample(t.Context(), "workers", api.SampleQuery{ResumeToken: api.ClassifyError(err).ResumeToken}))
+	if _, err := proof.Verify(network.Genesis, resumed.Proof); err != nil || len(resumed.Providers) != 1 {
+		t.Errorf("resumed sample=%+v, err=%v", resumed, err)
+	}
+}

@@ -1,0 +1,11 @@
+package rpc
+
+import (
+	"example.com/cohortnet/internal/format/message"
+)
+
+// Methods with which an authority catches up when the blocks that it lacks have been pruned.
+var (
+	GetLedgerOffer = Method[Empty, message.LedgerOfferResponse]{Kind: 70, Name: "get-ledger-offer", MaxRequestLength: 8}
+	GetLedgerChunk = Method[message.LedgerChunkRequest, []byte]{Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256, MaxResponseLength: 2 << 20}
+)

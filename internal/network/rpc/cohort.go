@@ -1,0 +1,15 @@
+package rpc
+
+import (
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// Methods through which providers and authorities deal with cohorts.
+var (
+	// Submit waits up to 3 s for a receipt.
+	Submit = Method[message.SubmitRequest, message.SubmitResponse]{Kind: 16, Name: "submit", MaxRequestLength: 8 << 10}
+	// ReportShard is sent one-way to authorities. It carries a leaf shard above the split
+	// threshold, a manifest, or a proof whose only purpose is its checkpoint's RecordCount.
+	ReportShard = Method[snapshot.IndexProof, Empty]{Kind: 17, Name: "report-shard", MaxRequestLength: 32 << 10}
+)

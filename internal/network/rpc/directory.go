@@ -1,0 +1,12 @@
+package rpc
+
+import (
+	"example.com/cohortnet/internal/format/message"
+)
+
+// Methods between peers and authorities. Kinds 70-79 are used among authorities.
+var (
+	CheckIn  = Method[message.CheckInRequest, message.CheckInResponse]{Kind: 60, Name: "check-in", MaxRequestLength: 8 << 10}
+	Probe    = Method[message.ProbeRequest, message.ProbeResponse]{Kind: 61, Name: "probe", MaxRequestLength: 64}
+	Announce = Method[message.Announcement, Empty]{Kind: 62, Name: "announce", MaxRequestLength: 512 << 10}
+)

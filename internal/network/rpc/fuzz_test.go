@@ -1,0 +1,91 @@
+package rpc_test
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// populateValue sets every exported field below value to a nonzero value.
+func populateValue(value reflect.Value) {
+	switch kind := value.Kind(); {
+	case !value.CanSet():
+	case value.Type() == reflect.TypeFor[netip.AddrPort]():
+		value.Set(reflect.ValueOf(netip.MustParseAddrPort("127.0.0.1:1")))
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		populateValue(value.Elem())
+	case kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		populateValue(value.Index(0))
+	case kind == reflect.Array:
+		populateValue(value.Index(0))
+	case kind == reflect.Struct:
+		for i := range value.NumField() {
+			populateValue(value.Field(i))
+		}
+	case kind == reflect.Bool:
+		value.SetBool(true)
+	default:
+		value.Set(reflect.ValueOf('a').Convert(value.Type()))
+	}
+}
+
+func fuzzMethod[Request, Response any](f *testing.F, method rpc.Method[Request, Response]) {
+	client := rpc.NewClient(nil, record.NetworkID{1})
+	checkRequest := addSeeds(f, func(request *Request) []byte { return method.EncodeRequest(client, request) }, method.DecodeRequest)
+	checkResponse := addSeeds(f, method.EncodeResponse, method.DecodeResponse)
+	f.Add(rpc.EncodeError(rpc.ErrOverloaded))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if err := checkRequest(t, frame); err != nil && !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("DecodeRequest = %v, expected ErrMalformed", err)
+		}
+		_ = checkResponse(t, frame) // any status is a valid outcome
+	})
+}
+
+// addSeeds checks that a fully populated Body survives a round trip, and adds it to the corpus.
+// The returned function decodes a frame, and requires an accepted body to have a stable encoding.
+func addSeeds[Body any](f *testing.F, encode func(*Body) []byte, decode func([]byte) (*Body, error)) func(*testing.T, []byte) error {
+	populated := new(Body)
+	populateValue(reflect.ValueOf(populated).Elem())
+	if decoded, err := decode(encode(populated)); err != nil || !reflect.DeepEqual(decoded, populated) {
+		f.Fatalf("%+v became %+v, error=%v", populated, decoded, err)
+	}
+	f.Add(encode(populated))
+	f.Add(encode(new(Body)))
+	return func(t *testing.T, frame []byte) error {
+		first, err := decode(frame)
+		if err != nil {
+			return err
+		}
+		second := new(Body)
+		if err := codec.Decode(codec.Encode(first), second); err != nil || !bytes.Equal(encode(first), encode(second)) {
+			t.Errorf("%+v became %+v, error=%v", first, second, err)
+		}
+		return nil
+	}
+}
+
+func FuzzSubmit(f *testing.F)          { fuzzMethod(f, rpc.Submit) }
+func FuzzReportShard(f *testing.F)     { fuzzMethod(f, rpc.ReportShard) }
+func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, rpc.CheckIn) }
+func FuzzProbe(f *testing.F)           { fuzzMethod(f, rpc.Probe) }
+func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, rpc.Announce) }
+func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
+func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
+func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
+func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
+func FuzzRecruit(f *testing.F)         { fuzzMethod(f, rpc.Recruit) }
+func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
+func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
+func FuzzSeat(f *testing.F)            { fuzzMethod(f, rpc.Seat) }
+func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
+func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
+func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }

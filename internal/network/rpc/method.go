@@ -1,0 +1,208 @@
+// Package rpc defines every message that nodes exchange, as typed methods over package transport.
+//
+// Format version 1:
+//
+//	request  = version (1 byte) || first 8 bytes of the network ID || kind (1 byte) || CBOR body
+//	response = status (1 byte) || CBOR body if the status is 0, otherwise an error text
+//
+// The framing authenticates nobody. Each body carries the signatures or proofs that its receiver needs.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// Version is the wire format version.
+const Version = 1
+
+const (
+	preambleLength = 1 + 8
+	headerLength   = preambleLength + 1
+)
+
+// preamble starts every request of one network.
+type preamble [preambleLength]byte
+
+func newPreamble(network record.NetworkID) preamble {
+	return preamble(append([]byte{Version}, network[:]...))
+}
+
+// Kind identifies a method on the wire. Reads use 1-15, cohorts 16-39, the resolver and the clock
+// 40-59, and the directory 60-89.
+type Kind uint8
+
+// Method describes one remote procedure.
+type Method[Request, Response any] struct {
+	Kind Kind
+	Name string
+	// MaxRequestLength is the limit on the encoded body, in bytes. It is checked before decoding.
+	MaxRequestLength int
+	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
+	MaxResponseLength int
+}
+
+// defaultMaxResponseLength fits several headers and the largest descriptor.
+const defaultMaxResponseLength = 1 << 20
+
+func (m Method[Request, Response]) limitResponse(ctx context.Context) context.Context {
+	return transport.WithResponseLimit(ctx, cmp.Or(m.MaxResponseLength, defaultMaxResponseLength))
+}
+
+// Empty is the body of a message without fields.
+type Empty struct{}
+
+// Client sends the requests of one network.
+type Client struct {
+	network  transport.Network
+	preamble preamble
+}
+
+// NewClient returns a client for the network with networkID.
+func NewClient(network transport.Network, networkID record.NetworkID) *Client {
+	return &Client{network, newPreamble(networkID)}
+}
+
+// Call sends request in datagrams and waits for the response, which is not nil if the error is.
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
+	frame, err := client.network.Call(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
+	return m.finishCall(to, frame, err)
+}
+
+// CallStream is Call over QUIC.
+func (m Method[Request, Response]) CallStream(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
+	frame, err := client.network.CallStream(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
+	return m.finishCall(to, frame, err)
+}
+
+// Prepare encodes request once and returns a function that performs Call with it.
+func (m Method[Request, Response]) Prepare(client *Client, request *Request) func(context.Context, netip.AddrPort) (*Response, error) {
+	encoded := m.EncodeRequest(client, request)
+	return func(ctx context.Context, to netip.AddrPort) (*Response, error) {
+		frame, err := client.network.Call(m.limitResponse(ctx), to, encoded)
+		return m.finishCall(to, frame, err)
+	}
+}
+
+func (m Method[Request, Response]) finishCall(to netip.AddrPort, frame []byte, err error) (response *Response, _ error) {
+	if err == nil {
+		response, err = m.DecodeResponse(frame)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("call %s: address=%s: %w", m.Name, to, err)
+	}
+	return response, nil
+}
+
+// Send transmits request to each recipient once, without waiting for delivery.
+func (m Method[Request, Response]) Send(client *Client, request *Request, recipients ...netip.AddrPort) {
+	encoded := m.EncodeRequest(client, request)
+	for _, to := range recipients {
+		client.network.Send(to, encoded)
+	}
+}
+
+// EncodeRequest returns the frame of request.
+func (m Method[Request, Response]) EncodeRequest(client *Client, request *Request) []byte {
+	return codec.EncodeAfter(append(client.preamble[:], byte(m.Kind)), request)
+}
+
+// Matches reports whether frame is a request for m.
+func (m Method[Request, Response]) Matches(frame []byte) bool {
+	return len(frame) >= headerLength && Kind(frame[preambleLength]) == m.Kind
+}
+
+// DecodeRequest parses a request frame.
+func (m Method[Request, Response]) DecodeRequest(frame []byte) (*Request, error) {
+	if !m.Matches(frame) || len(frame)-headerLength > m.MaxRequestLength {
+		return nil, fmt.Errorf("%w: frame of %d bytes is not a %s request of at most %d bytes",
+			codec.ErrMalformed, len(frame), m.Name, m.MaxRequestLength)
+	}
+	return decodeBody[Request](frame[headerLength:])
+}
+
+// EncodeResponse returns the frame of a successful response.
+func (m Method[Request, Response]) EncodeResponse(response *Response) []byte {
+	return codec.EncodeAfter([]byte{statusOK}, response)
+}
+
+// DecodeResponse parses a response frame. An error frame becomes the matching sentinel error.
+func (m Method[Request, Response]) DecodeResponse(frame []byte) (*Response, error) {
+	if len(frame) == 0 || frame[0] != statusOK {
+		return nil, decodeError(frame)
+	}
+	return decodeBody[Response](frame[1:])
+}
+
+func decodeBody[Body any](encoded []byte) (*Body, error) {
+	body := new(Body)
+	if err := codec.Decode(encoded, body); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+// Handle registers handler for m, replacing any earlier one. A handler's error reaches the caller.
+func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Context, from netip.AddrPort, request *Request) (*Response, error)) {
+	var serve route = func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error) {
+		request, err := m.DecodeRequest(frame)
+		if err != nil {
+			return nil, err
+		}
+		response, err := handler(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return m.EncodeResponse(response), nil
+	}
+	mux.routes[m.Kind].Store(&serve)
+}
+
+type route func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
+
+// Mux dispatches the requests of one network by kind. It is safe for concurrent use.
+type Mux struct {
+	preamble       preamble
+	routes         [256]atomic.Pointer[route]
+	malformedCount atomic.Uint64
+}
+
+// NewMux returns a mux without handlers for the network with networkID.
+func NewMux(networkID record.NetworkID) *Mux { return &Mux{preamble: newPreamble(networkID)} }
+
+// MalformedCount returns the number of requests that were refused as malformed.
+func (m *Mux) MalformedCount() uint64 { return m.malformedCount.Load() }
+
+// Serve is a transport.Handler.
+func (m *Mux) Serve(ctx context.Context, from netip.AddrPort, frame []byte) []byte {
+	response, err := m.dispatch(ctx, from, frame)
+	if err == nil {
+		return response
+	}
+	if errors.Is(err, codec.ErrMalformed) {
+		m.malformedCount.Add(1)
+	}
+	return EncodeError(err)
+}
+
+func (m *Mux) dispatch(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error) {
+	if len(frame) < headerLength || frame[0] != Version {
+		return nil, fmt.Errorf("%w: expected a request of wire version %d", codec.ErrMalformed, Version)
+	}
+	if preamble(frame) != m.preamble {
+		return nil, ErrWrongNetwork
+	}
+	serve := m.routes[frame[preambleLength]].Load()
+	if serve == nil {
+		return nil, fmt.Errorf("%w: no handler for kind=%d", ErrUnavailable, frame[preambleLength])
+	}
+	return (*serve)(ctx, from, frame)
+}

@@ -1,0 +1,153 @@
+package clock
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/testnet/memnet"
+)
+
+const cohortSize = 160
+
+// fixture is a clock under test and a cohort whose seats are silent until addMembers fills them.
+type fixture struct {
+	*Clock
+	network      memnet.Network
+	cohort       epoch.Cohort
+	memberCount  int
+	localError   atomic.Int64
+	requestCount atomic.Int64
+}
+
+func newFixture(localError time.Duration) *fixture {
+	f := &fixture{}
+	f.localError.Store(int64(localError))
+	for seat := range cohortSize {
+		f.cohort.Members = append(f.cohort.Members, epoch.Member{Address: memnet.GetAddress(seat)})
+	}
+	f.Clock = New(Config{
+		Client: rpc.NewClient(&f.network, record.NetworkID{}),
+		Now:    func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
+	})
+	return f
+}
+
+// addMembers seats count members with clockError. If replay is set, they answer a request with another nonce.
+func (f *fixture) addMembers(count int, clockError time.Duration, replay bool) {
+	for range count {
+		_, key, _ := ed25519.GenerateKey(nil)
+		mux := rpc.NewMux(record.NetworkID{})
+		New(Config{Now: func() time.Time { return time.Now().Add(clockError) }}).Serve(mux, key)
+		f.cohort.Members[f.memberCount].IdentityKey = record.GetPublicKey(key)
+		f.network.SetHandler(f.memberCount, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+			f.requestCount.Add(1)
+			if replay {
+				request = rpc.GetTimestamp.EncodeRequest(f.config.Client, &message.TimestampRequest{})
+			}
+			return mux.Serve(ctx, from, request)
+		})
+		f.memberCount++
+	}
+}
+
+func (f *fixture) requireCorrectTime(t *testing.T) {
+	t.Helper()
+	if err := f.Synchronize(t.Context(), &f.cohort); err != nil {
+		t.Fatal(err)
+	}
+	if clockError := time.Until(f.Now()); clockError.Abs() > time.Millisecond || !f.IsSynchronized() {
+		t.Fatalf("clockError=%v, synchronized=%t", clockError, f.IsSynchronized())
+	}
+}
+
+func TestCorrectClockIsConfirmedOnceInOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addMembers(cohortSize, 100*time.Millisecond, false)
+		start := time.Now()
+		f.requireCorrectTime(t)
+		f.requireCorrectTime(t)
+		if latency := time.Since(start); latency != memnet.RoundTripTime || f.requestCount.Load() != sampleSize {
+			t.Fatalf("latency=%v, requestCount=%d", latency, f.requestCount.Load())
+		}
+		if time.Sleep(measurementLifetime); f.IsSynchronized() {
+			t.Fatal("the measurement did not expire")
+		}
+	})
+}
+
+func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
+	for _, localError := range []time.Duration{0, 2 * time.Second, -30 * time.Second, 48 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(localError)
+			f.addMembers(53, -time.Hour, false)
+			f.addMembers(107, 0, false)
+			f.requireCorrectTime(t)
+			if f.Offset() != -localError {
+				t.Fatalf("offset=%v, expected %v", f.Offset(), -localError)
+			}
+		})
+	}
+}
+
+func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addMembers(cohortSize/2, -time.Hour, false)
+		f.addMembers(cohortSize/2, -time.Hour, true)
+		for range 5 {
+			err := f.Synchronize(t.Context(), &f.cohort)
+			if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 ||
+				!strings.Contains(err.Error(), "answerCount=") || !strings.Contains(err.Error(), "offset=-1h") {
+				t.Fatalf("offset=%v, err=%v", f.Offset(), err)
+			}
+			time.Sleep(maxRetryDelay)
+		}
+	})
+}
+
+func TestJumpIsDetectedAndNeverSetsTimeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addMembers(cohortSize, 0, false)
+		f.requireCorrectTime(t)
+		for _, localError := range []time.Duration{-time.Minute, time.Hour, 0} {
+			f.localError.Store(int64(localError))
+			if f.IsSynchronized() || f.Now().Before(time.Now()) {
+				t.Fatalf("localError=%v: synchronized=%t, clockError=%v", localError, f.IsSynchronized(), time.Until(f.Now()))
+			}
+			f.requireCorrectTime(t)
+		}
+	})
+}
+
+func TestSilenceCausesBoundedTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		for seat := range cohortSize {
+			f.network.SetHandler(seat, func(context.Context, netip.AddrPort, []byte) []byte { f.requestCount.Add(1); return nil })
+		}
+		for start := time.Now(); time.Since(start) < time.Minute; {
+			if err := f.Synchronize(t.Context(), &f.cohort); !errors.Is(err, ErrUnsynchronized) {
+				t.Fatalf("err=%v", err)
+			}
+		}
+		t.Logf("requestCount=%d in one minute", f.requestCount.Load())
+		if f.requestCount.Load() > 25*sampleSize {
+			t.Error("expected at most 25 samples")
+		}
+		f.addMembers(cohortSize, 0, false)
+		f.requireCorrectTime(t)
+	})
+}

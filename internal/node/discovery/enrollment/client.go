@@ -1,0 +1,138 @@
+// Package enrollment is a peer's side of the directory: it joins, checks in, answers reachability
+// probes, receives announcements and obtains tickets.
+//
+// The client talks to every authority independently and believes only what f+1 of them report, so
+// a lying or silent authority changes nothing. It never reads the peer's clock.
+package enrollment
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// Config configures a Client. Genesis, Client, Mux and IdentityKey are required.
+type Config struct {
+	Genesis     *epoch.Genesis
+	Client      *rpc.Client
+	Mux         *rpc.Mux
+	IdentityKey ed25519.PrivateKey
+	// SeatKey volunteers the peer for seats and replica slots. If it is nil, the peer only advertises.
+	SeatKey *certificate.PrivateKey
+	// PublicPort is the forwarded UDP port, or 0 for the source port that the authorities observe.
+	// The IP address is always the observed one, so a peer cannot direct traffic at a third party.
+	PublicPort uint16
+	// Invitation is the text form of an Invitation, or empty.
+	Invitation string
+	// OnAnnouncement receives unverified announcements, concurrently and with duplicates. It must not block.
+	OnAnnouncement func(*message.Announcement)
+	Logger         *slog.Logger
+}
+
+// Client keeps one key admitted. It is safe for concurrent use.
+type Client struct {
+	config   Config
+	sessions []*session // by authority index
+
+	mutex        sync.Mutex
+	template     message.CheckInRequest // the fields common to all requests
+	authorities  epoch.AuthoritySet
+	replacements []epoch.Replacement
+	status       Status
+	changed      chan struct{}
+}
+
+// New registers the probe and announcement handlers on config.Mux. It starts no goroutine; see Run.
+// Its only error is ErrInvalidInvitation.
+func New(config Config) (*Client, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{config: config, authorities: config.Genesis.Authorities, changed: make(chan struct{})}
+	c.template.Key = record.GetPublicKey(config.IdentityKey)
+	if err := c.attachInvitation(); err != nil {
+		return nil, err
+	}
+	for index := range c.authorities {
+		c.sessions = append(c.sessions, &session{index: index, wakeup: make(chan struct{}, 1)})
+	}
+	c.status = c.computeStatus()
+	if key := config.SeatKey; key != nil {
+		c.template.Seat = &message.SeatOffer{Key: key.PublicKey(), PossessionProof: key.ProvePossession(), Port: config.PublicPort}
+		rpc.Probe.Handle(config.Mux, c.handleProbe)
+		rpc.Announce.Handle(config.Mux, c.handleAnnounce)
+	}
+	return c, nil
+}
+
+func (c *Client) attachInvitation() error {
+	if c.config.Invitation == "" {
+		if c.config.Genesis.Parameters.RequireInvitation {
+			return fmt.Errorf("%w: none was given, and the genesis has require_invitation=true", ErrInvalidInvitation)
+		}
+		return nil
+	}
+	invitation, err := ParseInvitation(c.config.Invitation)
+	if err != nil {
+		return err
+	}
+	c.template.Invitation = invitation.BuildProof(c.template.Key)
+	return VerifyInvitation(c.config.Genesis, c.template.Invitation, c.template.Key)
+}
+
+// Run solves the puzzle, then checks in with every authority until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	if c.template.Invitation == nil {
+		nonce, err := NewPuzzle(c.config.Genesis, c.template.Key).FindSolution(ctx)
+		if err != nil {
+			return
+		}
+		c.mutex.Lock()
+		c.template.PuzzleNonce = nonce
+		c.mutex.Unlock()
+	}
+	var group sync.WaitGroup
+	for _, s := range c.sessions {
+		group.Go(func() { c.runSession(ctx, s) })
+	}
+	group.Wait()
+}
+
+// TriggerCheckIn makes Run check in now, for example after a suspension or an address change.
+func (c *Client) TriggerCheckIn() {
+	for _, s := range c.sessions {
+		select {
+		case s.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Client) handleProbe(_ context.Context, _ netip.AddrPort, request *message.ProbeRequest) (*message.ProbeResponse, error) {
+	return &message.ProbeResponse{Signature: ed25519.Sign(c.config.IdentityKey, request.ComputeDigest(c.config.Genesis.NetworkID()))}, nil
+}
+
+func (c *Client) handleAnnounce(_ context.Context, _ netip.AddrPort, announcement *message.Announcement) (*rpc.Empty, error) {
+	return &rpc.Empty{}, c.deliverAnnouncement(announcement)
+}
+
+func (c *Client) deliverAnnouncement(announcement *message.Announcement) error {
+	cohortCount := min(announcement.Header.Header.Layout.CohortCount, epoch.MaxCohortCount)
+	if len(announcement.Seats) > cohortCount || len(announcement.Replicas) > cohortCount {
+		return fmt.Errorf("%w: announcement has seatCount=%d, replicaSlotCount=%d, cohortCount=%d",
+			codec.ErrMalformed, len(announcement.Seats), len(announcement.Replicas), cohortCount)
+	}
+	if c.config.OnAnnouncement != nil {
+		c.config.OnAnnouncement(announcement)
+	}
+	return nil
+}

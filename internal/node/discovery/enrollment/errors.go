@@ -1,0 +1,40 @@
+package enrollment
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+)
+
+var (
+	// ErrNoQuorum reports that too few authorities granted a request. A retry may succeed.
+	ErrNoQuorum = errors.New("too few authorities granted the request")
+	// ErrKeyLimit reports that a cap on admitted keys is reached. A retry succeeds after another admission expires.
+	ErrKeyLimit = errors.New("key limit reached")
+	// ErrTopicLimit reports that all of a key's topic slots are in use. A retry succeeds after a ticket expires.
+	ErrTopicLimit = errors.New("topic limit reached")
+	// ErrInvalidInvitation reports a missing, malformed, foreign or expired invitation.
+	ErrInvalidInvitation = errors.New("invalid invitation")
+)
+
+// explainRefusal returns the error for outcome, or nil if it is no refusal.
+func explainRefusal(outcome message.Outcome, parameters *epoch.Parameters) error {
+	switch outcome {
+	case message.OutcomeAddressLimit:
+		return fmt.Errorf("%w: max_keys_per_address=%d", ErrKeyLimit, parameters.MaxKeysPerAddress)
+	case message.OutcomeSubnetLimit:
+		return fmt.Errorf("%w: max_keys_per_subnet=%d", ErrKeyLimit, parameters.MaxKeysPerSubnet)
+	case message.OutcomeInvitationLimit:
+		return fmt.Errorf("%w: the invitation has admitted its maximum key count", ErrKeyLimit)
+	case message.OutcomeDirectoryFull:
+		return fmt.Errorf("%w: the directory holds its maximum key count", ErrKeyLimit)
+	case message.OutcomeInvitationInvalid:
+		return fmt.Errorf("%w: the authorities report that it expired or has too few of their signatures", ErrInvalidInvitation)
+	case message.OutcomeTopicLimit:
+		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,84 @@
+package resolver
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// Polls are a fallback: members and replicas learn of headers from announcements and requests.
+	seatedPollInterval = 20 * time.Second
+	idlePollInterval   = time.Minute
+	// bootstrapPollInterval applies while first-time seekers ask this peer.
+	bootstrapPollInterval = 2 * time.Second
+	pollTimeout           = 5 * time.Second
+)
+
+// SetSeated tells the resolver whether the peer is a member or a replica. Such a
+// peer polls for headers more often and stores its descriptors on disk.
+func (r *Resolver) SetSeated(seated bool) {
+	if r.seated.Swap(seated) != seated {
+		r.isDirty.Store(true)
+		r.wakeRun()
+	}
+}
+
+func (r *Resolver) wakeRun() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Run keeps the cache current and stored until ctx ends.
+func (r *Resolver) Run(ctx context.Context) {
+	var polledAt time.Time
+	for retryInterval := bootstrapPollInterval / 2; ctx.Err() == nil; {
+		interval := idlePollInterval
+		if len(r.ListContacts()) == 0 {
+			interval = retryInterval // without contacts, the peer depends on the authorities
+		} else if r.seated.Load() {
+			interval = seatedPollInterval
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.wakeup:
+			polledAt, retryInterval = time.Now(), bootstrapPollInterval
+		case topic := <-r.requestedTopics:
+			if time.Since(polledAt) > bootstrapPollInterval {
+				r.PollHeaders(ctx)
+				polledAt = time.Now()
+			}
+			r.prefetchRootCohort(ctx, topic)
+		case <-time.After(time.Until(polledAt.Add(interval - rand.N(interval/2)))):
+			r.PollHeaders(ctx)
+			polledAt, retryInterval = time.Now(), min(2*retryInterval, idlePollInterval)
+		}
+	}
+}
+
+// PollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
+// time, whereas all peers would write at once if a new header triggered it.
+func (r *Resolver) PollHeaders(ctx context.Context) {
+	defer r.SaveCache()
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), pollTimeout)
+	defer cancel()
+	if err := r.refreshHeaders(ctx, schedule{1, 1, backgroundHedgeDelay}); err != nil {
+		r.config.Logger.Debug("header poll failed", "error", err)
+	}
+}
+
+func (r *Resolver) prefetchRootCohort(ctx context.Context, topic record.TopicID) {
+	if !r.lacksRootCohort(topic) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if _, _, err := r.ResolveCohort(ctx, topic); err != nil {
+		r.config.Logger.Debug("descriptor prefetch failed", "error", err)
+	}
+}

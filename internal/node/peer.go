@@ -1,0 +1,170 @@
+// Package node assembles one participant of a network from its parts: socket, resolver,
+// clock and seeker, and depending on its Mode also admission, provider, member and replica.
+//
+// Peers share nothing, so one process can hold thousands of them.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/read/server"
+	"example.com/cohortnet/internal/node/write/member"
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+// ErrSeekOnly reports a write on a peer in ModeSeek.
+var ErrSeekOnly = errors.New(`a node with mode="seek" cannot advertise or withdraw`)
+
+// Peer is safe for concurrent use.
+type Peer struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	closers []func() error // run in reverse order
+	// closeOnce returns the result of the first Close.
+	closeOnce func() error
+	// isStarted keeps requests away from parts that New has not yet connected.
+	isStarted atomic.Bool
+
+	mux      *rpc.Mux // nil outside ModeServe
+	endpoint *transport.Endpoint
+	client   *rpc.Client
+	resolver *resolver.Resolver
+	clock    *clock.Clock
+	seeker   *seeker.Seeker
+
+	// Set outside ModeSeek.
+	admission *enrollment.Client
+	provider  *provider.Provider
+
+	// Set in ModeServe.
+	member       *member.Service
+	replica      *server.Service
+	seatAssigned chan struct{}
+}
+
+// New starts a peer. It returns at once: the peer joins in the background and retries until Close.
+func New(config Config) (*Peer, error) {
+	p := &Peer{config: config}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.closeOnce = sync.OnceValue(p.stopParts)
+	if err := p.startParts(); err != nil {
+		if p.endpoint == nil && p.config.Conn != nil {
+			_ = p.config.Conn.Close() // err is the one to report
+		}
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close stops the peer and waits for its goroutines. It sends nothing, so to the network it
+// looks like a crash. It is idempotent.
+func (p *Peer) Close() error { return p.closeOnce() }
+
+func (p *Peer) stopParts() (err error) {
+	p.cancel()
+	p.tasks.Wait()
+	for _, closePart := range slices.Backward(p.closers) {
+		err = errors.Join(err, closePart())
+	}
+	return err
+}
+
+// Done returns a channel that is closed when Close begins.
+func (p *Peer) Done() <-chan struct{} { return p.ctx.Done() }
+
+// WaitReady blocks until the peer knows an active header and, outside ModeSeek, is admitted.
+func (p *Peer) WaitReady(ctx context.Context) error {
+	if err := p.WaitAdmitted(ctx); err != nil {
+		return err
+	}
+	for delay := 250 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
+		_, err := p.resolver.ResolveActiveHeader(ctx)
+		if err == nil {
+			return nil
+		}
+		if stopErr := errors.Join(p.ctx.Err(), hedge.Sleep(ctx, delay)); stopErr != nil {
+			return fmt.Errorf("wait for an active header: %w; last attempt: %w", stopErr, err)
+		}
+	}
+}
+
+// Advertise is provider.Provider.Advertise.
+func (p *Peer) Advertise(ctx context.Context, topic string, advertisement provider.Advertisement) (*provider.Confirmation, error) {
+	if p.provider == nil {
+		return nil, ErrSeekOnly
+	}
+	return p.provider.Advertise(ctx, topic, advertisement)
+}
+
+// Withdraw is provider.Provider.Withdraw.
+func (p *Peer) Withdraw(ctx context.Context, topic string) (*provider.Confirmation, error) {
+	if p.provider == nil {
+		return nil, ErrSeekOnly
+	}
+	return p.provider.Withdraw(ctx, topic)
+}
+
+// CheckClock synchronizes the clock if necessary and returns network time minus local time,
+// or 0 if they differ by less than half a second.
+func (p *Peer) CheckClock(ctx context.Context) (time.Duration, error) {
+	_, cohort, err := p.resolver.ResolveCohort(ctx, record.TopicID{})
+	if err == nil {
+		err = p.clock.Synchronize(ctx, cohort)
+	}
+	return p.clock.Offset(), err
+}
+
+// ID returns the peer's identity key, or the zero value if it has none.
+func (p *Peer) ID() record.PublicKey {
+	if p.config.Keys.Identity == nil {
+		return record.PublicKey{}
+	}
+	return record.GetPublicKey(p.config.Keys.Identity)
+}
+
+// FormatID returns the peer ID in base58, or "" if the peer has no identity.
+func (p *Peer) FormatID() string {
+	if p.config.Keys.Identity == nil {
+		return ""
+	}
+	return p.ID().String()
+}
+
+// Address returns the local address of the peer's socket.
+func (p *Peer) Address() netip.AddrPort { return p.endpoint.Address() }
+
+// Genesis returns the peer's network.
+func (p *Peer) Genesis() *epoch.Genesis { return p.config.Genesis }
+
+// Keys returns the peer's private keys.
+func (p *Peer) Keys() Keys { return p.config.Keys }
+
+// Now returns the corrected time.
+func (p *Peer) Now() time.Time { return p.clock.Now() }
+
+// Seeker returns the part that answers lookups.
+func (p *Peer) Seeker() *seeker.Seeker { return p.seeker }
+
+// Resolver returns the peer's cache of headers and descriptors.
+func (p *Peer) Resolver() *resolver.Resolver { return p.resolver }
+
+// Client returns the client that sends from the peer's socket.
+func (p *Peer) Client() *rpc.Client { return p.client }

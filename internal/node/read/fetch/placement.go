@@ -1,0 +1,69 @@
+package fetch
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+const (
+	// replicasPerShard provisions a split topic before load arrives. The 64 replicas of the
+	// smallest split topic absorb 3,000 lookups/s from their burst allowance while more start.
+	replicasPerShard = 16
+	// largeShardThreshold doubles that. A replica of such shards takes too long to start during a surge.
+	largeShardThreshold = 1024
+)
+
+// CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
+// topic needs none, because each member of its cohort holds all of it.
+func CountBaseReplicas(parameters *epoch.Parameters, layout *epoch.Layout, cohort *epoch.Cohort, topic record.TopicID) int {
+	if !layout.IsSplit(epoch.GetRootShard(topic)) {
+		return 0
+	}
+	replicaCount := replicasPerShard * len(layout.ListLeaves(topic))
+	if parameters.SplitThreshold > largeShardThreshold {
+		replicaCount *= 2
+	}
+	return min(replicaCount, (len(cohort.Replicas)+1)/2)
+}
+
+// ListReplicas returns the first count peers of the pool of topic's root cohort. Each topic starts
+// at its own slot, so that hot topics of one cohort use different peers.
+func ListReplicas(cohort *epoch.Cohort, topic record.TopicID, count int) []netip.AddrPort {
+	pool := cohort.Replicas
+	start := int(binary.BigEndian.Uint16(topic[len(topic)-2:])) * len(pool) >> 16
+	end := start + min(count, len(pool))
+	if end <= len(pool) {
+		return pool[start:end:end]
+	}
+	return slices.Concat(pool[start:], pool[:end-len(pool)])
+}
+
+// ListReadMembers returns the addresses of the members that seekers ask.
+func ListReadMembers(cohort *epoch.Cohort) []netip.AddrPort {
+	members := cohort.GetReadMembers()
+	addresses := make([]netip.AddrPort, len(members))
+	for i := range members {
+		addresses[i] = members[i].Address
+	}
+	return addresses
+}
+
+// FindRootCohort returns the index of the cohort that certifies topic's snapshots under header.
+func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
+	return header.Layout.FindCohort(epoch.GetRootShard(topic))
+}
+
+// GetCachedCohort returns the cohort with id, or nil unless cache holds its header and descriptor.
+func GetCachedCohort(cache *resolver.Resolver, id epoch.CohortID) *epoch.Cohort {
+	signed := cache.GetSignedHeader(id.Generation)
+	if signed == nil {
+		return nil
+	}
+	cohort, _ := cache.GetCachedCohort(&signed.Header, id.Index)
+	return cohort
+}

@@ -1,0 +1,241 @@
+// Package follower keeps a verified copy of a whole topic current.
+//
+// Each round it fetches the root cohort's new certificate and one delta per changed shard, and
+// accepts a delta only if it reproduces the certified root. Replicas serve such a copy to other
+// peers. A seeker samples from one without any round trip.
+package follower
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/read/fetch"
+)
+
+const (
+	// versionRetention is the freshness window plus the longest lookup.
+	versionRetention = epoch.MaxSnapshotAge*time.Millisecond + fetch.MaxTimeout
+	// certificationDelay is the usual time from a checkpoint's timestamp until members hold its certificate.
+	certificationDelay = 300 * time.Millisecond
+	// updateTimeout bounds an incremental update. A first download may take fetch.MaxTimeout.
+	updateTimeout = 3 * time.Second
+	// loadsPerSecond bounds the downloads that other peers can request.
+	loadsPerSecond = 4
+)
+
+// Config configures a Follower.
+type Config struct {
+	Client *fetch.Client
+	Topic  record.TopicID
+	// VerifyRecords fills Version.Records. A replica leaves it off, because the certified root
+	// already fixes the records and each seeker checks the signatures of those that it returns.
+	VerifyRecords bool
+}
+
+// State is what a follower holds at one moment.
+type State struct {
+	// Latest is the best version, which may be stale or incomplete, or nil.
+	Latest *Version
+	// Err is the failure of the last update, or nil.
+	Err error
+	// Changed is closed when Latest may have changed.
+	Changed <-chan struct{}
+}
+
+// Follower is safe for concurrent use.
+type Follower struct {
+	config      Config
+	cancel      context.CancelFunc
+	done        chan struct{}
+	loading     *semaphore.Weighted // held while a version is downloaded
+	base        *Version            // the result of the latest download, even a failed one; requires loading
+	loadLimiter *rate.Limiter
+
+	mutex    sync.RWMutex
+	versions []*Version // by ascending quality
+	lastErr  error
+	changed  chan struct{}
+}
+
+// Start returns a follower that updates itself until Close.
+func Start(config Config) *Follower {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &Follower{
+		config: config, cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
+		loading: semaphore.NewWeighted(1), loadLimiter: rate.NewLimiter(loadsPerSecond, loadsPerSecond),
+	}
+	go f.runUpdates(ctx)
+	return f
+}
+
+// Close stops the updates and waits for them. The versions stay readable and become stale.
+func (f *Follower) Close() {
+	f.cancel()
+	<-f.done
+}
+
+// Done is closed once the follower has stopped.
+func (f *Follower) Done() <-chan struct{} { return f.done }
+
+// GetState returns the current state.
+func (f *Follower) GetState() State {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	state := State{Err: f.lastErr, Changed: f.changed}
+	if len(f.versions) > 0 {
+		state.Latest = f.versions[len(f.versions)-1]
+	}
+	return state
+}
+
+// GetSettledVersion returns the best version that was loaded at least minAge ago and stays complete
+// for another minAge, or else the best version. The result is nil before the first version.
+func (f *Follower) GetSettledVersion(minAge time.Duration) *Version {
+	horizon := f.config.Client.Now() + epoch.ClockAllowance + minAge.Milliseconds()
+	if settled := f.findVersion(func(v *Version) bool { return time.Since(v.loadedAt) >= minAge && v.Pin.IsComplete(horizon) }); settled != nil {
+		return settled
+	}
+	return f.GetState().Latest
+}
+
+// GetShard returns the retained shard that has root.
+func (f *Follower) GetShard(root merkle.Hash) (snapshot.Shard, bool) {
+	index := -1
+	version := f.findVersion(func(v *Version) bool {
+		index = slices.IndexFunc(v.Pin.Shards, func(entry snapshot.ManifestEntry) bool { return entry.Root == root })
+		return index >= 0
+	})
+	if version == nil {
+		return snapshot.Shard{}, false
+	}
+	return version.Shards[index], true
+}
+
+func (f *Follower) findVersion(matches func(*Version) bool) *Version {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	for _, version := range slices.Backward(f.versions) {
+		if matches(version) {
+			return version
+		}
+	}
+	return nil
+}
+
+// LoadProof adds the version that an untrusted proof certifies. A round can yield several
+// certificates, so a seeker may have pinned one that the follower's own polls did not return.
+// It costs a certificate check, so the caller limits its rate.
+func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) error {
+	if age := f.config.Client.Now() - proof.Certificate.Checkpoint.Timestamp; f.GetState().Latest == nil || age > versionRetention.Milliseconds() {
+		return fmt.Errorf("%w: replica is starting, or snapshot age=%d ms is too high", rpc.ErrUnavailable, age)
+	}
+	if f.holdsProof(proof) {
+		return nil
+	}
+	if !f.GetState().Latest.Pin.IsComplete(f.config.Client.Now()) {
+		return fmt.Errorf("%w: replica is catching up after an outage", rpc.ErrOverloaded)
+	}
+	pin, err := f.config.Client.VerifyCached(f.config.Topic, proof)
+	if err != nil {
+		return err
+	}
+	if !f.loadLimiter.Allow() {
+		return fmt.Errorf("%w: more than %d requested versions per second", rpc.ErrOverloaded, loadsPerSecond)
+	}
+	return f.loadOnce(ctx, pin)
+}
+
+func (f *Follower) holdsProof(proof *snapshot.IndexProof) bool {
+	digest := proof.Certificate.ComputeDigest()
+	return f.findVersion(func(v *Version) bool { return v.certificateDigest == digest }) != nil
+}
+
+func (f *Follower) runUpdates(ctx context.Context) {
+	defer close(f.done)
+	for {
+		err := f.runUpdate(ctx)
+		f.mutex.Lock()
+		f.lastErr = err
+		f.mutex.Unlock()
+		if hedge.Sleep(ctx, f.computePollDelay()) != nil {
+			return
+		}
+		if err != nil {
+			f.config.Client.Config().Logger.Debug("topic update failed", "topic", f.config.Topic, "error", err)
+		}
+	}
+}
+
+func (f *Follower) runUpdate(ctx context.Context) error {
+	var current *fetch.Pin
+	timeout := fetch.MaxTimeout
+	if latest := f.GetState().Latest; latest != nil {
+		if current = latest.Pin; current.IsComplete(f.config.Client.Now()) {
+			timeout = updateTimeout
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pin, err := f.config.Client.PollSnapshot(ctx, f.config.Topic, current)
+	if err != nil || pin == nil {
+		return err
+	}
+	return f.loadOnce(ctx, pin)
+}
+
+// computePollDelay returns the time until the next certificate is due. Once it is overdue, polls
+// are frequent at first and slow down to one per round during an outage.
+func (f *Follower) computePollDelay() time.Duration {
+	interval := time.Duration(f.config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
+	var untilDue time.Duration
+	if latest := f.GetState().Latest; latest != nil {
+		age := time.Duration(f.config.Client.Now()-latest.Pin.Proof.Certificate.Checkpoint.Timestamp) * time.Millisecond
+		untilDue = interval + certificationDelay - age
+	}
+	return min(max(untilDue, -untilDue/16, interval/8), interval) + rand.N(interval/16)
+}
+
+// loadOnce adds the version of pin, unless it is held already.
+func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
+	if err := f.loading.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.loading.Release(1)
+	if f.holdsProof(pin.Proof) {
+		return nil
+	}
+	version, err := loadShards(ctx, f.config.Client, pin, f.base)
+	f.base = version
+	if err == nil && f.config.VerifyRecords {
+		err = version.VerifyRecords(f.GetState().Latest)
+	}
+	if err == nil {
+		version.certificateDigest = pin.Proof.Certificate.ComputeDigest()
+		f.addVersion(version)
+	}
+	return err
+}
+
+func (f *Follower) addVersion(version *Version) {
+	now := f.config.Client.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.versions = slices.DeleteFunc(f.versions, func(v *Version) bool { return time.Since(v.loadedAt) > versionRetention })
+	f.versions = append(f.versions, version)
+	slices.SortStableFunc(f.versions, func(a, b *Version) int { return a.Pin.Proof.CompareQuality(b.Pin.Proof, now) })
+	close(f.changed)
+	f.changed = make(chan struct{})
+}

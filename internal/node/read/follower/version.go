@@ -1,0 +1,171 @@
+package follower
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/node/read/fetch"
+)
+
+const (
+	maxConcurrentShards = 32
+	// signatureBatchLength bounds the memory of one batch verification.
+	signatureBatchLength = 256
+)
+
+// Version is a whole topic at one snapshot. It is immutable once it is shared.
+type Version struct {
+	Pin *fetch.Pin
+	// Shards holds the tree of each element of Pin.Shards.
+	Shards []snapshot.Shard
+	// Records holds each shard's live records by rank. It is nil until VerifyRecords succeeds.
+	Records [][]record.Verified
+
+	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
+	// them, every replica would download the whole topic when an outage ends.
+	bases             []fetch.Base
+	loadedAt          time.Time
+	certificateDigest merkle.Hash
+}
+
+// ShardError reports the shard that prevented a version from loading.
+type ShardError struct {
+	Prefix epoch.Prefix
+	Cause  error
+}
+
+func (e *ShardError) Error() string { return fmt.Sprintf("prefix=%q: %v", e.Prefix, e.Cause) }
+
+func (e *ShardError) Unwrap() error { return e.Cause }
+
+// LoadVersion downloads the records of pin as a difference from base, which can be nil.
+// Its error is a *ShardError.
+func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
+	version, err := loadShards(ctx, client, pin, base)
+	if err != nil {
+		return nil, err
+	}
+	return version, nil
+}
+
+// loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
+func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
+	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentShards)
+	for i, entry := range pin.Shards {
+		v.bases[i] = base.selectPrefix(entry.Prefix)
+		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
+			continue
+		}
+		if entry.Root == v.bases[i].Root() {
+			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
+			continue
+		}
+		fetchShard := client.FetchShard
+		if base != nil && entry.Timestamp-v.bases[i].Timestamp >= versionRetention.Milliseconds() {
+			fetchShard = client.RefetchShard // No server holds the base any more.
+		}
+		group.Go(func() error {
+			shard, err := fetchShard(ctx, pin, i, v.bases[i])
+			if err != nil {
+				return &ShardError{entry.Prefix, err}
+			}
+			v.Shards[i], v.bases[i] = shard, fetch.Base{Shard: shard, Timestamp: entry.Timestamp}
+			return nil
+		})
+	}
+	err := group.Wait()
+	v.loadedAt = time.Now()
+	return v, err
+}
+
+// selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.
+func (v *Version) selectPrefix(prefix epoch.Prefix) (selected fetch.Base) {
+	if v == nil {
+		return selected
+	}
+	changes := merkle.Changes[snapshot.Entry]{}
+	for i, entry := range v.Pin.Shards {
+		if entry.Prefix == prefix {
+			return v.bases[i]
+		}
+		if !entry.Prefix.Overlaps(prefix) {
+			continue
+		}
+		selected.Timestamp = max(selected.Timestamp, v.bases[i].Timestamp)
+		for leaf := range v.bases[i].All() {
+			if prefix.Contains(leaf.Key) {
+				changes.Put(leaf)
+			}
+		}
+	}
+	selected.Tree = selected.Update(changes)
+	return selected
+}
+
+// VerifyRecords checks the signature, network and topic of every live record that base, which can
+// be nil, does not hold verified already. Its error is a *ShardError.
+func (v *Version) VerifyRecords(base *Version) (err error) {
+	records := make([][]record.Verified, len(v.Shards))
+	for i, entry := range v.Pin.Shards {
+		if records[i], err = v.verifyShard(i, base); err != nil {
+			return &ShardError{entry.Prefix, err}
+		}
+	}
+	v.Records = records
+	return nil
+}
+
+func (v *Version) verifyShard(shard int, base *Version) ([]record.Verified, error) {
+	known := base.indexRecords(v.Pin.Shards[shard].Prefix)
+	verified := make([]record.Verified, 0, v.Shards[shard].Weight())
+	var pending []record.Record
+	var pendingRanks []int
+	for leaf := range v.Shards[shard].All() {
+		if leaf.Weight == 0 {
+			continue
+		}
+		held := leaf.Value.Record
+		previous := known[held.Provider()]
+		if !bytes.Equal(previous.Bytes(), held.Bytes()) {
+			pending, pendingRanks = append(pending, held), append(pendingRanks, len(verified))
+		}
+		verified = append(verified, previous)
+	}
+	for batch := range slices.Chunk(pending, signatureBatchLength) {
+		checked, err := record.VerifyAll(v.Pin.Header.Network, v.Pin.Topic, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range checked {
+			verified[pendingRanks[0]], pendingRanks = next, pendingRanks[1:]
+		}
+	}
+	return verified, nil
+}
+
+// indexRecords returns the verified records of the shards that overlap prefix, by provider.
+func (v *Version) indexRecords(prefix epoch.Prefix) map[record.PublicKey]record.Verified {
+	if v == nil {
+		return nil
+	}
+	byProvider := map[record.PublicKey]record.Verified{}
+	for i, records := range v.Records {
+		if v.Pin.Shards[i].Prefix.Overlaps(prefix) {
+			for _, verified := range records {
+				byProvider[verified.Provider()] = verified
+			}
+		}
+	}
+	return byProvider
+}

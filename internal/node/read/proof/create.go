@@ -1,0 +1,122 @@
+package proof
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// NewReceipt returns the document of a verified receipt. cache holds the cohort that issued it.
+func NewReceipt(topic string, receipt *snapshot.Receipt, cache *resolver.Resolver) (*Document, error) {
+	saved, err := record.Parse(receipt.Key.Record)
+	if err != nil {
+		return nil, err
+	}
+	issuer := receipt.Index.Certificate.Checkpoint.Cohort
+	if signed := cache.GetSignedHeader(issuer.Generation); signed != nil {
+		if cohort, descriptor := cache.GetCachedCohort(&signed.Header, issuer.Index); cohort != nil {
+			return buildReceipt(topic, &trustChain{Header: *signed, Descriptor: descriptor, Index: receipt.Index}, receipt.Key, saved.Provider()), nil
+		}
+	}
+	return nil, fmt.Errorf("the record is saved, but its cohort=%s is no longer cached", issuer)
+}
+
+// NewSample returns the proof of a complete sample that has a transcript.
+func NewSample(topic string, sample *seeker.Result) *Document {
+	transcript := sample.Transcript
+	openings := make([]rankOpening, len(transcript.Proofs))
+	for i, shard := range transcript.Proofs {
+		openings[i] = rankOpening{Shard: shard.Shard, Ranks: shard.Ranks, Proof: shard.Proof}
+	}
+	providerIDs := make([]string, len(sample.Providers))
+	for i, provider := range sample.Providers {
+		providerIDs[i] = provider.Record.Provider().String()
+	}
+	return buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, providerIDs)
+}
+
+// NewSnapshot returns the document of a downloaded topic, committed to valid rules.
+func NewSnapshot(topic string, downloaded *seeker.Snapshot, rules Rules) *Document {
+	return buildSnapshot(topic, newChain(downloaded.Pin), rules, downloaded.Shards)
+}
+
+func newChain(pin *seeker.Pin) *trustChain {
+	return &trustChain{Header: *pin.SignedHeader, Descriptor: pin.Descriptor, Index: *pin.Proof}
+}
+
+func buildReceipt(topic string, chain *trustChain, key snapshot.KeyProof, provider record.PublicKey) *Document {
+	document := newDocument(KindReceipt, topic, chain, nil, key)
+	document.Providers = []string{provider.String()}
+	return document
+}
+
+func buildSample(topic string, chain *trustChain, query sampling.Query, checkedAt int64, openings []rankOpening, providerIDs []string) *Document {
+	document := newDocument(KindSample, topic, chain, &Rules{Count: query.Count, Filter: query.Filter}, openings)
+	document.Seed = hex.EncodeToString(query.Seed[:])
+	document.CheckedAt = time.UnixMilli(checkedAt).UTC()
+	document.Providers = providerIDs
+	return document
+}
+
+func buildSnapshot(topic string, chain *trustChain, rules Rules, shards []snapshot.Shard) *Document {
+	contents := make([]snapshot.ShardDelta, len(shards))
+	for i, shard := range shards {
+		contents[i] = shard.ComputeDelta(snapshot.Shard{}, false)
+	}
+	return newDocument(KindSnapshot, topic, chain, &rules, contents)
+}
+
+// Draw selects providers from a snapshot document with publicSeed, and returns the proof of that draw.
+func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Document, error) {
+	if source.Kind != KindSnapshot {
+		return nil, fmt.Errorf("%w: document has kind=%.64q, expected %q", codec.ErrMalformed, source.Kind, KindSnapshot)
+	}
+	if publicSeed == "" || !utf8.ValidString(publicSeed) {
+		return nil, fmt.Errorf("%w: seed=%.64q, expected non-empty UTF-8 text", codec.ErrMalformed, publicSeed)
+	}
+	report, err := Verify(genesis, source)
+	if err != nil {
+		return nil, err
+	}
+	shards := report.shards
+	examinedRanks := make([][]uint32, len(shards))
+	shardCounts, _ := report.chain.countProviders()
+	query := source.Rules.buildQuery(deriveSeed(source.Digest, publicSeed))
+	selections, _ := sampling.Draw(query, shardCounts, report.chain.getSnapshotTime(), func(position sampling.Position) (record.Record, bool) {
+		examinedRanks[position.Shard] = append(examinedRanks[position.Shard], uint32(position.Rank))
+		return shards[position.Shard].GetByRank(uint32(position.Rank)).Value.Record, true
+	})
+	openings, err := openRanks(shards, examinedRanks)
+	if err != nil {
+		return nil, err
+	}
+	document := newDocument(KindDraw, source.Topic, report.chain, source.Rules, openings)
+	document.Seed = publicSeed
+	document.Providers = listProviderIDs(selections)
+	return document, nil
+}
+
+func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []rankOpening, _ error) {
+	for index, ranks := range ranksByShard {
+		if len(ranks) == 0 {
+			continue
+		}
+		slices.Sort(ranks)
+		rankProof, err := shards[index].ProveRanks(ranks)
+		if err != nil {
+			return nil, err
+		}
+		openings = append(openings, rankOpening{Shard: index, Ranks: ranks, Proof: rankProof})
+	}
+	return openings, nil
+}

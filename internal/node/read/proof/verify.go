@@ -1,0 +1,239 @@
+package proof
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// MaxCheckDelay bounds Document.CheckedAt minus Document.SnapshotTime. It covers the age of a
+// snapshot and a resumed lookup. Without it, a late CheckedAt could drop any member as expired.
+const MaxCheckDelay = time.Minute
+
+// Report holds what a valid document establishes besides its claims.
+type Report struct {
+	// Records holds the record of each of Document.Providers, or all live records of a snapshot.
+	Records []record.Record
+	// Population and ShardCount describe the topic, or the one shard of a receipt.
+	Population uint64
+	ShardCount int
+	// SignerCount members of the cohort signed the certificate.
+	SignerCount int
+
+	chain  *trustChain
+	shards []snapshot.Shard // only of a snapshot
+	claims *Document        // as derived from the evidence
+}
+
+// Verify checks every claim of document. It uses neither the network nor the clock.
+func Verify(genesis *epoch.Genesis, document *Document) (*Report, error) {
+	report, err := verifyEvidence(genesis, document)
+	if err == nil {
+		err = compareClaims(document, report.claims)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrInvalid, err.Error()) // the cause must not pass for a malformed argument
+	}
+	return report, nil
+}
+
+type verifier struct {
+	genesis  *epoch.Genesis
+	document *Document
+	topic    record.TopicID
+}
+
+func verifyEvidence(genesis *epoch.Genesis, document *Document) (report *Report, err error) {
+	if document.Format != Format {
+		return nil, fmt.Errorf("format=%.64q, expected %q", document.Format, Format)
+	}
+	if network := genesis.NetworkID().String(); document.Network != network {
+		return nil, fmt.Errorf("network=%.64q, but the genesis file has network=%q", document.Network, network)
+	}
+	v := verifier{genesis: genesis, document: document}
+	if v.topic, err = record.NewTopicID(document.Topic); err != nil {
+		return nil, err
+	}
+	switch document.Kind {
+	case KindReceipt:
+		report, err = v.verifyReceipt()
+	case KindSample, KindDraw:
+		report, err = v.verifySelection()
+	case KindSnapshot:
+		report, err = v.verifySnapshot()
+	default:
+		err = fmt.Errorf("unknown kind=%.64q", document.Kind)
+	}
+	if err == nil {
+		_, err = record.VerifyAll(genesis.NetworkID(), v.topic, report.Records)
+	}
+	return report, err
+}
+
+func (v *verifier) newReport(chain *trustChain, rules *Rules) *Report {
+	shardCounts, population := chain.countProviders()
+	return &Report{
+		Population:  population,
+		ShardCount:  len(shardCounts),
+		SignerCount: chain.Index.Certificate.Multisignature.Signers.Count(),
+		chain:       chain,
+		claims:      chain.deriveClaims(v.document.Kind, v.document.Topic, rules),
+	}
+}
+
+func (v *verifier) verifyReceipt() (*Report, error) {
+	var decoded evidence[snapshot.KeyProof]
+	if err := codec.Decode(v.document.Evidence, &decoded); err != nil {
+		return nil, err
+	}
+	header, cohort, err := decoded.Chain.resolveCohort(v.genesis)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := (&snapshot.Receipt{Index: decoded.Chain.Index, Key: decoded.Body}).Verify(header, cohort)
+	if err != nil {
+		return nil, err
+	}
+	report := v.newReport(&decoded.Chain, nil)
+	report.Records = []record.Record{saved}
+	report.claims.Providers = []string{saved.Provider().String()}
+	return report, nil
+}
+
+// decodeTopicEvidence verifies the chain and the rules of a document about a whole topic.
+func decodeTopicEvidence[Element any](v *verifier) (*Report, []Element, error) {
+	if v.document.Rules == nil {
+		return nil, nil, errors.New("rules are missing")
+	}
+	if err := v.document.Rules.Validate(); err != nil {
+		return nil, nil, err
+	}
+	var decoded evidence[[]Element]
+	if err := codec.Decode(v.document.Evidence, &decoded); err != nil {
+		return nil, nil, err
+	}
+	if err := decoded.Chain.verifyTopic(v.genesis, epoch.GetRootShard(v.topic)); err != nil {
+		return nil, nil, err
+	}
+	return v.newReport(&decoded.Chain, v.document.Rules), decoded.Body, nil
+}
+
+func (v *verifier) verifySnapshot() (*Report, error) {
+	report, contents, err := decodeTopicEvidence[snapshot.ShardDelta](v)
+	if err != nil {
+		return nil, err
+	}
+	entries := report.chain.Index.ListEntries()
+	if len(contents) != len(entries) {
+		return nil, fmt.Errorf("evidence has %d shards, expected %d", len(contents), len(entries))
+	}
+	for i, entry := range entries {
+		shard, err := snapshot.Shard{}.ApplyDelta(&v.genesis.Parameters, contents[i])
+		if err != nil {
+			return nil, err
+		}
+		if shard.Root() != entry.Root || shard.Weight() != entry.Count {
+			return nil, fmt.Errorf("the records of prefix=%q do not match the certified root", entry.Prefix)
+		}
+		report.shards = append(report.shards, shard)
+		for rank := range shard.Weight() {
+			report.Records = append(report.Records, shard.GetByRank(rank).Value.Record)
+		}
+	}
+	return report, nil
+}
+
+// verifySelection repeats a sample or a draw on the opened records.
+func (v *verifier) verifySelection() (*Report, error) {
+	report, openings, err := decodeTopicEvidence[rankOpening](v)
+	if err != nil {
+		return nil, err
+	}
+	seed, checkedAt, err := v.resolveInputs(report.claims)
+	if err != nil {
+		return nil, err
+	}
+	getRecord, err := verifyOpenings(report.chain.Index.ListEntries(), openings)
+	if err != nil {
+		return nil, err
+	}
+	shardCounts, _ := report.chain.countProviders()
+	selections, missing := sampling.Draw(v.document.Rules.buildQuery(seed), shardCounts, checkedAt.UnixMilli(), getRecord)
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("the seed and the rules select %d records that the evidence lacks", len(missing))
+	}
+	for _, selection := range selections {
+		report.Records = append(report.Records, selection.Record)
+	}
+	report.claims.Providers = listProviderIDs(selections)
+	return report, nil
+}
+
+// resolveInputs returns the seed and the lease time of a selection, and copies their sources to claims.
+func (v *verifier) resolveInputs(claims *Document) (seed sampling.Seed, checkedAt time.Time, _ error) {
+	claims.Seed = v.document.Seed
+	if claims.Kind == KindDraw {
+		return deriveSeed(claims.Digest, claims.Seed), claims.SnapshotTime, nil
+	}
+	claims.CheckedAt = v.document.CheckedAt
+	if delay := claims.CheckedAt.Sub(claims.SnapshotTime); delay < -2*epoch.ClockAllowance*time.Millisecond || delay > MaxCheckDelay {
+		return seed, checkedAt, fmt.Errorf("checked_at is %s after the snapshot, expected 0s to %s", delay, MaxCheckDelay)
+	}
+	decoded, err := hex.DecodeString(claims.Seed)
+	if err != nil || len(decoded) != len(seed) {
+		return seed, checkedAt, fmt.Errorf("seed=%.80q, expected %d bytes in hexadecimal", claims.Seed, len(seed))
+	}
+	return sampling.Seed(decoded), claims.CheckedAt, nil
+}
+
+func verifyOpenings(entries []snapshot.ManifestEntry, openings []rankOpening) (sampling.RecordSource, error) {
+	opened := map[sampling.Position]record.Record{}
+	for _, opening := range openings {
+		if opening.Shard < 0 || opening.Shard >= len(entries) {
+			return nil, fmt.Errorf("evidence opens shard=%d of %d", opening.Shard, len(entries))
+		}
+		records, err := opening.Proof.Verify(entries[opening.Shard].Root, opening.Ranks)
+		if err != nil {
+			return nil, err
+		}
+		for i, rank := range opening.Ranks {
+			opened[sampling.Position{Shard: opening.Shard, Rank: uint64(rank)}] = records[i]
+		}
+	}
+	return func(position sampling.Position) (record.Record, bool) {
+		held, found := opened[position]
+		return held, found
+	}, nil
+}
+
+func compareClaims(claimed, derived *Document) error {
+	formatTime := func(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+	for _, field := range []struct {
+		name             string
+		claimed, derived any
+	}{
+		{"snapshot_time", formatTime(claimed.SnapshotTime), formatTime(derived.SnapshotTime)},
+		{"checked_at", formatTime(claimed.CheckedAt), formatTime(derived.CheckedAt)},
+		{"rules", claimed.Rules, derived.Rules},
+		{"digest", claimed.Digest, derived.Digest},
+		{"seed", claimed.Seed, derived.Seed},
+		{"len(providers)", len(claimed.Providers), len(derived.Providers)},
+	} {
+		if field.claimed != field.derived {
+			return fmt.Errorf("%s=%v, but the evidence gives %v", field.name, field.claimed, field.derived)
+		}
+	}
+	for i, id := range derived.Providers {
+		if claimed.Providers[i] != id {
+			return fmt.Errorf("providers[%d]=%.64s, but the evidence gives %s", i, claimed.Providers[i], id)
+		}
+	}
+	return nil
+}

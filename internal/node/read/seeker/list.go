@@ -1,0 +1,171 @@
+package seeker
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// Values of ListOptions.Limit.
+const (
+	DefaultListLimit = 1_000
+	MaxListLimit     = 5_000
+)
+
+// cursorPrefix versions the cursor format. The hexadecimal position of the page's last record follows it.
+const cursorPrefix = "c1"
+
+// ListOptions describes one page of a listing.
+type ListOptions struct {
+	// Cursor is the NextCursor of the previous page, or empty for the first page.
+	Cursor string
+	// Limit is the number of records to examine, or 0 for DefaultListLimit. A page holds those that
+	// match Filter, so it can be empty without being the last one.
+	Limit        int
+	AllowPartial bool
+	Filter       sampling.Filter
+}
+
+// List returns one page of topic's providers in position order. Each page uses a fresh snapshot
+// and is proven to start directly after its cursor, so complete pages list each provider that stays
+// registered exactly once.
+func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOptions) (*Result, error) {
+	if options.Limit < 0 || options.Limit > MaxListLimit {
+		return nil, fmt.Errorf("%w: limit=%d, expected 0 to %d", ErrInvalidArgument, options.Limit, MaxListLimit)
+	}
+	after, err := parseCursor(options.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	result, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	var start sampling.Position
+	if after != nil {
+		start.Shard = result.findShard(*after)
+		located, err := s.fetcher.FetchKey(ctx, result.Pin, start.Shard, *after)
+		if err != nil {
+			return s.refuseLookup(result, start.Shard, err)
+		}
+		start.Rank = uint64(located.NextRank)
+	}
+	page, isLastPage := selectPage(result.Shards, start, cmp.Or(options.Limit, DefaultListLimit))
+	selections := s.fetchPage(ctx, result, page)
+	if !isLastPage {
+		if len(selections) == 0 {
+			return s.finishLookup(result, false) // There is no position from which to continue.
+		}
+		last := selections[len(selections)-1].Record
+		position := epoch.ComputePosition(last.Topic(), last.Provider())
+		result.NextCursor = cursorPrefix + hex.EncodeToString(position[:])
+	}
+	s.addAccepted(result, selections, options.Filter)
+	return s.finishLookup(result, options.AllowPartial)
+}
+
+// FindProvider returns the registration of provider. A complete result without providers proves
+// that it has none. Only the shard that would hold it needs to be available, so the result
+// describes only that shard.
+func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*Result, error) {
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	result, err := s.pinSnapshot(ctx, topic, true)
+	if err != nil {
+		return nil, err
+	}
+	position := epoch.ComputePosition(topic, provider)
+	result.Faults = slices.DeleteFunc(result.Faults, func(fault Fault) bool { return !fault.Prefix.Contains(position) })
+	if len(result.Faults) > 0 {
+		return s.finishLookup(result, false)
+	}
+	shard := result.findShard(position)
+	result.SnapshotTime = result.Shards[shard].Timestamp
+	located, err := s.fetcher.FetchKey(ctx, result.Pin, shard, position)
+	if err != nil {
+		return s.refuseLookup(result, shard, err)
+	}
+	if located.IsLive {
+		s.addAccepted(result, []sampling.Selection{{Position: sampling.Position{Shard: shard}, Record: located.Record}}, sampling.Filter{})
+	}
+	result.Shards, result.Population = result.Shards[shard:shard+1], result.Shards[shard].Count
+	return s.finishLookup(result, false)
+}
+
+func (s *Seeker) refuseLookup(result *Result, shard int, cause error) (*Result, error) {
+	result.addFault(newFault(result.Shards[shard].Prefix, cause))
+	return s.finishLookup(result, false)
+}
+
+// findShard returns the index of the shard that contains position. A verified manifest covers all positions.
+func (r *Result) findShard(position merkle.Key) int {
+	return slices.IndexFunc(r.Shards, func(shard Shard) bool { return shard.Prefix.Contains(position) })
+}
+
+// parseCursor returns nil for the empty cursor.
+func parseCursor(cursor string) (*merkle.Key, error) {
+	if cursor == "" {
+		return nil, nil
+	}
+	digits, hasPrefix := strings.CutPrefix(cursor, cursorPrefix)
+	position, err := hex.DecodeString(digits)
+	if !hasPrefix || err != nil || len(position) != len(merkle.Key{}) {
+		return nil, fmt.Errorf("%w: cursor=%.80q is not the next cursor of a page", ErrInvalidArgument, cursor)
+	}
+	return (*merkle.Key)(position), nil
+}
+
+// selectPage returns up to limit consecutive positions from start, and whether no position follows them.
+func selectPage(shards []Shard, start sampling.Position, limit int) (page []fetch.Selection, isLastPage bool) {
+	for shard, rank := start.Shard, start.Rank; shard < len(shards); shard, rank = shard+1, 0 {
+		selection := fetch.Selection{Shard: shard}
+		for ; rank < shards[shard].Count && limit > 0; rank, limit = rank+1, limit-1 {
+			selection.Ranks = append(selection.Ranks, uint32(rank))
+		}
+		if page = append(page, selection); rank < shards[shard].Count {
+			return page, false
+		}
+	}
+	return page, true
+}
+
+// fetchPage returns the records of page that are available, and adds a fault to result for the others.
+func (s *Seeker) fetchPage(ctx context.Context, result *Result, page []fetch.Selection) (selections []sampling.Selection) {
+	for _, outcome := range s.fetcher.FetchRanks(ctx, result.Pin, page) {
+		if outcome.Err != nil {
+			result.addFault(newFault(result.Shards[outcome.Shard].Prefix, outcome.Err))
+		}
+		for i, fetched := range outcome.Records {
+			position := sampling.Position{Shard: outcome.Shard, Rank: uint64(outcome.Ranks[i])}
+			selections = append(selections, sampling.Selection{Position: position, Record: fetched})
+		}
+	}
+	return selections
+}
+
+// addAccepted verifies the selections that filter accepts and adds them to result.
+func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, filter sampling.Filter) {
+	verifier := s.newRecordVerifier(result.Pin, len(selections))
+	// Signature checks take time, so leases are judged again after them.
+	for isPending := true; isPending; isPending = verifier.verifyPending(selections) {
+		result.CheckedAt = s.getLeaseHorizon()
+		selections = slices.DeleteFunc(selections, func(selection sampling.Selection) bool {
+			if !selection.Record.IsLive(result.CheckedAt) {
+				result.LapsedCount++
+			}
+			return !filter.Accepts(selection.Record, result.CheckedAt)
+		})
+	}
+	verifier.addProviders(result, selections)
+}

@@ -1,0 +1,171 @@
+package seeker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+const (
+	// MaxSampleCount is the limit on SampleOptions.Count.
+	MaxSampleCount = 10_000
+	// maxPrefetchCount bounds the candidates that one round trip of a filtered sample examines.
+	maxPrefetchCount = 4096
+)
+
+// SampleOptions describes one sample.
+type SampleOptions struct {
+	// Count is the sample size. A complete result is smaller only if fewer providers match.
+	Count int
+	// AllowPartial accepts a sample that lacks the unavailable shards or uses stale ones.
+	AllowPartial bool
+	Filter       sampling.Filter
+	// Seed replaces the private random seed. A server that knows it in advance can choose the most
+	// favorable of the last few snapshots.
+	Seed *sampling.Seed
+	// Transcript requests Result.Transcript.
+	Transcript bool
+}
+
+// Lookup is a sample in progress: a pinned snapshot, a seed and the records fetched so far.
+type Lookup struct {
+	mutex   sync.Mutex
+	options SampleOptions
+	query   sampling.Query
+	// pinned describes the snapshot as it was judged when the lookup started.
+	pinned      Result
+	shardCounts []uint64
+	fetched     map[sampling.Position]record.Record
+	verifier    recordVerifier
+	proofs      []ShardProof
+}
+
+// Sample returns options.Count providers of topic, drawn uniformly without replacement. Without a
+// filter, each shard's part of the sample is within one provider of its exact share, plus
+// Result.LapsedCount.
+func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options SampleOptions) (*Result, error) {
+	if options.Count < 1 || options.Count > MaxSampleCount {
+		return nil, fmt.Errorf("%w: count=%d, expected 1 to %d", ErrInvalidArgument, options.Count, MaxSampleCount)
+	}
+	query := sampling.Query{Seed: sampling.NewSeed(), Count: options.Count, Filter: options.Filter}
+	if options.Seed != nil {
+		query.Seed = *options.Seed
+	}
+	if local, result := s.getLocalSnapshot(ctx, topic); local != nil && !options.Transcript {
+		result.Providers, result.LapsedCount = local.drawProviders(query, result.CheckedAt)
+		return s.finishLookup(result, false)
+	}
+
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	pinned, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	return s.runLookup(ctx, &Lookup{
+		options: options, query: query, pinned: *pinned, shardCounts: pinned.Pin.ListShardCounts(),
+		fetched: make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
+	})
+}
+
+// Resume continues lookup on the same snapshot and ranks. The result is as fresh as one of the
+// original call would have been. Servers discard a snapshot 20 s after it was certified.
+func (s *Seeker) Resume(ctx context.Context, lookup *Lookup) (*Result, error) {
+	if lookup == nil || lookup.pinned.Pin == nil {
+		return nil, fmt.Errorf("%w: lookup has no pinned snapshot to resume", ErrInvalidArgument)
+	}
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	return s.runLookup(ctx, lookup)
+}
+
+// runLookup repeats the draw at the current time until it needs no further fetch or signature
+// check, so that leases are judged immediately before the return.
+func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	failures := map[sampling.Position]error{}
+	for {
+		result := l.pinned
+		result.CheckedAt = s.getLeaseHorizon()
+		selections, missing := sampling.Draw(l.query, l.shardCounts, result.CheckedAt, countLapsed(l.getRecord, result.CheckedAt, &result.LapsedCount))
+		if len(missing) > 0 && len(failures) == 0 {
+			_, missing = sampling.DrawAhead(l.query, l.shardCounts, result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
+			l.fetchRecords(ctx, s.fetcher, missing, failures)
+		} else if !l.verifier.verifyPending(selections) {
+			l.completeResult(&result, selections, missing, failures)
+			return s.finishLookup(&result, l.options.AllowPartial)
+		}
+	}
+}
+
+func (l *Lookup) getRecord(position sampling.Position) (record.Record, bool) {
+	fetched, isHeld := l.fetched[position]
+	return fetched, isHeld
+}
+
+// countLapsed wraps getRecord so that it counts the records that are not live at timestamp.
+func countLapsed(getRecord sampling.RecordSource, timestamp int64, lapsedCount *int) sampling.RecordSource {
+	return func(position sampling.Position) (record.Record, bool) {
+		held, isHeld := getRecord(position)
+		if isHeld && !held.IsLive(timestamp) {
+			*lapsedCount++
+		}
+		return held, isHeld
+	}
+}
+
+// countPrefetch returns how many candidates to fetch beyond those that the sample lacks.
+func (l *Lookup) countPrefetch(acceptedCount int) int {
+	if l.query.Filter.IsEmpty() {
+		// At 15% hourly churn one 50-sample in a hundred draws a lapsed lease.
+		return 1 + l.query.Count/50
+	}
+	candidatesPerMatch := (len(l.fetched) + 1) / (acceptedCount + 1)
+	return min(2*candidatesPerMatch*(l.query.Count-acceptedCount), maxPrefetchCount)
+}
+
+// fetchRecords adds the records at positions to l.fetched, and the other positions to failures.
+func (l *Lookup) fetchRecords(ctx context.Context, fetcher *fetch.Client, positions []sampling.Position, failures map[sampling.Position]error) {
+	selections := make([]fetch.Selection, len(l.shardCounts))
+	for _, position := range positions {
+		selections[position.Shard].Ranks = append(selections[position.Shard].Ranks, uint32(position.Rank))
+	}
+	for shard := range selections {
+		selections[shard].Shard = shard
+		slices.Sort(selections[shard].Ranks)
+	}
+	for _, outcome := range fetcher.FetchRanks(ctx, l.pinned.Pin, selections) {
+		for i, rank := range outcome.Ranks {
+			if position := (sampling.Position{Shard: outcome.Shard, Rank: uint64(rank)}); outcome.Err == nil {
+				l.fetched[position] = outcome.Records[i]
+			} else {
+				failures[position] = outcome.Err
+			}
+		}
+		if outcome.Err == nil && l.options.Transcript {
+			l.proofs = append(l.proofs, ShardProof{outcome.Shard, outcome.Ranks, outcome.Proof})
+		}
+	}
+}
+
+func (l *Lookup) completeResult(result *Result, selections []sampling.Selection, missing []sampling.Position, failures map[sampling.Position]error) {
+	result.Faults = slices.Clone(result.Faults)
+	l.verifier.addProviders(result, selections)
+	for _, position := range missing {
+		err := failures[position]
+		if err == nil {
+			err = context.DeadlineExceeded // An earlier fetch used up the time.
+		}
+		result.addFault(newFault(result.Shards[position.Shard].Prefix, err))
+		result.Lookup = l
+	}
+	if l.options.Transcript {
+		result.Transcript = &Transcript{result.Pin, l.query, result.CheckedAt, slices.Clip(l.proofs)}
+	}
+}

@@ -1,0 +1,133 @@
+// Package seeker answers lookups: samples, listings, single providers and change feeds.
+//
+// A server never chooses what a seeker sees. A lookup first pins a certified snapshot, then draws
+// ranks from a private seed, and then fetches the records at those ranks with Merkle proofs. If a
+// server withholds, another is asked for the same ranks; ranks are never redrawn. The seeker checks
+// each returned record's signature, network and topic, and its lease at the moment of return.
+//
+// Every lookup ends complete, partial (if the caller allows it) or with a [RefusedError].
+package seeker
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/read/fetch"
+)
+
+type (
+	// Config configures a Seeker.
+	Config = fetch.Config
+	// Options tunes lookups.
+	Options = fetch.Options
+	// Pin is a verified snapshot.
+	Pin = fetch.Pin
+)
+
+// Stats counts a seeker's lookups and requests since its creation.
+type Stats struct {
+	Complete uint64 `json:"complete"`
+	Partial  uint64 `json:"partial"`
+	Refused  uint64 `json:"refused"`
+	fetch.Stats
+}
+
+// Seeker is safe for concurrent use. Unless a topic is followed, its only background work is to fetch
+// the next epoch's descriptor just after a lookup.
+type Seeker struct {
+	fetcher    *fetch.Client
+	signatures record.SignatureCache
+
+	completeCount, partialCount, refusedCount atomic.Uint64
+
+	mutex    sync.RWMutex
+	followed map[record.TopicID]*followedTopic
+	isClosed bool
+}
+
+// New validates config and returns a seeker.
+func New(config Config) (*Seeker, error) {
+	fetcher, err := fetch.New(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Seeker{fetcher: fetcher, followed: map[record.TopicID]*followedTopic{}}, nil
+}
+
+// Fetcher returns the client through which the seeker reads.
+func (s *Seeker) Fetcher() *fetch.Client { return s.fetcher }
+
+// Stats returns the current counters.
+func (s *Seeker) Stats() Stats {
+	return Stats{s.completeCount.Load(), s.partialCount.Load(), s.refusedCount.Load(), s.fetcher.Stats()}
+}
+
+// Close stops following all topics, which ends every Watch.
+func (s *Seeker) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	s.fetcher.Close()
+	for _, followed := range s.followed {
+		followed.follower.Close()
+	}
+}
+
+// DescribeTopic returns the shards of topic without providers. Stale shards make the result partial.
+func (s *Seeker) DescribeTopic(ctx context.Context, topic record.TopicID) (*Result, error) {
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	result, err := s.pinSnapshot(ctx, topic, true)
+	if err != nil {
+		return nil, err
+	}
+	return s.finishLookup(result, true)
+}
+
+func (s *Seeker) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.fetcher.Config().Options.Timeout)
+}
+
+// getLeaseHorizon returns the latest that the true time can be. A lease is returned only if it outlasts it.
+func (s *Seeker) getLeaseHorizon() int64 { return s.fetcher.Now() + epoch.ClockAllowance }
+
+// pinSnapshot returns a result that describes a newly pinned snapshot and has no providers yet.
+func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPartial bool) (*Result, error) {
+	calledAt := time.Now()
+	pin, err := s.fetcher.PinSnapshot(ctx, topic)
+	if err != nil {
+		s.refusedCount.Add(1)
+		return nil, &RefusedError{Topic: topic, Faults: []Fault{newFault(epoch.RootPrefix, err)}}
+	}
+	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
+	result := newResult(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
+	result.CheckedAt = s.getLeaseHorizon()
+	if len(result.Faults) > 0 && !allowPartial {
+		return s.finishLookup(result, false)
+	}
+	return result, nil
+}
+
+// finishLookup sets the status of result from its faults, or converts it to a refusal.
+func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error) {
+	switch {
+	case len(result.Faults) == 0:
+		s.completeCount.Add(1)
+		result.Status = StatusComplete
+	case allowPartial:
+		s.partialCount.Add(1)
+		result.Status = StatusPartial
+	default:
+		s.refusedCount.Add(1)
+		return nil, &RefusedError{Topic: result.Pin.Topic, Faults: result.Faults, Lookup: result.Lookup}
+	}
+	return result, nil
+}
+
+// ErrInvalidArgument reports a lookup that cannot succeed with the same arguments.
+var ErrInvalidArgument = errors.New("invalid argument")

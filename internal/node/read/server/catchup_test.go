@@ -1,0 +1,72 @@
+package server_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/testnet/readnet"
+)
+
+func TestCatchUpWithoutCommonBaseCostsLittleMoreThanItsRenewals(t *testing.T) {
+	const providerCount, renewalCount, maxBytesPerRenewal = 3000, 200, 130
+	runWithReplicas(t, readnet.Options{Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		for index := range providerCount {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		time.Sleep(10 * time.Second)
+		var byteCount atomic.Int64
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			decoded, err := rpc.FetchShardDelta.DecodeResponse(response)
+			if !rpc.FetchShardDelta.Matches(request) || err != nil {
+				return response
+			}
+			if byteCount.Add(int64(len(response))); peerIndex%2 == 0 && decoded.Page != nil && len(decoded.Page.Renewals) > 0 {
+				decoded.Page.Renewals[0].IssuedAt++
+			}
+			return rpc.FetchShardDelta.EncodeResponse(decoded)
+		})
+		for index := range renewalCount {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		network.Register(providerCount-1, 0, record.Content{})
+		network.Register(providerCount, time.Minute, record.Content{})
+		network.Register(providerCount+1, time.Minute, record.Content{})
+		network.AdvanceEpoch(1)
+		time.Sleep(10 * time.Second)
+		client := network.NewSeeker()
+		if result := requireSample(t, client, network.Topic); result.Population != providerCount+1 || client.Stats().Fallbacks != 0 {
+			t.Errorf("population=%d, fallbackCount=%d, expected %d and 0", result.Population, client.Stats().Fallbacks, providerCount+1)
+		}
+		bytesPerRenewal := int(byteCount.Load()) / network.CountReplicas() / renewalCount
+		if t.Logf("bytesPerRenewal=%d", bytesPerRenewal); bytesPerRenewal > maxBytesPerRenewal {
+			t.Errorf("expected at most %d", maxBytesPerRenewal)
+		}
+	})
+}
+
+func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
+	const providerCount, shardCount, maxAttemptCount = 2400, 4, 8
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		var pageCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if decoded, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && decoded.Fingerprints != nil {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			} else if err == nil {
+				pageCount.Add(1)
+			}
+			return response
+		})
+		for index := range providerCount + 40 {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		network.AdvanceEpoch(1)
+		time.Sleep(10 * time.Second)
+		attemptCount := int(pageCount.Load()) / network.CountReplicas() / shardCount
+		if t.Logf("attemptCount=%d", attemptCount); attemptCount == 0 || attemptCount > maxAttemptCount {
+			t.Errorf("expected 1 to %d", maxAttemptCount)
+		}
+	})
+}

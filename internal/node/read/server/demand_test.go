@@ -1,0 +1,53 @@
+package server
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+func TestSurgeIsProvisionedQuicklyAndNoiseIsNot(t *testing.T) {
+	const lookupsPerSecond = 3000
+	table, random, start := newDemandTable(), rand.New(rand.NewPCG(1, 1)), time.Now()
+	observed := observation{weight: 50, population: 500, memberCount: 160, poolSize: 4096}
+	expected := observed.countReplicas(lookupsPerSecond)
+	for elapsed := 0.0; elapsed < 60; elapsed += random.ExpFloat64() * float64(observed.weight) / lookupsPerSecond {
+		reportedCount, recruitCount := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(elapsed*float64(time.Second))))
+		if elapsed < 1 && reportedCount > 0 || elapsed > 2 && reportedCount < expected/2 || recruitCount > expected*3/2 {
+			t.Fatalf("elapsed=%.2f s: reportedCount=%d, recruitCount=%d, expected about %d", elapsed, reportedCount, recruitCount, expected)
+		}
+	}
+}
+
+func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
+	table := newDemandTable()
+	for _, step := range []struct{ now, latest, expected int64 }{
+		{1000, 1000, 1000}, {2500, 2500, 1000}, {3600, 2500, 1000}, {3700, 2500, 2500},
+		{20_000, 20_000, 20_000}, // the settled one is stale
+	} {
+		latest := &snapshot.IndexProof{Summary: snapshot.Summary{Shard: epoch.GetRootShard(record.TopicID{})}}
+		latest.Certificate.Checkpoint.Timestamp = step.latest
+		if actual := table.selectSettledProof(record.TopicID{}, latest, time.UnixMilli(step.now), step.now); actual.Certificate.Checkpoint.Timestamp != step.expected {
+			t.Errorf("step=%+v: timestamp=%d", step, actual.Certificate.Checkpoint.Timestamp)
+		}
+	}
+}
+
+func TestBusyMembersRecruitAndLargeTopicsWaitForTheDownload(t *testing.T) {
+	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024}
+	idleCount := observed.countReplicas(300)
+	if observed.isBusy = true; idleCount != 0 || observed.countReplicas(300) < 50 {
+		t.Errorf("replicaCount=%d when idle and %d when busy, expected 0 and at least 50", idleCount, observed.countReplicas(300))
+	}
+	table, start := newDemandTable(), time.Now()
+	observed.weight = 300
+	for second := range 12 {
+		if reportedCount, _ := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(second)*time.Second)); (reportedCount > 0) != (second >= 10) {
+			t.Errorf("second=%d: reportedCount=%d, expected replicas from second 10", second, reportedCount)
+		}
+	}
+}

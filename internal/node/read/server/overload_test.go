@@ -1,0 +1,178 @@
+package server_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/read/server"
+	"example.com/cohortnet/internal/testing/testnet/memnet"
+	"example.com/cohortnet/internal/testing/testnet/readnet"
+)
+
+func TestRetriesAddLittleToOverload(t *testing.T) {
+	for name, reply := range map[string][]byte{"silence": nil, "overload reply": rpc.EncodeError(rpc.ErrOverloaded)} {
+		t.Run(name, func(t *testing.T) {
+			runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+				var fetchCount atomic.Int64
+				for _, test := range []struct{ lookupCount, maxFetchCount int64 }{{1, 24}, {200, 500}} {
+					network.Intercept(nil)
+					client := network.NewSeeker()
+					requireSample(t, client, network.Topic)
+					network.Intercept(func(_ int, request, response []byte) []byte {
+						if !rpc.FetchRanks.Matches(request) {
+							return response
+						}
+						fetchCount.Add(1)
+						return reply
+					})
+					var lookups sync.WaitGroup
+					for range test.lookupCount {
+						time.Sleep(20 * time.Millisecond)
+						lookups.Go(func() {
+							if _, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 50}); !errors.Is(err, seeker.ErrRefused) {
+								t.Errorf("err=%v, expected a refusal", err)
+							}
+						})
+					}
+					lookups.Wait()
+					actual := fetchCount.Swap(0)
+					if t.Logf("lookupCount=%d: fetchCount=%d", test.lookupCount, actual); actual > test.maxFetchCount {
+						t.Errorf("expected at most %d fetches", test.maxFetchCount)
+					}
+					network.Intercept(nil)
+					requireSample(t, client, network.Topic)
+				}
+			})
+		})
+	}
+}
+
+func TestOverloadOfOneLookupDoesNotSuppressSweepOfAnother(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 200, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			switch {
+			case peerIndex >= readnet.MemberCount && rpc.FetchKey.Matches(request):
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			case peerIndex >= readnet.MemberCount && rpc.FetchRanks.Matches(request):
+				return nil
+			}
+			return response
+		})
+		client := network.NewSeeker()
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() { _, _ = client.FindProvider(t.Context(), network.Topic, readnet.GetProviderKey(0)) })
+		if requireSample(t, client, network.Topic); client.Stats().Overloads < 2 {
+			t.Errorf("overloadCount=%d, expected at least 2", client.Stats().Overloads)
+		}
+	})
+}
+
+func TestCatchUpAfterOutageStartsWithFewShards(t *testing.T) {
+	const providerCount, shardCount = 2400, 16
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2}, func(t *testing.T, network *readnet.Network) {
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(20 * time.Second)
+		for index := range providerCount / 8 {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		var deltaCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if !rpc.FetchShardDelta.Matches(request) {
+				return response
+			}
+			deltaCount.Add(1)
+			return nil
+		})
+		network.SetCondition(readnet.Condition{})
+		time.Sleep(4 * time.Second)
+		if perReplica := int(deltaCount.Load()) / network.CountReplicas(); perReplica == 0 || perReplica >= shardCount {
+			t.Errorf("deltaCount=%d per replica on congested links, expected 1 to %d", perReplica, shardCount-1)
+		}
+		network.Intercept(nil)
+		time.Sleep(5 * time.Second)
+		client := network.NewSeeker()
+		if requireSample(t, client, network.Topic); client.Stats().Fallbacks != 0 {
+			t.Errorf("fallbackCount=%d, expected replicas that have caught up", client.Stats().Fallbacks)
+		}
+	})
+}
+
+func TestServerShedsStaleRequests(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 1}, func(t *testing.T, network *readnet.Network) {
+		request := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.PinRequest{Topic: network.Topic})
+		for age, expected := range map[time.Duration]error{100 * time.Millisecond: nil, time.Second: rpc.ErrOverloaded} {
+			ctx := transport.NewRequestContext(t.Context(), true, time.Now().Add(-age))
+			if _, err := rpc.Pin.DecodeResponse(network.ServeRequest(ctx, 0, request)); !errors.Is(err, expected) {
+				t.Errorf("age=%s: err=%v, expected %v", age, err, expected)
+			}
+		}
+	})
+}
+
+func TestDescriptorsCountAgainstBandwidthBudget(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 1, BandwidthBudget: server.MinBandwidthBudget}, func(t *testing.T, network *readnet.Network) {
+		request := rpc.Resolve.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ResolveRequest{Topic: &network.Topic})
+		for range 1000 {
+			response, err := rpc.Resolve.DecodeResponse(network.ServeRequest(t.Context(), 0, request))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(response.Descriptor) == 0 && len(response.Holders) > 0 && network.Services[0].Stats().Overloads > 0 {
+				return
+			}
+		}
+		t.Error("the budget never replaced the descriptor with a referral")
+	})
+}
+
+func TestReplicasStayCurrentWhileSeekersOverloadMembers(t *testing.T) {
+	options := readnet.Options{ProviderCount: 200, Depth: 1, BandwidthBudget: server.DefaultBandwidthBudget / 5}
+	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
+		client := rpc.NewClient(nil, network.Genesis.NetworkID())
+		requests := [][]byte{
+			rpc.Pin.EncodeRequest(client, &message.PinRequest{Topic: network.Topic, IncludeDescriptor: true}),
+			rpc.Resolve.EncodeRequest(client, &message.ResolveRequest{Topic: &network.Topic}),
+		}
+		returning := network.NewSeeker()
+		requireSample(t, returning, network.Topic)
+		for step := range 2000 {
+			for index := range 2 * readnet.MemberCount {
+				network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000+step), index/2, requests[index%2])
+			}
+			if time.Sleep(10 * time.Millisecond); step%100 == 0 {
+				network.Register(step/100, time.Minute, record.Content{})
+			}
+		}
+		startedAt := time.Now()
+		if requireSample(t, returning, network.Topic); time.Since(startedAt) > 2*memnet.RoundTripTime {
+			t.Errorf("virtual duration=%s, expected two round trips to a replica", time.Since(startedAt))
+		}
+	})
+}
+
+func TestFetchReachesRecruitsWhileMembersAreOverloaded(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
+		const poolSize = readnet.PeerCount - readnet.MemberCount
+		recruit := rpc.Recruit.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.RecruitRequest{Topic: network.Topic, ReplicaCount: poolSize})
+		for index := range 4 * poolSize {
+			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), readnet.MemberCount+index%poolSize, recruit)
+		}
+		time.Sleep(3 * time.Second)
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			}
+			return response
+		})
+		requireSample(t, network.NewSeeker(), network.Topic)
+	})
+}

@@ -1,0 +1,165 @@
+// Package server serves reads, from a peer's own cohort seats and from the topics that it follows.
+//
+// Every response proves itself, so any peer can serve. Each cohort's descriptor names a pool of
+// peers. A prefix of that pool follows each split topic in proportion to its shard count. Under
+// load the prefix grows, for unsplit topics too, and it shrinks again when requests stop.
+// A bandwidth budget bounds what a volunteer sends; beyond it, requests get wire.ErrOverloaded.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/node/read/seeker"
+)
+
+// Source supplies the certified state of a peer's own seats.
+type Source interface {
+	// GetIndexProof returns the best proof of topic's root shard.
+	GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, bool)
+	// GetShard returns the version of shard that has root.
+	GetShard(shard epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool)
+}
+
+// Config configures a Service. All fields but BandwidthBudget and Logger are required.
+type Config struct {
+	// Address returns the address under which the roster lists the peer.
+	Address  func() netip.AddrPort
+	Mux      *rpc.Mux
+	Resolver *resolver.Resolver
+	// Seeker is the peer's own. Unless its route is fetch.RouteReplica, the peer follows no topic.
+	Seeker *seeker.Seeker
+	Member Source
+	// GetSeatRole determines the share of BandwidthBudget that is left to cohort traffic.
+	GetSeatRole func() epoch.SeatRole
+	// BandwidthBudget is the egress, in bit/s, within which reads are served. Zero selects DefaultBandwidthBudget.
+	BandwidthBudget int
+	Logger          *slog.Logger
+}
+
+// Stats describes a service. The counters cover its lifetime.
+type Stats struct {
+	FollowedTopics int    `json:"followed_topics"`
+	Requests       uint64 `json:"requests"`
+	Overloads      uint64 `json:"overloads"`
+	BytesServed    uint64 `json:"bytes_served"`
+}
+
+// Service is safe for concurrent use. It runs no goroutine until it is assigned or serves a snapshot.
+type Service struct {
+	config  Config
+	fetcher *fetch.Client
+	budget  *budget
+	demand  *demandTable
+	// ignoredClaims admits the claims that do not yet make the peer follow a topic.
+	ignoredClaims *rate.Limiter
+	// servedAt is when the peer last served a snapshot to a seeker, in Unix milliseconds.
+	servedAt atomic.Int64
+	// downloads holds the digest of each descriptor that is being downloaded.
+	downloads sync.Map
+
+	cancel context.CancelFunc
+	// startProvisioning and startPrefetch start their goroutine on the first call.
+	startProvisioning, startPrefetch func()
+	wakeup                           chan struct{}
+	goroutines                       sync.WaitGroup
+
+	mutex sync.RWMutex
+	// pools maps the index of each cohort whose pool is said to hold the peer to the latest such generation.
+	pools     map[int]uint64
+	requested map[record.TopicID]followRequest
+	followed  map[record.TopicID]*followedTopic
+}
+
+// New validates config and registers the read handlers with config.Mux.
+func New(config Config) (*Service, error) {
+	if config.Address == nil || config.Mux == nil || config.Resolver == nil || config.Seeker == nil || config.Member == nil || config.GetSeatRole == nil {
+		return nil, errors.New("replica configuration requires Address, Mux, Resolver, Seeker, Member and GetSeatRole")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.BandwidthBudget = cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget)
+	if config.BandwidthBudget < MinBandwidthBudget {
+		return nil, fmt.Errorf("bandwidth budget=%d bit/s, expected at least %d", config.BandwidthBudget, MinBandwidthBudget)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{
+		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.GetSeatRole), demand: newDemandTable(),
+		ignoredClaims: rate.NewLimiter(1, 2), cancel: cancel, wakeup: make(chan struct{}, 1),
+		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
+	}
+	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
+	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
+	rpc.Recruit.Handle(config.Mux, s.handleRecruit)
+	registerHandler(config.Mux, s.budget, rpc.Pin, selectPinPriority, s.handlePin)
+	registerHandler(config.Mux, s.budget, rpc.FetchShardDelta, selectDeltaPriority, s.handleFetchShardDelta)
+	registerHandler(config.Mux, s.budget, rpc.FetchRanks, selectRecordPriority, s.handleFetchRanks)
+	registerHandler(config.Mux, s.budget, rpc.FetchKey, selectRecordPriority, s.handleFetchKey)
+	return s, nil
+}
+
+// Assign tells the service that the pool of cohort holds the peer in generation. It does not
+// block. The claim is checked against the descriptor before any topic is followed.
+func (s *Service) Assign(generation uint64, cohort int) {
+	if !s.isReplicationEnabled() || cohort < 0 || cohort >= epoch.MaxCohortCount {
+		return
+	}
+	s.mutex.Lock()
+	s.pools[cohort] = max(s.pools[cohort], generation)
+	s.mutex.Unlock()
+	s.wakeProvisioning()
+}
+
+// Stats returns the current figures.
+func (s *Service) Stats() Stats {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stats := s.budget.getStats()
+	stats.FollowedTopics = len(s.followed)
+	return stats
+}
+
+// Close stops following all topics and waits for the service's goroutines.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// deferStart returns a function that starts run on its first call, unless the service is closed.
+func (s *Service) deferStart(ctx context.Context, run func(context.Context)) func() {
+	return sync.OnceFunc(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if ctx.Err() == nil {
+			s.goroutines.Go(func() { run(ctx) })
+		}
+	})
+}
+
+func (s *Service) isReplicationEnabled() bool {
+	return s.fetcher.Config().Options.Route == fetch.RouteReplica
+}
+
+func (s *Service) wakeProvisioning() {
+	s.startProvisioning()
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}

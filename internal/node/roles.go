@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
+)
+
+// Mean periods of maintenance, for a peer with and without a seat.
+const (
+	seatInterval = 2 * time.Second
+	idleInterval = 30 * time.Second
+)
+
+// handleAnnouncement caches the announced header and starts the announced seats and
+// replicas. Both services check the claim against the cohort's descriptor.
+func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
+	// Anyone can replay an old header, and each seat that it claims costs downloads.
+	if announcement.Header.Header.Generation+enrollment.MaxAnnouncementCount <= p.resolver.GetLatestGeneration() {
+		return
+	}
+	header, err := p.resolver.AddHeader(&announcement.Header)
+	if err != nil || p.config.Mode != ModeServe {
+		return
+	}
+	for _, index := range announcement.Seats {
+		if index >= 0 && index < len(header.Descriptors) {
+			p.member.Assign(header.Generation, index)
+		}
+	}
+	for _, slot := range announcement.Replicas {
+		p.replica.Assign(header.Generation, slot.Cohort)
+	}
+	if len(announcement.Seats) > 0 {
+		select {
+		case p.seatAssigned <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// maintainRoles supports the peer's seats and replicas until ctx ends.
+func (p *Peer) maintainRoles(ctx context.Context) {
+	var assignedAt time.Time // inspectRoles sees a new seat only once its descriptor has arrived
+	for ctx.Err() == nil {
+		changed, seats, interval := p.resolver.Changed(), p.inspectRoles(), idleInterval
+		if len(seats) > 0 || time.Since(assignedAt) < idleInterval {
+			interval = seatInterval
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-p.seatAssigned:
+			assignedAt = time.Now()
+		case <-time.After(interval/2 + rand.N(interval)):
+			p.maintainSeats(ctx, seats)
+		}
+	}
+}
+
+// inspectRoles assigns the roles that cached descriptors give the peer in the active
+// and the announced generation, so that neither a lost announcement nor a restart
+// without authorities leaves them vacant. It returns the cohorts in which the peer sits.
+func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
+	headers := []*epoch.Header{p.resolver.GetActiveHeader(p.Now().UnixMilli()), p.resolver.GetLatestHeader()}
+	for _, header := range slices.Compact(headers) {
+		for index := 0; header != nil && index < len(header.Descriptors); index++ {
+			cohort, _ := p.resolver.GetCachedCohort(header, index)
+			if cohort != nil && cohort.FindSeat(p.ID(), p.config.Keys.Seat.PublicKey()) >= 0 {
+				p.member.Assign(header.Generation, index)
+				seats = append(seats, cohort)
+			}
+			if cohort != nil && slices.Contains(cohort.Replicas, p.getPublicAddress()) {
+				p.replica.Assign(header.Generation, index)
+			}
+		}
+	}
+	stats := p.member.Stats()
+	isSeated := len(seats)+stats.SeatCount+stats.SealedSeatCount+p.replica.Stats().FollowedTopics > 0
+	p.resolver.SetSeated(isSeated)
+	return seats
+}
+
+// maintainSeats stores what a restart needs, keeps the clock checked, and fetches the descriptor
+// of each seat's successor, for which providers and seekers will ask this peer first.
+func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
+	p.resolver.SaveCache()
+	// A seat without recent certificates may have missed the end of its generation.
+	if p.member.Stats().CertificateAge.Milliseconds() > 2*p.config.Genesis.Parameters.RoundInterval {
+		p.resolver.PollHeaders(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, seatInterval)
+	defer cancel()
+	for _, cohort := range seats {
+		err := p.clock.Synchronize(ctx, cohort)
+		if latest := p.resolver.GetLatestHeader(); err == nil && cohort.Index < len(latest.Descriptors) {
+			_, err = p.resolver.GetCohort(ctx, latest, cohort.Index)
+		}
+		if err != nil {
+			p.config.Logger.Debug("seat maintenance failed", "cohort", cohort.Index, "error", err)
+			return
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/read/server"
+	"example.com/cohortnet/internal/node/write/member"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/storage"
+)
+
+// Entries of the data directory. The seat key lives with the seat logs: a peer that
+// loses the logs must also lose its seats, or it could sign without what it had stored.
+const (
+	identityKeyFile       = "identity.key"
+	portFile              = "port"
+	resolverDirectory     = "resolver"
+	registrationDirectory = "registrations"
+	cohortDirectory       = "cohort"
+	seatKeyFile           = cohortDirectory + "/seat.key"
+)
+
+// startParts starts the parts that the peer's mode needs, each after those that it uses.
+func (p *Peer) startParts() error {
+	for _, start := range []func() error{
+		p.config.validate, p.openDirectory, p.startTransport, p.startSeeker, p.startServices, p.startAdmission, p.startProvider,
+	} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	p.isStarted.Store(true)
+	if p.config.Mode != ModeSeek {
+		p.tasks.Go(func() { p.admission.Run(p.ctx) })
+		p.tasks.Go(func() { p.maintainAdmission(p.ctx) })
+		p.tasks.Go(func() { p.resolver.Run(p.ctx) })
+	}
+	if p.config.Mode == ModeServe {
+		p.tasks.Go(func() { p.maintainRoles(p.ctx) })
+	}
+	return nil
+}
+
+func (p *Peer) addCloser(closePart func()) {
+	p.closers = append(p.closers, func() error { closePart(); return nil })
+}
+
+func (p *Peer) openDirectory() error {
+	config := &p.config
+	if config.FS == nil && config.Directory != "" {
+		lock, err := storage.LockDirectory(config.Directory)
+		if err != nil {
+			return err
+		}
+		p.closers = append(p.closers, lock.Close)
+	}
+	config.applyDefaults()
+	if config.Mode == ModeSeek {
+		return nil
+	}
+	return config.loadKeys()
+}
+
+func (p *Peer) startTransport() (err error) {
+	config := &p.config
+	if config.Conn == nil {
+		if config.Conn, err = config.openSocket(); err != nil {
+			return err
+		}
+	}
+	var handler transport.Handler
+	if config.Mode == ModeServe {
+		p.mux = rpc.NewMux(config.Genesis.NetworkID())
+		if handler = p.handleRequest; config.WrapHandler != nil {
+			handler = config.WrapHandler(handler)
+		}
+	}
+	p.endpoint, err = transport.NewEndpoint(transport.Config{Conn: config.Conn, Handler: handler, MaxFlowCount: config.MaxFlowCount})
+	if err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.endpoint.Close)
+
+	network := transport.Network(p.endpoint)
+	if config.WrapNetwork != nil {
+		network = config.WrapNetwork(network)
+	}
+	p.client = rpc.NewClient(guardNetwork(network, config.Genesis, config.BootstrapAddresses), config.Genesis.NetworkID())
+	return nil
+}
+
+func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+	if !p.isStarted.Load() || p.ctx.Err() != nil {
+		return rpc.EncodeError(rpc.ErrUnavailable)
+	}
+	return p.mux.Serve(ctx, from, request)
+}
+
+func (p *Peer) startSeeker() (err error) {
+	config := &p.config
+	p.clock = clock.New(clock.Config{Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, Logger: config.Logger})
+	p.resolver = resolver.New(resolver.Config{
+		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
+		FS: config.FS, Directory: config.getPath(resolverDirectory),
+		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
+	})
+	p.addCloser(p.resolver.SaveCache)
+	p.seeker, err = seeker.New(seeker.Config{
+		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
+		Now: p.Now, CheckClock: p.clock.Synchronize, Options: config.Lookup, Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	p.addCloser(p.seeker.Close)
+	return nil
+}
+
+func (p *Peer) startServices() (err error) {
+	config := &p.config
+	if config.Mode != ModeServe {
+		return nil
+	}
+	p.seatAssigned = make(chan struct{}, 1)
+	rpc.ObserveAddress.Handle(p.mux, handleObserveAddress)
+	p.clock.Serve(p.mux, config.Keys.Identity)
+	p.member, err = member.New(member.Config{
+		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
+		Client: p.client, Mux: p.mux, Resolver: p.resolver, Now: p.Now,
+		FS: config.FS, Directory: config.getPath(cohortDirectory), Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.member.Close)
+	p.replica, err = server.New(server.Config{
+		Address: p.getPublicAddress, Mux: p.mux, Resolver: p.resolver, Seeker: p.seeker, Member: p.member,
+		GetSeatRole: p.member.GetSeatRole, BandwidthBudget: config.BandwidthBudget, Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	p.addCloser(p.replica.Close)
+	return nil
+}
+
+func (p *Peer) startProvider() (err error) {
+	config := &p.config
+	if config.Mode == ModeSeek {
+		return nil
+	}
+	p.provider, err = provider.New(provider.Config{
+		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
+		RequestTicket: p.admission.RequestTicket, GetPublicAddress: p.getPublicAddress,
+		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
+	})
+	if err == nil {
+		p.addCloser(p.provider.Close)
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package provider_test
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/faultfs"
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+const topic = "transcode-av1"
+
+// subject is a provider whose disk and whose responses from coordinators the test controls.
+type subject struct {
+	*node.Peer
+	transport.Network
+	t          *testing.T
+	network    *testnet.Network
+	directory  string
+	fileSystem *faultfs.FS
+	rewrite    atomic.Pointer[func(*message.SubmitResponse)]
+	lastSaved  atomic.Pointer[record.Record]
+}
+
+func (s *subject) requireNoError(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// restartPeer cuts the power of the running peer, if any, and starts one with honest responses.
+func (s *subject) restartPeer() {
+	if s.Peer != nil {
+		s.fileSystem.LosePower()
+		_ = s.Close() // its disk is gone
+	}
+	s.rewrite.Store(nil)
+	s.fileSystem = faultfs.New()
+	s.Peer = s.network.AddPeer(func(c *node.Config) {
+		c.Mode, c.Directory, c.FS = node.ModeProvide, s.directory, s.fileSystem
+		c.WrapNetwork = func(inner transport.Network) transport.Network { s.Network = inner; return s }
+		c.OnWrite = func(event provider.Event) {
+			if event.Confirmation != nil {
+				s.lastSaved.Store(&event.Record)
+			}
+		}
+	})
+}
+
+func (s *subject) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	frame, err := s.Network.Call(ctx, to, request)
+	if rewrite := s.rewrite.Load(); rewrite != nil && rpc.Submit.Matches(request) {
+		if response, err := rpc.Submit.DecodeResponse(frame); err == nil && response.Receipt != nil {
+			(*rewrite)(response)
+			frame = rpc.Submit.EncodeResponse(response)
+		}
+	}
+	return frame, err
+}
+
+func (s *subject) advertiseTopic(advertisement provider.Advertisement) *provider.Confirmation {
+	s.t.Helper()
+	confirmation, err := s.Advertise(testnet.NewContext(s.t), topic, advertisement)
+	s.requireNoError(err)
+	return confirmation
+}
+
+// requireWithdrawalFails rewrites every receipt, and ends the withdrawal once getCount has grown.
+func (s *subject) requireWithdrawalFails(getCount func(provider.Stats) uint64, rewrite func(*message.SubmitResponse)) {
+	s.t.Helper()
+	s.rewrite.Store(&rewrite)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	result, initialCount := make(chan error, 1), getCount(s.Status().Writes)
+	go func() {
+		_, err := s.Withdraw(ctx, topic)
+		result <- err
+	}()
+	testnet.WaitUntil(s.t, testnet.Timeout, "receipts are rejected", func() bool { return getCount(s.Status().Writes) > initialCount+7 })
+	cancel()
+	if err := <-result; !errors.Is(err, provider.ErrNotSaved) {
+		s.t.Fatalf("err=%v, expected ErrNotSaved", err)
+	}
+}
+
+func (s *subject) waitForWithdrawal() {
+	s.t.Helper()
+	testnet.WaitUntil(s.t, testnet.Timeout, "the withdrawal is saved and forgotten", func() bool {
+		return len(s.Status().Registrations) == 0 && s.lastSaved.Load().IsWithdrawal()
+	})
+}
+
+func TestProvider(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Parameters: func(p *epoch.Parameters) { p.CohortCount, p.TopicSlotCount = 1, 1 }})
+	for name, check := range map[string]func(*subject){
+		"FalseReceiptsAreRejectedAndTheWithdrawalSurvivesPowerLoss": checkFalseReceipts,
+		"ProvisionalReceiptIsNotSaved":                              checkProvisionalReceipt,
+		"RenewalSurvivesPowerLossAndAFullDisk":                      checkRenewal,
+		"ConcurrentCallsEndWithTheLastOne":                          checkConcurrentCalls,
+		"TopicLimitIsReportedAndNotRetried":                         checkTopicLimit,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &subject{t: t, network: network, directory: t.TempDir()}
+			s.restartPeer()
+			defer func() { s.requireNoError(s.Close()) }()
+			check(s)
+		})
+	}
+}
+
+func checkFalseReceipts(s *subject) {
+	earlier := s.advertiseTopic(provider.Advertisement{}).Receipt
+	for _, rewrite := range []func(*message.SubmitResponse){
+		func(r *message.SubmitResponse) { r.Receipt = earlier },
+		func(r *message.SubmitResponse) { r.Receipt.Index = earlier.Index },
+		func(r *message.SubmitResponse) { r.Receipt.Index.Certificate.Checkpoint.Timestamp++ },
+	} {
+		s.requireWithdrawalFails(func(stats provider.Stats) uint64 { return stats.InvalidReceipts }, rewrite)
+	}
+	s.restartPeer()
+	s.waitForWithdrawal()
+}
+
+func checkProvisionalReceipt(s *subject) {
+	header, cohort, err := s.Resolver().ResolveCohort(s.t.Context(), record.TopicID{})
+	s.requireNoError(err)
+	s.requireWithdrawalFails(func(stats provider.Stats) uint64 { return stats.Provisional }, func(r *message.SubmitResponse) {
+		signed := &r.Receipt.Index.Certificate
+		signed.Checkpoint.Gaps = []snapshot.Gap{{FencedAt: header.ExpiresAt}}
+		digest := signed.Checkpoint.ComputeDigest(header.Network)
+		collector := certificate.NewCollector(cohort.Keys, digest[:])
+		for _, member := range s.network.Peers {
+			collector.Add(cohort.FindSeat(member.ID(), member.Keys().Seat.PublicKey()), member.Keys().Seat.Sign(digest[:]))
+		}
+		signed.Multisignature, _ = collector.Aggregate()
+	})
+	s.rewrite.Store(nil)
+	s.waitForWithdrawal()
+}
+
+func checkRenewal(s *subject) {
+	first := s.advertiseTopic(provider.Advertisement{Lease: 4 * time.Second, Capacity: 7}).Record
+	s.restartPeer()
+	s.fileSystem.SetFull(true)
+	if _, err := s.Advertise(s.t.Context(), topic, provider.Advertisement{Capacity: 8}); err == nil {
+		s.t.Fatal("an advertisement that could not be stored was accepted")
+	}
+	testnet.WaitUntil(s.t, testnet.Timeout, "the first advertisement is renewed", func() bool {
+		saved := s.lastSaved.Load()
+		return saved.IssuedAt() > first.ExpiresAt() && saved.Capacity() == 7 && saved.Provider() == first.Provider()
+	})
+}
+
+func checkConcurrentCalls(s *subject) {
+	var calls sync.WaitGroup
+	for index := range uint64(20) {
+		calls.Go(func() {
+			saved, err := s.Advertise(testnet.NewContext(s.t), topic, provider.Advertisement{Capacity: index / 2})
+			if err == nil && saved.Record.Capacity() != index/2 || err != nil && !errors.Is(err, provider.ErrNotSaved) {
+				s.t.Errorf("capacity=%d: confirmation=%v, err=%v", index/2, saved, err)
+			}
+		})
+	}
+	calls.Wait()
+	previous := *s.lastSaved.Load()
+	if last := s.advertiseTopic(provider.Advertisement{Capacity: 99}).Record; !last.Supersedes(previous) || len(s.Status().Registrations) != 1 {
+		s.t.Errorf("issuedAt=%d after %d, registrations=%+v", last.IssuedAt(), previous.IssuedAt(), s.Status().Registrations)
+	}
+}
+
+func checkTopicLimit(s *subject) {
+	s.advertiseTopic(provider.Advertisement{})
+	// The provider refuses while it has the registration, and the authorities while its ticket lasts.
+	for _, expectedCount := range []int{1, 0} {
+		_, err := s.Advertise(testnet.NewContext(s.t), "second-topic", provider.Advertisement{})
+		if count := len(s.Status().Registrations); !errors.Is(err, provider.ErrTopicLimit) || count != expectedCount {
+			s.t.Fatalf("err=%v, registrationCount=%d, expected %d", err, count, expectedCount)
+		}
+		_, err = s.Withdraw(testnet.NewContext(s.t), topic)
+		s.requireNoError(err)
+	}
+}

@@ -1,0 +1,91 @@
+package sampling
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Filter restricts a sample to some providers. The zero value matches all of them.
+type Filter struct {
+	// RequiredTags must all be present, and ExcludedTags must all be absent.
+	RequiredTags []string `json:"required_tags,omitzero"`
+	ExcludedTags []string `json:"excluded_tags,omitzero"`
+	MinCapacity  uint64   `json:"min_capacity,omitzero"`
+	// ExcludedProviders never match.
+	ExcludedProviders []record.PublicKey `json:"excluded_ids,omitzero"`
+	// Issuers, unless it is empty, requires an unexpired endorsement by any one of these keys.
+	Issuers []record.PublicKey `json:"issuers,omitzero"`
+}
+
+// IsEmpty reports whether f has no condition.
+func (f *Filter) IsEmpty() bool {
+	return f.MinCapacity == 0 && len(f.RequiredTags)+len(f.ExcludedTags)+len(f.ExcludedProviders)+len(f.Issuers) == 0
+}
+
+// Accepts reports whether candidate is live at timestamp and meets every condition of f.
+func (f *Filter) Accepts(candidate record.Record, timestamp int64) bool {
+	return candidate.IsLive(timestamp) &&
+		candidate.Capacity() >= f.MinCapacity &&
+		!slices.Contains(f.ExcludedProviders, candidate.Provider()) &&
+		f.acceptsTags(candidate) &&
+		(len(f.Issuers) == 0 || candidate.IsEndorsed(f.Issuers, timestamp))
+}
+
+func (f *Filter) acceptsTags(candidate record.Record) bool {
+	if len(f.RequiredTags)+len(f.ExcludedTags) == 0 {
+		return true
+	}
+	tags := candidate.Tags()
+	return !slices.ContainsFunc(f.RequiredTags, func(tag string) bool { return !slices.Contains(tags, tag) }) &&
+		!slices.ContainsFunc(f.ExcludedTags, func(tag string) bool { return slices.Contains(tags, tag) })
+}
+
+// Query holds every input of a draw that the seeker chooses.
+type Query struct {
+	Seed   Seed
+	Count  int
+	Filter Filter
+}
+
+// Selection is one member of a sample.
+type Selection struct {
+	Position Position
+	Record   record.Record
+}
+
+// RecordSource returns the record at a position, or false if the caller does not hold it.
+type RecordSource func(Position) (record.Record, bool)
+
+// Draw returns the first query.Count records of the query's sequence that its filter accepts at
+// timestamp. An unfiltered draw is stratified by shard. A filtered one is not, because the shares
+// of the matching providers are unknown.
+//
+// A position that getRecord does not hold is reported in missing and counts as accepted. The
+// selections are thus always a subset of the full sample, and equal to it if missing is empty.
+func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
+	return DrawAhead(query, shardCounts, timestamp, getRecord, 0)
+}
+
+// DrawAhead is Draw continued along the same sequence for extraCount more records. Its missing
+// positions are the ones to prefetch in case the filter rejects earlier ones.
+func DrawAhead(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
+	stratifiedCount := 0
+	if query.Filter.IsEmpty() {
+		stratifiedCount = query.Count
+	}
+	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
+	selections = make([]Selection, 0, len(sequence.stratified))
+	for len(selections)+len(missing) < query.Count+extraCount {
+		position, ok := sequence.Next()
+		if !ok {
+			break
+		}
+		if candidate, isHeld := getRecord(position); !isHeld {
+			missing = append(missing, position)
+		} else if query.Filter.Accepts(candidate, timestamp) {
+			selections = append(selections, Selection{position, candidate})
+		}
+	}
+	return selections, missing
+}

@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+// TemporaryExtension marks files that hold an unfinished write. FS.List omits them.
+const TemporaryExtension = ".tmp"
+
+// WriteFile atomically and durably replaces path with data, in mode 0600. The
+// directory must exist. Callers serialize writes to the same path.
+func WriteFile(fileSystem FS, path string, data []byte) error {
+	err := replaceFile(fileSystem, path, data)
+	if err == nil {
+		err = fileSystem.SyncDirectory(filepath.Dir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("write file: path=%q, size=%d: %w", path, len(data), err)
+	}
+	return nil
+}
+
+// replaceFile renames a synced temporary file over path, without syncing the
+// directory. After an error, path is unchanged.
+func replaceFile(fileSystem FS, path string, data []byte) error {
+	temporaryPath := path + TemporaryExtension
+	file, err := fileSystem.OpenFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if err = file.Truncate(0); err == nil {
+		err = writeAndSync(file, data, 0)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = fileSystem.Remove(temporaryPath) // Only frees space; the next write truncates it.
+	}
+	return err
+}
+
+func writeAndSync(file File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}

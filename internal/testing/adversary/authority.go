@@ -1,0 +1,113 @@
+package adversary
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/authority/beacon"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+type checkInCall = call[message.CheckInRequest, message.CheckInResponse]
+
+// NewLyingAuthority returns the interceptor for the authority with signingKey. It lies regardless
+// of SetBehaviors, and its faults count under LyingAuthority.
+func (c *Coalition) NewLyingAuthority(signingKey ed25519.PrivateKey) *Liar {
+	l := c.NewLiar(signingKey, nil)
+	l.fixedStrategy = c.strategies[LyingAuthority]
+	return l
+}
+
+func buildAuthorityRules() []rule {
+	return []rule{
+		newRule(OutgoingResponse, rpc.CheckIn, (*Liar).misinformRival),
+		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, rpc.Empty]) verdict {
+			l.falsifyAnnouncement(c.request)
+			return altered
+		}),
+		newRule(OutgoingResponse, rpc.Resolve, func(l *Liar, c *resolveCall) verdict {
+			for i := range c.response.Headers {
+				l.forgeHeader(&c.response.Headers[i])
+			}
+			return reportAlteredIf(len(c.response.Headers) > 0)
+		}),
+	}
+}
+
+// misinformRival ignores or refuses a rival, or grants it a wrong address, expiry, ticket and seats.
+func (l *Liar) misinformRival(c *checkInCall) verdict {
+	request, response := c.request, c.response
+	if l.coalition.config.IsAccomplice(request.Key) {
+		return unchanged
+	}
+	switch l.drawInt(3) {
+	case 0:
+		return dropped
+	case 1:
+		c.response = &message.CheckInResponse{Outcome: message.OutcomeAddressLimit, Cookie: response.Cookie}
+		return altered
+	}
+	response.Outcome, response.Reachable, response.ExpiresAt = message.OutcomeGranted, !response.Reachable, l.now()
+	response.ObservedAddress = netip.AddrPortFrom(response.ObservedAddress.Addr(), 0)
+	if ticket := response.Ticket; ticket != nil && request.Topic != nil && len(ticket.Signatures) == 1 {
+		ticket.ExpiresAt++
+		digest := ticket.ComputeDigest(l.networkID(), request.Key, *request.Topic)
+		ticket.Signatures[0] = epoch.SignAsAuthority(int(ticket.Signatures[0].Authority), l.identityKey, digest)
+	}
+	for i := range response.Announcements {
+		l.falsifyAnnouncement(&response.Announcements[i])
+	}
+	return altered
+}
+
+// falsifyAnnouncement hides the peer's seats and replica slots, under a genuine or a forged header.
+func (l *Liar) falsifyAnnouncement(announcement *message.Announcement) {
+	announcement.Seats, announcement.Replicas = nil, nil
+	if l.drawInt(2) == 0 {
+		l.forgeHeader(&announcement.Header)
+	}
+}
+
+// forgeHeader orders a handover that the other authorities did not agree to, and signs in their stead.
+func (l *Liar) forgeHeader(signed *epoch.SignedHeader) {
+	signed.Header.Generation++
+	slices.Reverse(signed.Header.Descriptors)
+	for i, signature := range signed.Signatures {
+		signed.Signatures[i] = epoch.SignAsAuthority(int(signature.Authority), l.identityKey, signed.Header.ComputeDigest())
+	}
+}
+
+// RewriteBatch falsifies what a lying authority submits to the ledger. It vouches only for
+// accomplices and for invented keys, votes every rival off the roster, inflates reported counts,
+// and corrupts its part in the seed and in the header.
+func (l *Liar) RewriteBatch(batch *ledger.Batch) {
+	l.fixedStrategy.faultCount.Add(1)
+	isAccomplice := l.coalition.config.IsAccomplice
+	batch.Claims, batch.Presence, batch.Reports = slices.Clone(batch.Claims), slices.Clone(batch.Presence), slices.Clone(batch.Reports)
+	for i, claim := range batch.Claims {
+		if !isAccomplice(claim.Key) {
+			batch.Claims[i].Key = sha256.Sum256(claim.Key[:])
+		}
+	}
+	for i, vote := range batch.Presence {
+		if !isAccomplice(vote.Key) {
+			batch.Presence[i].Address = netip.AddrPort{}
+		}
+	}
+	for i, report := range batch.Reports {
+		batch.Reports[i].Summary = countDistortion(inflateCount).applyTo(report.Summary)
+	}
+	if deal := batch.Deal; deal != nil {
+		batch.Deal = &beacon.Deal{Commitments: deal.Commitments, EncryptedShares: slices.Clone(deal.EncryptedShares)}
+		clear(batch.Deal.EncryptedShares[l.drawInt(len(deal.EncryptedShares))][:])
+	}
+	batch.SeedShares = slices.Repeat([]*beacon.SignatureShare{{}}, len(batch.SeedShares))
+	if batch.HeaderSignature != nil {
+		batch.HeaderSignature = new([ed25519.SignatureSize]byte)
+	}
+}

@@ -1,0 +1,167 @@
+package adversary
+
+import (
+	"math"
+	"net/netip"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+type (
+	pinCall   = call[message.PinRequest, message.PinResponse]
+	ranksCall = call[message.FetchRanksRequest, message.FetchRanksResponse]
+	keyCall   = call[message.FetchKeyRequest, snapshot.KeyProof]
+	deltaCall = call[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]
+)
+
+// solicitFetches claims to hold every shard, so that the seeker reveals its ranks to the liar.
+func solicitFetches(_ *Liar, c *pinCall) verdict {
+	wasServing := c.response.ServesRecords
+	c.response.ServesRecords = true
+	return reportAlteredIf(!wasServing)
+}
+
+// abortUnfavorableFetch answers only if the ranks select more accomplices than the fetches that the
+// coalition has seen on average. It biases any seeker that redraws after a timeout.
+func (l *Liar) abortUnfavorableFetch(c *ranksCall) verdict {
+	var recordCount, rivalCount uint64
+	for _, proof := range c.response.Proofs {
+		for _, encoded := range proof.Records {
+			if recordCount++; l.isRival(encoded) {
+				rivalCount++
+			}
+		}
+	}
+	return dropIf(rivalCount*l.coalition.fetchedRecordCount.Add(recordCount) >= recordCount*l.coalition.fetchedRivalCount.Add(rivalCount))
+}
+
+// replaceFetchedRecords returns the rule that serves replace(records, index) for each requested record.
+func replaceFetchedRecords(replace func(l *Liar, records [][]byte, index int) []byte) rule {
+	return newRule(OutgoingResponse, rpc.FetchRanks, func(l *Liar, c *ranksCall) verdict {
+		isAltered := false
+		for _, proof := range c.response.Proofs {
+			for i, genuine := range proof.Records {
+				proof.Records[i] = replace(l, proof.Records, i)
+				isAltered = isAltered || string(proof.Records[i]) != string(genuine)
+			}
+		}
+		return reportAlteredIf(isAltered)
+	})
+}
+
+func (l *Liar) forgeFirstRecord(records [][]byte, index int) []byte {
+	if index > 0 {
+		return records[index]
+	}
+	return l.forgeRecord(records[index])
+}
+
+// expireFirstRecord substitutes a validly signed record of the liar whose lease has ended.
+func (l *Liar) expireFirstRecord(records [][]byte, index int) []byte {
+	genuine, err := record.Parse(records[index])
+	if err != nil || index > 0 {
+		return records[index]
+	}
+	return l.signRecord(l.identityKey, genuine, l.now()-2*l.coalition.config.Genesis.Parameters.DefaultLease)
+}
+
+// replaceRival substitutes the genuine record of an accomplice from the same response.
+func (l *Liar) replaceRival(records [][]byte, index int) []byte {
+	for offset := range records {
+		if candidate := records[(index+offset)%len(records)]; !l.isRival(candidate) {
+			return candidate
+		}
+	}
+	return records[index]
+}
+
+// chooseOwnRanks makes the honest peer prove other ranks than the seeker drew.
+func chooseOwnRanks(_ *Liar, c *ranksCall) verdict {
+	isAltered := false
+	for _, shard := range c.request.Shards {
+		for i, rank := range shard.Ranks {
+			isAltered = isAltered || rank != uint32(i)
+			shard.Ranks[i] = uint32(i)
+		}
+	}
+	return reportAlteredIf(isAltered)
+}
+
+// censorReads returns the rules of a server that omits the selected records from deltas, and
+// answers a request for one with the genuine absence proof of an adjacent position.
+func censorReads(isCensored censor) []rule {
+	return []rule{
+		editDeltaPages(isCensored.filterDelta),
+		newRule(OutgoingResponse, rpc.FetchKey, func(l *Liar, c *keyCall) verdict {
+			if !isCensored(l, c.response.Record) {
+				return unchanged
+			}
+			c.request.Position[len(merkle.Key{})-1] ^= 1
+			if c.response = queryOwnPeer(l, rpc.FetchKey, c.request); c.response == nil {
+				return dropped
+			}
+			return altered
+		}),
+	}
+}
+
+func editDeltaPages(edit deltaEdit) rule {
+	return newRule(OutgoingResponse, rpc.FetchShardDelta, func(l *Liar, c *deltaCall) verdict {
+		return reportAlteredIf(c.response.Page != nil && edit(l, &c.response.Page.Delta))
+	})
+}
+
+// distortPins returns the rule that claims distorted populations under a genuine certificate.
+func distortPins(distort countDistortion) rule {
+	return newRule(OutgoingResponse, rpc.Pin, func(_ *Liar, c *pinCall) verdict {
+		if c.response.Proof == nil {
+			return unchanged
+		}
+		c.response.Proof.Summary = distort.applyTo(c.response.Proof.Summary)
+		return altered
+	})
+}
+
+// pinForgery offers the snapshot of the coalition's latest certified forgery, which can be needlessly incomplete.
+func (l *Liar) pinForgery(c *pinCall) verdict {
+	f := l.coalition.certifiedForgery.Load()
+	if f == nil || c.response.Proof == nil || f.certificate.Checkpoint.Cohort != c.response.Proof.Certificate.Checkpoint.Cohort {
+		return unchanged
+	}
+	c.response.Proof = f.state.Prove(f.certificate, epoch.GetRootShard(c.request.Topic))
+	return altered
+}
+
+// pinOldestFreshSnapshot keeps offering a snapshot until it is about to become stale.
+func (l *Liar) pinOldestFreshSnapshot(c *pinCall) verdict {
+	proof := c.response.Proof
+	if proof == nil {
+		return unchanged
+	}
+	lifetime := snapshot.RateEntries(proof.ListEntries(), l.now()).OldestTimestamp + epoch.MaxSnapshotAge - l.now()
+	var isReplayed bool
+	c.response.Proof, isReplayed = l.oldSnapshots.loadOrStore(l.now(), c.request.Topic, proof, lifetime)
+	return reportAlteredIf(isReplayed)
+}
+
+// misroutePin falsifies every hint. It claims that the topic is empty, or sends no snapshot, or
+// sends the genuine one so that the seeker believes the hints.
+func (l *Liar) misroutePin(c *pinCall) verdict {
+	response := c.response
+	response.ReplicaCount = uint16(l.drawInt(2) * math.MaxUint16)
+	for i := range response.Referrals.Members {
+		response.Referrals.Members[i] = []netip.AddrPort{c.Remote}
+	}
+	switch variant := l.drawInt(3); {
+	case variant == 0:
+		response.Proof = nil
+	case variant == 1 && response.Proof != nil:
+		response.Proof.Summary = snapshot.Summary{Shard: response.Proof.Summary.Shard}
+	}
+	return altered
+}

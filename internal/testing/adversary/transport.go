@@ -1,0 +1,98 @@
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+var errDropped = fmt.Errorf("%w: message dropped by fault injection", rpc.ErrUnavailable)
+
+// WrapHandler returns a handler that intercepts the calls which honest serves.
+func (l *Liar) WrapHandler(honest transport.Handler) transport.Handler {
+	l.Attach(honest)
+	return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+		exchange := &Exchange{Remote: from, Request: request}
+		l.Serve(ctx, exchange)
+		if exchange.IsDropped || exchange.waitForDelay(ctx) != nil {
+			return nil
+		}
+		return exchange.Response
+	}
+}
+
+// Serve completes an incoming exchange, consulting the attached handler unless a rule answers first.
+func (l *Liar) Serve(ctx context.Context, exchange *Exchange) {
+	if l.Intercept(IncomingRequest, exchange); !exchange.IsDropped && exchange.Response == nil {
+		exchange.Response = (*l.honestHandler.Load())(ctx, exchange.Remote, exchange.Request)
+		l.Intercept(OutgoingResponse, exchange)
+	}
+}
+
+func (e *Exchange) waitForDelay(ctx context.Context) error {
+	if e.Delay == 0 {
+		return nil
+	}
+	return hedge.Sleep(ctx, e.Delay)
+}
+
+// WrapNetwork returns a network that intercepts the messages which the peer sends through honest.
+func (l *Liar) WrapNetwork(honest transport.Network) transport.Network {
+	return &network{liar: l, honest: honest}
+}
+
+type network struct {
+	liar   *Liar
+	honest transport.Network
+}
+
+func (n *network) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.forwardCall(ctx, &Exchange{Remote: to, Request: request}, n.honest.Call)
+}
+
+func (n *network) CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.forwardCall(ctx, &Exchange{Remote: to, Request: request}, n.honest.CallStream)
+}
+
+func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit func(context.Context, netip.AddrPort, []byte) ([]byte, error)) ([]byte, error) {
+	if n.interceptExchange(OutgoingRequest, exchange); exchange.IsDropped {
+		return nil, errDropped
+	}
+	err := exchange.waitForDelay(ctx)
+	if err == nil {
+		exchange.Response, err = transmit(ctx, exchange.Remote, exchange.Request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if n.interceptExchange(IncomingResponse, exchange); exchange.IsDropped {
+		return nil, errDropped
+	}
+	return exchange.Response, nil
+}
+
+func (n *network) Send(to netip.AddrPort, message []byte) {
+	exchange := &Exchange{Remote: to, Request: message}
+	if n.interceptExchange(OutgoingRequest, exchange); !exchange.IsDropped {
+		n.sendAfter(exchange.Delay, to, exchange.Request)
+	}
+}
+
+func (n *network) interceptExchange(stage Stage, exchange *Exchange) {
+	for _, followUp := range n.liar.Intercept(stage, exchange) {
+		n.sendAfter(followUp.Delay, followUp.To, followUp.Frame)
+	}
+}
+
+func (n *network) sendAfter(delay time.Duration, to netip.AddrPort, frame []byte) {
+	if delay > 0 {
+		time.AfterFunc(delay, func() { n.honest.Send(to, frame) })
+	} else {
+		n.honest.Send(to, frame)
+	}
+}

@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cohortnet/internal/testing/history"
+)
+
+const (
+	recordMagic = "cohortnet/r1"
+
+	// maxPrefixDepth base-4 digits are the first byte of SHA-256(topic, provider).
+	maxPrefixDepth = 4
+	positionCount  = 1 << (2 * maxPrefixDepth)
+)
+
+type (
+	topicID   = [sha256.Size]byte
+	publicKey = [ed25519.PublicKeySize]byte
+)
+
+// recordHeader is the fixed-size start of a record's signed bytes.
+type recordHeader struct {
+	Magic         [len(recordMagic)]byte
+	Network       [32]byte
+	Topic         topicID
+	Provider      publicKey
+	Sequence      int64 // also the issue time in Unix milliseconds
+	ExpiresMillis int64
+}
+
+func parseRecordHeader(record *history.Record) (recordHeader, error) {
+	var header recordHeader
+	if _, err := binary.Decode(record.SignedBytes, binary.BigEndian, &header); err != nil {
+		return header, fmt.Errorf("parse record: length=%d: %w", len(record.SignedBytes), err)
+	}
+	if string(header.Magic[:]) != recordMagic {
+		return header, fmt.Errorf("parse record: format=%q, expected %q", header.Magic, recordMagic)
+	}
+	return header, nil
+}
+
+// verifyRecord parses record and checks everything that does not depend on the lookup.
+func verifyRecord(record *history.Record, networkID []byte) (recordHeader, error) {
+	header, err := parseRecordHeader(record)
+	switch {
+	case err != nil:
+		return header, err
+	case !bytes.Equal(record.PublicKey, header.Provider[:]):
+		return header, fmt.Errorf("publicKey=%x differs from the signed key", record.PublicKey)
+	case !ed25519.Verify(header.Provider[:], record.SignedBytes, record.Signature):
+		return header, fmt.Errorf("signature=%.8x is invalid", record.Signature)
+	case !bytes.Equal(header.Network[:], networkID):
+		return header, fmt.Errorf("network=%.8x, expected %.8x", header.Network, networkID)
+	case header.isWithdrawal():
+		return header, fmt.Errorf("sequence=%d is a withdrawal", header.Sequence)
+	}
+	return header, nil
+}
+
+func (h *recordHeader) isWithdrawal() bool { return h.ExpiresMillis == h.Sequence }
+
+func (h *recordHeader) getExpiry() history.Time { return history.Time(h.ExpiresMillis * 1000) }
+
+// computePosition returns the provider's prefix at maxPrefixDepth as a number.
+func (h *recordHeader) computePosition() int {
+	return int(sha256.Sum256(slices.Concat(h.Topic[:], h.Provider[:]))[0])
+}
+
+// parsePrefix returns the positions [first, end) that a string of base-4 digits selects.
+func parsePrefix(prefix string) (first, end int, err error) {
+	if len(prefix) > maxPrefixDepth || strings.Trim(prefix, "0123") != "" {
+		return 0, 0, fmt.Errorf("prefix=%q, expected at most %d base-4 digits", prefix, maxPrefixDepth)
+	}
+	width := positionCount
+	for _, digit := range prefix {
+		width /= 4
+		first += int(digit-'0') * width
+	}
+	return first, first + width, nil
+}

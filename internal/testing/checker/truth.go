@@ -1,0 +1,208 @@
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/testing/history"
+)
+
+const (
+	defaultWindowSeconds = 10
+	maxRunDuration       = 30 * 24 * time.Hour
+)
+
+// Truth is everything that the providers wrote and the runner injected. It is
+// safe for concurrent use.
+type Truth struct {
+	options  Options
+	run      *history.Run
+	topics   map[string]*topic
+	writes   map[history.Fingerprint]*write
+	receipts []*history.Saved
+	presence map[string][]history.Presence // by public key
+	faults   []history.Fault               // ascending by start
+}
+
+// LoadTruth reads the ground truth events of paths, which must together hold
+// those of the whole run. Other events are skipped.
+func LoadTruth(paths []string, options Options) (*Truth, error) {
+	truth := &Truth{
+		options:  options,
+		topics:   map[string]*topic{},
+		writes:   map[history.Fingerprint]*write{},
+		presence: map[string][]history.Presence{},
+	}
+	var mutex sync.Mutex
+	err := scanBatches(paths, history.Kind.IsGroundTruth, func(events []history.Event) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, event := range events {
+			if err := truth.addEvent(event); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = truth.buildIndexes()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load ground truth: %w", err)
+	}
+	return truth, nil
+}
+
+func (t *Truth) addEvent(event history.Event) error {
+	switch {
+	case event.Run != nil:
+		if t.run != nil && !reflect.DeepEqual(t.run, event.Run) {
+			return fmt.Errorf("run events differ: %+v and %+v", *t.run, *event.Run)
+		}
+		t.run = event.Run
+	case event.Issued != nil:
+		return t.addWrite(event.Issued)
+	case event.Saved != nil:
+		t.receipts = append(t.receipts, event.Saved)
+	case event.Presence != nil:
+		key := string(event.Presence.PublicKey)
+		t.presence[key] = append(t.presence[key], *event.Presence)
+	case event.Fault != nil && !slices.Contains(t.faults, *event.Fault):
+		t.faults = append(t.faults, *event.Fault)
+	}
+	return nil
+}
+
+func (t *Truth) addWrite(issued *history.Issued) error {
+	fingerprint := issued.Record.Fingerprint()
+	if known := t.writes[fingerprint]; known != nil {
+		known.issuedAt = min(known.issuedAt, issued.Time)
+		return nil
+	}
+	header, err := parseRecordHeader(&issued.Record)
+	if err != nil {
+		return fmt.Errorf("issued event: topic=%q: %w", issued.Topic, err)
+	}
+	topic := t.getTopic(issued.Topic)
+	if header.Topic != topic.id {
+		return fmt.Errorf("issued event: topic=%q, but the record has topicID=%x", issued.Topic, header.Topic)
+	}
+	t.topics[issued.Topic] = topic
+	owner := getOrCreate(topic.providersByKey, header.Provider)
+	owner.topic, owner.key, owner.position = topic, header.Provider, header.computePosition()
+	owner.faulty = owner.faulty || issued.Faulty
+	t.writes[fingerprint] = &write{
+		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(),
+		expiresAt: header.getExpiry(), issuedAt: issued.Time, savedAt: infiniteTime,
+	}
+	owner.writes = append(owner.writes, t.writes[fingerprint])
+	return nil
+}
+
+func (t *Truth) buildIndexes() error {
+	if t.run == nil {
+		return errors.New("the history has no run event")
+	}
+	if duration := t.run.End.Sub(t.run.Start); duration <= 0 || duration > maxRunDuration || t.run.WindowSeconds < 0 {
+		return fmt.Errorf("run event: duration=%v, window_seconds=%d, expected positive values and at most %v",
+			duration, t.run.WindowSeconds, maxRunDuration)
+	}
+	t.run.WindowSeconds = cmp.Or(t.run.WindowSeconds, defaultWindowSeconds)
+	for _, receipt := range t.receipts {
+		write := t.writes[receipt.Record]
+		if write == nil {
+			return fmt.Errorf("saved event: record=%d has no issued event", receipt.Record)
+		}
+		write.savedAt = min(write.savedAt, receipt.Time)
+	}
+	for _, events := range t.presence {
+		slices.SortFunc(events, func(a, b history.Presence) int { return cmp.Compare(a.Time, b.Time) })
+	}
+	for _, topic := range t.topics {
+		topic.indexProviders()
+		for _, provider := range topic.providers {
+			provider.presence = t.presence[string(provider.key[:])]
+		}
+	}
+	slices.SortFunc(t.faults, func(a, b history.Fault) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Name, b.Name))
+	})
+	return nil
+}
+
+// getTopic returns an empty topic if no provider advertised under name.
+func (t *Truth) getTopic(name string) *topic {
+	if known := t.topics[name]; known != nil {
+		return known
+	}
+	return newTopic(name)
+}
+
+// computeDigest identifies the truth, whatever the order of its events.
+func (t *Truth) computeDigest() history.Fingerprint {
+	summary := history.Record{SignedBytes: fmt.Append(nil, *t.run, t.faults, t.options)}
+	digest := summary.Fingerprint()
+	for fingerprint := range t.writes {
+		digest += fingerprint
+	}
+	return digest
+}
+
+func (t *Truth) getClockError() time.Duration {
+	return time.Duration(t.run.ClockErrorMillis) * time.Millisecond
+}
+
+// getVisibilityBounds returns the arguments of provider.getLiveness for a lookup from start to end.
+func (t *Truth) getVisibilityBounds(start, end history.Time) (visibleAt, returnedAt history.Time) {
+	return start.Add(-visibilityDelay - t.getClockError()), end.Add(t.getClockError())
+}
+
+// getOffset returns the seconds from the start of the measured interval to at.
+func (t *Truth) getOffset(at history.Time) float64 { return at.Sub(t.run.Start).Seconds() }
+
+func (t *Truth) getSecond(at history.Time) int { return int(math.Floor(t.getOffset(at))) }
+
+func (t *Truth) getTime(second int) history.Time {
+	return t.run.Start.Add(time.Duration(second) * time.Second)
+}
+
+func (t *Truth) isMeasured(at history.Time) bool { return t.run.Start <= at && at < t.run.End }
+
+func (t *Truth) countWindows() int { return t.getSecond(t.run.End-1)/t.run.WindowSeconds + 1 }
+
+func (t *Truth) getWindowBounds(window int) (start, end history.Time) {
+	return t.getTime(window * t.run.WindowSeconds), min(t.getTime((window+1)*t.run.WindowSeconds), t.run.End)
+}
+
+// Interval is the duration of a lookup, widened to whole seconds of the run.
+// Lookups with equal intervals share one population.
+type Interval struct{ FirstSecond, LastSecond int }
+
+// MarshalText implements encoding.TextMarshaler, for use as a JSON key.
+func (i Interval) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d+%d", i.FirstSecond, i.LastSecond-i.FirstSecond), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (i *Interval) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%d+%d", &i.FirstSecond, &i.LastSecond)
+	i.LastSecond += i.FirstSecond
+	return err
+}
+
+func (t *Truth) getPopulation(topic *topic, interval Interval) *population {
+	cached, found := topic.populations.Load(interval)
+	if !found {
+		cached, _ = topic.populations.LoadOrStore(interval, sync.OnceValue(func() *population {
+			return topic.computePopulation(t.getVisibilityBounds(t.getTime(interval.FirstSecond), t.getTime(interval.LastSecond+1)))
+		}))
+	}
+	compute, _ := cached.(func() *population)
+	return compute()
+}

@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/testing/process"
+)
+
+// generateGenesis gives each authority the same port number for UDP and for consensus over TCP.
+func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt time.Time) (err error) {
+	addresses := make([]authority.Addresses, len(authorityAddresses))
+	for index, address := range authorityAddresses {
+		addresses[index] = authority.Addresses{Peer: address, Consensus: address}
+	}
+	random := rand.NewChaCha8(t.scenario.DeriveSeed("authorities"))
+	t.Genesis, t.secrets, err = authority.GenerateNetwork(random, fmt.Sprint("testbed-", createdAt.UnixMilli()), t.scenario.Parameters, addresses)
+	return err
+}
+
+// RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds
+// its sockets to listenHost, and passes the UDP ones through wrapConn.
+func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
+	wrapConn func(net.PacketConn) net.PacketConn,
+) error {
+	conn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, t.Genesis.Authorities[index].Address.Port()))
+	if err != nil {
+		return err
+	}
+	probeConn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, 0))
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	config := authority.Config{
+		Genesis: t.Genesis, Secret: t.secrets[index], Directory: dataDirectory, Logger: t.logger,
+		ListenHost: listenHost, Conn: wrapConn(conn), ProbeConn: wrapConn(probeConn),
+	}
+	if index < t.scenario.Liars.AuthorityCount {
+		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())
+		config.WrapHandler, config.WrapNetwork, config.RewriteBatch = liar.WrapHandler, liar.WrapNetwork, liar.RewriteBatch
+	}
+	authority, err := authority.Start(config)
+	if err != nil {
+		return err
+	}
+	process.TuneAuthorityRuntime(ctx)
+	return authority.Close()
+}

@@ -1,0 +1,96 @@
+package netem
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// maxBytesInFlight bounds the memory of one socket's queue. Further datagrams are dropped.
+const maxBytesInFlight = 64 << 20
+
+type delayedBatch struct {
+	datagrams    []byte
+	datagramSize int
+	to           netip.AddrPort
+	dueAt        time.Time
+}
+
+// delayQueue writes batches to a socket when they are due. One timer serves the whole queue,
+// because a timer per batch would start concurrent goroutines and reorder the datagrams.
+type delayQueue struct {
+	conn  transport.BatchConn
+	timer *time.Timer
+
+	mutex    sync.Mutex
+	batches  []*delayedBatch // Ordered by dueAt.
+	size     int
+	flushing bool
+	closed   bool
+}
+
+func newDelayQueue(conn transport.BatchConn) *delayQueue {
+	queue := &delayQueue{conn: conn}
+	queue.timer = time.AfterFunc(time.Hour, queue.flushDueBatches)
+	queue.timer.Stop()
+	return queue
+}
+
+// addBatch inserts batch by due time, but never before an earlier batch to the same destination.
+// The search starts at the tail, where nearly every batch belongs.
+func (q *delayQueue) addBatch(batch *delayedBatch) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.closed {
+		return net.ErrClosed
+	}
+	if q.size+cap(batch.datagrams) > maxBytesInFlight {
+		return nil
+	}
+	index := len(q.batches)
+	for ; index > 0 && q.batches[index-1].dueAt.After(batch.dueAt); index-- {
+		if previous := q.batches[index-1]; previous.to == batch.to {
+			batch.dueAt = previous.dueAt
+			break
+		}
+	}
+	q.batches = slices.Insert(q.batches, index, batch)
+	q.size += cap(batch.datagrams)
+	if index == 0 && !q.flushing {
+		q.timer.Reset(time.Until(batch.dueAt))
+	}
+	return nil
+}
+
+func (q *delayQueue) flushDueBatches() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.flushing {
+		return
+	}
+	q.flushing = true
+	for len(q.batches) > 0 {
+		batch := q.batches[0]
+		if remaining := time.Until(batch.dueAt); remaining > 0 {
+			q.timer.Reset(remaining)
+			break
+		}
+		q.batches[0], q.batches = nil, q.batches[1:]
+		q.size -= cap(batch.datagrams)
+		q.mutex.Unlock()
+		_ = q.conn.WriteBatch(batch.datagrams, batch.datagramSize, batch.to) // A failure is one more loss.
+		q.mutex.Lock()
+	}
+	q.flushing = false
+}
+
+func (q *delayQueue) discardBatches() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.closed, q.batches = true, nil
+	q.timer.Stop()
+}

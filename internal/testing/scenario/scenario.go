@@ -1,0 +1,174 @@
+// Package scenario defines the JSON description of a test run, and expands it into a schedule of
+// peers, registrations and open-loop lookups. The schedule is a pure function of the scenario, so
+// processes on different hosts compute it independently. docs/scenarios.md documents the format.
+//
+// Every time in a scenario or a schedule is an offset from the start of the measured interval.
+// The setup phases have negative offsets:
+//
+//	| join | registration | settle | warmup | duration |
+//	                                        0
+package scenario
+
+import (
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/testing/netem"
+)
+
+// FormatVersion is the version of the scenario format that this package reads.
+const FormatVersion = 1
+
+// Scenario describes a network, its workload and its faults.
+type Scenario struct {
+	Version     int    `json:"version"`
+	Name        string `json:"name"`
+	Description string `json:"description"`
+	// Seed determines every random choice of the schedule, and all keys.
+	Seed uint64 `json:"seed"`
+
+	// PeerCount is the number of serving peers that are online at any time.
+	PeerCount int `json:"peer_count"`
+	// UnreachablePeerCount adds peers that advertise but never hold a seat, as behind NAT.
+	UnreachablePeerCount int `json:"unreachable_peer_count"`
+	AuthorityCount       int `json:"authority_count"`
+	// Parameters are the genesis parameters. MinRosterSize defaults to 95% of PeerCount, so that
+	// the first cohorts are drawn from the whole network instead of from the first peers to join.
+	// Admission defaults to a cheap puzzle and no caps, because the peers share few addresses.
+	Parameters epoch.Parameters `json:"parameters"`
+	// Seeker selects how lookups are routed and transported.
+	Seeker fetch.Options `json:"seeker"`
+
+	Timing  Timing       `json:"timing"`
+	Topics  []TopicGroup `json:"topics"`
+	Leases  []Lease      `json:"leases"`
+	Streams []Stream     `json:"streams"`
+	// RateScale multiplies the lookup rate of every stream.
+	RateScale float64 `json:"rate_scale"`
+	// Saturate makes bench/compare search for the highest RateScale that each system sustains.
+	Saturate bool `json:"saturate"`
+
+	Churn        Churn         `json:"churn"`
+	Network      Network       `json:"network"`
+	ClockOffsets []ClockOffset `json:"clock_offsets"`
+	Liars        Liars         `json:"liars"`
+	Faults       []Fault       `json:"faults"`
+}
+
+// Timing holds the lengths of the consecutive phases of a run.
+type Timing struct {
+	// Join is the phase over which the initial peers start.
+	Join Duration `json:"join"`
+	// Registration is the phase over which the initial providers advertise.
+	Registration Duration `json:"registration"`
+	// Settle is an idle phase in which topics finish splitting.
+	Settle Duration `json:"settle"`
+	// Warmup is the phase in which each returning seeker makes its first lookup.
+	Warmup Duration `json:"warmup"`
+	// Duration is the measured interval.
+	Duration Duration `json:"duration"`
+	// Window is the length of the report's time windows.
+	Window Duration `json:"window"`
+}
+
+// GetSetupDuration returns the time from the first peer's start to the measured interval.
+func (t Timing) GetSetupDuration() time.Duration {
+	return time.Duration(t.Join + t.Registration + t.Settle + t.Warmup)
+}
+
+// TopicGroup is one topic, or TopicCount topics named Name-1, Name-2 and so on.
+type TopicGroup struct {
+	Name       string `json:"name"`
+	TopicCount int    `json:"topic_count"`
+	// ProviderCount is the initial population of the whole group.
+	ProviderCount int `json:"provider_count"`
+	// ZipfExponent makes the population of the topic of rank k proportional to k^-ZipfExponent.
+	ZipfExponent float64 `json:"zipf_exponent"`
+	// Population changes linearly from ProviderCount at offset 0 through these points.
+	Population []PopulationPoint `json:"population"`
+	// TurnoverPerSecond is the rate at which one provider withdraws and another advertises.
+	TurnoverPerSecond float64 `json:"turnover_per_second"`
+	KeySkew           KeySkew `json:"key_skew"`
+}
+
+// PopulationPoint is the population of a topic group at an offset.
+type PopulationPoint struct {
+	At            Duration `json:"at"`
+	ProviderCount int      `json:"provider_count"`
+}
+
+// KeySkew makes Fraction of a group's providers grind their keys into one prefix.
+type KeySkew struct {
+	// Prefix is a string of base-4 digits.
+	Prefix   string  `json:"prefix"`
+	Fraction float64 `json:"fraction"`
+	// LiarsOnly restricts the skew to the attacker's providers.
+	LiarsOnly bool `json:"liars_only"`
+}
+
+// Lease is one entry of the weighted mix from which each registration draws its lease.
+type Lease struct {
+	Duration Duration `json:"duration"`
+	Weight   float64  `json:"weight"`
+}
+
+// Churn describes silent departures. A new peer with the same role replaces each one at once.
+type Churn struct {
+	// HourlyFraction is the number of departures per hour, divided by the number of peers.
+	HourlyFraction float64 `json:"hourly_fraction"`
+	// ParetoShape is the tail index of the lifetimes. Values near 1 give the heaviest tail.
+	ParetoShape float64 `json:"pareto_shape"`
+}
+
+// Network describes the emulated links. Endpoints are spread evenly over the regions.
+type Network struct {
+	Regions []string `json:"regions"`
+	// RoundTripMillis is a square matrix with one row per region.
+	RoundTripMillis [][]float64 `json:"round_trip_ms"`
+	// JitterMillis bounds the random delay that is added to each packet.
+	JitterMillis float64 `json:"jitter_ms"`
+	// Loss is the probability that a packet is dropped.
+	Loss float64 `json:"loss"`
+	// PeerMegabitsPerSecond caps the egress of each peer and seeker. Zero is unlimited.
+	PeerMegabitsPerSecond float64 `json:"peer_mbit_s"`
+}
+
+// BuildLinks returns the emulator's matrix of one-way links.
+func (n *Network) BuildLinks() [][]netem.Link {
+	const millisecond = float64(time.Millisecond)
+	links := make([][]netem.Link, len(n.Regions))
+	for source, row := range n.RoundTripMillis {
+		for _, roundTripMillis := range row {
+			links[source] = append(links[source], netem.Link{
+				Delay:  time.Duration(roundTripMillis / 2 * millisecond),
+				Jitter: time.Duration(n.JitterMillis * millisecond),
+				Loss:   n.Loss,
+			})
+		}
+	}
+	return links
+}
+
+// ClockOffset gives Fraction of the peers and of the seekers a clock that is wrong by Offset.
+type ClockOffset struct {
+	Fraction float64  `json:"fraction"`
+	Offset   Duration `json:"offset"`
+}
+
+// Liars describes the colluding attacker.
+type Liars struct {
+	// Fraction is the attacker's share of the peers and of each topic's providers.
+	Fraction float64 `json:"fraction"`
+	// AuthorityCount is the number of lying authorities.
+	AuthorityCount int `json:"authority_count"`
+	// Phases select the behaviors over time. The first phase also covers the setup. Without
+	// phases, the liars use a mix of all behaviors.
+	Phases []LiarPhase `json:"phases"`
+}
+
+// LiarPhase spreads Behaviors evenly over the liars, from At until the next phase.
+type LiarPhase struct {
+	At        Duration `json:"at"`
+	Behaviors []string `json:"behaviors"`
+}

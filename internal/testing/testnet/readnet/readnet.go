@@ -1,0 +1,190 @@
+// Package readnet runs real read servers and seekers over memnet, for tests in the virtual time of
+// testing/synctest. It certifies one topic's records directly, without a directory or cohort rounds.
+package readnet
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/read/server"
+	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/testnet/memnet"
+)
+
+// Dimensions of a network. Peers below MemberCount hold seats, and the others form the replica pool.
+const (
+	CohortCount = 4
+	CohortSize  = 7
+	MemberCount = CohortCount * CohortSize
+	PeerCount   = MemberCount + 24
+)
+
+// Options describes a network.
+type Options struct {
+	ProviderCount int
+	// Depth is the number of times that the topic is split: it has 4^Depth shards.
+	Depth           int
+	Lookup          seeker.Options
+	BandwidthBudget int
+}
+
+// Network is one topic with its servers. Its methods are safe for concurrent use.
+type Network struct {
+	Topic    record.TopicID
+	Genesis  *epoch.Genesis
+	Services []*server.Service
+
+	t         testing.TB
+	options   Options
+	links     memnet.Network
+	peers     []fixture.Peer
+	directory *resolver.Resolver
+	resolvers []*resolver.Resolver
+	handlers  []transport.Handler
+
+	mutex     sync.Mutex
+	entries   []snapshot.Entry
+	rounds    []round
+	condition Condition
+}
+
+// Start returns a network that has certified its providers and whose replicas have loaded them.
+func Start(t testing.TB, options Options) *Network {
+	n := &Network{Topic: record.TopicID{1}, t: t, options: options, peers: fixture.NewPeers(PeerCount)}
+	n.Genesis = &epoch.Genesis{
+		Version:     epoch.GenesisVersion,
+		Authorities: []epoch.Authority{{Key: record.GetPublicKey(fixture.NewDirectory().Key), Address: memnet.GetAddress(PeerCount)}},
+		Parameters:  epoch.DefaultParameters(),
+	}
+	n.requireSuccess(n.Genesis.Finalize())
+	mux := rpc.NewMux(n.Genesis.NetworkID())
+	n.directory = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux})
+	n.links.SetHandler(PeerCount, mux.Serve)
+	for index := range PeerCount {
+		n.startServer(index)
+	}
+	for index := range options.ProviderCount {
+		n.Register(index, 5*time.Minute, record.Content{Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"}, Capacity: uint64(index)})
+	}
+	n.AdvanceEpoch(options.Depth)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var rounds sync.WaitGroup
+	t.Cleanup(func() { cancel(); rounds.Wait() })
+	rounds.Go(func() {
+		for hedge.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond) == nil {
+			n.certifyRound()
+		}
+	})
+	time.Sleep(5 * time.Second)
+	return n
+}
+
+func (n *Network) requireSuccess(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *Network) startServer(index int) {
+	mux := rpc.NewMux(n.Genesis.NetworkID())
+	config := n.ConfigureSeeker(&n.links, mux)
+	own, err := seeker.New(config)
+	n.requireSuccess(err)
+	service, err := server.New(server.Config{
+		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
+		GetSeatRole: memberSource{n, index}.getSeatRole,
+		Seeker:      own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
+	})
+	n.requireSuccess(err)
+	n.t.Cleanup(service.Close)
+	n.Services, n.resolvers, n.handlers = append(n.Services, service), append(n.resolvers, config.Resolver), append(n.handlers, mux.Serve)
+	n.links.SetHandler(index, mux.Serve)
+}
+
+// ConfigureSeeker returns the configuration of a seeker with empty caches. mux can be nil.
+func (n *Network) ConfigureSeeker(network transport.Network, mux *rpc.Mux) seeker.Config {
+	client := rpc.NewClient(network, n.Genesis.NetworkID())
+	cache := resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Client: client, Mux: mux})
+	return seeker.Config{Genesis: n.Genesis, Client: client, Resolver: cache, Now: time.Now, Options: n.options.Lookup}
+}
+
+// NewSeeker returns a first-time seeker whose configuration the functions in configure have modified.
+func (n *Network) NewSeeker(configure ...func(*seeker.Config)) *seeker.Seeker {
+	config := n.ConfigureSeeker(&n.links, nil)
+	for _, modify := range configure {
+		modify(&config)
+	}
+	created, err := seeker.New(config)
+	n.requireSuccess(err)
+	n.t.Cleanup(created.Close)
+	return created
+}
+
+// Intercept passes every response of every peer through rewrite, which returns nil to withhold it.
+// It replaces any earlier interception, and a nil rewrite makes all peers honest.
+func (n *Network) Intercept(rewrite func(peerIndex int, request, response []byte) []byte) {
+	for index, honest := range n.handlers {
+		if rewrite == nil {
+			n.links.SetHandler(index, honest)
+			continue
+		}
+		n.links.SetHandler(index, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+			return rewrite(index, request, honest(ctx, from, request))
+		})
+	}
+}
+
+// ServeRequest returns the honest response of the peer at peerIndex, without delay.
+func (n *Network) ServeRequest(ctx context.Context, peerIndex int, request []byte) []byte {
+	return n.ServeRequestFrom(ctx, netip.AddrPort{}, peerIndex, request)
+}
+
+// ServeRequestFrom is ServeRequest for a client with its own address.
+func (n *Network) ServeRequestFrom(ctx context.Context, client netip.AddrPort, peerIndex int, request []byte) []byte {
+	return n.handlers[peerIndex](ctx, client, request)
+}
+
+// CountReplicas returns the number of peers that follow the topic.
+func (n *Network) CountReplicas() (replicaCount int) {
+	for _, service := range n.Services {
+		replicaCount += service.Stats().FollowedTopics
+	}
+	return replicaCount
+}
+
+// GetProviderKey returns the public key of the provider at index.
+func GetProviderKey(index int) record.PublicKey {
+	return record.GetPublicKey(fixture.DeriveKey("provider", index))
+}
+
+// Register signs content as the provider at index and adds it to the next round. A lease of 0 withdraws.
+func (n *Network) Register(index int, lease time.Duration, content record.Content) record.Record {
+	content.Network, content.Topic = n.Genesis.NetworkID(), n.Topic
+	content.IssuedAt = time.Now().UnixMilli()
+	content.ExpiresAt = content.IssuedAt + lease.Milliseconds()
+	signed, err := record.Sign(fixture.DeriveKey("provider", index), content)
+	n.requireSuccess(err)
+	n.AddRecord(signed)
+	return signed
+}
+
+// AddRecord adds a record to the next round without checking it, as only a corrupt cohort would.
+func (n *Network) AddRecord(added record.Record) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.entries = append(n.entries, snapshot.Entry{Record: added})
+}
