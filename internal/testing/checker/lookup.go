@@ -110,8 +110,12 @@ func (c *lookupCheck) checkExhaustive(returnedKeys map[publicKey]bool) {
 	visibleAt, returnedAt := c.truth.getVisibilityBounds(c.Start, c.End)
 	for _, provider := range c.topic.providers {
 		requested := c.TargetKey == nil || bytes.Equal(c.TargetKey, provider.key[:])
-		if requested && !returnedKeys[provider.key] && provider.getLiveness(visibleAt, returnedAt).required {
+		switch {
+		case !requested || returnedKeys[provider.key]:
+		case provider.getLiveness(visibleAt, returnedAt).required:
 			c.failf(CheckMissingProvider, "provider=%.8x is saved and live, but absent", provider.key)
+		case provider.isRunning(visibleAt, returnedAt):
+			c.failf(CheckExcludedProvider, "provider=%.8x is running and trying to register, but absent", provider.key)
 		}
 	}
 }

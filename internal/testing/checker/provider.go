@@ -34,6 +34,9 @@ type provider struct {
 	faulty   bool
 	writes   []*write           // ascending by sequence
 	presence []history.Presence // ascending by time
+	intents  []history.Intent
+
+	inclusionPeriods []period
 }
 
 // liveness is what the history implies about a provider in the snapshot of a

@@ -40,8 +40,13 @@ func parseShards(populationCounts map[string]int, requireCover bool) ([]shard, e
 func (c *lookupCheck) checkShardCounts(shards []shard, population *population) {
 	for _, shard := range shards {
 		first, end := c.topic.findFirstIndex(shard.first), c.topic.findFirstIndex(shard.end)
-		if minimum := population.required.countRange(first, end); shard.populationCount < minimum {
+		unsignedCount := population.unsigned.countRange(first, end)
+		runningCount := population.required.countRange(first, end) + unsignedCount
+		if minimum := population.saved.countRange(first, end); shard.populationCount < minimum {
 			c.failf(CheckDeflatedCount, "prefix=%q population=%d, expected at least %d", shard.prefix, shard.populationCount, minimum)
+		} else if shard.populationCount < runningCount || unsignedCount > 0 {
+			c.failf(CheckExcludedProvider, "prefix=%q population=%d, but %d providers are saved or running, %d of them without a live signed record",
+				shard.prefix, shard.populationCount, runningCount, unsignedCount)
 		}
 		if maximum := population.possible.countRange(first, end); shard.populationCount > maximum && !c.truth.options.LostHistories {
 			c.failf(CheckInflatedCount, "prefix=%q population=%d, expected at most %d", shard.prefix, shard.populationCount, maximum)

@@ -44,17 +44,27 @@ func (t *topic) findFirstIndex(position int) int {
 
 // population is the liveness of all providers of a topic for one Interval.
 type population struct {
-	required, possible                 bitset
-	requiredCount, requiredFaultyCount int
-	possibleCount, possibleFaultyCount int
-	lapsingCount                       int
+	// saved holds the providers that a receipt puts in every complete snapshot. required adds the
+	// running ones, except those in unsigned, which have no record that a snapshot could count.
+	saved, required, unsigned, possible bitset
+	requiredCount, requiredFaultyCount  int
+	possibleCount, possibleFaultyCount  int
+	lapsingCount                        int
 }
 
 func (t *topic) computePopulation(visibleAt, returnedAt history.Time) *population {
-	result := &population{required: newBitset(len(t.providers)), possible: newBitset(len(t.providers))}
+	size := len(t.providers)
+	result := &population{saved: newBitset(size), required: newBitset(size), unsigned: newBitset(size), possible: newBitset(size)}
 	for index, provider := range t.providers {
 		state := provider.getLiveness(visibleAt, returnedAt)
+		isRunning := provider.isRunning(visibleAt, returnedAt)
 		if state.required {
+			result.saved.add(index)
+		}
+		if isRunning && !state.possible {
+			result.unsigned.add(index)
+		}
+		if state.required || isRunning && state.possible {
 			result.required.add(index)
 			result.requiredCount++
 			result.requiredFaultyCount += countIf(provider.faulty)

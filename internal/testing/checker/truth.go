@@ -27,6 +27,7 @@ type Truth struct {
 	writes   map[history.Fingerprint]*write
 	receipts []*history.Saved
 	presence map[string][]history.Presence // by public key
+	outages  map[string][]history.Outage   // by public key, or "" for all providers
 	faults   []history.Fault               // ascending by start
 }
 
@@ -38,6 +39,7 @@ func LoadTruth(paths []string, options Options) (*Truth, error) {
 		topics:   map[string]*topic{},
 		writes:   map[history.Fingerprint]*write{},
 		presence: map[string][]history.Presence{},
+		outages:  map[string][]history.Outage{},
 	}
 	var mutex sync.Mutex
 	err := scanBatches(paths, history.Kind.IsGroundTruth, func(events []history.Event) error {
@@ -73,10 +75,37 @@ func (t *Truth) addEvent(event history.Event) error {
 	case event.Presence != nil:
 		key := string(event.Presence.PublicKey)
 		t.presence[key] = append(t.presence[key], *event.Presence)
+	case event.Intent != nil:
+		return t.addIntent(event.Intent)
+	case event.Outage != nil:
+		key := string(event.Outage.PublicKey)
+		t.outages[key] = append(t.outages[key], *event.Outage)
 	case event.Fault != nil && !slices.Contains(t.faults, *event.Fault):
 		t.faults = append(t.faults, *event.Fault)
 	}
 	return nil
+}
+
+func (t *Truth) addIntent(intent *history.Intent) error {
+	if len(intent.PublicKey) != len(publicKey{}) {
+		return fmt.Errorf("intent event: public_key has %d bytes, expected %d", len(intent.PublicKey), len(publicKey{}))
+	}
+	owner := t.addProvider(t.getTopic(intent.Topic), publicKey(intent.PublicKey), intent.Faulty)
+	owner.intents = append(owner.intents, *intent)
+	return nil
+}
+
+// addProvider returns the provider of topic with key, after creating it if it is new.
+func (t *Truth) addProvider(topic *topic, key publicKey, faulty bool) *provider {
+	t.topics[topic.name] = topic
+	owner := topic.providersByKey[key]
+	if owner == nil {
+		header := recordHeader{Topic: topic.id, Provider: key}
+		owner = &provider{topic: topic, key: key, position: header.computePosition()}
+		topic.providersByKey[key] = owner
+	}
+	owner.faulty = owner.faulty || faulty
+	return owner
 }
 
 func (t *Truth) addWrite(issued *history.Issued) error {
@@ -93,10 +122,7 @@ func (t *Truth) addWrite(issued *history.Issued) error {
 	if header.Topic != topic.id {
 		return fmt.Errorf("issued event: topic=%q, but the record has topicID=%x", issued.Topic, header.Topic)
 	}
-	t.topics[issued.Topic] = topic
-	owner := getOrCreate(topic.providersByKey, header.Provider)
-	owner.topic, owner.key, owner.position = topic, header.Provider, header.computePosition()
-	owner.faulty = owner.faulty || issued.Faulty
+	owner := t.addProvider(topic, header.Provider, issued.Faulty)
 	t.writes[fingerprint] = &write{
 		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(),
 		expiresAt: header.getExpiry(), issuedAt: issued.Time, savedAt: infiniteTime,
@@ -124,15 +150,16 @@ func (t *Truth) buildIndexes() error {
 	for _, events := range t.presence {
 		slices.SortFunc(events, func(a, b history.Presence) int { return cmp.Compare(a.Time, b.Time) })
 	}
+	slices.SortFunc(t.faults, func(a, b history.Fault) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Name, b.Name))
+	})
 	for _, topic := range t.topics {
 		topic.indexProviders()
 		for _, provider := range topic.providers {
 			provider.presence = t.presence[string(provider.key[:])]
+			provider.inclusionPeriods = t.listInclusionPeriods(provider)
 		}
 	}
-	slices.SortFunc(t.faults, func(a, b history.Fault) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Name, b.Name))
-	})
 	return nil
 }
 

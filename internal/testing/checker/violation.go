@@ -12,6 +12,7 @@ const (
 	CheckUnknownRecord    CheckName = "unknown_record"
 	CheckSupersededRecord CheckName = "superseded_record"
 	CheckMissingProvider  CheckName = "missing_provider"
+	CheckExcludedProvider CheckName = "excluded_provider"
 	CheckDeflatedCount    CheckName = "deflated_count"
 	CheckInflatedCount    CheckName = "inflated_count"
 	CheckStaleSnapshot    CheckName = "stale_snapshot"

@@ -40,6 +40,8 @@ const (
 	KindIssued   Kind = "issued"
 	KindSaved    Kind = "saved"
 	KindPresence Kind = "presence"
+	KindIntent   Kind = "intent"
+	KindOutage   Kind = "outage"
 	KindFault    Kind = "fault"
 	KindRecord   Kind = "record"
 	KindLookup   Kind = "lookup"
@@ -53,6 +55,8 @@ type Event struct {
 	Issued   *Issued   `json:"issued,omitempty"`
 	Saved    *Saved    `json:"saved,omitempty"`
 	Presence *Presence `json:"presence,omitempty"`
+	Intent   *Intent   `json:"intent,omitempty"`
+	Outage   *Outage   `json:"outage,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Record   *Record   `json:"record,omitempty"`
 	Lookup   *Lookup   `json:"lookup,omitempty"`
@@ -106,6 +110,24 @@ type Presence struct {
 	Time      Time   `json:"time"`
 	PublicKey []byte `json:"public_key"`
 	Online    bool   `json:"online"`
+}
+
+// Intent states that a provider's operator asked it to advertise or to withdraw.
+// It must be written before the call.
+type Intent struct {
+	Time       Time   `json:"time"`
+	Topic      string `json:"topic"`
+	PublicKey  []byte `json:"public_key"`
+	Advertises bool   `json:"advertises"`
+	Faulty     bool   `json:"faulty,omitempty"`
+}
+
+// Outage states that a provider was online, but disconnected or on a stepped clock.
+// Without PublicKey it applies to all providers.
+type Outage struct {
+	PublicKey []byte `json:"public_key,omitempty"`
+	Start     Time   `json:"start"`
+	End       Time   `json:"end"`
 }
 
 // Fault is an injected fault. End is when its cause was removed (partition

@@ -14,7 +14,7 @@ import (
 // IsGroundTruth reports whether events of this kind are needed to check the
 // lookups of other processes. They are a small part of a history.
 func (k Kind) IsGroundTruth() bool {
-	return k == KindRun || k == KindIssued || k == KindSaved || k == KindPresence || k == KindFault
+	return k == KindRun || k == KindIssued || k == KindSaved || k == KindPresence || k == KindIntent || k == KindOutage || k == KindFault
 }
 
 // MergeFiles writes all events of inputPaths to outputPath, which is

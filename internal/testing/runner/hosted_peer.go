@@ -67,12 +67,21 @@ func (h *hostedPeer) runLifetime(ctx context.Context) error {
 // suspendPeer stops the peer until the matching call of resumePeer. It closes the socket first, so
 // that the network receives no notice.
 func (h *hostedPeer) suspendPeer() {
+	h.stopPeer(func(instance *peerInstance) { _ = instance.conn.Close() })
+}
+
+// shutDownPeer is suspendPeer for a clean departure, as after SIGTERM.
+func (h *hostedPeer) shutDownPeer() {
+	h.stopPeer(func(instance *peerInstance) { _ = instance.peer.Close() })
+}
+
+func (h *hostedPeer) stopPeer(leaveNetwork func(*peerInstance)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.suspensionCount++
 	h.recordPresence(h.plan, false)
 	if instance := h.instance.Swap(nil); instance != nil {
-		_ = instance.conn.Close()
+		leaveNetwork(instance)
 		for _, stop := range instance.stopWriters {
 			stop()
 		}
@@ -93,7 +102,7 @@ func (h *hostedPeer) resumePeer(ctx context.Context) error {
 	h.recordPresence(h.plan, true)
 	for _, writer := range h.writers {
 		instance.stopWriters = append(instance.stopWriters, startTask(ctx, func(ctx context.Context) {
-			h.abortOnError(writer.runWrites(ctx, h.timeline, instance.peer))
+			h.abortOnError(writer.runWrites(ctx, h.timeline, instance.peer, h.recordIntent))
 		}))
 	}
 	h.instance.Store(instance)

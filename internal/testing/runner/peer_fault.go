@@ -36,9 +36,15 @@ func (w *peerWorker) prepareFault(ctx context.Context, faultIndex int) (injectio
 		}
 	}
 	return injection{
-		begin: func(time.Duration) error {
+		begin: func(start time.Duration) error {
 			w.logger.Info("fault started", "name", fault.Name, "peer_count", len(targets))
-			return applyConcurrently(targets, (*faultTarget).beginFault)
+			return applyConcurrently(targets, func(target *faultTarget) error {
+				delay := w.Scenario.NewRandom("spread", faultIndex, target.plan.Index).Float64() * float64(fault.Spread)
+				if !w.sleepUntil(ctx, start+time.Duration(delay)) {
+					return nil
+				}
+				return target.beginFault()
+			})
 		},
 		end: func() error {
 			return applyConcurrently(targets, func(target *faultTarget) error { return target.endFault(ctx) })
@@ -117,7 +123,10 @@ func (t *faultTarget) beginFault() error {
 	case scenario.FaultSlowDisk:
 		t.modifyDisk(func(disk *faultfs.FS) { disk.SetSyncDelay(time.Duration(t.fault.Amount)) })
 	case scenario.FaultClockStep:
+		t.recordOutage(t.fault, t.getOffset())
 		t.clockStep.Add(int64(t.fault.Amount))
+	case scenario.FaultShutdown:
+		t.shutDownPeer()
 	case scenario.FaultPowerLoss:
 		t.modifyDisk((*faultfs.FS).LosePower)
 		t.suspendPeer()

@@ -31,6 +31,7 @@ func runPeers(ctx context.Context, e *environment, id WorkerID) error {
 		go func() { e.abortOnError(hosted.runLifetime(ctx)) }()
 	}
 	go worker.runLiarPhases(ctx)
+	go worker.recordPartitionOutages(ctx)
 	go e.runFaults(ctx, injector{
 		handlesFault: func(fault *scenario.Fault) bool { return !fault.IsPartition() && !fault.TargetsProcesses() },
 		prepareFault: worker.prepareFault,

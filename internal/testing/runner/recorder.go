@@ -41,6 +41,13 @@ func (e *environment) recordPresence(plan *scenario.Peer, online bool) {
 	}
 }
 
+// recordIntent records that the peer is about to be told to advertise topic, or to withdraw from it.
+func (h *hostedPeer) recordIntent(topic string, advertises bool) {
+	h.history.Write(history.Event{Intent: &history.Intent{
+		Time: h.history.Now(), Topic: topic, PublicKey: h.publicKey[:], Advertises: advertises, Faulty: h.plan.Faulty,
+	}})
+}
+
 // recordLookup completes event with what the seeker returned, and writes it.
 func (e *environment) recordLookup(event *history.Lookup, result *seeker.Result, err error) {
 	if err != nil {

@@ -78,6 +78,11 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 	if s.isFirstHost() {
 		defer startTask(ctx, s.logHeaders)()
 	}
+	for id, worker := range s.workers {
+		if coreCount := s.Scenario.ServerCoreCount / float64(s.PeerProcessCount); coreCount > 0 && id.Role == RolePeer {
+			defer startTask(ctx, func(ctx context.Context) { s.abortOnError(worker.limitCPU(ctx, coreCount)) })()
+		}
+	}
 	s.logPhases(ctx)
 	s.waitForLookups(ctx)
 	s.abort(nil) // The history is complete, so later exits are not crashes.

@@ -44,7 +44,7 @@ func newTopicWriters(registrations []scenario.Registration) []*topicWriter {
 }
 
 // runWrites makes the remaining calls until ctx ends. Of several overdue calls it makes only the last.
-func (w *topicWriter) runWrites(ctx context.Context, timeline timeline, node *node.Peer) error {
+func (w *topicWriter) runWrites(ctx context.Context, timeline timeline, node *node.Peer, recordIntent func(topic string, advertises bool)) error {
 	for ; w.nextIndex < len(w.writes); w.nextIndex++ {
 		if successor := w.nextIndex + 1; successor < len(w.writes) && w.writes[successor].at <= timeline.getOffset() {
 			continue
@@ -53,6 +53,7 @@ func (w *topicWriter) runWrites(ctx context.Context, timeline timeline, node *no
 		if !timeline.sleepUntil(ctx, write.at) {
 			return nil
 		}
+		recordIntent(w.topic, write.lease != 0)
 		err := w.sendWrite(ctx, node, write)
 		if ctx.Err() != nil {
 			return nil
@@ -62,6 +63,7 @@ func (w *topicWriter) runWrites(ctx context.Context, timeline timeline, node *no
 		}
 		if err != nil && !errors.Is(err, provider.ErrNotSaved) {
 			// The peer rejected the call, as it does with a full disk.
+			recordIntent(w.topic, false)
 			timeline.sleepUntil(ctx, timeline.getOffset()+time.Second)
 			w.nextIndex--
 		}

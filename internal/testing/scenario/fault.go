@@ -6,6 +6,7 @@ type FaultKind string
 // The fault kinds. Those from FaultKill to FaultOldDisk stop the targets and restart them at the end.
 const (
 	FaultKill            FaultKind = "kill"
+	FaultShutdown        FaultKind = "shutdown"
 	FaultPowerLoss       FaultKind = "power_loss"
 	FaultEmptyDisk       FaultKind = "empty_disk"
 	FaultOldDisk         FaultKind = "old_disk"
@@ -52,6 +53,8 @@ type Fault struct {
 	AtHandover     bool     `json:"at_handover"`
 	HandoverOffset Duration `json:"handover_offset"`
 	Duration       Duration `json:"duration"`
+	// Spread delays the fault for each peer by a random time of up to this length.
+	Spread Duration `json:"spread"`
 	// Permanent makes the fault last until the end of the run.
 	Permanent bool `json:"permanent"`
 

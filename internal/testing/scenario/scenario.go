@@ -49,6 +49,9 @@ type Scenario struct {
 	// Saturate makes bench/compare search for the highest RateScale that each system sustains.
 	Saturate bool `json:"saturate"`
 
+	// ServerCoreCount limits the CPU time of all peer processes together during the measured interval. Zero is unlimited.
+	ServerCoreCount float64 `json:"server_cores"`
+
 	Churn        Churn         `json:"churn"`
 	Network      Network       `json:"network"`
 	ClockOffsets []ClockOffset `json:"clock_offsets"`

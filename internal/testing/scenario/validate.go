@@ -62,6 +62,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "rate_scale", s.RateScale, minPositive, 1000)
 	requireRange(v, "churn.hourly_fraction", s.Churn.HourlyFraction, 0, 100)
 	requireRange(v, "churn.pareto_shape", s.Churn.ParetoShape, 1.01, 100)
+	requireRange(v, "server_cores", s.ServerCoreCount, 0, maxCount)
 	v.validateTiming()
 	v.validateNetwork()
 	v.validateLiars()
@@ -163,7 +164,7 @@ func (v *validator) validateStream(stream *Stream) {
 }
 
 func (v *validator) validateFault(fault *Fault) {
-	requireOneOf(v, "kind", fault.Kind, FaultKill, FaultPowerLoss, FaultEmptyDisk, FaultOldDisk, FaultFullDisk,
+	requireOneOf(v, "kind", fault.Kind, FaultKill, FaultShutdown, FaultPowerLoss, FaultEmptyDisk, FaultOldDisk, FaultFullDisk,
 		FaultSlowDisk, FaultClockStep, FaultPause, FaultPartition, FaultOneWayPartition)
 	requireOneOf(v, "target", fault.Target, listTargets(fault)...)
 	requireRange(v, "fraction", fault.Fraction, minPositive, 1)
@@ -171,6 +172,9 @@ func (v *validator) validateFault(fault *Fault) {
 	requireRange(v, "handover_offset", fault.HandoverOffset, -2*oneSecond, maxDuration)
 	requireRange(v, "duration", fault.Duration, 0, maxDuration)
 	v.require(fault.Permanent == (fault.Duration == 0), "duration", fault.Duration, "either a duration or permanent=true")
+	requireRange(v, "spread", fault.Spread, 0, cmp.Or(fault.Duration, maxDuration))
+	v.require(fault.Spread == 0 || !fault.IsPartition() && !fault.TargetsProcesses(), "spread", fault.Spread, "0 for partitions and processes")
+	v.require(v.ServerCoreCount == 0 || fault.Target != TargetProcesses, "target", fault.Target, "another target when server_cores is set")
 	if fault.Region != "" {
 		requireOneOf(v, "region", fault.Region, v.Network.Regions...)
 		requireOneOf(v, "target", fault.Target, TargetPeers)
