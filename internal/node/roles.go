@@ -29,7 +29,7 @@ func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
 		return
 	}
 	for _, index := range announcement.Seats {
-		if index >= 0 && index < len(header.Descriptors) {
+		if index >= 0 && index < len(header.Cohorts) {
 			p.member.Assign(header.Generation, index)
 		}
 	}
@@ -69,7 +69,7 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	headers := []*epoch.Header{p.resolver.GetActiveHeader(p.Now().UnixMilli()), p.resolver.GetLatestHeader()}
 	for _, header := range slices.Compact(headers) {
-		for index := 0; header != nil && index < len(header.Descriptors); index++ {
+		for index := 0; header != nil && index < len(header.Cohorts); index++ {
 			cohort, _ := p.resolver.GetCachedCohort(header, index)
 			if cohort != nil && cohort.FindSeat(p.ID(), p.config.Keys.Seat.PublicKey()) >= 0 {
 				p.member.Assign(header.Generation, index)
@@ -98,7 +98,7 @@ func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 	defer cancel()
 	for _, cohort := range seats {
 		err := p.clock.Synchronize(ctx, cohort)
-		if latest := p.resolver.GetLatestHeader(); err == nil && cohort.Index < len(latest.Descriptors) {
+		if latest := p.resolver.GetLatestHeader(); err == nil && cohort.Index < len(latest.Cohorts) {
 			_, err = p.resolver.GetCohort(ctx, latest, cohort.Index)
 		}
 		if err != nil {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -58,7 +57,7 @@ func (c *chain) expectNextLayout(expectedEpoch uint64, expectedLeafCount int) {
 	expectEqual(c.t, "Epoch", header.Epoch, expectedEpoch)
 	expectEqual(c.t, "leaf count", len(header.Layout.ListLeaves(getTestTopic())), expectedLeafCount)
 	expectEqual(c.t, "split count", len(header.Layout.Splits), (expectedLeafCount-1)/3)
-	expectEqual(c.t, "descriptors are unchanged", slices.Equal(header.Descriptors, previous.Descriptors), header.Epoch == previous.Epoch)
+	expectEqual(c.t, "descriptors are unchanged", header.Cohorts[0].Descriptor == previous.Cohorts[0].Descriptor, header.Epoch == previous.Epoch)
 	if c.now < previous.ActivatesAt || header.ActivatesAt < max(previous.ActivatesAt+minGenerationDuration, c.now+splitLead) {
 		c.t.Errorf("header with ActivatesAt=%d was published at %d, after one with ActivatesAt=%d", header.ActivatesAt, c.now, previous.ActivatesAt)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
@@ -122,9 +123,6 @@ func (l *Ledger) draftEpoch(seed [32]byte) {
 	}
 	s.Descriptors[header.Epoch] = buildDescriptors(parameters, s.Shuffle, seed, l.cohorts[header.Epoch-1])
 	s.Shuffle = nil
-	for _, encoded := range s.Descriptors[header.Epoch] {
-		header.Descriptors = append(header.Descriptors, epoch.HashDescriptor(encoded))
-	}
 	reshuffleLead := min(max(parameters.EpochDuration/4, minReshuffleLead), maxReshuffleLead)
 	if header.Epoch == 1 {
 		l.draftHeader(header, splitLead) // there is no state to prefetch
@@ -144,6 +142,19 @@ func (l *Ledger) draftHeader(header epoch.Header, lead int64) {
 	}
 	header.ExpiresAt = header.ActivatesAt + l.genesis.Parameters.HeaderLifetime
 	header.TicketSigners, header.Replacements = l.listValidTicketSigners(), l.Replacements()
+	header.ProtocolVersion, header.Parameters = epoch.ProtocolVersion, l.genesis.Parameters
+	term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
+	if len(header.Cohorts) > 0 {
+		term = header.Cohorts[0].Term
+	}
+	header.Cohorts = nil
+	for _, encoded := range l.state.Descriptors[header.Epoch] {
+		var descriptor epoch.Descriptor
+		if err := codec.Decode(encoded, &descriptor); err != nil {
+			panic(fmt.Sprintf("ledger: state is inconsistent: %v", err))
+		}
+		header.Cohorts = append(header.Cohorts, epoch.NewCohortInfo(&header, term, &descriptor))
+	}
 	l.state.Draft = &epoch.SignedHeader{Header: header}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -30,7 +31,7 @@ const (
 	RoleProposer
 )
 
-// Descriptor lists one cohort's members, by seat, for one epoch.
+// Descriptor lists one cohort's members, by seat. Epoch is the one in which they were drawn.
 type Descriptor struct {
 	_            struct{} `cbor:",toarray"`
 	Epoch        uint64
@@ -44,7 +45,11 @@ type Descriptor struct {
 // Cohort is a descriptor prepared for verifying certificates. It is safe for concurrent use.
 type Cohort struct {
 	Descriptor
-	Keys *certificate.KeySet
+	// Digest is the hash of the encoded descriptor.
+	Digest merkle.Hash
+	Keys   *certificate.KeySet
+
+	getSeatKeyTree func() merkle.Tree[struct{}]
 }
 
 // EstimateDescriptorLength returns the size in bytes of an encoded descriptor with IPv4 addresses.
@@ -52,24 +57,34 @@ func EstimateDescriptorLength(memberCount, replicaCount int) int {
 	return (memberCount+1)*packedMemberLength + replicaCount*packedAddressLength
 }
 
-// HashDescriptor returns the entry of Header.Descriptors for the codec encoding of a descriptor.
+// HashDescriptor returns CohortInfo.Descriptor for the codec encoding of a descriptor.
 func HashDescriptor(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) }
 
 // VerifyDescriptor checks that encoded is the descriptor that h lists at index, and decodes it.
 func (h *Header) VerifyDescriptor(index int, encoded []byte) (*Cohort, error) {
-	if index < 0 || index >= len(h.Descriptors) || HashDescriptor(encoded) != h.Descriptors[index] {
+	if index < 0 || index >= len(h.Cohorts) || HashDescriptor(encoded) != h.Cohorts[index].Descriptor {
 		return nil, fmt.Errorf("%w: descriptor does not match cohort=%d of generation=%d", codec.ErrMalformed, index, h.Generation)
 	}
-	var cohort Cohort
+	return decodeCohort(encoded, h.Cohorts[index].Descriptor)
+}
+
+func decodeCohort(encoded []byte, digest merkle.Hash) (*Cohort, error) {
+	cohort := &Cohort{Digest: digest}
 	if err := codec.Decode(encoded, &cohort.Descriptor); err != nil {
 		return nil, err
 	}
-	keys := make([]certificate.PublicKey, len(cohort.Members))
-	for seat, member := range cohort.Members {
-		keys[seat] = member.SeatKey
+	cohort.Keys = certificate.NewKeySet(cohort.ListSeatKeys(), cohort.AggregateKey)
+	cohort.getSeatKeyTree = sync.OnceValue(cohort.buildSeatKeyTree)
+	return cohort, nil
+}
+
+// ListSeatKeys returns the members' seat keys, by seat.
+func (d *Descriptor) ListSeatKeys() []certificate.PublicKey {
+	keys := make([]certificate.PublicKey, len(d.Members))
+	for seat := range d.Members {
+		keys[seat] = d.Members[seat].SeatKey
 	}
-	cohort.Keys = certificate.NewKeySet(keys, cohort.AggregateKey)
-	return &cohort, nil
+	return keys
 }
 
 // FindSeat returns the seat that belongs to both keys, or -1.
@@ -90,7 +105,7 @@ func (d *Descriptor) GetReadMembers() []Member {
 	return d.Members[len(d.Members)-CountReadMembers(len(d.Members)):]
 }
 
-// CohortID names one cohort of one generation.
+// CohortID names a cohort by the generation of the header that created it and its index in that header.
 type CohortID struct {
 	_          struct{} `cbor:",toarray"`
 	Generation uint64

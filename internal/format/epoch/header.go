@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -10,32 +11,81 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// Header assigns every shard to a cohort for one generation. It also orders the previous
-// generation to seal at ActivatesAt, which makes split, merge and reshuffle one mechanism.
+// ProtocolVersion is the version of the cohort protocol that this release runs.
+const ProtocolVersion = 2
+
+// Header assigns every shard to a cohort. The cohorts that it creates start at ActivatesAt, and those
+// of the previous header that it omits seal at that time. Split, merge and rotation are therefore one
+// mechanism. A cohort has the same shards, parameters and protocol version in every header that lists it.
 type Header struct {
-	_       struct{} `cbor:",toarray"`
-	Network record.NetworkID
+	// ProtocolVersion is the protocol that the listed cohorts run.
+	ProtocolVersion int              `cbor:"1,keyasint"`
+	Network         record.NetworkID `cbor:"2,keyasint"`
 	// Generation starts at 1 and grows by one with each header.
-	Generation uint64
-	// Epoch grows when cohorts are reshuffled. Headers of one epoch list the same descriptors.
-	Epoch       uint64
-	ActivatesAt int64
-	ExpiresAt   int64
+	Generation uint64 `cbor:"3,keyasint"`
+	// Epoch grows when cohorts are reshuffled.
+	Epoch       uint64 `cbor:"4,keyasint"`
+	ActivatesAt int64  `cbor:"5,keyasint"`
+	// ExpiresAt is not before the expiry of any listed cohort.
+	ExpiresAt int64 `cbor:"6,keyasint"`
 	// Seed is the randomness that shuffled the roster, released after the roster was agreed.
-	Seed       [32]byte
-	RosterSize int
-	// Descriptors holds the digest of each cohort's descriptor.
-	Descriptors []merkle.Hash
-	Layout      Layout
+	Seed       [32]byte   `cbor:"7,keyasint"`
+	RosterSize int        `cbor:"8,keyasint"`
+	Parameters Parameters `cbor:"9,keyasint"`
+	// Cohorts is indexed like the cohorts of Layout.
+	Cohorts codec.List[CohortInfo] `cbor:"10,keyasint"`
+	Layout  Layout                 `cbor:"11,keyasint"`
 	// TicketSigners holds the keys that ticket signatures refer to by index: those of the genesis,
 	// then one per replacement. A replaced key becomes zero once its tickets have expired.
-	TicketSigners []record.PublicKey
+	TicketSigners codec.List[record.PublicKey] `cbor:"12,keyasint"`
 	// Replacements leads from the genesis authorities to those that sign this header.
-	Replacements codec.List[Replacement]
+	Replacements codec.List[Replacement] `cbor:"13,keyasint"`
+	Extensions   codec.Extensions        `cbor:"14,keyasint,omitempty"`
+}
+
+// headerFields is Header without its CBOR methods.
+type headerFields Header
+
+// MarshalCBOR implements cbor.Marshaler. A header of protocol version 1 keeps its original encoding.
+func (h *Header) MarshalCBOR() ([]byte, error) {
+	if h.IsVersion1() {
+		return codec.Encode(convertToVersion1(h)), nil
+	}
+	return codec.Encode((*headerFields)(h)), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (h *Header) UnmarshalCBOR(data []byte) error {
+	if codec.IsArray(data) {
+		return h.decodeVersion1(data)
+	}
+	*h = Header{}
+	if err := codec.Decode(data, (*headerFields)(h)); err != nil {
+		return err
+	}
+	// The signatures of a version 1 header do not cover the fields that version 2 added.
+	if h.IsVersion1() {
+		return errors.New("header has protocolVersion=1 and the encoding of version 2")
+	}
+	return nil
 }
 
 // ComputeDigest returns the message that authorities sign.
-func (h *Header) ComputeDigest() merkle.Hash { return codec.ComputeDigest("cohortnet/header/1", h) }
+func (h *Header) ComputeDigest() merkle.Hash {
+	if h.IsVersion1() {
+		return codec.ComputeDigest("cohortnet/header/1", h)
+	}
+	return codec.ComputeDigest("cohortnet/header/2", h)
+}
+
+// GetParameters returns the parameters in force under header. They are those of the genesis if header
+// is nil or, as in version 1, has none.
+func (g *Genesis) GetParameters(header *Header) *Parameters {
+	if header == nil || header.Parameters.CohortSize == 0 {
+		return &g.Parameters
+	}
+	return &header.Parameters
+}
 
 // AuthoritySignature is the Ed25519 signature of the authority at an index.
 type AuthoritySignature struct {

@@ -118,7 +118,7 @@ func TestPaddedTicketIsRejected(t *testing.T) {
 	}
 	for _, paddingLength := range []int{0, 1, 1 << 20} {
 		signature := append(ticket.Signatures[0].Signature[:], make([]byte, paddingLength)...)
-		encoded := codec.Encode([]any{ticket.Slot, ticket.ExpiresAt, [][]any{{ticket.Signatures[0].Authority, signature}}})
+		encoded := codec.Encode(map[int]any{1: ticket.Slot, 2: ticket.ExpiresAt, 3: ticket.UnitCount, 4: [][]any{{ticket.Signatures[0].Authority, signature}}})
 		if err := header.QueueTicket(record.NewBatch(1), encoded, entry.Record); (err == nil) != (paddingLength == 0) {
 			t.Errorf("paddingLength=%d: error=%v", paddingLength, err)
 		}

@@ -4,17 +4,17 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 )
 
 // Layout maps every provider of every topic to one leaf shard, and every shard to one cohort.
 type Layout struct {
-	_           struct{} `cbor:",toarray"`
-	CohortCount int
+	CohortCount int `cbor:"1,keyasint"`
 	// Splits lists the shards that are divided among their four children, sorted by
 	// ShardID.Compare. It contains the parent of each element that has one.
-	Splits []ShardID
+	Splits codec.List[ShardID] `cbor:"2,keyasint"`
 }
 
 // IsSplit reports whether shard is divided among its children.
@@ -98,4 +98,24 @@ func (l *Layout) ListOverlappingCohorts(cohort int, other *Layout) (indexes []in
 	}
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
+}
+
+// ListChangedCohorts returns, in ascending order, the cohorts of l that do not own the same shards in previous.
+func (l *Layout) ListChangedCohorts(previous *Layout) (indexes []int) {
+	isChanged := make([]bool, max(l.CohortCount, previous.CohortCount))
+	for _, topic := range append(l.ListSplitTopics(), previous.ListSplitTopics()...) {
+		for _, pair := range [][2]*Layout{{l, previous}, {previous, l}} {
+			for _, leaf := range pair[0].ListLeaves(topic) {
+				if !pair[1].IsLeaf(leaf) {
+					isChanged[pair[0].FindCohort(leaf)] = true
+				}
+			}
+		}
+	}
+	for index := range l.CohortCount {
+		if isChanged[index] || l.CohortCount != previous.CohortCount {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

@@ -8,7 +8,6 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 )
 
 func FuzzDescriptorRoundTrip(f *testing.F) {
@@ -38,7 +37,7 @@ func BenchmarkVerifyDescriptor(b *testing.B) {
 		Members:  slices.Repeat([]epoch.Member{{Address: address}}, parameters.CohortSize),
 		Replicas: slices.Repeat([]netip.AddrPort{address}, parameters.ReplicaPoolSize),
 	})
-	header := epoch.Header{Descriptors: []merkle.Hash{epoch.HashDescriptor(encoded)}}
+	header := epoch.Header{Cohorts: []epoch.CohortInfo{{Descriptor: epoch.HashDescriptor(encoded)}}}
 	for b.Loop() {
 		if _, err := header.VerifyDescriptor(0, encoded); err != nil {
 			b.Fatal(err)

@@ -1,6 +1,6 @@
 // Package rpc defines every message that nodes exchange, as typed methods over package transport.
 //
-// Format version 1:
+// Format version 2:
 //
 //	request  = version (1 byte) || first 8 bytes of the network ID || kind (1 byte) || CBOR body
 //	response = status (1 byte) || CBOR body if the status is 0, otherwise an error text
@@ -22,7 +22,7 @@ import (
 )
 
 // Version is the wire format version.
-const Version = 1
+const Version = 2
 
 const (
 	preambleLength = 1 + 8

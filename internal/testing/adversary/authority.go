@@ -76,7 +76,7 @@ func (l *Liar) falsifyAnnouncement(announcement *message.Announcement) {
 // forgeHeader orders a handover that the other authorities did not agree to, and signs in their stead.
 func (l *Liar) forgeHeader(signed *epoch.SignedHeader) {
 	signed.Header.Generation++
-	slices.Reverse(signed.Header.Descriptors)
+	slices.Reverse(signed.Header.Cohorts)
 	for i, signature := range signed.Signatures {
 		signed.Signatures[i] = epoch.SignAsAuthority(int(signature.Authority), l.identityKey, signed.Header.ComputeDigest())
 	}

@@ -51,8 +51,8 @@ func (l *Liar) misrouteResolution(c *resolveCall) verdict {
 		response.Headers, response.Descriptor = nil, nil
 	case 1:
 		for _, signed := range response.Headers {
-			for i := range signed.Header.Descriptors {
-				signed.Header.Descriptors[i] = epoch.HashDescriptor(response.Descriptor)
+			for i := range signed.Header.Cohorts {
+				signed.Header.Cohorts[i].Descriptor = epoch.HashDescriptor(response.Descriptor)
 			}
 		}
 	}

@@ -85,10 +85,10 @@ func (l *Liar) findCohort(id epoch.CohortID) *cohortInfo {
 		return info
 	}
 	header := l.findHeader(id.Generation)
-	if header == nil || id.Index < 0 || id.Index >= len(header.Descriptors) {
+	if header == nil || id.Index < 0 || id.Index >= len(header.Cohorts) {
 		return nil
 	}
-	response := queryOwnPeer(l, rpc.Resolve, &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &header.Descriptors[id.Index]})
+	response := queryOwnPeer(l, rpc.Resolve, &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &header.Cohorts[id.Index].Descriptor})
 	if response == nil {
 		return nil
 	}

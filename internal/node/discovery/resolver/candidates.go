@@ -87,7 +87,7 @@ func (r *Resolver) addContacts(addresses []netip.AddrPort) {
 // current cohorts, who hear of new headers first.
 func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 	if header := r.GetActiveHeader(r.now()); header != nil {
-		for _, index := range rand.Perm(len(header.Descriptors)) {
+		for _, index := range rand.Perm(len(header.Cohorts)) {
 			if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(peers) < hintCount {
 				peers = append(peers, sampleMembers(cohort.GetReadMembers(), hintCount/2)...)
 			}

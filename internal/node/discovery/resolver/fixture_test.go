@@ -80,7 +80,7 @@ func (f *fixture) publishEpoch() *epoch.SignedHeader {
 			descriptor.Members = append(descriptor.Members, epoch.Member{Address: memnet.GetAddress(index*cohortSize + offset)})
 		}
 		encodings = append(encodings, codec.Encode(descriptor))
-		signed.Header.Descriptors = append(signed.Header.Descriptors, epoch.HashDescriptor(encodings[index]))
+		signed.Header.AddCohort(&descriptor)
 	}
 	signed.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(0, f.key, signed.Header.ComputeDigest())}
 	header, err := f.authority.AddHeader(signed)

@@ -34,15 +34,15 @@ func (r *Resolver) getReferralTable(header *epoch.Header) *referralTable {
 
 // SampleReferrals returns members of each cohort of header, from its cached descriptor or else from an authority's table.
 func (r *Resolver) SampleReferrals(header *epoch.Header) message.Referrals {
-	if len(header.Descriptors) > message.MaxReferralCohortCount {
+	if len(header.Cohorts) > message.MaxReferralCohortCount {
 		return message.Referrals{}
 	}
-	members := make([][]netip.AddrPort, len(header.Descriptors))
+	members := make([][]netip.AddrPort, len(header.Cohorts))
 	if table := r.getReferralTable(header); table.isFromAuthority {
 		copy(members, table.Members)
 	}
-	for index, digest := range header.Descriptors {
-		if cached := r.getDescriptor(digest); cached != nil {
+	for index := range header.Cohorts {
+		if cached := r.getDescriptor(header.Cohorts[index].Descriptor); cached != nil {
 			members[index] = sampleMembers(cached.cohort.GetReadMembers(), message.ReferralsPerCohort)
 		}
 	}
@@ -55,7 +55,7 @@ func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals message.Referra
 	for header != nil && len(referrals.Members) > 0 && header.Epoch == referrals.Epoch+1 {
 		header = r.getCachedHeader(header.Generation - 1)
 	}
-	if header == nil || header.Epoch != referrals.Epoch || len(referrals.Members) != len(header.Descriptors) {
+	if header == nil || header.Epoch != referrals.Epoch || len(referrals.Members) != len(header.Cohorts) {
 		return
 	}
 	known := r.getReferralTable(header)
@@ -104,7 +104,7 @@ func (r *Resolver) HasAuthorityReferrals(header *epoch.Header) bool {
 
 // FetchReferrals asks one authority for a table of header's epoch, unless the resolver holds one.
 func (r *Resolver) FetchReferrals(ctx context.Context, header *epoch.Header) error {
-	if r.HasAuthorityReferrals(header) || len(header.Descriptors) > message.MaxReferralCohortCount {
+	if r.HasAuthorityReferrals(header) || len(header.Cohorts) > message.MaxReferralCohortCount {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, backgroundHedgeDelay)

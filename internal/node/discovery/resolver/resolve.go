@@ -51,16 +51,16 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 
 // GetCohort returns the cohort that header lists at index, from the cache or the network.
 func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index int) (*epoch.Cohort, error) {
-	if index < 0 || index >= len(header.Descriptors) {
+	if index < 0 || index >= len(header.Cohorts) {
 		return nil, fmt.Errorf("%w: cohort=%d, but generation=%d has %d cohorts",
-			codec.ErrMalformed, index, header.Generation, len(header.Descriptors))
+			codec.ErrMalformed, index, header.Generation, len(header.Cohorts))
 	}
 	if cohort, _ := r.GetCachedCohort(header, index); cohort != nil {
 		return cohort, nil
 	}
 	var cohort *epoch.Cohort
 	q := &query{
-		request:  message.ResolveRequest{Descriptor: &header.Descriptors[index]},
+		request:  message.ResolveRequest{Descriptor: &header.Cohorts[index].Descriptor},
 		schedule: schedule{1, 2, descriptorHedgeDelay},
 		holders:  r.samplePredecessor(header, index),
 		isSatisfied: func() bool {
@@ -75,7 +75,7 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 	}
 	err := r.deferPrefetch(ctx, header, q)
 	if err == nil {
-		err = r.fetch(ctx, header.Descriptors[index], q)
+		err = r.fetch(ctx, header.Cohorts[index].Descriptor, q)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)

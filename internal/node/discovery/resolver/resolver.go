@@ -231,7 +231,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	digest := header.Descriptors[index]
+	digest := header.Cohorts[index].Descriptor
 	if r.descriptors[digest] == nil {
 		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadLimiter: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
 		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
@@ -243,8 +243,8 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 // GetCachedCohort returns the cohort that header lists at index and its encoded
 // descriptor, or nil for both if it is not cached.
 func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Cohort, []byte) {
-	if index >= 0 && index < len(header.Descriptors) {
-		if cached := r.getDescriptor(header.Descriptors[index]); cached != nil {
+	if index >= 0 && index < len(header.Cohorts) {
+		if cached := r.getDescriptor(header.Cohorts[index].Descriptor); cached != nil {
 			if latest := r.GetLatestHeader(); latest != nil {
 				cached.usedInEpoch.Store(latest.Epoch)
 			}
@@ -275,7 +275,7 @@ func (r *Resolver) ListHeaders() []*epoch.Header {
 func (r *Resolver) addListedDescriptor(encoded []byte) error {
 	digest := epoch.HashDescriptor(encoded)
 	for _, header := range r.ListHeaders() {
-		if index := slices.Index(header.Descriptors, digest); index >= 0 {
+		if index := header.FindDescriptor(digest); index >= 0 {
 			_, err := r.AddDescriptor(header, index, encoded)
 			return err
 		}

@@ -124,5 +124,5 @@ func (r *Resolver) findRequestedDescriptor(request *message.ResolveRequest) *des
 	if header == nil {
 		return nil
 	}
-	return r.getDescriptor(header.Descriptors[header.Layout.FindCohort(epoch.GetRootShard(*request.Topic))])
+	return r.getDescriptor(header.Cohorts[header.Layout.FindCohort(epoch.GetRootShard(*request.Topic))].Descriptor)
 }

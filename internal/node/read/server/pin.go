@@ -171,7 +171,7 @@ func (s *Service) offerAnnouncedDescriptor(client netip.AddrPort, request *messa
 	if cohort, _ := s.config.Resolver.GetCachedCohort(latest, index); cohort == nil || !s.budget.hasCapacity(client, priorityIdle) {
 		return nil
 	}
-	return &latest.Descriptors[index]
+	return &latest.Cohorts[index].Descriptor
 }
 
 // scaleReplicas adds request to its topic's load, recruits replicas if that calls for more, and

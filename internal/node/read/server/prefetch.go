@@ -42,9 +42,9 @@ func (s *Service) requestCohort(ctx context.Context, header *epoch.Header, index
 	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil {
 		return cohort
 	}
-	if _, isRunning := s.downloads.LoadOrStore(header.Descriptors[index], nil); !isRunning {
+	if _, isRunning := s.downloads.LoadOrStore(header.Cohorts[index].Descriptor, nil); !isRunning {
 		s.goroutines.Go(func() {
-			defer s.downloads.Delete(header.Descriptors[index])
+			defer s.downloads.Delete(header.Cohorts[index].Descriptor)
 			ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
 			defer cancel()
 			if _, err := s.config.Resolver.GetCohort(ctx, header, index); err == nil {

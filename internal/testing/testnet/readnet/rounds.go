@@ -71,7 +71,9 @@ func (n *Network) AnnounceEpoch(depth int, lead time.Duration) {
 	var descriptors [CohortCount][]byte
 	for index := range descriptors {
 		descriptors[index] = n.encodeDescriptor(header, index)
-		header.Descriptors = append(header.Descriptors, epoch.HashDescriptor(descriptors[index]))
+		var descriptor epoch.Descriptor
+		n.requireSuccess(codec.Decode(descriptors[index], &descriptor))
+		header.AddCohort(&descriptor)
 	}
 	signed := fixture.NewDirectory().SignHeader(header)
 	for _, cache := range append(slices.Clip(n.resolvers), n.directory) {
