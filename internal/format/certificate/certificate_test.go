@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/testing/fixture"
@@ -43,16 +43,19 @@ func (c testCohort) signClaim(message string, signerCount int) certificate.Claim
 	return certificate.Claim{Keys: c.keys, Message: []byte(message), Multisignature: multisignature, MinSignerCount: c.keys.QuorumSize()}
 }
 
-// verifyWithReference uses the library's own implementation of FastAggregateVerify.
+// verifyWithReference is FastAggregateVerify on CIRCL, whose pairing neither build uses.
 func (c testCohort) verifyWithReference(message []byte, multisignature certificate.Multisignature) bool {
-	var keys []*blst.P2Affine
+	var sum, point circl.G2
+	sum.SetIdentity()
 	for seat, key := range c.privateKeys {
-		if publicKey := key.PublicKey(); multisignature.Signers.Contains(seat) {
-			keys = append(keys, new(blst.P2Affine).Uncompress(publicKey[:]))
+		if publicKey := key.PublicKey(); multisignature.Signers.Contains(seat) && point.SetBytes(publicKey[:]) == nil {
+			sum.Add(&sum, &point)
 		}
 	}
-	signature := new(blst.P1Affine).Uncompress(slices.Clone(multisignature.Signature[:]))
-	return signature != nil && len(keys) > 0 && signature.FastAggregateVerify(true, keys, message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
+	var signature, hash circl.G1
+	hash.Hash(message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
+	return signature.SetBytes(multisignature.Signature[:]) == nil && !sum.IsIdentity() &&
+		circl.Pair(&signature, circl.G2Generator()).IsEqual(circl.Pair(&hash, &sum))
 }
 
 func TestQuorumsIntersectInHonestMember(t *testing.T) {
@@ -160,4 +163,21 @@ func FuzzVerify(f *testing.F) {
 			t.Error("Verify accepted a multisignature that lacks a quorum or that the reference rejects")
 		}
 	})
+}
+
+func BenchmarkSign(b *testing.B) {
+	key := certificate.GenerateKey()
+	for b.Loop() {
+		key.Sign([]byte("checkpoint"))
+	}
+}
+
+func BenchmarkVerifyPossession(b *testing.B) {
+	key := certificate.GenerateKey()
+	proof := key.ProvePossession()
+	for b.Loop() {
+		if err := key.PublicKey().VerifyPossession(proof); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -1,22 +1,20 @@
 package certificate
 
-import blst "github.com/supranational/blst/bindings/go"
-
 // Collector aggregates the members' signatures of one message. It verifies their sum, and looks
 // at individual signatures only if the sum is invalid. It is not safe for concurrent use.
 type Collector struct {
 	keys       *KeySet
-	message    *blst.P1
+	message    *g1Point
 	received   Bitmap
 	unverified []share
 	signers    Bitmap   // seats whose signatures are in sum
-	sum        *blst.P1 // valid under the sum of the signers' keys
+	sum        *g1Point // valid under the sum of the signers' keys
 }
 
 type share struct {
 	seat      int
-	signature *blst.P1Affine
-	key       *blst.P2Affine
+	signature *g1Point
+	key       *g2Point
 }
 
 // NewCollector returns a collector for signatures of message by members of keys.
@@ -26,7 +24,7 @@ func NewCollector(keys *KeySet, message []byte) *Collector {
 		message:  hashMessage(message, signatureDomain),
 		received: NewBitmap(len(keys.keys)),
 		signers:  NewBitmap(len(keys.keys)),
-		sum:      new(blst.P1),
+		sum:      sumG1(nil),
 	}
 }
 
@@ -50,7 +48,7 @@ func (c *Collector) Count() int { return c.signers.Count() + len(c.unverified) }
 func (c *Collector) Aggregate() (result Multisignature, invalidSeats []int) {
 	invalidSeats = c.verifyShares(c.unverified, false)
 	c.unverified = nil
-	return Multisignature{Signers: append(Bitmap(nil), c.signers...), Signature: Signature(c.sum.Compress())}, invalidSeats
+	return Multisignature{Signers: append(Bitmap(nil), c.signers...), Signature: c.sum.Compress()}, invalidSeats
 }
 
 func (c *Collector) verifyShares(shares []share, isKnownInvalid bool) (invalidSeats []int) {
@@ -65,18 +63,18 @@ func (c *Collector) verifyShares(shares []share, isKnownInvalid bool) (invalidSe
 }
 
 func (c *Collector) acceptShares(shares []share) bool {
-	var signature blst.P1
-	var key blst.P2
-	for _, s := range shares {
-		signature.AddAssign(s.signature)
-		key.AddAssign(s.key)
+	signatures, keys := make([]*g1Point, len(shares)), make([]*g2Point, len(shares))
+	for i, s := range shares {
+		signatures[i] = s.signature
+		keys[i] = s.key
 	}
-	if !checkEquations(equation{c.message, signature.ToAffine(), key.ToAffine()}) {
+	signature := sumG1(signatures)
+	if !checkEquations(equation{c.message, signature, sumG2(keys, nil)}) {
 		return false
 	}
 	for _, s := range shares {
 		c.signers.Add(s.seat)
 	}
-	c.sum.AddAssign(&signature)
+	c.sum = sumG1([]*g1Point{c.sum, signature})
 	return true
 }

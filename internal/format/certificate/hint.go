@@ -1,14 +1,11 @@
 package certificate
 
 import (
-	"bytes"
 	"slices"
-
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // KeyHintLength is the size of one key's hint in bytes.
-const KeyHintLength = blst.BLST_P2_SERIALIZE_BYTES - blst.BLST_P2_COMPRESS_BYTES
+const KeyHintLength = len(PublicKey{})
 
 // KeyHints holds the y coordinates of some keys of a KeySet. Checking one takes a few
 // multiplications, whereas computing it takes a square root. Hints need no trust.
@@ -42,7 +39,8 @@ func (s *KeySet) BuildHints(signers, known Bitmap, maxCount int) (hints KeyHints
 				hints.Indexes = NewBitmap(len(s.points))
 			}
 			hints.Indexes.Add(index)
-			hints.Coordinates = append(hints.Coordinates, point.Serialize()[blst.BLST_P2_COMPRESS_BYTES:]...)
+			serialized := point.Serialize()
+			hints.Coordinates = append(hints.Coordinates, serialized[len(PublicKey{}):]...)
 			maxCount--
 		}
 	}
@@ -60,9 +58,9 @@ func (s *KeySet) AddHints(hints KeyHints) {
 		key := s.getKey(index)
 		serialized := slices.Concat(key[:], coordinates[:KeyHintLength])
 		serialized[0] &^= flagBits
-		// Deserialize checks the curve equation, and the comparison checks the sign.
-		point := new(blst.P2Affine).Deserialize(serialized)
-		if point == nil || !bytes.Equal(point.Compress(), key[:]) {
+		// deserializeG2 checks the curve equation, and the comparison checks the sign.
+		point := deserializeG2([2 * KeyHintLength]byte(serialized))
+		if point == nil || point.Compress() != key {
 			return
 		}
 		s.points[index].Store(point)

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
-
 	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/certificate/gocurve"
 )
 
 func TestHintsDecompressOnlyTheListedKeys(t *testing.T) {
@@ -31,7 +30,7 @@ func TestHintsDecompressOnlyTheListedKeys(t *testing.T) {
 		"truncated":     {valid.Coordinates[:2*certificate.KeyHintLength-1], 1},
 		"off the curve": {offCurve, 0},
 		"another key":   {valid.Coordinates[certificate.KeyHintLength:], 0},
-		"negated":       {new(blst.P2Affine).Uncompress(negatedKey[:]).Serialize()[len(negatedKey):], 0},
+		"negated":       {new(gocurve.DecodeG2(negatedKey).Serialize())[len(negatedKey):], 0},
 	} {
 		claim.Keys = newTestCohort(t).keys
 		claim.Keys.AddHints(certificate.KeyHints{Indexes: valid.Indexes, Coordinates: test.coordinates})

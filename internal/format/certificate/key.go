@@ -10,8 +10,6 @@ import (
 	"encoding/base64"
 	"fmt"
 
-	blst "github.com/supranational/blst/bindings/go"
-
 	"example.com/cohortnet/internal/format/codec"
 )
 
@@ -24,15 +22,15 @@ const (
 type Seed [32]byte
 
 // PublicKey is a compressed G2 point.
-type PublicKey [blst.BLST_P2_COMPRESS_BYTES]byte
+type PublicKey [96]byte
 
 // Signature is a compressed G1 point.
-type Signature [blst.BLST_P1_COMPRESS_BYTES]byte
+type Signature [48]byte
 
 // PrivateKey signs for one peer's seats.
 type PrivateKey struct {
 	seed      Seed
-	scalar    *blst.SecretKey
+	scalar    *secretKey
 	publicKey PublicKey
 }
 
@@ -45,8 +43,8 @@ func GenerateKey() *PrivateKey {
 
 // NewPrivateKey derives the key of seed.
 func NewPrivateKey(seed Seed) *PrivateKey {
-	scalar := blst.KeyGen(seed[:])
-	return &PrivateKey{seed, scalar, PublicKey(new(blst.P2Affine).From(scalar).Compress())}
+	scalar := newSecretKey(seed)
+	return &PrivateKey{seed, scalar, scalar.PublicKey()}
 }
 
 // Seed returns the secret from which NewPrivateKey derives k.
@@ -56,16 +54,12 @@ func (k *PrivateKey) Seed() Seed { return k.seed }
 func (k *PrivateKey) PublicKey() PublicKey { return k.publicKey }
 
 // Sign signs message.
-func (k *PrivateKey) Sign(message []byte) Signature { return k.sign(message, signatureDomain) }
+func (k *PrivateKey) Sign(message []byte) Signature { return k.scalar.Sign(message, signatureDomain) }
 
 // ProvePossession returns the proof that PublicKey.VerifyPossession checks.
 func (k *PrivateKey) ProvePossession() Signature {
 	publicKey := k.publicKey // cgo rejects a pointer into a struct that holds other pointers
-	return k.sign(publicKey[:], possessionDomain)
-}
-
-func (k *PrivateKey) sign(message []byte, domain string) Signature {
-	return Signature(new(blst.P1Affine).Sign(k.scalar, message, []byte(domain)).Compress())
+	return k.scalar.Sign(publicKey[:], possessionDomain)
 }
 
 // VerifyPossession checks that k is a valid key and that its presenter holds the private key.
@@ -78,8 +72,8 @@ func (k PublicKey) VerifyPossession(proof Signature) error {
 func VerifyPossessions(keys []PublicKey, proofs []Signature) error {
 	equations := make([]equation, len(keys))
 	for i, key := range keys {
-		point := new(blst.P2Affine).Uncompress(key[:])
-		if point == nil || !point.KeyValidate() {
+		point := decodeG2(key)
+		if point == nil || !point.IsInSubgroup() {
 			return fmt.Errorf("%w: key=%x is not in G2", ErrInvalidSignature, key[:8])
 		}
 		equations[i] = equation{hashMessage(key[:], possessionDomain), proofs[i].decompress(), point}
@@ -106,4 +100,4 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 }
 
 // decompress returns nil if s is not on the curve. It performs no subgroup check.
-func (s Signature) decompress() *blst.P1Affine { return new(blst.P1Affine).Uncompress(s[:]) }
+func (s Signature) decompress() *g1Point { return decodeG1(s) }

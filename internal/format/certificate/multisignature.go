@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 	"sync/atomic"
-
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // Verification failures.
@@ -52,15 +50,15 @@ type Multisignature struct {
 // AggregateKeys returns the sum of keys.
 func AggregateKeys(keys []PublicKey) (PublicKey, error) {
 	set := NewKeySet(keys, PublicKey{})
-	var sum blst.P2
+	points := make([]*g2Point, len(keys))
 	for seat := range keys {
 		point, err := set.getPoint(seat)
 		if err != nil {
 			return PublicKey{}, err
 		}
-		sum.AddAssign(point)
+		points[seat] = point
 	}
-	return PublicKey(sum.Compress()), nil
+	return sumG2(points, nil).Compress(), nil
 }
 
 // KeySet verifies the multisignatures of one cohort. It derives the signers' key by subtracting
@@ -70,14 +68,14 @@ func AggregateKeys(keys []PublicKey) (PublicKey, error) {
 type KeySet struct {
 	keys         []PublicKey
 	aggregateKey PublicKey
-	points       []atomic.Pointer[blst.P2Affine] // one per seat, then the aggregate key
+	points       []atomic.Pointer[g2Point] // one per seat, then the aggregate key
 	valid        recentClaims
 }
 
 // NewKeySet returns the set of keys, indexed by seat, and retains the slice. The caller vouches
 // for every proof of possession and for aggregateKey being the sum of keys.
 func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
-	return &KeySet{keys: keys, aggregateKey: aggregateKey, points: make([]atomic.Pointer[blst.P2Affine], len(keys)+1)}
+	return &KeySet{keys: keys, aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], len(keys)+1)}
 }
 
 // QuorumSize returns the number of signers that a certificate needs.
@@ -90,12 +88,11 @@ func (s *KeySet) getKey(index int) PublicKey {
 	return s.aggregateKey
 }
 
-func (s *KeySet) getPoint(index int) (*blst.P2Affine, error) {
+func (s *KeySet) getPoint(index int) (*g2Point, error) {
 	if point := s.points[index].Load(); point != nil {
 		return point, nil
 	}
-	key := s.getKey(index)
-	point := new(blst.P2Affine).Uncompress(key[:])
+	point := decodeG2(s.getKey(index))
 	if point == nil {
 		return nil, fmt.Errorf("%w: key at index=%d is not a curve point", ErrInvalidSignature, index)
 	}
@@ -128,18 +125,18 @@ func (c Claim) buildEquation() (equation, error) {
 	if err != nil {
 		return equation{}, err
 	}
-	var key blst.P2
-	key.FromAffine(aggregateKey)
+	var absentKeys []*g2Point
 	for seat := range seatCount {
 		if !signers.Contains(seat) {
 			point, err := c.Keys.getPoint(seat)
 			if err != nil {
 				return equation{}, err
 			}
-			key.SubAssign(point)
+			absentKeys = append(absentKeys, point)
 		}
 	}
-	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key.ToAffine()}, nil
+	key := sumG2([]*g2Point{aggregateKey}, absentKeys)
+	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key}, nil
 }
 
 // Verify checks all claims in one batch. An error does not identify the invalid claim.

@@ -1,44 +1,32 @@
 package certificate
 
-import (
-	"crypto/rand"
-
-	blst "github.com/supranational/blst/bindings/go"
-)
+import "crypto/rand"
 
 // equation is the claim e(signature, generator) = e(message, key).
 type equation struct {
-	message   *blst.P1
-	signature *blst.P1Affine // nil if the encoding was invalid
-	key       *blst.P2Affine
-}
-
-func hashMessage(message []byte, domain string) *blst.P1 {
-	return blst.HashToG1(message, []byte(domain))
+	message   *g1Point
+	signature *g1Point // nil if the encoding was invalid
+	key       *g2Point
 }
 
 // checkEquations reports whether all equations hold. It scales all but the first by random 128-bit
-// coefficients and multiplies them, so n equations cost n+1 Miller loops and one final
-// exponentiation. Unlike blst's own Verify functions, it starts no goroutines.
+// coefficients and multiplies them, so n equations cost n+1 Miller loops and one final exponentiation.
 func checkEquations(equations ...equation) bool {
-	pairing := blst.PairingCtx(false, nil)
-	var negatedSum blst.P1
+	var signatures, messages []*g1Point
+	var keys []*g2Point
 	for i, e := range equations {
-		if e.signature == nil || !e.signature.SigValidate(true) {
+		if e.signature == nil || !e.signature.IsInSubgroup() {
 			return false
 		}
-		message, signature := e.message, new(blst.P1)
-		signature.FromAffine(e.signature)
 		if i > 0 {
-			coefficient := make([]byte, 16)
-			_, _ = rand.Read(coefficient) // never fails
-			message, signature = message.Mult(coefficient), signature.Mult(coefficient)
+			var coefficient [16]byte
+			_, _ = rand.Read(coefficient[:]) // never fails
+			e.message = e.message.Multiply(coefficient)
+			e.signature = e.signature.Multiply(coefficient)
 		}
-		negatedSum.SubAssign(signature)
-		blst.PairingRawAggregate(pairing, e.key, message.ToAffine())
+		signatures = append(signatures, e.signature)
+		messages = append(messages, e.message)
+		keys = append(keys, e.key)
 	}
-	blst.PairingRawAggregate(pairing, blst.P2Generator().ToAffine(), negatedSum.ToAffine())
-	product, one := blst.PairingAsFp12(pairing), blst.Fp12One()
-	product.FinalExp()
-	return product.Equals(&one)
+	return checkPairing(sumG1(signatures), messages, keys)
 }
