@@ -40,9 +40,9 @@ func (g *dialGuard) CallStream(ctx context.Context, to netip.AddrPort, request [
 	return g.network.CallStream(ctx, to, request)
 }
 
-func (g *dialGuard) Send(to netip.AddrPort, message []byte) {
+func (g *dialGuard) Send(to netip.AddrPort, message []byte, class transport.Class) {
 	if g.admitDestination(to) == nil {
-		g.network.Send(to, message)
+		g.network.Send(to, message, class)
 	}
 }
 

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // countingNetwork counts the messages per destination and transmits nothing.
 type countingNetwork map[netip.AddrPort]int
 
-func (n countingNetwork) Send(to netip.AddrPort, _ []byte) { n[to]++ }
+func (n countingNetwork) Send(to netip.AddrPort, _ []byte, _ transport.Class) { n[to]++ }
 
 func (n countingNetwork) Call(_ context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	n[to]++
@@ -33,7 +34,7 @@ func TestPublicNetworkNeverDialsPrivateAddresses(t *testing.T) {
 		"224.0.0.1:4000": 0, "[fe80::1]:4000": 0, "[fd00::1]:4000": 0, "[::ffff:10.0.0.1]:4000": 0,
 	} {
 		address := netip.MustParseAddrPort(text)
-		guard.Send(address, nil)
+		guard.Send(address, nil, transport.ClassLookup)
 		_, callErr := guard.Call(t.Context(), address, nil)
 		_, streamErr := guard.CallStream(t.Context(), address, nil)
 		if network[address] != expectedCount {

@@ -92,7 +92,7 @@ func (p *Peer) startTransport() (err error) {
 	if config.WrapNetwork != nil {
 		network = config.WrapNetwork(network)
 	}
-	p.client = rpc.NewClient(guardNetwork(network, config.Genesis, config.BootstrapAddresses), config.Genesis.NetworkID())
+	p.client = rpc.NewEndpointClient(p.endpoint, guardNetwork(network, config.Genesis, config.BootstrapAddresses), config.Genesis.NetworkID())
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
@@ -48,6 +49,10 @@ type Method[Request, Response any] struct {
 	MaxRequestLength int
 	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
 	MaxResponseLength int
+	// Class is the priority of the request and the response, on both sides.
+	Class transport.Class
+	// Cost is the handler's typical CPU time, which is billed to the sender's host. Zero selects defaultCost.
+	Cost time.Duration
 }
 
 // defaultMaxResponseLength fits several headers and the largest descriptor.
@@ -59,17 +64,6 @@ func (m Method[Request, Response]) limitResponse(ctx context.Context) context.Co
 
 // Empty is the body of a message without fields.
 type Empty struct{}
-
-// Client sends the requests of one network.
-type Client struct {
-	network  transport.Network
-	preamble preamble
-}
-
-// NewClient returns a client for the network with networkID.
-func NewClient(network transport.Network, networkID record.NetworkID) *Client {
-	return &Client{network, newPreamble(networkID)}
-}
 
 // Call sends request in datagrams and waits for the response, which is not nil if the error is.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
@@ -92,6 +86,17 @@ func (m Method[Request, Response]) Prepare(client *Client, request *Request) fun
 	}
 }
 
+// CallEach performs Call for all recipients concurrently. It passes each outcome to handleResult,
+// on the calling goroutine and in order of arrival, and returns after the last.
+func (m Method[Request, Response]) CallEach(ctx context.Context, client *Client, recipients []netip.AddrPort, request *Request,
+	handleResult func(index int, response *Response, err error),
+) {
+	transport.CallEach(m.limitResponse(ctx), client.network, recipients, m.EncodeRequest(client, request), func(index int, frame []byte, err error) {
+		response, err := m.finishCall(recipients[index], frame, err)
+		handleResult(index, response, err)
+	})
+}
+
 func (m Method[Request, Response]) finishCall(to netip.AddrPort, frame []byte, err error) (response *Response, _ error) {
 	if err == nil {
 		response, err = m.DecodeResponse(frame)
@@ -106,7 +111,7 @@ func (m Method[Request, Response]) finishCall(to netip.AddrPort, frame []byte, e
 func (m Method[Request, Response]) Send(client *Client, request *Request, recipients ...netip.AddrPort) {
 	encoded := m.EncodeRequest(client, request)
 	for _, to := range recipients {
-		client.network.Send(to, encoded)
+		client.network.Send(to, encoded, m.Class)
 	}
 }
 

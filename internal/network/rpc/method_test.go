@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 var echo = rpc.Method[string, string]{Kind: 200, Name: "echo", MaxRequestLength: 16}
@@ -27,7 +28,7 @@ func (n muxNetwork) CallStream(ctx context.Context, to netip.AddrPort, request [
 	return n.Call(ctx, to, request)
 }
 
-func (muxNetwork) Send(netip.AddrPort, []byte) {}
+func (muxNetwork) Send(netip.AddrPort, []byte, transport.Class) {}
 
 func newEchoServer(handlerError error) (*rpc.Mux, *rpc.Client) {
 	mux := rpc.NewMux(record.NetworkID{1})

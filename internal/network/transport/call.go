@@ -108,6 +108,9 @@ func (c *call) addResponseFragment(p *packet, now time.Duration) {
 		c.response = assembly{} // The server lost its state and ran the handler again.
 	}
 	if c.response.addFragment(p) {
+		if c.options.OnProgress != nil {
+			c.options.OnProgress(min(c.response.received.countFragments()*p.layout.fragmentSize, p.layout.messageSize), p.layout.messageSize)
+		}
 		c.deadline = now + c.path.roundTrip.getReorderWindow()
 		c.backoff = c.path.roundTrip.getRetransmissionTimeout() / 2 // handleTimeout doubles it.
 	}

@@ -57,7 +57,7 @@ func (c *datagramClient) callPeer(ctx context.Context, to netip.AddrPort, callID
 		return nil, err
 	}
 	if report := pending.options.ReportRoundTrip; report != nil {
-		report(c.endpoint.paths.estimateLongRoundTrip())
+		report(c.endpoint.peers.GetLongRoundTrip())
 	}
 	response, ok := pending.response.restoreMessage()
 	if !ok {
@@ -89,7 +89,7 @@ func (c *datagramClient) runCall(ctx context.Context, pending *pendingCall) erro
 
 func (c *datagramClient) registerCall(pending *pendingCall) transmission {
 	now := c.endpoint.getUptime()
-	pending.path = c.endpoint.paths.getPath(pending.to, now)
+	pending.path = c.endpoint.peers.getPath(pending.to)
 	first := pending.startCall(now, c.endpoint.config.DisableParity)
 	pending.timer = time.NewTimer(pending.deadline - now)
 	c.mutex.Lock()
@@ -127,7 +127,7 @@ func (c *datagramClient) advanceCall(callID uint64, reply *packet) {
 		reaction = pending.handleTimeout(now)
 	} else {
 		if !pending.replied {
-			c.endpoint.paths.recordReply(pending.to, reply, pending.startedAt, now)
+			c.endpoint.peers.recordReply(pending.to, reply.token, measureRoundTrip(reply, pending.startedAt, now))
 		}
 		reaction = pending.handleReply(reply, now)
 	}
@@ -148,6 +148,6 @@ func (c *datagramClient) advanceCall(callID uint64, reply *packet) {
 func (c *datagramClient) recordLateReply(reply *packet, now time.Duration) {
 	if abandoned, found := c.abandoned.getValue(reply.callID); found {
 		c.abandoned.deleteValue(reply.callID)
-		c.endpoint.paths.recordReply(abandoned.to, reply, abandoned.startedAt, now)
+		c.endpoint.peers.recordReply(abandoned.to, reply.token, measureRoundTrip(reply, abandoned.startedAt, now))
 	}
 }

@@ -9,6 +9,9 @@ import (
 // DefaultEgressBytesPerSecond is the default pacing rate, 200 Mbit/s.
 const DefaultEgressBytesPerSecond = 25_000_000
 
+// MaxBitsPerSecond is the greatest rate at which an endpoint sends.
+const MaxBitsPerSecond = 1_000_000_000
+
 // Config configures an Endpoint.
 type Config struct {
 	// Conn is the UDP socket. The endpoint owns it once NewEndpoint has succeeded.

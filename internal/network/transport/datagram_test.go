@@ -64,7 +64,7 @@ func TestSlowHandlerRunsOnceAndIsExcludedFromRoundTripTime(t *testing.T) {
 		var requestCount atomic.Int64
 		client, server := newVirtualNetwork(t, 0).startPair(countRequests(&requestCount, handlerDelay))
 		duration := checkCall(t, client.Call, server, 500, 30000)
-		measured := client.GetRoundTripTime(server.Address())
+		measured := client.Peers().Get(server.Address()).RoundTrip
 		if duration != handlerDelay+roundTripTime || requestCount.Load() != 1 || measured != roundTripTime {
 			t.Errorf("duration=%v, requestCount=%d, roundTripTime=%v", duration, requestCount.Load(), measured)
 		}

@@ -30,7 +30,8 @@ type Endpoint struct {
 
 	counters    counters
 	sender      sender
-	paths       *pathTable
+	peers       *PeerTable
+	flows       *flowTable
 	client      *datagramClient
 	server      *datagramServer
 	connections *connectionCache
@@ -56,7 +57,8 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		config:     config,
 		conn:       NewBatchConn(config.Conn),
 		startedAt:  time.Now(),
-		paths:      newPathTable(config.MaxFlowCount),
+		peers:      NewPeerTable(),
+		flows:      newFlowTable(config.MaxFlowCount),
 		sendBudget: semaphore.NewWeighted(maxQueuedSendBytes),
 	}
 	egressRate := rate.Limit(cmp.Or(config.EgressBytesPerSecond, DefaultEgressBytesPerSecond))
@@ -70,6 +72,22 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 // Address returns the local address of the socket.
 func (e *Endpoint) Address() netip.AddrPort { return ConvertAddress(e.conn.LocalAddr()) }
 
+// Peers returns the table of the servers that the endpoint has called.
+func (e *Endpoint) Peers() *PeerTable { return e.peers }
+
+// Egress describes an endpoint's capacity to send.
+type Egress struct {
+	// BitsPerSecond is the lesser of the bandwidth budget and the measured rate of the uplink.
+	BitsPerSecond int `json:"bits_per_second"`
+	// IsLinkLimited reports that the uplink is slower than the budget.
+	IsLinkLimited bool `json:"is_link_limited"`
+	// Utilization is the recently used share of the capacity, from 0 to 1.
+	Utilization float64 `json:"utilization"`
+}
+
+// GetEgress returns the current capacity to send.
+func (e *Endpoint) GetEgress() Egress { return Egress{BitsPerSecond: 8 * int(e.sender.pacer.Limit())} }
+
 // Call implements Network. It fails with ErrTimeout after 5 s without any reply.
 func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	return e.callPeer(ctx, unmapAddress(to), request, len(request) > MaxDatagramMessageSize)
@@ -81,7 +99,7 @@ func (e *Endpoint) CallStream(ctx context.Context, to netip.AddrPort, request []
 }
 
 // Send implements Network. A message that fits datagrams is sent once, with parity if it has several fragments.
-func (e *Endpoint) Send(to netip.AddrPort, message []byte) {
+func (e *Endpoint) Send(to netip.AddrPort, message []byte, _ Class) {
 	to = unmapAddress(to)
 	if e.admitMessage(to, message) != nil {
 		return
@@ -90,7 +108,7 @@ func (e *Endpoint) Send(to netip.AddrPort, message []byte) {
 		e.sendOverStream(to, message)
 		return
 	}
-	known := e.paths.getPath(to, e.getUptime())
+	known := e.peers.getPath(to)
 	_ = e.sender.sendTransmission(&transmission{ // Delivery is best effort.
 		envelope:  envelope{kind: kindOneWay, callID: generateCallID(), token: known.token},
 		message:   message,
@@ -155,7 +173,7 @@ func (e *Endpoint) admitMessage(to netip.AddrPort, message []byte) error {
 	if len(message) > MaxRequestSize {
 		return fmt.Errorf("%w: size=%d, limit=%d", ErrMessageTooLarge, len(message), MaxRequestSize)
 	}
-	return e.paths.admitFlow(to, e.getUptime())
+	return e.flows.addDestination(to, e.getUptime())
 }
 
 // acquireQuota takes amount from the quotas of from in limiter, or counts the rejection.

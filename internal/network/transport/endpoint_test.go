@@ -48,7 +48,7 @@ func TestSendDeliversOnceWithoutReply(t *testing.T) {
 		})
 		for _, size := range []int{0, 100, 25000, 200000} {
 			message := makePayload(size)
-			client.Send(server.Address(), message)
+			client.Send(server.Address(), message, transport.ClassLookup)
 			clear(message)
 			time.Sleep(2 * time.Second)
 			if len(received) != 1 || !bytes.Equal(<-received, makePayload(size)) {

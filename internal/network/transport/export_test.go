@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/netip"
-	"time"
 )
 
 // OpenStalledStream sends the first byte of a stream request and nothing more.
@@ -26,9 +25,3 @@ func (e *Endpoint) OpenStalledStream(ctx context.Context, to netip.AddrPort) (io
 
 // SetConnectionCapacity lowers the limit on outbound QUIC connections before the first call.
 func (e *Endpoint) SetConnectionCapacity(capacity int) { e.connections.capacity = capacity }
-
-// GetRoundTripTime returns the smoothed round-trip time to a peer.
-func (e *Endpoint) GetRoundTripTime(to netip.AddrPort) time.Duration {
-	known := e.paths.getPath(to, e.getUptime())
-	return known.roundTrip.smoothed
-}

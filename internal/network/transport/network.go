@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/netip"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type requestContext struct {
 	context.Context
 	validated bool
 	arrivedAt time.Time
+	extraCost atomic.Int64
 }
 
 type requestKey struct{}
@@ -30,7 +32,7 @@ func (c *requestContext) Value(key any) any {
 
 // NewRequestContext returns the context for the handler of a request that reached the socket at arrivedAt.
 func NewRequestContext(parent context.Context, validated bool, arrivedAt time.Time) context.Context {
-	return &requestContext{parent, validated, arrivedAt}
+	return &requestContext{Context: parent, validated: validated, arrivedAt: arrivedAt}
 }
 
 // IsValidated reports, given a handler's context, whether the sender has shown that it
@@ -49,6 +51,23 @@ func GetRequestAge(ctx context.Context) time.Duration {
 	return 0
 }
 
+// LowerClass moves the request of a handler's context to class, if that is lower than its own.
+// It returns ErrOverloaded if requests of class are being shed.
+func LowerClass(ctx context.Context, class Class) error {
+	const maxAge = 500 * time.Millisecond
+	if class < ClassControl && GetRequestAge(ctx) > maxAge {
+		return &OverloadError{RetryAfter: maxAge}
+	}
+	return nil
+}
+
+// Charge bills the sender of the request of a handler's context for CPU time beyond the request's profile.
+func Charge(ctx context.Context, cost time.Duration) {
+	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
+		request.extraCost.Add(int64(cost))
+	}
+}
+
 // Network is the sending side of a transport. Implementations are safe for
 // concurrent use and never modify the slices passed to them. They may retain them, so neither may callers.
 type Network interface {
@@ -58,5 +77,30 @@ type Network interface {
 	// CallStream sends request on a QUIC stream and returns the response.
 	CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error)
 	// Send transmits a one-way message with best-effort delivery. It does not block.
-	Send(to netip.AddrPort, message []byte)
+	Send(to netip.AddrPort, message []byte, class Class)
+}
+
+// ResultHandler receives the outcome of the call to the recipient at index.
+type ResultHandler func(index int, response []byte, err error)
+
+// CallEach calls all recipients concurrently with one request, and returns once it has passed
+// each outcome to handleResult, on the calling goroutine and in order of arrival.
+func CallEach(ctx context.Context, network Network, recipients []netip.AddrPort, request []byte, handleResult ResultHandler) {
+	results := make(chan callResult, len(recipients))
+	for index, to := range recipients {
+		go func() {
+			response, err := network.Call(ctx, to, request)
+			results <- callResult{index, response, err}
+		}()
+	}
+	for range recipients {
+		result := <-results
+		handleResult(result.index, result.response, result.err)
+	}
+}
+
+type callResult struct {
+	index    int
+	response []byte
+	err      error
 }

@@ -23,6 +23,8 @@ type CallOptions struct {
 	// ReportRoundTrip, if not nil, receives the round-trip time within which most of the endpoint's
 	// servers have replied, when the call succeeds. Unlike a caller that races, it sees the losers too.
 	ReportRoundTrip func(time.Duration)
+	// OnProgress, if not nil, is called as parts of the response arrive. It must not block.
+	OnProgress func(receivedBytes, totalBytes int)
 }
 
 type callOptionsKey struct{}

@@ -30,11 +30,11 @@ func TestRequestAgeIncludesSocketBuffer(t *testing.T) {
 	})
 	client := startEndpoint(t, transport.Config{})
 	for range 2 { // The kernel enables timestamps some time after the first read.
-		client.Send(server.Address(), []byte{0})
+		client.Send(server.Address(), []byte{0}, transport.ClassLookup)
 		<-ages
 	}
-	client.Send(server.Address(), []byte{1})
-	client.Send(server.Address(), []byte{2})
+	client.Send(server.Address(), []byte{1}, transport.ClassLookup)
+	client.Send(server.Address(), []byte{2}, transport.ClassLookup)
 	if age := max(<-ages, <-ages); age < readDelay {
 		t.Errorf("age=%s, expected at least %s", age, readDelay)
 	}

@@ -76,23 +76,23 @@ func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit 
 	return exchange.Response, nil
 }
 
-func (n *network) Send(to netip.AddrPort, message []byte) {
+func (n *network) Send(to netip.AddrPort, message []byte, class transport.Class) {
 	exchange := &Exchange{Remote: to, Request: message}
 	if n.interceptExchange(OutgoingRequest, exchange); !exchange.IsDropped {
-		n.sendAfter(exchange.Delay, to, exchange.Request)
+		n.sendAfter(exchange.Delay, to, exchange.Request, class)
 	}
 }
 
 func (n *network) interceptExchange(stage Stage, exchange *Exchange) {
 	for _, followUp := range n.liar.Intercept(stage, exchange) {
-		n.sendAfter(followUp.Delay, followUp.To, followUp.Frame)
+		n.sendAfter(followUp.Delay, followUp.To, followUp.Frame, transport.ClassRound)
 	}
 }
 
-func (n *network) sendAfter(delay time.Duration, to netip.AddrPort, frame []byte) {
+func (n *network) sendAfter(delay time.Duration, to netip.AddrPort, frame []byte, class transport.Class) {
 	if delay > 0 {
-		time.AfterFunc(delay, func() { n.honest.Send(to, frame) })
+		time.AfterFunc(delay, func() { n.honest.Send(to, frame, class) })
 	} else {
-		n.honest.Send(to, frame)
+		n.honest.Send(to, frame, class)
 	}
 }

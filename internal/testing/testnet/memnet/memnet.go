@@ -53,7 +53,7 @@ func (n *Network) CallStream(ctx context.Context, to netip.AddrPort, request []b
 }
 
 // Send implements transport.Network, without delay.
-func (n *Network) Send(to netip.AddrPort, message []byte) {
+func (n *Network) Send(to netip.AddrPort, message []byte, _ transport.Class) {
 	go n.deliverRequest(context.Background(), to, message)
 }
 

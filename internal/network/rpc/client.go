@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// Client sends the requests of one network.
+type Client struct {
+	network  transport.Network
+	preamble preamble
+	peers    *transport.PeerTable
+	endpoint *transport.Endpoint // Nil if network is not backed by one.
+}
+
+// NewClient returns a client for the network with networkID. It has a peer table of its own, and no egress limit.
+func NewClient(network transport.Network, networkID record.NetworkID) *Client {
+	return &Client{network: network, preamble: newPreamble(networkID), peers: transport.NewPeerTable()}
+}
+
+// NewEndpointClient returns a client that shares the measurements of endpoint. network is endpoint or a wrapper of it.
+func NewEndpointClient(endpoint *transport.Endpoint, network transport.Network, networkID record.NetworkID) *Client {
+	return &Client{network: network, preamble: newPreamble(networkID), peers: endpoint.Peers(), endpoint: endpoint}
+}
+
+// Peers returns the state of the servers that the client has called.
+func (c *Client) Peers() *transport.PeerTable { return c.peers }
+
+// GetEgress returns the peer's current capacity to send.
+func (c *Client) GetEgress() transport.Egress {
+	if c.endpoint == nil {
+		return transport.Egress{BitsPerSecond: transport.MaxBitsPerSecond}
+	}
+	return c.endpoint.GetEgress()
+}

@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// A peer stays in the table for at least peerRetention, unless peerGenerationSize others are used meanwhile.
+	peerRetention      = 5 * time.Minute
+	peerGenerationSize = 2048
+)
+
+// PeerState is what a client knows about one server. The zero value describes an unknown server.
+type PeerState struct {
+	// RoundTrip is the smoothed round-trip time, without the server's processing time.
+	RoundTrip time.Duration
+	// HasToken reports that a large response takes one round trip instead of two.
+	HasToken bool
+	// FailureCount is the number of failures since the last success, the latest at FailedAt.
+	FailureCount int
+	FailedAt     time.Time
+	// RetryAt is the time before which the server has asked not to be called again.
+	RetryAt time.Time
+}
+
+// peerEntry holds times as offsets from PeerTable.origin. Zero means never.
+type peerEntry struct {
+	roundTrip                          roundTripEstimator
+	token                              uint64
+	tokenReceivedAt, failedAt, retryAt time.Duration
+	failureCount                       int
+}
+
+func (p *peerEntry) hasToken(now time.Duration) bool {
+	return p.token != 0 && now-p.tokenReceivedAt < tokenPeriod
+}
+
+// path holds the parameters with which a call starts.
+type path struct {
+	roundTrip roundTripEstimator
+	token     uint64 // Zero if the client holds none.
+}
+
+// PeerTable holds the state of recently called servers. It is bounded and safe for concurrent use.
+type PeerTable struct {
+	origin time.Time
+
+	mutex     sync.Mutex
+	entries   rotatingCache[netip.AddrPort, *peerEntry]
+	rotatedAt time.Duration
+	// overall covers all servers and is the estimate for an unknown one.
+	overall roundTripEstimator
+}
+
+// NewPeerTable returns an empty table.
+func NewPeerTable() *PeerTable {
+	table := &PeerTable{origin: time.Now().Add(-time.Nanosecond)}
+	table.entries.costLimit = peerGenerationSize
+	return table
+}
+
+// Get returns the state of the server at address.
+func (t *PeerTable) Get(address netip.AddrPort) PeerState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry, found := t.entries.getValue(address)
+	if !found {
+		return PeerState{}
+	}
+	return PeerState{
+		RoundTrip:    entry.roundTrip.smoothed,
+		HasToken:     entry.hasToken(time.Since(t.origin)),
+		FailureCount: entry.failureCount,
+		FailedAt:     t.convertOffset(entry.failedAt),
+		RetryAt:      t.convertOffset(entry.retryAt),
+	}
+}
+
+// GetLongRoundTrip returns a time that few servers' round trips exceed, or zero before the first reply.
+func (t *PeerTable) GetLongRoundTrip() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.overall.smoothed + 2*t.overall.variation
+}
+
+// RecordFailure counts a request to address that timed out or had an invalid response.
+func (t *PeerTable) RecordFailure(address netip.AddrPort) {
+	t.updateEntry(address, func(entry *peerEntry, now time.Duration) {
+		entry.failureCount++
+		entry.failedAt = now
+	})
+}
+
+// RecordSuccess resets the failure count of address.
+func (t *PeerTable) RecordSuccess(address netip.AddrPort) {
+	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { entry.failureCount = 0 })
+}
+
+// RecordRoundTrip adds a sample for address. An Endpoint does so for its own table.
+func (t *PeerTable) RecordRoundTrip(address netip.AddrPort, sample time.Duration) {
+	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { t.addSample(entry, sample) })
+}
+
+// recordReply stores the token and the round-trip time of a reply from address.
+func (t *PeerTable) recordReply(address netip.AddrPort, token uint64, roundTrip time.Duration) {
+	t.updateEntry(address, func(entry *peerEntry, now time.Duration) {
+		entry.token = token
+		entry.tokenReceivedAt = now
+		t.addSample(entry, roundTrip)
+	})
+}
+
+func (t *PeerTable) recordOverload(address netip.AddrPort, retryAfter time.Duration) {
+	t.updateEntry(address, func(entry *peerEntry, now time.Duration) { entry.retryAt = now + retryAfter })
+}
+
+func (t *PeerTable) getPath(address netip.AddrPort) path {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry, found := t.entries.getValue(address); found && entry.hasToken(time.Since(t.origin)) {
+		return path{entry.roundTrip, entry.token}
+	}
+	return path{roundTrip: t.overall}
+}
+
+func (t *PeerTable) updateEntry(address netip.AddrPort, update func(entry *peerEntry, now time.Duration)) {
+	now := time.Since(t.origin)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now-t.rotatedAt >= peerRetention {
+		t.entries.rotateGenerations()
+		t.rotatedAt = now
+	}
+	entry, found := t.entries.getValue(address)
+	if !found {
+		entry = new(peerEntry)
+		t.entries.setValue(address, entry, 1)
+	}
+	update(entry, now)
+}
+
+// addSample requires t.mutex.
+func (t *PeerTable) addSample(entry *peerEntry, sample time.Duration) {
+	entry.roundTrip.addSample(sample)
+	// The cap limits how far one slow server can delay retransmissions to the others.
+	t.overall.addSample(min(sample, t.overall.getRetransmissionTimeout()))
+}
+
+func (t *PeerTable) convertOffset(offset time.Duration) time.Time {
+	if offset == 0 {
+		return time.Time{}
+	}
+	return t.origin.Add(offset)
+}
