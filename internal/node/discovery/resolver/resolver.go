@@ -38,6 +38,8 @@ const (
 	// handoverLag is how long reads stay with a generation after it has sealed, in milliseconds.
 	// Its successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
 	handoverLag = epoch.MaxSnapshotAge / 2
+	// sealWindow is the time from a cohort's activation until its first receipts, in milliseconds.
+	sealWindow = 3 * epoch.ClockAllowance
 )
 
 // ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
@@ -149,6 +151,19 @@ func (r *Resolver) GetReadHeader(now int64) *epoch.Header {
 		return cmp.Or(r.getCachedHeader(active.Generation-1), active)
 	}
 	return active
+}
+
+// HasEnded reports whether a cached header shows that the successors of the cohort with id could
+// issue receipts at timestamp. A certificate of that time can lack saved writes.
+func (r *Resolver) HasEnded(id epoch.CohortID, timestamp int64) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for generation, signed := range r.headers {
+		if generation > id.Generation && !signed.Header.HasCohort(id) && timestamp > signed.Header.ActivatesAt+sealWindow {
+			return true
+		}
+	}
+	return false
 }
 
 // GetSignedHeader returns the cached header of generation with its signatures, or nil.

@@ -2,10 +2,8 @@ package fetch
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
@@ -121,31 +118,4 @@ func TestRetryBudgetRefillsWithTimeAndSuccess(t *testing.T) {
 		}
 		expectTokens("concurrent successes", baseTokenCount+10*tokensPerExchange)
 	})
-}
-
-func TestLongRunQueueIsReportedAsOverload(t *testing.T) {
-	if err := admitLookup(t.Context(), time.Hour); err != nil {
-		t.Fatal(err)
-	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var isStopped atomic.Bool
-	defer isStopped.Store(true)
-	for range 4 {
-		go func() {
-			for !isStopped.Load() { //nolint:revive // The loop occupies the CPU.
-			}
-		}()
-	}
-	if err := admitLookup(t.Context(), time.Nanosecond); err != nil {
-		t.Fatalf("a lone lookup was refused: %v", err)
-	}
-	searchCount.Add(freeSearchCount)
-	defer searchCount.Add(-freeSearchCount)
-	// The scheduler sometimes resumes a yielding goroutine first.
-	for range 10 {
-		if rpc.IsOverload(admitLookup(t.Context(), schedulingDelayDivisor*time.Millisecond)) {
-			return
-		}
-	}
-	t.Error("no overload was reported behind four goroutines that each run for 10 ms")
 }

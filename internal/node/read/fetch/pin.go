@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,11 +64,6 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return previous, nil
 	}
 	stack.Reserve()
-	if err := admitLookup(ctx, c.config.Options.Timeout); err != nil {
-		return nil, err
-	}
-	searchCount.Add(1)
-	defer searchCount.Add(-1)
 	c.retries.addExchanges(1)
 	defer c.retries.addExchanges(-1)
 	search := &pinSearch{client: c, topic: topic, previous: previous}
@@ -171,6 +167,9 @@ func (c *Client) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof) 
 	if cohort == nil {
 		return nil, errNoDescriptor
 	}
+	if err := c.checkLifetimes(proof); err != nil {
+		return nil, err
+	}
 	if err := proof.Verify(header, cohort, epoch.GetRootShard(topic)); err != nil {
 		return nil, err
 	}
@@ -227,4 +226,15 @@ func (c *Client) absorbResponse(topic record.TopicID, server netip.AddrPort, res
 func (c *Client) getRootCohort(header *epoch.Header, topic record.TopicID) *epoch.Cohort {
 	cohort, _ := c.config.Resolver.GetCachedCohort(header, FindRootCohort(header, topic))
 	return cohort
+}
+
+// checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.
+func (c *Client) checkLifetimes(proof *snapshot.IndexProof) error {
+	checkpoint := &proof.Certificate.Checkpoint
+	for _, entry := range append(slices.Clip(proof.Summary.Manifest), snapshot.ManifestEntry{Cohort: checkpoint.Cohort, Timestamp: checkpoint.Timestamp}) {
+		if c.config.Resolver.HasEnded(entry.Cohort, entry.Timestamp) {
+			return fmt.Errorf("%w: cohort=%s had ended at timestamp=%d", snapshot.ErrInvalid, entry.Cohort, entry.Timestamp)
+		}
+	}
+	return nil
 }

@@ -17,6 +17,9 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
+// visibilityBound is the time within which a saved write reaches every complete result.
+const visibilityBound = 10 * time.Second
+
 func TestLyingServersCannotChangeSample(t *testing.T) {
 	runOnEachRoute(t, 200, func(t *testing.T, network *readnet.Network) {
 		options := seeker.SampleOptions{Count: 50, Seed: &sampling.Seed{7}}
@@ -193,7 +196,7 @@ func TestForgedRecordOfCorruptCohortIsNeverReturned(t *testing.T) {
 			t.Fatal(err)
 		}
 		network.AddRecord(forged)
-		time.Sleep(4 * time.Second)
+		time.Sleep(visibilityBound)
 
 		client := network.NewSeeker()
 		result, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 21, AllowPartial: true})

@@ -162,7 +162,7 @@ func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, fi
 		result.CheckedAt = s.getLeaseHorizon()
 		selections = slices.DeleteFunc(selections, func(selection sampling.Selection) bool {
 			if !selection.Record.IsLive(result.CheckedAt) {
-				result.LapsedCount++
+				result.addLapse(selection.Position.Shard, selection.Record)
 			}
 			return !filter.Accepts(selection.Record, result.CheckedAt)
 		})

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/protocol/sampling"
@@ -16,6 +18,8 @@ const (
 	MaxSampleCount = 10_000
 	// maxPrefetchCount bounds the candidates that one round trip of a filtered sample examines.
 	maxPrefetchCount = 4096
+	// ResumeWindow is the time from the start of a sample within which it must finish.
+	ResumeWindow = 20*time.Second + fetch.DefaultTimeout
 )
 
 // SampleOptions describes one sample.
@@ -38,7 +42,9 @@ type Lookup struct {
 	options SampleOptions
 	query   sampling.Query
 	// pinned describes the snapshot as it was judged when the lookup started.
-	pinned      Result
+	pinned Result
+	// expiresAt ends the ResumeWindow, in Unix milliseconds.
+	expiresAt   int64
 	shardCounts []uint64
 	fetched     map[sampling.Position]record.Record
 	verifier    recordVerifier
@@ -57,10 +63,11 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 		query.Seed = *options.Seed
 	}
 	if local, result := s.getLocalSnapshot(ctx, topic); local != nil && !options.Transcript {
-		result.Providers, result.LapsedCount = local.drawProviders(query, result.CheckedAt)
+		result.Providers = local.drawProviders(query, result.CheckedAt, result.trackLapses(local.getRecord))
 		return s.finishLookup(result, false)
 	}
 
+	calledAt := time.Now()
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
 	pinned, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
@@ -69,19 +76,34 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	}
 	return s.runLookup(ctx, &Lookup{
 		options: options, query: query, pinned: *pinned, shardCounts: pinned.Pin.ListShardCounts(),
-		fetched: make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
+		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
+		fetched:   make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
 	})
 }
 
 // Resume continues lookup on the same snapshot and ranks. The result is as fresh as one of the
-// original call would have been. Servers discard a snapshot 20 s after it was certified.
+// original call would have been. After the ResumeWindow, the lookup is refused as stale.
 func (s *Seeker) Resume(ctx context.Context, lookup *Lookup) (*Result, error) {
 	if lookup == nil || lookup.pinned.Pin == nil {
 		return nil, fmt.Errorf("%w: lookup has no pinned snapshot to resume", ErrInvalidArgument)
 	}
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	return s.runLookup(ctx, lookup)
+	refusal := &RefusedError{Topic: lookup.pinned.Pin.Topic}
+	switch err := s.fetcher.CheckClock(ctx, lookup.pinned.Pin.Cohort); {
+	case err != nil:
+		refusal.Faults, refusal.Lookup = []Fault{newFault(epoch.RootPrefix, err)}, lookup
+	case s.fetcher.Now() > lookup.expiresAt:
+		refusal.Faults = []Fault{newExpiryFault()}
+	default:
+		return s.runLookup(ctx, lookup)
+	}
+	s.refusedCount.Add(1)
+	return nil, refusal
+}
+
+func newExpiryFault() Fault {
+	return Fault{epoch.RootPrefix, ReasonStale, fmt.Sprintf("the sample started more than %s ago; start a new one", ResumeWindow)}
 }
 
 // runLookup repeats the draw at the current time until it needs no further fetch or signature
@@ -92,13 +114,18 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 	failures := map[sampling.Position]error{}
 	for {
 		result := l.pinned
+		result.Faults = slices.Clone(result.Faults)
 		result.CheckedAt = s.getLeaseHorizon()
-		selections, missing := sampling.Draw(l.query, l.shardCounts, result.CheckedAt, countLapsed(l.getRecord, result.CheckedAt, &result.LapsedCount))
+		selections, missing := sampling.Draw(l.query, l.shardCounts, result.CheckedAt, result.trackLapses(l.getRecord))
 		if len(missing) > 0 && len(failures) == 0 {
 			_, missing = sampling.DrawAhead(l.query, l.shardCounts, result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
 			l.fetchRecords(ctx, s.fetcher, missing, failures)
 		} else if !l.verifier.verifyPending(selections) {
 			l.completeResult(&result, selections, missing, failures)
+			if s.fetcher.Now() > l.expiresAt {
+				result.addFault(newExpiryFault())
+				result.Lookup = nil
+			}
 			return s.finishLookup(&result, l.options.AllowPartial)
 		}
 	}
@@ -107,17 +134,6 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 func (l *Lookup) getRecord(position sampling.Position) (record.Record, bool) {
 	fetched, isHeld := l.fetched[position]
 	return fetched, isHeld
-}
-
-// countLapsed wraps getRecord so that it counts the records that are not live at timestamp.
-func countLapsed(getRecord sampling.RecordSource, timestamp int64, lapsedCount *int) sampling.RecordSource {
-	return func(position sampling.Position) (record.Record, bool) {
-		held, isHeld := getRecord(position)
-		if isHeld && !held.IsLive(timestamp) {
-			*lapsedCount++
-		}
-		return held, isHeld
-	}
 }
 
 // countPrefetch returns how many candidates to fetch beyond those that the sample lacks.
@@ -155,7 +171,6 @@ func (l *Lookup) fetchRecords(ctx context.Context, fetcher *fetch.Client, positi
 }
 
 func (l *Lookup) completeResult(result *Result, selections []sampling.Selection, missing []sampling.Position, failures map[sampling.Position]error) {
-	result.Faults = slices.Clone(result.Faults)
 	l.verifier.addProviders(result, selections)
 	for _, position := range missing {
 		err := failures[position]

@@ -38,19 +38,19 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 
 // Draw returns the sample that query selects, with leases judged at timestamp.
 func (s *Snapshot) Draw(query sampling.Query, timestamp int64) []Provider {
-	providers, _ := s.drawProviders(query, timestamp)
-	return providers
+	return s.drawProviders(query, timestamp, s.getRecord)
 }
 
-func (s *Snapshot) drawProviders(query sampling.Query, timestamp int64) (providers []Provider, lapsedCount int) {
-	getRecord := func(position sampling.Position) (record.Record, bool) {
-		return s.Records[position.Shard][position.Rank].Record(), true
-	}
-	selections, _ := sampling.Draw(query, s.Pin.ListShardCounts(), timestamp, countLapsed(getRecord, timestamp, &lapsedCount))
-	providers = make([]Provider, len(selections))
+func (s *Snapshot) getRecord(position sampling.Position) (record.Record, bool) {
+	return s.Records[position.Shard][position.Rank].Record(), true
+}
+
+func (s *Snapshot) drawProviders(query sampling.Query, timestamp int64, getRecord sampling.RecordSource) []Provider {
+	selections, _ := sampling.Draw(query, s.Pin.ListShardCounts(), timestamp, getRecord)
+	providers := make([]Provider, len(selections))
 	for i, selection := range selections {
 		shard := selection.Position.Shard
 		providers[i] = Provider{s.Records[shard][selection.Position.Rank], s.Pin.Shards[shard].Prefix}
 	}
-	return providers, lapsedCount
+	return providers
 }

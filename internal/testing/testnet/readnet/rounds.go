@@ -148,14 +148,26 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 	}
 
 	checkpoint := snapshot.Checkpoint{Cohort: rootID, Timestamp: now, Root: state.Root(), Recovering: n.condition.IsRecovering}
-	digest := checkpoint.ComputeDigest(r.header.Network)
-	cohort, _ := n.directory.GetCachedCohort(r.header, rootID.Index)
+	return state.Prove(n.signCheckpoint(checkpoint), epoch.GetRootShard(n.Topic))
+}
+
+// RenewCertificate returns proof with the current time, signed by its own cohort even if that has ended.
+func (n *Network) RenewCertificate(proof *snapshot.IndexProof) *snapshot.IndexProof {
+	renewed := *proof
+	renewed.Certificate.Checkpoint.Timestamp = time.Now().UnixMilli()
+	renewed.Certificate = *n.signCheckpoint(renewed.Certificate.Checkpoint)
+	return &renewed
+}
+
+func (n *Network) signCheckpoint(checkpoint snapshot.Checkpoint) *snapshot.Certificate {
+	digest := checkpoint.ComputeDigest(n.Genesis.NetworkID())
+	cohort := fetch.GetCachedCohort(n.directory, checkpoint.Cohort)
 	collector := certificate.NewCollector(cohort.Keys, digest[:])
 	for seat, member := range cohort.Members[:cohort.Keys.QuorumSize()] {
 		collector.Add(seat, n.peers[member.Address.Port()-1].SeatKey.Sign(digest[:]))
 	}
 	multisignature, _ := collector.Aggregate()
-	return state.Prove(&snapshot.Certificate{Checkpoint: checkpoint, Multisignature: multisignature}, epoch.GetRootShard(n.Topic))
+	return &snapshot.Certificate{Checkpoint: checkpoint, Multisignature: multisignature}
 }
 
 // memberSource is the replica.Source of one peer: the states of the cohorts in which it sat.
