@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -10,21 +11,26 @@ type Client struct {
 	network  transport.Network
 	preamble preamble
 	peers    *transport.PeerTable
+	engine   *request.Engine
 	endpoint *transport.Endpoint // Nil if network is not backed by one.
 }
 
 // NewClient returns a client for the network with networkID. It has a peer table of its own, and no egress limit.
 func NewClient(network transport.Network, networkID record.NetworkID) *Client {
-	return &Client{network: network, preamble: newPreamble(networkID), peers: transport.NewPeerTable()}
+	peers := transport.NewPeerTable()
+	return &Client{network: network, preamble: newPreamble(networkID), peers: peers, engine: request.NewEngine(peers)}
 }
 
 // NewEndpointClient returns a client that shares the measurements of endpoint. network is endpoint or a wrapper of it.
 func NewEndpointClient(endpoint *transport.Endpoint, network transport.Network, networkID record.NetworkID) *Client {
-	return &Client{network: network, preamble: newPreamble(networkID), peers: endpoint.Peers(), endpoint: endpoint}
+	return &Client{network: network, preamble: newPreamble(networkID), peers: endpoint.Peers(), engine: request.NewEngine(endpoint.Peers()), endpoint: endpoint}
 }
 
 // Peers returns the state of the servers that the client has called.
 func (c *Client) Peers() *transport.PeerTable { return c.peers }
+
+// Engine returns the engine for the client's hedged and repeated requests.
+func (c *Client) Engine() *request.Engine { return c.engine }
 
 // GetEgress returns the peer's current capacity to send.
 func (c *Client) GetEgress() transport.Egress {

@@ -19,7 +19,7 @@ var (
 	// ErrUnavailable reports that the server does not have the data or the role yet. A retry may succeed.
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOverloaded reports that the server exceeded a rate or queue limit. A later retry may succeed.
-	ErrOverloaded = errors.New("server overloaded")
+	ErrOverloaded = fmt.Errorf("server %w", transport.ErrOverloaded)
 	// ErrWrongNetwork reports a server with another genesis.
 	ErrWrongNetwork = errors.New("peer belongs to another network")
 )
@@ -60,5 +60,5 @@ func CheckRequestAge(ctx context.Context) error {
 
 // IsOverload reports whether err is an explicit overload reply.
 func IsOverload(err error) bool {
-	return errors.Is(err, ErrOverloaded) || errors.Is(err, transport.ErrOverloaded)
+	return errors.Is(err, transport.ErrOverloaded)
 }

@@ -29,9 +29,27 @@ type CallOptions struct {
 
 type callOptionsKey struct{}
 
-// WithCallOptions returns a context that applies options to the calls made with it.
+// WithCallOptions returns a context that applies options to the calls made with it. They keep
+// the OnProgress of ctx, unless options has its own.
 func WithCallOptions(ctx context.Context, options CallOptions) context.Context {
+	if options.OnProgress == nil {
+		options.OnProgress = getCallOptions(ctx).OnProgress
+	}
 	return context.WithValue(ctx, callOptionsKey{}, options)
+}
+
+// WithProgress returns a context whose calls have the options of ctx, except that they report to onProgress.
+func WithProgress(ctx context.Context, onProgress func(receivedBytes, totalBytes int)) context.Context {
+	options := getCallOptions(ctx)
+	options.OnProgress = onProgress
+	return WithCallOptions(ctx, options)
+}
+
+// ReportProgress lets a Network other than an Endpoint call the OnProgress of ctx.
+func ReportProgress(ctx context.Context, receivedBytes, totalBytes int) {
+	if onProgress := getCallOptions(ctx).OnProgress; onProgress != nil {
+		onProgress(receivedBytes, totalBytes)
+	}
 }
 
 func getCallOptions(ctx context.Context) CallOptions {

@@ -18,19 +18,33 @@ type PeerState struct {
 	RoundTrip time.Duration
 	// HasToken reports that a large response takes one round trip instead of two.
 	HasToken bool
-	// FailureCount is the number of failures since the last success, the latest at FailedAt.
-	FailureCount int
-	FailedAt     time.Time
 	// RetryAt is the time before which the server has asked not to be called again.
 	RetryAt time.Time
+	Reputation
+}
+
+// Reputation is what the request engine has concluded from a server's responses.
+type Reputation struct {
+	// ByteTime is the transfer time per byte of the last large response, or zero.
+	ByteTime time.Duration
+	// AvoidedUntil ends the period in which the server is asked last, in Unix nanoseconds.
+	AvoidedUntil int64
+	// SuccessCount counts the valid responses with data since the last failure.
+	SuccessCount uint8
+	HasFailed    bool
+}
+
+// IsAvoided reports whether the server has recently failed or reported overload.
+func (r Reputation) IsAvoided() bool {
+	return r.AvoidedUntil != 0 && time.Now().UnixNano() < r.AvoidedUntil
 }
 
 // peerEntry holds times as offsets from PeerTable.origin. Zero means never.
 type peerEntry struct {
-	roundTrip                          roundTripEstimator
-	token                              uint64
-	tokenReceivedAt, failedAt, retryAt time.Duration
-	failureCount                       int
+	roundTrip                roundTripEstimator
+	token                    uint64
+	tokenReceivedAt, retryAt time.Duration
+	reputation               Reputation
 }
 
 func (p *peerEntry) hasToken(now time.Duration) bool {
@@ -52,6 +66,7 @@ type PeerTable struct {
 	rotatedAt time.Duration
 	// overall covers all servers and is the estimate for an unknown one.
 	overall roundTripEstimator
+	paths   Paths
 }
 
 // NewPeerTable returns an empty table.
@@ -70,11 +85,10 @@ func (t *PeerTable) Get(address netip.AddrPort) PeerState {
 		return PeerState{}
 	}
 	return PeerState{
-		RoundTrip:    entry.roundTrip.smoothed,
-		HasToken:     entry.hasToken(time.Since(t.origin)),
-		FailureCount: entry.failureCount,
-		FailedAt:     t.convertOffset(entry.failedAt),
-		RetryAt:      t.convertOffset(entry.retryAt),
+		RoundTrip:  entry.roundTrip.smoothed,
+		HasToken:   entry.hasToken(time.Since(t.origin)),
+		Reputation: entry.reputation,
+		RetryAt:    t.convertOffset(entry.retryAt),
 	}
 }
 
@@ -85,17 +99,16 @@ func (t *PeerTable) GetLongRoundTrip() time.Duration {
 	return t.overall.smoothed + 2*t.overall.variation
 }
 
-// RecordFailure counts a request to address that timed out or had an invalid response.
-func (t *PeerTable) RecordFailure(address netip.AddrPort) {
-	t.updateEntry(address, func(entry *peerEntry, now time.Duration) {
-		entry.failureCount++
-		entry.failedAt = now
-	})
+// GetPaths returns the summary of all round trips.
+func (t *PeerTable) GetPaths() Paths {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.paths
 }
 
-// RecordSuccess resets the failure count of address.
-func (t *PeerTable) RecordSuccess(address netip.AddrPort) {
-	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { entry.failureCount = 0 })
+// UpdateReputation calls update, which must not use the table, on the reputation of address.
+func (t *PeerTable) UpdateReputation(address netip.AddrPort, update func(*Reputation)) {
+	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { update(&entry.reputation) })
 }
 
 // RecordRoundTrip adds a sample for address. An Endpoint does so for its own table.
@@ -143,6 +156,7 @@ func (t *PeerTable) updateEntry(address netip.AddrPort, update func(entry *peerE
 
 // addSample requires t.mutex.
 func (t *PeerTable) addSample(entry *peerEntry, sample time.Duration) {
+	t.paths.addSample(sample, entry.roundTrip.smoothed == 0)
 	entry.roundTrip.addSample(sample)
 	// The cap limits how far one slow server can delay retransmissions to the others.
 	t.overall.addSample(min(sample, t.overall.getRetransmissionTimeout()))

@@ -27,14 +27,13 @@ func TestPeerStateFollowsRecordedEvents(t *testing.T) {
 		table, address := NewPeerTable(), netip.AddrPortFrom(netip.IPv6Loopback(), 1)
 		table.recordReply(address, 1, time.Second)
 		table.recordOverload(address, time.Second)
-		table.RecordFailure(address)
+		table.UpdateReputation(address, func(r *Reputation) { r.AvoidedUntil = time.Now().Add(time.Minute).UnixNano() })
 		state := table.Get(address)
-		if state.RoundTrip != time.Second || !state.HasToken || state.FailureCount != 1 || time.Since(state.FailedAt) != 0 || time.Until(state.RetryAt) != time.Second {
+		if state.RoundTrip != time.Second || !state.HasToken || !state.IsAvoided() || time.Until(state.RetryAt) != time.Second {
 			t.Errorf("state=%+v", state)
 		}
-		table.RecordSuccess(address)
 		time.Sleep(tokenPeriod)
-		if state := table.Get(address); state.HasToken || state.FailureCount != 0 {
+		if state := table.Get(address); state.HasToken || state.IsAvoided() {
 			t.Errorf("state=%+v, expected neither a token nor a failure", state)
 		}
 	})

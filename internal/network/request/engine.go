@@ -1,0 +1,69 @@
+// Package request obtains one acceptable response from a set of interchangeable, untrusted peers.
+//
+// [Execute] asks the candidates of ordered tiers, replaces those that fail and hedges against those
+// that stay silent, so a liar costs about one round trip instead of a timeout. Three things keep
+// that from multiplying an overload: a call whose data is arriving is never hedged, delays grow
+// exponentially, and all calls beyond the first draw on one retry budget per [Engine].
+package request
+
+import (
+	"cmp"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// initialRoundTrip is assumed of a new peer until minSampleCount peers have answered.
+	initialRoundTrip = 150 * time.Millisecond
+	minSampleCount   = 4
+	// maxReplyTime bounds what a peer gains by delaying its responses.
+	maxReplyTime = time.Second
+)
+
+// Engine holds what the requests of one peer share. It is safe for concurrent use.
+type Engine struct {
+	peers  *transport.PeerTable
+	link   linkEstimate
+	budget retryBudget
+
+	callCount, banCount, overloadCount atomic.Uint64
+}
+
+// NewEngine returns an engine that ranks its candidates by peers, and records their outcomes there.
+func NewEngine(peers *transport.PeerTable) *Engine { return &Engine{peers: peers} }
+
+// estimateReplyTime returns the time within which address should start to answer.
+func (e *Engine) estimateReplyTime(address netip.AddrPort) time.Duration {
+	paths := e.peers.GetPaths()
+	roundTrip := paths.Mean + 2*paths.Deviation
+	if paths.PeerCount < minSampleCount {
+		roundTrip = max(roundTrip, initialRoundTrip)
+	}
+	roundTrip = cmp.Or(e.peers.Get(address).RoundTrip, roundTrip)
+	return min(roundTrip+roundTrip/8+2*e.link.getQueueDelay()+handlerAllowance, maxReplyTime)
+}
+
+// RecordReplyTime takes the time after which address started to answer. It stands for the round trip
+// if the transport has measured none.
+func (e *Engine) RecordReplyTime(address netip.AddrPort, replyTime time.Duration) {
+	if roundTrip := e.peers.Get(address).RoundTrip; roundTrip > 0 {
+		e.link.addQueueDelay(replyTime - roundTrip)
+	} else {
+		e.peers.RecordRoundTrip(address, max(replyTime, time.Microsecond))
+	}
+}
+
+// Stats counts an engine's calls since its creation.
+type Stats struct {
+	Requests  uint64 `json:"requests"`
+	Bans      uint64 `json:"bans"`
+	Overloads uint64 `json:"overloads"`
+}
+
+// Stats returns the current counters.
+func (e *Engine) Stats() Stats {
+	return Stats{e.callCount.Load(), e.banCount.Load(), e.overloadCount.Load()}
+}

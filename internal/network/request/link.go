@@ -1,0 +1,56 @@
+package request
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+const (
+	// A response counts as arriving while its rate is at least 1/slowTransferFactor of the usual one.
+	// That threshold stays between 1 Mbit/s and 64 kbit/s.
+	slowTransferFactor = 4
+	minByteAllowance   = 8 * time.Microsecond
+	maxByteAllowance   = 125 * time.Microsecond
+)
+
+// linkEstimate describes what all of a client's calls have in common: its downlink and the queues
+// on the way. Both estimates fall faster than they rise, so one slow liar hardly delays later hedges.
+type linkEstimate struct {
+	mutex sync.Mutex
+	// byteTime is the transfer time per byte of the faster recent responses, or zero.
+	byteTime time.Duration
+	// queueDelay is the usual time by which a response follows its round trip.
+	queueDelay time.Duration
+}
+
+func (l *linkEstimate) addByteTime(sample time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if sample > 0 {
+		l.byteTime = min(sample, (cmp.Or(l.byteTime, sample)+sample)/2)
+	}
+}
+
+func (l *linkEstimate) getByteTime() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.byteTime
+}
+
+// getByteAllowance returns the time by which each received byte defers a hedge.
+func (l *linkEstimate) getByteAllowance() time.Duration {
+	return min(max(cmp.Or(slowTransferFactor*l.getByteTime(), maxByteAllowance), minByteAllowance), maxByteAllowance)
+}
+
+func (l *linkEstimate) addQueueDelay(sample time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queueDelay = (l.queueDelay + min(max(sample, 0), 3*(l.queueDelay+handlerAllowance))) / 2
+}
+
+func (l *linkEstimate) getQueueDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queueDelay
+}
