@@ -57,11 +57,11 @@ func (w *worker) openSocket(hostIndex int) (net.PacketConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !emulatesLinks(w.Scenario) {
+	if !w.Scenario.Network.IsEmulated() {
 		return socket, nil // quic-go uses segmentation offload only on an unwrapped socket.
 	}
 	emulated := w.emulator.Wrap(socket)
-	emulated.SetBandwidth(int64(w.Scenario.Network.PeerMegabitsPerSecond * 1e6))
+	emulated.SetAccessLink(w.Scenario.DrawAccessLink(hostIndex))
 	return emulated, nil
 }
 

@@ -63,7 +63,7 @@ type workerConfig struct {
 func ResolveOptions(s *scenario.Scenario, options Options) (Options, error) {
 	// The defaults gave the lowest CPU time and the lowest latency, respectively. See journal/kademlia-comparison.md.
 	defaults := Options{Transport: TransportTCP, Concurrency: 1}
-	if emulatesLinks(s) {
+	if s.Network.IsEmulated() {
 		defaults = Options{Transport: TransportQUIC, Concurrency: amino.DefaultConcurrency}
 	}
 	options = Options{cmp.Or(options.Transport, defaults.Transport), cmp.Or(options.Concurrency, defaults.Concurrency)}
@@ -71,7 +71,7 @@ func ResolveOptions(s *scenario.Scenario, options Options) (Options, error) {
 	switch {
 	case options.Transport != TransportQUIC && options.Transport != TransportTCP:
 		return options, fmt.Errorf("transport=%q, expected %q or %q", options.Transport, TransportQUIC, TransportTCP)
-	case options.Transport == TransportTCP && emulatesLinks(s):
+	case options.Transport == TransportTCP && s.Network.IsEmulated():
 		return options, fmt.Errorf("transport=%q cannot be used with emulated links", options.Transport)
 	case options.Concurrency < 1:
 		return options, fmt.Errorf("concurrency=%d, expected at least 1", options.Concurrency)
@@ -80,10 +80,6 @@ func ResolveOptions(s *scenario.Scenario, options Options) (Options, error) {
 	default:
 		return options, nil
 	}
-}
-
-func emulatesLinks(s *scenario.Scenario) bool {
-	return len(s.Network.Regions) > 0 || s.Network.PeerMegabitsPerSecond > 0
 }
 
 // Run executes s in worker processes on loopback addresses, and writes report.json and logs to outputDirectory.

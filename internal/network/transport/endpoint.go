@@ -27,6 +27,8 @@ type Endpoint struct {
 	config    Config
 	conn      BatchConn
 	startedAt time.Time
+	// arrivedAt belongs to the read loop.
+	arrivedAt time.Time
 
 	counters    counters
 	sender      sender
@@ -215,7 +217,9 @@ func (e *Endpoint) runReadLoop() {
 	}
 }
 
-func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort) {
+func (e *Endpoint) dispatchDatagram(datagram []byte, route Route, arrivedAt time.Time) {
+	from := route.Remote
+	e.arrivedAt = arrivedAt
 	e.counters.receivedBytes.Add(uint64(len(datagram)))
 	e.counters.receivedDatagrams.Add(1)
 	if len(datagram) > 0 && datagram[0]&quicHeaderBits != 0 {

@@ -66,5 +66,5 @@ func (s *sender) writeTransmission(t *transmission, to netip.AddrPort) error {
 func (s *sender) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) error {
 	s.counters.sentBytes.Add(uint64(len(datagrams)))
 	s.counters.sentDatagrams.Add(uint64(len(datagrams) / datagramSize))
-	return s.conn.WriteBatch(datagrams, datagramSize, to)
+	return s.conn.WriteBatch(datagrams, datagramSize, Route{Remote: to})
 }

@@ -96,7 +96,7 @@ func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *
 		return false
 	}
 	x.state = stateRunning
-	arrivedAt := endpoint.conn.GetArrivalTime()
+	arrivedAt := endpoint.arrivedAt
 	endpoint.goroutines.Go(func() {
 		stack.Reserve()
 		var response []byte

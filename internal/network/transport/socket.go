@@ -15,17 +15,26 @@ const socketBufferSize = 4 << 20
 // maxReceivedDatagramSize exceeds every datagram of this protocol and of quic-go.
 const maxReceivedDatagramSize = 1500
 
+// Route is a remote socket and the local address through which it is reached.
+type Route struct {
+	Remote netip.AddrPort
+	// Local is the source address for a socket that is bound to all interfaces. A NAT or a stateful
+	// firewall drops a reply from another address than the request's. If invalid, the system chooses.
+	Local netip.Addr
+}
+
+// DatagramHandler receives a datagram, which it must not retain. arrivedAt is the time at which
+// the datagram reached the socket, or the current time if the system does not record that.
+type DatagramHandler func(datagram []byte, from Route, arrivedAt time.Time)
+
 // BatchConn is a net.PacketConn that can move several datagrams per system call.
 type BatchConn interface {
 	net.PacketConn
 	// WriteBatch sends datagrams in pieces of datagramSize bytes; the last may be shorter.
-	WriteBatch(datagrams []byte, datagramSize int, to netip.AddrPort) error
-	// ReadBatch blocks until datagrams arrive and passes each to deliver, which must not
-	// retain it. Only one goroutine may call ReadBatch, and none may call ReadFrom afterwards.
-	ReadBatch(deliver func(datagram []byte, from netip.AddrPort)) error
-	// GetArrivalTime returns when the batch that ReadBatch is delivering reached the socket, or the
-	// current time if the system does not record that. Only deliver may call it.
-	GetArrivalTime() time.Time
+	WriteBatch(datagrams []byte, datagramSize int, to Route) error
+	// ReadBatch blocks until datagrams arrive and passes each to deliver. Only one goroutine may
+	// call ReadBatch, and none may call ReadFrom afterwards.
+	ReadBatch(deliver DatagramHandler) error
 }
 
 // ListenUDP opens a UDP socket on address. Port 0 selects a free port.
@@ -72,28 +81,22 @@ type portableConn struct {
 	readBuffer [maxReceivedDatagramSize]byte
 }
 
-func (c *portableConn) WriteBatch(datagrams []byte, datagramSize int, to netip.AddrPort) error {
-	return writeSeparately(c, datagrams, datagramSize, to)
-}
-
-func (c *portableConn) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
-	size, from, err := c.ReadFrom(c.readBuffer[:])
-	if err == nil {
-		deliver(c.readBuffer[:size], ConvertAddress(from))
-	}
-	return err
-}
-
-func (*portableConn) GetArrivalTime() time.Time { return time.Now() }
-
-func writeSeparately(conn net.PacketConn, datagrams []byte, datagramSize int, to netip.AddrPort) error {
-	address := net.UDPAddrFromAddrPort(to)
+func (c *portableConn) WriteBatch(datagrams []byte, datagramSize int, to Route) error {
+	address := net.UDPAddrFromAddrPort(to.Remote)
 	for datagram := range slices.Chunk(datagrams, datagramSize) {
-		if _, err := conn.WriteTo(datagram, address); err != nil {
+		if _, err := c.WriteTo(datagram, address); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *portableConn) ReadBatch(deliver DatagramHandler) error {
+	size, from, err := c.ReadFrom(c.readBuffer[:])
+	if err == nil {
+		deliver(c.readBuffer[:size], Route{Remote: ConvertAddress(from)}, time.Now())
+	}
+	return err
 }
 
 // scratchBuffer holds one encoded transmission or one received batch.

@@ -1,11 +1,11 @@
 package transport
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,9 +28,8 @@ type offloadConn struct {
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
-	isConfigured    bool
-	control         [64]byte
-	arrivedAt       time.Time
+	isGROEnabled    bool
+	control         [maxControlSize]byte
 	batch           receivedBatch
 }
 
@@ -43,6 +42,11 @@ type receivedBatch struct {
 
 func newOffloadConn(conn *net.UDPConn) BatchConn {
 	rawConn, err := conn.SyscallConn()
+	if err == nil {
+		err = rawConn.Control(func(descriptor uintptr) {
+			enableControlMessages(int(descriptor), ConvertAddress(conn.LocalAddr()).Addr())
+		})
+	}
 	if err != nil {
 		return &portableConn{PacketConn: conn}
 	}
@@ -51,11 +55,7 @@ func newOffloadConn(conn *net.UDPConn) BatchConn {
 	return c
 }
 
-func (c *offloadConn) WriteBatch(datagrams []byte, datagramSize int, to netip.AddrPort) error {
-	if len(datagrams) <= datagramSize {
-		_, err := c.WriteToUDPAddrPort(datagrams, to)
-		return err
-	}
+func (c *offloadConn) WriteBatch(datagrams []byte, datagramSize int, to Route) error {
 	chunkCount := max(1, min(maxOffloadCount, maxOffloadSize/datagramSize))
 	for chunk := range slices.Chunk(datagrams, chunkCount*datagramSize) {
 		if err := c.writeSegmented(chunk, datagramSize, to); err != nil {
@@ -65,35 +65,26 @@ func (c *offloadConn) WriteBatch(datagrams []byte, datagramSize int, to netip.Ad
 	return nil
 }
 
-func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to netip.AddrPort) error {
-	if c.gsoUnsupported.Load() {
-		return writeSeparately(c, datagrams, datagramSize, to)
+func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Route) error {
+	control := encodeSourceControl(to.Local)
+	if len(datagrams) > datagramSize && !c.gsoUnsupported.Load() {
+		_, _, err := c.WriteMsgUDPAddrPort(datagrams, appendSegmentControl(control, datagramSize), to.Remote)
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, unix.EIO) { // The device lacks checksum offload. Other errors may concern one route only.
+			c.gsoUnsupported.Store(true)
+		}
 	}
-	_, _, err := c.WriteMsgUDPAddrPort(datagrams, encodeSegmentControl(datagramSize), to)
-	if err == nil {
-		return nil
+	for datagram := range slices.Chunk(datagrams, datagramSize) {
+		if _, _, err := c.WriteMsgUDPAddrPort(datagram, control, to.Remote); err != nil {
+			return err
+		}
 	}
-	if errors.Is(err, unix.EIO) { // The device lacks checksum offload. Other errors may concern one route only.
-		c.gsoUnsupported.Store(true)
-	}
-	return writeSeparately(c, datagrams, datagramSize, to)
+	return nil
 }
 
-// encodeSegmentControl returns the UDP_SEGMENT control message: a struct cmsghdr, whose
-// length field has the size of a pointer, followed by datagramSize.
-func encodeSegmentControl(datagramSize int) []byte {
-	control := make([]byte, 0, unix.CmsgSpace(2))
-	if unix.SizeofPtr == 8 {
-		control = binary.NativeEndian.AppendUint64(control, uint64(unix.CmsgLen(2)))
-	} else {
-		control = binary.NativeEndian.AppendUint32(control, uint32(unix.CmsgLen(2)))
-	}
-	control = binary.NativeEndian.AppendUint32(control, unix.IPPROTO_UDP)
-	control = binary.NativeEndian.AppendUint32(control, unix.UDP_SEGMENT)
-	return binary.NativeEndian.AppendUint16(control, uint16(datagramSize))[:cap(control)]
-}
-
-func (c *offloadConn) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
+func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	if err := c.rawConn.Read(c.receiveCallback); err != nil {
 		return err
 	}
@@ -103,29 +94,21 @@ func (c *offloadConn) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
 	if batch.err != nil {
 		return batch.err
 	}
-	from := convertSocketAddress(batch.from)
-	var datagramSize int
-	datagramSize, c.arrivedAt = decodeControl(c.control[:batch.controlSize], batch.size)
-	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, datagramSize)) {
-		deliver(datagram, from)
+	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: time.Now()}
+	metadata.decodeControl(c.control[:batch.controlSize])
+	from := Route{Remote: convertSocketAddress(batch.from), Local: metadata.localAddress}
+	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
+		deliver(datagram, from, metadata.arrivedAt)
 	}
 	return nil
 }
 
-func (c *offloadConn) GetArrivalTime() time.Time {
-	if c.arrivedAt.IsZero() {
-		return time.Now()
-	}
-	return c.arrivedAt
-}
-
 // receiveBatch tries one read into c.batch. If that would block, it returns false and holds no buffer.
 func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
-	if !c.isConfigured {
-		c.isConfigured = true
+	if !c.isGROEnabled { // Not earlier, because ReadFrom cannot split a batch.
+		c.isGROEnabled = true
 		// A kernel without GRO delivers the datagrams one by one.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP_NEW, 1)
 	}
 	batch := receivedBatch{buffer: acquireScratchBuffer()}
 	// unix.Recvmsg would add a getsockopt system call per datagram.
@@ -138,33 +121,27 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 	return true
 }
 
-// decodeControl returns the datagram size in a UDP_GRO control message, or else batchSize, and the
-// time in a SO_TIMESTAMP_NEW control message, or else the zero time.
-func decodeControl(control []byte, batchSize int) (datagramSize int, arrivedAt time.Time) {
-	datagramSize = batchSize
-	for len(control) >= unix.CmsgLen(4) {
-		header, data, remainder, err := unix.ParseOneSocketControlMessage(control)
-		switch {
-		case err != nil:
-			return datagramSize, arrivedAt
-		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
-			datagramSize = int(binary.NativeEndian.Uint32(data))
-		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMP_NEW && len(data) >= 16:
-			seconds, microseconds := int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:]))
-			arrivedAt = time.Unix(seconds, 1000*microseconds)
-		}
-		control = remainder
-	}
-	return datagramSize, arrivedAt
-}
-
 func convertSocketAddress(address syscall.Sockaddr) netip.AddrPort {
 	switch address := address.(type) {
 	case *syscall.SockaddrInet4:
 		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
 	case *syscall.SockaddrInet6:
-		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr).Unmap(), uint16(address.Port))
+		ip := netip.AddrFrom16(address.Addr).Unmap()
+		if address.ZoneId != 0 {
+			ip = ip.WithZone(strconv.Itoa(int(address.ZoneId)))
+		}
+		return netip.AddrPortFrom(ip, uint16(address.Port))
 	default:
 		return netip.AddrPort{}
 	}
+}
+
+// getReceiveBufferSize returns the size that the kernel granted to conn, or zero if that is unknown.
+func getReceiveBufferSize(conn BatchConn) (size int) {
+	if socket, ok := conn.(*offloadConn); ok {
+		_ = socket.rawConn.Control(func(descriptor uintptr) {
+			size, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		})
+	}
+	return size / 2 // Linux reports twice the requested size, to cover its bookkeeping.
 }

@@ -14,7 +14,7 @@ const readDelay = 200 * time.Millisecond
 // slowReader leaves datagrams in the socket's buffer, as a process without CPU time does.
 type slowReader struct{ transport.BatchConn }
 
-func (r slowReader) ReadBatch(deliver func([]byte, netip.AddrPort)) error {
+func (r slowReader) ReadBatch(deliver transport.DatagramHandler) error {
 	defer time.Sleep(readDelay)
 	return r.BatchConn.ReadBatch(deliver)
 }

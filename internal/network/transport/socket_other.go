@@ -6,3 +6,6 @@ import "net"
 
 // newOffloadConn has no segmentation offload to use outside Linux.
 func newOffloadConn(conn *net.UDPConn) BatchConn { return &portableConn{PacketConn: conn} }
+
+// getReceiveBufferSize returns zero, for unknown. Only Linux reduces the requested size silently.
+func getReceiveBufferSize(BatchConn) int { return 0 }

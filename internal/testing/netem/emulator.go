@@ -1,9 +1,10 @@
 // Package netem emulates a wide-area network over real UDP sockets: delay between regions,
 // jitter, loss, bandwidth caps and partitions, all changeable at run time.
 //
-// Conditions apply at the sender, so each process of a test network needs its own Emulator
-// with the same configuration. Loss is independent per datagram. Jitter never reorders the
-// datagrams between one pair of sockets, as in a router's queue.
+// Conditions between regions apply at the sender, so each process of a test network needs its own
+// Emulator with the same configuration. Their loss is independent per datagram. Jitter never reorders
+// the datagrams between one pair of sockets, as in a router's queue. Each socket can also have an
+// AccessLink, with a rate and a queue in each direction and bursts of loss.
 package netem
 
 import (

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,7 +66,7 @@ func sendBatch(t *testing.T, conn *netem.Conn, region uint16, index uint32, coun
 	const datagramSize = 972
 	datagrams := make([]byte, count*datagramSize)
 	binary.BigEndian.PutUint32(datagrams, index)
-	if err := conn.WriteBatch(datagrams, datagramSize, makeAddress(region)); err != nil {
+	if err := conn.WriteBatch(datagrams, datagramSize, transport.Route{Remote: makeAddress(region)}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -135,7 +136,7 @@ func TestBandwidthCapsQueueAndDrop(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			socket, startedAt := &recordingConn{}, time.Now()
 			conn := newEmulator(t, []netem.Link{{BitsPerSecond: bitsPerSecond - uplinkCap}}).Wrap(socket)
-			conn.SetBandwidth(uplinkCap)
+			conn.SetAccessLink(netem.AccessLink{UplinkBitsPerSecond: uplinkCap})
 			for range 40 {
 				sendBatch(t, conn, 0, 0, 10)
 			}
@@ -184,6 +185,7 @@ func TestRealSocketDeliversAfterDelay(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn, buffer, startedAt := emulator.Wrap(socket), make([]byte, 10), time.Now()
+	conn.SetAccessLink(netem.AccessLink{DownlinkBitsPerSecond: 1e6})
 	_, writeError := conn.WriteTo([]byte("ping"), conn.LocalAddr())
 	size, _, readError := conn.ReadFrom(buffer)
 	if err := errors.Join(writeError, readError, conn.Close()); err != nil || string(buffer[:size]) != "ping" || time.Since(startedAt) < delay {
@@ -192,4 +194,55 @@ func TestRealSocketDeliversAfterDelay(t *testing.T) {
 	if _, err := conn.WriteTo(buffer, conn.LocalAddr()); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("error=%v, expected net.ErrClosed", err)
 	}
+}
+
+// receiveThrough runs send and returns the offsets at which its datagrams have passed the receiver's link.
+func receiveThrough(t *testing.T, link netem.AccessLink, send func(sender *netem.Conn)) (offsets []time.Duration) {
+	t.Helper()
+	network, emulator, startedAt := netem.NewMemoryNetwork(), newEmulator(t), time.Now()
+	receiver := emulator.Wrap(network.Listen(makeAddress(0)))
+	receiver.SetAccessLink(link)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for err := error(nil); err == nil; {
+			err = receiver.ReadBatch(func([]byte, transport.Route, time.Time) { offsets = append(offsets, time.Since(startedAt)) })
+		}
+	})
+	send(emulator.Wrap(network.Listen(makeAddress(1))))
+	time.Sleep(time.Minute)
+	if err := receiver.Close(); err != nil {
+		t.Fatal(err)
+	}
+	reader.Wait()
+	return offsets
+}
+
+func TestDownlinkSpacesDatagramsAndDropsBeyondItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := netem.AccessLink{DownlinkBitsPerSecond: 800_000, QueueDelay: 30 * time.Millisecond}
+		offsets := receiveThrough(t, link, func(sender *netem.Conn) { sendBatch(t, sender, 0, 0, 20) })
+		if expected := []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond}; !slices.Equal(offsets, expected) {
+			t.Errorf("offsets=%v, expected %v", offsets, expected)
+		}
+	})
+}
+
+// Seed 1, 2,000 intervals. The tolerance of five standard deviations has a false-failure probability of 1e-6.
+func TestBurstLossDropsWholeIntervals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := netem.AccessLink{BurstLoss: 0.1, BurstDuration: 5 * time.Millisecond}
+		countByInterval := map[time.Duration]int{}
+		offsets := receiveThrough(t, link, func(sender *netem.Conn) {
+			for range 10_000 {
+				sendBatch(t, sender, 0, 0, 1)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		for _, offset := range offsets {
+			countByInterval[offset.Truncate(link.BurstDuration)]++
+		}
+		if len(offsets) != 5*len(countByInterval) || math.Abs(float64(len(countByInterval)-1800)) > 5*math.Sqrt(180) {
+			t.Errorf("%d datagrams arrived in %d intervals, expected 5 each in about 1800", len(offsets), len(countByInterval))
+		}
+	})
 }

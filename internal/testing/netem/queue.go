@@ -2,7 +2,6 @@ package netem
 
 import (
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +15,7 @@ const maxBytesInFlight = 64 << 20
 type delayedBatch struct {
 	datagrams    []byte
 	datagramSize int
-	to           netip.AddrPort
+	to           transport.Route
 	dueAt        time.Time
 }
 
@@ -40,30 +39,37 @@ func newDelayQueue(conn transport.BatchConn) *delayQueue {
 	return queue
 }
 
-// addBatch inserts batch by due time, but never before an earlier batch to the same destination.
-// The search starts at the tail, where nearly every batch belongs.
-func (q *delayQueue) addBatch(batch *delayedBatch) error {
+// addBatches postpones batches by delay and queues them.
+func (q *delayQueue) addBatches(batches []*delayedBatch, delay time.Duration) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.closed {
 		return net.ErrClosed
 	}
-	if q.size+cap(batch.datagrams) > maxBytesInFlight {
-		return nil
+	for _, batch := range batches {
+		batch.dueAt = batch.dueAt.Add(delay)
+		if q.size+len(batch.datagrams) <= maxBytesInFlight {
+			q.insertBatch(batch)
+		}
 	}
+	return nil
+}
+
+// insertBatch inserts batch by due time, but never before an earlier batch to the same destination.
+// The search starts at the tail, where nearly every batch belongs. It requires q.mutex.
+func (q *delayQueue) insertBatch(batch *delayedBatch) {
 	index := len(q.batches)
 	for ; index > 0 && q.batches[index-1].dueAt.After(batch.dueAt); index-- {
-		if previous := q.batches[index-1]; previous.to == batch.to {
+		if previous := q.batches[index-1]; previous.to.Remote == batch.to.Remote {
 			batch.dueAt = previous.dueAt
 			break
 		}
 	}
 	q.batches = slices.Insert(q.batches, index, batch)
-	q.size += cap(batch.datagrams)
+	q.size += len(batch.datagrams)
 	if index == 0 && !q.flushing {
 		q.timer.Reset(time.Until(batch.dueAt))
 	}
-	return nil
 }
 
 func (q *delayQueue) flushDueBatches() {
@@ -80,7 +86,7 @@ func (q *delayQueue) flushDueBatches() {
 			break
 		}
 		q.batches[0], q.batches = nil, q.batches[1:]
-		q.size -= cap(batch.datagrams)
+		q.size -= len(batch.datagrams)
 		q.mutex.Unlock()
 		_ = q.conn.WriteBatch(batch.datagrams, batch.datagramSize, batch.to) // A failure is one more loss.
 		q.mutex.Lock()

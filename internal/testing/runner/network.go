@@ -48,7 +48,7 @@ func newNetwork(config *Config, hostIndex int) (_ *network, err error) {
 		}
 	}
 	conditions := &n.scenario.Network
-	if len(conditions.Regions) == 0 && conditions.PeerMegabitsPerSecond == 0 && len(n.partitions) == 0 {
+	if !conditions.IsEmulated() && len(n.partitions) == 0 {
 		return n, nil
 	}
 	if n.emulator, err = netem.New(netem.Config{Seed: n.scenario.Seed, GetRegion: n.getRegion, Links: conditions.BuildLinks()}); err != nil {
@@ -76,15 +76,20 @@ func (n *network) openSocket(port uint16) (net.PacketConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.applyConditions(conn), nil
+	boundPort := transport.ConvertAddress(conn.LocalAddr()).Port()
+	return n.applyConditions(conn, n.scenario.DrawAccessLink(n.hostIndex, int(boundPort))), nil
 }
 
-func (n *network) applyConditions(conn net.PacketConn) net.PacketConn {
+func (n *network) wrapAuthoritySocket(conn net.PacketConn) net.PacketConn {
+	return n.applyConditions(conn, n.scenario.Network.GetDefaultAccessLink())
+}
+
+func (n *network) applyConditions(conn net.PacketConn, link netem.AccessLink) net.PacketConn {
 	if n.emulator == nil {
 		return conn
 	}
 	emulated := n.emulator.Wrap(conn)
-	emulated.SetBandwidth(int64(n.scenario.Network.PeerMegabitsPerSecond * 1e6))
+	emulated.SetAccessLink(link)
 	return emulated
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/read/fetch"
-	"example.com/cohortnet/internal/testing/netem"
 )
 
 // FormatVersion is the version of the scenario format that this package reads.
@@ -122,35 +121,6 @@ type Churn struct {
 	HourlyFraction float64 `json:"hourly_fraction"`
 	// ParetoShape is the tail index of the lifetimes. Values near 1 give the heaviest tail.
 	ParetoShape float64 `json:"pareto_shape"`
-}
-
-// Network describes the emulated links. Endpoints are spread evenly over the regions.
-type Network struct {
-	Regions []string `json:"regions"`
-	// RoundTripMillis is a square matrix with one row per region.
-	RoundTripMillis [][]float64 `json:"round_trip_ms"`
-	// JitterMillis bounds the random delay that is added to each packet.
-	JitterMillis float64 `json:"jitter_ms"`
-	// Loss is the probability that a packet is dropped.
-	Loss float64 `json:"loss"`
-	// PeerMegabitsPerSecond caps the egress of each peer and seeker. Zero is unlimited.
-	PeerMegabitsPerSecond float64 `json:"peer_mbit_s"`
-}
-
-// BuildLinks returns the emulator's matrix of one-way links.
-func (n *Network) BuildLinks() [][]netem.Link {
-	const millisecond = float64(time.Millisecond)
-	links := make([][]netem.Link, len(n.Regions))
-	for source, row := range n.RoundTripMillis {
-		for _, roundTripMillis := range row {
-			links[source] = append(links[source], netem.Link{
-				Delay:  time.Duration(roundTripMillis / 2 * millisecond),
-				Jitter: time.Duration(n.JitterMillis * millisecond),
-				Loss:   n.Loss,
-			})
-		}
-	}
-	return links
 }
 
 // ClockOffset gives Fraction of the peers and of the seekers a clock that is wrong by Offset.

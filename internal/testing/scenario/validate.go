@@ -101,6 +101,14 @@ func (v *validator) validateNetwork() {
 	requireRange(v, "network.jitter_ms", network.JitterMillis, 0, 60_000)
 	requireRange(v, "network.loss", network.Loss, 0, 1)
 	requireRange(v, "network.peer_mbit_s", network.PeerMegabitsPerSecond, 0, maxCount)
+	validateEach(v, "network.links", network.Links, func(class *LinkClass) {
+		requireRange(v, "weight", class.Weight, minPositive, maxCount)
+		requireRange(v, "uplink_mbit_s", class.UplinkMegabitsPerSecond, 0, maxCount)
+		requireRange(v, "downlink_mbit_s", class.DownlinkMegabitsPerSecond, 0, maxCount)
+		requireRange(v, "queue", class.Queue, 0, 60*oneSecond)
+		requireRange(v, "burst_loss", class.BurstLoss, 0, 1)
+		requireRange(v, "burst_duration", class.BurstDuration, 0, 60*oneSecond)
+	})
 }
 
 func (v *validator) validateLiars() {
