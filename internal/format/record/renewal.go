@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -13,4 +14,13 @@ func (r Record) Renew(issuedAt int64, signature [ed25519.SignatureSize]byte) (Re
 	binary.BigEndian.PutUint64(data[issueOffset:], uint64(issuedAt))
 	binary.BigEndian.PutUint64(data[expiryOffset:], uint64(issuedAt+r.ExpiresAt()-r.IssuedAt()))
 	return Parse(data)
+}
+
+// Lease returns the length of the lease in milliseconds. It is 0 for a withdrawal.
+func (r Record) Lease() int64 { return r.ExpiresAt() - r.IssuedAt() }
+
+// HasSameContent reports whether r and other differ at most in issue time and signature.
+func (r Record) HasSameContent(other Record) bool {
+	return r.Lease() == other.Lease() && bytes.Equal(r.data[:issueOffset], other.data[:issueOffset]) &&
+		bytes.Equal(r.SignedBytes()[capacityOffset:], other.SignedBytes()[capacityOffset:])
 }

@@ -1,0 +1,149 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+const (
+	// arrivalBucketDuration is the period, in ms, within which arrivals are served in random order.
+	arrivalBucketDuration = 5_000
+	// Writes that are not due get at least 1/8 of a batch, so no backlog starves withdrawals. They get
+	// at most 1/2, which leaves the lane's burst allowance to the due ones.
+	minOptionalDivisor = 8
+	maxOptionalDivisor = 2
+	// urgentSlotCount is how many slots before its lapse a renewal must not wait for another slot.
+	urgentSlotCount = 3
+)
+
+// Batch is a coordinator's selection of pooled entries.
+type Batch struct {
+	Entries []snapshot.Entry
+	// IsUrgent is set unless all entries are renewals that can wait for the next slot's checkpoint.
+	IsUrgent bool
+}
+
+// candidate is a write with its sort key. Lower keys are served first.
+type candidate struct {
+	*write
+	stored *record.Record
+	// round implements round-robin order: a provider's or a write's nth turn follows all earlier turns.
+	round    int
+	priority int64
+}
+
+func sortCandidates(candidates []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.priority, b.priority), cmp.Compare(a.tiebreak, b.tiebreak))
+	})
+}
+
+// newCandidate orders due renewals by deadline, due changes and withdrawals of a lease by arrival,
+// and other writes by how long ago their provider was served.
+func (p *Pool) newCandidate(w *write, stored *record.Record) candidate {
+	c := candidate{write: w, stored: stored}
+	switch {
+	case w.isDue && w.kind == kindRenewal:
+		deadline := max(w.queuedAt+p.getSchedule(w.Record).getHoldTime(), p.getLapseTime(stored))
+		c.priority = deadline / p.config.Parameters.RoundInterval
+	case w.isDue || stored == nil || c.endsLease():
+		c.priority = w.queuedAt / arrivalBucketDuration
+	default:
+		c.priority = stored.IssuedAt() / arrivalBucketDuration
+	}
+	return c
+}
+
+func (c candidate) endsLease() bool {
+	return c.kind == kindWithdrawal && c.stored != nil && !c.stored.IsWithdrawal()
+}
+
+// SelectBatch returns the most urgent entries that state lacks, of at most maxLength bytes as sent:
+// due renewals, then other due writes, then the rest in equal shares per provider. They stay pooled
+// until a certified checkpoint holds them.
+func (p *Pool) SelectBatch(state State, timestamp int64, maxLength int) Batch {
+	var renewals, changes, withdrawals, others []candidate
+	for w, stored := range p.iterateWrites {
+		switch c := p.newCandidate(w, stored); {
+		case !p.isSelectable(w, timestamp):
+		case w.isDue && w.kind == kindRenewal:
+			renewals = append(renewals, c)
+		case w.isDue:
+			changes = append(changes, c)
+		case c.endsLease():
+			withdrawals = append(withdrawals, c)
+		default:
+			others = append(others, c)
+		}
+	}
+	sortCandidates(renewals)
+	sortCandidates(changes)
+	sortByProviderShare(withdrawals)
+	sortByProviderShare(others)
+
+	builder := batchBuilder{pool: p, state: state, timestamp: timestamp}
+	optional := builder.addCandidates(append(withdrawals, others...), maxLength/minOptionalDivisor)
+	optionalLength := builder.length
+	builder.addCandidates(append(renewals, changes...), maxLength)
+	builder.addCandidates(optional, min(builder.length-optionalLength+maxLength/maxOptionalDivisor, maxLength))
+	return builder.Batch
+}
+
+func sortByProviderShare(candidates []candidate) {
+	sortCandidates(candidates)
+	countByProvider := map[record.PublicKey]int{}
+	for i := range candidates {
+		provider := candidates[i].Record.Provider()
+		candidates[i].round = countByProvider[provider]
+		countByProvider[provider]++
+	}
+	sortCandidates(candidates)
+}
+
+// HasUncovered reports whether state lacks an entry that arrived by receivedBy and that a batch with
+// this timestamp can hold.
+func (p *Pool) HasUncovered(state State, timestamp, receivedBy int64) bool {
+	for w := range p.iterateWrites {
+		if w.receivedAt <= receivedBy && p.isSelectable(w, timestamp) && !isCovered(w.Record, findRecord(state, w.Record)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pool) isSelectable(w *write, timestamp int64) bool {
+	return w.Record.IssuedAt() <= timestamp+snapshot.MaxIssueLead && !p.isObsolete(w.Record, timestamp)
+}
+
+type batchBuilder struct {
+	Batch
+	pool      *Pool
+	state     State
+	timestamp int64
+	length    int
+}
+
+// addCandidates adds leading candidates while the batch stays within maxLength, and returns the rest.
+// It does not skip one that is too long, because shorter ones could then starve it.
+func (b *batchBuilder) addCandidates(candidates []candidate, maxLength int) []candidate {
+	for i, c := range candidates {
+		if isCovered(c.Record, findRecord(b.state, c.Record)) {
+			continue
+		}
+		length := b.state.MeasureEntry(c.Entry)
+		if b.length+length > maxLength {
+			return candidates[i:]
+		}
+		b.length += length
+		b.Entries = append(b.Entries, c.Entry)
+		b.IsUrgent = b.IsUrgent || b.isUrgent(c)
+	}
+	return nil
+}
+
+func (b *batchBuilder) isUrgent(c candidate) bool {
+	return c.kind != kindRenewal || b.pool.getLapseTime(c.stored) <= b.timestamp+urgentSlotCount*b.pool.config.Parameters.RoundInterval
+}

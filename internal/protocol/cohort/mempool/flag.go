@@ -1,0 +1,129 @@
+package mempool
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Durations in milliseconds.
+const (
+	// minStallDuration without a certificate is a stall if a lease lapsed meanwhile. maxStallDuration
+	// always is: a provider that has no record yet may have been unable to reach the members.
+	minStallDuration = 10_000
+	maxStallDuration = 20_000
+	// stallRecoveryPeriod lets every waiting provider reach the members after a stall.
+	stallRecoveryPeriod = 10_000
+	// discoveryPeriod lets every waiting provider learn of an announced cohort and escalate to it.
+	// It is shorter than the shortest epoch, so handovers alone cannot prolong the flag.
+	discoveryPeriod = 6_000
+	// inheritedHoldTime is the part of a hold time that a successor can use. Its predecessor's seal is
+	// incomplete if less remains.
+	inheritedHoldTime = maxHoldTime / 2
+	// minSealHoldTime keeps writes that arrive just before a seal from making it incomplete. Their
+	// providers escalate to the announced successor as well.
+	minSealHoldTime = discoveryPeriod
+	// importPeriod is how long a seat may take to obtain the records that its cohort inherited or stores.
+	importPeriod = 30_000
+)
+
+// IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
+func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
+	return timestamp < p.recoversAt || p.hasStalled(state, timestamp) || p.hasOverdueWrite(state, timestamp, timestamp, timestamp)
+}
+
+// IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
+// also covers the deadlines that would pass before those of the successor.
+func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
+	return p.IsIncomplete(state, timestamp) || p.hasOverdueWrite(state, timestamp, timestamp-minSealHoldTime, timestamp+inheritedHoldTime)
+}
+
+// InheritIncomplete records that the cohort imported a seal that more than f members flagged. The
+// flag is then incomplete until the providers that were waiting are saved. Repeated calls have no effect.
+func (p *Pool) InheritIncomplete() { p.extendRecovery(p.getDiscoveryTime()) }
+
+func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }
+
+// getDiscoveryTime returns when the seat holds every write that was waiting in a predecessor.
+func (p *Pool) getDiscoveryTime() int64 {
+	return max(p.config.StartedAt+discoveryPeriod, p.config.ActivatesAt)
+}
+
+// hasStalled reports whether providers may have lost their listing, unknown to the seat, between
+// the latest certified checkpoint and the one with this state and timestamp.
+func (p *Pool) hasStalled(state State, timestamp int64) bool {
+	since := p.certifiedAt
+	if p.config.IsRestart {
+		since = max(since, p.config.StartedAt) // the recovery after the restart covers the time before it
+	}
+	if duration := timestamp - since; duration < minStallDuration || duration >= maxStallDuration {
+		return duration >= maxStallDuration
+	}
+	until := timestamp + stallRecoveryPeriod
+	return p.hasLapse(p.state, since, until) || p.hasLapse(state, since, until)
+}
+
+// hasLapse reports whether state has a lease that was live at since and lapses before until.
+func (p *Pool) hasLapse(state State, since, until int64) bool {
+	for entry := range state.Entries() {
+		if entry.Record.IsLive(since) && p.getLapseTime(&entry.Record) < until {
+			return true
+		}
+	}
+	return false
+}
+
+// getLapseTime returns the earliest timestamp of a snapshot that a seeker can use after stored expires.
+func (p *Pool) getLapseTime(stored *record.Record) int64 {
+	if stored == nil {
+		return 0
+	}
+	return stored.ExpiresAt() - p.getSchedule(*stored).getReadHorizon()
+}
+
+// hasOverdueWrite reports whether a write that was held by heldBy is due in state at timestamp, and
+// has a deadline of at most deadlineBy.
+func (p *Pool) hasOverdueWrite(state State, timestamp, heldBy, deadlineBy int64) bool {
+	for w := range p.iterateWrites {
+		if !w.isHeld() || w.timers[0].startedAt > heldBy || !w.Record.IsLive(timestamp) {
+			continue
+		}
+		stored := findRecord(state, w.Record)
+		writeKind, isDue := classifyWrite(w.Record, stored)
+		if isDue && max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)) <= deadlineBy {
+			return true
+		}
+	}
+	return false
+}
+
+// getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
+func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *record.Record, timestamp int64) int64 {
+	heldAt := w.timers[0].startedAt
+	if heldAt <= p.recoversAt {
+		return heldAt
+	}
+	expiresAt := heldAt + maxHoldTime
+	if heldAt <= p.getDiscoveryTime() {
+		expiresAt = min(expiresAt, p.config.ActivatesAt+inheritedHoldTime)
+	}
+	if writeKind != kindRenewal {
+		return expiresAt
+	}
+	index := slices.IndexFunc(w.timers, func(t timer) bool { return t.issuedAt >= getRenewalThreshold(stored) })
+	if index < 0 {
+		return expiresAt
+	}
+	startedAt := max(w.timers[index].startedAt, p.getReclassificationTime(w, timestamp))
+	return min(expiresAt, startedAt+p.getSchedule(w.Record).getHoldTime())
+}
+
+// getReclassificationTime returns since when w has had a renewal's priority, given that it has it at
+// now. Time spent in a backlog of changes must not count against a renewal's short hold time. A write
+// that seemed a change only because the seat lacked the stored record was always a renewal.
+func (p *Pool) getReclassificationTime(w *write, now int64) int64 {
+	if w.kind == kindRenewal || now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod {
+		return w.reclassifiedAt
+	}
+	return now
+}

@@ -1,0 +1,185 @@
+package mempool
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+func TestCensoredRenewalIsFlaggedInTimeForEveryLease(t *testing.T) {
+	for _, slot := range []int64{250, 500, 1_500, 2_000} {
+		for lease := int64(4_000); lease <= 3_600_000; lease += max(1_000, lease/60_000*10_000) {
+			config := newConfig(epoch.CoordinatorCount)
+			config.Parameters.RoundInterval = slot
+			state := newState(newEntry(1, startTime, lease, 0))
+			p := newPool(config, state)
+			schedule := Schedule{Lease: lease, SlotDuration: slot}
+			arrivesAt, limit := startTime+schedule.GetEscalationAge(), startTime+lease
+			if lease >= 30_000 {
+				arrivesAt += deliveryAllowance
+				limit -= maxReadHorizon
+			}
+			if early := findFirstIncomplete(p, state, startTime, arrivesAt, nil); early != 0 {
+				t.Fatalf("slot=%d, lease=%d: incomplete at %d without a held write", slot, lease, early)
+			}
+			addEntry(t, p, arrivesAt, newEntry(1, startTime+schedule.GetRenewalAge(0), lease, 0), Escalated)
+			addEntry(t, p, arrivesAt, newEntry(1, startTime+schedule.GetEscalationAge(), lease, 0), Escalated)
+			if actual := findFirstIncomplete(p, state, arrivesAt/250*250, limit, nil); actual == 0 {
+				t.Errorf("slot=%d, lease=%d: still complete %d ms after the issue time", slot, lease, limit-startTime)
+			}
+		}
+	}
+}
+
+// The censor also saves the provider's first record once it is useless, which must restart no timer.
+func TestCensoredFirstRecordIsFlaggedWithinRegistrationBound(t *testing.T) {
+	for _, lease := range []int64{4_500, 30_000, 45_000, 60_000, 600_000} {
+		p := newMemberPool(newState())
+		interval := Schedule{Lease: lease}.GetSigningInterval()
+		firstArrival := int64(startTime + EscalationDelay + deliveryAllowance)
+		escalate := func(now int64) {
+			if now >= firstArrival && (now-firstArrival)%interval == 0 {
+				addEntry(t, p, now, newEntry(1, now-1_000, lease, 0), Escalated)
+			}
+		}
+		const lateSaveTime = startTime + registrationBound - 1_000
+		if early := findFirstIncomplete(p, newState(), startTime, lateSaveTime, escalate); early != 0 {
+			t.Errorf("lease=%d: incomplete after only %d ms", lease, early-startTime)
+		}
+		state := newState(newEntry(1, min(startTime, lateSaveTime-lease), lease, 0))
+		if findFirstIncomplete(p, state, lateSaveTime, startTime+registrationBound, escalate) == 0 {
+			t.Errorf("lease=%d: still complete after %d ms", lease, registrationBound)
+		}
+	}
+}
+
+func TestProviderAheadOfStateCannotForceFlag(t *testing.T) {
+	for name, savedLease := range map[string]int64{"renewals are saved": 30_000, "withdrawals are saved": 0} {
+		p := newMemberPool(newState())
+		for now := int64(startTime); now < startTime+300_000; now += slotDuration {
+			addEntry(t, p, now, newEntry(1, now+maxClockDifference, 30_000, 0), Escalated)
+			state := newState(newEntry(1, now-9_000, savedLease, 0))
+			if p.IsIncomplete(state, now) {
+				t.Fatalf("%s: incomplete after %d ms", name, now-startTime)
+			}
+			p.ObserveCheckpoint(now, state, now)
+		}
+	}
+}
+
+func TestMemberHoldsOnlyDueEscalatedWrites(t *testing.T) {
+	const lease = 300_000
+	p := newMemberPool(newState(newEntry(1, startTime-99_000, lease, 0)))
+	addEntry(t, p, startTime, newEntry(1, startTime, lease, 0), Escalated)
+	addEntry(t, p, startTime, newEntry(1, startTime, lease, 1), Escalated)
+	addEntry(t, p, startTime, newEntry(1, startTime, 0, 0), Escalated)
+	addEntry(t, p, startTime, newEntry(2, startTime-20_000, lease, 0), Escalated)
+	addEntry(t, p, startTime, newEntry(3, startTime, lease, 0), Submitted)
+	if err := p.Add(startTime, newEntry(4, startTime+maxClockDifference+1, lease, 0), Escalated); !errors.Is(err, ErrPostdated) {
+		t.Errorf("postdated record: err=%v, expected ErrPostdated", err)
+	}
+	if p.Len() != 0 {
+		t.Errorf("pool holds %d registrations, expected 0", p.Len())
+	}
+}
+
+func TestStallStartsRecovery(t *testing.T) {
+	for _, test := range []struct {
+		lease, stallDuration int64
+		expected             bool
+	}{{30_000, 9_000, false}, {30_000, 12_000, true}, {300_000, 12_000, false}, {300_000, 70_000, true}} {
+		state := newState(newEntry(1, startTime, test.lease, 0))
+		if actual := newMemberPool(state).IsIncomplete(state, startTime+test.stallDuration); actual != test.expected {
+			t.Errorf("%+v: isIncomplete=%t", test, actual)
+		}
+	}
+}
+
+func TestRecoveryLastsUntilWaitingProvidersAreSaved(t *testing.T) {
+	const resumedAt = startTime + 300_000
+	restarted := newConfig(epoch.CoordinatorCount)
+	restarted.IsRestart = true
+	restarted.StartedAt = resumedAt - 5_000
+	for name, p := range map[string]*Pool{"stall": newMemberPool(newState()), "restart": New(restarted)} {
+		p.ObserveCheckpoint(resumedAt, newState(), resumedAt)
+		p.ObserveCheckpoint(resumedAt+9_000, newState(), resumedAt+9_000)
+		if !p.IsIncomplete(newState(), resumedAt+9_000) {
+			t.Errorf("%s: complete before providers could escalate", name)
+		}
+		waiting := newEntry(1, resumedAt+9_000, 300_000, 0)
+		addEntry(t, p, resumedAt+9_000, waiting, Escalated)
+		addEntry(t, p, resumedAt+11_000, newEntry(2, resumedAt+11_000, 300_000, 0), Escalated)
+		if !p.IsIncomplete(newState(), resumedAt+12_000) {
+			t.Errorf("%s: complete without the waiting provider", name)
+		}
+		if p.IsIncomplete(newState(waiting), resumedAt+12_000) {
+			t.Errorf("%s: a later write prolongs the recovery", name)
+		}
+	}
+}
+
+// runHandovers returns the flag of each slot in 120 s, during which no write is saved. Successors are
+// announced at their activation. If isWaiting, one provider escalates throughout.
+func runHandovers(t *testing.T, epochDuration int64, isSealIncomplete, isWaiting bool) (flags []bool) {
+	var p *Pool
+	for elapsed := int64(0); elapsed < 120_000; elapsed += 500 {
+		now := startTime + elapsed
+		if elapsed%epochDuration == 0 {
+			if p != nil {
+				isSealIncomplete = p.IsSealIncomplete(newState(), now)
+			}
+			config := newConfig(epoch.CoordinatorCount)
+			config.StartedAt = now
+			config.ActivatesAt = now
+			p = New(config)
+		}
+		if isSealIncomplete {
+			p.InheritIncomplete()
+		}
+		if isWaiting && elapsed >= EscalationDelay {
+			addEntry(t, p, now, newEntry(1, now, 300_000, 0), Escalated)
+		}
+		if elapsed%slotDuration == 0 {
+			flags = append(flags, p.IsIncomplete(newState(), now))
+			p.ObserveCheckpoint(now, newState(), now)
+		}
+	}
+	return flags
+}
+
+func TestHandoversDoNotProlongFlag(t *testing.T) {
+	for slotIndex, actual := range runHandovers(t, 8_000, true, false) {
+		if expected := slotIndex*slotDuration < discoveryPeriod; actual != expected {
+			t.Errorf("slotIndex=%d: isIncomplete=%t", slotIndex, actual)
+		}
+	}
+}
+
+func TestHandoversDoNotHideCensorship(t *testing.T) {
+	for epochDuration := int64(8_000); epochDuration <= 70_000; epochDuration += 1_000 {
+		for slotIndex, isIncomplete := range runHandovers(t, epochDuration, false, true) {
+			if slotIndex*slotDuration >= registrationBound && !isIncomplete {
+				t.Errorf("epochDuration=%d: complete after %d ms", epochDuration, slotIndex*slotDuration)
+				break
+			}
+		}
+	}
+}
+
+func TestFullPoolFlagsRefusedWriteAndAdmitsRenewals(t *testing.T) {
+	state := newState(newEntry(0, startTime-10_000, 30_000, 0))
+	p := newMemberPool(state)
+	var err error
+	for providerIndex := 1; err == nil; providerIndex++ {
+		err = p.Add(startTime, newEntry(providerIndex, startTime, 300_000, 0), Escalated)
+	}
+	if !errors.Is(err, ErrFull) || !p.IsIncomplete(state, startTime) {
+		t.Errorf("err=%v, isIncomplete=%t, expected ErrFull and true", err, p.IsIncomplete(state, startTime))
+	}
+	addEntry(t, p, startTime, newEntry(0, startTime, 30_000, 0), Escalated)
+	p.ObserveCheckpoint(startTime+300_000, state, startTime+300_000)
+	if p.Len() != 0 || p.length != 0 {
+		t.Errorf("after all leases ended: count=%d, length=%d", p.Len(), p.length)
+	}
+}

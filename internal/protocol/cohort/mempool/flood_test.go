@@ -1,0 +1,233 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+const (
+	// With 32 liars of 160 seats, the flags of 22 honest members make a certificate incomplete.
+	// The model is stricter: the flag of any one of them does.
+	targetMemberCount      = 22
+	honestCoordinatorCount = 9
+	laneBytesPerSlot       = 15_000
+	laneBurstLength        = 32_000
+	firstHonestIndex       = 1 << 20
+	honestProviderCount    = 200
+)
+
+// cohortModel connects pools by lanes with the protocol's byte limits. All lanes select at the same
+// time, and a batch is in the checkpoint of the next slot. Three coordinators save nothing.
+type cohortModel struct {
+	t                     *testing.T
+	coordinators, members []*Pool
+	laneBudgets           [honestCoordinatorCount]int
+	state                 mapState
+	batched               []snapshot.Entry
+	inFlight              []Forward
+
+	completeAt, maxCompleteAge int64
+}
+
+func newCohortModel(t *testing.T, stored []snapshot.Entry) *cohortModel {
+	for i := range honestProviderCount {
+		stored = append(stored, newEntry(firstHonestIndex+i, startTime-int64(i%40)*250, 30_000, 0))
+	}
+	m := &cohortModel{t: t, state: newState(stored...), completeAt: startTime}
+	for i := range honestCoordinatorCount {
+		m.coordinators = append(m.coordinators, newPool(newConfig(i), m.state))
+	}
+	for i := range targetMemberCount {
+		m.members = append(m.members, newPool(newConfig(epoch.CoordinatorCount+i), m.state))
+	}
+	return m
+}
+
+func (m *cohortModel) sendEntry(pools []*Pool, now int64, entry snapshot.Entry, source Source) {
+	for _, p := range pools {
+		if err := p.Add(now, entry, source); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+}
+
+// renewHonestLeases submits each renewal to a single coordinator, and never escalates.
+func (m *cohortModel) renewHonestLeases(now int64) {
+	for i := range honestProviderCount {
+		renewal := newEntry(firstHonestIndex+i, now, 30_000, 0)
+		switch age := now - findRecord(m.state, renewal.Record).IssuedAt(); {
+		case age == 10_000:
+			m.sendEntry(m.coordinators[i%honestCoordinatorCount:][:1], now, renewal, Submitted)
+		case age > 30_000-maxReadHorizon:
+			m.t.Fatalf("honest provider %d lapsed after %d ms", i, now-startTime)
+		}
+	}
+}
+
+func (m *cohortModel) exchangeForwards(now int64) {
+	for _, forward := range m.inFlight {
+		length := 0
+		for _, entry := range forward.Entries {
+			length += m.state.MeasureEntry(entry)
+			if forward.SeatIndex < honestCoordinatorCount {
+				m.sendEntry(m.coordinators[forward.SeatIndex:][:1], now, entry, Forwarded)
+			}
+		}
+		if length > MaxForwardLength {
+			m.t.Fatalf("forward has %d bytes, limit is %d", length, MaxForwardLength)
+		}
+	}
+	m.inFlight = nil
+	for _, p := range append(m.members, m.coordinators...) {
+		m.inFlight = append(m.inFlight, p.Forward(now)...)
+	}
+}
+
+func (m *cohortModel) runSlot(now int64) {
+	m.state = m.state.mergeEntries(m.batched)
+	m.batched = nil
+	m.maxCompleteAge = max(m.maxCompleteAge, now-m.completeAt)
+	if !slices.ContainsFunc(m.members, func(p *Pool) bool { return p.IsIncomplete(m.state, now) }) {
+		m.completeAt = now
+	}
+	for _, p := range m.members {
+		p.ObserveCheckpoint(now, m.state, now)
+	}
+	for i, p := range m.coordinators {
+		p.ObserveCheckpoint(now, m.state, now)
+		m.laneBudgets[i] = min(m.laneBudgets[i]+laneBytesPerSlot, laneBurstLength)
+		for _, entry := range p.SelectBatch(m.state, now, m.laneBudgets[i]).Entries {
+			m.laneBudgets[i] -= m.state.MeasureEntry(entry)
+			m.batched = append(m.batched, entry)
+		}
+		if m.laneBudgets[i] < 0 {
+			m.t.Fatalf("batch exceeds its limit by %d bytes", -m.laneBudgets[i])
+		}
+	}
+}
+
+// flood describes what each attacking key sends.
+type flood struct {
+	name     string
+	keyCount int
+	// storedLease is the lease of each key's stored record, or 0 if it has none.
+	storedLease int64
+	duration    int64
+	// buildEntry returns the key's write, if it sends one at this time.
+	buildEntry func(keyIndex int, elapsed int64) *snapshot.Entry
+}
+
+// buildLateRenewals renews just before each lapse, which leaves the coordinators only the hold time.
+func buildLateRenewals(lease, spread int64) func(int, int64) *snapshot.Entry {
+	period := (Schedule{Lease: lease}.GetEscalationAge() + deliveryAllowance) / 250 * 250
+	return func(keyIndex int, elapsed int64) *snapshot.Entry {
+		if (elapsed+int64(keyIndex)*250%spread)%period != 0 {
+			return nil
+		}
+		return new(newEntry(keyIndex, startTime+elapsed, lease, 0))
+	}
+}
+
+// buildBursts makes every key write once per period, with new content if isChange.
+func buildBursts(lease, period int64, isChange bool) func(int, int64) *snapshot.Entry {
+	return func(keyIndex int, elapsed int64) *snapshot.Entry {
+		if elapsed%period != 250 {
+			return nil
+		}
+		if isChange {
+			return new(newEntry(keyIndex, startTime+elapsed, lease, uint64(elapsed)))
+		}
+		return new(newEntry(keyIndex, startTime+elapsed, lease, 0))
+	}
+}
+
+// run returns the greatest age that the latest complete checkpoint reached.
+func (f flood) run(t *testing.T, send sendFunc) (maxCompleteAge int64) {
+	var stored []snapshot.Entry
+	for keyIndex := 0; f.storedLease > 0 && keyIndex < f.keyCount; keyIndex++ {
+		stored = append(stored, newEntry(keyIndex, startTime, f.storedLease, 0))
+	}
+	m := newCohortModel(t, stored)
+	for now := int64(startTime + 250); now <= startTime+f.duration; now += 250 {
+		for keyIndex := range f.keyCount {
+			if entry := f.buildEntry(keyIndex, now-startTime); entry != nil {
+				send(m, now, keyIndex, *entry)
+			}
+		}
+		m.renewHonestLeases(now)
+		m.exchangeForwards(now)
+		if now%slotDuration == 0 {
+			m.runSlot(now)
+		}
+	}
+	t.Logf("maxCompleteAge=%d ms", m.maxCompleteAge)
+	return m.maxCompleteAge
+}
+
+type sendFunc func(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry)
+
+func sendToAllMembers(m *cohortModel, now int64, _ int, entry snapshot.Entry) {
+	m.sendEntry(m.members, now, entry, Escalated)
+}
+
+func sendToOneMember(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry) {
+	m.sendEntry(m.members[keyIndex%targetMemberCount:][:1], now, entry, Escalated)
+}
+
+func sendToCoordinatorsAndOneMember(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry) {
+	m.sendEntry(m.coordinators, now, entry, Submitted)
+	sendToOneMember(m, now, keyIndex, entry)
+}
+
+// The directory splits a cohort above 4,096 ticket units, and defers tickets above 8,192.
+func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
+	largeFloodTargets := []sendFunc{sendToCoordinatorsAndOneMember}
+	allTargets := []sendFunc{sendToAllMembers, sendToOneMember, sendToCoordinatorsAndOneMember}
+	for _, test := range []struct {
+		flood
+		targets []sendFunc
+	}{
+		{flood{"few late renewals", 66, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
+		{flood{"steady late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
+		{flood{"simultaneous late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 1)}, allTargets},
+		{flood{"simultaneous late renewals of 60 s", 4_096, 60_000, 65_000, buildLateRenewals(60_000, 1)}, allTargets},
+		{flood{"16000 late renewals", 16_000, 120_000, 125_000, buildLateRenewals(120_000, 1)}, allTargets[1:]},
+		{flood{"16000 early renewals", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, false)}, largeFloodTargets},
+		{flood{"16000 changes", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, true)}, largeFloodTargets},
+		{flood{"16000 withdrawals", 16_000, 300_000, 24_000, buildBursts(0, 24_000, false)}, largeFloodTargets},
+		{flood{"6000 first records", 6_000, 0, 60_000, buildBursts(300_000, 60_000, false)}, allTargets[1:]},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			for targetIndex, send := range test.targets {
+				if age := test.run(t, send); age > epoch.MaxSnapshotAge {
+					t.Errorf("targetIndex=%d: maxCompleteAge=%d ms, limit is %d", targetIndex, age, epoch.MaxSnapshotAge)
+				}
+			}
+		})
+	}
+}
+
+// Nine lanes need over 50 s for 8,192 first records of the largest size, so the flag is then true.
+func TestBacklogBeyondRegistrationBoundIsFlaggedUntilItEnds(t *testing.T) {
+	age := flood{keyCount: 8_192, duration: 90_000, buildEntry: buildBursts(300_000, 90_000, false)}.run(t, sendToOneMember)
+	if age <= slotDuration || age > 20_000 {
+		t.Errorf("maxCompleteAge=%d ms, expected %d to 20000", age, slotDuration+1)
+	}
+}
+
+func TestWithdrawalsGetShareOfBacklog(t *testing.T) {
+	state := newState(newEntry(0, startTime-1_000, 300_000, 0))
+	p := newPool(newConfig(0), state)
+	for providerIndex := 1; providerIndex <= 1_000; providerIndex++ {
+		addEntry(t, p, startTime, newEntry(providerIndex, startTime, 300_000, 0), Submitted)
+	}
+	withdrawal := newEntry(0, startTime, 0, 0)
+	addEntry(t, p, startTime, withdrawal, Submitted)
+	if !slices.ContainsFunc(p.SelectBatch(state, startTime, laneBytesPerSlot).Entries, withdrawal.Equals) {
+		t.Error("the batch lacks the withdrawal")
+	}
+}

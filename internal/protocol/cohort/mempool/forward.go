@@ -1,0 +1,192 @@
+package mempool
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+const (
+	// forwardInterval is the least time, in ms, between two messages to one coordinator.
+	forwardInterval = 250
+	// A seat sends each coordinator heldBytesPerSecond of held writes, in bursts of heldBurstLength.
+	// All members of a full cohort together then use 1.8 Mbit/s of a coordinator's downlink.
+	heldBytesPerSecond = 1_400
+	heldBurstLength    = 6_000
+	// maxSubmissionLength bounds the submissions that a coordinator passes on per forwardInterval,
+	// which uses 0.7 Mbit/s of its uplink. It saves the rest in its own lane.
+	maxSubmissionLength = 2_000
+	// maxSubmissionCount compressed renewals exceed maxSubmissionLength.
+	maxSubmissionCount = 32
+	// MaxForwardLength bounds the entries of one Forward, in bytes as sent.
+	MaxForwardLength = heldBurstLength + 2*record.MaxLength + maxSubmissionLength
+
+	// resendSlotCount is how many slots after its last copy a held write is forwarded anew.
+	resendSlotCount = 2
+	// A renewal is sent to priorityCopyCount coordinators before any change is sent. With 20% liars,
+	// all of them lie for 0.16% of renewals.
+	priorityCopyCount = 4
+)
+
+// Forward is a message for one coordinator, which passes each entry to Add as Forwarded.
+type Forward struct {
+	SeatIndex int
+	Entries   []snapshot.Entry
+}
+
+// forwardingState records where a held write was sent.
+type forwardingState struct {
+	// recipients has a bit for each coordinator that was sent the current entry.
+	recipients uint64
+	// copyCount includes the copies of replaced entries, so replacing a write gains no turn.
+	copyCount int
+	sentAt    int64
+}
+
+// forwarder divides a seat's bandwidth to the coordinators among its writes.
+type forwarder struct {
+	// links has an element for each coordinator but the seat itself.
+	links         []link
+	submissions   []snapshot.Entry
+	hasHeldWrites bool
+	forwardedAt   int64
+}
+
+// link is a token bucket with the entries of the next message. The last entry can overdraw it, or
+// short entries would starve long ones.
+type link struct {
+	seatIndex    int
+	budgetLength int
+	entries      []snapshot.Entry
+}
+
+func newForwarder(config Config) (f forwarder) {
+	for seatIndex := range config.CoordinatorCount {
+		if seatIndex != config.SeatIndex {
+			f.links = append(f.links, link{seatIndex: seatIndex, budgetLength: heldBurstLength})
+		}
+	}
+	return f
+}
+
+func (f *forwarder) queueSubmission(w *write) {
+	if len(f.submissions) < maxSubmissionCount {
+		f.submissions = append(f.submissions, w.Entry)
+	}
+}
+
+// GetForwardTime returns when Forward should next be called. ok is false if it has nothing to send.
+func (p *Pool) GetForwardTime() (forwardAt int64, ok bool) {
+	f := &p.forwarder
+	return f.forwardedAt + forwardInterval, len(f.links) > 0 && (f.hasHeldWrites || len(f.submissions) > 0)
+}
+
+// Forward returns the messages to send now. A coordinator passes each submission to the others once.
+// Every seat sends each held write to one coordinator after another until it is saved, so in a
+// backlog the lanes receive different writes.
+func (p *Pool) Forward(now int64) (forwards []Forward) {
+	if forwardAt, ok := p.GetForwardTime(); !ok || now < forwardAt {
+		return nil
+	}
+	f := &p.forwarder
+	f.refillBudgets(now)
+	renewals, changes := p.listHeldWrites(now)
+	f.hasHeldWrites = len(renewals)+len(changes) > 0
+	f.assignCopies(p.state, renewals, priorityCopyCount)
+	f.assignCopies(p.state, changes, 1)
+	f.assignCopies(p.state, append(renewals, changes...), len(f.links))
+
+	submissions := f.takeSubmissions(p.state)
+	for i := range f.links {
+		l := &f.links[i]
+		l.entries = append(l.entries, submissions...)
+		if len(l.entries) > 0 {
+			forwards = append(forwards, Forward{SeatIndex: l.seatIndex, Entries: l.entries})
+		}
+		l.entries = nil
+	}
+	p.scheduleResends(now, append(renewals, changes...))
+	return forwards
+}
+
+// listHeldWrites returns the live held writes, those with the fewest copies first.
+func (p *Pool) listHeldWrites(now int64) (renewals, changes []candidate) {
+	for w, stored := range p.iterateWrites {
+		if !w.isHeld() || p.isObsolete(w.Record, now) {
+			continue
+		}
+		c := p.newCandidate(w, stored)
+		c.round = w.forwarding.copyCount
+		if w.kind == kindRenewal {
+			renewals = append(renewals, c)
+		} else {
+			changes = append(changes, c)
+		}
+	}
+	sortCandidates(renewals)
+	sortCandidates(changes)
+	return renewals, changes
+}
+
+// scheduleResends presumes that the copies of a write were lost if every coordinator has had time to save it.
+func (p *Pool) scheduleResends(now int64, held []candidate) {
+	for _, c := range held {
+		isSentToAll := bits.OnesCount64(c.forwarding.recipients) == len(p.forwarder.links)
+		if isSentToAll && now >= c.forwarding.sentAt+resendSlotCount*p.config.Parameters.RoundInterval {
+			c.forwarding.recipients = 0
+		}
+	}
+}
+
+func (f *forwarder) refillBudgets(now int64) {
+	refillLength := int(min((now-f.forwardedAt)*heldBytesPerSecond/1_000, heldBurstLength))
+	for i := range f.links {
+		f.links[i].budgetLength = min(f.links[i].budgetLength+refillLength, heldBurstLength)
+	}
+	f.forwardedAt = now
+}
+
+// assignCopies adds one copy of each candidate per pass, until each has maxRecipientCount recipients
+// or the budgets are spent.
+func (f *forwarder) assignCopies(state State, candidates []candidate, maxRecipientCount int) {
+	for range maxRecipientCount {
+		for _, c := range candidates {
+			if !slices.ContainsFunc(f.links, func(l link) bool { return l.budgetLength > 0 }) {
+				return
+			}
+			if bits.OnesCount64(c.forwarding.recipients) < maxRecipientCount {
+				f.assignCopy(state, c.write)
+			}
+		}
+	}
+}
+
+// assignCopy adds w to the message of one more coordinator, if one has the budget.
+func (f *forwarder) assignCopy(state State, w *write) {
+	for offset := range f.links {
+		index := (int(w.tiebreak%uint64(len(f.links))) + w.forwarding.copyCount + offset) % len(f.links)
+		if l := &f.links[index]; w.forwarding.recipients&(1<<index) == 0 && l.budgetLength > 0 {
+			l.budgetLength -= state.MeasureEntry(w.Entry)
+			l.entries = append(l.entries, w.Entry)
+			w.forwarding.recipients |= 1 << index
+			w.forwarding.copyCount++
+			w.forwarding.sentAt = f.forwardedAt
+			return
+		}
+	}
+}
+
+func (f *forwarder) takeSubmissions(state State) []snapshot.Entry {
+	submissions := f.submissions
+	f.submissions = nil
+	length := 0
+	for i, entry := range submissions {
+		length += state.MeasureEntry(entry)
+		if length > maxSubmissionLength {
+			return submissions[:i]
+		}
+	}
+	return submissions
+}

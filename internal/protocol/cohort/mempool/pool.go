@@ -1,0 +1,278 @@
+// Package mempool holds the writes that a seat has received and its cohort has not yet saved.
+//
+// It has three jobs. It orders a coordinator's batches, so that no flood displaces a renewal. It
+// forwards to the coordinators the writes that providers escalated to a member. And it decides the
+// member's flag: a checkpoint is incomplete if it lacks an escalated write past that write's deadline.
+// A provider escalates to a quorum, so each complete certificate has an honest signer that holds the write.
+//
+// The package performs no I/O and checks no signature. Times are Unix milliseconds, and equal
+// inputs give equal outputs.
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+const (
+	// maxPoolLength bounds the bytes of pooled entries. The tickets of one cohort allow under a third
+	// of it. Writes that are not due can fill half. Due renewals are exempt: the state bounds them.
+	maxPoolLength = 32 << 20
+	// maxClockDifference is how far, in ms, an honest provider's clock can be ahead of a member's.
+	maxClockDifference = 2 * epoch.ClockAllowance
+)
+
+// Errors of Pool.Add. A later retry can succeed.
+var (
+	ErrFull      = errors.New("mempool is full")
+	ErrPostdated = errors.New("record has a future issue time")
+)
+
+// State is an immutable set of stored entries.
+type State interface {
+	// Find returns the stored entry, live or not, that has the topic and provider of r.
+	Find(r record.Record) (snapshot.Entry, bool)
+	// Entries yields every stored entry.
+	Entries() iter.Seq[snapshot.Entry]
+	// MeasureEntry returns the bytes that entry takes in a message for a holder of this state.
+	MeasureEntry(entry snapshot.Entry) int
+}
+
+// Source says how a write reached the seat.
+type Source int
+
+const (
+	// Submitted is from a provider to a coordinator.
+	Submitted Source = iota
+	// Escalated is from a provider that lacks a receipt to any member.
+	Escalated
+	// Forwarded is from another seat to a coordinator.
+	Forwarded
+)
+
+// Config describes the seat that owns a Pool.
+type Config struct {
+	Parameters *epoch.Parameters
+	SeatIndex  int
+	// CoordinatorCount is at most epoch.CoordinatorCount.
+	CoordinatorCount int
+	// Seed must be unknown to other peers.
+	Seed uint64
+	// StartedAt is when the seat began to accept writes, and ActivatesAt is when its cohort activates.
+	StartedAt, ActivatesAt int64
+	// IsRestart is set if the seat may have held writes before StartedAt.
+	IsRestart bool
+}
+
+// Pool is the mempool of one seat. It is not safe for concurrent use.
+type Pool struct {
+	config        Config
+	random        *rand.Rand
+	registrations map[registrationKey]*registration
+	length        int
+
+	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. Only such
+	// a state can end a timer: a certified batch may stay outside every later vector.
+	state       State
+	certifiedAt int64
+	// recoversAt ends a period in which the seat cannot know which providers are waiting.
+	recoversAt int64
+	forwarder  forwarder
+}
+
+// New returns an empty pool.
+func New(config Config) *Pool {
+	p := &Pool{
+		config:        config,
+		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
+		registrations: map[registrationKey]*registration{},
+		state:         emptyState{},
+		certifiedAt:   config.ActivatesAt,
+		forwarder:     newForwarder(config),
+	}
+	if config.IsRestart {
+		p.recoversAt = config.StartedAt + maxSigningInterval
+	}
+	return p
+}
+
+// Len returns the number of (topic, provider) pairs that have a pooled write.
+func (p *Pool) Len() int { return len(p.registrations) }
+
+// Contains reports whether the pool holds entry, whose signatures are therefore valid.
+func (p *Pool) Contains(entry snapshot.Entry) bool {
+	r := p.registrations[getRegistrationKey(entry.Record)]
+	return r != nil && slices.ContainsFunc(r.writes[:], func(w *write) bool { return w != nil && w.Equals(entry) })
+}
+
+// Add pools entry, which must be valid and belong to the cohort. It ignores an entry that is saved
+// or obsolete. A seat that is no coordinator keeps only due, escalated entries.
+func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
+	if lead := entry.Record.IssuedAt() - now; lead > maxClockDifference {
+		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
+	}
+	key := getRegistrationKey(entry.Record)
+	r := p.registrations[key]
+	if r == nil {
+		r = &registration{stored: findRecord(p.state, entry.Record)}
+	}
+	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
+		return nil
+	}
+	w := p.newWrite(now, entry, r.stored, source)
+	if !w.isHeld() && !p.isCoordinator() {
+		return nil
+	}
+	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
+		if w.isHeld() {
+			p.extendRecovery(now + maxSigningInterval)
+		}
+		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
+	}
+	if source == Submitted && !p.Contains(w.Entry) {
+		p.forwarder.queueSubmission(w)
+	}
+	p.length -= r.getLength()
+	r.putWrite(w)
+	p.length += r.getLength()
+	p.registrations[key] = r
+	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
+	return nil
+}
+
+func (p *Pool) newWrite(now int64, entry snapshot.Entry, stored *record.Record, source Source) *write {
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now, tiebreak: p.random.Uint64()}
+	w.kind, w.isDue = classifyWrite(entry.Record, stored)
+	if w.kind == kindRenewal {
+		w.Ticket = p.selectRenewalTicket(entry)
+	}
+	issuedAt := entry.Record.IssuedAt()
+	if source == Escalated && w.isDue && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
+		w.timers = []timer{{issuedAt: issuedAt, startedAt: now}}
+	}
+	return w
+}
+
+// selectRenewalTicket returns the stored ticket while it is valid. A provider that alternated
+// between two tickets would otherwise make each of its renewals travel in full.
+func (p *Pool) selectRenewalTicket(entry snapshot.Entry) []byte {
+	var ticket epoch.Ticket
+	stored, found := p.state.Find(entry.Record)
+	if found && entry.Record.HasSameContent(stored.Record) && codec.Decode(stored.Ticket, &ticket) == nil && entry.Record.IssuedAt() < ticket.ExpiresAt {
+		return stored.Ticket
+	}
+	return entry.Ticket
+}
+
+func (p *Pool) hasCapacity(w *write) bool {
+	if !w.isDue {
+		return p.length < maxPoolLength/2
+	}
+	return w.kind == kindRenewal || p.length < maxPoolLength
+}
+
+// ObserveCheckpoint removes the writes that state, the state of a certified checkpoint, has saved.
+// It ignores a checkpoint that is older than the latest one, and takes time linear in the pool's size.
+func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
+	if timestamp < p.certifiedAt {
+		return
+	}
+	if p.hasStalled(state, timestamp) {
+		p.extendRecovery(timestamp + stallRecoveryPeriod)
+	}
+	p.state = state
+	p.certifiedAt = timestamp
+	p.length = 0
+	for key, r := range p.registrations {
+		p.refreshRegistration(now, r)
+		length := r.getLength()
+		if length == 0 {
+			delete(p.registrations, key)
+		}
+		p.length += length
+	}
+}
+
+// refreshRegistration classifies the writes of r against p.state, and drops those that need no saving.
+func (p *Pool) refreshRegistration(now int64, r *registration) {
+	writes, previous := r.writes, r.stored
+	clear(r.writes[:])
+	for _, w := range writes {
+		if w == nil {
+			continue
+		}
+		if stored := findRecord(p.state, w.Record); stored != nil && !isCovered(*stored, previous) {
+			r.stored = stored
+			p.reclassifyWrite(now, w, stored)
+		}
+		if !isCovered(w.Record, r.stored) && !p.isObsolete(w.Record, now) && (w.isHeld() || p.isCoordinator()) {
+			r.putWrite(w)
+		}
+	}
+}
+
+// reclassifyWrite updates w after the cohort saved another record of its provider.
+func (p *Pool) reclassifyWrite(now int64, w *write, stored *record.Record) {
+	w.reclassifiedAt = p.getReclassificationTime(w, now)
+	w.kind, w.isDue = classifyWrite(w.Record, stored)
+	w.queuedAt = now
+	w.forwarding = forwardingState{}
+	switch {
+	case !w.isDue:
+		w.timers = nil
+	case stored.IsWithdrawal() || now < p.getLapseTime(stored):
+		// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
+		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt < getRenewalThreshold(stored) })
+	}
+}
+
+func (p *Pool) isCoordinator() bool { return p.config.SeatIndex < p.config.CoordinatorCount }
+
+// isObsolete reports whether r has expired or, if it is a withdrawal, whether all that it ends has.
+func (p *Pool) isObsolete(r record.Record, now int64) bool {
+	if r.IsWithdrawal() {
+		return now >= r.IssuedAt()+p.config.Parameters.MaxLease
+	}
+	return !r.IsLive(now)
+}
+
+func (p *Pool) getSchedule(r record.Record) Schedule {
+	return Schedule{Lease: r.Lease(), SlotDuration: p.config.Parameters.RoundInterval}
+}
+
+// iterateWrites yields each write with the stored record of its registration, in no fixed order.
+func (p *Pool) iterateWrites(yield func(*write, *record.Record) bool) {
+	for _, r := range p.registrations {
+		for _, w := range r.writes {
+			if w != nil && !yield(w, r.stored) {
+				return
+			}
+		}
+	}
+}
+
+func findRecord(state State, r record.Record) *record.Record {
+	if entry, found := state.Find(r); found {
+		return &entry.Record
+	}
+	return nil
+}
+
+// emptyState stands for the state until the seat has seen a certified checkpoint.
+type emptyState struct{}
+
+func (emptyState) Find(record.Record) (snapshot.Entry, bool) { return snapshot.Entry{}, false }
+
+func (emptyState) Entries() iter.Seq[snapshot.Entry] { return slices.Values([]snapshot.Entry(nil)) }
+
+func (emptyState) MeasureEntry(entry snapshot.Entry) int {
+	return len(codec.Encode(entry.Registration()))
+}

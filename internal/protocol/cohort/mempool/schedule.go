@@ -1,0 +1,74 @@
+package mempool
+
+import "example.com/cohortnet/internal/format/epoch"
+
+// Durations in milliseconds.
+const (
+	// registrationBound is how long a provider can try to register without being listed or flagged.
+	registrationBound = 60_000
+	// EscalationDelay is how long a provider submits a write that is no renewal before it escalates.
+	EscalationDelay = 10_000
+	// deliveryAllowance covers the clock errors of a provider and a member, and the trip between them.
+	deliveryAllowance = 2*epoch.ClockAllowance + 750
+	// maxHoldTime is how long a member holds any due write before its flag is incomplete.
+	maxHoldTime = registrationBound - EscalationDelay - deliveryAllowance
+	// maxReadHorizon is how long after its timestamp a snapshot yields results: its maximum age, the
+	// seeker's clock uncertainty and one second for the lookup.
+	maxReadHorizon = epoch.MaxSnapshotAge + epoch.ClockAllowance + 1_000
+	// maxRenewalTimeout is how long a provider submits a renewal before it may escalate.
+	maxRenewalTimeout = 3_750
+	// maxSigningInterval is the time between the escalations of a write that stays unsaved.
+	maxSigningInterval = 15_000
+	// renewalMargin is how much of a lease remains at its renewal, unless the lease is too short.
+	renewalMargin = 25_000
+)
+
+// Schedule is the timeline of one lease, on which providers and members agree. Its methods return
+// milliseconds. With slots of 1.5 s, in seconds after the issue time:
+//
+//	lease  renewal     escalation  hold time  incomplete from
+//	   30  10          13.75        3.5        20
+//	   60  27 to 33    37          10.25       50
+//	  300  135 to 165  240         47.25      290
+//
+// So no snapshot is complete if a lease that was renewed on time ends while seekers still use it.
+// A lease under 30 s leaves no room for that: its range is incomplete from its expiry at the latest.
+type Schedule struct {
+	Lease        int64
+	SlotDuration int64
+}
+
+// GetDueAge returns how much later than the stored record a renewal must be issued to be due.
+func (s Schedule) GetDueAge() int64 { return s.Lease / 3 }
+
+// GetRenewalAge returns the age at which a provider renews a record. jitter is in [0, 1].
+func (s Schedule) GetRenewalAge(jitter float64) int64 {
+	age := s.Lease*45/100 + int64(jitter*float64(s.Lease/10))
+	return max(min(age, s.Lease-renewalMargin), s.GetDueAge())
+}
+
+// GetRenewalTimeout returns the least time between the submission and the escalation of a renewal.
+func (s Schedule) GetRenewalTimeout() int64 { return min(s.Lease/8, maxRenewalTimeout) }
+
+// GetEscalationAge returns the age of the saved record at which a provider escalates its renewal.
+func (s Schedule) GetEscalationAge() int64 {
+	return max(s.GetRenewalAge(1)+s.GetRenewalTimeout(), s.Lease-maxReadHorizon-maxHoldTime-deliveryAllowance)
+}
+
+// GetSigningInterval returns the age at which a provider replaces an unsaved record.
+func (s Schedule) GetSigningInterval() int64 { return min(s.GetDueAge(), maxSigningInterval) }
+
+// getMaxArrivalAge returns the age above which an escalated record starts no timer.
+func (s Schedule) getMaxArrivalAge() int64 { return s.GetSigningInterval() + deliveryAllowance }
+
+func (s Schedule) getReadHorizon() int64 { return min(s.Lease/3, maxReadHorizon) }
+
+// getHoldTime returns how long a member holds a renewal before it can make the flag incomplete.
+// Honest coordinators need saveDuration for a renewal that they first learn of from that member.
+func (s Schedule) getHoldTime() int64 {
+	if s.getReadHorizon() == maxReadHorizon {
+		return s.Lease - s.GetEscalationAge() - deliveryAllowance - maxReadHorizon
+	}
+	saveDuration := 2*s.SlotDuration + 2*forwardInterval
+	return min(saveDuration, s.Lease/2)
+}

@@ -1,0 +1,140 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+const (
+	// changeDueAge is how much later than a live stored record a change must be issued to be due, in ms.
+	changeDueAge = 100_000
+	// maxTimerCount exceeds the number of records that an honest provider escalates within a hold time.
+	maxTimerCount = 6
+)
+
+// kind relates a write to the stored record of its topic and provider.
+type kind int
+
+const (
+	// kindRenewal repeats the content of the stored record.
+	kindRenewal kind = iota
+	// kindChange is a first record, or one with other content.
+	kindChange
+	kindWithdrawal
+	kindCount
+)
+
+// classifyWrite returns the kind of r, and whether the cohort owes it to the provider. stored is nil
+// if the state has no record. The thresholds bound the due writes per ticket unit and second.
+func classifyWrite(r record.Record, stored *record.Record) (_ kind, isDue bool) {
+	switch {
+	case r.IsWithdrawal():
+		return kindWithdrawal, false
+	case stored == nil:
+		return kindChange, true
+	case r.HasSameContent(*stored):
+		return kindRenewal, r.IssuedAt() >= getRenewalThreshold(stored)
+	}
+	return kindChange, r.Supersedes(*stored) && r.IssuedAt() >= min(stored.IssuedAt()+changeDueAge, stored.ExpiresAt())
+}
+
+// getRenewalThreshold returns the earliest issue time of a due renewal of stored.
+func getRenewalThreshold(stored *record.Record) int64 {
+	return stored.IssuedAt() + Schedule{Lease: stored.Lease()}.GetDueAge()
+}
+
+func isCovered(r record.Record, stored *record.Record) bool {
+	return stored != nil && !r.Supersedes(*stored)
+}
+
+// timer records that a due write with this issue time was escalated to the seat.
+type timer struct{ issuedAt, startedAt int64 }
+
+// write is the latest pooled entry of one topic, provider and kind.
+type write struct {
+	snapshot.Entry
+	kind  kind
+	isDue bool
+	// receivedAt is when Entry arrived. queuedAt is when the first entry that it replaced did, unless
+	// the provider was served since.
+	receivedAt, queuedAt int64
+	// tiebreak is secret, so that coordinators fill their lanes with different writes.
+	tiebreak uint64
+
+	// timers is ordered by start time. It is empty unless the write is held.
+	timers []timer
+	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
+	reclassifiedAt int64
+	forwarding     forwardingState
+}
+
+func (w *write) isHeld() bool { return len(w.timers) > 0 }
+
+func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
+
+// mergeWrite gives w the later of both entries and the timers of both. Saving the later entry
+// satisfies every timer.
+func (w *write) mergeWrite(other *write) {
+	if other.Record.Supersedes(w.Record) {
+		if other.isDue && !w.isDue {
+			w.queuedAt = other.queuedAt
+		}
+		w.Entry = other.Entry
+		w.isDue = other.isDue
+		w.receivedAt = other.receivedAt
+		w.forwarding.recipients = 0
+	}
+	for _, added := range other.timers {
+		w.addTimer(added)
+	}
+}
+
+// addTimer keeps the first timer and the latest ones.
+func (w *write) addTimer(added timer) {
+	if slices.ContainsFunc(w.timers, func(t timer) bool { return t.issuedAt >= added.issuedAt && t.startedAt <= added.startedAt }) {
+		return
+	}
+	w.timers = append(w.timers, added)
+	slices.SortStableFunc(w.timers, func(a, b timer) int { return cmp.Compare(a.startedAt, b.startedAt) })
+	if len(w.timers) > maxTimerCount {
+		w.timers = slices.Delete(w.timers, 1, 2)
+	}
+}
+
+// registrationKey identifies the records that replace each other.
+type registrationKey struct {
+	topic    record.TopicID
+	provider record.PublicKey
+}
+
+func getRegistrationKey(r record.Record) registrationKey {
+	return registrationKey{r.Topic(), r.Provider()}
+}
+
+// registration holds one write of each kind. With a single one, a provider could replace its due
+// write at the coordinators by one without priority, and leave the members' timers running.
+type registration struct {
+	// stored is the latest record seen in a certified checkpoint, or nil.
+	stored *record.Record
+	writes [kindCount]*write
+}
+
+func (r *registration) putWrite(w *write) {
+	if existing := r.writes[w.kind]; existing != nil {
+		existing.mergeWrite(w)
+		return
+	}
+	r.writes[w.kind] = w
+}
+
+func (r *registration) getLength() (length int) {
+	for _, w := range r.writes {
+		if w != nil {
+			length += w.getLength()
+		}
+	}
+	return length
+}
