@@ -77,6 +77,15 @@ func (d *seatDriver) sendMessage(message *cohort.Message) {
 		s.recordEvent("proposal", "node=%d %v recipientCount=%d omitsInputs=%t",
 			d.index, checkpointFormatter{&proposal.Checkpoint}, len(message.Recipients), proposal.OmitsInputs)
 	}
+	switch proposal, decision := message.Request.Proposal, message.Request.Decision; {
+	case d.liar != nil:
+	case proposal != nil && proposal.Checkpoint.Sealed:
+		s.fireTactics(OnSeal, d.id)
+	case proposal != nil:
+		s.fireTactics(OnProposal, d.id)
+	case decision != nil && s.members[d.id][decision.Proposer] == d.node:
+		s.fireTactics(OnCertificate, d.id)
+	}
 	for recipientIndex, recipient := range message.Recipients {
 		if message.Timeout == 0 {
 			d.sendFrame(recipient, request, nil)

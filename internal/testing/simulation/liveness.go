@@ -29,15 +29,22 @@ type prober struct {
 	*simulation
 	// healthySince is the start of the current series of successful probes.
 	healthySince int64
+	// newestTimestamp is the timestamp of the newest complete snapshot.
+	newestTimestamp int64
 }
 
 func (s *simulation) startLookups() {
-	s.schedule(s.latestHeader.ActivatesAt+warmUpDuration-s.now, (&prober{simulation: s}).probeNetwork)
+	s.schedule(s.latestHeader.ActivatesAt+warmUpDuration-s.now, (&prober{simulation: s, newestTimestamp: s.latestHeader.ActivatesAt}).probeNetwork)
 }
 
 func (p *prober) probeNetwork() {
 	p.schedule(lookupInterval, p.probeNetwork)
-	if err := p.checkHealth(); err != nil {
+	err := p.checkHealth()
+	if p.plan.MeasuresDamage {
+		p.isStopped = p.isStopped || p.now >= p.getHealTime()
+		return
+	}
+	if err != nil {
 		p.healthySince = p.now + lookupInterval
 		p.recordEvent("probe failed", "%v", err)
 		if p.plan.FaultCount == 0 && !p.plan.DestroysPeers {
@@ -72,9 +79,15 @@ func (p *prober) checkHealth() (err error) {
 			err = fmt.Errorf("topic=%x has usableFraction=%g", topic[:4], quality.UsableFraction)
 		} else {
 			p.result.SnapshotAges = append(p.result.SnapshotAges, p.now-quality.OldestTimestamp)
+			p.newestTimestamp = quality.OldestTimestamp
 		}
 	}
+	damage := &p.result.Damage
+	damage.MaxSnapshotAge = max(damage.MaxSnapshotAge, p.now-p.newestTimestamp)
 	for _, provider := range p.providers {
+		if provider.unsavedSince != 0 {
+			damage.MaxSaveDelay = max(damage.MaxSaveDelay, p.now-provider.unsavedSince)
+		}
 		if provider.unsavedSince != 0 && p.now-provider.unsavedSince > saveTimeout {
 			err = fmt.Errorf("provider=%d has waited %d ms for a receipt", provider.index, p.now-provider.unsavedSince)
 		}

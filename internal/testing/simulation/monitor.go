@@ -139,6 +139,7 @@ func (m *monitor) observeCertificate(c *candidate) {
 	s.recordEvent(classifyCheckpoint(&c.Checkpoint), "%v", checkpointFormatter{&c.Checkpoint})
 	if !c.Sealed && c.IsComplete() {
 		m.checkCompleteness(c)
+		m.measureExclusion(c)
 	}
 	if c.isReceipt() {
 		m.checkExclusivity(c)

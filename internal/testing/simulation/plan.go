@@ -21,6 +21,10 @@ type Plan struct {
 	// LiarCount peers rotate through Behaviors. No cohort receives more of them than it tolerates.
 	LiarCount int
 	Behaviors []adversary.Behavior
+	// Strategy is what the liars do in addition to Behaviors.
+	Strategy Strategy
+	// MeasuresDamage makes every provider renew on time, and the run last for Duration even if it stalls.
+	MeasuresDamage bool
 
 	// MaxLinkDelay bounds the one-way delay of a message, apart from retransmissions and faults.
 	MaxLinkDelay int64

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -29,6 +31,7 @@ type provider struct {
 	signedAt int64
 	// unsavedSince is when the provider began waiting for a receipt, or 0 if it has one.
 	unsavedSince int64
+	firstSavedAt int64
 }
 
 func (s *simulation) startProviders() {
@@ -51,6 +54,9 @@ func (s *simulation) startProviders() {
 func (p *provider) issueRecord() {
 	s, parameters := p.simulation, &p.simulation.genesis.Parameters
 	lease := drawElement(s.random, parameters.MinLease, parameters.MaxLease, parameters.MaxLease, 0)
+	if s.plan.MeasuresDamage {
+		lease = parameters.MaxLease
+	}
 	entry := s.directory.NewEntry(p.index, p.topic, s.now+p.clockOffset, lease)
 	p.issued, p.signedAt = append(p.issued, entry), s.now
 	if p.unsavedSince == 0 {
@@ -81,6 +87,9 @@ func (p *provider) submitUntilSaved() {
 func (p *provider) scheduleNextRecord() {
 	s, parameters := p.simulation, &p.simulation.genesis.Parameters
 	maxDelay := drawElement(s.random, 3_000, 10_000, parameters.MinLease/2, 2*parameters.MaxLease)
+	if s.plan.MeasuresDamage {
+		maxDelay = parameters.MaxLease / 2
+	}
 	s.schedule(drawBetween(s.random, maxDelay/2, maxDelay), p.issueRecord)
 	replayed := drawElement(s.random, p.issued...)
 	s.schedule(drawBetween(s.random, 0, maxDelay), func() { p.submitEntry(replayed) })
@@ -123,5 +132,6 @@ func (p *provider) acceptReceipt(receipt *snapshot.Receipt, server *node) {
 		s.recordEvent("receipt", "provider=%d issuedAt=%d", p.index, saved.IssuedAt()-startTime)
 		s.result.SaveLatencies = append(s.result.SaveLatencies, s.now-p.unsavedSince)
 		p.unsavedSince = 0
+		p.firstSavedAt = cmp.Or(p.firstSavedAt, s.now)
 	}
 }

@@ -14,7 +14,7 @@ const visibilityDelay = 10_000
 // rebuildContents fills c.contents with the latest retained record of each provider in registrations.
 func (m *monitor) rebuildContents(c *candidate, registrations []snapshot.Registration) {
 	s := m.simulation
-	c.contents = make([]*write, s.plan.ProviderCount)
+	c.contents = make([]*write, s.plan.ProviderCount+attackerKeyCount)
 	for _, registration := range registrations {
 		w := m.writes[string(registration.Record)]
 		if w == nil {

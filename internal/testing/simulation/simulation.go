@@ -44,6 +44,7 @@ type Result struct {
 	SaveLatencies []int64
 	// SnapshotAges holds the age of the oldest shard in each complete lookup.
 	SnapshotAges []int64
+	Damage       Damage
 }
 
 type simulation struct {
@@ -93,6 +94,7 @@ func Run(plan Plan, trace io.Writer) (result Result) {
 	s.startProviders()
 	s.scheduleFaults()
 	s.startLookups()
+	s.startTimerTactics()
 	s.runEvents()
 
 	for behavior, count := range s.coalition.GetFaultCounts() {

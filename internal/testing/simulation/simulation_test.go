@@ -17,6 +17,7 @@ import (
 )
 
 var (
+	iterationCount    = flag.Int("iterations", 0, "number of iterations of TestSearch")
 	firstSeed         = flag.Uint64("seed", 1, "first seed")
 	seedCount         = flag.Int("seeds", 8, "number of seeds of TestSeeds; 1 also prints the trace")
 	maxViolationCount = flag.Int64("max-violations", 20, "number of violations after which no further run starts")
@@ -112,5 +113,26 @@ func TestEachBehaviorAlone(t *testing.T) {
 		t.Logf("%s: honest voteCount=%d, honest sentBytes=%d", behavior, result.Coverage["vote"], result.HonestByteCount)
 		logQuantiles(t, "  save latency", result.SaveLatencies)
 		logQuantiles(t, "  snapshot age", result.SnapshotAges)
+	}
+}
+
+func TestSearch(t *testing.T) {
+	const maxStallDuration = 30_000
+	base := simulation.Plan{
+		Seed: *firstSeed, PeerCount: *cohortSize, CohortSize: *cohortSize, MaxCohortCount: 1,
+		TopicCount: 1, ProviderCount: 8, MaxLease: 40_000,
+		LiarCount: *cohortSize / 5, Behaviors: []adversary.Behavior{adversary.Silent}, MeasuresDamage: true,
+		MaxLinkDelay: 50, MaxClockOffset: 50, Duration: duration.Milliseconds(),
+	}
+	iteration := 0
+	for best := range simulation.Search(base) {
+		damage := best.Result.Damage
+		t.Logf("iteration=%d damage=%+v strategy=%+v", iteration, damage, best.Plan.Strategy)
+		if best.Result.Violation != nil || damage.MaxExcludedCount > 0 || max(damage.MaxSnapshotAge, damage.MaxSaveDelay) > maxStallDuration {
+			t.Fatalf("the strategy stalls or censors the cohort: violation=%v", best.Result.Violation)
+		}
+		if iteration++; iteration > *iterationCount {
+			break
+		}
 	}
 }
