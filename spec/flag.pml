@@ -1,0 +1,112 @@
+/* No complete snapshot excludes a provider that is trying, although no coordinator ever saves its
+ * write. A first record is excluded after 60 s. A renewal is excluded if its lease ends while
+ * seekers still use the snapshot.
+ *
+ * A quorum holds the escalated write, so every complete certificate has an honest signer that holds
+ * it, and the model follows that signer. Either a handover or an outage can happen at any time.
+ * Times are in ticks of 250 ms since the provider's first attempt, or since the lease began. */
+#define SECOND 4
+#define CLOCK_ERROR SECOND
+#define DELIVERY_ALLOWANCE (2 * CLOCK_ERROR + 3)
+#define READ_HORIZON (10 * SECOND)
+#define REGISTRATION_BOUND (60 * SECOND)
+#define ESCALATION_DELAY (10 * SECOND)
+#define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - DELIVERY_ALLOWANCE)
+#define INHERITED_HOLD_TIME (MAX_HOLD_TIME / 2)
+#define MIN_SEAL_HOLD_TIME (10 * SECOND)
+#define MIN_STALL_DURATION (10 * SECOND)
+#define MAX_STALL_DURATION (20 * SECOND)
+#define STALL_RECOVERY_PERIOD (10 * SECOND)
+/* The provider reaches a successor this long before its activation. */
+#ifdef WITHOUT_EARLY_ANNOUNCEMENT
+#define ANNOUNCEMENT_LEAD 0
+#else
+#define ANNOUNCEMENT_LEAD MIN_SEAL_HOLD_TIME
+#endif
+#define NEVER 9999
+
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+
+bool is_renewal;
+/* No checkpoint from excluded_at on may be complete. */
+short escalated_at, hold_time, excluded_at;
+short held_at, event_at, timestamp;
+
+#define get_lapse_time (is_renewal -> excluded_at : 0)
+#define get_deadline(since) max((since) + hold_time, get_lapse_time)
+
+inline select_write(renews, escalation, hold, exclusion) {
+  is_renewal = renews;
+  escalated_at = escalation;
+  hold_time = hold;
+  excluded_at = exclusion
+}
+
+/* The seal has the timestamp event_at, which is also the successor's activation. */
+inline check_handover() {
+  bool is_seal_incomplete = get_deadline(held_at) <= event_at;
+  short successor_held_at = max(held_at, event_at - ANNOUNCEMENT_LEAD);
+  short successor_deadline = get_deadline(successor_held_at);
+#ifndef WITHOUT_STRICT_SEAL_FLAG
+  is_seal_incomplete = is_seal_incomplete ||
+    held_at <= event_at - MIN_SEAL_HOLD_TIME && get_deadline(held_at) <= event_at + INHERITED_HOLD_TIME;
+#endif
+#ifndef WITHOUT_INHERITED_HOLD_TIME
+  if
+  :: successor_held_at <= event_at -> successor_deadline = min(successor_deadline, max(event_at + INHERITED_HOLD_TIME, get_lapse_time))
+  :: else
+  fi;
+#endif
+#ifndef WITHOUT_INHERITED_FLAG
+  if
+  :: is_seal_incomplete && successor_held_at <= event_at -> successor_deadline = get_lapse_time
+  :: else
+  fi;
+#endif
+  assert(successor_deadline <= max(excluded_at, event_at))
+}
+
+/* Nothing is certified or delivered from event_at to timestamp, and members lose their timers. */
+inline check_outage() {
+  bool has_stalled = false;
+  short next_timestamp = timestamp;
+#ifndef WITHOUT_LAPSE_DETECTION
+  has_stalled = is_renewal && timestamp - event_at >= MIN_STALL_DURATION && get_lapse_time < timestamp + STALL_RECOVERY_PERIOD;
+#endif
+#ifndef WITHOUT_STALL_DETECTION
+  has_stalled = has_stalled || timestamp - event_at >= MAX_STALL_DURATION;
+#endif
+  /* The provider retries, and its write arrives within the recovery period. */
+  held_at = max(held_at, timestamp + STALL_RECOVERY_PERIOD);
+#ifdef WITHOUT_RECOVERY_UNTIL_SAVED
+  next_timestamp = held_at;
+  has_stalled = false;
+#endif
+  assert(timestamp < excluded_at || has_stalled || get_deadline(held_at) <= next_timestamp)
+}
+
+active proctype run_member() {
+  if
+  :: select_write(false, ESCALATION_DELAY, MAX_HOLD_TIME, REGISTRATION_BOUND)
+  :: select_write(true, 55, 14, 30 * SECOND - READ_HORIZON)
+  :: select_write(true, 147, 42, 60 * SECOND - READ_HORIZON)
+  :: select_write(true, 240 * SECOND, MAX_HOLD_TIME, 300 * SECOND - READ_HORIZON)
+#ifdef WITHOUT_SHORT_HOLD_TIME
+  :: select_write(true, 14 * SECOND, 10 * SECOND, 30 * SECOND - READ_HORIZON)
+#endif
+  fi;
+#ifdef WITHOUT_ESCALATION
+  held_at = NEVER;
+#else
+  select (held_at : (escalated_at - 2 * CLOCK_ERROR) .. (escalated_at + DELIVERY_ALLOWANCE));
+#endif
+  select (event_at : (max(excluded_at - 70 * SECOND, 0)) .. (excluded_at + READ_HORIZON));
+  if
+  :: assert(get_deadline(held_at) <= excluded_at)
+  :: check_handover()
+  /* A provider that a shorter outage delays does not count as connected. */
+  :: select (timestamp : (event_at + (is_renewal -> MIN_STALL_DURATION : MAX_STALL_DURATION)) .. (event_at + MAX_STALL_DURATION + SECOND));
+    check_outage()
+  fi
+}
