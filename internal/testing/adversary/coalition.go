@@ -31,8 +31,6 @@ type Coalition struct {
 	strategies map[Behavior]*strategy
 	behaviors  atomic.Pointer[[]Behavior]
 
-	// certifiedForgery is the latest forged proposal that obtained a certificate.
-	certifiedForgery atomic.Pointer[forgery]
 	// fetchedRecordCount and fetchedRivalCount estimate the attacker's share of the population.
 	fetchedRecordCount, fetchedRivalCount atomic.Uint64
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -16,13 +15,6 @@ type censor func(l *Liar, encoded []byte) bool
 func isWithdrawal(_ *Liar, encoded []byte) bool {
 	parsed, err := record.Parse(encoded)
 	return err == nil && parsed.IsWithdrawal()
-}
-
-// filterRegistrations removes the selected registrations, and reports whether there were any.
-func (isCensored censor) filterRegistrations(l *Liar, registrations *codec.List[snapshot.Registration]) bool {
-	count := len(*registrations)
-	*registrations = slices.DeleteFunc(*registrations, func(r snapshot.Registration) bool { return isCensored(l, r.Record) })
-	return len(*registrations) < count
 }
 
 // countDistortion maps a true population to the claimed one.
@@ -68,6 +60,9 @@ func (l *Liar) signRecord(key ed25519.PrivateKey, original record.Record, issued
 	}
 	return signed.Bytes()
 }
+
+// deltaEdit modifies delta and reports whether it changed.
+type deltaEdit func(l *Liar, delta *snapshot.ShardDelta) bool
 
 // filterDelta is the deltaEdit that omits the selected records.
 func (isCensored censor) filterDelta(l *Liar, delta *snapshot.ShardDelta) bool {

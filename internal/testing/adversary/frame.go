@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
-// Wire format offsets and ranges that package wire does not export.
+// Wire format offsets and ranges that package rpc does not export.
 const (
 	kindOffset         = 9
+	firstSeatKind      = 17
+	lastSeatKind       = 39
 	firstDirectoryKind = 60
 )
 
@@ -27,7 +28,7 @@ func isServiceRequest(frame []byte) bool {
 // isSeatRequest reports whether the peer sends frame as a member. Liars leave their other requests
 // intact, because the attacker's providers need to stay registered.
 func isSeatRequest(frame []byte) bool {
-	return rpc.Seat.Matches(frame) || rpc.ReportShard.Matches(frame)
+	return len(frame) > kindOffset && frame[kindOffset] >= firstSeatKind && frame[kindOffset] <= lastSeatKind
 }
 
 // editOutgoingFrames returns the rules that apply edit to the peer's service responses and seat requests.
@@ -110,23 +111,4 @@ func replayFrames[Request, Response any](stage Stage, method rpc.Method[Request,
 		*frame, isReplayed = l.recordedFrames.loadOrStore(l.now(), key, *frame, rotationInterval.Milliseconds())
 		return reportAlteredIf(isReplayed)
 	}}
-}
-
-// getOneWayKey groups decisions by cohort and reports by shard.
-func getOneWayKey(request *message.SeatRequest) any {
-	switch {
-	case request.Decision != nil:
-		return request.Cohort
-	case request.Report != nil:
-		return request.Report.Summary.Shard
-	}
-	return nil
-}
-
-// getCallKey groups votes and handovers by cohort.
-func getCallKey(request *message.SeatRequest) any {
-	if request.Proposal == nil && request.Handover == nil {
-		return nil
-	}
-	return []any{request.Cohort, request.Proposal != nil}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -37,8 +36,6 @@ type Liar struct {
 	random      *rand.Rand
 
 	cohorts        cache[epoch.CohortID, *cohortInfo]
-	forgeries      cache[merkle.Hash, func() *forgery]
-	oldBaseRoots   cache[epoch.CohortID, merkle.Hash]
 	recordedFrames cache[string, []byte]
 	oldSnapshots   cache[record.TopicID, *snapshot.IndexProof]
 }
@@ -98,12 +95,6 @@ func (l *Liar) findCohort(id epoch.CohortID) *cohortInfo {
 	}
 	info, _ := l.cohorts.loadOrStore(l.now(), id, &cohortInfo{cohort, header}, rotationInterval.Milliseconds())
 	return info
-}
-
-// isProposer reports whether address holds a coordinator or reserve seat.
-func (c *cohortInfo) isProposer(address netip.AddrPort) bool {
-	proposers := c.Members[:min(len(c.Members), epoch.ProposerCount)]
-	return slices.ContainsFunc(proposers, func(member epoch.Member) bool { return member.Address == address })
 }
 
 // drawInt returns a uniform integer in [0, limit).

@@ -1,15 +1,11 @@
 package adversary
 
-import (
-	"example.com/cohortnet/internal/network/rpc"
-)
-
 // absentCheckInCount check-in intervals of silence take a peer off the roster.
 const absentCheckInCount = 4
 
 // recordSeat notes that the peer has a seat, which is what rejoining is meant to obtain.
 func (l *Liar) recordSeat(exchange *Exchange) verdict {
-	if rpc.Seat.Matches(exchange.Request) {
+	if isSeatRequest(exchange.Request) {
 		l.seatedAt.Store(l.now())
 	}
 	return unchanged

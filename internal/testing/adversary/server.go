@@ -127,16 +127,6 @@ func distortPins(distort countDistortion) rule {
 	})
 }
 
-// pinForgery offers the snapshot of the coalition's latest certified forgery, which can be needlessly incomplete.
-func (l *Liar) pinForgery(c *pinCall) verdict {
-	f := l.coalition.certifiedForgery.Load()
-	if f == nil || c.response.Proof == nil || f.certificate.Checkpoint.Cohort != c.response.Proof.Certificate.Checkpoint.Cohort {
-		return unchanged
-	}
-	c.response.Proof = f.state.Prove(f.certificate, epoch.GetRootShard(c.request.Topic))
-	return altered
-}
-
 // pinOldestFreshSnapshot keeps offering a snapshot until it is about to become stale.
 func (l *Liar) pinOldestFreshSnapshot(c *pinCall) verdict {
 	proof := c.response.Proof
