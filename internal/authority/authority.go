@@ -19,11 +19,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/storage"
@@ -59,18 +61,21 @@ type Config struct {
 
 // Authority is a running authority.
 type Authority struct {
-	config     Config
-	signer     *ledger.Signer
-	key        record.PublicKey
-	cookieKey  cookieKey
-	engine     *consensus.Engine
-	claims     *claimQueue
-	presence   *presenceTable
-	reports    *reportQueue
-	publisher  *publisher
-	resources  []io.Closer
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	config      Config
+	signer      *ledger.Signer
+	key         record.PublicKey
+	cookieKey   cookieKey
+	engine      *consensus.Engine
+	claims      *claimQueue
+	presence    *presenceTable
+	reports     *reportQueue
+	publisher   *publisher
+	description epoch.Authority
+	hostnames   *hostname.Table
+	reviews     atomic.Pointer[[]review]
+	resources   []io.Closer
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
 }
 
 // Start restores the authority from config.Directory and runs it until Close. It does not wait
@@ -87,14 +92,23 @@ func Start(config Config) (*Authority, error) {
 		cookieKey: generateCookieKey(),
 		claims:    newClaimQueue(&config.Genesis.Parameters),
 		reports:   newReportQueue(),
+		hostnames: hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil)),
 		cancel:    cancel,
 	}
 	a.key = record.GetPublicKey(a.signer.SigningKey)
-	if err := a.openResources(); err != nil {
+	a.reviews.Store(new([]review))
+	writer := &overviewWriter{Authority: a}
+	err := a.openResources(ctx)
+	if err == nil {
+		err = writer.writeFiles(true)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start authority: %w", err), a.Close())
 	}
 	a.goroutines.Go(func() { a.submitBatches(ctx) })
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
+	a.goroutines.Go(func() { a.reviewApprovals(ctx) })
+	a.goroutines.Go(func() { writer.writeOverviews(ctx) })
 	a.goroutines.Go(func() { a.logStalls(ctx) })
 	a.goroutines.Go(func() { a.presence.sendProbes(ctx) })
 	for range max(runtime.GOMAXPROCS(0)/2, 1) { // leaves cores for consensus and check-ins
@@ -103,12 +117,8 @@ func Start(config Config) (*Authority, error) {
 	return a, nil
 }
 
-func (a *Authority) openResources() error {
+func (a *Authority) openResources(ctx context.Context) error {
 	config := &a.config
-	self, err := a.findDescription()
-	if err != nil {
-		return err
-	}
 	if err := (storage.OS{}).MkdirAll(config.Directory); err != nil {
 		return err
 	}
@@ -117,13 +127,24 @@ func (a *Authority) openResources() error {
 		return err
 	}
 	a.resources = append(a.resources, lock)
+	if err := prepareApprovals(config.Directory); err != nil {
+		return err
+	}
+	if a.description, err = a.findDescription(ctx); err != nil {
+		return err
+	}
+	return a.startServices(ctx)
+}
 
+func (a *Authority) startServices(ctx context.Context) error {
+	config, self := &a.config, a.description
+	listenAddress := a.resolveListenAddress(ctx, self.Host, self.Address)
 	mux := rpc.NewMux(config.Genesis.NetworkID())
-	client, err := a.openEndpoint(config.Conn, a.getListenAddress(self.Address), mux.Serve)
+	client, err := a.openEndpoint(config.Conn, listenAddress, mux.Serve)
 	if err != nil {
 		return err
 	}
-	probeClient, err := a.openEndpoint(config.ProbeConn, netip.AddrPortFrom(cmp.Or(config.ProbeHost, config.ListenHost, self.Address.Addr()), 0), nil)
+	probeClient, err := a.openEndpoint(config.ProbeConn, netip.AddrPortFrom(cmp.Or(config.ProbeHost, listenAddress.Addr()), 0), nil)
 	if err != nil {
 		return err
 	}
@@ -134,11 +155,12 @@ func (a *Authority) openResources() error {
 		SigningKey:         a.signer.SigningKey,
 		ConsensusKey:       config.Secret.deriveConsensusKey(),
 		Directory:          config.Directory,
-		ListenAddress:      a.getListenAddress(self.ConsensusAddress),
+		ListenAddress:      a.resolveListenAddress(ctx, self.ConsensusHost, self.ConsensusAddress),
 		BootstrapAddresses: config.BootstrapAddresses,
 		SnapshotInterval:   cmp.Or(config.SnapshotInterval, consensus.DefaultSnapshotInterval),
 		Client:             client,
 		Mux:                mux,
+		Hostnames:          a.hostnames,
 		Logger:             config.Logger,
 	})
 	if err != nil {
@@ -149,27 +171,6 @@ func (a *Authority) openResources() error {
 	rpc.ReportShard.Handle(mux, a.handleReport)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil
-}
-
-// findDescription returns the authority's entry in the genesis, or that of a successor in its directory.
-func (a *Authority) findDescription() (epoch.Authority, error) {
-	authorities := epoch.AuthoritySet(a.config.Genesis.Authorities)
-	if err := ledger.ValidateAuthorities(authorities); err != nil {
-		return epoch.Authority{}, err
-	}
-	if index := authorities.FindIndex(a.key); index >= 0 {
-		return authorities[index], nil
-	}
-	self, err := LoadDescription(GetDescriptionPath(a.config.Directory))
-	if err != nil {
-		return self, fmt.Errorf("key=%s is not an authority of the genesis: %w", a.key, err)
-	}
-	a.config.Logger.Info("key is not in the genesis; it takes part only as an approved successor", "key", a.key)
-	return self, nil
-}
-
-func (a *Authority) getListenAddress(public netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(cmp.Or(a.config.ListenHost, public.Addr()), public.Port())
 }
 
 // openEndpoint serves handler on conn, or on a new socket at address if conn is nil.
@@ -187,7 +188,7 @@ func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, ha
 		return nil, errors.Join(err, conn.Close())
 	}
 	a.resources = append(a.resources, endpoint)
-	var network transport.Network = endpoint
+	network := a.hostnames.WrapNetwork(endpoint)
 	if a.config.WrapNetwork != nil {
 		network = a.config.WrapNetwork(network)
 	}

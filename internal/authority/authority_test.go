@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -90,7 +91,8 @@ func TestSuccessorReplacesAuthorityWithoutNewGenesis(t *testing.T) {
 	requireSuccess(t, authority.SaveAuthority(config.Directory, config.Secret, successor))
 	n.startAuthorities(1)
 	for _, index := range []int{0, 2, 3} {
-		requireSuccess(t, authority.ApproveReplacement(n.configs[index].Directory, n.genesis.Authorities[1].Key, successor))
+		requireSuccess(t, authority.SaveApproval(n.configs[index].Directory,
+			ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[1].Key, Successor: successor}))
 	}
 	waitUntil(t, "the successor joined", func() bool { return n.authorities[1].Status().Index == 1 })
 

@@ -56,14 +56,13 @@ func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, requ
 // verifyCheckIn checks everything in request except the costly proof of possession.
 func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.Addr) (*ledger.Claim, error) {
 	genesis := a.config.Genesis
-	if request.Invitation == nil && !enrollment.NewPuzzle(genesis, request.Key).IsSolution(request.PuzzleNonce) {
-		return nil, fmt.Errorf("%w: nonce=%d does not solve the puzzle with puzzle_bits=%d",
-			rpc.ErrRejected, request.PuzzleNonce, genesis.Parameters.PuzzleBits)
+	if err := a.verifyPuzzle(request); err != nil {
+		return nil, err
 	}
 	if !request.Key.VerifySignature(request.ComputeDigest(genesis.NetworkID(), a.key), request.Signature[:]) {
 		return nil, fmt.Errorf("%w: check-in of key=%s", record.ErrInvalidSignature, request.Key)
 	}
-	claim := &ledger.Claim{Key: request.Key, Address: source, Topic: request.Topic}
+	claim := &ledger.Claim{Key: request.Key, Address: source, Topic: request.Topic, Versions: request.Versions}
 	if request.Seat != nil {
 		claim.SeatKey = &request.Seat.Key
 	}
@@ -74,8 +73,22 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 		grant := &proof.Grant
 		claim.Invitation = &ledger.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
 		claim.Issuers = grant.ListIssuers()
+		if request.Seat == nil { // no cap or probe needs the address, which differs by authority behind a NAT pool
+			claim.Address = netip.IPv4Unspecified()
+		}
 	}
 	return claim, nil
+}
+
+// verifyPuzzle exempts an admitted key, whose solution can predate a rise of puzzle_bits.
+func (a *Authority) verifyPuzzle(request *message.CheckInRequest) (err error) {
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		bitCount, isExempt := l.Parameters().PuzzleBits, request.Invitation != nil || l.HasSolvedPuzzle(request.Key)
+		if !isExempt && !enrollment.NewPuzzle(a.config.Genesis.NetworkID(), request.Key, bitCount).IsSolution(request.PuzzleNonce) {
+			err = fmt.Errorf("%w: nonce=%d does not solve the puzzle with puzzle_bits=%d", rpc.ErrRejected, request.PuzzleNonce, bitCount)
+		}
+	})
+	return err
 }
 
 // answerClaim fills in response, and queues the authority's vote if claim needs one.
@@ -86,7 +99,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	}
 	admitted := l.GetAdmission(claim.Key)
 	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
-	if !isCurrent(l) {
+	if !a.isCurrent(l) {
 		response.Outcome = message.OutcomePending
 		return nil
 	}

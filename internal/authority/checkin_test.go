@@ -60,7 +60,7 @@ func TestInvalidCheckInsAdmitNoKey(t *testing.T) {
 		{"other cookie", func(r *message.CheckInRequest, _ *record.PublicKey) { r.Cookie[0] ^= 1 }, message.OutcomeRetry, nil},
 		{"signed for another authority", func(_ *message.CheckInRequest, key *record.PublicKey) { key[0] ^= 1 }, 0, rpc.ErrRejected},
 		{"unsolved puzzle", func(r *message.CheckInRequest, _ *record.PublicKey) {
-			for enrollment.NewPuzzle(n.genesis, r.Key).IsSolution(r.PuzzleNonce) {
+			for enrollment.NewPuzzle(n.genesis.NetworkID(), r.Key, n.genesis.Parameters.PuzzleBits).IsSolution(r.PuzzleNonce) {
 				r.PuzzleNonce++
 			}
 		}, 0, rpc.ErrRejected},
@@ -75,7 +75,7 @@ func TestInvalidCheckInsAdmitNoKey(t *testing.T) {
 	} {
 		key, recipient := fixture.DeriveKey("peer", index), authority.Key
 		request := &message.CheckInRequest{Key: record.GetPublicKey(key), Cookie: challenge.Cookie}
-		request.PuzzleNonce, err = enrollment.NewPuzzle(n.genesis, request.Key).FindSolution(ctx)
+		request.PuzzleNonce, err = enrollment.NewPuzzle(n.genesis.NetworkID(), request.Key, n.genesis.Parameters.PuzzleBits).FindSolution(ctx)
 		requireSuccess(t, err)
 		test.modify(request, &recipient)
 		copy(request.Signature[:], ed25519.Sign(key, request.ComputeDigest(n.genesis.NetworkID(), recipient)))

@@ -84,7 +84,7 @@ func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
 		return nil
 	case len(q.isQueued) >= maxQueuedClaimCount:
 		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
-	case q.maxCountPerSubnet > 0 && q.subnetCounts[subnet] >= q.maxCountPerSubnet:
+	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && q.subnetCounts[subnet] >= q.maxCountPerSubnet:
 		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, q.maxCountPerSubnet, claimWindow)
 	}
 	q.isQueued[id] = true
@@ -122,6 +122,7 @@ func (q *claimQueue) markDequeued(claim *ledger.Claim, now time.Time) {
 func (q *claimQueue) takeClaims(l *ledger.Ledger, now time.Time) (claims []ledger.Claim) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.maxCountPerSubnet = claimsPerKey * l.Parameters().MaxKeysPerSubnet
 	for weight := 0; len(q.verified) > 0 && weight < ledger.MaxClaimCount; {
 		claim := q.verified[0]
 		q.verified = q.verified[1:]

@@ -1,29 +1,42 @@
 package authority
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/storage"
 )
 
-const (
-	descriptionVersion = 1
-	approvalFileName   = "replacement.json"
-)
+// CurrentGenesisFileName is the file in an authority's directory that holds the genesis with all
+// changes of the authorities. It has the same network ID, and bootstraps after all first authorities have gone.
+const CurrentGenesisFileName = "current-genesis.json"
+
+// fileVersion is the first field of the JSON files in an authority's directory.
+type fileVersion struct {
+	Version int `json:"version"`
+}
+
+func newFileVersion() fileVersion { return fileVersion{Version: 1} }
+
+func (v fileVersion) checkVersion() error {
+	if expected := newFileVersion(); v != expected {
+		return fmt.Errorf("%w: version=%d, expected %d", codec.ErrMalformed, v.Version, expected.Version)
+	}
+	return nil
+}
 
 // descriptionFile is the JSON form of an authority's public keys and addresses.
 type descriptionFile struct {
-	Version int `json:"version"`
+	fileVersion
 	epoch.Authority
-	// Predecessor is set in an approval: it is the key of the authority that this one replaces.
-	Predecessor record.PublicKey `json:"predecessor,omitzero"`
 }
 
 // GetDescriptionPath returns the path of the public description in an authority's directory.
@@ -37,39 +50,60 @@ func SaveAuthority(directory string, secret Secret, authority epoch.Authority) e
 	if err := SaveSecret(directory, secret); err != nil {
 		return err
 	}
-	return saveJSON(GetDescriptionPath(directory), descriptionFile{Version: descriptionVersion, Authority: authority})
+	return SaveDescription(directory, authority)
+}
+
+// SaveDescription sets the addresses on which the authority in directory listens after its next start.
+func SaveDescription(directory string, authority epoch.Authority) error {
+	return saveJSON(GetDescriptionPath(directory), descriptionFile{newFileVersion(), authority})
 }
 
 // LoadDescription reads a public description.
 func LoadDescription(path string) (epoch.Authority, error) {
-	file, err := loadDescriptionFile(path)
-	return file.Authority, err
-}
-
-// ApproveReplacement makes the authority that runs in directory vote for replacing the authority
-// whose key is predecessor. It supersedes an earlier approval, and needs no restart.
-func ApproveReplacement(directory string, predecessor record.PublicKey, successor epoch.Authority) error {
-	return saveJSON(filepath.Join(directory, approvalFileName), descriptionFile{descriptionVersion, successor, predecessor})
+	var file descriptionFile
+	if err := loadJSON(path, &file); err != nil {
+		return file.Authority, fmt.Errorf("load authority description: %w", err)
+	}
+	if err := ledger.ValidateAuthorities(epoch.AuthoritySet{file.Authority}); err != nil {
+		return file.Authority, fmt.Errorf("load authority description: path=%q: %w", path, err)
+	}
+	return file.Authority, nil
 }
 
 // SaveGenesis writes genesis to path.
 func SaveGenesis(path string, genesis *epoch.Genesis) error { return saveJSON(path, genesis) }
 
-func loadDescriptionFile(path string) (file descriptionFile, _ error) {
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = codec.DecodeJSON("the file", data, &file)
-	}
-	if err == nil && file.Version != descriptionVersion {
-		err = fmt.Errorf("%w: version=%d, expected %d", codec.ErrMalformed, file.Version, descriptionVersion)
-	}
-	if err == nil {
-		err = ledger.ValidateAuthorities(epoch.AuthoritySet{file.Authority})
-	}
+// LoadCurrentGenesis reads the CurrentGenesisFileName of an authority that has run in directory.
+func LoadCurrentGenesis(directory string) (*epoch.Genesis, error) {
+	data, err := readFile(filepath.Join(directory, CurrentGenesisFileName))
 	if err != nil {
-		return file, fmt.Errorf("load authority description: path=%q: %w", path, err)
+		return nil, err
 	}
-	return file, nil
+	return epoch.ParseGenesis(data)
+}
+
+func readFile(path string) ([]byte, error) {
+	const maxFileLength = 16 << 20
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxFileLength+1))
+	if len(data) > maxFileLength {
+		err = fmt.Errorf("%w: path=%q has more than %d bytes", codec.ErrMalformed, path, maxFileLength)
+	}
+	return data, errors.Join(err, file.Close())
+}
+
+func loadJSON(path string, target interface{ checkVersion() error }) error {
+	data, err := readFile(path)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(codec.DecodeJSON("the file", data, target), target.checkVersion()); err != nil {
+		return fmt.Errorf("path=%q: %w", path, err)
+	}
+	return nil
 }
 
 // saveJSON writes a file that holds no secret, so any user may read it.

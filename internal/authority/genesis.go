@@ -19,6 +19,8 @@ type Addresses struct {
 	Peer netip.AddrPort
 	// Consensus is the TCP address for other authorities.
 	Consensus netip.AddrPort
+	// PeerHost and ConsensusHost are the DNS names from which the addresses were resolved, if any.
+	PeerHost, ConsensusHost string
 }
 
 // NewGenesis returns a finalized genesis.

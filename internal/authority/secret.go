@@ -91,5 +91,7 @@ func (s Secret) DescribeAuthority(addresses Addresses) epoch.Authority {
 		ConsensusKey:     record.GetPublicKey(s.deriveConsensusKey()),
 		ConsensusAddress: addresses.Consensus,
 		EncryptionKey:    signer.DecryptionKey.DeriveEncryptionKey(),
+		Host:             addresses.PeerHost,
+		ConsensusHost:    addresses.ConsensusHost,
 	}
 }

@@ -4,14 +4,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hedge"
 )
 
@@ -32,34 +36,66 @@ type Status struct {
 	// MemberCount is the number of admitted keys, and RosterSize the number that can hold seats.
 	MemberCount int `json:"member_count"`
 	RosterSize  int `json:"roster_size"`
+	// CohortSize is the number of seats in the smallest cohort of the latest header.
+	CohortSize int `json:"actual_cohort_size"`
+	// Problem says why the authority is unhealthy. It is empty otherwise.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Status returns the current status.
 func (a *Authority) Status() (status Status) {
-	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		status = Status{
-			Index: a.signer.FindIndex(l), Current: isCurrent(l), Height: l.Height(), MemberCount: l.MemberCount(), RosterSize: l.RosterSize(),
-		}
-		if header := l.GetLatestHeader(); header != nil {
-			status.Generation, status.Epoch = header.Generation, header.Epoch
-		}
-	})
+	a.engine.ViewLedger(func(l *ledger.Ledger) { status = a.buildStatus(l) })
 	return status
 }
 
-func isCurrent(l *ledger.Ledger) bool { return time.Since(time.UnixMilli(l.Time())) < maxLedgerAge }
+func (a *Authority) buildStatus(l *ledger.Ledger) Status {
+	status := Status{
+		Index: a.signer.FindIndex(l), Current: a.isCurrent(l), Problem: a.findProblem(l),
+		Height: l.Height(), MemberCount: l.MemberCount(), RosterSize: l.RosterSize(),
+	}
+	if header := l.GetLatestHeader(); header != nil {
+		status.Generation, status.Epoch = header.Generation, header.Epoch
+		status.CohortSize = slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return a.Size - b.Size }).Size
+	}
+	return status
+}
+
+func (a *Authority) isCurrent(l *ledger.Ledger) bool {
+	return a.engine.Now().Sub(time.UnixMilli(l.Time())).Abs() < maxLedgerAge
+}
+
+func (a *Authority) findProblem(l *ledger.Ledger) string {
+	index, lead := a.signer.FindIndex(l), time.Until(time.UnixMilli(l.Time()))
+	switch versionErr := epoch.CheckProtocolVersion(l.Policy().ProtocolVersion); {
+	case lead > 2*consensus.MaxTimeLead:
+		return fmt.Sprintf("the latest block is %s in the future: this clock is behind, or most authorities' clocks were ahead", lead.Round(time.Second))
+	case -lead > maxLedgerAge:
+		return "no recent block: more than two thirds of the authorities must reach each other's consensus_address and agree on the time, " +
+			"and a new authority needs their approval"
+	case index < 0:
+		return fmt.Sprintf("key=%s is not a current authority", a.key)
+	case l.Authorities()[index] != a.description:
+		return fmt.Sprintf("this authority runs at %s, but the directory lists it at %s or with another consensus_address; see 'cohortnet authority move'",
+			ledger.FormatAddress(a.description), ledger.FormatAddress(l.Authorities()[index]))
+	case versionErr != nil:
+		return versionErr.Error()
+	default:
+		return ""
+	}
+}
 
 // logStalls tells the operator why no header appears, until ctx ends.
 func (a *Authority) logStalls(ctx context.Context) {
 	const logInterval = 15 * time.Second
 	for hedge.Sleep(ctx, logInterval) == nil {
-		if status := a.Status(); !status.Current {
-			a.config.Logger.Warn("no recent block; more than two thirds of the authorities must reach each other's consensus_address",
-				"height", status.Height)
-		} else if status.Generation == 0 {
-			a.config.Logger.Info("waiting for reachable peers", "member_count", status.MemberCount,
-				"roster_size", status.RosterSize, "min_roster_size", a.config.Genesis.Parameters.MinRosterSize)
-		}
+		a.engine.ViewLedger(func(l *ledger.Ledger) {
+			if problem := a.findProblem(l); problem != "" {
+				a.config.Logger.Warn("the authority is unhealthy", "problem", problem, "height", l.Height())
+			} else if l.GetLatestHeader() == nil {
+				a.config.Logger.Info("waiting for reachable peers", "member_count", l.MemberCount(),
+					"roster_size", l.RosterSize(), "min_roster_size", l.Parameters().MinRosterSize)
+			}
+		})
 	}
 }
 
@@ -81,7 +117,7 @@ func (a *Authority) ServeMetrics(ctx context.Context, listener net.Listener) err
 func (a *Authority) handleHealth(response http.ResponseWriter, _ *http.Request) {
 	status := a.Status()
 	response.Header().Set("Content-Type", "application/json")
-	if !status.Current || status.Index < 0 {
+	if status.Problem != "" {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(response).Encode(status) // fails only if the client has disconnected

@@ -2,9 +2,6 @@ package authority
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
@@ -15,16 +12,13 @@ const (
 	batchInterval = 100 * time.Millisecond
 	// batchTimeout is the time after which a batch in flight counts as lost.
 	batchTimeout = 5 * time.Second
-	// approvalInterval is the time between reads of the operator's approval of a replacement.
-	approvalInterval = time.Second
 )
 
 // submitter keeps at most one batch in flight, so batches grow with the load.
 type submitter struct {
 	*Authority
-	sequence       uint64 // of the batch in flight
-	submittedAt    time.Time
-	approvalReadAt time.Time
+	sequence    uint64 // of the batch in flight
+	submittedAt time.Time
 }
 
 // submitBatches runs until ctx ends.
@@ -51,7 +45,7 @@ func (a *Authority) submitBatches(ctx context.Context) {
 // buildTransaction returns the next transaction, or nil if none is due.
 func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	index := s.signer.FindIndex(l)
-	if index < 0 || !isCurrent(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
+	if index < 0 || !s.isCurrent(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
 		return nil
 	}
 	batch := &ledger.Batch{
@@ -59,7 +53,8 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 		Presence: s.presence.takeVotes(l, index, now),
 		Reports:  s.reports.listReports(l),
 	}
-	if err := errors.Join(s.signer.AddContributions(l, batch), s.addApproval(l, batch, now)); err != nil {
+	s.addBallot(l, batch)
+	if err := s.signer.AddContributions(l, batch); err != nil {
 		s.config.Logger.Warn("batch is incomplete", "error", err)
 	}
 	if batch.IsEmpty() {
@@ -70,19 +65,4 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	}
 	s.sequence, s.submittedAt = l.GetSequence(index)+1, now
 	return s.signer.SignBatch(l, batch)
-}
-
-func (s *submitter) addApproval(l *ledger.Ledger, batch *ledger.Batch, now time.Time) error {
-	if now.Sub(s.approvalReadAt) < approvalInterval {
-		return nil
-	}
-	s.approvalReadAt = now
-	approval, err := loadDescriptionFile(filepath.Join(s.config.Directory, approvalFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
-		s.signer.AddReplacementVote(l, batch, approval.Predecessor, approval.Authority)
-	}
-	return err
 }

@@ -27,6 +27,7 @@ func (p *Peer) startAdmission() (err error) {
 	p.admission, err = enrollment.New(enrollment.Config{
 		Genesis: config.Genesis, Client: p.client, Mux: p.mux, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		PublicPort: config.PublicAddress.Port(), Invitation: config.Invitation, OnAnnouncement: p.handleAnnouncement, Logger: config.Logger,
+		OnAuthorities: p.hostnames.SetAuthorities,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -56,9 +57,6 @@ func (p *Peer) getPublicAddress() netip.AddrPort {
 func (p *Peer) maintainAdmission(ctx context.Context) {
 	var reportedAddress netip.AddrPort
 	for wallTime := p.config.Now().Round(0); hedge.Sleep(ctx, observationInterval) == nil; {
-		if header := p.resolver.GetLatestHeader(); header != nil {
-			_ = p.admission.UpdateAuthorities(header) // cannot fail for a verified header
-		}
 		previous := wallTime
 		if wallTime = p.config.Now().Round(0); wallTime.Sub(previous) > 10*observationInterval {
 			p.admission.TriggerCheckIn()

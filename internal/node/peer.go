@@ -17,6 +17,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/clock"
@@ -43,12 +44,13 @@ type Peer struct {
 	// isStarted keeps requests away from parts that New has not yet connected.
 	isStarted atomic.Bool
 
-	mux      *rpc.Mux // nil outside ModeServe
-	endpoint *transport.Endpoint
-	client   *rpc.Client
-	resolver *resolver.Resolver
-	clock    *clock.Clock
-	seeker   *seeker.Seeker
+	mux       *rpc.Mux // nil outside ModeServe
+	endpoint  *transport.Endpoint
+	client    *rpc.Client
+	hostnames *hostname.Table
+	resolver  *resolver.Resolver
+	clock     *clock.Clock
+	seeker    *seeker.Seeker
 
 	// Set outside ModeSeek.
 	admission *enrollment.Client

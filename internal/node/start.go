@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 
+	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/clock"
@@ -37,6 +39,7 @@ func (p *Peer) startParts() error {
 		}
 	}
 	p.isStarted.Store(true)
+	p.tasks.Go(func() { p.followHeaders(p.ctx) })
 	if p.config.Mode != ModeSeek {
 		p.tasks.Go(func() { p.admission.Run(p.ctx) })
 		p.tasks.Go(func() { p.maintainAdmission(p.ctx) })
@@ -92,7 +95,9 @@ func (p *Peer) startTransport() (err error) {
 	if config.WrapNetwork != nil {
 		network = config.WrapNetwork(network)
 	}
-	p.client = rpc.NewEndpointClient(p.endpoint, guardNetwork(network, config.Genesis, config.BootstrapAddresses), config.Genesis.NetworkID())
+	p.hostnames = hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil))
+	network = p.hostnames.WrapNetwork(guardNetwork(network, config.Genesis, config.BootstrapAddresses))
+	p.client = rpc.NewEndpointClient(p.endpoint, network, config.Genesis.NetworkID())
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
@@ -40,9 +42,7 @@ func (a *application) Info(context.Context, *abci.RequestInfo) (response *abci.R
 // Query implements CometBFT's peer filter: only authorities may connect.
 func (a *application) Query(_ context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	nodeID, isIDFilter := strings.CutPrefix(request.Path, "/p2p/filter/id/")
-	if isIDFilter && !slices.ContainsFunc(a.engine.getAuthorities(), func(authority epoch.Authority) bool {
-		return string(getNodeID(authority)) == nodeID
-	}) {
+	if _, isPeer := a.engine.listPeers()[p2p.ID(nodeID)]; isIDFilter && !isPeer {
 		return &abci.ResponseQuery{Code: codeRejected}, nil
 	}
 	return &abci.ResponseQuery{}, nil
@@ -74,16 +74,22 @@ func (a *application) selectTransactions(transactions [][]byte) (selected [][]by
 	return selected
 }
 
-// PrepareProposal selects one batch per authority.
+// PrepareProposal dates the block and selects one batch per authority, as far as they fit.
 func (a *application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: a.selectTransactions(request.Txs)}, nil
+	transactions := append([][]byte{encodeBlockTime(a.engine.Now())}, a.selectTransactions(request.Txs)...)
+	for len(transactions) > 1 && types.ComputeProtoSizeForTxs(types.ToTxs(transactions)) > request.MaxTxBytes {
+		transactions = transactions[:len(transactions)-1]
+	}
+	return &abci.ResponsePrepareProposal{Txs: transactions}, nil
 }
 
-// ProcessProposal rejects a block with a transaction that the ledger would skip. CometBFT removes
-// every committed transaction from the mempools, so a lying proposer could otherwise discard the
-// other authorities' batches, which they replace only after a timeout.
+// ProcessProposal rejects a block from the future, or with a batch that the ledger would skip. CometBFT
+// removes every committed transaction from the mempools, so a lying proposer could otherwise discard
+// the other authorities' batches, which they replace only after a timeout.
 func (a *application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if count := len(request.Txs); count > epoch.MaxAuthorityCount || len(a.selectTransactions(request.Txs)) < count {
+	blockTime, batches, err := splitBlock(request.Txs)
+	if err != nil || blockTime > a.engine.Now().Add(MaxTimeLead).UnixMilli() ||
+		len(batches) > epoch.MaxAuthorityCount || len(a.selectTransactions(batches)) < len(batches) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
@@ -91,24 +97,35 @@ func (a *application) ProcessProposal(_ context.Context, request *abci.RequestPr
 
 // FinalizeBlock executes a block that is already decided and stored.
 func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	blockTime, batches, err := splitBlock(request.Txs)
+	if err != nil {
+		return nil, err
+	}
 	e := a.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previous := e.ledger.Authorities()
-	e.ledger.ExecuteBlock(request.Time.UnixMilli(), request.Txs)
+	e.ledger.ExecuteBlock(blockTime, batches)
+	e.ledgerTime.Store(e.ledger.Time())
 	close(e.committed)
 	e.committed = make(chan struct{})
 
-	hash := e.ledger.Hash()
-	response := &abci.ResponseFinalizeBlock{AppHash: hash[:], TxResults: slices.Repeat([]*abci.ExecTxResult{{}}, len(request.Txs))}
-	for index, authority := range e.ledger.Authorities() {
-		if authority != previous[index] {
-			response.ValidatorUpdates = append(response.ValidatorUpdates,
-				abci.Ed25519ValidatorUpdate(previous[index].ConsensusKey[:], 0),
-				abci.Ed25519ValidatorUpdate(authority.ConsensusKey[:], votingPower))
+	hash, current := e.ledger.Hash(), e.ledger.Authorities()
+	return &abci.ResponseFinalizeBlock{
+		AppHash:          hash[:],
+		TxResults:        slices.Repeat([]*abci.ExecTxResult{{}}, len(request.Txs)),
+		ValidatorUpdates: append(buildValidatorUpdates(previous, current, 0), buildValidatorUpdates(current, previous, votingPower)...),
+	}, nil
+}
+
+// buildValidatorUpdates assigns power to the elements of authorities that are not in excluded.
+func buildValidatorUpdates(authorities, excluded epoch.AuthoritySet, power int64) (updates []abci.ValidatorUpdate) {
+	for _, authority := range authorities {
+		if excluded.FindIndex(authority.Key) < 0 {
+			updates = append(updates, abci.Ed25519ValidatorUpdate(authority.ConsensusKey[:], power))
 		}
 	}
-	return response, nil
+	return updates
 }
 
 // Commit discards what a restart no longer needs. If a snapshot is due, it saves one, and then lets

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -29,7 +30,7 @@ func TestProposalWithSkippedTransactionsIsRejected(t *testing.T) {
 		"repeated sender":          {[][]byte{signBatch(0), signBatch(0), signBatch(1)}, false},
 		"invalid before the valid": {[][]byte{{0}, {1}, signBatch(1)}, false},
 	} {
-		response, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Txs: test.transactions})
+		response, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Txs: append([][]byte{encodeBlockTime(time.Now())}, test.transactions...)})
 		if err != nil || response.IsAccepted() != test.isAccepted {
 			t.Errorf("%s: response=%v, error=%v, expected isAccepted=%t", name, response, err, test.isAccepted)
 		}

@@ -21,6 +21,8 @@ const (
 	evidenceDatabaseName = "evidence"
 )
 
+var errForeignChain = errors.New("the stored chain belongs to another genesis")
+
 // databases holds CometBFT's databases of one chain directory.
 type databases struct{ byName map[string]*database }
 
@@ -113,7 +115,7 @@ func (d *databases) prepareStart(chainID string) error {
 	case err != nil || state.IsEmpty():
 		return err
 	case state.ChainID != chainID:
-		return fmt.Errorf("stored chain=%s belongs to another genesis, expected %s", state.ChainID, chainID)
+		return fmt.Errorf("%w: chain=%s, expected %s", errForeignChain, state.ChainID, chainID)
 	case d.newBlockStore().Height() == 0:
 		return states.SetOfflineStateSyncHeight(state.LastBlockHeight)
 	default:

@@ -20,20 +20,26 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
 // DefaultSnapshotInterval is about 6 minutes under load and 20 minutes on an idle network.
 const DefaultSnapshotInterval = 1024
 
-// ErrNotRunning reports that the node is closed or is installing a snapshot.
-var ErrNotRunning = errors.New("consensus node is not running")
+var (
+	// ErrNotRunning reports that the node is closed or is installing a snapshot.
+	ErrNotRunning = errors.New("consensus node is not running")
+	// ErrCorruptChain reports damaged files in the chain directory.
+	ErrCorruptChain = errors.New("the chain data is corrupt")
+)
 
 // Config configures an Engine. All fields but BootstrapAddresses are required.
 type Config struct {
@@ -50,7 +56,9 @@ type Config struct {
 	// Client and Mux carry snapshots.
 	Client *rpc.Client
 	Mux    *rpc.Mux
-	Logger *slog.Logger
+	// Hostnames is the table through which Client calls. The engine keeps it current.
+	Hostnames *hostname.Table
+	Logger    *slog.Logger
 }
 
 // Engine is one replica of the ledger. It is safe for concurrent use.
@@ -63,6 +71,10 @@ type Engine struct {
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 
+	startedAt  time.Time
+	clock      steadyClock
+	ledgerTime atomic.Int64 // readable without mutex
+
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger
 	committed chan struct{}
@@ -74,11 +86,17 @@ type Engine struct {
 
 // Start restores the ledger from config.Directory and joins the other authorities.
 func Start(config Config) (*Engine, error) {
+	now := time.Now()
 	e := &Engine{
+		startedAt:    now,
+		clock:        steadyClock{origin: now.Round(0)},
 		config:       config,
 		offerLimiter: rate.NewLimiter(maxOffersPerSecond, maxOffersPerSecond),
 		chunkLimiter: rate.NewLimiter(maxChunksPerSecond, maxChunksPerSecond),
 		committed:    make(chan struct{}),
+
+		reportedReplacements: config.Genesis.Replacements,
+		reportedAuthorities:  config.Genesis.ListAuthorities(nil),
 	}
 	e.snapshots = newSnapshotStore(e.getChainDirectory())
 	if err := e.startNode(); err != nil {

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
+	"syscall"
 
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	cometjson "github.com/cometbft/cometbft/libs/json"
@@ -20,14 +18,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
-
-	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/hedge"
 )
-
-// minDialDelay is the least time between connection attempts. CometBFT's own dialer waits up to
-// 3 s at first and backs off to hours.
-const minDialDelay = 200 * time.Millisecond
 
 // runningNode is a CometBFT node with the goroutines that maintain its connections and databases.
 type runningNode struct {
@@ -37,14 +28,10 @@ type runningNode struct {
 	tasks     sync.WaitGroup
 }
 
-func getNodeID(authority epoch.Authority) p2p.ID {
-	return p2p.PubKeyToID(cometkey.PubKey(authority.ConsensusKey[:]))
-}
-
 func (e *Engine) startNode() error {
 	stores, err := openDatabases(e.getChainDirectory())
 	if err != nil {
-		return err
+		return e.explainLoadFailure(err)
 	}
 	cometNode, err := e.newNode(stores)
 	if err == nil {
@@ -55,22 +42,42 @@ func (e *Engine) startNode() error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	running := &runningNode{Node: cometNode, databases: stores, cancel: cancel}
-	for index := range e.config.Genesis.Authorities {
-		running.tasks.Go(func() { e.maintainConnection(ctx, cometNode.Switch(), index) })
-	}
+	running.tasks.Go(func() { e.maintainConnections(ctx, cometNode.Switch()) })
 	running.tasks.Go(func() { e.compactAfterPruning(ctx, running) })
 	e.node.Store(running)
 	return nil
 }
 
-// newNode loads the latest snapshot and replays the stored blocks on it.
-func (e *Engine) newNode(stores *databases) (*node.Node, error) {
-	genesis := e.config.Genesis
-	if err := stores.prepareStart(getChainID(genesis)); err != nil {
-		return nil, err
+// explainLoadFailure adds the remedy to cause, unless the operating system refused an operation.
+func (e *Engine) explainLoadFailure(cause error) error {
+	if _, isRefused := errors.AsType[syscall.Errno](cause); isRefused && !errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, errForeignChain) {
+		return cause
 	}
+	return fmt.Errorf("%w: %w; if the other authorities are running, remove the directory %q and start again to fetch the ledger from them",
+		ErrCorruptChain, cause, e.getChainDirectory())
+}
+
+func (e *Engine) newNode(stores *databases) (*node.Node, error) {
 	validator, err := e.loadValidator()
 	if err != nil {
+		return nil, err
+	}
+	cometNode, err := e.loadChain(stores, validator)
+	if err != nil {
+		return nil, e.explainLoadFailure(err)
+	}
+	return cometNode, nil
+}
+
+// loadChain loads the latest snapshot and replays the stored blocks on it.
+func (e *Engine) loadChain(stores *databases, validator *privval.FilePV) (_ *node.Node, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // how CometBFT reports inconsistent databases
+			err = fmt.Errorf("replay blocks: %v", cause)
+		}
+	}()
+	genesis := e.config.Genesis
+	if err := stores.prepareStart(getChainID(genesis)); err != nil {
 		return nil, err
 	}
 	restored, err := e.snapshots.loadLedger(genesis)
@@ -82,7 +89,7 @@ func (e *Engine) newNode(stores *databases) (*node.Node, error) {
 	e.mutex.Unlock()
 
 	settings := newCometConfig(e.getChainDirectory(), e.config.ListenAddress)
-	return node.NewNode(settings, validator, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
+	return node.NewNode(settings, clocklessValidator{validator}, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
 		proxy.NewLocalClientCreator(&application{engine: e}),
 		func() (*types.GenesisDoc, error) { return newGenesisDocument(genesis) },
 		stores.getDatabase, node.DefaultMetricsProvider(settings.Instrumentation), logAdapter{e.config.Logger, slog.LevelWarn})
@@ -125,26 +132,6 @@ func (e *Engine) compactAfterPruning(ctx context.Context, running *runningNode) 
 			if err := running.databases.compactTables(); err != nil {
 				e.config.Logger.Warn("databases not compacted", "error", err)
 			}
-		}
-	}
-}
-
-// maintainConnection keeps peers connected to whichever authority has index, until ctx ends.
-func (e *Engine) maintainConnection(ctx context.Context, peers *p2p.Switch, index int) {
-	var previousID p2p.ID
-	// The jitter separates the attempts of two authorities, which otherwise reject each other as duplicates.
-	for delay := rand.N(minDialDelay); hedge.Sleep(ctx, delay) == nil; delay = minDialDelay + rand.N(2*minDialDelay) {
-		authority := e.getAuthorities()[index]
-		id := getNodeID(authority)
-		if predecessor := peers.Peers().Get(previousID); predecessor != nil && id != previousID {
-			peers.StopPeerGracefully(predecessor)
-		}
-		previousID = id
-		if id == peers.NodeInfo().ID() || peers.Peers().Has(id) {
-			continue
-		}
-		if err := peers.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(authority.ConsensusAddress))); err != nil {
-			e.config.Logger.Debug("authority not connected", "address", authority.ConsensusAddress, "error", err)
 		}
 	}
 }

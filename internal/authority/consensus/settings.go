@@ -35,7 +35,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 
 	// A block follows a transaction at once. Empty blocks only keep the ledger's time current.
 	c.Consensus.CreateEmptyBlocksInterval = time.Second
-	c.Consensus.TimeoutCommit = 100 * time.Millisecond
+	c.Consensus.TimeoutCommit = minBlockInterval
 	// Short timeouts limit the cost of a stopped proposer. They grow with each failed round.
 	c.Consensus.TimeoutPropose = time.Second
 	c.Consensus.TimeoutPrevote = 200 * time.Millisecond
@@ -59,8 +59,8 @@ func newGenesisDocument(genesis *epoch.Genesis) (*types.GenesisDoc, error) {
 	}
 	// CometBFT retains block headers for the evidence period, and the ledger uses no evidence.
 	document.ConsensusParams.Evidence.MaxAgeNumBlocks = 100
-	document.ConsensusParams.Evidence.MaxAgeDuration = time.Minute
-	const blockOverhead = 2 << 20 // header, commit and evidence
+	document.ConsensusParams.Evidence.MaxAgeDuration = minBlockInterval // both limits must be exceeded
+	const blockOverhead = 2 << 20                                       // header, commit and evidence
 	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*ledger.MaxTransactionLength + blockOverhead
 	for _, authority := range genesis.Authorities {
 		document.Validators = append(document.Validators,

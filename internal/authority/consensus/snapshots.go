@@ -72,8 +72,7 @@ func (s snapshotStore) loadLedger(genesis *epoch.Genesis) (*ledger.Ledger, error
 		return nil, err
 	}
 	if len(data) < sha256.Size || [sha256.Size]byte(data) != sha256.Sum256(data[sha256.Size:]) {
-		return nil, fmt.Errorf("%w: snapshot path=%q fails its checksum; remove the directory %q to fetch the ledger from the other authorities",
-			codec.ErrMalformed, path, filepath.Dir(s.directory))
+		return nil, fmt.Errorf("%w: snapshot path=%q fails its checksum", codec.ErrMalformed, path)
 	}
 	return ledger.Decode(genesis, data[sha256.Size:])
 }

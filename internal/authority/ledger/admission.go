@@ -41,7 +41,8 @@ type Claim struct {
 	// Issuers holds the keys that signed Invitation.
 	Issuers []record.PublicKey
 	// Topic, if not nil, also asks for a topic slot.
-	Topic *record.TopicID
+	Topic    *record.TopicID
+	Versions epoch.VersionRange
 }
 
 type member struct {
@@ -53,7 +54,9 @@ type member struct {
 	ExpiresAt int64
 	Slots     []topicSlot
 	// Ports holds, by authority index, the port at which that authority reaches the member, or 0.
-	Ports []uint16
+	Ports      []uint16
+	Versions   epoch.VersionRange
+	AdmittedAt int64
 }
 
 type topicSlot struct {
@@ -69,12 +72,14 @@ func isEqualOptional[Value comparable](a, b *Value) bool {
 // EvaluateClaim returns OutcomeGranted if the state satisfies claim and needs no renewal yet,
 // OutcomePending if f+1 votes would make it so, and otherwise the refusal.
 func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
-	parameters, m := &l.genesis.Parameters, l.state.Members[claim.Key]
+	parameters, m := l.Parameters(), l.state.Members[claim.Key]
 	switch {
 	case m != nil && l.satisfiesClaim(m, claim):
 		return message.OutcomeGranted
+	case l.isBanned(claim):
+		return message.OutcomeBanned
 	case claim.Invitation == nil && parameters.RequireInvitation,
-		claim.Invitation != nil && (claim.Invitation.ExpiresAt <= l.state.Time || !l.includesHonestAuthority(claim.Issuers)):
+		claim.Invitation != nil && !l.hasValidInvitation(m, claim):
 		return message.OutcomeInvitationInvalid
 	case m == nil && len(l.state.Members) >= MaxMemberCount:
 		return message.OutcomeDirectoryFull
@@ -85,19 +90,9 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	}
 }
 
-func (l *Ledger) includesHonestAuthority(keys []record.PublicKey) bool {
-	authorityCount := 0
-	for _, authority := range l.state.Authorities {
-		if slices.Contains(keys, authority.Key) {
-			authorityCount++
-		}
-	}
-	return authorityCount >= l.state.Authorities.WeakQuorumSize()
-}
-
 func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
-	lifetime := l.genesis.Parameters.TicketLifetime
-	if m.Address != claim.Address || !isEqualOptional(m.SeatKey, claim.SeatKey) || !isEqualOptional(m.Invitation, claim.Invitation) {
+	lifetime := l.Parameters().TicketLifetime
+	if m.Address != claim.Address || m.Versions != claim.Versions || !isEqualOptional(m.SeatKey, claim.SeatKey) || !isEqualOptional(m.Invitation, claim.Invitation) {
 		return false
 	}
 	if claim.Topic == nil {
@@ -151,7 +146,7 @@ func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
 func (l *Ledger) grantClaim(claim *Claim) {
 	m := l.state.Members[claim.Key]
 	if m == nil {
-		m = &member{Ports: make([]uint16, len(l.state.Authorities))}
+		m = &member{Ports: make([]uint16, len(l.state.Authorities)), AdmittedAt: l.state.Time}
 		l.state.Members[claim.Key] = m
 	} else {
 		l.countMember(m, -1)
@@ -160,7 +155,8 @@ func (l *Ledger) grantClaim(claim *Claim) {
 		clear(m.Ports)
 	}
 	m.Address, m.SeatKey, m.Invitation = claim.Address, claim.SeatKey, claim.Invitation
-	m.ExpiresAt = l.state.Time + l.genesis.Parameters.TicketLifetime
+	m.Versions = claim.Versions
+	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
 	l.countMember(m, 1)
 
 	if claim.Topic != nil {
@@ -188,6 +184,7 @@ func (l *Ledger) removeExpired() {
 		return
 	}
 	s.SweptAt = s.Time
+	l.removeExpiredExclusions()
 	for key, m := range s.Members {
 		if m.ExpiresAt <= s.Time {
 			l.countMember(m, -1)

@@ -8,7 +8,6 @@ import (
 
 	"example.com/cohortnet/internal/authority/beacon"
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -40,14 +39,13 @@ type Batch struct {
 	// SeedShares holds one share per qualified deal, or nil where the sender's key share is invalid.
 	SeedShares      []*beacon.SignatureShare
 	HeaderSignature *[ed25519.SignatureSize]byte
-	// Replacement holds the sender's signature only.
-	Replacement *epoch.Replacement
+	Ballot          *Ballot
 }
 
 // IsEmpty reports whether b has no effect.
 func (b *Batch) IsEmpty() bool {
 	return len(b.Claims)+len(b.Presence)+len(b.Reports)+len(b.SeedShares) == 0 &&
-		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Replacement == nil
+		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil
 }
 
 // transaction is a signed batch.
@@ -115,5 +113,5 @@ func (l *Ledger) applyTransaction(t *transaction) {
 	l.applyDealAcknowledgements(sender, batch.AcknowledgedDeals)
 	l.applySeedShares(sender, batch.SeedShares)
 	l.applyHeaderSignature(sender, batch.HeaderSignature)
-	l.applyReplacementVote(sender, batch.Replacement)
+	l.applyBallot(sender, batch.Ballot)
 }

@@ -35,6 +35,7 @@ type state struct {
 	Authorities epoch.AuthoritySet
 	Voters      []voter // by authority index
 	Succession  succession
+	Governance  governance
 
 	Members map[record.PublicKey]*member
 	SweptAt int64
@@ -53,8 +54,8 @@ type voter struct {
 	// Sequence is that of the latest applied batch.
 	Sequence uint64
 	// Claims maps the digests of the claims that still lack f+1 votes to the votes' expiry times.
-	Claims      map[merkle.Hash]int64
-	Replacement *epoch.Replacement
+	Claims map[merkle.Hash]int64
+	Ballot Ballot
 }
 
 func newVoter() voter { return voter{Claims: make(map[merkle.Hash]int64)} }
@@ -75,6 +76,7 @@ type Ledger struct {
 func New(genesis *epoch.Genesis) *Ledger {
 	initial := state{
 		Authorities: slices.Clone(genesis.Authorities),
+		Governance:  newGovernance(genesis),
 		Members:     make(map[record.PublicKey]*member),
 		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
 		Load:        load{Shards: make(map[epoch.ShardID]observation), Cohorts: make(map[int]observation)},
@@ -99,12 +101,19 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 }
 
 func newFromState(genesis *epoch.Genesis, s state) *Ledger {
-	l := &Ledger{genesis: genesis, state: s, keyCounts: make(map[quotaScope]int), cohorts: make(map[uint64][]*epoch.Cohort)}
-	for _, m := range s.Members {
-		l.countMember(m, 1)
-	}
+	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[uint64][]*epoch.Cohort)}
+	l.recountMembers()
 	l.decodeRecentCohorts()
 	return l
+}
+
+// recountMembers rebuilds everything that countMember derives.
+func (l *Ledger) recountMembers() {
+	l.keyCounts = make(map[quotaScope]int)
+	l.reachableCount = 0
+	for _, m := range l.state.Members {
+		l.countMember(m, 1)
+	}
 }
 
 // Encode returns the state. The bytes are the same on every replica at the same height.

@@ -55,7 +55,7 @@ func (c *chain) replaceAuthority(index int, voters ...int) {
 	predecessor := c.Authorities()[index].Key
 	for _, voter := range voters {
 		var batch Batch
-		c.signers[voter].AddReplacementVote(c.Ledger, &batch, predecessor, successor)
+		c.signers[voter].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: predecessor, Successor: successor}})
 		c.commitBlock(batch, voter)
 	}
 	if signer.FindIndex(c.Ledger) == index {
@@ -109,7 +109,7 @@ func FuzzBatch(f *testing.F) {
 	batch := newJoinBatch(3, 2)
 	batch.Reports = []snapshot.IndexProof{c.certifyUnsplitTopic(500)}
 	_, successor := newTestAuthority(9)
-	c.signers[0].AddReplacementVote(c.Ledger, &batch, c.Authorities()[1].Key, successor)
+	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: c.Authorities()[1].Key, Successor: successor}, {Action: ActionBan, Key: newClaim(0).Key}})
 	addSeed(&batch)
 
 	f.Fuzz(func(t *testing.T, stateIndex uint8, encodedBatch []byte) {

@@ -56,7 +56,7 @@ func (l *Ledger) extractObservations(report *snapshot.IndexProof) load {
 	if header == nil {
 		return changes
 	}
-	parameters, layout, checkpoint := &l.genesis.Parameters, &l.GetLatestHeader().Layout, &report.Certificate.Checkpoint
+	parameters, layout, checkpoint := l.Parameters(), &l.GetLatestHeader().Layout, &report.Certificate.Checkpoint
 	for _, entry := range report.ListEntries() {
 		shard := epoch.ShardID{Topic: report.Summary.Shard.Topic, Prefix: entry.Prefix}
 		observed := observation{Count: int(entry.Count), Timestamp: entry.Timestamp}
@@ -101,7 +101,7 @@ func (l *Ledger) applyReport(report *snapshot.IndexProof) {
 // planSplits returns the splits of the next layout. An oversized leaf splits as many levels as its
 // count needs. If canMerge is set, a subtree merges below half the threshold.
 func (l *Ledger) planSplits(layout *epoch.Layout, canMerge bool) []epoch.ShardID {
-	threshold := l.genesis.Parameters.SplitThreshold
+	threshold := l.Parameters().SplitThreshold
 	var splits []epoch.ShardID
 	for _, shard := range layout.Splits {
 		if !canMerge || 2*l.estimateCount(layout, shard) >= threshold {
@@ -122,7 +122,7 @@ func (l *Ledger) planSplits(layout *epoch.Layout, canMerge bool) []epoch.ShardID
 // other leaves of the same depth would follow within seconds, each at the cost of a handover.
 // They are therefore selected too, unless they are known to be at most half full.
 func (l *Ledger) selectLeavesToSplit(layout *epoch.Layout) map[epoch.ShardID]int {
-	threshold, counts := l.genesis.Parameters.SplitThreshold, make(map[epoch.ShardID]int)
+	threshold, counts := l.Parameters().SplitThreshold, make(map[epoch.ShardID]int)
 	for shard, observed := range l.state.Load.Shards {
 		if observed.Count <= threshold || shard.Prefix.Depth() == epoch.MaxDepth {
 			continue
@@ -161,14 +161,14 @@ func (l *Ledger) estimateCount(layout *epoch.Layout, shard epoch.ShardID) (recor
 	if observed, ok := l.state.Load.Shards[shard]; ok {
 		return observed.Count
 	}
-	return l.genesis.Parameters.SplitThreshold
+	return l.Parameters().SplitThreshold
 }
 
 // planCohortCount keeps the mean records per cohort between half of the capacity and all of it. Outside
 // that range it aims at four fifths. Cohorts add capacity only while their seats fall on distinct peers.
 // The count at most halves, which bounds the predecessors from which a cohort must import.
 func (l *Ledger) planCohortCount(latest *epoch.Header) int {
-	parameters, cohortCount := &l.genesis.Parameters, latest.Layout.CohortCount
+	parameters, cohortCount := l.Parameters(), latest.Layout.CohortCount
 	recordCount := 0
 	for _, observed := range l.state.Load.Cohorts {
 		recordCount += observed.Count

@@ -35,7 +35,7 @@ func (l *Ledger) listQuotas(address netip.Addr, invitation *Invitation) []quota 
 	if invitation != nil {
 		return []quota{{quotaScope{invitation: invitation.Key}, int(invitation.MaxKeyCount), message.OutcomeInvitationLimit}}
 	}
-	parameters := &l.genesis.Parameters
+	parameters := l.Parameters()
 	return slices.DeleteFunc([]quota{
 		{quotaScope{prefix: maskAddress(address, 32, 64)}, parameters.MaxKeysPerAddress, message.OutcomeAddressLimit},
 		{quotaScope{prefix: GetSubnet(address)}, parameters.MaxKeysPerSubnet, message.OutcomeSubnetLimit},

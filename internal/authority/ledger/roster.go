@@ -60,6 +60,9 @@ func (l *Ledger) countReachability(m *member, delta int) {
 // findAgreedPort returns a port at which f+1 authorities reach m, or 0. With that threshold f liars
 // can neither add a peer to the roster nor remove one.
 func (l *Ledger) findAgreedPort(m *member) uint16 {
+	if !l.Policy().allowsSeat(m) {
+		return 0
+	}
 	for i, port := range m.Ports {
 		voteCount := 0
 		for _, other := range m.Ports[i:] {

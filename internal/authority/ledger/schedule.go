@@ -63,19 +63,21 @@ func (l *Ledger) advanceSchedule() {
 			l.draftEpoch(seed)
 		}
 	default:
-		// A replacement changes the signers and the seed keys, so it waits for the cases above.
-		l.applyAgreedReplacement()
+		// A proposal can change the signers, the seed keys and the parameters, so it waits for the cases above.
+		l.applyAgreedProposals()
 		l.startGeneration()
 	}
 }
 
 func (l *Ledger) startGeneration() {
-	parameters, latest := &l.genesis.Parameters, l.GetLatestHeader()
+	parameters, latest := l.Parameters(), l.GetLatestHeader()
 	switch {
 	case latest == nil:
 		if l.hasSeedKeys() && l.reachableCount >= parameters.MinRosterSize {
 			l.freezeRoster(1, epoch.Layout{CohortCount: parameters.CohortCount})
 		}
+	case l.state.Governance.HasUnpublishedBans && l.state.Time < max(latest.ActivatesAt, l.state.ReshuffleAt):
+		l.draftHeader(*latest, splitLead)
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
 	case l.state.Time >= l.state.ReshuffleAt && l.hasSeedKeys():
 		l.freezeRoster(latest.Epoch+1, epoch.Layout{CohortCount: l.planCohortCount(latest), Splits: l.planSplits(&latest.Layout, true)})
@@ -88,15 +90,21 @@ func (l *Ledger) startGeneration() {
 	}
 }
 
+// startEpochEarly recreates all cohorts as soon as the roster allows it.
+func (l *Ledger) startEpochEarly() {
+	l.state.ReshuffleAt = min(l.state.ReshuffleAt, l.state.Time)
+	l.postponeReshuffle()
+}
+
 // postponeReshuffle requires that the roster has been large enough for a whole absence timeout.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
 func (l *Ledger) postponeReshuffle() {
-	s, parameters, latest := &l.state, &l.genesis.Parameters, l.GetLatestHeader()
+	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
 	if latest == nil {
 		return
 	}
 	isExpiring := s.Time+parameters.EpochDuration >= latest.ExpiresAt
-	if l.reachableCount == 0 || !isExpiring && 100*l.reachableCount < minRosterPercentage*latest.RosterSize {
+	if l.reachableCount == 0 || !isExpiring && 100*l.reachableCount < minRosterPercentage*(latest.RosterSize-s.Governance.ExcludedRosterSize) {
 		s.ReshuffleAt = max(s.ReshuffleAt, s.Time+parameters.GetAbsenceTimeout().Milliseconds())
 	}
 }
@@ -105,7 +113,7 @@ func (l *Ledger) postponeReshuffle() {
 // Cohorts drawn from the old roster could lack a quorum, and would then block their successors' writes
 // for a whole header lifetime. A header that is still in force is replaced before it expires.
 func (l *Ledger) postponeAfterOutage(blockTime int64) {
-	s, parameters, latest := &l.state, &l.genesis.Parameters, l.GetLatestHeader()
+	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
 	if latest == nil || blockTime-s.Time < parameters.HeaderLifetime/4 {
 		return
 	}
@@ -117,9 +125,10 @@ func (l *Ledger) postponeAfterOutage(blockTime int64) {
 }
 
 func (l *Ledger) draftEpoch(seed [32]byte) {
-	s, parameters := &l.state, &l.genesis.Parameters
+	s, parameters := &l.state, l.Parameters()
 	header := epoch.Header{
 		Network: l.genesis.NetworkID(), Epoch: s.Shuffle.Epoch, Seed: seed, RosterSize: len(s.Shuffle.Roster), Layout: s.Shuffle.Layout,
+		ProtocolVersion: l.Policy().ProtocolVersion, Parameters: *parameters,
 	}
 	s.Descriptors[header.Epoch] = buildDescriptors(parameters, s.Shuffle, seed, l.cohorts[header.Epoch-1])
 	s.Shuffle = nil
@@ -140,9 +149,8 @@ func (l *Ledger) draftHeader(header epoch.Header, lead int64) {
 		header.Generation = latest.Generation + 1
 		header.ActivatesAt = max(header.ActivatesAt, latest.ActivatesAt+minGenerationDuration)
 	}
-	header.ExpiresAt = header.ActivatesAt + l.genesis.Parameters.HeaderLifetime
-	header.TicketSigners, header.Replacements = l.listValidTicketSigners(), l.Replacements()
-	header.ProtocolVersion, header.Parameters = epoch.ProtocolVersion, l.genesis.Parameters
+	header.ExpiresAt = header.ActivatesAt + header.Parameters.HeaderLifetime
+	l.publishDecisions(&header)
 	term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
 	if len(header.Cohorts) > 0 {
 		term = header.Cohorts[0].Term
@@ -183,7 +191,7 @@ func (l *Ledger) publishDraft() {
 		s.Load.changeLayout(&latest.Layout, &s.Draft.Header.Layout)
 	}
 	s.Headers, s.Draft = append(s.Headers, *s.Draft), nil
-	for len(s.Headers) > maxHeaderCount || len(s.Headers) > 3 && s.Headers[0].Header.ExpiresAt+l.genesis.Parameters.MaxLease < s.Time {
+	for len(s.Headers) > maxHeaderCount || len(s.Headers) > 3 && s.Headers[0].Header.ExpiresAt+l.Parameters().MaxLease < s.Time {
 		s.Headers = s.Headers[1:]
 	}
 	maps.DeleteFunc(s.Descriptors, func(epochNumber uint64, _ [][]byte) bool { return epochNumber < s.Headers[0].Header.Epoch })

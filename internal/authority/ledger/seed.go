@@ -63,6 +63,7 @@ func (l *Ledger) freezeRoster(epochNumber uint64, layout epoch.Layout) {
 	for i := range roster {
 		keyHash.Write(roster[i].IdentityKey[:])
 	}
+	l.state.Governance.ExcludedRosterSize = 0
 	l.state.Shuffle = &pendingShuffle{
 		Epoch:   epochNumber,
 		Roster:  roster,

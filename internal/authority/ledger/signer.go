@@ -73,17 +73,3 @@ func (s *Signer) addKeyGeneration(l *Ledger, index int, batch *Batch) (err error
 	}
 	return err
 }
-
-// AddReplacementVote adds to batch a vote to replace the authority that signs with predecessor,
-// unless l already has that vote or the replacement is impossible.
-func (s *Signer) AddReplacementVote(l *Ledger, batch *Batch, predecessor record.PublicKey, successor epoch.Authority) {
-	replacedIndex := l.state.Authorities.FindIndex(predecessor)
-	if replacedIndex < 0 {
-		return
-	}
-	index, vote := s.FindIndex(l), &epoch.Replacement{Index: uint8(replacedIndex), Successor: successor}
-	if l.isPossibleReplacement(vote) && !isSameReplacement(l.state.Voters[index].Replacement, vote) {
-		vote.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(index, s.SigningKey, l.computeReplacementDigest(vote))}
-		batch.Replacement = vote
-	}
-}

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"net/netip"
@@ -31,7 +32,7 @@ func (k *EncryptionKey) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Authority is one member of the directory. Peers use only Key and Address.
+// Authority is one member of the directory. Peers use only Key, Address and Host.
 type Authority struct {
 	// Key signs headers and tickets.
 	Key record.PublicKey `json:"key"`
@@ -43,6 +44,10 @@ type Authority struct {
 	ConsensusAddress netip.AddrPort `json:"consensus_address"`
 	// EncryptionKey receives the authority's shares of the seed keys.
 	EncryptionKey EncryptionKey `json:"encryption_key"`
+	// Host and ConsensusHost are optional DNS names, whose records supersede the IP addresses above.
+	// An empty name is not encoded, and so does not affect the network ID.
+	Host          string `json:"host,omitempty"`
+	ConsensusHost string `json:"consensus_host,omitempty"`
 }
 
 // AuthoritySet lists the authorities by index.
@@ -76,7 +81,8 @@ func (s AuthoritySet) verifyQuorum(digest merkle.Hash, signatures []AuthoritySig
 }
 
 // Replacement gives the authority index Index to Successor. It is signed by a quorum of the
-// authorities that precede it.
+// authorities that precede it. The index after the last adds an authority, a Successor with the same
+// keys moves one, and a zero Successor removes one, which lowers the later indexes.
 type Replacement struct {
 	_          struct{} `cbor:",toarray"`
 	Index      uint8
@@ -89,44 +95,84 @@ func (r *Replacement) ComputeDigest(network record.NetworkID, previousCount int)
 	return codec.ComputeDigest("cohortnet/replacement/1", network[:], previousCount, r.Index, r.Successor)
 }
 
+// ApplyReplacement returns a copy of s with r applied. r.Index must not exceed len(s).
+func (s AuthoritySet) ApplyReplacement(r *Replacement) AuthoritySet {
+	before, after := s[:r.Index], s[min(int(r.Index)+1, len(s)):]
+	if r.Successor == (Authority{}) {
+		return slices.Concat(before, after)
+	}
+	return slices.Concat(before, AuthoritySet{r.Successor}, after)
+}
+
 // ApplyReplacements verifies a chain of replacements and returns the authorities at its end.
 func (g *Genesis) ApplyReplacements(replacements []Replacement) (AuthoritySet, error) {
 	if len(replacements) > MaxReplacementCount {
 		return nil, fmt.Errorf("%w: replacementCount=%d, limit is %d", codec.ErrMalformed, len(replacements), MaxReplacementCount)
 	}
-	authorities := AuthoritySet(slices.Clone(g.Authorities))
+	authorities := AuthoritySet(g.Authorities)
 	for i, replacement := range replacements {
-		if int(replacement.Index) >= len(authorities) {
+		if int(replacement.Index) > len(authorities) {
 			return nil, fmt.Errorf("%w: replacements[%d] has unknown index=%d", codec.ErrMalformed, i, replacement.Index)
 		}
 		if err := authorities.verifyQuorum(replacement.ComputeDigest(g.networkID, i), replacement.Signatures); err != nil {
 			return nil, fmt.Errorf("verify replacements[%d]: %w", i, err)
 		}
-		authorities[replacement.Index] = replacement.Successor
+		authorities = authorities.ApplyReplacement(&replacement)
 	}
 	return authorities, nil
 }
 
-// ListAuthorityAddresses returns the UDP addresses of the authorities that signed a verified header,
-// or those of the genesis if header is nil.
-func (g *Genesis) ListAuthorityAddresses(header *Header) []netip.AddrPort {
-	addresses := make([]netip.AddrPort, len(g.Authorities))
-	for i, authority := range g.Authorities {
-		addresses[i] = authority.Address
+// ListAuthoritySets returns the first authorities, followed by those after each verified replacement.
+func (g *Genesis) ListAuthoritySets(replacements []Replacement) []AuthoritySet {
+	sets := []AuthoritySet{g.Authorities}
+	for i := range replacements {
+		sets = append(sets, sets[i].ApplyReplacement(&replacements[i]))
 	}
-	if header != nil {
-		for _, replacement := range header.Replacements {
-			addresses[replacement.Index] = replacement.Successor.Address
-		}
+	return sets
+}
+
+// ListAuthorities returns the latest authorities that the genesis file or a verified header names.
+// header may be nil. The caller must not modify the result.
+func (g *Genesis) ListAuthorities(header *Header) AuthoritySet {
+	replacements := g.Replacements
+	if header != nil && len(header.Replacements) > len(replacements) {
+		replacements = ReplacementChain(header.Replacements)
+	}
+	return g.ListAuthoritySets(replacements)[len(replacements)]
+}
+
+// ListAuthorityAddresses returns the UDP addresses of the result of ListAuthorities.
+func (g *Genesis) ListAuthorityAddresses(header *Header) (addresses []netip.AddrPort) {
+	for _, authority := range g.ListAuthorities(header) {
+		addresses = append(addresses, authority.Address)
 	}
 	return addresses
 }
 
-// ListTicketSigners returns the genesis keys followed by the successor's key of each replacement.
+// ListTicketSigners returns the keys of all present and former authorities, in the order in which they joined.
 func (g *Genesis) ListTicketSigners(replacements []Replacement) []record.PublicKey {
 	keys := g.GetAuthorityKeys()
 	for _, replacement := range replacements {
-		keys = append(keys, replacement.Successor.Key)
+		if key := replacement.Successor.Key; key != (record.PublicKey{}) && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
 	}
 	return keys
+}
+
+// ReplacementChain is a chain of replacements in a JSON file. Its text form is the base64 of its encoding.
+type ReplacementChain []Replacement
+
+// MarshalText implements encoding.TextMarshaler.
+func (c ReplacementChain) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, codec.Encode([]Replacement(c))), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *ReplacementChain) UnmarshalText(text []byte) error {
+	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("%w: replacements: %w", codec.ErrMalformed, err)
+	}
+	return codec.Decode(encoded, (*codec.List[Replacement])(c))
 }

@@ -22,6 +22,8 @@ type Genesis struct {
 	Name        string      `json:"name"`
 	Authorities []Authority `json:"authorities"`
 	Parameters  Parameters  `json:"parameters"`
+	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
+	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
 
 	networkID record.NetworkID
 }
@@ -60,7 +62,8 @@ func (g *Genesis) Finalize() error {
 		return err
 	}
 	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
-	return nil
+	_, err := g.ApplyReplacements(g.Replacements)
+	return err
 }
 
 // NetworkID returns the digest of the genesis values. It does not depend on the file's formatting.

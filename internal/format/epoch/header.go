@@ -11,9 +11,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// ProtocolVersion is the version of the cohort protocol that this release runs.
-const ProtocolVersion = 2
-
 // Header assigns every shard to a cohort. The cohorts that it creates start at ActivatesAt, and those
 // of the previous header that it omits seal at that time. Split, merge and rotation are therefore one
 // mechanism. A cohort has the same shards, parameters and protocol version in every header that lists it.
@@ -36,11 +33,15 @@ type Header struct {
 	Cohorts codec.List[CohortInfo] `cbor:"10,keyasint"`
 	Layout  Layout                 `cbor:"11,keyasint"`
 	// TicketSigners holds the keys that ticket signatures refer to by index: those of the genesis,
-	// then one per replacement. A replaced key becomes zero once its tickets have expired.
+	// then those of later authorities. A retired key becomes zero once its tickets have expired.
 	TicketSigners codec.List[record.PublicKey] `cbor:"12,keyasint"`
 	// Replacements leads from the genesis authorities to those that sign this header.
 	Replacements codec.List[Replacement] `cbor:"13,keyasint"`
 	Extensions   codec.Extensions        `cbor:"14,keyasint,omitempty"`
+	// TicketQuorumSize is f+1 of the smallest authority set whose tickets are still valid.
+	TicketQuorumSize int `cbor:"15,keyasint,omitempty"`
+	// BannedKeys holds ascending fingerprints; see IsBanned.
+	BannedKeys codec.List[uint64] `cbor:"16,keyasint,omitempty"`
 }
 
 // headerFields is Header without its CBOR methods.

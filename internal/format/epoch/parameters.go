@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"time"
@@ -73,6 +74,14 @@ type Parameters struct {
 	// because dialing them from a public network triggers abuse alerts. Set it on a LAN or a
 	// single machine. See journal/admission.md.
 	AllowPrivateAddresses bool `json:"allow_private_addresses"`
+
+	// The following are not encoded while zero, so a genesis without them keeps its network ID.
+
+	// RequireSeatInvitation limits the roster to invited keys, while anyone may still advertise. It is off
+	// by default because few hosts then carry all load. Set it if an attacker has many addresses. See journal/governance.md.
+	RequireSeatInvitation bool `json:"require_seat_invitation,omitempty"`
+	// CheckInInterval is the time between a peer's check-ins. 0 derives it from EpochDuration.
+	CheckInInterval int64 `json:"check_in_interval_ms,omitempty"`
 }
 
 const (
@@ -134,6 +143,7 @@ func (p *Parameters) Validate() error {
 		{"ticket_lifetime_ms", p.TicketLifetime, p.MaxLease, 720 * hour},
 		{"cohort_capacity", int64(p.CohortCapacity), 4, 1 << 20},
 		{"topic_slot_count", int64(p.TopicSlotCount), 1, MaxTopicSlotCount},
+		{"check_in_interval_ms", p.GetCheckInInterval().Milliseconds(), 2 * second, minute},
 		{"puzzle_bits", int64(p.PuzzleBits), 0, 32},
 		{"max_keys_per_address", int64(p.MaxKeysPerAddress), 0, 1 << 20},
 		{"max_keys_per_subnet", int64(p.MaxKeysPerSubnet), 0, 1 << 20},
@@ -148,7 +158,7 @@ func (p *Parameters) Validate() error {
 
 // GetCheckInInterval returns the time between a peer's check-ins with each authority.
 func (p *Parameters) GetCheckInInterval() time.Duration {
-	return time.Duration(min(max(p.EpochDuration/5, 2*second), minute)) * time.Millisecond
+	return time.Duration(cmp.Or(p.CheckInInterval, min(max(p.EpochDuration/5, 2*second), minute))) * time.Millisecond
 }
 
 // GetAbsenceTimeout returns the time without a check-in after which a peer counts as offline. It

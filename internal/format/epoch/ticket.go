@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -117,5 +118,10 @@ func (h *Header) QueueTicket(batch *record.Batch, encoded []byte, r record.Recor
 		return fmt.Errorf("%w: ticket has unitCount=%d, record needs %d", ErrTicketExceeded, ticket.UnitCount, CountRecordUnits(r))
 	}
 	return queueSignatures(batch, h.TicketSigners, ticket.ComputeDigest(h.Network, r.Provider(), r.Topic()),
-		ticket.Signatures, certificate.ComputeFaultLimit(len(h.TicketSigners)-len(h.Replacements))+1)
+		ticket.Signatures, h.getTicketQuorumSize())
+}
+
+func (h *Header) getTicketQuorumSize() int {
+	// A header of version 1 has no TicketQuorumSize, and each of its replacements kept the authority count.
+	return cmp.Or(h.TicketQuorumSize, certificate.ComputeFaultLimit(len(h.TicketSigners)-len(h.Replacements))+1)
 }

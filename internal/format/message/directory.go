@@ -84,6 +84,7 @@ type CheckInRequest struct {
 	KnownGeneration uint64
 	// KnownReplacementCount is the length of the peer's chain of authority replacements.
 	KnownReplacementCount int
+	Versions              epoch.VersionRange
 	Signature             [ed25519.SignatureSize]byte
 }
 
@@ -111,6 +112,7 @@ const (
 	OutcomeInvitationInvalid
 	OutcomeTopicLimit
 	OutcomeDirectoryFull
+	OutcomeBanned
 )
 
 // CheckInResponse is one authority's view. A peer believes what f+1 authorities agree on.

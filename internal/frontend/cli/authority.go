@@ -16,7 +16,11 @@ type authorityFlags struct{ genesisPath, dataDirectory string }
 
 func (f *authorityFlags) register(command *cobra.Command) {
 	requireGenesisFlag(command, &f.genesisPath)
-	command.Flags().StringVar(&f.dataDirectory, "dir", "", "the authority's data `directory`, which holds "+authority.SecretFileName)
+	requireAuthorityDirectory(command, &f.dataDirectory)
+}
+
+func requireAuthorityDirectory(command *cobra.Command, dataDirectory *string) {
+	command.Flags().StringVar(dataDirectory, "dir", "", "the authority's data `directory`, which holds "+authority.SecretFileName)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 }
 
@@ -42,7 +46,7 @@ func newAuthorityCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "authority",
 		Short:   "Run a directory authority",
-		Long:    "Run a directory authority until SIGINT or SIGTERM. It listens on the ports that the genesis lists for its key.",
+		Long:    "Run a directory authority until SIGINT or SIGTERM. It listens on the ports of its public description.",
 		Example: "  cohortnet authority --genesis net/genesis.json --dir net/authority-0",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.run(command) },
@@ -55,7 +59,8 @@ func newAuthorityCommand() *cobra.Command {
 	flags.Var(newListValue(&f.config.BootstrapAddresses, resolveAddress), "bootstrap",
 		"`host:port` of a current authority, if none of the genesis remains (repeatable)")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "", "`host:port` at which to serve /metrics and /healthz")
-	command.AddCommand(newKeygenCommand(), newInviteCommand(), newReplaceCommand())
+	command.AddCommand(newKeygenCommand(), newAddressCommand(), newInviteCommand(), newAuthorityStatusCommand(), newCancelCommand())
+	command.AddCommand(listApprovalCommands()...)
 	return addConfigFlag(command)
 }
 

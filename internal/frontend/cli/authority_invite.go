@@ -41,15 +41,19 @@ func (f *inviteFlags) run(command *cobra.Command) error {
 	if err := f.files.loadFiles(&config); err != nil {
 		return err
 	}
+	if current, err := authority.LoadCurrentGenesis(config.Directory); err == nil && current.NetworkID() == config.Genesis.NetworkID() {
+		config.Genesis = current // the file exists once the authority has run
+	}
+	authorities := config.Genesis.ListAuthorities(nil)
 	invitation, err := f.buildInvitation(config.Genesis)
 	if err != nil {
 		return newUsageError("%w", err)
 	}
 	invitation.AddSignature(config.Genesis.NetworkID(), config.Secret.DeriveSigningKey())
 	grant := &invitation.Grant
-	command.PrintErrf("Admits %s until %s. It has %s and needs %d; other authorities add theirs with --cosign.\n",
-		formatCount(int(grant.MaxKeyCount), "key"), formatTime(time.UnixMilli(grant.ExpiresAt)),
-		formatCount(len(grant.Signatures), "signature"), epoch.AuthoritySet(config.Genesis.Authorities).WeakQuorumSize())
+	command.PrintErrf("Invitation %s admits %s until %s. It has %s and needs %d; other authorities add theirs with --cosign.\n",
+		grant.Key, formatCount(int(grant.MaxKeyCount), "key"), formatTime(time.UnixMilli(grant.ExpiresAt)),
+		formatCount(len(grant.Signatures), "signature"), authorities.WeakQuorumSize())
 	_, err = fmt.Fprintln(command.OutOrStdout(), invitation.EncodeText())
 	return err
 }

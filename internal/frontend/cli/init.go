@@ -7,12 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/protocol/risk"
 	"example.com/cohortnet/internal/storage"
@@ -135,12 +133,11 @@ func (f *initFlags) buildLoopbackGenesis() (*epoch.Genesis, []authority.Secret, 
 func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
 	isSet := make(map[string]bool)
 	for _, assignment := range f.assignments {
-		name, value, hasValue := strings.Cut(strings.ToLower(assignment), "=")
-		if !hasValue || strings.Contains(value, ",") {
-			return fmt.Errorf("set=%q, expected one name=value", assignment)
+		name, value, err := epoch.ParseAssignment(assignment)
+		if err == nil {
+			err = parameters.SetValue(name, value)
 		}
-		name = strings.ReplaceAll(name, "-", "_")
-		if err := codec.DecodeJSON(fmt.Sprintf("set=%q", assignment), fmt.Appendf(nil, "{%q:%s}", name, value), parameters); err != nil {
+		if err != nil {
 			return err
 		}
 		isSet[name] = true

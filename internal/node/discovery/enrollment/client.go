@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -37,34 +38,39 @@ type Config struct {
 	Invitation string
 	// OnAnnouncement receives unverified announcements, concurrently and with duplicates. It must not block.
 	OnAnnouncement func(*message.Announcement)
-	Logger         *slog.Logger
+	// OnAuthorities receives each later set of authorities. It must not call the client.
+	OnAuthorities func(epoch.AuthoritySet)
+	Logger        *slog.Logger
 }
 
 // Client keeps one key admitted. It is safe for concurrent use.
 type Client struct {
-	config   Config
-	sessions []*session // by authority index
+	config Config
+	header atomic.Pointer[epoch.Header] // the latest, or nil
 
 	mutex        sync.Mutex
 	template     message.CheckInRequest // the fields common to all requests
 	authorities  epoch.AuthoritySet
 	replacements []epoch.Replacement
-	status       Status
-	changed      chan struct{}
+	sessions     []*session // by authority index
+	// configuration ends when sessions or puzzle_bits changes.
+	configuration    context.Context
+	endConfiguration context.CancelFunc
+	status           Status
+	changed          chan struct{}
 }
 
 // New registers the probe and announcement handlers on config.Mux. It starts no goroutine; see Run.
 // Its only error is ErrInvalidInvitation.
 func New(config Config) (*Client, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{config: config, authorities: config.Genesis.Authorities, changed: make(chan struct{})}
+	c := &Client{config: config, endConfiguration: func() {}, changed: make(chan struct{})}
 	c.template.Key = record.GetPublicKey(config.IdentityKey)
+	c.template.Versions = epoch.GetSupportedVersions()
 	if err := c.attachInvitation(); err != nil {
 		return nil, err
 	}
-	for index := range c.authorities {
-		c.sessions = append(c.sessions, &session{index: index, wakeup: make(chan struct{}, 1)})
-	}
+	c.setAuthorities(config.Genesis.ListAuthorities(nil), config.Genesis.Replacements)
 	c.status = c.computeStatus()
 	if key := config.SeatKey; key != nil {
 		c.template.Seat = &message.SeatOffer{Key: key.PublicKey(), PossessionProof: key.ProvePossession(), Port: config.PublicPort}
@@ -76,9 +82,6 @@ func New(config Config) (*Client, error) {
 
 func (c *Client) attachInvitation() error {
 	if c.config.Invitation == "" {
-		if c.config.Genesis.Parameters.RequireInvitation {
-			return fmt.Errorf("%w: none was given, and the genesis has require_invitation=true", ErrInvalidInvitation)
-		}
 		return nil
 	}
 	invitation, err := ParseInvitation(c.config.Invitation)
@@ -89,26 +92,10 @@ func (c *Client) attachInvitation() error {
 	return VerifyInvitation(c.config.Genesis, c.template.Invitation, c.template.Key)
 }
 
-// Run solves the puzzle, then checks in with every authority until ctx ends.
-func (c *Client) Run(ctx context.Context) {
-	if c.template.Invitation == nil {
-		nonce, err := NewPuzzle(c.config.Genesis, c.template.Key).FindSolution(ctx)
-		if err != nil {
-			return
-		}
-		c.mutex.Lock()
-		c.template.PuzzleNonce = nonce
-		c.mutex.Unlock()
-	}
-	var group sync.WaitGroup
-	for _, s := range c.sessions {
-		group.Go(func() { c.runSession(ctx, s) })
-	}
-	group.Wait()
-}
-
 // TriggerCheckIn makes Run check in now, for example after a suspension or an address change.
 func (c *Client) TriggerCheckIn() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, s := range c.sessions {
 		select {
 		case s.wakeup <- struct{}{}:

@@ -181,7 +181,7 @@ func TestSuccessorInheritsNothingFromLyingPredecessor(t *testing.T) {
 	for index := 1; index < 4; index++ {
 		replacement.Signatures = append(replacement.Signatures, epoch.SignAsAuthority(index, fixture.DeriveKey("authority", index), digest))
 	}
-	err = client.UpdateAuthorities(&epoch.Header{Replacements: []epoch.Replacement{replacement}})
+	err = client.ApplyHeader(&epoch.Header{Replacements: []epoch.Replacement{replacement}})
 	if known := client.sessions[0].knownGeneration; err != nil || known != 0 {
 		t.Errorf("knownGeneration=%d, error=%v, expected 0", known, err)
 	}
@@ -189,8 +189,8 @@ func TestSuccessorInheritsNothingFromLyingPredecessor(t *testing.T) {
 
 func TestPuzzleSolutionIsBoundToKey(t *testing.T) {
 	genesis := newMockDirectory(t).genesis
-	nonce, err := NewPuzzle(genesis, record.PublicKey{1}).FindSolution(t.Context())
-	if err != nil || !NewPuzzle(genesis, record.PublicKey{1}).IsSolution(nonce) || NewPuzzle(genesis, record.PublicKey{2}).IsSolution(nonce) {
+	nonce, err := NewPuzzle(genesis.NetworkID(), record.PublicKey{1}, genesis.Parameters.PuzzleBits).FindSolution(t.Context())
+	if err != nil || !NewPuzzle(genesis.NetworkID(), record.PublicKey{1}, genesis.Parameters.PuzzleBits).IsSolution(nonce) || NewPuzzle(genesis.NetworkID(), record.PublicKey{2}, genesis.Parameters.PuzzleBits).IsSolution(nonce) {
 		t.Errorf("nonce=%d, error=%v, expected a solution for one key only", nonce, err)
 	}
 }
@@ -198,7 +198,7 @@ func TestPuzzleSolutionIsBoundToKey(t *testing.T) {
 func BenchmarkDefaultPuzzle(b *testing.B) {
 	genesis := &epoch.Genesis{Parameters: epoch.DefaultParameters()}
 	for index := 0; b.Loop(); index++ {
-		if _, err := NewPuzzle(genesis, record.GetPublicKey(fixture.DeriveKey("peer", index))).FindSolution(b.Context()); err != nil {
+		if _, err := NewPuzzle(genesis.NetworkID(), record.GetPublicKey(fixture.DeriveKey("peer", index)), genesis.Parameters.PuzzleBits).FindSolution(b.Context()); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -17,6 +17,8 @@ var (
 	ErrTopicLimit = errors.New("topic limit reached")
 	// ErrInvalidInvitation reports a missing, malformed, foreign or expired invitation.
 	ErrInvalidInvitation = errors.New("invalid invitation")
+	// ErrBanned reports that the authorities banned the key or its subnet, or revoked its invitation.
+	ErrBanned = errors.New("the authorities banned this key or its subnet, or revoked its invitation")
 )
 
 // explainRefusal returns the error for outcome, or nil if it is no refusal.
@@ -31,9 +33,11 @@ func explainRefusal(outcome message.Outcome, parameters *epoch.Parameters) error
 	case message.OutcomeDirectoryFull:
 		return fmt.Errorf("%w: the directory holds its maximum key count", ErrKeyLimit)
 	case message.OutcomeInvitationInvalid:
-		return fmt.Errorf("%w: the authorities report that it expired or has too few of their signatures", ErrInvalidInvitation)
+		return fmt.Errorf("%w: the authorities report that it is missing, has expired or has too few of their signatures", ErrInvalidInvitation)
 	case message.OutcomeTopicLimit:
 		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
+	case message.OutcomeBanned:
+		return ErrBanned
 	default:
 		return nil
 	}

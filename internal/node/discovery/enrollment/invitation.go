@@ -67,11 +67,12 @@ func (i *Invitation) BuildProof(key record.PublicKey) *message.InvitationProof {
 }
 
 // VerifyInvitation checks that proof belongs to genesis and applies to key. The directory also
-// requires that it is unexpired and that f+1 of its issuers are current authorities.
+// requires that it is unexpired and that f+1 of its issuers are or were authorities.
 func VerifyInvitation(genesis *epoch.Genesis, proof *message.InvitationProof, key record.PublicKey) error {
-	grant := &proof.Grant
-	if len(grant.Signatures) > len(genesis.Authorities) {
-		return fmt.Errorf("%w: signatureCount=%d, authorityCount=%d", ErrInvalidInvitation, len(grant.Signatures), len(genesis.Authorities))
+	// The limit covers all first authorities, and f+1 of the largest possible set.
+	grant, maxIssuerCount := &proof.Grant, max(len(genesis.Authorities), epoch.MaxAuthorityCount/3+1)
+	if len(grant.Signatures) > maxIssuerCount {
+		return fmt.Errorf("%w: signatureCount=%d, limit is %d", ErrInvalidInvitation, len(grant.Signatures), maxIssuerCount)
 	}
 	batch, grantDigest := record.NewBatch(1+len(grant.Signatures)), computeGrantDigest(genesis.NetworkID(), grant)
 	batch.Add(grant.Key, computeInviteeDigest(key), proof.Signature[:])

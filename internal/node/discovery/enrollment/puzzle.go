@@ -7,7 +7,6 @@ import (
 	"math/bits"
 
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
 
@@ -19,9 +18,8 @@ type Puzzle struct {
 }
 
 // NewPuzzle returns the puzzle of key.
-func NewPuzzle(genesis *epoch.Genesis, key record.PublicKey) Puzzle {
-	network := genesis.NetworkID()
-	return Puzzle{codec.ComputeDigest("cohortnet/puzzle/1", network[:], key[:]), genesis.Parameters.PuzzleBits}
+func NewPuzzle(network record.NetworkID, key record.PublicKey, zeroBitCount int) Puzzle {
+	return Puzzle{codec.ComputeDigest("cohortnet/puzzle/1", network[:], key[:]), zeroBitCount}
 }
 
 // IsSolution reports whether nonce solves p.

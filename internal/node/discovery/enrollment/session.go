@@ -24,8 +24,8 @@ const (
 
 // session is the client's state for one authority. Client.mutex guards the fields after wakeup.
 type session struct {
-	index  int
-	wakeup chan struct{}
+	authority epoch.Authority
+	wakeup    chan struct{}
 
 	cookie          message.Cookie
 	knownGeneration uint64
@@ -90,9 +90,12 @@ func (c *Client) sendCheckIn(ctx context.Context, s *session, topic *record.Topi
 
 func (c *Client) callAuthority(ctx context.Context, s *session, topic *record.TopicID) (*message.CheckInResponse, error) {
 	c.mutex.Lock()
-	request, authority := c.template, c.authorities[s.index]
+	request, authority := c.template, s.authority
 	request.Topic, request.Cookie = topic, s.cookie
 	request.KnownGeneration, request.KnownReplacementCount = s.knownGeneration, len(c.replacements)
+	if request.Invitation != nil && c.isBehindNATPool() {
+		request.Seat = nil
+	}
 	c.mutex.Unlock()
 
 	if request.Cookie != (message.Cookie{}) { // an authority reads no signature without a cookie
@@ -112,30 +115,6 @@ func (c *Client) callAuthority(ctx context.Context, s *session, topic *record.To
 	defer c.mutex.Unlock()
 	s.cookie = response.Cookie
 	return response, nil
-}
-
-// UpdateAuthorities directs check-ins at the authorities of header, unless the client knows later
-// ones. It lets a peer join through a bootstrap peer after every genesis authority was replaced.
-func (c *Client) UpdateAuthorities(header *epoch.Header) error {
-	return c.adoptReplacements(header.Replacements)
-}
-
-func (c *Client) adoptReplacements(replacements []epoch.Replacement) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(replacements) <= len(c.replacements) {
-		return nil
-	}
-	authorities, err := c.config.Genesis.ApplyReplacements(replacements)
-	if err != nil {
-		return err
-	}
-	c.authorities, c.replacements = authorities, replacements
-	for _, s := range c.sessions {
-		s.knownGeneration = 0 // a predecessor's false generation would suppress its successor's announcements
-	}
-	c.TriggerCheckIn()
-	return nil
 }
 
 func (c *Client) recordResponse(s *session, response *message.CheckInResponse, err error) {

@@ -1,11 +1,13 @@
 package enrollment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 )
 
@@ -88,7 +90,23 @@ func (c *Client) computeStatus() (status Status) {
 	if status.Err == nil && !status.Admitted {
 		status.Err = newQuorumError(responses, quorumSize, cause)
 	}
+	if header := c.header.Load(); header != nil {
+		status.Err = cmp.Or(epoch.CheckProtocolVersion(header.ProtocolVersion), status.Err)
+	}
 	return status
+}
+
+// isBehindNATPool reports whether honest authorities see different IP addresses of the peer. It requires c.mutex.
+func (c *Client) isBehindNATPool() bool {
+	counts, observerCount, maxCount := make(map[netip.Addr]int), 0, 0
+	for _, s := range c.sessions {
+		if address := s.response.ObservedAddress.Addr(); address.IsValid() {
+			counts[address]++
+			observerCount++
+			maxCount = max(maxCount, counts[address])
+		}
+	}
+	return observerCount-maxCount >= c.authorities.WeakQuorumSize()
 }
 
 // findAgreedValue returns a nonzero field value that quorumSize responses share, or zero.
@@ -115,7 +133,7 @@ func findAgreedAddress(responses []*message.CheckInResponse, quorumSize int) net
 // findRefusal returns the error for a refusal that quorumSize responses share, or nil.
 func (c *Client) findRefusal(responses []*message.CheckInResponse, quorumSize int) error {
 	outcome := findAgreedValue(responses, quorumSize, func(r *message.CheckInResponse) message.Outcome { return r.Outcome })
-	return explainRefusal(outcome, &c.config.Genesis.Parameters)
+	return explainRefusal(outcome, c.getParameters())
 }
 
 func newQuorumError(responses []*message.CheckInResponse, quorumSize int, cause error) error {

@@ -3,10 +3,12 @@ package enrollment
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -27,15 +29,28 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID) (*epoc
 	if err := c.WaitAdmitted(ctx); err != nil {
 		return nil, err
 	}
+	for {
+		var ticket *epoch.Ticket
+		var err error
+		c.withSessions(ctx, func(ctx context.Context, sessions []*session) {
+			ticket, err = c.requestTicketFrom(ctx, sessions, topic)
+		})
+		if isReconfigured := errors.Is(err, context.Canceled) && ctx.Err() == nil; !isReconfigured {
+			return ticket, err
+		}
+	}
+}
+
+func (c *Client) requestTicketFrom(ctx context.Context, sessions []*session, topic record.TopicID) (*epoch.Ticket, error) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan ticketReply)
-	for _, s := range c.sessions {
-		group.Go(func() { c.pollTicket(ctx, s, topic, replies) })
+	for index, s := range sessions {
+		group.Go(func() { c.pollTicket(ctx, index, s, topic, replies) })
 	}
-	ticket, err := c.collectTicket(ctx, replies)
+	ticket, err := c.collectTicket(ctx, len(sessions), replies)
 	if err != nil {
 		return nil, fmt.Errorf("request ticket: %w", err)
 	}
@@ -43,14 +58,14 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID) (*epoc
 }
 
 // pollTicket continues after a grant, because a renewal can make the authorities' tickets differ briefly.
-func (c *Client) pollTicket(ctx context.Context, s *session, topic record.TopicID, replies chan<- ticketReply) {
+func (c *Client) pollTicket(ctx context.Context, authorityIndex int, s *session, topic record.TopicID, replies chan<- ticketReply) {
 	for delay := minRetryDelay; ; delay = increaseDelay(delay, maxRetryDelay) {
 		response, err := c.sendCheckIn(ctx, s, &topic)
 		if err == nil && response.Outcome == message.OutcomeGranted {
-			err = c.verifyTicketShare(s.index, topic, response.Ticket)
+			err = c.verifyTicketShare(s.authority.Key, topic, response.Ticket)
 		}
 		select {
-		case replies <- ticketReply{s.index, response, err}:
+		case replies <- ticketReply{authorityIndex, response, err}:
 		case <-ctx.Done():
 		}
 		if hedge.Sleep(ctx, addJitter(applyRetryHint(delay, response, err))) != nil {
@@ -59,9 +74,9 @@ func (c *Client) pollTicket(ctx context.Context, s *session, topic record.TopicI
 	}
 }
 
-func (c *Client) verifyTicketShare(authorityIndex int, topic record.TopicID, ticket *epoch.Ticket) error {
+func (c *Client) verifyTicketShare(signer record.PublicKey, topic record.TopicID, ticket *epoch.Ticket) error {
 	c.mutex.Lock()
-	key, signer := c.template.Key, c.authorities[authorityIndex].Key
+	key := c.template.Key
 	signerIndex := slices.Index(c.config.Genesis.ListTicketSigners(c.replacements), signer)
 	c.mutex.Unlock()
 	if ticket != nil && len(ticket.Signatures) == 1 && int(ticket.Signatures[0].Authority) == signerIndex {
@@ -70,12 +85,12 @@ func (c *Client) verifyTicketShare(authorityIndex int, topic record.TopicID, tic
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: ticket from authority index=%d", record.ErrInvalidSignature, authorityIndex)
+	return fmt.Errorf("%w: ticket from authority=%s", record.ErrInvalidSignature, signer)
 }
 
-func (c *Client) collectTicket(ctx context.Context, replies <-chan ticketReply) (*epoch.Ticket, error) {
-	quorumSize := epoch.AuthoritySet(c.config.Genesis.Authorities).WeakQuorumSize()
-	responses := slices.Repeat([]*message.CheckInResponse{{}}, len(c.sessions))
+func (c *Client) collectTicket(ctx context.Context, authorityCount int, replies <-chan ticketReply) (*epoch.Ticket, error) {
+	quorumSize := certificate.ComputeFaultLimit(authorityCount) + 1
+	responses := slices.Repeat([]*message.CheckInResponse{{}}, authorityCount)
 	var cause error
 	for {
 		select {

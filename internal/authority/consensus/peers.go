@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/hostname"
+)
+
+// minDialDelay is the least time between connection attempts. CometBFT's own dialer waits up to
+// 3 s at first and backs off to hours.
+const minDialDelay = 200 * time.Millisecond
+
+func getNodeID(authority epoch.Authority) p2p.ID {
+	return p2p.PubKeyToID(cometkey.PubKey(authority.ConsensusKey[:]))
+}
+
+// listPeers returns the authorities with which the node keeps connections, each with its latest address.
+func (e *Engine) listPeers() map[p2p.ID]epoch.Authority {
+	latest := e.getAuthorities()
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	peers := make(map[p2p.ID]epoch.Authority)
+	for _, authority := range slices.Concat(e.ledger.ListAuthoritiesSince(e.ledger.Height()-retirementBlockCount), latest) {
+		peers[getNodeID(authority)] = authority
+	}
+	return peers
+}
+
+// retirementBlockCount is the number of blocks for which a retired authority stays connected. A change
+// in block H applies to the votes on H+2, and a lagging authority still needs its votes on H+1.
+const retirementBlockCount = 16
+
+// maintainConnections connects the node to the result of listPeers and to nobody else, until ctx ends.
+func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switch) {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	cancelDialer := make(map[epoch.Authority]context.CancelFunc)
+	for ctx.Err() == nil {
+		e.config.Hostnames.SetAuthorities(e.getAuthorities())
+		peers := e.listPeers()
+		for authority, cancel := range cancelDialer {
+			if peers[getNodeID(authority)] != authority {
+				cancel()
+				delete(cancelDialer, authority)
+			}
+		}
+		for id, authority := range peers {
+			if id != connections.NodeInfo().ID() && cancelDialer[authority] == nil {
+				dialContext, cancel := context.WithCancel(ctx)
+				cancelDialer[authority] = cancel
+				dialers.Go(func() { e.maintainConnection(dialContext, connections, authority) })
+			}
+		}
+		for _, connection := range connections.Peers().List() {
+			if _, isPeer := peers[connection.ID()]; !isPeer {
+				connections.StopPeerGracefully(connection)
+			}
+		}
+		_ = hedge.Sleep(ctx, minDialDelay) // fails only when ctx ends
+	}
+}
+
+// maintainConnection redials authority whenever it is not connected, until ctx ends.
+func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch, authority epoch.Authority) {
+	id, target := getNodeID(authority), hostname.NewTarget(net.DefaultResolver, authority.ConsensusHost, authority.ConsensusAddress)
+	// The jitter separates the attempts of two authorities, which otherwise reject each other as duplicates.
+	for delay := rand.N(minDialDelay); hedge.Sleep(ctx, delay) == nil; delay = minDialDelay + rand.N(2*minDialDelay) {
+		if connections.Peers().Has(id) {
+			continue
+		}
+		address := target.ResolveAddress(ctx)
+		if err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address))); err != nil {
+			target.ReportFailure(address)
+			e.config.Logger.Debug("authority not connected", "address", address, "error", err)
+		}
+	}
+}
+
+// ProbeQuorum reports whether more than two thirds of authorities are running.
+func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	ownKey, isRunning := record.GetPublicKey(e.config.SigningKey), make(chan bool, len(authorities))
+	for _, authority := range authorities {
+		calls.Go(func() { isRunning <- authority.Key == ownKey || e.requestOffer(ctx, authority.Address) != nil })
+	}
+	runningCount := 0
+	for range authorities {
+		if <-isRunning {
+			runningCount++
+		}
+		if runningCount == authorities.QuorumSize() {
+			return true
+		}
+	}
+	return false
+}

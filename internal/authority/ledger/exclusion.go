@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// exclusion is a banned key whose tickets, or the records that they admitted, have not expired.
+// Headers list these keys, because cohorts know neither a provider's address nor its invitation.
+type exclusion struct {
+	_          struct{} `cbor:",toarray"`
+	Address    netip.Addr
+	Invitation *Invitation
+	ExpiresAt  int64
+}
+
+// ExclusionCount returns the number of banned keys that hold tickets. Headers list up to epoch.MaxBannedKeyCount.
+func (l *Ledger) ExclusionCount() int { return len(l.state.Governance.Exclusions) }
+
+func (l *Ledger) isBanned(claim *Claim) bool {
+	_, isExcluded := l.state.Governance.Exclusions[claim.Key]
+	return isExcluded || l.Policy().isBanned(claim.Key, claim.Address, claim.Invitation)
+}
+
+// excludeBannedMembers ends the admission of the members that the policy bans, and lifts the other exclusions.
+func (l *Ledger) excludeBannedMembers() {
+	policy, exclusions := l.Policy(), l.state.Governance.Exclusions
+	maps.DeleteFunc(exclusions, func(key record.PublicKey, e exclusion) bool { return !policy.isBanned(key, e.Address, e.Invitation) })
+	for key, m := range l.state.Members {
+		if !policy.isBanned(key, m.Address, m.Invitation) {
+			continue
+		}
+		delete(l.state.Members, key)
+		if len(m.Slots) > 0 {
+			exclusions[key] = exclusion{Address: m.Address, Invitation: m.Invitation, ExpiresAt: m.ExpiresAt + policy.Parameters.MaxLease}
+			l.state.Governance.HasUnpublishedBans = true
+		}
+	}
+}
+
+func (l *Ledger) removeExpiredExclusions() {
+	maps.DeleteFunc(l.state.Governance.Exclusions, func(_ record.PublicKey, e exclusion) bool { return e.ExpiresAt <= l.state.Time })
+}
+
+// listExcludedKeys returns the keys for a header. If they do not all fit, it prefers those that were
+// banned by ID, then those that expire last.
+func (l *Ledger) listExcludedKeys() []record.PublicKey {
+	exclusions := l.state.Governance.Exclusions
+	getPriority := func(key record.PublicKey) int64 {
+		if l.Policy().BannedKeys[key] {
+			return math.MaxInt64
+		}
+		return exclusions[key].ExpiresAt
+	}
+	keys := slices.SortedFunc(maps.Keys(exclusions), func(a, b record.PublicKey) int {
+		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), bytes.Compare(a[:], b[:]))
+	})
+	return keys[:min(len(keys), epoch.MaxBannedKeyCount)]
+}

@@ -1,0 +1,149 @@
+package authority
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hedge"
+)
+
+const (
+	overviewFileName = "status.json"
+	overviewInterval = 500 * time.Millisecond
+	maxOverviewAge   = 10 * time.Second
+	// censusTimePerMember spaces the censuses, which visit every member: 10 s for 200,000.
+	censusTimePerMember = 50 * time.Microsecond
+	stoppedProblem      = "the authority is not running; this is its last known state"
+)
+
+// Overview is what a running authority writes to its directory for the operator's commands.
+type Overview struct {
+	fileVersion
+	UpdatedAt time.Time        `json:"updated_at"`
+	Key       record.PublicKey `json:"key"`
+	Status
+	ledger.Policy
+	ledger.Census
+	Authorities      epoch.AuthoritySet `json:"authorities"`
+	PendingApprovals []PendingApproval  `json:"pending_approvals"`
+	// BannedProviderCount is the number of banned keys whose tickets have not expired.
+	BannedProviderCount int `json:"banned_provider_count"`
+}
+
+// PendingApproval is a change that an operator has approved and that is not yet in force.
+type PendingApproval struct {
+	Change string `json:"change"`
+	// ApprovedBy holds the keys of the authorities that vote for the change.
+	ApprovedBy []record.PublicKey `json:"approved_by"`
+	QuorumSize int                `json:"quorum_size"`
+	// Objection is why this authority withholds the vote that its operator approved.
+	Objection string `json:"objection,omitempty"`
+}
+
+// LoadOverview returns the latest overview of the authority in directory.
+func LoadOverview(directory string) (*Overview, error) {
+	var overview Overview
+	if err := loadJSON(filepath.Join(directory, overviewFileName), &overview); err != nil {
+		return nil, fmt.Errorf("no authority has run in dir=%q; start it first: %w", directory, err)
+	}
+	if time.Since(overview.UpdatedAt) > maxOverviewAge {
+		overview.Problem = stoppedProblem
+	}
+	return &overview, nil
+}
+
+// overviewWriter maintains the overview and the current genesis file.
+type overviewWriter struct {
+	*Authority
+	census       ledger.Census
+	nextCensusAt time.Time
+	savedGenesis *epoch.Genesis
+}
+
+// writeOverviews runs until ctx ends.
+func (w *overviewWriter) writeOverviews(ctx context.Context) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for isRunning := true; isRunning; {
+		isRunning = hedge.Sleep(ctx, overviewInterval) == nil
+		if err := w.writeFiles(isRunning); err != nil {
+			warning.Do(func() { w.config.Logger.Warn("status not saved", "error", err) })
+		}
+	}
+}
+
+func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
+	var encoded []byte
+	genesis := *w.config.Genesis
+	w.engine.ViewLedger(func(l *ledger.Ledger) {
+		overview := w.buildOverview(l)
+		if !isRunning {
+			overview.Problem = stoppedProblem
+		}
+		encoded, err = json.Marshal(overview)
+		if len(l.Replacements()) > len(genesis.Replacements) {
+			genesis.Replacements = l.Replacements()
+		}
+	})
+	// The overview is not synced, because the next one restores it.
+	path := filepath.Join(w.config.Directory, overviewFileName)
+	if err := errors.Join(err, w.saveGenesis(&genesis), os.WriteFile(path+".new", encoded, 0o600)); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+func (w *overviewWriter) saveGenesis(genesis *epoch.Genesis) error {
+	if w.savedGenesis != nil && len(genesis.Replacements) <= len(w.savedGenesis.Replacements) {
+		return nil
+	}
+	if err := SaveGenesis(filepath.Join(w.config.Directory, CurrentGenesisFileName), genesis); err != nil {
+		return err
+	}
+	w.savedGenesis = genesis
+	return nil
+}
+
+func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
+	now := time.Now()
+	if now.After(w.nextCensusAt) {
+		w.census = l.TakeCensus()
+		w.nextCensusAt = now.Add(time.Duration(l.MemberCount()) * censusTimePerMember)
+	}
+	return &Overview{
+		fileVersion: newFileVersion(), UpdatedAt: now.UTC(), Key: w.key, Status: w.buildStatus(l), Policy: *l.Policy(), Census: w.census,
+		Authorities: l.Authorities(), PendingApprovals: w.listPendingApprovals(l), BannedProviderCount: l.ExclusionCount(),
+	}
+}
+
+func (a *Authority) listPendingApprovals(l *ledger.Ledger) []PendingApproval {
+	authorities, pending, indexes := l.Authorities(), []PendingApproval{}, make(map[ledger.Proposal]int)
+	findOrAdd := func(proposal ledger.Proposal) *PendingApproval {
+		if _, isListed := indexes[proposal]; !isListed {
+			indexes[proposal] = len(pending)
+			pending = append(pending, PendingApproval{Change: proposal.String(), ApprovedBy: []record.PublicKey{}, QuorumSize: authorities.QuorumSize()})
+		}
+		return &pending[indexes[proposal]]
+	}
+	for _, tally := range l.ListTallies() {
+		entry := findOrAdd(tally.Proposal)
+		for _, vote := range tally.Votes {
+			entry.ApprovedBy = append(entry.ApprovedBy, authorities[vote.Authority].Key)
+		}
+	}
+	for _, r := range *a.reviews.Load() {
+		if r.objection != nil {
+			findOrAdd(r.proposal).Objection = r.objection.Error()
+		}
+	}
+	return pending
+}

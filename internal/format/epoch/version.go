@@ -1,0 +1,43 @@
+package epoch
+
+import (
+	"errors"
+	"fmt"
+)
+
+// This release runs the cohort protocol in versions MinProtocolVersion to ProtocolVersion. A new
+// network starts at the former, and its authorities activate later ones.
+const (
+	MinProtocolVersion = 2
+	ProtocolVersion    = 2
+)
+
+// ErrUpgradeRequired reports a network whose protocol version is newer than this release.
+var ErrUpgradeRequired = errors.New("upgrade cohortnet")
+
+// VersionRange is the protocol versions that a release runs. The zero value is MinProtocolVersion alone.
+type VersionRange struct {
+	_        struct{} `cbor:",toarray"`
+	Min, Max uint16
+}
+
+// GetSupportedVersions returns the range of this release.
+func GetSupportedVersions() VersionRange {
+	return VersionRange{Min: MinProtocolVersion, Max: ProtocolVersion}
+}
+
+// GetNewest returns the last version in r.
+func (r VersionRange) GetNewest() int { return max(int(r.Max), MinProtocolVersion) }
+
+// Contains reports whether version is in r.
+func (r VersionRange) Contains(version int) bool {
+	return int(r.Min) <= version && version <= r.GetNewest()
+}
+
+// CheckProtocolVersion returns ErrUpgradeRequired if version is newer than this release.
+func CheckProtocolVersion(version int) error {
+	if version > ProtocolVersion {
+		return fmt.Errorf("%w: this release is too old for protocol_version=%d; its newest is %d", ErrUpgradeRequired, version, ProtocolVersion)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+func newAuthorityStatusCommand() *cobra.Command {
+	var output outputFlags
+	var dataDirectory string
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the directory's state, votes and largest groups of keys; exit with code 1 unless the authority is healthy",
+		Args:  cobra.NoArgs,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		overview, err := authority.LoadOverview(dataDirectory)
+		if err == nil {
+			err = output.writeResult(command, overview, func(text *textBuilder) { formatOverview(text, overview) })
+		}
+		if err == nil && overview.Problem != "" {
+			return errors.New(overview.Problem)
+		}
+		return err
+	}
+	requireAuthorityDirectory(command, &dataDirectory)
+	output.register(command)
+	return command
+}
+
+func formatOverview(text *textBuilder, o *authority.Overview) {
+	text.addRow("Key:", o.Key)
+	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
+	text.addRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
+	text.addRow("Protocol version:", o.ProtocolVersion)
+	if o.Generation == 0 {
+		text.addRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
+	} else {
+		text.addRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
+	}
+	if excess := o.BannedProviderCount - epoch.MaxBannedKeyCount; excess > 0 {
+		text.addRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
+	}
+	addHeading(text, "AUTHORITY", "ADDRESS")
+	for _, member := range o.Authorities {
+		text.addRow(member.Key, ledger.FormatAddress(member))
+	}
+	formatParameters(text, &o.Parameters)
+	formatCensus(text, &o.Census)
+	formatBans(text, &o.Policy)
+	if len(o.PendingApprovals) > 0 {
+		addHeading(text, "PENDING CHANGE", "VOTES", "OBJECTION")
+	}
+	for _, pending := range o.PendingApprovals {
+		text.addRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
+	}
+}
+
+func addHeading(text *textBuilder, cells ...any) {
+	text.addRow()
+	text.addRow(cells...)
+}
+
+func formatParameters(text *textBuilder, parameters *epoch.Parameters) {
+	var values map[string]json.RawMessage
+	encoded, _ := json.Marshal(parameters) // integers and booleans always convert
+	_ = json.Unmarshal(encoded, &values)
+	addHeading(text, "PARAMETER", "VALUE")
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		text.addRow(name, string(values[name]))
+	}
+}
+
+func formatCensus(text *textBuilder, census *ledger.Census) {
+	addHeading(text, "NEWEST VERSION", "ROSTER")
+	for _, version := range slices.Sorted(maps.Keys(census.Versions)) {
+		text.addRow(version, census.Versions[version])
+	}
+	addGroups := func(heading string, groups []ledger.KeyGroup) {
+		if len(groups) > 0 {
+			addHeading(text, heading, "KEYS", "NEW IN 1 H", "ROSTER", "TICKETS")
+		}
+		for _, group := range groups {
+			text.addRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
+		}
+	}
+	addGroups("NETWORK", census.Networks)
+	addGroups("SUBNET", census.Subnets)
+	addGroups("INVITATION", census.Invitations)
+}
+
+func formatBans(text *textBuilder, policy *ledger.Policy) {
+	if len(policy.BannedKeys)+len(policy.BannedSubnets)+len(policy.RevokedInvitations) == 0 {
+		return
+	}
+	addHeading(text, "BANNED", "ID")
+	for _, subnet := range policy.BannedSubnets {
+		text.addRow("subnet", subnet)
+	}
+	addKeys := func(kind string, keys map[record.PublicKey]bool) {
+		for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
+			text.addRow(kind, key)
+		}
+	}
+	addKeys("key", policy.BannedKeys)
+	addKeys("invitation", policy.RevokedInvitations)
+}

@@ -1,0 +1,76 @@
+package hostname
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// Table holds the targets of the named authorities. It is safe for concurrent use.
+type Table struct {
+	resolver Resolver
+
+	mutex   sync.RWMutex
+	targets map[netip.AddrPort]*Target // by epoch.Authority.Address
+}
+
+// NewTable returns the table of authorities.
+func NewTable(resolver Resolver, authorities epoch.AuthoritySet) *Table {
+	t := &Table{resolver: resolver}
+	t.SetAuthorities(authorities)
+	return t
+}
+
+// SetAuthorities replaces the set of names. An unchanged name keeps its addresses.
+func (t *Table) SetAuthorities(authorities epoch.AuthoritySet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	targets := make(map[netip.AddrPort]*Target)
+	for _, authority := range authorities {
+		if known := t.targets[authority.Address]; known != nil && known.host == authority.Host {
+			targets[authority.Address] = known
+		} else if authority.Host != "" {
+			targets[authority.Address] = NewTarget(t.resolver, authority.Host, authority.Address)
+		}
+	}
+	t.targets = targets
+}
+
+// WrapNetwork returns network with its calls to named authorities redirected to their current addresses.
+func (t *Table) WrapNetwork(network transport.Network) transport.Network {
+	return redirectedNetwork{network, t}
+}
+
+type redirectedNetwork struct {
+	transport.Network
+	table *Table
+}
+
+func (n redirectedNetwork) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.table.redirectCall(ctx, to, request, n.Network.Call)
+}
+
+func (n redirectedNetwork) CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.table.redirectCall(ctx, to, request, n.Network.CallStream)
+}
+
+type callFunc func(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error)
+
+func (t *Table) redirectCall(ctx context.Context, to netip.AddrPort, request []byte, call callFunc) ([]byte, error) {
+	t.mutex.RLock()
+	target := t.targets[to]
+	t.mutex.RUnlock()
+	if target == nil {
+		return call(ctx, to, request)
+	}
+	address := target.ResolveAddress(ctx)
+	response, err := call(ctx, address, request)
+	if err != nil && !errors.Is(err, context.Canceled) {
+		target.ReportFailure(address)
+	}
+	return response, err
+}

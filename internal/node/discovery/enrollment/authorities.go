@@ -1,0 +1,107 @@
+package enrollment
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// Run solves the puzzle, then checks in with every current authority until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	c.solvePuzzle(ctx)
+	for ctx.Err() == nil {
+		c.withSessions(ctx, func(ctx context.Context, sessions []*session) {
+			var group sync.WaitGroup
+			for _, s := range sessions {
+				group.Go(func() { c.runSession(ctx, s) })
+			}
+			c.solvePuzzle(ctx) // an admitted key stays present while it solves a harder one
+			group.Wait()
+		})
+	}
+}
+
+// solvePuzzle returns at once if the key is invited or its solution is still good.
+func (c *Client) solvePuzzle(ctx context.Context) {
+	c.mutex.Lock()
+	request, bitCount := c.template, c.getParameters().PuzzleBits
+	c.mutex.Unlock()
+	puzzle := NewPuzzle(c.config.Genesis.NetworkID(), request.Key, bitCount)
+	if request.Invitation != nil || puzzle.IsSolution(request.PuzzleNonce) {
+		return
+	}
+	if nonce, err := puzzle.FindSolution(ctx); err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.template.PuzzleNonce = nonce
+	}
+}
+
+func (c *Client) getParameters() *epoch.Parameters {
+	return c.config.Genesis.GetParameters(c.header.Load())
+}
+
+// withSessions calls run with the current sessions and a context that also ends at the next reconfiguration.
+func (c *Client) withSessions(ctx context.Context, run func(context.Context, []*session)) {
+	c.mutex.Lock()
+	sessions, configuration := c.sessions, c.configuration
+	c.mutex.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(configuration, cancel)()
+	run(ctx, sessions)
+}
+
+// reconfigure ends the contexts of withSessions. It requires c.mutex.
+func (c *Client) reconfigure() {
+	c.endConfiguration()
+	c.configuration, c.endConfiguration = context.WithCancel(context.Background())
+}
+
+// ApplyHeader adopts the parameters of the latest verified header, and its authorities unless the client
+// knows later ones. It lets a peer join through a bootstrap peer after every genesis authority was replaced.
+func (c *Client) ApplyHeader(header *epoch.Header) error {
+	c.mutex.Lock()
+	previous := c.config.Genesis.GetParameters(c.header.Swap(header))
+	if c.getParameters().PuzzleBits != previous.PuzzleBits {
+		c.reconfigure()
+	}
+	c.updateStatus()
+	c.mutex.Unlock()
+	return c.adoptReplacements(header.Replacements)
+}
+
+func (c *Client) adoptReplacements(replacements []epoch.Replacement) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(replacements) <= len(c.replacements) {
+		return nil
+	}
+	authorities, err := c.config.Genesis.ApplyReplacements(replacements)
+	if err != nil {
+		return err
+	}
+	if c.config.OnAuthorities != nil {
+		c.config.OnAuthorities(authorities)
+	}
+	c.setAuthorities(authorities, replacements)
+	return nil
+}
+
+// setAuthorities requires c.mutex. A successor inherits nothing from its predecessor, who may have lied.
+func (c *Client) setAuthorities(authorities epoch.AuthoritySet, replacements []epoch.Replacement) {
+	sessions := make([]*session, len(authorities))
+	for i, authority := range authorities {
+		if previous := slices.Index(c.authorities, authority); previous >= 0 {
+			sessions[i] = c.sessions[previous]
+		} else {
+			sessions[i] = &session{authority: authority, wakeup: make(chan struct{}, 1)}
+		}
+	}
+	c.authorities = authorities
+	c.replacements = replacements
+	c.sessions = sessions
+	c.reconfigure()
+}

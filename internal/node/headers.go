@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// followHeaders applies what the authorities decide, until ctx ends.
+func (p *Peer) followHeaders(ctx context.Context) {
+	applied := &epoch.Header{}
+	for {
+		changed := p.resolver.Changed()
+		if header := p.resolver.GetLatestHeader(); header != nil && header != applied {
+			p.applyHeader(header, applied)
+			applied = header
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (p *Peer) applyHeader(header, previous *epoch.Header) {
+	if len(header.Replacements) > len(previous.Replacements) {
+		p.hostnames.SetAuthorities(p.config.Genesis.ListAuthorities(header))
+	}
+	if p.admission != nil {
+		_ = p.admission.ApplyHeader(header) // cannot fail for a verified header
+	}
+	if err := epoch.CheckProtocolVersion(header.ProtocolVersion); err != nil && header.ProtocolVersion != previous.ProtocolVersion {
+		p.config.Logger.Error("this node holds no seat, and its lookups and registrations can fail", "error", err)
+	}
+}
