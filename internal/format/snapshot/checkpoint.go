@@ -9,10 +9,7 @@ package snapshot
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 
-	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -22,14 +19,23 @@ import (
 // ErrInvalid reports a certificate, proof or state that no honest node produces.
 var ErrInvalid = errors.New("invalid snapshot")
 
-// Gap names an earlier cohort whose sealed state is missing from a checkpoint.
-type Gap struct {
-	_      struct{} `cbor:",toarray"`
-	Source epoch.CohortID
-	// FencedAt is a time after which Source issues no receipt. Until enough of its members have
-	// sealed, it is just after the expiry of Source's header.
-	FencedAt int64
-}
+// Kind says what a certified checkpoint proves. Each signer derives it, so a reader needs no
+// knowledge of handovers.
+type Kind uint8
+
+// Values of Kind.
+const (
+	// KindState is a snapshot and, with an inclusion proof, a receipt.
+	KindState Kind = iota
+	// KindProvisional is a snapshot but no receipt: a predecessor can still certify the same shards.
+	KindProvisional
+	// KindManifest commits only to the manifests of the split topics that the cohort roots.
+	KindManifest
+	// KindSeal covers every receipt that the cohort ever issued. It is a snapshot but no receipt.
+	KindSeal
+	// KindLateSeal is a seal from a time at which successors can issue receipts. It is no snapshot.
+	KindLateSeal
+)
 
 // Checkpoint is the statement that a cohort's members sign.
 type Checkpoint struct {
@@ -42,64 +48,78 @@ type Checkpoint struct {
 	Root merkle.Hash
 	// RecordCount is the number of live records in the cohort's shards.
 	RecordCount uint32
-	// Sealed marks the final state of a generation. It is neither a receipt nor readable.
-	Sealed bool
-	// Recovering is set while providers whose leases lapsed during an outage have yet to renew.
-	Recovering bool
-	Gaps       []Gap
+	Kind        Kind
+	// HasGap is set if the state can lack a live record that a predecessor saved.
+	HasGap bool
+	// Vector names the batches that make up the state.
+	Vector Vector
+	// Batch names a further batch that the signers have verified and stored, if any.
+	Batch BatchID
+	// Inventory authenticates a paged transfer of the state.
+	Inventory merkle.Hash
+	// Version1 is set in a checkpoint of protocol version 1, which keeps its encoding and its digest.
+	Version1 *Version1Fields `cbor:"-"`
+
+	// Sealed, Recovering and Gaps serve the rounds of protocol version 1 until they are removed.
+	Sealed     bool  `cbor:"-"`
+	Recovering bool  `cbor:"-"`
+	Gaps       []Gap `cbor:"-"`
 }
 
-// ComputeDigest returns the message that members sign.
+// checkpointFields is Checkpoint without its CBOR methods.
+type checkpointFields Checkpoint
+
+// MarshalCBOR implements cbor.Marshaler.
+func (c *Checkpoint) MarshalCBOR() ([]byte, error) {
+	if c.isVersion1() {
+		return codec.Encode(c.convertToVersion1()), nil
+	}
+	return codec.Encode((*checkpointFields)(c)), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (c *Checkpoint) UnmarshalCBOR(data []byte) error {
+	*c = Checkpoint{}
+	if isArrayOf(data, version1FieldCount) {
+		return c.decodeVersion1(data)
+	}
+	return codec.Decode(data, (*checkpointFields)(c))
+}
+
+// isArrayOf reports whether data is a CBOR array of length elements, which must be below 24.
+func isArrayOf(data []byte, length byte) bool {
+	const arrayType = 0x80
+	return len(data) > 0 && data[0] == arrayType|length
+}
+
+// ComputeDigest identifies c. It is also the message that members with the complete flag sign.
 func (c *Checkpoint) ComputeDigest(network record.NetworkID) merkle.Hash {
-	return codec.ComputeDigest("cohortnet/checkpoint/1", network[:], c)
+	if c.isVersion1() {
+		return codec.ComputeDigest("cohortnet/checkpoint/1", network[:], c)
+	}
+	return codec.ComputeDigest("cohortnet/checkpoint/2", network[:], (*checkpointFields)(c))
 }
 
-// IsComplete reports whether the state holds every live registration saved before Timestamp.
-func (c *Checkpoint) IsComplete() bool { return len(c.Gaps) == 0 && !c.Recovering }
+// ComputeVoteDigest returns the message that a member with the flag isIncomplete signs.
+func (c *Checkpoint) ComputeVoteDigest(network record.NetworkID, isIncomplete bool) merkle.Hash {
+	digest := c.ComputeDigest(network)
+	if isIncomplete {
+		return codec.ComputeDigest("cohortnet/incomplete/2", digest[:])
+	}
+	return digest
+}
 
-// IsProvisional reports whether an earlier cohort may still issue receipts for the same shards.
-// A record in a provisional checkpoint is served, but it is not saved.
+// IsSealed reports whether c is a final state of its cohort.
+func (c *Checkpoint) IsSealed() bool { return c.Kind == KindSeal || c.Kind == KindLateSeal }
+
+// IsReadable reports whether seekers may use c as a snapshot.
+func (c *Checkpoint) IsReadable() bool { return c.Kind < KindLateSeal && !c.Sealed }
+
+// IsProvisional reports whether an earlier cohort can still certify the same shards. A record in a
+// provisional checkpoint is served, but it is not saved.
 func (c *Checkpoint) IsProvisional() bool {
-	return slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.FencedAt > c.Timestamp })
+	return c.Kind == KindProvisional || hasUnfencedGap(c.Gaps, c.Timestamp)
 }
 
-// Certificate is a checkpoint signed by more than two thirds of its cohort.
-type Certificate struct {
-	_              struct{} `cbor:",toarray"`
-	Checkpoint     Checkpoint
-	Multisignature certificate.Multisignature
-}
-
-// BuildClaim checks that c belongs to header and cohort, and returns the signature check that remains.
-func (c *Certificate) BuildClaim(header *epoch.Header, cohort *epoch.Cohort) (certificate.Claim, error) {
-	checkpoint := &c.Checkpoint
-	if checkpoint.Cohort.Generation != header.Generation || checkpoint.Cohort.Index != cohort.Index || cohort.Epoch != header.Epoch {
-		return certificate.Claim{}, fmt.Errorf("%w: checkpoint has cohort=%s, expected %d/%d",
-			ErrInvalid, checkpoint.Cohort, header.Generation, cohort.Index)
-	}
-	if checkpoint.Timestamp < header.ActivatesAt || checkpoint.Timestamp >= header.ExpiresAt && !checkpoint.Sealed {
-		return certificate.Claim{}, fmt.Errorf("%w: timestamp=%d is outside the lifetime of generation=%d",
-			ErrInvalid, checkpoint.Timestamp, header.Generation)
-	}
-	digest := checkpoint.ComputeDigest(header.Network)
-	return certificate.Claim{
-		Keys:           cohort.Keys,
-		Message:        digest[:],
-		Multisignature: c.Multisignature,
-		MinSignerCount: cohort.Keys.QuorumSize(),
-	}, nil
-}
-
-// Verify checks that a quorum of cohort signed c during header's generation.
-func (c *Certificate) Verify(header *epoch.Header, cohort *epoch.Cohort) error {
-	claim, err := c.BuildClaim(header, cohort)
-	if err != nil {
-		return err
-	}
-	return certificate.Verify(claim)
-}
-
-// ComputeDigest returns a hash of the checkpoint together with its signature.
-func (c *Certificate) ComputeDigest() merkle.Hash {
-	return codec.ComputeDigest("cohortnet/certificate/1", c)
-}
+// IsComplete serves the rounds of protocol version 1 until they are removed. See Certificate.IsComplete.
+func (c *Checkpoint) IsComplete() bool { return len(c.Gaps) == 0 && !c.Recovering }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -25,16 +26,38 @@ type Registration struct {
 	Ticket []byte // an encoded epoch.Ticket
 }
 
-// Entry is a record with the ticket that admits it. Only the record is hashed, and replicas hold no tickets.
+// Entry is a record with its admission. Shard roots hash only the record.
 type Entry struct {
 	Record record.Record
+	// Ticket is set until the entry is in a certified batch.
 	Ticket []byte
+	// Grant is zero on replicas.
+	Grant Grant
 }
 
 // Parse checks the structure of the record.
 func (r Registration) Parse() (Entry, error) {
 	parsed, err := record.Parse(r.Record)
-	return Entry{parsed, r.Ticket}, err
+	return Entry{Record: parsed, Ticket: r.Ticket, Grant: ReadGrant(r.Ticket)}, err
+}
+
+// ParseRegistrations parses each element of registrations.
+func ParseRegistrations(registrations []Registration) (entries []Entry, err error) {
+	entries = make([]Entry, len(registrations))
+	for i, registration := range registrations {
+		if entries[i], err = registration.Parse(); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// supersedes is a total order on the entries of one provider and topic, so all members keep the same grant.
+func (e Entry) supersedes(other Entry) bool {
+	if bytes.Equal(e.Record.Bytes(), other.Record.Bytes()) {
+		return e.Grant.compare(other.Grant) > 0
+	}
+	return e.Record.Supersedes(other.Record)
 }
 
 // Registration returns the wire form of e.
@@ -64,7 +87,7 @@ func (e Entry) commit(isLive bool) merkle.Commitment {
 
 // newLeaf returns e with weight 1 or 0, valid for exactly the timestamps that justify that weight.
 func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[Entry] {
-	validity := e.GetRetention(parameters)
+	validity := merkle.Interval{From: math.MinInt64, Until: e.GetRetention(parameters).Until}
 	lapsesAt := e.Record.ExpiresAt()
 	if e.Record.IsWithdrawal() {
 		lapsesAt = validity.From
@@ -84,7 +107,7 @@ func (e Entry) hasUnexpiredTicket() bool {
 }
 
 // VerifyEntries checks the network, lease length, ticket and signature of every entry. It trusts the
-// ticket signatures in verified. The result does not depend on the current time.
+// grants and records in verified. The result does not depend on the current time.
 func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, verified State) error {
 	const batchLength = 256 // bounds memory, and the work wasted on a forged state
 	for start := 0; start < len(entries); start += batchLength {
@@ -98,12 +121,15 @@ func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries [
 			if lease := r.ExpiresAt() - r.IssuedAt(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
 				return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
 			}
-			if previous, found := verified.Find(&header.Layout, entry); !found || !bytes.Equal(entry.Ticket, previous.Ticket) || !entry.hasUnexpiredTicket() {
+			previous, _ := verified.Find(&header.Layout, entry)
+			if entry.Grant != previous.Grant || !previous.Grant.Admits(r) || !bytes.Equal(entry.Ticket, previous.Ticket) {
 				if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
 					return err
 				}
 			}
-			batch.AddRecord(r)
+			if !bytes.Equal(r.Bytes(), previous.Record.Bytes()) {
+				batch.AddRecord(r)
+			}
 		}
 		if err := batch.Verify(); err != nil {
 			return err

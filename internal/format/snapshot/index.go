@@ -78,10 +78,13 @@ func (p *IndexProof) Verify(header *epoch.Header, cohort *epoch.Cohort, shard ep
 // VerifyPath is the part of Verify that excludes Certificate.Verify.
 func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error {
 	checkpoint, layout := &p.Certificate.Checkpoint, &header.Layout
-	owner := epoch.CohortID{Generation: header.Generation, Index: layout.FindCohort(shard)}
-	if p.Summary.Shard != shard || checkpoint.Cohort != owner || checkpoint.Sealed {
-		return fmt.Errorf("%w: proof has shard=%s, cohort=%s, sealed=%t; expected shard=%s, cohort=%s",
-			ErrInvalid, p.Summary.Shard, checkpoint.Cohort, checkpoint.Sealed, shard, owner)
+	owner := header.FindOwner(shard)
+	if p.Summary.Shard != shard || checkpoint.Cohort != owner || !checkpoint.IsReadable() {
+		return fmt.Errorf("%w: proof has shard=%s, cohort=%s, kind=%d; expected shard=%s, cohort=%s",
+			ErrInvalid, p.Summary.Shard, checkpoint.Cohort, checkpoint.Kind, shard, owner)
+	}
+	if checkpoint.Kind == KindManifest && len(p.Summary.Manifest) == 0 {
+		return fmt.Errorf("%w: a manifest certificate does not prove the records of shard=%s", ErrInvalid, shard)
 	}
 	if err := p.Summary.validate(layout); err != nil {
 		return err
@@ -121,7 +124,7 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 		Root:       p.Summary.Root,
 		Count:      p.Summary.Count,
 		Timestamp:  checkpoint.Timestamp,
-		Incomplete: !checkpoint.IsComplete(),
+		Incomplete: !p.Certificate.IsComplete(),
 	}}
 }
 

@@ -8,7 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// ErrProvisional reports a valid receipt from a cohort whose predecessor is not yet fenced.
+// ErrProvisional reports a valid proof from a seal, or from a cohort whose predecessor can still certify.
 // The record is served but not saved; the provider submits it again.
 var ErrProvisional = errors.New("registration is provisional")
 
@@ -33,8 +33,8 @@ func (r *Receipt) Verify(header *epoch.Header, cohort *epoch.Cohort) (record.Rec
 	if err := r.Index.Verify(header, cohort, header.Layout.FindShard(saved.Topic(), position)); err != nil {
 		return record.Record{}, err
 	}
-	if checkpoint := &r.Index.Certificate.Checkpoint; checkpoint.IsProvisional() {
-		return record.Record{}, fmt.Errorf("%w: cohort=%s has an unfenced predecessor", ErrProvisional, checkpoint.Cohort)
+	if checkpoint := &r.Index.Certificate.Checkpoint; checkpoint.Kind != KindState || checkpoint.IsProvisional() {
+		return record.Record{}, fmt.Errorf("%w: cohort=%s is in a handover", ErrProvisional, checkpoint.Cohort)
 	}
 	return saved, nil
 }

@@ -36,7 +36,7 @@ func (s Shard) expandRenewal(renewal Renewal) (Entry, bool) {
 		return Entry{}, false
 	}
 	renewed, err := previous.Value.Record.Renew(renewal.IssuedAt, renewal.Signature)
-	return Entry{renewed, previous.Value.Ticket}, err == nil
+	return Entry{Record: renewed, Ticket: previous.Value.Ticket, Grant: previous.Value.Grant}, err == nil
 }
 
 // RenewalGroup holds the renewals of one topic.

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -73,6 +74,19 @@ func (s State) Summaries() iter.Seq[*Summary] {
 	}
 }
 
+// Entries iterates over the entries of all shards.
+func (s State) Entries() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for item := range s.index.All() {
+			for leaf := range item.Value.shard.All() {
+				if !yield(leaf.Value) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Prove returns the proof of the shard with id under certificate, which must certify s.
 func (s State) Prove(certificate *Certificate, id epoch.ShardID) *IndexProof {
 	_, path := s.index.ProveKey(computeIndexKey(id))
@@ -129,16 +143,17 @@ func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 	changesByShard := map[epoch.ShardID]merkle.Changes[Entry]{}
 	for _, entry := range entries {
 		id, isOwned := scope.FindShard(entry)
-		if !isOwned || s.Covers(&scope.Header.Layout, entry) {
+		if !isOwned {
+			continue
+		}
+		leaf := entry.newLeaf(scope.Parameters, entry.Record.IsLive(timestamp))
+		if held := cmp.Or(changesByShard[id][leaf.Key], s.GetShard(id).Get(leaf.Key)); held != nil && !entry.supersedes(held.Value) {
 			continue
 		}
 		if changesByShard[id] == nil {
 			changesByShard[id] = merkle.Changes[Entry]{}
 		}
-		leaf := entry.newLeaf(scope.Parameters, entry.Record.IsLive(timestamp))
-		if queued := changesByShard[id][leaf.Key]; queued == nil || entry.Record.Supersedes(queued.Value.Record) {
-			changesByShard[id].Put(leaf)
-		}
+		changesByShard[id].Put(leaf)
 	}
 	indexChanges := merkle.Changes[indexItem]{}
 	for id, changes := range changesByShard {
@@ -147,15 +162,15 @@ func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 	return State{s.index.Update(indexChanges)}
 }
 
-// Advance returns s as of timestamp: leases decide the weights, and entries outside their
-// retention period are removed.
+// Advance returns s as of timestamp: leases decide the weights, and entries whose retention
+// has ended are removed.
 func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
 	indexChanges := merkle.Changes[indexItem]{}
 	for item := range s.index.FindInvalid(timestamp) {
 		changes := merkle.Changes[Entry]{}
 		for leaf := range item.Value.shard.FindInvalid(timestamp) {
 			changes[leaf.Key] = nil
-			if entry := leaf.Value; entry.GetRetention(parameters).Contains(timestamp) {
+			if entry := leaf.Value; timestamp < entry.GetRetention(parameters).Until {
 				changes.Put(entry.newLeaf(parameters, entry.Record.IsLive(timestamp)))
 			}
 		}

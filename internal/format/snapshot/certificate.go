@@ -1,0 +1,144 @@
+package snapshot
+
+import (
+	"fmt"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+)
+
+// Certificate is a checkpoint signed by more than two thirds of its cohort. Each signer adds a flag:
+// incomplete if it knows of a provider that the state keeps out, and otherwise complete.
+type Certificate struct {
+	_          struct{} `cbor:",toarray"`
+	Checkpoint Checkpoint
+	// Multisignature holds the signers with the complete flag. It is the zero value if there are none.
+	Multisignature certificate.Multisignature
+	// Incomplete holds the other signers. It is nil if the complete ones are a quorum.
+	Incomplete *certificate.Multisignature
+}
+
+// certificateFields is Certificate without its CBOR methods.
+type certificateFields Certificate
+
+// unflaggedCertificate is the encoding of a certificate without incomplete signers, in both protocol versions.
+type unflaggedCertificate struct {
+	_              struct{} `cbor:",toarray"`
+	Checkpoint     *Checkpoint
+	Multisignature *certificate.Multisignature
+}
+
+func (c *Certificate) getUnflaggedFields() *unflaggedCertificate {
+	return &unflaggedCertificate{Checkpoint: &c.Checkpoint, Multisignature: &c.Multisignature}
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (c *Certificate) MarshalCBOR() ([]byte, error) {
+	if c.Incomplete == nil {
+		return codec.Encode(c.getUnflaggedFields()), nil
+	}
+	return codec.Encode((*certificateFields)(c)), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (c *Certificate) UnmarshalCBOR(data []byte) error {
+	*c = Certificate{}
+	if isArrayOf(data, 2) {
+		return codec.Decode(data, c.getUnflaggedFields())
+	}
+	return codec.Decode(data, (*certificateFields)(c))
+}
+
+// IsComplete reports whether the state holds every live registration saved before the timestamp,
+// and a quorum knows of no provider that it keeps out.
+func (c *Certificate) IsComplete() bool {
+	return c.Incomplete == nil && !c.Checkpoint.HasGap && c.Checkpoint.IsComplete()
+}
+
+// HasSigner reports whether seat signed c, with either flag.
+func (c *Certificate) HasSigner(seat int) bool {
+	return c.Multisignature.Signers.Contains(seat) || c.Incomplete != nil && c.Incomplete.Signers.Contains(seat)
+}
+
+// CountSigners returns the number of signers with either flag.
+func (c *Certificate) CountSigners() int {
+	return c.Multisignature.Signers.Count() + c.CountIncompleteSigners()
+}
+
+// CountIncompleteSigners returns the number of signers with the incomplete flag.
+func (c *Certificate) CountIncompleteSigners() int {
+	if c.Incomplete == nil {
+		return 0
+	}
+	return c.Incomplete.Signers.Count()
+}
+
+// BuildClaims checks that c belongs to cohort, which header must list, and returns the signature
+// checks that remain: one per flag value. It does not read cohort.Members.
+func (c *Certificate) BuildClaims(header *epoch.Header, cohort *epoch.Cohort) ([]certificate.Claim, error) {
+	if err := c.Checkpoint.checkCohort(header, cohort); err != nil {
+		return nil, err
+	}
+	buildClaim := func(multisignature certificate.Multisignature, isIncomplete bool, minSignerCount int) certificate.Claim {
+		digest := c.Checkpoint.ComputeVoteDigest(header.Network, isIncomplete)
+		return certificate.Claim{Keys: cohort.Keys, Message: digest[:], Multisignature: multisignature, MinSignerCount: minSignerCount}
+	}
+	if c.Incomplete == nil {
+		return []certificate.Claim{buildClaim(c.Multisignature, false, cohort.Keys.QuorumSize())}, nil
+	}
+	if hasCommonSigner(c.Multisignature.Signers, c.Incomplete.Signers) {
+		return nil, fmt.Errorf("%w: a signer of cohort=%s has both flags", ErrInvalid, c.Checkpoint.Cohort)
+	}
+	completeCount := c.Multisignature.Signers.Count()
+	claims := []certificate.Claim{buildClaim(*c.Incomplete, true, cohort.Keys.QuorumSize()-completeCount)}
+	if len(c.Multisignature.Signers) > 0 {
+		claims = append(claims, buildClaim(c.Multisignature, false, completeCount))
+	}
+	return claims, nil
+}
+
+func hasCommonSigner(a, b certificate.Bitmap) bool {
+	for index := range min(len(a), len(b)) {
+		if a[index]&b[index] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Checkpoint) checkCohort(header *epoch.Header, cohort *epoch.Cohort) error {
+	info := header.FindCohortInfo(c.Cohort)
+	if info == nil || c.Cohort.Index != cohort.Index || cohort.Digest != info.Descriptor {
+		return fmt.Errorf("%w: checkpoint has cohort=%s, expected the cohort at index=%d of generation=%d",
+			ErrInvalid, c.Cohort, cohort.Index, header.Generation)
+	}
+	if c.Timestamp < info.ActivatesAt || c.Timestamp >= info.ExpiresAt && c.IsReadable() {
+		return fmt.Errorf("%w: timestamp=%d is outside the lifetime of cohort=%s", ErrInvalid, c.Timestamp, c.Cohort)
+	}
+	return nil
+}
+
+// Verify checks that a quorum of cohort, which header must list, signed c.
+func (c *Certificate) Verify(header *epoch.Header, cohort *epoch.Cohort) error {
+	claims, err := c.BuildClaims(header, cohort)
+	if err != nil {
+		return err
+	}
+	return certificate.Verify(claims...)
+}
+
+// ComputeDigest returns a hash of the checkpoint together with its signatures.
+func (c *Certificate) ComputeDigest() merkle.Hash {
+	return codec.ComputeDigest("cohortnet/certificate/1", c)
+}
+
+// BuildClaim serves the rounds of protocol version 1 until they are removed. See BuildClaims.
+func (c *Certificate) BuildClaim(header *epoch.Header, cohort *epoch.Cohort) (certificate.Claim, error) {
+	claims, err := (&Certificate{Checkpoint: c.Checkpoint, Multisignature: c.Multisignature}).BuildClaims(header, cohort)
+	if err != nil {
+		return certificate.Claim{}, err
+	}
+	return claims[0], nil
+}
