@@ -1,0 +1,63 @@
+package fence
+
+import (
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/protocol/cohort/local"
+)
+
+// firstPollInterval lets a coordinator finish the collection that the first poll started. Later
+// intervals double up to callTimeout.
+const firstPollInterval = 500
+
+// tally assembles the attestation of one statement from the best aggregate of each witness cohort.
+type tally struct {
+	peer         *local.Peer
+	attestation  epoch.Attestation
+	witnesses    witnessSet // nil until the descriptors are available
+	pollAt       int64
+	pollInterval int64
+}
+
+func newTally(peer *local.Peer, statement epoch.WitnessStatement, startsAt int64) *tally {
+	return &tally{peer: peer, attestation: epoch.Attestation{Statement: statement}, pollAt: startsAt, pollInterval: firstPollInterval}
+}
+
+func (t *tally) getSequence() uint32 { return t.attestation.Statement.Sequence }
+
+// isComplete is false for a nil tally.
+func (t *tally) isComplete() bool {
+	return t != nil && t.witnesses != nil && t.witnesses.hasQuorum(&t.attestation)
+}
+
+// pollCoordinators asks one random coordinator of each witness cohort, if a poll is due.
+func (t *tally) pollCoordinators() {
+	if t.peer.Now < t.pollAt {
+		return
+	}
+	t.pollAt = t.peer.Now + t.pollInterval
+	t.pollInterval = min(2*t.pollInterval, callTimeout)
+	if t.witnesses == nil {
+		t.witnesses = findWitnesses(t.peer.Directory, t.attestation.Statement.Term)
+		t.attestation.Aggregates = make([]certificate.Multisignature, len(t.witnesses))
+	}
+	for index, cohort := range t.witnesses {
+		request := &message.HostRequest{Aggregate: &message.AggregateRequest{Statement: t.attestation.Statement, CohortIndex: index}}
+		coordinator := t.peer.Random.IntN(local.CountCoordinators(cohort))
+		t.peer.Call(cohort, []int{coordinator}, request, callTimeout, func(_ int, response *message.HostResponse) {
+			t.addAggregate(index, response.Aggregate)
+		})
+	}
+}
+
+func (t *tally) addAggregate(cohortIndex int, aggregate *certificate.Multisignature) {
+	held := &t.attestation.Aggregates[cohortIndex]
+	if aggregate == nil || aggregate.Signers.Count() <= held.Signers.Count() || t.isComplete() {
+		return
+	}
+	digest := t.attestation.Statement.ComputeDigest(t.peer.Network)
+	if certificate.Verify(certificate.Claim{Keys: t.witnesses[cohortIndex].Keys, Message: digest[:], Multisignature: *aggregate}) == nil {
+		*held = *aggregate
+	}
+}
