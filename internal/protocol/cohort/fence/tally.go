@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"slices"
+
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -18,10 +20,15 @@ type tally struct {
 	witnesses    witnessSet // nil until the descriptors are available
 	pollAt       int64
 	pollInterval int64
+	// cursor selects the coordinators of the next poll.
+	cursor int
 }
 
 func newTally(peer *local.Peer, statement epoch.WitnessStatement, startsAt int64) *tally {
-	return &tally{peer: peer, attestation: epoch.Attestation{Statement: statement}, pollAt: startsAt, pollInterval: firstPollInterval}
+	return &tally{
+		peer: peer, attestation: epoch.Attestation{Statement: statement},
+		pollAt: startsAt, pollInterval: firstPollInterval, cursor: peer.Random.IntN(epoch.CoordinatorCount),
+	}
 }
 
 func (t *tally) getSequence() uint32 { return t.attestation.Statement.Sequence }
@@ -31,7 +38,8 @@ func (t *tally) isComplete() bool {
 	return t != nil && t.witnesses != nil && t.witnesses.hasQuorum(&t.attestation)
 }
 
-// pollCoordinators asks one random coordinator of each witness cohort, if a poll is due.
+// pollCoordinators asks two coordinators of each witness cohort, if a poll is due: the one whose
+// collection the previous poll started, and the next.
 func (t *tally) pollCoordinators() {
 	if t.peer.Now < t.pollAt {
 		return
@@ -42,10 +50,11 @@ func (t *tally) pollCoordinators() {
 		t.witnesses = findWitnesses(t.peer.Directory, t.attestation.Statement.Term)
 		t.attestation.Aggregates = make([]certificate.Multisignature, len(t.witnesses))
 	}
+	t.cursor++
 	for index, cohort := range t.witnesses {
 		request := &message.HostRequest{Aggregate: &message.AggregateRequest{Statement: t.attestation.Statement, CohortIndex: index}}
-		coordinator := t.peer.Random.IntN(local.CountCoordinators(cohort))
-		t.peer.Call(cohort, []int{coordinator}, request, callTimeout, func(_ int, response *message.HostResponse) {
+		count := local.CountCoordinators(cohort)
+		t.peer.Call(cohort, slices.Compact([]int{t.cursor % count, (t.cursor + 1) % count}), request, callTimeout, func(_ int, response *message.HostResponse) {
 			t.addAggregate(index, response.Aggregate)
 		})
 	}
