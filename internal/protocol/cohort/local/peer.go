@@ -63,6 +63,25 @@ func (p *Peer) FindSeat(cohort *epoch.Cohort) int {
 	return cohort.FindSeat(record.GetPublicKey(p.IdentityKey), p.SeatKey.PublicKey())
 }
 
+// ListCurrentHeaders returns the announced headers, newest first, and then the active one if it is known.
+func (p *Peer) ListCurrentHeaders() (headers []*epoch.Header) {
+	for header := p.Directory.GetLatestHeader(); header != nil; header = p.Directory.FindHeader(header.Generation - 1) {
+		headers = append(headers, header)
+		if header.ActivatesAt <= p.Now {
+			break
+		}
+	}
+	return headers
+}
+
+// FindActiveHeader returns the newest known header that has activated, or nil.
+func (p *Peer) FindActiveHeader() *epoch.Header {
+	if headers := p.ListCurrentHeaders(); len(headers) > 0 && headers[len(headers)-1].ActivatesAt <= p.Now {
+		return headers[len(headers)-1]
+	}
+	return nil
+}
+
 // Send queues a one-way request for seats of cohort.
 func (p *Peer) Send(cohort *epoch.Cohort, seats []int, request *message.HostRequest) {
 	p.Call(cohort, seats, request, 0, nil)

@@ -1,0 +1,146 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/local"
+)
+
+// ErrUnverifiable reports a shard whose header or descriptor is still being fetched, or whose cohort
+// a header unknown to the sender has ended. The sender can be honest.
+var ErrUnverifiable = errors.New("report cannot be verified")
+
+// reportPool holds the best verified proof of each leaf shard of a root cohort's topics.
+type reportPool struct {
+	peer   *local.Peer
+	topics []record.TopicID
+	// slotInterval is the time between checkpoints.
+	slotInterval int64
+	best         map[epoch.ShardID]snapshot.IndexProof
+}
+
+func (p *reportPool) addReport(report *snapshot.IndexProof) error {
+	if !p.isImprovement(report) {
+		return nil
+	}
+	return p.verifyReports([]snapshot.IndexProof{*report})
+}
+
+func (p *reportPool) isImprovement(report *snapshot.IndexProof) bool {
+	held, isHeld := p.best[report.Summary.Shard]
+	return report.Summary.Shard.Prefix.IsValid() && !p.isStale(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now) > 0)
+}
+
+func (p *reportPool) isStale(report *snapshot.IndexProof) bool {
+	return p.peer.Now-report.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge
+}
+
+// verifyReports checks that each report proves a leaf shard of one of p.topics, and keeps the improvements.
+func (p *reportPool) verifyReports(reports []snapshot.IndexProof) error {
+	var claims []certificate.Claim
+	isClaimed := map[merkle.Hash]bool{}
+	var errs []error
+	for i := range reports {
+		reportClaims, err := p.buildClaims(&reports[i]) // continues after an error, to request every missing descriptor
+		if digest := reports[i].Certificate.ComputeDigest(); err == nil && !isClaimed[digest] {
+			isClaimed[digest] = true
+			claims = append(claims, reportClaims...)
+		}
+		errs = append(errs, err)
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if err := certificate.Verify(claims...); err != nil {
+		return err
+	}
+	for i := range reports {
+		if p.isImprovement(&reports[i]) {
+			p.best[reports[i].Summary.Shard] = reports[i]
+		}
+	}
+	return nil
+}
+
+func (p *reportPool) checkScope(report *snapshot.IndexProof) error {
+	if shard := report.Summary.Shard; !shard.Prefix.IsValid() || len(report.Summary.Manifest) > 0 || !slices.Contains(p.topics, shard.Topic) {
+		return fmt.Errorf("%w: topic=%x, prefix=%d is no leaf shard of this root cohort", snapshot.ErrInvalid, shard.Topic[:4], shard.Prefix)
+	}
+	return nil
+}
+
+func (p *reportPool) buildClaims(report *snapshot.IndexProof) ([]certificate.Claim, error) {
+	if err := p.checkScope(report); err != nil {
+		return nil, err
+	}
+	checkpoint := &report.Certificate.Checkpoint
+	header := p.peer.Directory.FindHeader(checkpoint.Cohort.Generation)
+	if header == nil || !p.wasInService(checkpoint) {
+		return nil, fmt.Errorf("%w: cohort=%s is unknown or had ended at timestamp=%d", ErrUnverifiable, checkpoint.Cohort, checkpoint.Timestamp)
+	}
+	cohort := p.peer.Directory.FindCohort(checkpoint.Cohort)
+	if cohort == nil {
+		return nil, fmt.Errorf("%w: no descriptor of cohort=%s", ErrUnverifiable, checkpoint.Cohort)
+	}
+	if err := report.VerifyPath(header, report.Summary.Shard); err != nil {
+		return nil, err
+	}
+	return report.Certificate.BuildClaims(header, cohort)
+}
+
+// wasInService reports whether checkpoint's cohort owned its shards at the checkpoint's timestamp or,
+// for a seal, shortly before. The keys of an ended cohort must not vouch for the present.
+func (p *reportPool) wasInService(checkpoint *snapshot.Checkpoint) bool {
+	const readableSealSlotCount = 3
+	since := checkpoint.Timestamp
+	if checkpoint.IsSealed() {
+		since -= readableSealSlotCount * p.slotInterval
+	}
+	directory := p.peer.Directory
+	for header := directory.GetLatestHeader(); header != nil; header = directory.FindHeader(header.Generation - 1) {
+		if isListed := header.HasCohort(checkpoint.Cohort); isListed || header.ActivatesAt <= since {
+			return isListed
+		}
+	}
+	return false
+}
+
+// selectReports returns the best cover of every topic.
+func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
+	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return p.isStale(&report) })
+	reports := slices.Collect(maps.Values(p.best)) // selectCover returns position order
+	for _, topic := range p.topics {
+		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now)...)
+	}
+	return selected
+}
+
+// hasAllReports reports whether every position of every topic has a report dated timestamp or later.
+// Overlapping layouts can make it true too early, which only costs freshness.
+func (p *reportPool) hasAllReports(timestamp int64) bool {
+	const rootWidth = 1 << (2 * epoch.MaxDepth)
+	width := 0
+	for shard := range p.best {
+		if p.best[shard].Certificate.Checkpoint.Timestamp >= timestamp {
+			width += rootWidth >> (2 * shard.Prefix.Depth())
+		}
+	}
+	return width >= rootWidth*len(p.topics)
+}
+
+// prefetchDescriptors requests the descriptors of the cohorts that report under header.
+func (p *reportPool) prefetchDescriptors(header *epoch.Header) {
+	for _, topic := range p.topics {
+		for _, leaf := range header.Layout.ListLeaves(topic) {
+			p.peer.Directory.FindCohort(header.FindOwner(leaf))
+		}
+	}
+}

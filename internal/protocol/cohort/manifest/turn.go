@@ -1,0 +1,87 @@
+package manifest
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/local"
+)
+
+const (
+	// retransmitInterval exceeds the three hops from a coordinator through a relay and back.
+	retransmitInterval = 700
+	// turnTimeout is how long a coordinator collects votes.
+	turnTimeout = 3_000
+)
+
+// turn is one coordinator's attempt to certify one proposal.
+type turn struct {
+	seat         Seat
+	proposal     *message.HostRequest
+	collector    *certificate.Collector
+	voters       certificate.Bitmap
+	retransmitAt int64
+	endsAt       int64
+	isDecided    bool
+}
+
+func startTurn(seat Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
+	checkpoint := seat.buildCheckpoint(timestamp, index)
+	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
+	t := &turn{
+		seat:         seat,
+		proposal:     seat.signMessage(message.ManifestMessage{Timestamp: timestamp, Proposal: &message.ManifestProposal{Reports: reports}}),
+		collector:    certificate.NewCollector(seat.Cohort.Keys, digest[:]),
+		voters:       certificate.NewBitmap(len(seat.Cohort.Members)),
+		retransmitAt: seat.Peer.Now + retransmitInterval,
+		endsAt:       seat.Peer.Now + turnTimeout,
+	}
+	// The coordinator's own copy tells its voter of the proposal whatever the relays do.
+	recipients := append(planRelays(seat.Cohort, t.proposal.Manifest).listRelays(), seat.SeatIndex)
+	slices.Sort(recipients)
+	seat.Peer.Send(seat.Cohort, slices.Compact(recipients), t.proposal)
+	return t
+}
+
+func (t *turn) getTimestamp() int64 { return t.proposal.Manifest.Timestamp }
+
+func (t *turn) isFinished() bool { return t.isDecided || t.seat.Peer.Now >= t.endsAt }
+
+func (t *turn) handleVote(m *message.ManifestMessage) error {
+	if t.isFinished() || t.voters.Contains(m.Sender) {
+		return nil
+	}
+	if err := t.seat.verifySender(m); err != nil {
+		return err
+	}
+	t.voters.Add(m.Sender)
+	t.collector.Add(m.Sender, *m.Vote)
+	if t.countMissingVotes() > 0 {
+		return nil
+	}
+	decision, _ := t.collector.Aggregate()
+	if t.countMissingVotes() <= 0 {
+		t.isDecided = true
+		request := t.seat.signMessage(message.ManifestMessage{Timestamp: t.getTimestamp(), Decision: &decision})
+		t.seat.Peer.Send(t.seat.Cohort, local.ListOtherSeats(t.seat.Cohort, nil), request)
+	}
+	return nil
+}
+
+func (t *turn) countMissingVotes() int { return t.seat.Cohort.Keys.QuorumSize() - t.collector.Count() }
+
+// retransmitProposal sends direct copies to some silent members, if that is due. It sends no more
+// than the first transmission did, because silence often means that the uplink is congested.
+func (t *turn) retransmitProposal() {
+	peer, cohort := t.seat.Peer, t.seat.Cohort
+	if peer.Now < t.retransmitAt {
+		return
+	}
+	t.retransmitAt = peer.Now + retransmitInterval
+	silent := local.ListOtherSeats(cohort, t.voters)
+	peer.Random.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+	copyCount := max(relaysPerGroup*len(cohort.Members)/groupSize, maxDirectReportCount/len(t.proposal.Manifest.Proposal.Reports), 1)
+	peer.Send(cohort, silent[:min(copyCount, len(silent))], t.proposal)
+}

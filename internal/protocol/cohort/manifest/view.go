@@ -1,0 +1,53 @@
+package manifest
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// certifiedIndex is an index of manifests with its verified certificate.
+type certifiedIndex struct {
+	certificate *snapshot.Certificate
+	index       snapshot.State
+}
+
+func (c certifiedIndex) getTimestamp() int64 { return c.certificate.Checkpoint.Timestamp }
+
+// View holds a seat's recent manifest certificates. It is immutable, so readers need no lock. A nil View is empty.
+type View struct{ certified []certifiedIndex }
+
+// addCertified returns v with added, and without the certificates whose shards are all stale by then.
+func (v *View) addCertified(added certifiedIndex) *View {
+	kept := slices.DeleteFunc(slices.Clone(v.certified), func(c certifiedIndex) bool {
+		return added.getTimestamp()-c.getTimestamp() > epoch.MaxSnapshotAge+maxLead
+	})
+	return &View{append(kept, added)}
+}
+
+// GetIndexProof returns the best proof of topic's manifest, or nil. A lying coordinator can certify
+// a needlessly stale or incomplete manifest, so the newest is not always the best.
+func (v *View) GetIndexProof(topic record.TopicID, now int64) *snapshot.IndexProof {
+	if v == nil {
+		return nil
+	}
+	shard := epoch.GetRootShard(topic)
+	var best certifiedIndex
+	var bestRating snapshot.IndexProof
+	for _, c := range v.certified {
+		rating := snapshot.IndexProof{Certificate: *c.certificate, Summary: c.index.GetSummary(shard)}
+		if len(rating.Summary.Manifest) == 0 {
+			return nil
+		}
+		if best.certificate == nil || rating.CompareQuality(&bestRating, now) > 0 {
+			best = c
+			bestRating = rating
+		}
+	}
+	if best.certificate == nil {
+		return nil
+	}
+	return best.index.Prove(best.certificate, shard)
+}

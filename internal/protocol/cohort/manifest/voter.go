@@ -1,0 +1,119 @@
+package manifest
+
+import (
+	"fmt"
+	"maps"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// voteRepeatInterval separates a coordinator's retransmission from the copy of a second relay.
+const voteRepeatInterval = 400
+
+// ballotKey allows each coordinator one proposal per slot.
+type ballotKey struct {
+	coordinator int
+	timestamp   int64
+}
+
+// ballot is a member's record of one proposal. The decision can overtake the proposal.
+type ballot struct {
+	hasProposal bool
+	index       snapshot.State
+	vote        *message.HostRequest // nil unless the proposal was valid
+	votedAt     int64
+	decision    *certificate.Multisignature
+}
+
+// voter verifies, relays and signs proposals, and keeps those that get a certificate.
+type voter struct {
+	seat    Seat
+	reports *reportPool
+	ballots map[ballotKey]*ballot
+	view    *View
+}
+
+func (v *voter) openBallot(m *message.ManifestMessage) *ballot {
+	key := ballotKey{m.Sender, m.Timestamp}
+	if v.ballots[key] == nil {
+		maps.DeleteFunc(v.ballots, func(old ballotKey, _ *ballot) bool { return old.timestamp < v.seat.Peer.Now-maxAge })
+		v.ballots[key] = &ballot{}
+	}
+	return v.ballots[key]
+}
+
+func (v *voter) handleProposal(m *message.ManifestMessage) error {
+	b, peer := v.openBallot(m), v.seat.Peer
+	if b.hasProposal && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
+		return nil
+	}
+	if err := v.seat.verifySender(m); err != nil {
+		return err
+	}
+	if !b.hasProposal {
+		b.hasProposal = true
+		v.signProposal(b, m)
+	}
+	if b.vote != nil && b.decision == nil {
+		b.votedAt = peer.Now
+		peer.Send(v.seat.Cohort, []int{m.Sender}, b.vote)
+	}
+	return nil
+}
+
+// signProposal ignores an invalid proposal, which uses up its coordinator's allowance for the slot.
+func (v *voter) signProposal(b *ballot, m *message.ManifestMessage) {
+	var err error
+	if b.index, err = v.verifyProposal(m.Proposal); err != nil {
+		return
+	}
+	peer := v.seat.Peer
+	peer.Send(v.seat.Cohort, planRelays(v.seat.Cohort, m).listTargets(v.seat.SeatIndex), &message.HostRequest{Manifest: m})
+	checkpoint := v.seat.buildCheckpoint(m.Timestamp, b.index)
+	digest := checkpoint.ComputeVoteDigest(peer.Network, false)
+	b.vote = v.seat.signMessage(message.ManifestMessage{Timestamp: m.Timestamp, Vote: new(peer.SeatKey.Sign(digest[:]))})
+	v.acceptDecision(b, m.Timestamp)
+}
+
+// verifyProposal runs the cheap checks first: a prefix-free set bounds the number of pairings.
+func (v *voter) verifyProposal(proposal *message.ManifestProposal) (snapshot.State, error) {
+	if limit := len(v.reports.topics) << (2 * epoch.MaxDepth); len(proposal.Reports) > limit {
+		return snapshot.State{}, fmt.Errorf("%w: reportCount=%d, limit=%d", snapshot.ErrInvalid, len(proposal.Reports), limit)
+	}
+	for i := range proposal.Reports {
+		if err := v.reports.checkScope(&proposal.Reports[i]); err != nil {
+			return snapshot.State{}, err
+		}
+	}
+	index, err := buildIndex(v.reports.topics, proposal.Reports)
+	if err != nil {
+		return snapshot.State{}, err
+	}
+	return index, v.reports.verifyReports(proposal.Reports)
+}
+
+func (v *voter) handleDecision(m *message.ManifestMessage) error {
+	b := v.openBallot(m)
+	if b.decision != nil {
+		return nil
+	}
+	if err := v.seat.verifySender(m); err != nil {
+		return err
+	}
+	b.decision = m.Decision
+	v.acceptDecision(b, m.Timestamp)
+	return nil
+}
+
+func (v *voter) acceptDecision(b *ballot, timestamp int64) {
+	if b.vote == nil || b.decision == nil {
+		return
+	}
+	decided := &snapshot.Certificate{Checkpoint: v.seat.buildCheckpoint(timestamp, b.index), Multisignature: *b.decision}
+	if decided.Verify(v.seat.Header, v.seat.Cohort) == nil {
+		v.view = v.view.addCertified(certifiedIndex{decided, b.index})
+	}
+}
