@@ -114,3 +114,19 @@ violation" probably had this defect too.
 
 The few "unsaved" writes of fault-free runs were renewals that the provider withdrew within a second. A write now ends when its
 replacement is saved. Ignoring such writes altogether, our first fix, would have hidden the wait of a record that is signed again.
+
+## Ground truth from running providers
+
+The checker required a provider only while it held a receipt for a live record. A cohort that saved nothing was therefore
+never wrong: `withdrawal-wave.json` on d8e7626 was 100% complete with no violation, although 452 writes went unsaved.
+
+| Option | Result |
+|---|---|
+| Require every record that a provider signs | Rejected on paper: an isolated provider signs records that nobody can receive. |
+| Infer "trying" from the signed records | It needs no new event, but a provider that gets no ticket never signs, so a ticket flood stays invisible. |
+| Record the operator's calls (`intent`) and each disconnection (`outage`) | Chosen. |
+
+With the old rounds (5c313f8), the same scenario then failed `excluded_provider` in 95 of 631 lookups.
+
+A sample shows only counts, so a missing provider can hide behind a concurrent arrival in the same shard. Listings, reads by
+ID and the uniformity test have no such gap.
