@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -50,6 +51,8 @@ func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, requ
 	if request.Topic == nil {
 		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration)
 	}
+	response.Timestamp = time.Now().UnixMilli()
+	response.Signature = ed25519.Sign(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
 	return response, err
 }
 

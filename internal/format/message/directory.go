@@ -84,8 +84,10 @@ type CheckInRequest struct {
 	KnownGeneration uint64
 	// KnownReplacementCount is the length of the peer's chain of authority replacements.
 	KnownReplacementCount int
-	Versions              epoch.VersionRange
-	Signature             [ed25519.SignatureSize]byte
+	// Nonce is random. It binds the response to this request.
+	Nonce     [16]byte
+	Versions  epoch.VersionRange
+	Signature [ed25519.SignatureSize]byte
 }
 
 // ComputeDigest returns the message that the peer signs. It names the authority, so that a lying
@@ -133,6 +135,17 @@ type CheckInResponse struct {
 	Announcements codec.List[Announcement]
 	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
 	Replacements codec.List[epoch.Replacement]
+	// Timestamp is the authority's time.
+	Timestamp int64
+	// Signature is absent with OutcomeRetry, so that a spoofed request costs the authority none.
+	Signature []byte
+}
+
+// ComputeDigest returns the message that the authority signs in its response to request.
+func (r CheckInResponse) ComputeDigest(network record.NetworkID, request *CheckInRequest) []byte {
+	r.Signature = nil
+	digest := codec.ComputeDigest("cohortnet/check-in-response/1", network[:], request.Key[:], request.Nonce[:], r)
+	return digest[:]
 }
 
 // ProbeRequest tests whether a peer accepts datagrams from an address that it has not contacted.

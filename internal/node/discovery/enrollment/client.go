@@ -36,6 +36,8 @@ type Config struct {
 	PublicPort uint16
 	// Invitation is the text form of an Invitation, or empty.
 	Invitation string
+	// StartClockReading, if not nil, is clock.Clock.StartReading.
+	StartClockReading func() func(authority record.PublicKey, timestamp int64)
 	// OnAnnouncement receives unverified announcements, concurrently and with duplicates. It must not block.
 	OnAnnouncement func(*message.Announcement)
 	// OnAuthorities receives each later set of authorities. It must not call the client.

@@ -50,6 +50,7 @@ func (d *mockDirectory) Call(_ context.Context, to netip.AddrPort, frame []byte)
 	if !d.rewrite(index, response) {
 		return nil, transport.ErrTimeout
 	}
+	response.Signature = ed25519.Sign(fixture.DeriveKey("authority", index), response.ComputeDigest(d.genesis.NetworkID(), request))
 	return rpc.CheckIn.EncodeResponse(response), nil
 }
 

@@ -2,7 +2,6 @@ package enrollment
 
 import (
 	"context"
-	"crypto/ed25519"
 	"math/rand/v2"
 	"time"
 
@@ -83,7 +82,10 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 func (c *Client) sendCheckIn(ctx context.Context, s *session, topic *record.TopicID) (*message.CheckInResponse, error) {
 	response, err := c.callAuthority(ctx, s, topic)
 	if err == nil && response.Outcome == message.OutcomeRetry {
-		return c.callAuthority(ctx, s, topic)
+		response, err = c.callAuthority(ctx, s, topic)
+	}
+	if err == nil && response.Outcome == message.OutcomeRetry {
+		return nil, errCookieRefused
 	}
 	return response, err
 }
@@ -98,11 +100,7 @@ func (c *Client) callAuthority(ctx context.Context, s *session, topic *record.To
 	}
 	c.mutex.Unlock()
 
-	if request.Cookie != (message.Cookie{}) { // an authority reads no signature without a cookie
-		digest := request.ComputeDigest(c.config.Genesis.NetworkID(), authority.Key)
-		copy(request.Signature[:], ed25519.Sign(c.config.IdentityKey, digest))
-	}
-	response, err := rpc.CheckIn.Call(ctx, c.config.Client, authority.Address, &request)
+	response, err := c.exchangeCheckIn(ctx, authority, &request)
 	if err != nil {
 		return nil, err
 	}

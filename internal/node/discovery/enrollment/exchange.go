@@ -1,0 +1,41 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+var errCookieRefused = errors.New("the authority asked twice for a new cookie; the source address may change between datagrams")
+
+// exchangeCheckIn signs and sends request, and checks the signature of the response. A response with
+// OutcomeRetry has none, so only its cookie and its self-verifying replacements may be used.
+func (c *Client) exchangeCheckIn(ctx context.Context, authority epoch.Authority, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+	network := c.config.Genesis.NetworkID()
+	_, _ = rand.Read(request.Nonce[:]) // never fails
+
+	// An authority reads no signature without a cookie.
+	if request.Cookie != (message.Cookie{}) {
+		copy(request.Signature[:], ed25519.Sign(c.config.IdentityKey, request.ComputeDigest(network, authority.Key)))
+	}
+	finishClockReading := func(record.PublicKey, int64) {}
+	if c.config.StartClockReading != nil {
+		finishClockReading = c.config.StartClockReading()
+	}
+	response, err := rpc.CheckIn.Call(ctx, c.config.Client, authority.Address, request)
+	if err != nil || response.Outcome == message.OutcomeRetry {
+		return response, err
+	}
+	if !authority.Key.VerifySignature(response.ComputeDigest(network, request), response.Signature) {
+		return nil, fmt.Errorf("%w: check-in response from address=%s", record.ErrInvalidSignature, authority.Address)
+	}
+	finishClockReading(authority.Key, response.Timestamp)
+	return response, nil
+}
