@@ -74,6 +74,13 @@ func (s State) Summaries() iter.Seq[*Summary] {
 	}
 }
 
+// Shards iterates over the shards, in no particular but a fixed order.
+func (s State) Shards() iter.Seq2[epoch.ShardID, Shard] {
+	return func(yield func(epoch.ShardID, Shard) bool) {
+		s.index.All()(func(leaf *merkle.Leaf[indexItem]) bool { return yield(leaf.Value.summary.Shard, leaf.Value.shard) })
+	}
+}
+
 // Entries iterates over the entries of all shards.
 func (s State) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
@@ -137,13 +144,13 @@ func (s State) diff(base State) iter.Seq2[indexItem, indexItem] {
 	}
 }
 
-// Merge returns s with those entries added that scope owns and s does not cover, weighted at
-// timestamp. The result does not depend on the order of entries or of calls.
+// Merge returns s with those entries added that scope owns, its header does not ban and s does not cover,
+// weighted at timestamp. The result does not depend on the order of entries or of calls.
 func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 	changesByShard := map[epoch.ShardID]merkle.Changes[Entry]{}
 	for _, entry := range entries {
 		id, isOwned := scope.FindShard(entry)
-		if !isOwned {
+		if !isOwned || scope.Header.IsBanned(entry.Record.Provider()) {
 			continue
 		}
 		leaf := entry.newLeaf(scope.Parameters, entry.Record.IsLive(timestamp))
