@@ -29,9 +29,10 @@ const (
 )
 
 // listRecipients returns the peers that the authority at index tells of the last of generations:
-// the seats of that generation, then those of the one before, then their replicas by slot. Every
-// authority tells every seat, and f+1 authorities tell each replica.
+// the seats of that generation, then those of the one before, then by slot the replicas of the
+// cohorts that it changes. Every authority tells every seat, and f+1 authorities tell each replica.
 func listRecipients(generations []*generation, authorities epoch.AuthoritySet, index int) []netip.AddrPort {
+	latest := &generations[len(generations)-1].signed.Header
 	ranks := make(map[netip.AddrPort]int)
 	lowerRank := func(address netip.AddrPort, rank int) {
 		if previous, ok := ranks[address]; !ok || rank < previous {
@@ -45,7 +46,9 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 			}
 			if isPrimary(authorities, index, address.AppendTo(nil)) {
 				for _, replica := range assigned.replicas {
-					lowerRank(address, replica.Slot)
+					if replica.Cohort >= len(latest.Cohorts) || latest.IsCreatorOf(replica.Cohort) {
+						lowerRank(address, replica.Slot)
+					}
 				}
 			}
 		}

@@ -68,7 +68,6 @@ type Authority struct {
 	engine      *consensus.Engine
 	claims      *claimQueue
 	presence    *presenceTable
-	reports     *reportQueue
 	publisher   *publisher
 	description epoch.Authority
 	hostnames   *hostname.Table
@@ -91,7 +90,6 @@ func Start(config Config) (*Authority, error) {
 		signer:    config.Secret.deriveSigner(),
 		cookieKey: generateCookieKey(),
 		claims:    newClaimQueue(&config.Genesis.Parameters),
-		reports:   newReportQueue(),
 		hostnames: hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil)),
 		cancel:    cancel,
 	}
@@ -168,7 +166,6 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
-	rpc.ReportShard.Handle(mux, a.handleReport)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil
 }

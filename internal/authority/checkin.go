@@ -48,8 +48,8 @@ func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, requ
 			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
 		}
 	})
-	if request.Topic == nil {
-		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration)
+	if request.Ticket == nil {
+		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration, now)
 	}
 	response.Timestamp = time.Now().UnixMilli()
 	response.Signature = ed25519.Sign(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
@@ -65,7 +65,11 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 	if !request.Key.VerifySignature(request.ComputeDigest(genesis.NetworkID(), a.key), request.Signature[:]) {
 		return nil, fmt.Errorf("%w: check-in of key=%s", record.ErrInvalidSignature, request.Key)
 	}
-	claim := &ledger.Claim{Key: request.Key, Address: source, Topic: request.Topic, Versions: request.Versions}
+	claim := &ledger.Claim{Key: request.Key, Address: source, Versions: request.Versions}
+	if request.Ticket != nil {
+		claim.Topic = &request.Ticket.Topic
+		claim.UnitCount = request.Ticket.UnitCount
+	}
 	if request.Seat != nil {
 		claim.SeatKey = &request.Seat.Key
 	}
@@ -102,6 +106,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	}
 	admitted := l.GetAdmission(claim.Key)
 	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
+	response.IsSeatNeeded = seat == nil && l.IsSeatNeeded(claim.Key)
 	if !a.isCurrent(l) {
 		response.Outcome = message.OutcomePending
 		return nil
@@ -114,7 +119,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
 		}
 		return a.claims.addClaim(queued, time.Now())
-	case response.Outcome == message.OutcomeGranted && claim.Topic != nil:
+	case response.Outcome == message.OutcomeGranted && claim.Topic != nil && !claim.IsRelease():
 		response.Ticket = l.GetTicket(claim)
 		return a.signTicket(l, claim, response.Ticket)
 	default:

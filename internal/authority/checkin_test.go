@@ -27,7 +27,7 @@ func TestLimitsReachThePeerAsErrors(t *testing.T) {
 	n.startAuthorities(0)
 	first := n.startPeer(peerOptions{})
 	first.newEntry(t, record.TopicID{1})
-	if _, err := first.RequestTicket(newTestContext(t), record.TopicID{2}); !errors.Is(err, enrollment.ErrTopicLimit) {
+	if _, err := first.RequestTicket(newTestContext(t), record.TopicID{2}, 1); !errors.Is(err, enrollment.ErrTopicLimit) {
 		t.Errorf("second topic: error=%v, expected ErrTopicLimit", err)
 	}
 	second := n.startPeer(peerOptions{})

@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
@@ -26,15 +27,18 @@ const (
 )
 
 type claimID struct {
-	key   record.PublicKey
-	topic record.TopicID
+	key        record.PublicKey
+	topic      record.TopicID
+	isRelease  bool
+	offersSeat bool
 }
 
 func getClaimID(claim *ledger.Claim) claimID {
-	if claim.Topic == nil {
-		return claimID{key: claim.Key}
+	id := claimID{key: claim.Key, isRelease: claim.IsRelease(), offersSeat: claim.SeatKey != nil}
+	if claim.Topic != nil {
+		id.topic = *claim.Topic
 	}
-	return claimID{claim.Key, *claim.Topic}
+	return id
 }
 
 type queuedClaim struct {
@@ -47,15 +51,16 @@ type queuedClaim struct {
 // claimQueue holds the claims on which the authority has yet to vote.
 type claimQueue struct {
 	maxCountPerSubnet int
+	// subnetLimiter holds one token per claimWindow. A claim costs 1/maxCountPerSubnet.
+	subnetLimiter *limit.Keyed[netip.Prefix]
 	// primary and secondary hold the claims with unverified proofs. isQueued bounds their lengths.
 	primary, secondary chan queuedClaim
 
-	mutex           sync.Mutex
-	verified        []*ledger.Claim
-	isQueued        map[claimID]bool
-	dequeuedAt      map[claimID]time.Time
-	subnetCounts    map[netip.Prefix]int
-	windowStartedAt time.Time
+	mutex      sync.Mutex
+	verified   []*ledger.Claim
+	isQueued   map[claimID]bool
+	dequeuedAt map[claimID]time.Time
+	sweptAt    time.Time
 }
 
 func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
@@ -65,7 +70,7 @@ func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 		secondary:         make(chan queuedClaim, maxQueuedClaimCount),
 		isQueued:          make(map[claimID]bool),
 		dequeuedAt:        make(map[claimID]time.Time),
-		subnetCounts:      make(map[netip.Prefix]int),
+		subnetLimiter:     limit.NewKeyed[netip.Prefix](1/claimWindow.Seconds(), 1, maxQueuedClaimCount),
 	}
 }
 
@@ -73,9 +78,8 @@ func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if now.Sub(q.windowStartedAt) > claimWindow {
-		q.windowStartedAt = now
-		clear(q.subnetCounts)
+	if now.Sub(q.sweptAt) > claimWindow {
+		q.sweptAt = now
 		maps.DeleteFunc(q.dequeuedAt, func(_ claimID, at time.Time) bool { return now.Sub(at) > revoteDelay })
 	}
 	id, subnet := getClaimID(queued.claim), ledger.GetSubnet(queued.claim.Address)
@@ -84,11 +88,10 @@ func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
 		return nil
 	case len(q.isQueued) >= maxQueuedClaimCount:
 		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
-	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && q.subnetCounts[subnet] >= q.maxCountPerSubnet:
+	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && !q.subnetLimiter.Allow(subnet, 1/float64(q.maxCountPerSubnet)):
 		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, q.maxCountPerSubnet, claimWindow)
 	}
 	q.isQueued[id] = true
-	q.subnetCounts[subnet]++
 	switch {
 	case queued.possessionProof == nil:
 		q.verified = append(q.verified, queued.claim)

@@ -17,7 +17,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
-// assignment holds the seats and replica slots of one address in one epoch.
+// assignment holds the seats and replica slots of one address in one header.
 type assignment struct {
 	seats    []int
 	replicas []message.ReplicaSlot
@@ -27,6 +27,8 @@ type assignment struct {
 type generation struct {
 	signed      epoch.SignedHeader
 	assignments map[netip.AddrPort]assignment
+	// epochGeneration is the first generation of the header's epoch.
+	epochGeneration uint64
 }
 
 func (g *generation) buildAnnouncement(recipient netip.AddrPort) message.Announcement {
@@ -75,6 +77,10 @@ func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
 	lead := time.Until(time.UnixMilli(latest.ActivatesAt))
 	a.config.Logger.Info("header published", "generation", latest.Generation, "epoch", latest.Epoch, "roster_size", latest.RosterSize,
 		"cohort_count", latest.Layout.CohortCount, "split_count", len(latest.Layout.Splits), "lead", lead.Round(time.Millisecond))
+	if size := latest.GetMinCohortSize(); size < latest.Parameters.CohortSize {
+		a.config.Logger.Warn("too few reachable hosts: cohorts are smaller than cohort_size and tolerate fewer liars",
+			"seat_count", size, "cohort_size", latest.Parameters.CohortSize)
+	}
 	if index := a.signer.FindIndex(l); index >= 0 && lead > -maxAnnouncementAge {
 		authorities, generations := l.Authorities(), p.getGenerations()
 		a.goroutines.Go(func() {
@@ -117,17 +123,28 @@ func (p *publisher) addGeneration(signed epoch.SignedHeader, descriptors [][]byt
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.generations = append(p.generations, &generation{signed, assignments})
+	p.generations = append(p.generations, &generation{signed, assignments, header.Cohorts[0].Term.Generation})
 	p.generations = p.generations[max(len(p.generations)-enrollment.MaxAnnouncementCount, 0):]
 	return nil
 }
 
-// listAnnouncements returns, of the generations after knownGeneration, the two latest and those in
-// which recipient has a seat.
-func (p *publisher) listAnnouncements(recipient netip.AddrPort, knownGeneration uint64) (announcements []message.Announcement) {
+// isRelevant reports whether recipient needs g, given that it knows knownGeneration. Seats need every
+// header, a replica those that change its cohort, and any other peer one per epoch.
+func (g *generation) isRelevant(recipient netip.AddrPort, knownGeneration uint64) bool {
+	assigned := g.assignments[recipient]
+	return len(assigned.seats) > 0 || knownGeneration < g.epochGeneration || slices.ContainsFunc(assigned.replicas, func(slot message.ReplicaSlot) bool {
+		return knownGeneration < g.signed.Header.Cohorts[slot.Cohort].Generation
+	})
+}
+
+// listAnnouncements returns, of the generations after knownGeneration, those in which recipient has a
+// seat, and the relevant ones that are not superseded at time now.
+func (p *publisher) listAnnouncements(recipient netip.AddrPort, knownGeneration uint64, now time.Time) (announcements []message.Announcement) {
 	generations := p.getGenerations()
 	for i, g := range generations {
-		if g.signed.Header.Generation > knownGeneration && (i+2 >= len(generations) || len(g.assignments[recipient].seats) > 0) {
+		isSuperseded := i+1 < len(generations) && generations[i+1].signed.Header.ActivatesAt < now.UnixMilli()
+		isNeeded := len(g.assignments[recipient].seats) > 0 || !isSuperseded && g.isRelevant(recipient, knownGeneration)
+		if g.signed.Header.Generation > knownGeneration && isNeeded {
 			announcements = append(announcements, g.buildAnnouncement(recipient))
 		}
 	}

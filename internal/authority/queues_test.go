@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
@@ -26,7 +27,9 @@ func TestCookieIsBoundToSourceAndExpires(t *testing.T) {
 	}
 }
 
-func TestClaimQueueLimitsEachSubnet(t *testing.T) {
+func TestClaimQueueLimitsEachSubnet(t *testing.T) { synctest.Test(t, checkSubnetLimit) }
+
+func checkSubnetLimit(t *testing.T) {
 	q, now := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1}), time.Now()
 	addClaim := func(key, subnet byte) error {
 		return q.addClaim(queuedClaim{claim: &ledger.Claim{Key: record.PublicKey{key}, Address: netip.AddrFrom4([4]byte{127, 0, subnet, key})}}, now)
@@ -40,7 +43,7 @@ func TestClaimQueueLimitsEachSubnet(t *testing.T) {
 		t.Errorf("error=%v, expected ErrOverloaded", err)
 	}
 	otherSubnetError := addClaim(101, 1)
-	now = now.Add(2 * claimWindow)
+	time.Sleep(claimWindow)
 	if err := errors.Join(otherSubnetError, addClaim(100, 0)); err != nil || len(q.verified) != claimsPerKey+2 {
 		t.Errorf("error=%v, claimCount=%d, expected %d", err, len(q.verified), claimsPerKey+2)
 	}

@@ -51,7 +51,6 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	batch := &ledger.Batch{
 		Claims:   s.claims.takeClaims(l, now),
 		Presence: s.presence.takeVotes(l, index, now),
-		Reports:  s.reports.listReports(l),
 	}
 	s.addBallot(l, batch)
 	if err := s.signer.AddContributions(l, batch); err != nil {

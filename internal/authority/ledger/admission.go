@@ -1,9 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
-	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -40,10 +40,14 @@ type Claim struct {
 	Invitation *Invitation
 	// Issuers holds the keys that signed Invitation.
 	Issuers []record.PublicKey
-	// Topic, if not nil, also asks for a topic slot.
-	Topic    *record.TopicID
-	Versions epoch.VersionRange
+	// Topic, if not nil, also asks for a ticket with UnitCount units. With 0 units it releases the topic's slot.
+	Topic     *record.TopicID
+	UnitCount uint8
+	Versions  epoch.VersionRange
 }
+
+// IsRelease reports whether c releases a topic slot.
+func (c *Claim) IsRelease() bool { return c.Topic != nil && c.UnitCount == 0 }
 
 type member struct {
 	_          struct{} `cbor:",toarray"`
@@ -57,12 +61,6 @@ type member struct {
 	Ports      []uint16
 	Versions   epoch.VersionRange
 	AdmittedAt int64
-}
-
-type topicSlot struct {
-	_         struct{} `cbor:",toarray"`
-	Topic     record.TopicID
-	ExpiresAt int64
 }
 
 func isEqualOptional[Value comparable](a, b *Value) bool {
@@ -83,11 +81,11 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 		return message.OutcomeInvitationInvalid
 	case m == nil && len(l.state.Members) >= MaxMemberCount:
 		return message.OutcomeDirectoryFull
-	case m != nil && claim.Topic != nil && m.chooseSlot(*claim.Topic, l.state.Time) >= parameters.TopicSlotCount:
-		return message.OutcomeTopicLimit
-	default:
-		return l.evaluateQuotas(m, claim)
 	}
+	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() {
+		return outcome
+	}
+	return l.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
 }
 
 func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
@@ -98,23 +96,7 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 	if claim.Topic == nil {
 		return m.ExpiresAt-l.state.Time > lifetime/2
 	}
-	slot := m.findSlot(*claim.Topic)
-	return slot >= 0 && m.Slots[slot].ExpiresAt-l.state.Time > lifetime*3/4
-}
-
-func (m *member) findSlot(topic record.TopicID) int {
-	return slices.IndexFunc(m.Slots, func(slot topicSlot) bool { return slot.Topic == topic })
-}
-
-// chooseSlot returns the slot that is bound to topic, else the first expired one, else len(m.Slots).
-func (m *member) chooseSlot(topic record.TopicID, now int64) int {
-	if index := m.findSlot(topic); index >= 0 {
-		return index
-	}
-	if index := slices.IndexFunc(m.Slots, func(slot topicSlot) bool { return slot.ExpiresAt <= now }); index >= 0 {
-		return index
-	}
-	return len(m.Slots)
+	return l.satisfiesTicketClaim(m, claim)
 }
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
@@ -160,11 +142,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	l.countMember(m, 1)
 
 	if claim.Topic != nil {
-		slot := m.chooseSlot(*claim.Topic, l.state.Time)
-		if slot == len(m.Slots) {
-			m.Slots = append(m.Slots, topicSlot{})
-		}
-		m.Slots[slot] = topicSlot{Topic: *claim.Topic, ExpiresAt: m.ExpiresAt}
+		l.grantTicketClaim(m, claim)
 	}
 }
 
@@ -186,6 +164,7 @@ func (l *Ledger) removeExpired() {
 	s.SweptAt = s.Time
 	l.removeExpiredExclusions()
 	for key, m := range s.Members {
+		l.vacateExpiredSlots(key, m)
 		if m.ExpiresAt <= s.Time {
 			l.countMember(m, -1)
 			delete(s.Members, key)
@@ -209,11 +188,4 @@ func (l *Ledger) GetAdmission(key record.PublicKey) Admission {
 		return Admission{ExpiresAt: m.ExpiresAt, SeatKey: m.SeatKey, Reachable: l.findAgreedPort(m) != 0}
 	}
 	return Admission{}
-}
-
-// GetTicket returns the unsigned ticket for a claim that has a topic and evaluates to OutcomeGranted.
-func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
-	m := l.state.Members[claim.Key]
-	slot := m.findSlot(*claim.Topic)
-	return &epoch.Ticket{Slot: uint16(slot), ExpiresAt: m.Slots[slot].ExpiresAt}
 }

@@ -89,7 +89,7 @@ func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
 	c := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = 2 })
 	claim, lifetime := newClaim(0), c.genesis.Parameters.TicketLifetime
 	submit := func(topic byte) message.Outcome {
-		claim.Topic = &record.TopicID{topic}
+		claim = newTicketClaim(0, record.TopicID{topic}, 1)
 		return c.submitClaim(claim)
 	}
 	expectEqual(t, "outcome of topic 0", submit(0), message.OutcomeGranted)

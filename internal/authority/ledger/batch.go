@@ -9,14 +9,12 @@ import (
 	"example.com/cohortnet/internal/authority/beacon"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
 )
 
 // Limits of one batch. The ledger ignores elements beyond them.
 const (
 	MaxClaimCount        = 2048
 	MaxPresenceVoteCount = 4096
-	MaxReportCount       = 8
 	// MaxTransactionLength exceeds the encoding of a batch at all limits.
 	MaxTransactionLength = 1280 << 10
 )
@@ -31,7 +29,6 @@ type Batch struct {
 	// possession the authority verified.
 	Claims   codec.List[Claim]
 	Presence codec.List[PresenceVote]
-	Reports  codec.List[snapshot.IndexProof]
 
 	Deal *beacon.Deal
 	// AcknowledgedDeals has bit i set if the deal of authority i holds a valid share for the sender.
@@ -44,7 +41,7 @@ type Batch struct {
 
 // IsEmpty reports whether b has no effect.
 func (b *Batch) IsEmpty() bool {
-	return len(b.Claims)+len(b.Presence)+len(b.Reports)+len(b.SeedShares) == 0 &&
+	return len(b.Claims)+len(b.Presence)+len(b.SeedShares) == 0 &&
 		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil
 }
 
@@ -62,7 +59,7 @@ type transaction struct {
 }
 
 func (t *transaction) computeDigest(network record.NetworkID) []byte {
-	digest := codec.ComputeDigest("cohortnet/batch/1", network[:], t.Sequence, t.Height, sha256.Sum256(t.Batch))
+	digest := codec.ComputeDigest("cohortnet/batch/2", network[:], t.Sequence, t.Height, sha256.Sum256(t.Batch))
 	return digest[:]
 }
 
@@ -105,9 +102,6 @@ func (l *Ledger) applyTransaction(t *transaction) {
 	}
 	for i := range min(len(batch.Presence), MaxPresenceVoteCount) {
 		l.applyPresenceVote(sender, batch.Presence[i])
-	}
-	for i := range min(len(batch.Reports), MaxReportCount) {
-		l.applyReport(&batch.Reports[i])
 	}
 	l.applyDeal(sender, batch.Deal)
 	l.applyDealAcknowledgements(sender, batch.AcknowledgedDeals)

@@ -27,6 +27,7 @@ func (m *churnModel) addArrival(batch *Batch) (peerIndex int) {
 	if peerIndex%5 == 0 { // a fifth of the peers are providers
 		claim = batch.Claims[len(batch.Claims)-1]
 		claim.Topic = new(getTestTopic())
+		claim.UnitCount = 1
 		batch.Claims = append(batch.Claims, claim)
 	}
 	return peerIndex

@@ -24,8 +24,6 @@ var ErrNotReady = errors.New("not ready")
 type governance struct {
 	Policy     Policy
 	Exclusions map[record.PublicKey]exclusion
-	// ExcludedRosterSize is the number of peers that proposals took off the roster since it was last frozen.
-	ExcludedRosterSize int
 	// HasUnpublishedBans reports that no header lists the newest exclusions. Cohorts need one at once.
 	HasUnpublishedBans bool
 }
@@ -197,7 +195,7 @@ func (l *Ledger) enforcePolicy() {
 	previousRosterSize := l.RosterSize()
 	l.excludeBannedMembers()
 	l.recountMembers()
-	l.state.Governance.ExcludedRosterSize += max(previousRosterSize-l.RosterSize(), 0)
+	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
 	l.startEpochEarly()
 }
 

@@ -3,9 +3,9 @@
 //
 // A block holds at most one signed Batch per authority. What an authority merely observed, such
 // as a peer's source address or reachability, takes effect once f+1 authorities state the same.
-// What proves itself, such as a cohort's certified count, is verified here.
+// What proves itself, such as a seed share, is verified here.
 //
-// A reshuffle takes three steps, each in a later block than the previous one:
+// A draw of seats takes three steps, each in a later block than the previous one:
 //
 //	roster frozen -> seed released (f+1 shares) and header drafted -> header signed (2f+1)
 package ledger
@@ -22,7 +22,7 @@ import (
 )
 
 // formatVersion starts every transaction and every encoded state.
-const formatVersion = 1
+const formatVersion = 2
 
 // state is everything that a snapshot holds.
 type state struct {
@@ -41,12 +41,22 @@ type state struct {
 	SweptAt int64
 
 	SeedKeys    seedKeys
-	Load        load
 	Shuffle     *pendingShuffle
-	Draft       *epoch.SignedHeader  // lacks a quorum of signatures
-	Headers     []epoch.SignedHeader // ascending
-	Descriptors map[uint64][][]byte  // encoded, by epoch and cohort index
-	ReshuffleAt int64
+	Draft       *epoch.SignedHeader    // lacks a quorum of signatures
+	Headers     []epoch.SignedHeader   // ascending
+	Descriptors map[merkle.Hash][]byte // those of Headers and Draft, encoded, by digest
+
+	// RotationOrigin is rotation.origin.
+	RotationOrigin int64
+	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.
+	ExpectedRosterSize int
+	// DrawsResumeAt is the time before which no seats are drawn.
+	DrawsResumeAt    int64
+	IsEpochRequested bool
+	// EarlyEpochsPaidAt is the time at which the rate limit of early epochs is back at its full burst.
+	EarlyEpochsPaidAt int64
+	// PlannedAt is the time at which a layout was last planned between rotations.
+	PlannedAt int64
 }
 
 // voter is what the ledger records of one authority.
@@ -67,9 +77,13 @@ type Ledger struct {
 	state   state
 
 	// Derived from state.
-	keyCounts      map[quotaScope]int
-	reachableCount int
-	cohorts        map[uint64][]*epoch.Cohort // of the two latest epochs
+	keyCounts          map[quotaScope]int
+	reachableKeyCounts map[host]int
+	demand             *demand
+	// sharedUnitCount sums the units that keys have beyond their reserved ones.
+	sharedUnitCount int
+	cohorts         map[merkle.Hash]*epoch.Cohort // of the two latest headers, by descriptor digest
+	depletedCohorts []*epoch.Cohort               // in no particular order
 }
 
 // New returns the ledger before the first block.
@@ -79,8 +93,7 @@ func New(genesis *epoch.Genesis) *Ledger {
 		Governance:  newGovernance(genesis),
 		Members:     make(map[record.PublicKey]*member),
 		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
-		Load:        load{Shards: make(map[epoch.ShardID]observation), Cohorts: make(map[int]observation)},
-		Descriptors: make(map[uint64][][]byte),
+		Descriptors: make(map[merkle.Hash][]byte),
 	}
 	for range genesis.Authorities {
 		initial.Voters = append(initial.Voters, newVoter())
@@ -101,19 +114,26 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 }
 
 func newFromState(genesis *epoch.Genesis, s state) *Ledger {
-	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[uint64][]*epoch.Cohort)}
+	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
 	l.recountMembers()
 	l.decodeRecentCohorts()
 	return l
 }
 
-// recountMembers rebuilds everything that countMember derives.
+// recountMembers rebuilds the counts that are derived from the members and the parameters.
 func (l *Ledger) recountMembers() {
 	l.keyCounts = make(map[quotaScope]int)
-	l.reachableCount = 0
-	for _, m := range l.state.Members {
+	l.reachableKeyCounts = make(map[host]int)
+	l.demand = newDemand(l.Parameters())
+	l.sharedUnitCount = 0
+	for key, m := range l.state.Members {
 		l.countMember(m, 1)
+		l.countSharedUnits(m, 1)
+		for _, slot := range m.Slots {
+			l.demand.countSlot(key, slot, 1)
+		}
 	}
+	l.demand.trackHeaders(l.listUpcomingHeaders())
 }
 
 // Encode returns the state. The bytes are the same on every replica at the same height.
@@ -123,7 +143,7 @@ func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.En
 func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 	s := &l.state
 	s.Height++
-	l.postponeAfterOutage(blockTime)
+	l.postponeDrawsAfterOutage(blockTime)
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 
@@ -138,7 +158,9 @@ func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 		l.applyTransaction(envelope)
 		digests = append(digests, sha256.Sum256(encoded))
 	}
+	l.depletedCohorts = l.listDepletedCohorts()
 	l.advanceSchedule()
+	l.demand.trackHeaders(l.listUpcomingHeaders())
 
 	// An empty block keeps the hash, because CometBFT follows every change with another block.
 	if len(digests) > 0 {
@@ -161,5 +183,5 @@ func (l *Ledger) Authorities() epoch.AuthoritySet { return l.state.Authorities }
 // MemberCount returns the number of admitted keys.
 func (l *Ledger) MemberCount() int { return len(l.state.Members) }
 
-// RosterSize returns the number of members that f+1 authorities can reach.
-func (l *Ledger) RosterSize() int { return l.reachableCount }
+// RosterSize returns the number of hosts with a member that f+1 authorities can reach.
+func (l *Ledger) RosterSize() int { return len(l.reachableKeyCounts) }

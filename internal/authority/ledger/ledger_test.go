@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
 )
 
 func TestReplicaRestoredBeforeEveryBlockStaysIdentical(t *testing.T) {
-	c := newChain(t, nil)
+	c := newChain(t, func(p *epoch.Parameters) { p.CohortCapacity = 250 })
 	c.executeBlock = func(blockTime int64, transactions [][]byte) {
 		replica, err := Decode(c.genesis, c.Encode())
 		requireSuccess(t, err)
@@ -23,7 +23,7 @@ func TestReplicaRestoredBeforeEveryBlockStaysIdentical(t *testing.T) {
 	}
 	c.commitUnanimously(newJoinBatch(0, 40))
 	c.commitUntilHeader()
-	c.submitReport(c.certifyUnsplitTopic(500))
+	c.commitClaims(newTicketClaims(0, 500, getTestTopic(), 1))
 	c.commitUntilHeader()
 	c.commitUnanimously(newDepartureBatch(0, 10))
 	c.replaceAuthority(0, 1, 2, 3)
@@ -107,7 +107,7 @@ func FuzzBatch(f *testing.F) {
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
 	batch := newJoinBatch(3, 2)
-	batch.Reports = []snapshot.IndexProof{c.certifyUnsplitTopic(500)}
+	batch.Claims = append(batch.Claims, newTicketClaim(0, getTestTopic(), 1))
 	_, successor := newTestAuthority(9)
 	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: c.Authorities()[1].Key, Successor: successor}, {Action: ActionBan, Key: newClaim(0).Key}})
 	addSeed(&batch)

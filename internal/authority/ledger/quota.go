@@ -23,6 +23,9 @@ type quota struct {
 // GetSubnet returns the IPv4 /24 or the IPv6 /48 of address: the smallest globally routed ranges.
 func GetSubnet(address netip.Addr) netip.Prefix { return maskAddress(address, 24, 48) }
 
+// getHostPrefix returns the IPv4 address or the IPv6 /64 of address.
+func getHostPrefix(address netip.Addr) netip.Prefix { return maskAddress(address, 32, 64) }
+
 func maskAddress(address netip.Addr, ipv4BitCount, ipv6BitCount int) netip.Prefix {
 	if address.Is4() {
 		return netip.PrefixFrom(address, ipv4BitCount).Masked()
@@ -37,7 +40,7 @@ func (l *Ledger) listQuotas(address netip.Addr, invitation *Invitation) []quota 
 	}
 	parameters := l.Parameters()
 	return slices.DeleteFunc([]quota{
-		{quotaScope{prefix: maskAddress(address, 32, 64)}, parameters.MaxKeysPerAddress, message.OutcomeAddressLimit},
+		{quotaScope{prefix: getHostPrefix(address)}, parameters.MaxKeysPerAddress, message.OutcomeAddressLimit},
 		{quotaScope{prefix: GetSubnet(address)}, parameters.MaxKeysPerSubnet, message.OutcomeSubnetLimit},
 	}, func(q quota) bool { return q.maxKeyCount == 0 })
 }

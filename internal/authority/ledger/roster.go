@@ -51,9 +51,25 @@ func (l *Ledger) applyPresenceVote(sender int, vote PresenceVote) {
 	}
 }
 
+// host is the unit by which seats and replica slots are drawn: an IPv4 address or an IPv6 /64. More keys
+// behind one host win no more seats. A network that allows private addresses runs many peers per address,
+// so there each member is a host.
+type host struct {
+	prefix netip.Prefix
+	member *member
+}
+
+func (l *Ledger) getHost(m *member) host {
+	if l.Parameters().AllowPrivateAddresses {
+		return host{member: m}
+	}
+	return host{prefix: getHostPrefix(m.Address)}
+}
+
 func (l *Ledger) countReachability(m *member, delta int) {
 	if l.findAgreedPort(m) != 0 {
-		l.reachableCount += delta
+		h := l.getHost(m)
+		storeUnlessZero(l.reachableKeyCounts, h, l.reachableKeyCounts[h]+delta)
 	}
 }
 
@@ -77,19 +93,26 @@ func (l *Ledger) findAgreedPort(m *member) uint16 {
 	return 0
 }
 
-// buildRoster returns the reachable members in key order.
+// buildRoster returns, in key order, the reachable member with the lowest key of each host.
 func (l *Ledger) buildRoster() []epoch.Member {
-	keys := make([]record.PublicKey, 0, l.reachableCount)
+	type candidate struct {
+		key    record.PublicKey
+		member *member
+		port   uint16
+	}
+	candidates := make([]candidate, 0, l.RosterSize())
 	for key, m := range l.state.Members {
-		if l.findAgreedPort(m) != 0 {
-			keys = append(keys, key)
+		if port := l.findAgreedPort(m); port != 0 {
+			candidates = append(candidates, candidate{key, m, port})
 		}
 	}
-	slices.SortFunc(keys, func(a, b record.PublicKey) int { return bytes.Compare(a[:], b[:]) })
-	roster := make([]epoch.Member, len(keys))
-	for i, key := range keys {
-		m := l.state.Members[key]
-		roster[i] = epoch.Member{Address: netip.AddrPortFrom(m.Address, l.findAgreedPort(m)), IdentityKey: key, SeatKey: *m.SeatKey}
+	slices.SortFunc(candidates, func(a, b candidate) int { return bytes.Compare(a.key[:], b.key[:]) })
+	roster, isListed := make([]epoch.Member, 0, l.RosterSize()), make(map[host]bool, l.RosterSize())
+	for _, c := range candidates {
+		if h := l.getHost(c.member); !isListed[h] {
+			isListed[h] = true
+			roster = append(roster, epoch.Member{Address: netip.AddrPortFrom(c.member.Address, c.port), IdentityKey: c.key, SeatKey: *c.member.SeatKey})
+		}
 	}
 	return roster
 }

@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/ed25519"
-	"fmt"
-	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -13,46 +10,26 @@ import (
 
 // Durations are in milliseconds.
 const (
+	// seedAllowance covers the blocks that release a seed.
+	seedAllowance = 2_000
 	// signingAllowance covers the lag of block time and the blocks that collect a header's signatures.
 	signingAllowance = 2_000
-	// A lead is the time from a header's publication to its activation, in which members prefetch.
-	splitLead        = 3_000
-	minReshuffleLead = 4_000
-	maxReshuffleLead = 60_000
+	// urgentLead is the time from publication to activation of a header that is not on the timetable.
+	urgentLead = 3_000
 	// minGenerationDuration lets one handover finish before the next begins.
 	minGenerationDuration = 8_000
-	maxHeaderCount        = 128
+	// replanningDelay follows a plan that could not relieve an overloaded cohort.
+	replanningDelay = 4_000
 	// A roster below minRosterPercentage of the previous one more likely shows authorities that are
 	// partitioned from the network than peers that left. At this bound, 20% liars that all remain
 	// reachable are half of the roster, which is no quorum.
 	minRosterPercentage = 40
 )
 
-// Headers returns the signed headers that a handover can still refer to, in ascending order.
-func (l *Ledger) Headers() []epoch.SignedHeader { return l.state.Headers }
-
-// GetDescriptors returns the encoded descriptors of an element of Headers.
-func (l *Ledger) GetDescriptors(header *epoch.Header) [][]byte {
-	return l.state.Descriptors[header.Epoch]
-}
-
-// GetLatestHeader returns the newest signed header, or nil.
-func (l *Ledger) GetLatestHeader() *epoch.Header {
-	if count := len(l.state.Headers); count > 0 {
-		return &l.state.Headers[count-1].Header
-	}
-	return nil
-}
-
-// listRecentHeaders returns the two newest signed headers. One of them is active.
-func (l *Ledger) listRecentHeaders() []epoch.SignedHeader {
-	return l.state.Headers[max(len(l.state.Headers)-2, 0):]
-}
-
 // advanceSchedule takes at most one step towards the next header.
 func (l *Ledger) advanceSchedule() {
 	s := &l.state
-	l.postponeReshuffle()
+	l.postponeDrawsForRoster()
 	switch {
 	case s.Draft != nil:
 		if len(s.Draft.Signatures) >= s.Authorities.QuorumSize() {
@@ -60,7 +37,7 @@ func (l *Ledger) advanceSchedule() {
 		}
 	case s.Shuffle != nil:
 		if seed, ok := l.recoverSeed(); ok {
-			l.draftEpoch(seed)
+			l.draftShuffle(seed)
 		}
 	default:
 		// A proposal can change the signers, the seed keys and the parameters, so it waits for the cases above.
@@ -69,148 +46,146 @@ func (l *Ledger) advanceSchedule() {
 	}
 }
 
+// startEpochEarly makes the next header redraw all cohorts, without waiting for their terms to end.
+func (l *Ledger) startEpochEarly() { l.state.IsEpochRequested = true }
+
+func (l *Ledger) canDrawSeats() bool { return l.hasSeedKeys() && l.state.Time >= l.state.DrawsResumeAt }
+
 func (l *Ledger) startGeneration() {
 	parameters, latest := l.Parameters(), l.GetLatestHeader()
 	switch {
 	case latest == nil:
-		if l.hasSeedKeys() && l.reachableCount >= parameters.MinRosterSize {
-			l.freezeRoster(1, epoch.Layout{CohortCount: parameters.CohortCount})
+		if l.hasSeedKeys() && l.RosterSize() >= parameters.MinRosterSize {
+			l.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})
 		}
-	case l.state.Governance.HasUnpublishedBans && l.state.Time < max(latest.ActivatesAt, l.state.ReshuffleAt):
-		l.draftHeader(*latest, splitLead)
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
-	case l.state.Time >= l.state.ReshuffleAt && l.hasSeedKeys():
-		l.freezeRoster(latest.Epoch+1, epoch.Layout{CohortCount: l.planCohortCount(latest), Splits: l.planSplits(&latest.Layout, true)})
-	default:
-		next := *latest
-		next.Layout.Splits = l.planSplits(&latest.Layout, false)
-		if len(next.Layout.Splits) > len(latest.Layout.Splits) || len(l.Replacements()) > len(latest.Replacements) {
-			l.draftHeader(next, splitLead)
+		if l.state.Governance.HasUnpublishedBans && !latest.IsVersion1() {
+			l.draftAmendment(latest.Layout)
 		}
+	case l.canDrawSeats():
+		l.replaceDepletedCohorts(latest)
+		if l.state.IsEpochRequested {
+			l.startEpoch(latest.Layout)
+		} else if dueIndexes := l.getRotation(latest).listDueCohorts(latest, l.state.Time); len(dueIndexes) > 0 {
+			l.startRotation(latest, dueIndexes)
+		} else {
+			l.amendHeader(latest, l.getMaxCohortCount())
+		}
+	case !latest.IsVersion1():
+		l.amendHeader(latest, latest.Layout.CohortCount)
 	}
 }
 
-// startEpochEarly recreates all cohorts as soon as the roster allows it.
-func (l *Ledger) startEpochEarly() {
-	l.state.ReshuffleAt = min(l.state.ReshuffleAt, l.state.Time)
-	l.postponeReshuffle()
+// startEpoch draws all cohorts as soon as possible.
+func (l *Ledger) startEpoch(current epoch.Layout) {
+	s := &l.state
+	s.IsEpochRequested = false
+	s.ExpectedRosterSize = max(s.ExpectedRosterSize, l.RosterSize())
+	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount()})
+	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
 }
 
-// postponeReshuffle requires that the roster has been large enough for a whole absence timeout.
+// startRotation redraws the cohorts at dueIndexes. The layout can shrink once per epoch, with cohort 0.
+func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
+	s, timetable, startsEpoch := &l.state, l.getRotation(latest), dueIndexes[0] == 0
+	if startsEpoch {
+		s.ExpectedRosterSize = l.RosterSize()
+	}
+	// The ledger does not know the tickets of version 1, which providers replace within a lease.
+	canShrink := startsEpoch && !s.Headers[0].Header.IsVersion1()
+	layout := latest.Layout
+	if canShrink || l.demand.exceedsLayout(latest) {
+		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: l.getMaxCohortCount(), canShrink: canShrink})
+	}
+	plannedAt := timetable.getRotationTime(latest.Cohorts[dueIndexes[0]].Term)
+	indexes := slices.DeleteFunc(dueIndexes, func(index int) bool { return index >= layout.CohortCount })
+	indexes = append(indexes, listIndexes(latest.Layout.CohortCount, layout.CohortCount)...)
+	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: indexes, Lead: timetable.getLead(), PlannedAt: plannedAt})
+}
+
+// amendHeader starts a header between rotations if the demand, a ban or a change of authorities needs one.
+func (l *Ledger) amendHeader(latest *epoch.Header, maxCohortCount int) {
+	s, layout, hasLayoutChanged := &l.state, latest.Layout, false
+	if s.Time >= s.PlannedAt+replanningDelay && l.demand.exceedsLayout(latest) {
+		s.PlannedAt = s.Time
+		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: maxCohortCount})
+		hasLayoutChanged = len(layout.ListChangedCohorts(&latest.Layout)) > 0
+	}
+	if addedIndexes := listIndexes(latest.Layout.CohortCount, layout.CohortCount); len(addedIndexes) > 0 {
+		l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: urgentLead})
+	} else if hasLayoutChanged || s.Governance.HasUnpublishedBans || len(l.Replacements()) > len(latest.Replacements) {
+		l.draftAmendment(layout)
+	}
+}
+
+// draftAmendment drafts a header that draws no seats, and therefore keeps the parameters.
+func (l *Ledger) draftAmendment(layout epoch.Layout) {
+	l.draftHeader(l.newHeader(layout, &l.GetLatestHeader().Parameters, l.state.Time+signingAllowance+urgentLead))
+}
+
+// listIndexes returns the integers in [start, end).
+func listIndexes(start, end int) (indexes []int) {
+	for index := start; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// getEarliestExpiry returns the time at which the first cohort of header stops.
+func getEarliestExpiry(header *epoch.Header) int64 {
+	return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.ExpiresAt, b.ExpiresAt) }).ExpiresAt
+}
+
+// postponeDrawsForRoster requires that the roster has been large enough for a whole absence timeout.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
-func (l *Ledger) postponeReshuffle() {
+func (l *Ledger) postponeDrawsForRoster() {
 	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
 	if latest == nil {
 		return
 	}
-	isExpiring := s.Time+parameters.EpochDuration >= latest.ExpiresAt
-	if l.reachableCount == 0 || !isExpiring && 100*l.reachableCount < minRosterPercentage*(latest.RosterSize-s.Governance.ExcludedRosterSize) {
-		s.ReshuffleAt = max(s.ReshuffleAt, s.Time+parameters.GetAbsenceTimeout().Milliseconds())
+	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
+	if l.RosterSize() == 0 || !isExpiring && 100*l.RosterSize() < minRosterPercentage*s.ExpectedRosterSize {
+		s.DrawsResumeAt = max(s.DrawsResumeAt, s.Time+parameters.GetAbsenceTimeout().Milliseconds())
 	}
 }
 
-// postponeAfterOutage lets the authorities remove the peers that left while no block was decided.
-// Cohorts drawn from the old roster could lack a quorum, and would then block their successors' writes
-// for a whole header lifetime. A header that is still in force is replaced before it expires.
-func (l *Ledger) postponeAfterOutage(blockTime int64) {
+// postponeDrawsAfterOutage lets the authorities remove the peers that left while no block was decided.
+// Cohorts drawn from the old roster could lack a quorum, and would then delay their successors' writes.
+// Cohorts that are still running are replaced before they expire.
+func (l *Ledger) postponeDrawsAfterOutage(blockTime int64) {
 	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
 	if latest == nil || blockTime-s.Time < parameters.HeaderLifetime/4 {
 		return
 	}
-	reshuffleAt := blockTime + parameters.GetAbsenceTimeout().Milliseconds()*5/4
-	if blockTime < latest.ExpiresAt {
-		reshuffleAt = min(reshuffleAt, latest.ExpiresAt-parameters.EpochDuration)
+	resumesAt := blockTime + parameters.GetAbsenceTimeout().Milliseconds()*5/4
+	if expiresAt := getEarliestExpiry(latest); blockTime < expiresAt {
+		resumesAt = min(resumesAt, expiresAt-parameters.EpochDuration)
 	}
-	s.ReshuffleAt = max(s.ReshuffleAt, reshuffleAt)
+	s.DrawsResumeAt = max(s.DrawsResumeAt, resumesAt)
 }
 
-func (l *Ledger) draftEpoch(seed [32]byte) {
-	s, parameters := &l.state, l.Parameters()
-	header := epoch.Header{
-		Network: l.genesis.NetworkID(), Epoch: s.Shuffle.Epoch, Seed: seed, RosterSize: len(s.Shuffle.Roster), Layout: s.Shuffle.Layout,
-		ProtocolVersion: l.Policy().ProtocolVersion, Parameters: *parameters,
-	}
-	s.Descriptors[header.Epoch] = buildDescriptors(parameters, s.Shuffle, seed, l.cohorts[header.Epoch-1])
+// draftShuffle draws the cohorts of the pending shuffle with seed and drafts their header.
+func (l *Ledger) draftShuffle(seed [32]byte) {
+	s, shuffle := &l.state, l.state.Shuffle
 	s.Shuffle = nil
-	reshuffleLead := min(max(parameters.EpochDuration/4, minReshuffleLead), maxReshuffleLead)
-	if header.Epoch == 1 {
-		l.draftHeader(header, splitLead) // there is no state to prefetch
-	} else {
-		l.draftHeader(header, reshuffleLead)
+	header := l.newHeader(shuffle.Layout, l.Parameters(), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
+	header.ProtocolVersion = l.Policy().ProtocolVersion
+	header.Seed = seed
+	header.RosterSize = len(shuffle.Roster)
+	if shuffle.Indexes[0] == 0 {
+		header.Epoch++
 	}
-	s.ReshuffleAt = s.Draft.Header.ActivatesAt + parameters.EpochDuration - reshuffleLead - signingAllowance
-}
-
-// draftHeader completes header as the next generation and asks the authorities to sign it. A draft
-// is never revised, even if it is signed late: its first signatures are already public.
-func (l *Ledger) draftHeader(header epoch.Header, lead int64) {
-	header.Generation, header.ActivatesAt = 1, l.state.Time+signingAllowance+lead
-	if latest := l.GetLatestHeader(); latest != nil {
-		header.Generation = latest.Generation + 1
-		header.ActivatesAt = max(header.ActivatesAt, latest.ActivatesAt+minGenerationDuration)
+	if len(shuffle.Indexes) == len(header.Cohorts) {
+		s.RotationOrigin = header.ActivatesAt
 	}
-	header.ExpiresAt = header.ActivatesAt + header.Parameters.HeaderLifetime
-	l.publishDecisions(&header)
-	term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
-	if len(header.Cohorts) > 0 {
-		term = header.Cohorts[0].Term
+	previous := make([]*epoch.Cohort, len(header.Cohorts))
+	for index := range header.Cohorts {
+		previous[index] = l.cohorts[header.Cohorts[index].Descriptor]
 	}
-	header.Cohorts = nil
-	for _, encoded := range l.state.Descriptors[header.Epoch] {
-		var descriptor epoch.Descriptor
-		if err := codec.Decode(encoded, &descriptor); err != nil {
-			panic(fmt.Sprintf("ledger: state is inconsistent: %v", err))
-		}
-		header.Cohorts = append(header.Cohorts, epoch.NewCohortInfo(&header, term, &descriptor))
+	for _, descriptor := range buildDescriptors(header, shuffle, previous) {
+		info := epoch.NewCohortInfo(header, l.getRotation(header).planTerm(header, descriptor.Index), descriptor)
+		header.Cohorts[descriptor.Index] = info
+		s.Descriptors[info.Descriptor] = codec.Encode(descriptor)
 	}
-	l.state.Draft = &epoch.SignedHeader{Header: header}
-}
-
-// findSignature searches signatures, which are in ascending authority order, like slices.BinarySearch.
-func findSignature(signatures []epoch.AuthoritySignature, authorityIndex int) (position int, found bool) {
-	return slices.BinarySearchFunc(signatures, authorityIndex, func(s epoch.AuthoritySignature, index int) int {
-		return cmp.Compare(int(s.Authority), index)
-	})
-}
-
-func (l *Ledger) applyHeaderSignature(sender int, signature *[ed25519.SignatureSize]byte) {
-	draft := l.state.Draft
-	if draft == nil || signature == nil || len(draft.Signatures) >= l.state.Authorities.QuorumSize() {
-		return
-	}
-	digest := draft.Header.ComputeDigest()
-	position, hasSigned := findSignature(draft.Signatures, sender)
-	if !hasSigned && l.state.Authorities[sender].Key.VerifySignature(digest[:], signature[:]) {
-		draft.Signatures = slices.Insert(draft.Signatures, position, epoch.AuthoritySignature{Authority: uint8(sender), Signature: *signature})
-	}
-}
-
-func (l *Ledger) publishDraft() {
-	s := &l.state
-	if latest := l.GetLatestHeader(); latest != nil {
-		s.Load.changeLayout(&latest.Layout, &s.Draft.Header.Layout)
-	}
-	s.Headers, s.Draft = append(s.Headers, *s.Draft), nil
-	for len(s.Headers) > maxHeaderCount || len(s.Headers) > 3 && s.Headers[0].Header.ExpiresAt+l.Parameters().MaxLease < s.Time {
-		s.Headers = s.Headers[1:]
-	}
-	maps.DeleteFunc(s.Descriptors, func(epochNumber uint64, _ [][]byte) bool { return epochNumber < s.Headers[0].Header.Epoch })
-	l.decodeRecentCohorts()
-}
-
-func (l *Ledger) decodeRecentCohorts() {
-	for _, signed := range l.listRecentHeaders() {
-		header := &signed.Header
-		if l.cohorts[header.Epoch] != nil {
-			continue
-		}
-		delete(l.cohorts, header.Epoch-2)
-		for index, encoded := range l.GetDescriptors(header) {
-			cohort, err := header.VerifyDescriptor(index, encoded)
-			if err != nil {
-				panic(fmt.Sprintf("ledger: state is inconsistent: %v", err))
-			}
-			l.cohorts[header.Epoch] = append(l.cohorts[header.Epoch], cohort)
-		}
-	}
+	l.draftHeader(header)
 }

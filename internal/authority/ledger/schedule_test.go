@@ -79,7 +79,7 @@ func TestHeadersKeepTheirScheduleAndOldOnesAreDropped(t *testing.T) {
 		previous = header
 	}
 	expectEqual(t, "retained header count", len(c.Headers()), 4)
-	expectEqual(t, "retained epoch count", len(c.state.Descriptors), 4)
+	expectEqual(t, "retained descriptor count", len(c.state.Descriptors), 4*len(previous.Cohorts))
 }
 
 func TestCollapsedRosterDelaysReshuffleUntilHeaderIsExpiring(t *testing.T) {
@@ -135,7 +135,7 @@ func TestPeersThatLeftDuringAnAuthorityOutageReceiveNoSeats(t *testing.T) {
 // The statistic has 49 degrees of freedom and exceeds 100 with probability 2e-5 per seat tested.
 func TestSeatsAreUniformAndDistinct(t *testing.T) {
 	const rosterSize, cohortSize, trialCount, maxChiSquare = 50, 20, 5000, 100
-	shuffle := &pendingShuffle{Layout: epoch.Layout{CohortCount: 3}}
+	shuffle := &pendingShuffle{Indexes: listIndexes(0, 3)}
 	for i := range rosterSize {
 		shuffle.Roster = append(shuffle.Roster, epoch.Member{IdentityKey: record.PublicKey{byte(i)}})
 	}

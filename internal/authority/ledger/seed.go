@@ -25,9 +25,13 @@ func newSeedKeys(authorityCount int) seedKeys {
 // pendingShuffle holds every input of the next shuffle except the seed. Nothing in it but the
 // shares changes, so an authority that learns the seed first cannot influence the cohorts.
 type pendingShuffle struct {
-	Epoch  uint64
-	Roster []epoch.Member
 	Layout epoch.Layout
+	// Indexes holds the cohorts to draw, in ascending order.
+	Indexes []int
+	// The header activates Lead after its publication, but not before PlannedAt.
+	Lead      int64
+	PlannedAt int64
+	Roster    epoch.MemberList
 	// Message is what the seed keys sign.
 	Message      merkle.Hash
 	Contributors uint64                    // bit i belongs to authority i
@@ -58,19 +62,16 @@ func (l *Ledger) applyDealAcknowledgements(sender int, dealers uint64) {
 	}
 }
 
-func (l *Ledger) freezeRoster(epochNumber uint64, layout epoch.Layout) {
-	roster, network, keyHash := l.buildRoster(), l.genesis.NetworkID(), sha256.New()
-	for i := range roster {
-		keyHash.Write(roster[i].IdentityKey[:])
+// freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
+func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
+	shuffle.Roster = l.buildRoster()
+	network, keyHash := l.genesis.NetworkID(), sha256.New()
+	for i := range shuffle.Roster {
+		keyHash.Write(shuffle.Roster[i].IdentityKey[:])
 	}
-	l.state.Governance.ExcludedRosterSize = 0
-	l.state.Shuffle = &pendingShuffle{
-		Epoch:   epochNumber,
-		Roster:  roster,
-		Layout:  layout,
-		Message: codec.ComputeDigest("cohortnet/shuffle/1", network[:], epochNumber, keyHash.Sum(nil)),
-		Shares:  make([][]beacon.SignatureShare, len(l.state.SeedKeys.Qualified)),
-	}
+	shuffle.Message = codec.ComputeDigest("cohortnet/shuffle/2", network[:], l.getPreviousHeader().Generation+1, keyHash.Sum(nil))
+	shuffle.Shares = make([][]beacon.SignatureShare, len(l.state.SeedKeys.Qualified))
+	l.state.Shuffle = shuffle
 }
 
 func (l *Ledger) applySeedShares(sender int, shares []*beacon.SignatureShare) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -14,41 +15,50 @@ import (
 // saves downloads of whole topics; a shorter one limits the advantage of attackers that never leave.
 const replicaTermEpochCount = 8
 
-// shuffler derives the descriptors of one epoch from its roster and seed.
+// shuffler derives descriptors from a frozen roster and a seed.
+//
+// A draw ignores the seats that hosts hold in the cohorts that continue. Preferring hosts without a seat
+// would balance the load, but liars that join just before the draw would then be preferred too.
 type shuffler struct {
 	*pendingShuffle
 	seed [32]byte
 }
 
-// buildDescriptors returns the encoded descriptors of shuffle. previous holds the cohorts of the epoch before.
-func buildDescriptors(parameters *epoch.Parameters, shuffle *pendingShuffle, seed [32]byte, previous []*epoch.Cohort) [][]byte {
-	s := shuffler{shuffle, seed}
-	cohorts := s.drawCohorts(min(parameters.CohortSize, len(s.Roster)))
+// buildDescriptors returns the descriptors that shuffle draws for header. previous holds, for each cohort
+// index of header, the cohort of the header before, or nil.
+func buildDescriptors(header *epoch.Header, shuffle *pendingShuffle, previous []*epoch.Cohort) (descriptors []*epoch.Descriptor) {
+	s := shuffler{shuffle, header.Seed}
+	drawn := s.drawCohorts(min(header.Parameters.CohortSize, len(s.Roster)))
+	running := slices.Clone(drawn)
+	for index, cohort := range previous {
+		if !slices.Contains(s.Indexes, index) {
+			running = append(running, cohort.Members)
+		}
+	}
+	allCoordinators := collectCoordinators(running...)
 	isOnRoster := make(map[netip.AddrPort]bool, len(s.Roster))
 	for i := range s.Roster {
 		isOnRoster[s.Roster[i].Address] = true
 	}
-	allCoordinators := collectCoordinators(cohorts...)
 
-	encoded := make([][]byte, len(cohorts))
-	for index, members := range cohorts {
+	for i, index := range s.Indexes {
+		descriptor := &epoch.Descriptor{Epoch: header.Epoch, Index: index, Members: drawn[i]}
+		descriptor.AggregateKey = aggregateSeatKeys(descriptor)
 		// Coordinators are the busiest seats. They are spared replica work if half the roster remains.
 		var excluded map[netip.AddrPort]bool
-		for _, coordinators := range []map[netip.AddrPort]bool{collectCoordinators(members), allCoordinators} {
+		for _, coordinators := range []map[netip.AddrPort]bool{collectCoordinators(drawn[i]), allCoordinators} {
 			if 2*len(coordinators) <= len(isOnRoster) {
 				excluded = coordinators
 			}
 		}
-		pool := make([]netip.AddrPort, min(parameters.ReplicaPoolSize, len(isOnRoster)-len(excluded)))
-		if len(previous) == len(cohorts) {
-			copy(pool, previous[index].Replicas)
+		descriptor.Replicas = make([]netip.AddrPort, min(header.Parameters.ReplicaPoolSize, len(isOnRoster)-len(excluded)))
+		if previous[index] != nil {
+			copy(descriptor.Replicas, previous[index].Replicas)
 		}
-		s.redrawReplicas(index, pool, func(address netip.AddrPort) bool { return isOnRoster[address] && !excluded[address] })
-		encoded[index] = codec.Encode(&epoch.Descriptor{
-			Epoch: s.Epoch, Index: index, Members: members, AggregateKey: aggregateSeatKeys(members), Replicas: pool,
-		})
+		s.redrawReplicas(descriptor, func(address netip.AddrPort) bool { return isOnRoster[address] && !excluded[address] })
+		descriptors = append(descriptors, descriptor)
 	}
-	return encoded
+	return descriptors
 }
 
 // newPermutation returns a uniform permutation of the roster, independent of those with other arguments.
@@ -56,10 +66,10 @@ func (s shuffler) newPermutation(purpose string, number int) *sampling.Sequence 
 	return sampling.NewSequence(codec.ComputeDigest("cohortnet/permutation/1", s.seed, purpose, number), []uint64{uint64(len(s.Roster))}, 0)
 }
 
-// drawCohorts deals consecutive elements of a permutation to the cohorts. It starts another
+// drawCohorts deals consecutive elements of a permutation to the cohorts at s.Indexes. It starts another
 // permutation when too few remain for a whole cohort, so a small roster shares its seats evenly.
 func (s shuffler) drawCohorts(cohortSize int) [][]epoch.Member {
-	cohorts := make([][]epoch.Member, s.Layout.CohortCount)
+	cohorts := make([][]epoch.Member, len(s.Indexes))
 	var permutation *sampling.Sequence
 	for index := range cohorts {
 		if index%(len(s.Roster)/cohortSize) == 0 {
@@ -73,19 +83,20 @@ func (s shuffler) drawCohorts(cohortSize int) [][]epoch.Member {
 	return cohorts
 }
 
-// redrawReplicas replaces the holders in pool that are not eligible or whose term has ended.
-// At least len(pool) roster addresses must be eligible.
-func (s shuffler) redrawReplicas(cohortIndex int, pool []netip.AddrPort, isEligible func(netip.AddrPort) bool) {
+// redrawReplicas replaces the holders in descriptor's pool that are not eligible or whose term has ended.
+// The roster must have an eligible address for every slot.
+func (s shuffler) redrawReplicas(descriptor *epoch.Descriptor, isEligible func(netip.AddrPort) bool) {
+	pool := descriptor.Replicas
 	var vacantSlots []int
 	isHolder := make(map[netip.AddrPort]bool, len(pool))
 	for slot, address := range pool {
-		if isEligible(address) && (s.Epoch+uint64(slot))%replicaTermEpochCount != 0 {
+		if isEligible(address) && (descriptor.Epoch+uint64(slot))%replicaTermEpochCount != 0 {
 			isHolder[address] = true
 		} else {
 			vacantSlots = append(vacantSlots, slot)
 		}
 	}
-	permutation := s.newPermutation("replicas", cohortIndex)
+	permutation := s.newPermutation("replicas", descriptor.Index)
 	for position, ok := permutation.Next(); ok && len(vacantSlots) > 0; position, ok = permutation.Next() {
 		if address := s.Roster[position.Rank].Address; isEligible(address) && !isHolder[address] {
 			pool[vacantSlots[0]], vacantSlots = address, vacantSlots[1:]
@@ -104,12 +115,8 @@ func collectCoordinators(cohorts ...[]epoch.Member) map[netip.AddrPort]bool {
 	return addresses
 }
 
-func aggregateSeatKeys(members []epoch.Member) certificate.PublicKey {
-	keys := make([]certificate.PublicKey, len(members))
-	for seat := range members {
-		keys[seat] = members[seat].SeatKey
-	}
-	aggregate, err := certificate.AggregateKeys(keys)
+func aggregateSeatKeys(descriptor *epoch.Descriptor) certificate.PublicKey {
+	aggregate, err := certificate.AggregateKeys(descriptor.ListSeatKeys())
 	if err != nil {
 		panic(fmt.Sprintf("ledger: f+1 authorities voted for an invalid seat key: %v", err))
 	}

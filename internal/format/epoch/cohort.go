@@ -86,6 +86,16 @@ func (h *Header) IsCreatorOf(index int) bool {
 	return h.HasCohort(CohortID{Generation: h.Generation, Index: index})
 }
 
+// GetMinCohortSize returns the seat count of the smallest cohort. It is below Parameters.CohortSize if
+// the roster had too few hosts, which lowers the number of liars that a cohort tolerates.
+func (h *Header) GetMinCohortSize() int {
+	size := MaxCohortSize
+	for index := range h.Cohorts {
+		size = min(size, h.Cohorts[index].Size)
+	}
+	return size
+}
+
 // ListWitnesses returns the cohorts whose seats are the witnesses of the term that starts with h.
 func (h *Header) ListWitnesses() []CohortID {
 	ids := make([]CohortID, min(len(h.Cohorts), MaxWitnessCohortCount))

@@ -3,6 +3,7 @@ package epoch
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
@@ -15,6 +16,44 @@ type Layout struct {
 	// Splits lists the shards that are divided among their four children, sorted by
 	// ShardID.Compare. It contains the parent of each element that has one.
 	Splits codec.List[ShardID] `cbor:"2,keyasint"`
+	// ChildOwners holds, for each element of Splits, the cohorts of those of its children that are
+	// leaves. If it is empty, a topic's shards follow its root shard round-robin in breadth-first order.
+	ChildOwners [][4]uint8 `cbor:"3,keyasint,omitempty"`
+	// Ranges assigns the root shards. It is in ascending order and starts at 0. If it is empty, the
+	// cohorts own equal ranges in index order.
+	Ranges []TopicRange `cbor:"4,keyasint,omitempty"`
+}
+
+// TopicRange gives Cohort the root shards of the topics whose GetRangeKey is at least Start and
+// below the next range's Start.
+type TopicRange struct {
+	_      struct{} `cbor:",toarray"`
+	Start  uint32
+	Cohort uint8
+}
+
+// GetRangeKey returns the leading bits of topic, which select its TopicRange.
+func GetRangeKey(topic record.TopicID) uint32 { return binary.BigEndian.Uint32(topic[:]) }
+
+// ListRanges returns Ranges, or the equal ranges that an empty Ranges stands for.
+func (l *Layout) ListRanges() []TopicRange {
+	if len(l.Ranges) > 0 {
+		return l.Ranges
+	}
+	count := uint64(l.CohortCount)
+	ranges := make([]TopicRange, count)
+	for index := range count {
+		ranges[index] = TopicRange{Start: uint32((index<<32 + count - 1) / count), Cohort: uint8(index)}
+	}
+	return ranges
+}
+
+func (l *Layout) findRangeOwner(key uint32) int {
+	if len(l.Ranges) == 0 {
+		return int(uint64(key) * uint64(l.CohortCount) >> 32)
+	}
+	next := sort.Search(len(l.Ranges), func(i int) bool { return l.Ranges[i].Start > key })
+	return int(l.Ranges[next-1].Cohort)
 }
 
 // IsSplit reports whether shard is divided among its children.
@@ -25,8 +64,7 @@ func (l *Layout) IsSplit(shard ShardID) bool {
 
 // IsLeaf reports whether shard holds records.
 func (l *Layout) IsLeaf(shard ShardID) bool {
-	parent := ShardID{Topic: shard.Topic, Prefix: shard.Prefix.Parent()}
-	return !l.IsSplit(shard) && (shard.Prefix == RootPrefix || l.IsSplit(parent))
+	return !l.IsSplit(shard) && (shard.Prefix == RootPrefix || l.IsSplit(shard.Parent()))
 }
 
 // FindShard returns the leaf shard of topic that contains position.
@@ -38,14 +76,16 @@ func (l *Layout) FindShard(topic record.TopicID, position merkle.Key) ShardID {
 	return shard
 }
 
-// FindCohort returns the index of the cohort that owns shard. Cohorts own contiguous ranges of
-// topic IDs. The other shards of a topic follow its root shard round-robin in breadth-first order,
-// which spreads a hot topic evenly where hashing would put several shards on one cohort.
+// FindCohort returns the index of the cohort that owns shard, which is a root or a leaf.
 func (l *Layout) FindCohort(shard ShardID) int {
-	rootIndex := int(uint64(binary.BigEndian.Uint32(shard.Topic[:])) * uint64(l.CohortCount) >> 32)
+	if len(l.ChildOwners) > 0 && shard.Prefix != RootPrefix {
+		if index, found := slices.BinarySearchFunc(l.Splits, shard.Parent(), ShardID.Compare); found {
+			return int(l.ChildOwners[index][shard.Prefix%4])
+		}
+	}
 	levelWidth := 1 << (2 * shard.Prefix.Depth())
 	ordinal := (levelWidth-1)/3 + int(shard.Prefix)%levelWidth
-	return (rootIndex + ordinal) % l.CohortCount
+	return (l.findRangeOwner(GetRangeKey(shard.Topic)) + ordinal) % l.CohortCount
 }
 
 // ListLeaves returns the leaf shards of topic in position order.
@@ -57,8 +97,8 @@ func (l *Layout) appendLeaves(leaves []ShardID, shard ShardID) []ShardID {
 	if !l.IsSplit(shard) {
 		return append(leaves, shard)
 	}
-	for _, child := range shard.Prefix.Children() {
-		leaves = l.appendLeaves(leaves, ShardID{Topic: shard.Topic, Prefix: child})
+	for _, child := range shard.Children() {
+		leaves = l.appendLeaves(leaves, child)
 	}
 	return leaves
 }
@@ -81,19 +121,43 @@ func (l *Layout) OwnsPartOf(cohort int, shard ShardID) bool {
 	})
 }
 
+// overlap is a set of positions that two layouts each assign to one cohort.
+type overlap struct {
+	cohort, otherCohort int
+	// isSameShard is false if the layouts divide the positions into different shards.
+	isSameShard bool
+}
+
+// listOverlaps covers every root shard and every leaf of both layouts.
+func (l *Layout) listOverlaps(other *Layout) (overlaps []overlap) {
+	for _, topicRange := range slices.Concat(l.ListRanges(), other.ListRanges()) {
+		overlaps = append(overlaps, overlap{l.findRangeOwner(topicRange.Start), other.findRangeOwner(topicRange.Start), true})
+	}
+	for _, split := range slices.Concat(l.Splits, other.Splits) {
+		for _, child := range split.Children() {
+			if !l.IsSplit(child) && !other.IsSplit(child) {
+				leaf, otherLeaf := l.findEnclosingLeaf(child), other.findEnclosingLeaf(child)
+				overlaps = append(overlaps, overlap{l.FindCohort(leaf), other.FindCohort(otherLeaf), leaf == otherLeaf})
+			}
+		}
+	}
+	return overlaps
+}
+
+// findEnclosingLeaf returns the leaf that contains shard, which must not be split.
+func (l *Layout) findEnclosingLeaf(shard ShardID) ShardID {
+	for !l.IsLeaf(shard) {
+		shard = shard.Parent()
+	}
+	return shard
+}
+
 // ListOverlappingCohorts returns, in ascending order, the cohorts of other that can own a position
 // which l assigns to cohort. For consecutive generations these are its predecessors or successors.
 func (l *Layout) ListOverlappingCohorts(cohort int, other *Layout) (indexes []int) {
-	for index := range other.CohortCount {
-		if index*l.CohortCount < (cohort+1)*other.CohortCount && cohort*other.CohortCount < (index+1)*l.CohortCount {
-			indexes = append(indexes, index)
-		}
-	}
-	for _, topic := range append(l.ListSplitTopics(), other.ListSplitTopics()...) {
-		for _, leaf := range other.ListLeaves(topic) {
-			if l.OwnsPartOf(cohort, leaf) {
-				indexes = append(indexes, other.FindCohort(leaf))
-			}
+	for _, shared := range l.listOverlaps(other) {
+		if shared.cohort == cohort {
+			indexes = append(indexes, shared.otherCohort)
 		}
 	}
 	slices.Sort(indexes)
@@ -103,17 +167,14 @@ func (l *Layout) ListOverlappingCohorts(cohort int, other *Layout) (indexes []in
 // ListChangedCohorts returns, in ascending order, the cohorts of l that do not own the same shards in previous.
 func (l *Layout) ListChangedCohorts(previous *Layout) (indexes []int) {
 	isChanged := make([]bool, max(l.CohortCount, previous.CohortCount))
-	for _, topic := range append(l.ListSplitTopics(), previous.ListSplitTopics()...) {
-		for _, pair := range [][2]*Layout{{l, previous}, {previous, l}} {
-			for _, leaf := range pair[0].ListLeaves(topic) {
-				if !pair[1].IsLeaf(leaf) {
-					isChanged[pair[0].FindCohort(leaf)] = true
-				}
-			}
+	for _, shared := range l.listOverlaps(previous) {
+		if shared.cohort != shared.otherCohort || !shared.isSameShard {
+			isChanged[shared.cohort] = true
+			isChanged[shared.otherCohort] = true
 		}
 	}
 	for index := range l.CohortCount {
-		if isChanged[index] || l.CohortCount != previous.CohortCount {
+		if isChanged[index] || index >= previous.CohortCount {
 			indexes = append(indexes, index)
 		}
 	}

@@ -84,6 +84,17 @@ type ShardID struct {
 // GetRootShard returns the shard that spans all of topic.
 func GetRootShard(topic record.TopicID) ShardID { return ShardID{Topic: topic, Prefix: RootPrefix} }
 
+// Parent returns the shard whose split yields s, which must not be a root.
+func (s ShardID) Parent() ShardID { return ShardID{Topic: s.Topic, Prefix: s.Prefix.Parent()} }
+
+// Children returns the shards into which s splits, in position order.
+func (s ShardID) Children() (children [4]ShardID) {
+	for digit, prefix := range s.Prefix.Children() {
+		children[digit] = ShardID{Topic: s.Topic, Prefix: prefix}
+	}
+	return children
+}
+
 // Compare orders shards by topic, then by depth, then by position.
 func (s ShardID) Compare(other ShardID) int {
 	return cmp.Or(bytes.Compare(s.Topic[:], other.Topic[:]), cmp.Compare(s.Prefix, other.Prefix))

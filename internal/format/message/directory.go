@@ -70,6 +70,13 @@ type InvitationProof struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
+// TicketRequest asks for a ticket with UnitCount units. With 0 units it releases the slot of Topic.
+type TicketRequest struct {
+	_         struct{} `cbor:",toarray"`
+	Topic     record.TopicID
+	UnitCount uint8
+}
+
 // CheckInRequest asks one authority to admit Key, and shows that the peer is online.
 type CheckInRequest struct {
 	_           struct{} `cbor:",toarray"`
@@ -78,8 +85,8 @@ type CheckInRequest struct {
 	PuzzleNonce uint64
 	Invitation  *InvitationProof
 	Seat        *SeatOffer
-	// Topic asks for a ticket instead of announcements.
-	Topic *record.TopicID
+	// Ticket asks for a ticket instead of announcements.
+	Ticket *TicketRequest
 	// KnownGeneration is the latest generation that this authority reported to the peer.
 	KnownGeneration uint64
 	// KnownReplacementCount is the length of the peer's chain of authority replacements.
@@ -115,6 +122,10 @@ const (
 	OutcomeTopicLimit
 	OutcomeDirectoryFull
 	OutcomeBanned
+	// OutcomeUnitLimit means that the key has as many units as the network's spare capacity allows.
+	OutcomeUnitLimit
+	// OutcomeDeferred means that the ticket waits until its cohort has been relieved.
+	OutcomeDeferred
 )
 
 // CheckInResponse is one authority's view. A peer believes what f+1 authorities agree on.
@@ -129,9 +140,11 @@ type CheckInResponse struct {
 	ExpiresAt int64
 	// Reachable reports whether the peer would be on a roster agreed now.
 	Reachable bool
+	// IsSeatNeeded tells a peer without a seat offer that a depleted cohort may need it to seal.
+	IsSeatNeeded bool
 	// Ticket holds this authority's signature only.
 	Ticket *epoch.Ticket
-	// Announcements covers the recent generations after KnownGeneration, in ascending order.
+	// Announcements covers the recent generations after KnownGeneration that concern the peer, in ascending order.
 	Announcements codec.List[Announcement]
 	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
 	Replacements codec.List[epoch.Replacement]

@@ -54,9 +54,9 @@ func (l *Liar) misinformRival(c *checkInCall) verdict {
 	}
 	response.Outcome, response.Reachable, response.ExpiresAt = message.OutcomeGranted, !response.Reachable, l.now()
 	response.ObservedAddress = netip.AddrPortFrom(response.ObservedAddress.Addr(), 0)
-	if ticket := response.Ticket; ticket != nil && request.Topic != nil && len(ticket.Signatures) == 1 {
+	if ticket := response.Ticket; ticket != nil && request.Ticket != nil && len(ticket.Signatures) == 1 {
 		ticket.ExpiresAt++
-		digest := ticket.ComputeDigest(l.networkID(), request.Key, *request.Topic)
+		digest := ticket.ComputeDigest(l.networkID(), request.Key, request.Ticket.Topic)
 		ticket.Signatures[0] = epoch.SignAsAuthority(int(ticket.Signatures[0].Authority), l.identityKey, digest)
 	}
 	for i := range response.Announcements {
@@ -83,12 +83,12 @@ func (l *Liar) forgeHeader(signed *epoch.SignedHeader) {
 }
 
 // RewriteBatch falsifies what a lying authority submits to the ledger. It vouches only for
-// accomplices and for invented keys, votes every rival off the roster, inflates reported counts,
+// accomplices and for invented keys, votes every rival off the roster,
 // and corrupts its part in the seed and in the header.
 func (l *Liar) RewriteBatch(batch *ledger.Batch) {
 	l.fixedStrategy.faultCount.Add(1)
 	isAccomplice := l.coalition.config.IsAccomplice
-	batch.Claims, batch.Presence, batch.Reports = slices.Clone(batch.Claims), slices.Clone(batch.Presence), slices.Clone(batch.Reports)
+	batch.Claims, batch.Presence = slices.Clone(batch.Claims), slices.Clone(batch.Presence)
 	for i, claim := range batch.Claims {
 		if !isAccomplice(claim.Key) {
 			batch.Claims[i].Key = sha256.Sum256(claim.Key[:])
@@ -98,9 +98,6 @@ func (l *Liar) RewriteBatch(batch *ledger.Batch) {
 		if !isAccomplice(vote.Key) {
 			batch.Presence[i].Address = netip.AddrPort{}
 		}
-	}
-	for i, report := range batch.Reports {
-		batch.Reports[i].Summary = countDistortion(inflateCount).applyTo(report.Summary)
 	}
 	if deal := batch.Deal; deal != nil {
 		batch.Deal = &beacon.Deal{Commitments: deal.Commitments, EncryptedShares: slices.Clone(deal.EncryptedShares)}

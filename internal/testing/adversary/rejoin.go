@@ -15,7 +15,7 @@ func (l *Liar) recordSeat(exchange *Exchange) verdict {
 // network has formed. Ticket requests continue.
 func (l *Liar) leaveRoster(c *checkInCall) verdict {
 	phaseDuration := absentCheckInCount * l.coalition.config.Genesis.Parameters.GetCheckInInterval().Milliseconds()
-	if c.request.Topic != nil || c.request.KnownGeneration == 0 || l.now()-l.seatedAt.Load() < phaseDuration {
+	if c.request.Ticket != nil || c.request.KnownGeneration == 0 || l.now()-l.seatedAt.Load() < phaseDuration {
 		return unchanged
 	}
 	return dropIf((l.now()+l.rotationOffset)/phaseDuration%2 == 0)

@@ -44,7 +44,7 @@ func (d *mockDirectory) Call(_ context.Context, to netip.AddrPort, frame []byte)
 		return nil, err
 	}
 	response := &message.CheckInResponse{Outcome: message.OutcomeGranted, ObservedAddress: getTestAddress(9), ExpiresAt: testExpiresAt}
-	if request.Topic != nil {
+	if request.Ticket != nil {
 		response.Ticket = d.signTicket(index, testExpiresAt)
 	}
 	if !d.rewrite(index, response) {
@@ -124,7 +124,7 @@ func TestOneLyingAuthorityChangesNothing(t *testing.T) {
 			return true
 		}
 		d.runClient(t, func(ctx context.Context, client *Client) {
-			ticket, err := client.RequestTicket(ctx, record.TopicID{})
+			ticket, err := client.RequestTicket(ctx, record.TopicID{}, 1)
 			if err != nil || !d.isExpectedTicket(ticket) {
 				t.Errorf("%s: ticket=%+v, error=%v, expected two valid signatures", name, ticket, err)
 			}

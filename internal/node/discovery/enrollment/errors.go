@@ -13,8 +13,10 @@ var (
 	ErrNoQuorum = errors.New("too few authorities granted the request")
 	// ErrKeyLimit reports that a cap on admitted keys is reached. A retry succeeds after another admission expires.
 	ErrKeyLimit = errors.New("key limit reached")
-	// ErrTopicLimit reports that all of a key's topic slots are in use. A retry succeeds after a ticket expires.
+	// ErrTopicLimit reports that a key's topic slots or units are used up. A retry succeeds after a withdrawal or a ticket's expiry.
 	ErrTopicLimit = errors.New("topic limit reached")
+	// ErrDeferred reports that a topic's cohort is full. A retry succeeds once the directory has relieved it.
+	ErrDeferred = errors.New("ticket deferred")
 	// ErrInvalidInvitation reports a missing, malformed, foreign or expired invitation.
 	ErrInvalidInvitation = errors.New("invalid invitation")
 	// ErrBanned reports that the authorities banned the key or its subnet, or revoked its invitation.
@@ -34,6 +36,10 @@ func explainRefusal(outcome message.Outcome, parameters *epoch.Parameters) error
 		return fmt.Errorf("%w: the directory holds its maximum key count", ErrKeyLimit)
 	case message.OutcomeInvitationInvalid:
 		return fmt.Errorf("%w: the authorities report that it is missing, has expired or has too few of their signatures", ErrInvalidInvitation)
+	case message.OutcomeDeferred:
+		return fmt.Errorf("%w: the topic's cohort holds twice cohort_capacity=%d units; the network needs more reachable peers if this persists", ErrDeferred, parameters.CohortCapacity)
+	case message.OutcomeUnitLimit:
+		return fmt.Errorf("%w: the network is short of capacity and this key has its share; use longer leases, smaller records or fewer topics", ErrTopicLimit)
 	case message.OutcomeTopicLimit:
 		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
 	case message.OutcomeBanned:

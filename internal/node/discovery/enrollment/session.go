@@ -7,16 +7,16 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
-	// The first retry follows about one directory block; later ones back off by half each time.
-	minRetryDelay = 400 * time.Millisecond
+	// The first retry follows about one directory block.
+	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
-	// overloadDelayFactor lengthens the delay after an overload reply.
-	overloadDelayFactor = 4
+	// A check-in comes up to 1/intervalJitterDivisor of the interval early, which separates peers that started together.
+	intervalJitterDivisor = 5
 	// MaxAnnouncementCount is the number of recent generations that a check-in response covers.
 	MaxAnnouncementCount = 4
 )
@@ -32,26 +32,18 @@ type session struct {
 	err             error                   // of the latest check-in
 }
 
-func increaseDelay(delay, limit time.Duration) time.Duration { return min(delay*3/2, limit) }
-
-// applyRetryHint extends delay according to the outcome of a check-in.
-func applyRetryHint(delay time.Duration, response *message.CheckInResponse, err error) time.Duration {
-	switch {
-	case rpc.IsOverload(err):
-		return overloadDelayFactor * delay
-	case err != nil:
-		return delay
+// getRetryHint returns the time for which the authority asked the peer to wait, or 0.
+func getRetryHint(response *message.CheckInResponse, err error) time.Duration {
+	if err != nil {
+		return transport.GetRetryAfter(err)
 	}
-	return max(delay, time.Duration(response.RetryAfter)*time.Millisecond)
+	return time.Duration(response.RetryAfter) * time.Millisecond
 }
-
-// addJitter returns a uniform duration from 80% to 100% of delay.
-func addJitter(delay time.Duration) time.Duration { return delay - rand.N(delay/5) }
 
 // runSession checks in once per interval, and sooner while admission or reachability is outstanding.
 func (c *Client) runSession(ctx context.Context, s *session) {
 	interval := c.config.Genesis.Parameters.GetCheckInInterval()
-	retryDelay := minRetryDelay
+	backoff := request.Backoff{Initial: minRetryDelay}
 	for {
 		response, err := c.sendCheckIn(ctx, s, nil)
 		if ctx.Err() != nil {
@@ -59,30 +51,31 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		}
 		c.recordResponse(s, response, err)
 
-		delay := applyRetryHint(retryDelay, response, err)
-		switch {
-		case err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil):
-			delay, retryDelay = interval, minRetryDelay
-		case c.Status().Admitted || err == nil && response.Outcome > message.OutcomeGranted:
-			retryDelay = increaseDelay(retryDelay, interval)
-		default:
-			retryDelay = increaseDelay(retryDelay, min(interval, maxRetryDelay))
+		delay := interval - rand.N(interval/intervalJitterDivisor)
+		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil) {
+			backoff.Reset()
+		} else {
+			backoff.Max = maxRetryDelay
+			if isRefused := err == nil && response.Outcome > message.OutcomeGranted; isRefused || c.Status().Admitted {
+				backoff.Max = interval
+			}
+			delay = min(delay, max(backoff.NextDelay(), getRetryHint(response, err)))
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.wakeup:
-			retryDelay = minRetryDelay
-		case <-time.After(addJitter(min(delay, interval))):
+			backoff.Reset()
+		case <-time.After(delay):
 		}
 	}
 }
 
 // sendCheckIn calls the session's authority, twice if the first call only yields a cookie.
-func (c *Client) sendCheckIn(ctx context.Context, s *session, topic *record.TopicID) (*message.CheckInResponse, error) {
-	response, err := c.callAuthority(ctx, s, topic)
+func (c *Client) sendCheckIn(ctx context.Context, s *session, ticket *message.TicketRequest) (*message.CheckInResponse, error) {
+	response, err := c.callAuthority(ctx, s, ticket)
 	if err == nil && response.Outcome == message.OutcomeRetry {
-		response, err = c.callAuthority(ctx, s, topic)
+		response, err = c.callAuthority(ctx, s, ticket)
 	}
 	if err == nil && response.Outcome == message.OutcomeRetry {
 		return nil, errCookieRefused
@@ -90,21 +83,23 @@ func (c *Client) sendCheckIn(ctx context.Context, s *session, topic *record.Topi
 	return response, err
 }
 
-func (c *Client) callAuthority(ctx context.Context, s *session, topic *record.TopicID) (*message.CheckInResponse, error) {
+func (c *Client) callAuthority(ctx context.Context, s *session, ticket *message.TicketRequest) (*message.CheckInResponse, error) {
 	c.mutex.Lock()
-	request, authority := c.template, s.authority
-	request.Topic, request.Cookie = topic, s.cookie
-	request.KnownGeneration, request.KnownReplacementCount = s.knownGeneration, len(c.replacements)
-	if request.Invitation != nil && c.isBehindNATPool() {
-		request.Seat = nil
+	checkIn, authority := c.template, s.authority
+	checkIn.Ticket = ticket
+	checkIn.Cookie = s.cookie
+	checkIn.KnownGeneration = s.knownGeneration
+	checkIn.KnownReplacementCount = len(c.replacements)
+	if checkIn.Invitation != nil && c.isBehindNATPool() {
+		checkIn.Seat = nil
 	}
 	c.mutex.Unlock()
 
-	response, err := c.exchangeCheckIn(ctx, authority, &request)
+	response, err := c.exchangeCheckIn(ctx, authority, &checkIn)
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Replacements) > request.KnownReplacementCount {
+	if len(response.Replacements) > checkIn.KnownReplacementCount {
 		if err := c.adoptReplacements(response.Replacements); err != nil {
 			return nil, err
 		}

@@ -41,7 +41,8 @@ type intent struct {
 	// Advertisement is nil for a withdrawal.
 	Advertisement *Advertisement
 
-	topicID record.TopicID
+	topicID   record.TopicID
+	unitCount int
 }
 
 // validate returns a deep copy of i with defaults applied, if a record can be built from it.
@@ -59,10 +60,11 @@ func (i *intent) validate(genesis *epoch.Genesis) (*intent, error) {
 	// The throwaway key ensures that no record of the provider exists without an Event.
 	throwawayKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	longestAddress := netip.MustParseAddrPort("[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535")
-	if _, err := record.Sign(throwawayKey, i.buildContent(genesis, 0, longestAddress)); err != nil {
+	longest, err := record.Sign(throwawayKey, i.buildContent(genesis, 0, longestAddress))
+	if err != nil {
 		return nil, err
 	}
-	validated := &intent{topicID: topicID}
+	validated := &intent{topicID: topicID, unitCount: epoch.CountRecordUnits(longest)}
 	if err := codec.Decode(codec.Encode(i), validated); err != nil {
 		return nil, err
 	}

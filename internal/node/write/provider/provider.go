@@ -83,7 +83,9 @@ type Config struct {
 	Resolver *resolver.Resolver
 	Clock    *clock.Clock
 	// RequestTicket is admission.Client.RequestTicket.
-	RequestTicket func(ctx context.Context, topic record.TopicID) (*epoch.Ticket, error)
+	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount ...int) (*epoch.Ticket, error)
+	// ReleaseTicket is enrollment.Client.ReleaseTicket.
+	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
 	FS               storage.FS

@@ -99,6 +99,9 @@ func (r *registration) run(previousStopped <-chan struct{}) {
 
 	r.loadGrant()
 	err := r.saveRecord()
+	if err == nil && r.intent.isWithdrawal() && r.provider.config.ReleaseTicket != nil {
+		r.releaseTicket()
+	}
 	if errors.Is(err, ErrTopicLimit) || err == nil && r.intent.isWithdrawal() {
 		r.provider.removeRegistration(r)
 		r.cancel(err)

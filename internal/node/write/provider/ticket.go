@@ -54,17 +54,26 @@ func (r *registration) storeGrant() {
 // ensureTicket requests a new ticket unless the current one has minValidity left.
 func (r *registration) ensureTicket(minValidity, timeout time.Duration) error {
 	config := &r.provider.config
-	if r.grant.Ticket.ExpiresAt > config.Clock.Now().Add(minValidity).UnixMilli() {
+	if r.grant.Ticket.ExpiresAt > config.Clock.Now().Add(minValidity).UnixMilli() && int(r.grant.Ticket.UnitCount) >= r.intent.unitCount {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	ticket, err := config.RequestTicket(ctx, r.intent.topicID)
+	ticket, err := config.RequestTicket(ctx, r.intent.topicID, r.intent.unitCount)
 	if err != nil {
 		return err
 	}
 	r.grant.Ticket = *ticket
 	return nil
+}
+
+// releaseTicket frees the topic's slot. If that fails, the slot becomes free when its ticket expires.
+func (r *registration) releaseTicket() {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	if err := r.provider.config.ReleaseTicket(ctx, r.intent.topicID); err != nil {
+		r.provider.config.Logger.Debug("cannot release a ticket", "topic", r.intent.Topic, "error", err)
+	}
 }
 
 // renewTicket replaces a ticket that is past half its lifetime. It runs between

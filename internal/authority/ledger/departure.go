@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Each draw is another chance for liars to capture a cohort, so early epochs are rate-limited: one per
+// earlyEpochInterval milliseconds, and earlyEpochBurst in a row while a small network shrinks.
+const (
+	earlyEpochInterval = 60_000
+	earlyEpochBurst    = 4
+)
+
+// isDepleted reports whether cohort has lost as many members as it tolerates, at least half of them
+// with notice. A member gives notice by checking in without its seat key. Silence alone does not
+// count, because it can mean that the authorities are partitioned from honest peers, and a draw at
+// that moment would favor the liars.
+func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
+	departedCount, absentCount := 0, 0
+	for seat := range cohort.Members {
+		switch m := l.state.Members[cohort.Members[seat].IdentityKey]; {
+		case m != nil && m.SeatKey == nil:
+			departedCount++
+		case m == nil || l.findAgreedPort(m) == 0:
+			absentCount++
+		}
+	}
+	faultLimit := max(certificate.ComputeFaultLimit(len(cohort.Members)), 1)
+	return departedCount+absentCount >= faultLimit && 2*departedCount >= faultLimit
+}
+
+// listDepletedCohorts returns the depleted cohorts that are running, announced or handing over.
+func (l *Ledger) listDepletedCohorts() (depleted []*epoch.Cohort) {
+	latest := l.GetLatestHeader()
+	for digest, cohort := range l.cohorts {
+		hasEnded := l.state.Time >= latest.ActivatesAt+minGenerationDuration && latest.FindDescriptor(digest) < 0
+		if !hasEnded && l.isDepleted(cohort) {
+			depleted = append(depleted, cohort)
+		}
+	}
+	return depleted
+}
+
+// replaceDepletedCohorts requests an early epoch if latest lists a depleted cohort and the rate limit allows one.
+func (l *Ledger) replaceDepletedCohorts(latest *epoch.Header) {
+	s := &l.state
+	isListed := func(cohort *epoch.Cohort) bool { return latest.FindDescriptor(cohort.Digest) >= 0 }
+	isAllowed := s.EarlyEpochsPaidAt <= s.Time+(earlyEpochBurst-1)*earlyEpochInterval
+	if isAllowed && !s.IsEpochRequested && slices.ContainsFunc(l.depletedCohorts, isListed) {
+		s.EarlyEpochsPaidAt = max(s.EarlyEpochsPaidAt, s.Time) + earlyEpochInterval
+		l.startEpochEarly()
+	}
+}
+
+// IsSeatNeeded reports whether key sits in a depleted cohort that the directory can replace. The
+// cohort may need that member to seal.
+func (l *Ledger) IsSeatNeeded(key record.PublicKey) bool {
+	return l.canDrawSeats() && slices.ContainsFunc(l.depletedCohorts, func(cohort *epoch.Cohort) bool {
+		return slices.ContainsFunc(cohort.Members, func(m epoch.Member) bool { return m.IdentityKey == key })
+	})
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Of 500 hosts, 100 run max_keys_per_address keys each. Drawn per key, they would hold 80% of the seats.
+// Drawn per host, three cohorts seat 480 distinct hosts, so at most 100 of their seats are theirs.
+func TestMoreKeysWinAHostNoMoreSeatsOrReplicaSlots(t *testing.T) {
+	const hostCount, crowdedHostCount = 500, 100
+	for name, getAddress := range map[string]func(hostIndex, keyIndex int) netip.Addr{
+		"IPv4": func(hostIndex, _ int) netip.Addr { return newClaim(hostIndex).Address },
+		"IPv6": func(hostIndex, keyIndex int) netip.Addr {
+			return netip.MustParseAddr(fmt.Sprintf("2001:db8:%x::%x", hostIndex, 1+keyIndex))
+		},
+	} {
+		c := newChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.MinRosterSize = 160, 3, hostCount })
+		var batch Batch
+		seatKey := deriveSeatKey(record.PublicKey{}).PublicKey()
+		for i := range crowdedHostCount * c.Parameters().MaxKeysPerAddress {
+			address := getAddress(hostCount+i%crowdedHostCount, i/crowdedHostCount)
+			addPeer(&batch, Claim{Key: codec.ComputeDigest("liar", i), Address: address}, seatKey)
+			batch.Presence[i].Address = netip.AddrPortFrom(address, uint16(testPort+i))
+		}
+		c.commitUnanimously(batch)
+		header := c.startNetwork(hostCount - crowdedHostCount)
+		expectEqual(t, name+" RosterSize", header.RosterSize, hostCount)
+		isSeated := make(map[netip.Prefix]bool)
+		for index := range header.Cohorts {
+			cohort, isReplica := c.getCohort(header, index), make(map[netip.Prefix]bool)
+			for _, member := range cohort.Members {
+				isSeated[getHostPrefix(member.Address.Addr())] = true
+			}
+			for _, address := range cohort.Replicas {
+				isReplica[getHostPrefix(address.Addr())] = true
+			}
+			expectEqual(t, name+" hosts in a replica pool", len(isReplica), len(cohort.Replicas))
+		}
+		expectEqual(t, name+" seated hosts", len(isSeated), 3*160)
+	}
+}
+
+func TestLocalNetworkSeatsManyPeersPerAddress(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.AllowPrivateAddresses = true })
+	batch := newJoinBatch(0, 4)
+	for i := range batch.Claims {
+		batch.Claims[i].Address = netip.MustParseAddr("127.0.0.1")
+		batch.Presence[i].Address = netip.AddrPortFrom(batch.Claims[i].Address, uint16(testPort+i))
+	}
+	c.commitUnanimously(batch)
+	expectEqual(t, "cohort size", c.commitUntilHeader().GetMinCohortSize(), 4)
+}

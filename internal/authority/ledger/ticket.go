@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+)
+
+const (
+	// deferralFactor times cohort_capacity is the most units that tickets give one cohort.
+	deferralFactor = 2
+	// maxSeatsPerHost is the mean number of seats per host up to which cohorts are added.
+	maxSeatsPerHost = 2
+	// sharedCohortCount cohorts hold the units that keys take beyond their reserved ones.
+	sharedCohortCount = epoch.MaxCohortCount / 2
+	// maxSharedPercentage leaves a small roster room for reserved units.
+	maxSharedPercentage = 75
+	// scarceUnitFactor times the reserved units is a key's limit once half of the shared units are taken.
+	scarceUnitFactor = 4
+	// releasedSlotFactor times topic_slot_count bounds a key's unexpired tickets, released ones included.
+	releasedSlotFactor = 4
+)
+
+// topicSlot records the latest ticket of one key for one topic. The zero value is vacant.
+type topicSlot struct {
+	_         struct{} `cbor:",toarray"`
+	Topic     record.TopicID
+	ExpiresAt int64
+	// RenewsAt is the time from which a claim extends the ticket.
+	RenewsAt  int64
+	UnitCount uint8
+	// IsReleased is set once the key has stated that it no longer advertises Topic.
+	IsReleased bool
+}
+
+func (s topicSlot) isVacant() bool { return s.UnitCount == 0 }
+
+func (s topicSlot) isBound(now int64) bool { return s.ExpiresAt > now && !s.IsReleased }
+
+func (m *member) findSlot(topic record.TopicID) int {
+	return slices.IndexFunc(m.Slots, func(slot topicSlot) bool { return slot.Topic == topic && !slot.isVacant() })
+}
+
+// getSlot returns the slot of topic, or a vacant one.
+func (m *member) getSlot(topic record.TopicID) topicSlot {
+	if index := m.findSlot(topic); index >= 0 {
+		return m.Slots[index]
+	}
+	return topicSlot{}
+}
+
+// chooseSlot returns the index of topic's slot, else of the first expired one, else len(m.Slots).
+func (m *member) chooseSlot(topic record.TopicID, now int64) int {
+	if index := m.findSlot(topic); index >= 0 {
+		return index
+	}
+	if index := slices.IndexFunc(m.Slots, func(slot topicSlot) bool { return slot.ExpiresAt <= now }); index >= 0 {
+		return index
+	}
+	return len(m.Slots)
+}
+
+func (m *member) countBoundSlots(now int64) (slotCount int) {
+	for _, slot := range m.Slots {
+		if slot.isBound(now) {
+			slotCount++
+		}
+	}
+	return slotCount
+}
+
+func (m *member) countUnits() (unitCount int) {
+	for _, slot := range m.Slots {
+		unitCount += int(slot.UnitCount)
+	}
+	return unitCount
+}
+
+// getReservedUnitCount returns the units that every key can have: those of the most demanding record.
+func (l *Ledger) getReservedUnitCount() int {
+	return epoch.CountUnits(record.MaxLength, l.Parameters().MinLease)
+}
+
+// getMaxCohortCount returns the number of cohorts that the roster can fill.
+func (l *Ledger) getMaxCohortCount() int {
+	parameters := l.Parameters()
+	return min(max(maxSeatsPerHost*l.RosterSize()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
+}
+
+// getSharedUnitLimit returns the units that all keys together can have beyond their reserved ones.
+func (l *Ledger) getSharedUnitLimit() int {
+	capacity := l.Parameters().CohortCapacity
+	return min(sharedCohortCount*capacity, l.getMaxCohortCount()*deferralFactor*capacity*maxSharedPercentage/100)
+}
+
+// getRequestedUnitCount returns the units of claim, which no record needs more of than the reserved ones.
+func (l *Ledger) getRequestedUnitCount(claim *Claim) uint8 {
+	return uint8(min(int(claim.UnitCount), l.getReservedUnitCount()))
+}
+
+func (l *Ledger) satisfiesTicketClaim(m *member, claim *Claim) bool {
+	slot := m.getSlot(*claim.Topic)
+	if claim.IsRelease() {
+		return !slot.isBound(l.state.Time)
+	}
+	return !slot.IsReleased && l.state.Time < slot.RenewsAt && slot.UnitCount >= l.getRequestedUnitCount(claim)
+}
+
+// evaluateTicketClaim returns OutcomePending unless the ticket that claim asks for would exceed a limit.
+// The renewal of a bound slot is never refused.
+func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
+	parameters, now, slot := l.Parameters(), l.state.Time, m.getSlot(*claim.Topic)
+	if !slot.isBound(now) && (m.countBoundSlots(now) >= parameters.TopicSlotCount ||
+		m.chooseSlot(*claim.Topic, now) >= releasedSlotFactor*parameters.TopicSlotCount) {
+		return message.OutcomeTopicLimit
+	}
+	addedCount := int(l.getRequestedUnitCount(claim)) - int(slot.UnitCount)
+	switch {
+	case addedCount <= 0:
+		return message.OutcomePending
+	case m.countUnits()+addedCount > l.getKeyUnitLimit(m):
+		return message.OutcomeUnitLimit
+	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount):
+		return message.OutcomeDeferred
+	default:
+		return message.OutcomePending
+	}
+}
+
+// getKeyUnitLimit returns the units that m can have, given those that other keys have.
+func (l *Ledger) getKeyUnitLimit(m *member) int {
+	reservedCount, sharedLimit := l.getReservedUnitCount(), l.getSharedUnitLimit()
+	limit := max(m.countUnits(), reservedCount) + max(sharedLimit-l.sharedUnitCount, 0)
+	if 2*l.sharedUnitCount >= sharedLimit {
+		return min(limit, scarceUnitFactor*reservedCount)
+	}
+	return limit
+}
+
+// grantTicketClaim binds, renews or releases the slot of claim's topic.
+func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
+	parameters, now := l.Parameters(), l.state.Time
+	index, slot := m.chooseSlot(*claim.Topic, now), m.getSlot(*claim.Topic)
+	if claim.IsRelease() {
+		if !slot.isVacant() {
+			slot.IsReleased = true
+			l.setSlot(claim.Key, m, index, slot)
+		}
+		return
+	}
+	lifetime := parameters.TicketLifetime
+	// Released tickets fill the key's regular slots, so this topic is probably short-lived too. Its
+	// slot becomes vacant soon, unless the key renews the ticket.
+	if slot.isVacant() && index >= parameters.TopicSlotCount {
+		lifetime = parameters.MaxLease
+	}
+	if index == len(m.Slots) {
+		m.Slots = append(m.Slots, topicSlot{})
+	}
+	// The previous ticket stays valid, so the units of a slot never decrease.
+	unitCount := max(slot.UnitCount, l.getRequestedUnitCount(claim))
+	l.setSlot(claim.Key, m, index, topicSlot{Topic: *claim.Topic, ExpiresAt: max(slot.ExpiresAt, now+lifetime), RenewsAt: now + lifetime/4, UnitCount: unitCount})
+}
+
+// setSlot replaces a slot of key's member m and updates the derived counts.
+func (l *Ledger) setSlot(key record.PublicKey, m *member, index int, slot topicSlot) {
+	l.countSharedUnits(m, -1)
+	l.demand.countSlot(key, m.Slots[index], -1)
+	m.Slots[index] = slot
+	l.demand.countSlot(key, slot, 1)
+	l.countSharedUnits(m, 1)
+}
+
+func (l *Ledger) countSharedUnits(m *member, delta int) {
+	l.sharedUnitCount += delta * max(m.countUnits()-l.getReservedUnitCount(), 0)
+}
+
+func (l *Ledger) vacateExpiredSlots(key record.PublicKey, m *member) {
+	for index, slot := range m.Slots {
+		if !slot.isVacant() && slot.ExpiresAt <= l.state.Time {
+			l.setSlot(key, m, index, topicSlot{})
+		}
+	}
+}
+
+// GetTicket returns the unsigned ticket for a claim that asks for one and evaluates to OutcomeGranted.
+func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
+	m := l.state.Members[claim.Key]
+	index := m.findSlot(*claim.Topic)
+	return &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: m.Slots[index].UnitCount}
+}
+
+// ListCohortUnitCounts returns the units that unexpired tickets give each cohort of the latest header.
+func (l *Ledger) ListCohortUnitCounts() []int {
+	if latest := l.GetLatestHeader(); latest != nil {
+		return slices.Clone(l.demand.layouts[latest.Generation].unitCounts)
+	}
+	return nil
+}
