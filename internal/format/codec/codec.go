@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -24,12 +25,13 @@ var ErrMalformed = errors.New("malformed input")
 var (
 	encoder = must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	decoder = must(cbor.DecOptions{
-		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
-		IndefLength:      cbor.IndefLengthForbidden,
-		TagsMd:           cbor.TagsForbidden,
-		MaxNestedLevels:  MaxNestingDepth,
-		MaxArrayElements: MaxArrayLength,
-		MaxMapPairs:      MaxArrayLength,
+		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
+		IndefLength:       cbor.IndefLengthForbidden,
+		TagsMd:            cbor.TagsForbidden,
+		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
+		MaxNestedLevels:   MaxNestingDepth,
+		MaxArrayElements:  MaxArrayLength,
+		MaxMapPairs:       MaxArrayLength,
 	}.DecMode())
 )
 
@@ -50,10 +52,15 @@ func EncodeAfter(prefix []byte, value any) []byte {
 	return bytes.Clone(must(buffer, encoder.MarshalToBuffer(value, buffer)).Bytes())
 }
 
-// Decode parses data into target, which does not alias data afterwards.
-// Pointers in target can be nil after a successful call.
+// Decode parses data into the value that target points to, which does not alias data afterwards.
+// Pointers in it can be nil after a successful call. Decode allocates in proportion to len(data),
+// provided that the UnmarshalCBOR and UnmarshalBinary methods do. It panics if the type contains an interface.
 func Decode(data []byte, target any) error {
-	if err := decoder.Unmarshal(data, target); err != nil {
+	err := checkEncoding(data, getSchema(reflect.TypeOf(target).Elem()))
+	if err == nil {
+		err = decoder.Unmarshal(data, target)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"net/netip"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,21 +20,68 @@ func TestEncodeSortsKeysAndShortensIntegers(t *testing.T) {
 	}
 }
 
+type tuple struct {
+	_     struct{} `cbor:",toarray"`
+	Hash  [2]byte
+	Count uint8
+}
+
+type node struct {
+	Number    int64            `cbor:"0,keyasint"`
+	Data      []byte           `cbor:"1,keyasint"`
+	Children  []node           `cbor:"2,keyasint"`
+	Flags     map[string]bool  `cbor:"3,keyasint"`
+	Tuples    []tuple          `cbor:"4,keyasint"`
+	Pointers  []*node          `cbor:"5,keyasint"`
+	Lists     [][]uint64       `cbor:"6,keyasint"`
+	Addresses []netip.AddrPort `cbor:"7,keyasint"`
+	Bits      []bool           `cbor:"8,keyasint"`
+}
+
 func TestDecodeRejectsMalformedInput(t *testing.T) {
 	for name, input := range map[string]string{
 		"empty":             "",
-		"truncated":         "8201",
-		"trailing data":     "0101",
-		"duplicate key":     "a201010102",
-		"indefinite length": "9f01ff",
-		"tag":               "c101",
-		"excessive nesting": strings.Repeat("81", codec.MaxNestingDepth+1) + "01",
-		"excessive length":  hex.EncodeToString(codec.Encode(make([]bool, codec.MaxArrayLength+1))),
-		"absent contents":   "5b7fffffffffffffff",
+		"truncated":         "a100",
+		"trailing data":     "a001",
+		"duplicate key":     "a200010002",
+		"indefinite length": "a1029fff",
+		"tag":               "a100c101",
+		"excessive nesting": strings.Repeat("a10281", codec.MaxNestingDepth/2) + "a0",
+		"excessive length":  hex.EncodeToString(codec.Encode(node{Bits: make([]bool, codec.MaxArrayLength+1)})),
+		"absent contents":   "a1015b7fffffffffffffff",
+		"padded key":        "a1180280",
+		"null struct":       "a10481f6",
+		"short byte array":  "a1048182410100",
+		"missing field":     "a1048181420102",
+		"integer overflow":  "a1048182420102190100",
 	} {
 		data, _ := hex.DecodeString(input)
-		if err := codec.Decode(data, new(any)); !errors.Is(err, codec.ErrMalformed) {
+		if err := codec.Decode(data, new(node)); !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: Decode = %v, expected ErrMalformed", name, err)
+		}
+	}
+}
+
+func TestDecodeIgnoresUnknownFields(t *testing.T) {
+	var decoded node
+	if err := codec.Decode(codec.Encode(map[int]any{-1: []any{"a", map[int]int{1: 2}}, 0: 7}), &decoded); err != nil || decoded.Number != 7 {
+		t.Errorf("Decode = %+v, %v", decoded, err)
+	}
+}
+
+func TestAllocationIsProportionalToInput(t *testing.T) {
+	// The allocator rounds up the 16-fold expansion.
+	const elementCount, maxBytesPerInputByte = 100_000, 17
+	for key := range 9 {
+		for _, element := range []any{nil, 0, -1, "", []byte{}, []byte{1}, []int{}, []int{0}, map[int]int{}, map[int]int{20: 0}, tuple{}} {
+			data := codec.Encode(map[int]any{key: slices.Repeat([]any{element}, elementCount)})
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			err := codec.Decode(data, new(node))
+			runtime.ReadMemStats(&after)
+			if allocated := after.TotalAlloc - before.TotalAlloc; allocated > maxBytesPerInputByte*uint64(len(data)) {
+				t.Errorf("key=%d, element=%#v: allocated %d bytes for %d, error=%v", key, element, allocated, len(data), err)
+			}
 		}
 	}
 }
@@ -58,13 +108,7 @@ func TestDigestSeparatesDomainsAndValues(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	type node struct {
-		Number   int64           `cbor:"0,keyasint"`
-		Data     []byte          `cbor:"1,keyasint"`
-		Children []node          `cbor:"2,keyasint"`
-		Flags    map[string]bool `cbor:"3,keyasint"`
-	}
-	f.Add(codec.Encode(node{-1, []byte{2}, []node{{Number: 3}}, map[string]bool{"a": true}}))
+	f.Add(codec.Encode(node{Number: -1, Data: []byte{2}, Children: []node{{Number: 3}}, Flags: map[string]bool{"a": true}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second node
 		if codec.Decode(data, &first) != nil {

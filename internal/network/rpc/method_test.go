@@ -77,13 +77,3 @@ func TestMuxRefusesInvalidFrames(t *testing.T) {
 		t.Errorf("MalformedCount = %d, expected 4", count)
 	}
 }
-
-// A null element takes one byte on the wire and hundreds in memory.
-func TestResponseWithManyEmptyHeadersIsRejected(t *testing.T) {
-	for headerCount, expected := range map[int]error{1: nil, 1000: codec.ErrMalformed} {
-		frame := append([]byte{0}, codec.Encode([]any{make([]any, headerCount), nil, nil, nil, nil})...)
-		if _, err := rpc.Resolve.DecodeResponse(frame); !errors.Is(err, expected) {
-			t.Errorf("headerCount=%d: error=%v, expected %v", headerCount, err, expected)
-		}
-	}
-}
