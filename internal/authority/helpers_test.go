@@ -209,7 +209,7 @@ func (p *testPeer) waitForGeneration(t testing.TB, generation uint64) *epoch.Hea
 // newEntry returns a record of p with a ticket from the directory.
 func (p *testPeer) newEntry(t testing.TB, topic record.TopicID) snapshot.Entry {
 	t.Helper()
-	ticket, err := p.RequestTicket(newTestContext(t), topic, 1)
+	ticket, err := p.RequestTicket(newTestContext(t), topic, epoch.CountUnits(0, p.config.Genesis.Parameters.MinLease))
 	requireSuccess(t, err)
 	now := time.Now().UnixMilli()
 	signed, err := record.Sign(p.config.IdentityKey, record.Content{
