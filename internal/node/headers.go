@@ -25,7 +25,7 @@ func (p *Peer) followHeaders(ctx context.Context) {
 
 func (p *Peer) applyHeader(header, previous *epoch.Header) {
 	if len(header.Replacements) > len(previous.Replacements) {
-		p.hostnames.SetAuthorities(p.config.Genesis.ListAuthorities(header))
+		p.hostnames.AddAuthorities(p.config.Genesis.ListAuthorities(header))
 	}
 	if p.admission != nil {
 		_ = p.admission.ApplyHeader(header) // cannot fail for a verified header

@@ -73,10 +73,7 @@ func waitUntil(t *testing.T, timeout time.Duration, description string, conditio
 
 func startDevnet(t *testing.T) *devnet {
 	directory := t.TempDir()
-	network := &devnet{binaryPath: filepath.Join(t.TempDir(), "cohortnet")}
-	if output, err := exec.Command("go", "build", "-o", network.binaryPath, "../../cmd/cohortnet").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, output)
-	}
+	network := &devnet{binaryPath: buildBinary(t)}
 	flags := smallDevnetFlags
 	if *useFullSize {
 		flags = fullDevnetFlags

@@ -47,7 +47,7 @@ func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switc
 	defer dialers.Wait()
 	cancelDialer := make(map[epoch.Authority]context.CancelFunc)
 	for ctx.Err() == nil {
-		e.config.Hostnames.SetAuthorities(e.getAuthorities())
+		e.config.Hostnames.AddAuthorities(e.getAuthorities())
 		peers := e.listPeers()
 		for authority, cancel := range cancelDialer {
 			if peers[getNodeID(authority)] != authority {
@@ -89,6 +89,7 @@ func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch
 
 // ProbeQuorum reports whether more than two thirds of authorities are running.
 func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
+	e.config.Hostnames.AddAuthorities(authorities)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)

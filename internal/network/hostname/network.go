@@ -20,24 +20,22 @@ type Table struct {
 
 // NewTable returns the table of authorities.
 func NewTable(resolver Resolver, authorities epoch.AuthoritySet) *Table {
-	t := &Table{resolver: resolver}
-	t.SetAuthorities(authorities)
+	t := &Table{resolver: resolver, targets: make(map[netip.AddrPort]*Target)}
+	t.AddAuthorities(authorities)
 	return t
 }
 
-// SetAuthorities replaces the set of names. An unchanged name keeps its addresses.
-func (t *Table) SetAuthorities(authorities epoch.AuthoritySet) {
+// AddAuthorities adds or updates the names of authorities. An unchanged name keeps its addresses.
+func (t *Table) AddAuthorities(authorities epoch.AuthoritySet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	targets := make(map[netip.AddrPort]*Target)
 	for _, authority := range authorities {
-		if known := t.targets[authority.Address]; known != nil && known.host == authority.Host {
-			targets[authority.Address] = known
-		} else if authority.Host != "" {
-			targets[authority.Address] = NewTarget(t.resolver, authority.Host, authority.Address)
+		if known := t.targets[authority.Address]; authority.Host == "" {
+			delete(t.targets, authority.Address)
+		} else if known == nil || known.host != authority.Host {
+			t.targets[authority.Address] = NewTarget(t.resolver, authority.Host, authority.Address)
 		}
 	}
-	t.targets = targets
 }
 
 // WrapNetwork returns network with its calls to named authorities redirected to their current addresses.
