@@ -192,11 +192,15 @@ func (l *Ledger) publishDecisions(header *epoch.Header) {
 
 // enforcePolicy applies a changed policy to the members, and starts the epoch that applies it to the cohorts.
 func (l *Ledger) enforcePolicy() {
+	memberCount, exclusionCount, latest := l.MemberCount(), l.ExclusionCount(), l.GetLatestHeader()
 	previousRosterSize := l.RosterSize()
 	l.excludeBannedMembers()
 	l.recountMembers()
 	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
-	l.startEpochEarly()
+	affectsKeys := l.MemberCount() != memberCount || l.ExclusionCount() != exclusionCount
+	if affectsKeys || latest != nil && (latest.Parameters != *l.Parameters() || latest.ProtocolVersion != l.Policy().ProtocolVersion) {
+		l.startEpochEarly()
+	}
 }
 
 // HasSolvedPuzzle reports whether key is admitted without an invitation.

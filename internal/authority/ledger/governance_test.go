@@ -41,8 +41,8 @@ func (c *chain) enact(proposal Proposal) {
 	}
 }
 
-// commitUntilEpoch returns the first header in which all cohorts are new.
-func (c *chain) commitUntilEpoch() *epoch.Header {
+// commitUntilNewCohorts returns the first header in which all cohorts are new.
+func (c *chain) commitUntilNewCohorts() *epoch.Header {
 	c.t.Helper()
 	previous := c.GetLatestHeader()
 	for {
@@ -59,10 +59,14 @@ func (c *chain) hasSeat(header *epoch.Header, peerIndex int) bool {
 }
 
 // newGovernedChain returns a chain in which each of 8 peers has a seat, and the next epoch is 10 minutes away.
-// A replica that is restored before each block must reach the same state.
+// A replica that is restored before each block with batches must reach the same state.
 func newGovernedChain(t *testing.T) *chain {
 	c := newChain(t, func(p *epoch.Parameters) { p.CohortSize, p.EpochDuration = 8, 600_000 })
 	c.executeBlock = func(blockTime int64, transactions [][]byte) {
+		if len(transactions) == 0 {
+			c.ExecuteBlock(blockTime, nil)
+			return
+		}
 		replica, err := Decode(c.genesis, c.Encode())
 		requireSuccess(t, err)
 		replica.ExecuteBlock(blockTime, transactions)
@@ -87,6 +91,7 @@ func newAddition(number int) Proposal {
 func newProviderClaim(peerIndex int) Claim {
 	claim := newJoinBatch(peerIndex, 1).Claims[0]
 	claim.Topic = &record.TopicID{1}
+	claim.UnitCount = 1
 	return claim
 }
 
@@ -109,7 +114,7 @@ func TestParameterNeedsQuorumAndStartsEpoch(t *testing.T) {
 
 	c.approve([]int{2}, proposal)
 	approvedAt := c.now
-	header := c.commitUntilEpoch()
+	header := c.commitUntilNewCohorts()
 	expectEqual(t, "CohortSize", header.Parameters.CohortSize, 5)
 	expectEqual(t, "seat count", len(c.getCohort(header, 0).Members), 5)
 	expectEqual(t, "tally count", len(c.ListTallies()), 0)
@@ -152,25 +157,34 @@ func TestBanVoidsTicketAndSeatUntilUnban(t *testing.T) {
 		moved := claim
 		moved.Address = newClaim(50).Address
 		expectEqual(t, "outcome at another address", c.submitClaim(moved), message.OutcomeBanned)
-		header = c.commitUntilEpoch()
+		header = c.commitUntilNewCohorts()
 		expectEqual(t, "IsBanned with a new seed", header.IsBanned(claim.Key), true)
 		expectEqual(t, "hasSeat", c.hasSeat(header, 0), false)
 
 		ban.Action = ActionUnban
 		c.enact(ban)
-		expectEqual(t, "IsBanned after the unban", c.commitUntilEpoch().IsBanned(claim.Key), false)
+		expectEqual(t, "IsBanned after the unban", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
 		expectEqual(t, "outcome after the unban", c.submitClaim(claim), message.OutcomeGranted)
 	}
+}
+
+func TestBanVoidsReleasedTicket(t *testing.T) {
+	c, claim := newGovernedChain(t), newProviderClaim(0)
+	c.submitClaim(claim)
+	claim.UnitCount = 0
+	c.submitClaim(claim)
+	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
+	expectEqual(t, "IsBanned", c.commitUntilHeader().IsBanned(claim.Key), true)
 }
 
 func TestBanOfMostOfTheRosterDoesNotPostponeEpoch(t *testing.T) {
 	c := newGovernedChain(t)
 	c.commitUnanimously(newJoinBatch(256, 40))
 	c.enact(newAssignment("puzzle_bits", "24"))
-	expectEqual(t, "RosterSize", c.commitUntilEpoch().RosterSize, 48)
+	expectEqual(t, "RosterSize", c.commitUntilNewCohorts().RosterSize, 48)
 	c.enact(Proposal{Action: ActionBan, Subnet: netip.MustParsePrefix(c.TakeCensus().Networks[0].ID)})
 	bannedAt := c.now
-	header := c.commitUntilEpoch()
+	header := c.commitUntilNewCohorts()
 	expectEqual(t, "RosterSize", header.RosterSize, 8)
 	expectEqual(t, "the epoch is early", header.ActivatesAt-bannedAt < 150_000, true)
 }
@@ -183,7 +197,7 @@ func TestVersionWaitsForAdoptionAndUnseatsOldPeers(t *testing.T) {
 		claim.Versions = epoch.VersionRange{Min: 2, Max: 3}
 		c.submitClaim(claim)
 	}
-	header := c.commitUntilEpoch()
+	header := c.commitUntilNewCohorts()
 	expectEqual(t, "ProtocolVersion", header.ProtocolVersion, 3)
 	expectEqual(t, "adoption", c.TakeCensus().Versions[3], 6)
 	for peerIndex := range 8 {
@@ -197,7 +211,7 @@ func TestSeatsForInvitedHostsAndRevocation(t *testing.T) {
 		expectEqual(t, "outcome", c.submitClaim(attachInvitation(newProviderClaim(peerIndex), 0, 1)), message.OutcomeGranted)
 	}
 	c.approve([]int{0, 1, 2}, newAssignment("require_seat_invitation", "true"), newAssignment("cohort_size", "4"))
-	for !c.commitUntilEpoch().Parameters.RequireSeatInvitation {
+	for !c.commitUntilNewCohorts().Parameters.RequireSeatInvitation {
 		expectEqual(t, "tally count", len(c.ListTallies()) <= 1, true)
 	}
 	for peerIndex := range 8 {
@@ -219,7 +233,7 @@ func TestAuthoritiesGrowMoveAndShrink(t *testing.T) {
 	move.Action, move.Successor.Host = ActionMove, "authority.example"
 	c.enact(move)
 	c.enact(newAssignment("cohort_size", "7"))
-	header := c.commitUntilEpoch()
+	header := c.commitUntilNewCohorts()
 	expectEqual(t, "authority count", len(c.genesis.ListAuthorities(header)), 7)
 	expectEqual(t, "Host", c.genesis.ListAuthorities(header)[2].Host, "authority.example")
 	expectEqual(t, "TicketQuorumSize while earlier tickets last", header.TicketQuorumSize, 2)
@@ -228,11 +242,11 @@ func TestAuthoritiesGrowMoveAndShrink(t *testing.T) {
 	c.commitBlock(newJoinBatch(0, 8), 0, 1, 2, 3, 4, 5, 6)
 	c.commitUntilHeader()
 	c.enact(newAssignment("cohort_size", "6"))
-	expectEqual(t, "TicketQuorumSize", c.commitUntilEpoch().TicketQuorumSize, 3)
+	expectEqual(t, "TicketQuorumSize", c.commitUntilNewCohorts().TicketQuorumSize, 3)
 
 	c.enact(Proposal{Action: ActionRemove, Key: c.Authorities()[0].Key})
 	c.enact(newAssignment("cohort_size", "5"))
-	header = c.commitUntilEpoch()
+	header = c.commitUntilNewCohorts()
 	expectEqual(t, "authority count", len(c.genesis.ListAuthorities(header)), 6)
 	expectEqual(t, "RosterSize", header.RosterSize, 8)
 }
