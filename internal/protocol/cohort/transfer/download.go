@@ -32,18 +32,19 @@ type Config struct {
 	// Inventory comes from a verified certificate.
 	Inventory merkle.Hash
 	// Scope selects the pages to fetch.
-	Scope snapshot.Scope
-	Cache *Cache
-	// Servers must not be empty. Fallbacks are asked only while Servers fail.
-	Servers, Fallbacks []netip.AddrPort
-	Concurrency        int
-	Random             *rand.Rand
+	Scope       snapshot.Scope
+	Cache       *Cache
+	Servers     []netip.AddrPort
+	Concurrency int
+	Random      *rand.Rand
 }
 
 // Query is a request for the caller to send. The caller passes its result, or its failure, to FinishQuery.
 type Query struct {
 	Server  netip.AddrPort
 	Request *message.PageRequest
+	// IsFallback is set if Server came from AddFallbacks.
+	IsFallback bool
 
 	sentAt        int64
 	fingerprinted []page // by element of Request.Pages
@@ -63,6 +64,7 @@ type Download struct {
 	missing []part
 	queries []*Query
 
+	fallbacks []netip.AddrPort
 	// promptServers answered their last query within the hedge delay, and are asked again first.
 	promptServers   []netip.AddrPort
 	nextServerIndex int
@@ -88,6 +90,15 @@ func (d *Download) Image() *Image {
 	return d.image
 }
 
+// AddFallbacks adds servers that are asked only while Config.Servers fail.
+func (d *Download) AddFallbacks(servers []netip.AddrPort) {
+	for _, server := range servers {
+		if !slices.Contains(d.fallbacks, server) {
+			d.fallbacks = append(d.fallbacks, server)
+		}
+	}
+}
+
 // ProgressedAt returns when the download started or last received a missing part.
 func (d *Download) ProgressedAt() int64 { return d.progressedAt }
 
@@ -101,7 +112,7 @@ func (d *Download) StartQueries(now int64) (started []*Query, deadline int64) {
 		if query == nil {
 			break
 		}
-		query.Server = d.selectServer()
+		query.Server, query.IsFallback = d.selectServer()
 		d.queries = append(d.queries, query)
 		started = append(started, query)
 	}
@@ -128,7 +139,7 @@ func (d *Download) countRecentQueries(now int64) (count int) {
 // buildQuery returns a query for the parts that have waited longest, or nil if all were recently requested.
 func (d *Download) buildQuery(now int64) *Query {
 	slices.SortStableFunc(d.missing, func(a, b part) int { return cmp.Compare(a.requestedAt, b.requestedAt) })
-	if len(d.missing) == 0 || d.isRecent(d.missing[0].requestedAt, now) {
+	if len(d.missing) == 0 || len(d.config.Servers)+len(d.fallbacks) == 0 || d.isRecent(d.missing[0].requestedAt, now) {
 		return nil
 	}
 	request := &message.PageRequest{Inventory: d.config.Inventory, Salt: d.config.Random.Uint64()}
@@ -149,19 +160,19 @@ func (d *Download) buildQuery(now int64) *Query {
 	return query
 }
 
-func (d *Download) selectServer() (server netip.AddrPort) {
+func (d *Download) selectServer() (server netip.AddrPort, isFallback bool) {
 	d.unproductiveCount++
-	switch fallbacks := d.config.Fallbacks; {
+	isFallbackTurn := d.unproductiveCount >= fallbackThreshold && (d.unproductiveCount-fallbackThreshold)%2 == 0
+	switch {
 	case len(d.promptServers) > 0:
 		server = d.promptServers[0]
 		d.promptServers = d.promptServers[1:]
-	case len(fallbacks) > 0 && d.unproductiveCount >= fallbackThreshold && (d.unproductiveCount-fallbackThreshold)%2 == 0:
-		server = fallbacks[d.config.Random.IntN(len(fallbacks))]
-	default:
-		server = d.config.Servers[d.nextServerIndex%len(d.config.Servers)]
-		d.nextServerIndex++
+		return server, false
+	case len(d.fallbacks) > 0 && (isFallbackTurn || len(d.config.Servers) == 0):
+		return d.fallbacks[d.config.Random.IntN(len(d.fallbacks))], true
 	}
-	return server
+	d.nextServerIndex++
+	return d.config.Servers[d.nextServerIndex%len(d.config.Servers)], false
 }
 
 // FinishQuery processes the response to query, which is nil if the call failed.
@@ -173,7 +184,10 @@ func (d *Download) FinishQuery(now int64, query *Query, response *message.FetchR
 	d.removeQuery(query)
 	d.progressedAt = now
 	d.unproductiveCount = 0
-	if d.isRecent(query.sentAt, now) && !slices.Contains(d.config.Fallbacks, query.Server) {
+	if query.IsFallback {
+		d.unproductiveCount = fallbackThreshold - 2 // the servers are probably gone
+	}
+	if d.isRecent(query.sentAt, now) && !query.IsFallback {
 		d.promptServers = append(d.promptServers, query.Server)
 	}
 	d.hedgeDelay = min(max(2*(now-query.sentAt), minHedgeDelay), maxHedgeDelay)

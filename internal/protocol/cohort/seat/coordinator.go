@@ -1,0 +1,251 @@
+package seat
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// Durations in milliseconds.
+const (
+	// propagationDelay is how long before a slot a coordinator must have held a certificate to insist on
+	// it in that slot. An earlier rank may not have received a later one.
+	propagationDelay = 150
+	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
+	// maxSealingDuration, which keeps a cohort without a quorum cheap.
+	volunteerDelay     = 10_000
+	maxSealingDuration = 30_000
+)
+
+// busySlotCount is the number of certificates in a slot from which later turns replace follow-up rounds.
+const busySlotCount = 4
+
+// coordinator decides when the seat runs a round. A seat without a lane runs only rounds for a seal.
+type coordinator struct {
+	fanOut
+	lifetime *lifetime
+	history  *history
+	voter    *voter
+	builder  *batchBuilder
+
+	// held records when the store received each batch.
+	held  lane.Timeline
+	turn  turn
+	round *round
+	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
+	failedRoundCount int
+	// sealingSince is when the seat became able to sign seals, or 0.
+	sealingSince   int64
+	volunteerTimer timer
+}
+
+func newCoordinator(env *environment, lifetime *lifetime, history *history, voter *voter, builder *batchBuilder) *coordinator {
+	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder}
+}
+
+func (c *coordinator) handleVote(seat int, vote *message.Vote) {
+	if c.round != nil {
+		c.round.handleVote(seat, vote)
+	}
+}
+
+func (c *coordinator) handleRefusal(seat int, refusal *message.Refusal) {
+	if c.round != nil && refusal.Timestamp == c.round.slot {
+		c.round.handleRefusal(seat, refusal)
+	}
+}
+
+func (c *coordinator) advance() {
+	if c.isCatchingUp {
+		return
+	}
+	if c.round != nil {
+		c.advanceRound()
+	}
+	if c.lifetime.isSealed && c.lifetime.knowsSealingHeader() {
+		c.volunteerForSeal()
+	}
+	if c.takesTurns() {
+		c.held.Raise(c.now, c.store.Held())
+		c.advanceTurn()
+	}
+}
+
+func (c *coordinator) startRound(slot int64, batch *lane.Batch, isUrgent bool) {
+	c.round = &round{fanOut: &c.fanOut, lifetime: c.lifetime, history: c.history, slot: slot, isSeal: c.lifetime.isSealed, batch: batch, isUrgent: isUrgent}
+	if !c.lifetime.maySign(slot, c.round.isSeal) || !c.round.propose() {
+		c.round = nil
+	}
+}
+
+func (c *coordinator) advanceRound() {
+	r := c.round
+	if certificate := r.takeCertificate(); certificate != nil {
+		c.history.addCertificate(certificate)
+		c.send(c.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
+		if r.isUrgent {
+			c.startRound(c.getCurrentSlot(), nil, false)
+			return
+		}
+	}
+	if !r.isFinished() && r.isSeal == c.lifetime.isSealed && !c.awaitTime(r.slot+votingWindow) {
+		r.repeatRequest()
+		return
+	}
+	if r.result == nil {
+		c.history.setAckCount(r.getTally().countVotes())
+	}
+	c.round = nil
+}
+
+// volunteerForSeal starts rounds at random times, about one per retry delay in the whole cohort.
+func (c *coordinator) volunteerForSeal() {
+	const minInterval, maxInterval = 1_000, 5_000
+	drawDelay := func() int64 {
+		meanDelay := c.computeRetryDelay(c.sealingSince, minInterval, maxInterval) * int64(c.seatCount())
+		return int64(c.random.ExpFloat64() * float64(meanDelay))
+	}
+	if c.sealingSince == 0 {
+		c.sealingSince = c.now
+		c.startTimer(&c.volunteerTimer, volunteerDelay+drawDelay())
+	}
+	if c.round == nil && c.history.findSeal() == nil && c.awaitTimer(&c.volunteerTimer) {
+		c.startTimer(&c.volunteerTimer, votingWindow+drawDelay())
+		c.startRound(c.getCurrentSlot(), nil, false)
+	}
+}
+
+func (c *coordinator) takesTurns() bool {
+	switch {
+	case !c.isCoordinator(c.SeatIndex):
+		return false
+	case !c.lifetime.isSealed:
+		return c.now < c.info.ExpiresAt
+	}
+	return c.now < c.sealingSince+maxSealingDuration && (!c.lifetime.isLateSeal(c.getCurrentSlot()) || c.history.findSeal() == nil)
+}
+
+func (c *coordinator) advanceTurn() {
+	if slot := c.getCurrentSlot(); c.turn.slot < slot || c.turn.slot > slot+c.slotDuration()+maxClockDifference {
+		c.turn = c.planTurn(c.SeatIndex, slot)
+	}
+	nextSlot := c.turn.slot + c.slotDuration()
+	if c.now < c.turn.startsAt {
+		c.wakeAt(min(c.turn.startsAt, nextSlot))
+		return
+	}
+	if c.round != nil && c.round.result == nil {
+		return // the round has timers of its own
+	}
+	if delay := c.takeTurn(); delay > 0 {
+		c.turn.isPostponed = true
+		c.turn.startsAt = c.now + delay
+	} else {
+		c.turn = c.planTurn(c.SeatIndex, nextSlot)
+	}
+	c.advanceTurn()
+}
+
+// takeTurn starts a round unless the slot has an adequate certificate: one that covers the batches and
+// the writes that the seat held before the slot. If another round promises one, it returns a time to wait.
+func (c *coordinator) takeTurn() (delay int64) {
+	slot, isSeal := c.turn.slot, c.lifetime.isSealed
+	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStalledRank && c.isStalled() {
+		return 0
+	}
+	head, required := c.computeHead(), c.held.GetAt(slot-propagationDelay)
+	if !isSeal && c.lifetime.isInHandover(slot) && len(head.Gaps) > 0 && !c.builder.hasHandover() {
+		return 0 // the predecessor's seals are better snapshots, and there are no receipts yet
+	}
+	isCertified := c.hasAdequateCertificate(required)
+	if isCertified && (isSeal || !c.builder.hasWork(head.State, slot, false)) {
+		return 0
+	}
+	rivals := c.summarizeRequests(head, required)
+	if c.turn.rank > 0 && !c.turn.isPostponed && rivals.isAdequate && (isSeal || !c.builder.hasWork(rivals.state, slot, rivals.hasImports)) {
+		if rivals.hasImports {
+			return 2 * repeatDelay // members download the records first
+		}
+		return repeatDelay
+	}
+	batch, isUrgent := c.selectBatch(head, rivals.state)
+	if batch != nil || !isCertified {
+		c.startRound(slot, batch, isUrgent && c.canAffordFollowUp())
+	}
+	return 0
+}
+
+func (c *coordinator) selectBatch(head *lane.Version, proposed snapshot.State) (batch *lane.Batch, isUrgent bool) {
+	if c.lifetime.isSealed {
+		return nil, false
+	}
+	if pending := c.store.GetPendingBatch(c.SeatIndex); pending != nil {
+		// A batch that members keep refusing must not stop the coordinator's checkpoints.
+		c.failedRoundCount++
+		if c.failedRoundCount%3 == 0 {
+			return nil, false
+		}
+		return pending, true
+	}
+	c.failedRoundCount = 0
+	if c.turn.rank == 0 {
+		proposed = head.State // liars must not be able to reserve a write against every honest turn
+	}
+	return c.builder.buildBatch(head, proposed)
+}
+
+// isStalled reports whether the cohort has had no certificate for longer than the voting window.
+func (c *coordinator) isStalled() bool {
+	certifiedAt := max(c.startsAt+handoverSlotCount*c.slotDuration(), c.sealingSince)
+	if count := len(c.history.certified); count > 0 {
+		certifiedAt = max(certifiedAt, c.history.certified[count-1].Checkpoint.Timestamp)
+	}
+	return c.turn.slot > certifiedAt+max(votingWindow, 2*c.slotDuration())
+}
+
+func (c *coordinator) hasAdequateCertificate(required snapshot.Vector) bool {
+	return slices.ContainsFunc(c.history.certified, func(certified certifiedState) bool {
+		checkpoint := &certified.Checkpoint
+		return checkpoint.Timestamp >= c.turn.slot && checkpoint.IsSealed() == c.lifetime.isSealed && checkpoint.Vector.Covers(required) &&
+			(certified.Incomplete == nil || c.builder.writes.computeFlag(certified.version, checkpoint.IsSealed()))
+	})
+}
+
+// requestSummary describes the rounds that other coordinators have started in a slot.
+type requestSummary struct {
+	// isAdequate is set if one of them covers the required vector.
+	isAdequate bool
+	hasImports bool
+	// state is the head with the entries of their batches.
+	state snapshot.State
+}
+
+func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Vector) (summary requestSummary) {
+	var entries []snapshot.Entry
+	for _, r := range c.voter.requesters {
+		if r.seat == c.SeatIndex || r.latest.timestamp != c.turn.slot || !c.isCoordinator(r.seat) {
+			continue
+		}
+		summary.isAdequate = summary.isAdequate || r.latest.vector.Covers(required)
+		summary.hasImports = summary.hasImports || r.hasImports
+		if batch := c.store.GetPendingBatch(r.seat); batch != nil && batch.ID == r.latest.batch {
+			entries = append(entries, batch.Content.Entries...)
+		}
+	}
+	summary.state = head.State.Merge(c.scope, entries, head.Timestamp)
+	return summary
+}
+
+// canAffordFollowUp reports whether a second round leaves the seat enough signatures to raise a vector.
+func (c *coordinator) canAffordFollowUp() bool {
+	certificateCount := 0
+	for _, certified := range c.history.certified {
+		if certified.Checkpoint.Timestamp == c.turn.slot {
+			certificateCount++
+		}
+	}
+	balance := c.voter.openRequester(c.SeatIndex).signatureBudget.getBalance(c.now, c.getSignatureLimit())
+	return certificateCount < busySlotCount && balance > signatureBurstCount/2
+}

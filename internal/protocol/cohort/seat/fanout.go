@@ -1,0 +1,75 @@
+package seat
+
+import (
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+)
+
+// Lengths are in bytes, rates in bytes per millisecond, and durations in milliseconds.
+const (
+	// memberUplinkRate is what a member's default bandwidth budget allows. A relay is assumed to have it,
+	// and a coordinator uses no more.
+	memberUplinkRate = 600
+	// datagramOverhead covers an envelope's signature and all headers below it.
+	datagramOverhead = 160
+	// A request goes through relays if direct copies would occupy the uplink for longer than maxDirectDuration.
+	maxDirectDuration = 200
+	// maxProposalDuration bounds the time for which the first copies of a new batch occupy the uplink.
+	maxProposalDuration = 500
+)
+
+// fanOut delivers one seat's requests to the members.
+type fanOut struct {
+	*environment
+	// attemptCount counts the requests that were sent with timestamp.
+	timestamp    int64
+	attemptCount int
+}
+
+func (e *environment) getUplinkRate() int {
+	if e.GetUplinkRate == nil {
+		return memberUplinkRate
+	}
+	return int(min(max(e.GetUplinkRate()/1_000, 1), memberUplinkRate))
+}
+
+// countFirstCopies returns the number of copies of a large request that a coordinator sends itself.
+func (e *environment) countFirstCopies() int {
+	if e.seatCount() < minRelayedSeatCount {
+		return e.seatCount()
+	}
+	return relaysPerGroup * countRelayGroups(e.seatCount())
+}
+
+// sendRequest sends request to seats, or through relays to all members if that is much cheaper. It
+// returns the time that the bytes take on the uplinks.
+func (f *fanOut) sendRequest(request message.VoteRequest, seats []int) (duration int64) {
+	if request.Timestamp != f.timestamp {
+		f.timestamp = request.Timestamp
+		f.attemptCount = 0
+	}
+	if len(seats) == 0 || f.attemptCount == maxAttemptCount {
+		return 0
+	}
+	request.Attempt = uint8(f.attemptCount)
+	f.attemptCount++
+
+	length, rate := len(codec.Encode(&request))+datagramOverhead, f.getUplinkRate()
+	request.IsRelayed = len(seats) > f.countFirstCopies()+epoch.CoordinatorCount && len(seats)*length > maxDirectDuration*rate
+	if request.IsRelayed {
+		// Coordinators take a turn of their own unless they see this one soon.
+		plan, includesCoordinators := newRelayPlan(f.seatCount(), f.SeatIndex, &request), 2*epoch.CoordinatorCount*length <= maxDirectDuration*rate
+		seats = selectSeats(f.seatCount(), func(seat int) bool {
+			return plan.isRelay(seat) || seat == f.SeatIndex || includesCoordinators && f.isCoordinator(seat)
+		})
+		duration = int64(length * f.seatCount() / plan.groupCount / memberUplinkRate)
+	}
+	envelope := f.signEnvelope(&message.SeatMessage{Request: &request})
+	if request.Batch == nil {
+		f.send(envelope, seats...)
+	} else {
+		f.sendAfterSync(envelope, seats...) // after a crash, the coordinator must send the same batch
+	}
+	return duration + int64(length*len(seats)/rate)
+}

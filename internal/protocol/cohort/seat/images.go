@@ -1,0 +1,168 @@
+package seat
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/transfer"
+)
+
+const (
+	// downloadTimeout, in milliseconds without progress, ends a download. A finished one is kept as long.
+	downloadTimeout = 6_000
+	// cacheRetention is how long, in milliseconds, downloaded entries outlive their last download.
+	cacheRetention = 60_000
+	// A download that a round waits for has urgentConcurrency queries in flight.
+	urgentConcurrency = 4
+)
+
+// imagePurpose says why a seat downloads an image.
+type imagePurpose uint8
+
+const (
+	forPrefetch imagePurpose = iota
+	forProposal
+	forVote
+	forCertifiedBatch
+	forRestore
+)
+
+// imageOwner has at most one download, which bounds the downloads that a coordinator can start.
+type imageOwner struct {
+	purpose imagePurpose
+	lane    uint8
+	source  epoch.CohortID
+	isSeal  bool
+}
+
+// imageRequest asks for the state that a verified certificate names.
+type imageRequest struct {
+	purpose     imagePurpose
+	lane        uint8
+	certificate *snapshot.Certificate
+	// fallbacks are members of the seat's own cohort that have the image even if the certificate's signers are gone.
+	fallbacks []netip.AddrPort
+}
+
+type imageJob struct {
+	*transfer.Download
+	inventory merkle.Hash
+	source    epoch.CohortID
+	owners    []imageOwner
+}
+
+type entryCache struct {
+	*transfer.Cache
+	usedAt int64
+}
+
+// imageFetcher runs the seat's downloads, one per image.
+type imageFetcher struct {
+	*environment
+	jobs   []*imageJob
+	caches map[epoch.CohortID]*entryCache
+}
+
+func newImageFetcher(env *environment) *imageFetcher {
+	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*entryCache{}}
+}
+
+// requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
+// until it has the image. isStalled is set if the download has made no progress for a while.
+func (f *imageFetcher) requestImage(request imageRequest) (image *transfer.Image, isStalled bool) {
+	const stallDuration = 2_000
+	checkpoint := &request.certificate.Checkpoint
+	owner := imageOwner{request.purpose, request.lane, checkpoint.Cohort, checkpoint.IsSealed()}
+	var job *imageJob
+	for _, candidate := range f.jobs {
+		candidate.owners = slices.DeleteFunc(candidate.owners, func(other imageOwner) bool { return other == owner })
+		if candidate.inventory == checkpoint.Inventory && candidate.source == checkpoint.Cohort {
+			job = candidate
+		}
+	}
+	if job == nil {
+		if image := f.store.FindImportedImage(checkpoint.Inventory); image != nil {
+			return image, false
+		}
+		job = f.startJob(request)
+	}
+	job.owners = append(job.owners, owner)
+	job.AddFallbacks(request.fallbacks)
+	return job.Image(), job.Image() == nil && f.awaitTime(job.ProgressedAt()+stallDuration)
+}
+
+// requestImports returns the images of the imports in entries, or false while one is being downloaded.
+func (f *imageFetcher) requestImports(entries *message.Handover, template imageRequest) (images []*transfer.Image, isComplete bool) {
+	for _, imported := range entries.Imports {
+		if template.certificate = imported.Certificate; template.certificate != nil {
+			image, _ := f.requestImage(template)
+			images = append(images, image)
+		}
+	}
+	return images, !slices.Contains(images, nil)
+}
+
+func (f *imageFetcher) startJob(request imageRequest) *imageJob {
+	checkpoint := &request.certificate.Checkpoint
+	config := transfer.Config{
+		Inventory:   checkpoint.Inventory,
+		Scope:       f.scope,
+		Cache:       f.openCache(checkpoint.Cohort),
+		Concurrency: urgentConcurrency,
+		Random:      f.random,
+	}
+	if cohort := f.Directory.FindCohort(checkpoint.Cohort); cohort != nil {
+		config.Servers = listSigners(cohort, request.certificate)
+	}
+	if request.purpose == forPrefetch {
+		config.Concurrency = prefetchConcurrency
+	}
+	job := &imageJob{Download: transfer.NewDownload(f.now, config), inventory: checkpoint.Inventory, source: checkpoint.Cohort}
+	f.jobs = append(f.jobs, job)
+	return job
+}
+
+func (f *imageFetcher) openCache(source epoch.CohortID) *transfer.Cache {
+	if f.caches[source] == nil {
+		f.caches[source] = &entryCache{Cache: &transfer.Cache{}}
+		if source == f.id {
+			f.caches[source].Cache = transfer.NewCache(f.computeHead().State)
+		}
+	}
+	return f.caches[source].Cache
+}
+
+func (f *imageFetcher) advance() {
+	if len(f.caches) == 0 {
+		return
+	}
+	f.jobs = slices.DeleteFunc(f.jobs, func(job *imageJob) bool {
+		hasEnded := f.awaitTime(job.ProgressedAt() + downloadTimeout)
+		if hasEnded && job.Image() == nil {
+			f.wakeAt(f.now + 1) // an owner that still needs the image starts again
+		}
+		return hasEnded || len(job.owners) == 0
+	})
+	for _, job := range f.jobs {
+		f.caches[job.source].usedAt = f.now
+		f.sendQueries(job)
+	}
+	maps.DeleteFunc(f.caches, func(_ epoch.CohortID, cache *entryCache) bool { return f.now-cache.usedAt > cacheRetention })
+}
+
+func (f *imageFetcher) sendQueries(job *imageJob) {
+	queries, deadline := job.StartQueries(f.now)
+	f.wakeAt(deadline)
+	for _, query := range queries {
+		request := &message.FetchRequest{Cohort: job.source, Pages: query.Request}
+		if query.IsFallback {
+			request.Cohort = f.id
+		}
+		f.startCall(query.Server, request, func(response *message.FetchResponse) { job.FinishQuery(f.now, query, response) })
+	}
+}

@@ -1,0 +1,216 @@
+package seat
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/handover"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/protocol/cohort/transfer"
+)
+
+// Times after a gap appears, in milliseconds, from which a coordinator stops counting on a seal.
+const (
+	fenceDelay            = 5_000
+	checkpointImportDelay = 6_000
+	ancestryImportDelay   = 15_000
+)
+
+const (
+	pollMemberCount = 3
+	// minPollDelay and maxPollDelay bound the time between two polls of one cohort, in milliseconds.
+	minPollDelay = 150
+	maxPollDelay = 3_000
+)
+
+// offer is a verified certificate of a gap's source, with the import that it becomes once its image has arrived.
+type offer struct {
+	certificate *snapshot.Certificate // nil for an ancestry import
+	isStalled   bool
+	image       *transfer.Image
+	entry       *message.Import
+}
+
+// gapSource is a coordinator's progress toward closing the gap of one cohort.
+type gapSource struct {
+	message.Gap
+	openedAt  int64
+	pollTimer timer
+	offers    [handover.KindAncestry + 1]offer // by kind
+	fence     *message.ImportedFence
+}
+
+// importer prepares the imports and fences that close the gaps of the state. Only coordinators use it.
+type importer struct {
+	*environment
+	images  *imageFetcher
+	head    *lane.Version
+	sources []*gapSource
+	isDone  bool
+}
+
+func newImporter(env *environment, images *imageFetcher) *importer {
+	return &importer{environment: env, images: images, isDone: !env.isCoordinator(env.SeatIndex)}
+}
+
+func (i *importer) advance() {
+	if i.isDone || i.isCatchingUp || !i.awaitTime(i.startsAt) {
+		return
+	}
+	if head := i.computeHead(); head != i.head {
+		i.trackGaps(head)
+	}
+	for _, source := range i.sources {
+		isPollDue := i.awaitTimer(&source.pollTimer)
+		if isPollDue {
+			i.pollSource(source)
+		}
+		for kind := range source.offers {
+			i.prepareImport(source, handover.ImportKind(kind), isPollDue)
+		}
+	}
+}
+
+func (i *importer) trackGaps(head *lane.Version) {
+	previous := i.sources
+	i.head = head
+	i.sources = nil
+	for _, gap := range head.Gaps {
+		hasSource := func(source *gapSource) bool { return source.Source == gap.Source }
+		if index := slices.IndexFunc(i.sources, hasSource); index >= 0 {
+			i.sources[index].IsExpanded = i.sources[index].IsExpanded && gap.IsExpanded
+			i.sources[index].FencedAt = max(i.sources[index].FencedAt, gap.FencedAt)
+			continue
+		}
+		source := &gapSource{openedAt: i.now}
+		if index := slices.IndexFunc(previous, hasSource); index >= 0 {
+			source = previous[index]
+		}
+		source.Gap = gap
+		i.sources = append(i.sources, source)
+	}
+	if len(head.Gaps) == 0 {
+		i.head = nil
+		i.isDone = len(i.ancestry.ListGaps(head.Inheritance, i.startsAt)) == 0
+	}
+}
+
+func (i *importer) pollSource(source *gapSource) {
+	i.startTimer(&source.pollTimer, i.computeRetryDelay(source.openedAt, minPollDelay, maxPollDelay))
+	getKind := func(offered *snapshot.Certificate) handover.ImportKind {
+		if offered.Checkpoint.IsSealed() {
+			return handover.KindSeal
+		}
+		return handover.KindCheckpoint
+	}
+	if seal := &source.offers[handover.KindSeal]; seal.certificate == nil || seal.isStalled {
+		i.startPoll(certificatePoll{
+			cohort:      source.Source,
+			memberCount: pollMemberCount,
+			isUseful:    func(offered *snapshot.Certificate) bool { return i.isBetterOffer(source, getKind(offered), offered) },
+			onVerified:  func(verified *snapshot.Certificate) { source.offers[getKind(verified)] = offer{certificate: verified} },
+		})
+	}
+	if i.now >= source.openedAt+fenceDelay && !i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex)) {
+		i.requestFence(source)
+	}
+}
+
+// isBetterOffer reports whether offered should replace the certificate of its kind. A download that
+// makes progress is replaced only if its checkpoint is much older.
+func (i *importer) isBetterOffer(source *gapSource, kind handover.ImportKind, offered *snapshot.Certificate) bool {
+	current := &source.offers[kind]
+	switch {
+	case kind == handover.KindCheckpoint && i.now < source.openedAt+checkpointImportDelay:
+		return false
+	case current.certificate == nil:
+		return true
+	case current.isStalled:
+		return offered.Checkpoint.Inventory != current.certificate.Checkpoint.Inventory
+	}
+	minGain := int64(0)
+	if current.image == nil {
+		minGain = stateRetention
+	}
+	return kind == handover.KindCheckpoint && offered.Checkpoint.Timestamp > current.certificate.Checkpoint.Timestamp+minGain
+}
+
+func (i *importer) requestFence(source *gapSource) {
+	attestation := i.Witnesses.RequestFence(source.Term)
+	if attestation == nil || source.fence != nil && bytes.Equal(attestation, source.fence.Attestation) {
+		return
+	}
+	if fencedAt, err := i.Witnesses.VerifyFence(source.Term, attestation); err == nil {
+		source.fence = &message.ImportedFence{Term: source.Term, FencedAt: fencedAt, Attestation: attestation}
+	}
+}
+
+// isNeeded reports whether the offer of this kind would add anything to the head.
+func (i *importer) isNeeded(source *gapSource, kind handover.ImportKind) bool {
+	inheritance, offered := i.head.Inheritance, source.offers[kind].certificate
+	switch {
+	case inheritance.HasImport(handover.ImportKey{Source: source.Source, Kind: kind, Lane: uint8(i.SeatIndex)}):
+		return false
+	case kind == handover.KindAncestry:
+		return !source.IsExpanded && i.now >= source.openedAt+ancestryImportDelay
+	case kind == handover.KindCheckpoint:
+		return offered != nil && !inheritance.HasImportSince(source.Source, kind, offered.Checkpoint.Timestamp)
+	}
+	return offered != nil && !inheritance.HasImportSince(source.Source, kind, 0)
+}
+
+// prepareImport advances the offer of this kind. It consults the directory when the image arrives, and with each poll.
+func (i *importer) prepareImport(source *gapSource, kind handover.ImportKind, isPollDue bool) {
+	o := &source.offers[kind]
+	if o.entry != nil || !i.isNeeded(source, kind) {
+		return
+	}
+	if o.certificate != nil && o.image == nil {
+		o.image, o.isStalled = i.images.requestImage(imageRequest{purpose: forProposal, certificate: o.certificate})
+		if o.image == nil {
+			return
+		}
+	} else if !isPollDue {
+		return
+	}
+	if entry, err := i.buildImport(source.Source, o); err == nil {
+		o.entry = &entry
+	}
+}
+
+func (i *importer) buildImport(source epoch.CohortID, o *offer) (message.Import, error) {
+	if o.certificate == nil {
+		return i.ancestry.BuildAncestryImport(i.Directory, source)
+	}
+	return i.ancestry.BuildImport(i.Directory, o.certificate, o.image.Metadata().Gaps)
+}
+
+// listReadyEntries returns the best prepared import of each source, the fences that shorten a gap,
+// and the images of those imports.
+func (i *importer) listReadyEntries() (entries message.Handover, images []*transfer.Image) {
+	if len(i.sources) > 0 {
+		i.trackGaps(i.computeHead())
+	}
+	for _, source := range i.sources {
+		for kind, o := range source.offers {
+			if o.entry != nil && len(entries.Imports) < maxHandoverEntryCount && i.isNeeded(source, handover.ImportKind(kind)) {
+				entries.Imports = append(entries.Imports, *o.entry)
+				images = append(images, o.image)
+				break
+			}
+		}
+		isListed := slices.ContainsFunc(entries.Fences, func(fence message.ImportedFence) bool { return fence.Term == source.Term })
+		if !isListed && len(entries.Fences) < maxHandoverEntryCount && i.isFenceNeeded(source) {
+			entries.Fences = append(entries.Fences, *source.fence)
+		}
+	}
+	return entries, slices.DeleteFunc(images, func(image *transfer.Image) bool { return image == nil })
+}
+
+func (i *importer) isFenceNeeded(source *gapSource) bool {
+	return source.fence != nil && source.IsExpanded && source.fence.FencedAt < source.FencedAt &&
+		!i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex))
+}

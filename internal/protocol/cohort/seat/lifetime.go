@@ -1,0 +1,112 @@
+package seat
+
+import (
+	"math"
+	"slices"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// handoverSlotCount is the length of a handover. Until its end the predecessor's seals serve as
+// snapshots, so the successor issues no receipts.
+const handoverSlotCount = 2
+
+// lifetime decides which kind of checkpoint the seat may sign at each time.
+type lifetime struct {
+	*environment
+	// listedGeneration is the latest generation that is known to list the cohort.
+	listedGeneration uint64
+	searchTimer      timer
+	hintTimer        timer
+	// sealsAt is the first slot of the successors, or math.MaxInt64 while the sealing header is unknown.
+	sealsAt int64
+	// isSealed is set once the clock has reached sealsAt. It is logged before the first vote for a seal.
+	isSealed bool
+}
+
+func newLifetime(env *environment, isSealed bool) *lifetime {
+	return &lifetime{environment: env, listedGeneration: env.id.Generation, sealsAt: math.MaxInt64, isSealed: isSealed}
+}
+
+func (l *lifetime) knowsSealingHeader() bool { return l.sealsAt != math.MaxInt64 }
+
+func (l *lifetime) advance() {
+	if !l.knowsSealingHeader() && l.awaitTimer(&l.searchTimer) {
+		l.searchSealingHeader()
+	}
+	if !l.isSealed && l.awaitTime(l.sealsAt) {
+		l.isSealed = true
+	}
+}
+
+// searchSealingHeader looks for the first header that omits the cohort.
+func (l *lifetime) searchSealingHeader() {
+	if latest := l.getLatestHeader(); latest.Generation <= l.listedGeneration || latest.HasCohort(l.id) {
+		l.listedGeneration = max(l.listedGeneration, latest.Generation)
+		return
+	}
+	for ; ; l.listedGeneration++ {
+		switch header := l.Directory.FindHeader(l.listedGeneration + 1); {
+		case header == nil:
+			l.startTimer(&l.searchTimer, directoryRetryDelay)
+			return
+		case !header.HasCohort(l.id):
+			l.sealsAt = l.roundUpToSlot(header.ActivatesAt)
+			return
+		}
+	}
+}
+
+// requestSealingHeader makes the driver look for a newer header, because a member claims to know one.
+func (l *lifetime) requestSealingHeader() {
+	const minInterval = 1_000
+	if !l.knowsSealingHeader() && l.awaitTimer(&l.hintTimer) {
+		l.startTimer(&l.hintTimer, minInterval)
+		l.Directory.FindHeader(l.listedGeneration + 1)
+	}
+}
+
+// maySign reports whether the cohort's lifetime allows a checkpoint or a seal with timestamp.
+func (l *lifetime) maySign(timestamp int64, isSeal bool) bool {
+	if isSeal {
+		return l.isSealed && timestamp >= l.sealsAt
+	}
+	return l.isUnsealed() && timestamp >= l.startsAt && timestamp < l.info.ExpiresAt && l.hasExtensions(timestamp)
+}
+
+func (l *lifetime) isUnsealed() bool { return !l.isSealed }
+
+func (l *lifetime) hasExtensions(timestamp int64) bool {
+	return l.Witnesses.IsExtended(l.info, timestamp)
+}
+
+// isLateSeal reports whether successors can issue receipts that a seal with timestamp would have to hold.
+func (l *lifetime) isLateSeal(timestamp int64) bool {
+	return timestamp-l.sealsAt > handoverSlotCount*l.slotDuration() || timestamp >= l.info.ExpiresAt
+}
+
+// isInHandover reports whether a predecessor can still certify a readable seal later than timestamp.
+func (l *lifetime) isInHandover(timestamp int64) bool {
+	return len(l.ancestry.InitialGaps()) > 0 && timestamp < l.startsAt+handoverSlotCount*l.slotDuration()
+}
+
+// hasUnfencedGap reports whether a cohort whose records version lacks can still issue receipts.
+func hasUnfencedGap(version *lane.Version) bool {
+	return slices.ContainsFunc(version.Gaps, func(gap message.Gap) bool { return version.Timestamp < gap.FencedAt })
+}
+
+// buildCheckpoint returns what an honest member signs for version.
+func (l *lifetime) buildCheckpoint(version *lane.Version, isSeal bool, batch snapshot.BatchID) snapshot.Checkpoint {
+	kind := snapshot.KindState
+	switch {
+	case isSeal && l.isLateSeal(version.Timestamp):
+		kind = snapshot.KindLateSeal
+	case isSeal:
+		kind = snapshot.KindSeal
+	case l.isInHandover(version.Timestamp) || hasUnfencedGap(version):
+		kind = snapshot.KindProvisional
+	}
+	return l.store.BuildCheckpoint(version, kind, batch)
+}

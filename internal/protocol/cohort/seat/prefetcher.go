@@ -1,0 +1,90 @@
+package seat
+
+import (
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// A pass starts at a random time between its lead and half of that before the cohort starts, in milliseconds.
+// The first one moves the state, and the second one what changed meanwhile.
+const (
+	firstPassLead  = 24_000
+	secondPassLead = 5_000
+)
+
+const (
+	prefetchConcurrency = 2
+	// minSecondPassPageCount is the size from which the changes since the first pass can delay an import.
+	minSecondPassPageCount = 8
+)
+
+// prefetch is the download of one predecessor's state before its seal.
+type prefetch struct {
+	source      epoch.CohortID
+	passCount   int
+	pollTimer   timer
+	certificate *snapshot.Certificate // of the current pass
+	isDone      bool
+}
+
+// prefetcher fills the caches of the image fetcher before the cohort starts, so that an import transfers
+// only the last seconds of changes.
+type prefetcher struct {
+	*environment
+	images     *imageFetcher
+	prefetches []*prefetch
+}
+
+func newPrefetcher(env *environment, images *imageFetcher) *prefetcher {
+	p := &prefetcher{environment: env, images: images}
+	for _, gap := range env.ancestry.InitialGaps() {
+		f := &prefetch{source: gap.Source}
+		p.schedulePass(f, firstPassLead)
+		p.prefetches = append(p.prefetches, f)
+	}
+	return p
+}
+
+func (p *prefetcher) schedulePass(f *prefetch, lead int64) {
+	lead = max(min(lead, p.startsAt-p.now), 0)
+	f.certificate = nil
+	p.startTimer(&f.pollTimer, p.startsAt-lead+p.random.Int64N(lead/2+1)-p.now)
+}
+
+func (p *prefetcher) advance() {
+	if p.now >= p.startsAt {
+		p.prefetches = nil
+	}
+	for _, f := range p.prefetches {
+		switch {
+		case f.isDone:
+		case f.certificate != nil:
+			p.advancePass(f)
+		case p.awaitTimer(&f.pollTimer):
+			p.pollSource(f)
+		}
+	}
+}
+
+func (p *prefetcher) pollSource(f *prefetch) {
+	p.startTimer(&f.pollTimer, repeatDelay)
+	passCount := f.passCount
+	p.startPoll(certificatePoll{
+		cohort:      f.source,
+		memberCount: 1,
+		isUseful:    func(*snapshot.Certificate) bool { return f.certificate == nil && f.passCount == passCount },
+		onVerified:  func(verified *snapshot.Certificate) { f.certificate = verified },
+	})
+}
+
+func (p *prefetcher) advancePass(f *prefetch) {
+	switch image, isStalled := p.images.requestImage(imageRequest{purpose: forPrefetch, certificate: f.certificate}); {
+	case image != nil:
+		f.passCount++
+		f.isDone = f.passCount == 2 || image.PageCount() < minSecondPassPageCount
+		p.schedulePass(f, secondPassLead)
+	case isStalled:
+		f.certificate = nil
+		p.pollSource(f)
+	}
+}

@@ -1,0 +1,121 @@
+package seat
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// Durations in milliseconds.
+const (
+	// After restartDelay, every honest member's window has ended for all that the seat signed before its restart.
+	restartDelay = votingWindow + maxClockDifference + 1
+	// minQueryDelay and maxQueryDelay bound the time between two queries of one seat.
+	minQueryDelay = 500
+	maxQueryDelay = 3_000
+)
+
+// recovery rebuilds the seat's obligations after a restart, whatever the age of its log. Each certificate
+// that has the seat's vote also has an honest signer among any quorum of replies.
+type recovery struct {
+	*environment
+	lifetime *lifetime
+	history  *history
+	voter    *voter
+
+	nonce      [16]byte
+	responders certificate.Bitmap
+	queryTimer timer
+	// answeredQueries holds, by seat, the SentAt of the last answered query.
+	answeredQueries map[int]int64
+}
+
+func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
+	r := &recovery{
+		environment: env, lifetime: lifetime, history: history, voter: voter,
+		responders: certificate.NewBitmap(env.seatCount()), answeredQueries: map[int]int64{},
+	}
+	binary.BigEndian.PutUint64(r.nonce[:], env.random.Uint64())
+	binary.BigEndian.PutUint64(r.nonce[8:], env.random.Uint64())
+	return r
+}
+
+func (r *recovery) getQueryTime() int64 { return r.ProcessStartedAt + restartDelay }
+
+func (r *recovery) advance() {
+	r.ProcessStartedAt = min(r.ProcessStartedAt, r.now) // the clock can be set back
+	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) {
+		return
+	}
+	r.startTimer(&r.queryTimer, r.computeRetryDelay(r.getQueryTime(), minQueryDelay, maxQueryDelay))
+	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now}})
+	r.send(query, selectSeats(r.seatCount(), func(seat int) bool { return !r.responders.Contains(seat) })...)
+}
+
+// handleQuery also answers while the seat is catching up, or a cohort could not survive a common power loss.
+func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
+	if query.SentAt < r.answeredQueries[sender]+minQueryDelay/2 || query.SentAt < r.now-2*restartDelay || query.SentAt > r.now+restartDelay {
+		return
+	}
+	r.answeredQueries[sender] = query.SentAt
+	r.send(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
+		Nonce:        query.Nonce,
+		Certificates: r.store.ListProofs(snapshot.Vector{}),
+		Votes:        r.store.ListVotes(),
+		IsSealed:     r.lifetime.isSealed,
+	}}), sender)
+}
+
+func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
+	if !r.isCatchingUp || status.Nonce != r.nonce || r.responders.Contains(sender) {
+		return nil
+	}
+	if r.lacksSealingHeader(status) {
+		r.lifetime.requestSealingHeader()
+		return nil
+	}
+	if err := r.history.acceptCertificates(status.Certificates); err != nil {
+		return err
+	}
+	if err := r.adoptVotes(status.Votes); err != nil {
+		return err
+	}
+	r.responders.Add(sender)
+	if r.responders.Count() >= r.quorumSize() {
+		r.adoptLock()
+		r.isCatchingUp = false
+		r.needsFlush = true
+	}
+	return nil
+}
+
+// lacksSealingHeader reports whether status must not count yet, because the seat may have signed a seal too.
+func (r *recovery) lacksSealingHeader(status *message.LaneStatus) bool {
+	return status.IsSealed && !r.lifetime.isSealed
+}
+
+func (r *recovery) adoptLock() { r.voter.lock.RaiseFloor(r.store.Known()) }
+
+func (r *recovery) adoptVotes(votes []message.SignedBatchID) error {
+	if len(votes) > 2*r.laneCount() {
+		return fmt.Errorf("%w: voteCount=%d, laneCount=%d", codec.ErrMalformed, len(votes), r.laneCount())
+	}
+	adopted := r.store.ListVotes()
+	for _, vote := range votes {
+		if slices.Contains(adopted, vote) {
+			continue
+		}
+		if index := int(vote.ID.Lane); index >= r.laneCount() || !lane.IsSignedBy(r.Header.Network, r.id, &vote, r.Cohort.Members[index].IdentityKey) {
+			return fmt.Errorf("%w: reported vote in lane=%d", record.ErrInvalidSignature, vote.ID.Lane)
+		}
+		r.store.AdoptVote(vote)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package seat
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// Durations in milliseconds.
+const (
+	// repeatDelay exceeds most round trips. It is the least time between two attempts of a round.
+	repeatDelay = 400
+	// lingerDuration is how long a round collects votes beyond the quorum. Each absent signer costs
+	// every seeker a key.
+	lingerDuration = 100
+)
+
+// round is one seat's effort to certify a checkpoint for one timestamp. It raises its vector until
+// that covers the locks of a quorum.
+type round struct {
+	*fanOut
+	lifetime *lifetime
+	history  *history
+
+	slot   int64
+	isSeal bool
+	batch  *lane.Batch // can be nil
+	// isUrgent is set if a checkpoint that holds the batch should follow at once.
+	isUrgent bool
+
+	// tallies has one element per requested vector. request asks for the last one.
+	tallies []*tally
+	request message.VoteRequest
+	// required joins the vectors that refusals have proven.
+	required     snapshot.Vector
+	lacksContent certificate.Bitmap
+	raiseTimer   timer
+	repeatTimer  timer
+	// result is the best certificate so far.
+	result *snapshot.Certificate
+}
+
+func (r *round) getTally() *tally { return r.tallies[len(r.tallies)-1] }
+
+// propose requests the held vector, and reports whether that was possible.
+func (r *round) propose() bool {
+	version := r.store.ComputeVersion(r.store.Held(), r.slot)
+	if version == nil {
+		return false
+	}
+	r.request = message.VoteRequest{Timestamp: r.slot, IsSeal: r.isSeal, Vector: version.Vector, Certificates: r.listNewCertificates()}
+	if r.batch != nil && !r.store.IsNext(r.batch.ID) {
+		r.batch = nil // an earlier round has certified it
+	}
+	if r.batch != nil {
+		r.request.Batch = new(lane.SignBatchID(r.Header.Network, r.id, r.batch.ID, r.IdentityKey))
+		r.request.Content = r.batch.Compress(r.layout(), version.State)
+	}
+	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
+	r.lacksContent = certificate.NewBitmap(r.seatCount())
+
+	request := r.request
+	if len(r.tallies) > 1 {
+		request.Content = nil // members have stored it, even if they refused
+	}
+	duration := r.sendRequest(request, selectSeats(r.seatCount(), r.getTally().isAwaited))
+	r.startTimer(&r.raiseTimer, repeatDelay+duration)
+	r.repeatTimer = r.raiseTimer
+	return true
+}
+
+// listNewCertificates returns the proofs of the batches that the latest checkpoint does not hold.
+func (r *round) listNewCertificates() []snapshot.Certificate {
+	var covered snapshot.Vector
+	if latest := r.history.findLatestUnsealed(); latest != nil {
+		covered = latest.Checkpoint.Vector
+	}
+	return r.store.ListProofs(covered)
+}
+
+func (r *round) handleVote(seat int, vote *message.Vote) {
+	if index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.digest == vote.Checkpoint }); index >= 0 {
+		r.tallies[index].addVote(seat, vote)
+	}
+}
+
+// handleRefusal requires that the history has accepted the certificates of refusal.
+func (r *round) handleRefusal(seat int, refusal *message.Refusal) {
+	if refusal.NeedsContent {
+		r.lacksContent.Add(seat)
+	}
+	for index := range refusal.Certificates {
+		r.required = r.required.Join(refusal.Certificates[index].Checkpoint.GetFrontier())
+	}
+}
+
+// canRaise reports whether the store holds a batch that a refusal requires and the request lacks.
+func (r *round) canRaise() bool {
+	for laneIndex, held := range r.store.Held() {
+		if min(held, r.required[laneIndex]) > r.request.Vector[laneIndex] {
+			return true
+		}
+	}
+	return false
+}
+
+// isFinished reports whether no better certificate than result can come.
+func (r *round) isFinished() bool {
+	return r.result != nil && (r.result.Incomplete == nil || !r.getTally().canBecomeComplete())
+}
+
+// repeatRequest sends the next attempt when it is due.
+func (r *round) repeatRequest() {
+	switch {
+	case r.getTally().hasCompleteQuorum():
+	case r.canRaise() && r.awaitTimer(&r.raiseTimer) && r.propose():
+	case r.awaitTimer(&r.repeatTimer):
+		isAwaited := r.getTally().isAwaited
+		withoutContent := r.request
+		withoutContent.Content = nil
+		withoutContent.Certificates = nil
+		duration := r.sendRequest(withoutContent, selectSeats(r.seatCount(), func(seat int) bool { return isAwaited(seat) && !r.needsContent(seat) }))
+		duration += r.sendRequest(r.request, selectSeats(r.seatCount(), func(seat int) bool { return isAwaited(seat) && r.needsContent(seat) }))
+		clear(r.lacksContent)
+		r.startTimer(&r.repeatTimer, repeatDelay+duration)
+	}
+}
+
+// needsContent reports whether a repeated request to seat is the whole one. For a short batch that saves a round trip.
+func (r *round) needsContent(seat int) bool {
+	const maxShortLength = 2_000
+	return r.batch == nil || r.lacksContent.Contains(seat) || r.batch.Content.Entries.GetStoredLength() <= maxShortLength
+}
+
+// takeCertificate returns a certificate that improves on result, once it is due, or nil.
+func (r *round) takeCertificate() *snapshot.Certificate {
+	for _, t := range slices.Backward(r.tallies) {
+		if !t.hasQuorum() || r.result != nil && !t.hasCompleteQuorum() || !r.awaitTime(t.quorumAt+r.getLingerDuration(t)) {
+			continue
+		}
+		// Invalid votes can leave a quorum that is no longer complete, which then waits for more votes.
+		aggregated := t.aggregate()
+		if aggregated != nil && (aggregated.Incomplete == nil || r.result == nil && r.awaitTime(t.quorumAt+r.getLingerDuration(t))) {
+			r.result = aggregated
+			return aggregated
+		}
+	}
+	return nil
+}
+
+// getLingerDuration returns how long after its quorum t is aggregated. Liars can answer first with the
+// incomplete flag, so a mixed quorum waits for the honest votes.
+func (r *round) getLingerDuration(t *tally) int64 {
+	switch {
+	case t.countAwaited() == 0 || r.isUrgent:
+		return 0
+	case !t.hasCompleteQuorum() && t.canBecomeComplete():
+		return repeatDelay
+	}
+	return lingerDuration
+}

@@ -1,0 +1,37 @@
+package seat
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+)
+
+const (
+	// maxDelayedRank is the last rank with a start time of its own. Later ranks start with it.
+	maxDelayedRank = 7
+	// maxStalledRank is the last rank that takes turns while the cohort certifies nothing. More turns
+	// would only deepen an overload.
+	maxStalledRank = 3
+)
+
+// turn is a coordinator's opportunity to start a round in one slot.
+type turn struct {
+	slot     int64
+	rank     int
+	startsAt int64
+	// isPostponed is set once the turn has waited for another coordinator's round.
+	isPostponed bool
+}
+
+// planTurn returns the turn of the coordinator at seat in slot. Rank 0 rotates, so no coordinator is
+// starved. The other ranks are shuffled, so neighbouring liars delay only some slots.
+func (e *environment) planTurn(seat int, slot int64) turn {
+	slotIndex := slot / e.slotDuration()
+	leader := int((slotIndex + int64(e.id.Index)) % int64(e.laneCount()))
+	rank := (seat - leader + e.laneCount()) % e.laneCount()
+	if rank > 0 {
+		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(e.Header.Seed[:]), uint64(slotIndex)))
+		rank = 1 + random.Perm(e.laneCount() - 1)[rank-1]
+	}
+	// With the default slot, ranks start 200 ms apart.
+	return turn{slot: slot, rank: rank, startsAt: slot + int64(min(rank, maxDelayedRank))*2*e.slotDuration()/(2*maxDelayedRank+1)}
+}

@@ -1,0 +1,167 @@
+package seat
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
+)
+
+// ErrBanned reports a write by a key that the authorities have banned.
+var ErrBanned = errors.New("provider is banned")
+
+// A coordinator verifies this many new forwarded entries per second from one member or one coordinator,
+// in bursts of forwardBurstCount. Each exceeds what the mempool sends.
+const (
+	memberForwardsPerSecond      = 25
+	coordinatorForwardsPerSecond = 150
+	forwardBurstCount            = 150
+)
+
+// poolState implements mempool.State.
+type poolState struct {
+	state  snapshot.State
+	layout *epoch.Layout
+}
+
+func (s poolState) Find(r record.Record) (snapshot.Entry, bool) {
+	return s.state.Find(s.layout, snapshot.Entry{Record: r})
+}
+
+func (s poolState) Entries() iter.Seq[snapshot.Entry] { return s.state.Entries() }
+
+func (s poolState) MeasureEntry(entry snapshot.Entry) int {
+	return s.state.MeasureEntry(s.layout, entry)
+}
+
+// writeQueue verifies the writes that reach the seat, and connects its mempool to the other seats.
+type writeQueue struct {
+	*environment
+	pool *mempool.Pool
+	// certified is the state of the latest certificate.
+	certified      snapshot.State
+	forwardBudgets map[int]*tokenBucket
+}
+
+func newWriteQueue(env *environment) *writeQueue {
+	pool := mempool.New(mempool.Config{
+		Parameters:       env.scope.Parameters,
+		SeatIndex:        env.SeatIndex,
+		CoordinatorCount: env.laneCount(),
+		Seed:             env.random.Uint64(),
+		StartedAt:        env.now,
+		ActivatesAt:      env.startsAt,
+		IsRestart:        env.isCatchingUp,
+	})
+	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}
+}
+
+func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolState{state, q.layout()} }
+
+func (q *writeQueue) observeCheckpoint(version *lane.Version) {
+	q.certified = version.State
+	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
+}
+
+// computeFlag returns whether the seat marks version as incomplete.
+func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
+	if version.Inheritance.HasIncompleteSeal() {
+		q.pool.InheritIncomplete()
+	}
+	if isSeal {
+		return q.pool.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
+	}
+	return q.pool.IsIncomplete(q.adaptState(version.State), version.Timestamp)
+}
+
+// checkScope rejects a write that no state of the cohort can hold. It would stay due forever.
+func (q *writeQueue) checkScope(entry snapshot.Entry) error {
+	if shard, isOwned := q.scope.FindShard(entry); !isOwned {
+		return fmt.Errorf("%w: cohort=%s does not own shard=%s", record.ErrWrongScope, q.id, shard)
+	}
+	if provider := entry.Record.Provider(); q.Header.IsBanned(provider) || q.getLatestHeader().IsBanned(provider) {
+		return fmt.Errorf("%w: provider=%s", ErrBanned, provider)
+	}
+	return nil
+}
+
+func (q *writeQueue) verifyEntries(entries ...snapshot.Entry) error {
+	return snapshot.VerifyEntries(q.scope.Parameters, q.getLatestHeader(), entries, snapshot.State{})
+}
+
+func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool) error {
+	entry, err := registration.Parse()
+	if err != nil {
+		return err
+	}
+	if err := q.checkScope(entry); err != nil || q.certified.Covers(q.layout(), entry) {
+		return err
+	}
+	if !q.pool.Contains(entry) {
+		if err := q.verifyEntries(entry); err != nil {
+			return err
+		}
+	}
+	if isEscalated {
+		return q.pool.Add(q.now, entry, mempool.Escalated)
+	}
+	return q.pool.Add(q.now, entry, mempool.Submitted)
+}
+
+func (q *writeQueue) handleForward(sender int, registrations []snapshot.Registration) error {
+	entries, err := snapshot.ParseRegistrations(registrations)
+	if err != nil || !q.isCoordinator(q.SeatIndex) {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry snapshot.Entry) bool {
+		return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
+	})
+	if len(entries) == 0 || !q.spendForwardBudget(sender, len(entries)) {
+		return nil
+	}
+	// Other failures can come from a sender that knows other ticket signers.
+	if err := q.verifyEntries(entries...); errors.Is(err, record.ErrInvalidSignature) {
+		return err
+	} else if err != nil {
+		entries = slices.DeleteFunc(entries, func(entry snapshot.Entry) bool { return q.verifyEntries(entry) != nil })
+	}
+	for _, entry := range entries {
+		_ = q.pool.Add(q.now, entry, mempool.Forwarded) // the sender repeats a write that it holds
+	}
+	return nil
+}
+
+func (q *writeQueue) spendForwardBudget(sender, entryCount int) bool {
+	limit := rateLimit{rate: memberForwardsPerSecond / 1_000.0, burst: forwardBurstCount}
+	if q.isCoordinator(sender) {
+		limit.rate = coordinatorForwardsPerSecond / 1_000.0
+	}
+	if q.forwardBudgets[sender] == nil {
+		q.forwardBudgets[sender] = &tokenBucket{}
+	}
+	return q.forwardBudgets[sender].trySpend(q.now, limit, entryCount)
+}
+
+// advance forwards writes to the coordinators.
+func (q *writeQueue) advance() {
+	for _, forward := range q.pool.Forward(q.now) {
+		body := &message.SeatMessage{}
+		for _, entry := range forward.Entries {
+			body.Writes = append(body.Writes, entry.Registration())
+		}
+		// A chunk of the longest records and tickets still fits an envelope.
+		for chunk := range slices.Chunk(body.Writes, message.MaxEnvelopeLength/(2*record.MaxLength)) {
+			q.send(q.signEnvelope(&message.SeatMessage{Writes: chunk}), forward.SeatIndex)
+		}
+	}
+	if forwardAt, ok := q.pool.GetForwardTime(); ok {
+		q.wakeAt(forwardAt)
+	}
+}
