@@ -95,10 +95,6 @@ func (p *publisher) getGenerations() []*generation {
 	return p.generations
 }
 
-func (p *publisher) hasSeat(address netip.AddrPort) bool {
-	return slices.ContainsFunc(p.getGenerations(), func(g *generation) bool { return len(g.assignments[address].seats) > 0 })
-}
-
 func (p *publisher) addGeneration(signed epoch.SignedHeader, descriptors [][]byte) error {
 	header, err := p.resolver.AddHeader(&signed)
 	if err != nil {

@@ -48,14 +48,7 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	if index < 0 || !s.isCurrent(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
 		return nil
 	}
-	batch := &ledger.Batch{
-		Claims:   s.claims.takeClaims(l, now),
-		Presence: s.presence.takeVotes(l, index, now),
-	}
-	s.addBallot(l, batch)
-	if err := s.signer.AddContributions(l, batch); err != nil {
-		s.config.Logger.Warn("batch is incomplete", "error", err)
-	}
+	batch := s.buildBatch(l, index, now)
 	if batch.IsEmpty() {
 		return nil
 	}
@@ -64,4 +57,19 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	}
 	s.sequence, s.submittedAt = l.GetSequence(index)+1, now
 	return s.signer.SignBatch(l, batch)
+}
+
+func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledger.Batch {
+	if history := s.signer.SelectImport(l, s.engine.History()); history != nil {
+		return &ledger.Batch{Import: history}
+	}
+	batch := &ledger.Batch{
+		Claims:   s.claims.takeClaims(l, now),
+		Presence: s.presence.takeVotes(l, index, now),
+	}
+	s.addBallot(l, batch)
+	if err := s.signer.AddContributions(l, batch); err != nil {
+		s.config.Logger.Warn("batch is incomplete", "error", err)
+	}
+	return batch
 }

@@ -7,6 +7,7 @@
 // The data directory holds:
 //
 //	last-vote.json   the latest consensus vote, which prevents double signing
+//	migration-v1     only after an upgrade from version 1: the authorities and headers of that time
 //	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
 package consensus
 
@@ -64,6 +65,7 @@ type Config struct {
 // Engine is one replica of the ledger. It is safe for concurrent use.
 type Engine struct {
 	config       Config
+	migration    ledger.Migration // zero unless the authority was upgraded from version 1
 	snapshots    snapshotStore
 	node         atomic.Pointer[runningNode] // nil while stopped
 	offerLimiter *rate.Limiter
@@ -99,6 +101,9 @@ func Start(config Config) (*Engine, error) {
 		reportedAuthorities:  config.Genesis.ListAuthorities(nil),
 	}
 	e.snapshots = newSnapshotStore(e.getChainDirectory())
+	if err := e.loadMigration(); err != nil {
+		return nil, fmt.Errorf("open ledger: directory=%q: %w", config.Directory, err)
+	}
 	if err := e.startNode(); err != nil {
 		return nil, fmt.Errorf("start consensus: directory=%q: %w", config.Directory, err)
 	}

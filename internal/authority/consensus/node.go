@@ -18,7 +18,11 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/cohortnet/internal/authority/ledger"
 )
+
+const lastVoteFileName = "last-vote.json"
 
 // runningNode is a CometBFT node with the goroutines that maintain its connections and databases.
 type runningNode struct {
@@ -69,18 +73,26 @@ func (e *Engine) newNode(stores *databases) (*node.Node, error) {
 	return cometNode, nil
 }
 
+// recoverDatabaseError turns the panic by which CometBFT reports inconsistent databases into *err. It must be deferred.
+func recoverDatabaseError(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("replay blocks: %v", cause)
+	}
+}
+
 // loadChain loads the latest snapshot and replays the stored blocks on it.
 func (e *Engine) loadChain(stores *databases, validator *privval.FilePV) (_ *node.Node, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // how CometBFT reports inconsistent databases
-			err = fmt.Errorf("replay blocks: %v", cause)
-		}
-	}()
+	defer recoverDatabaseError(&err)
 	genesis := e.config.Genesis
 	if err := stores.prepareStart(getChainID(genesis)); err != nil {
 		return nil, err
 	}
-	restored, err := e.snapshots.loadLedger(genesis)
+	restored := ledger.NewMigrated(genesis, &e.migration)
+	initialAuthorities := restored.Authorities()
+	snapshot, err := e.snapshots.readLatest()
+	if snapshot != nil {
+		restored, err = ledger.Decode(genesis, snapshot)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +103,7 @@ func (e *Engine) loadChain(stores *databases, validator *privval.FilePV) (_ *nod
 	settings := newCometConfig(e.getChainDirectory(), e.config.ListenAddress)
 	return node.NewNode(settings, clocklessValidator{validator}, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
 		proxy.NewLocalClientCreator(&application{engine: e}),
-		func() (*types.GenesisDoc, error) { return newGenesisDocument(genesis) },
+		func() (*types.GenesisDoc, error) { return newGenesisDocument(genesis, initialAuthorities) },
 		stores.getDatabase, node.DefaultMetricsProvider(settings.Instrumentation), logAdapter{e.config.Logger, slog.LevelWarn})
 }
 
@@ -107,7 +119,7 @@ func (e *Engine) stopNode() error {
 
 // loadValidator avoids privval.LoadFilePV, which needs the key in a second file and exits the process on errors.
 func (e *Engine) loadValidator() (*privval.FilePV, error) {
-	path := filepath.Join(e.config.Directory, "last-vote.json")
+	path := filepath.Join(e.config.Directory, lastVoteFileName)
 	validator := privval.NewFilePV(cometkey.PrivKey(e.config.ConsensusKey), "", path)
 	data, err := os.ReadFile(path)
 	if err == nil {

@@ -47,11 +47,11 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 
 func getChainID(genesis *epoch.Genesis) string {
 	network := genesis.NetworkID()
-	return fmt.Sprintf("cohortnet-%x", network[:16])
+	return fmt.Sprintf("cohortnet-2-%x", network[:16])
 }
 
 // newGenesisDocument derives CometBFT's genesis from cohortnet's, so operators exchange one file.
-func newGenesisDocument(genesis *epoch.Genesis) (*types.GenesisDoc, error) {
+func newGenesisDocument(genesis *epoch.Genesis, authorities epoch.AuthoritySet) (*types.GenesisDoc, error) {
 	document := &types.GenesisDoc{
 		GenesisTime:     time.Unix(0, 0).UTC(),
 		ChainID:         getChainID(genesis),
@@ -62,7 +62,7 @@ func newGenesisDocument(genesis *epoch.Genesis) (*types.GenesisDoc, error) {
 	document.ConsensusParams.Evidence.MaxAgeDuration = minBlockInterval // both limits must be exceeded
 	const blockOverhead = 2 << 20                                       // header, commit and evidence
 	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*ledger.MaxTransactionLength + blockOverhead
-	for _, authority := range genesis.Authorities {
+	for _, authority := range authorities {
 		document.Validators = append(document.Validators,
 			types.GenesisValidator{PubKey: cometkey.PubKey(authority.ConsensusKey[:]), Power: votingPower})
 	}

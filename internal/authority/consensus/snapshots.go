@@ -10,9 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/storage"
 )
@@ -49,8 +47,7 @@ func (s snapshotStore) saveSnapshot(height int64, encoded []byte) error {
 	if err := (storage.OS{}).MkdirAll(s.directory); err != nil {
 		return err
 	}
-	digest := sha256.Sum256(encoded)
-	if err := storage.WriteFile(storage.OS{}, s.getPath(height), append(digest[:], encoded...)); err != nil {
+	if err := writeChecksummedFile(s.getPath(height), encoded); err != nil {
 		return err
 	}
 	heights, err := s.listHeights()
@@ -60,21 +57,29 @@ func (s snapshotStore) saveSnapshot(height int64, encoded []byte) error {
 	return err
 }
 
-// loadLedger returns the latest snapshot, or the initial ledger if there is none.
-func (s snapshotStore) loadLedger(genesis *epoch.Genesis) (*ledger.Ledger, error) {
+// readLatest returns the encoded ledger of the latest snapshot, or nil if there is none.
+func (s snapshotStore) readLatest() ([]byte, error) {
 	heights, err := s.listHeights()
 	if err != nil || len(heights) == 0 {
-		return ledger.New(genesis), err
+		return nil, err
 	}
-	path := s.getPath(heights[len(heights)-1])
+	return readChecksummedFile(s.getPath(heights[len(heights)-1]))
+}
+
+func writeChecksummedFile(path string, content []byte) error {
+	digest := sha256.Sum256(content)
+	return storage.WriteFile(storage.OS{}, path, append(digest[:], content...))
+}
+
+func readChecksummedFile(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	if len(data) < sha256.Size || [sha256.Size]byte(data) != sha256.Sum256(data[sha256.Size:]) {
-		return nil, fmt.Errorf("%w: snapshot path=%q fails its checksum", codec.ErrMalformed, path)
+		return nil, fmt.Errorf("%w: path=%q fails its checksum", codec.ErrMalformed, path)
 	}
-	return ledger.Decode(genesis, data[sha256.Size:])
+	return data[sha256.Size:], nil
 }
 
 // describeLatest returns the height, length and digest of the latest snapshot, or nil if there is none.

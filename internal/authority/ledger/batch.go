@@ -29,6 +29,7 @@ type Batch struct {
 	// possession the authority verified.
 	Claims   codec.List[Claim]
 	Presence codec.List[PresenceVote]
+	Import   *History
 
 	Deal *beacon.Deal
 	// AcknowledgedDeals has bit i set if the deal of authority i holds a valid share for the sender.
@@ -42,7 +43,7 @@ type Batch struct {
 // IsEmpty reports whether b has no effect.
 func (b *Batch) IsEmpty() bool {
 	return len(b.Claims)+len(b.Presence)+len(b.SeedShares) == 0 &&
-		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil
+		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil && b.Import == nil
 }
 
 // transaction is a signed batch.
@@ -103,6 +104,7 @@ func (l *Ledger) applyTransaction(t *transaction) {
 	for i := range min(len(batch.Presence), MaxPresenceVoteCount) {
 		l.applyPresenceVote(sender, batch.Presence[i])
 	}
+	l.applyImport(sender, batch.Import)
 	l.applyDeal(sender, batch.Deal)
 	l.applyDealAcknowledgements(sender, batch.AcknowledgedDeals)
 	l.applySeedShares(sender, batch.SeedShares)

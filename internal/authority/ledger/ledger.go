@@ -40,6 +40,7 @@ type state struct {
 	Members map[record.PublicKey]*member
 	SweptAt int64
 
+	Import      *pendingImport // nil once it is finished
 	SeedKeys    seedKeys
 	Shuffle     *pendingShuffle
 	Draft       *epoch.SignedHeader    // lacks a quorum of signatures
@@ -50,7 +51,8 @@ type state struct {
 	RotationOrigin int64
 	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.
 	ExpectedRosterSize int
-	// DrawsResumeAt is the time before which no seats are drawn.
+	// No seats are drawn before DrawsResumeAt, which follows an outage, or RosterRecoversAt, which follows a collapse.
+	RosterRecoversAt int64
 	DrawsResumeAt    int64
 	IsEpochRequested bool
 	// EarlyEpochsPaidAt is the time at which the rate limit of early epochs is back at its full burst.
@@ -93,6 +95,7 @@ func New(genesis *epoch.Genesis) *Ledger {
 		Governance:  newGovernance(genesis),
 		Members:     make(map[record.PublicKey]*member),
 		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
+		Import:      &pendingImport{Drafts: make(map[int]*epoch.Header)},
 		Descriptors: make(map[merkle.Hash][]byte),
 	}
 	for range genesis.Authorities {

@@ -24,6 +24,8 @@ const (
 	// partitioned from the network than peers that left. At this bound, 20% liars that all remain
 	// reachable are half of the roster, which is no quorum.
 	minRosterPercentage = 40
+	// A roster that is back at restoredRosterPercentage need not wait for the remaining peers.
+	restoredRosterPercentage = 90
 )
 
 // advanceSchedule takes at most one step towards the next header.
@@ -31,6 +33,8 @@ func (l *Ledger) advanceSchedule() {
 	s := &l.state
 	l.postponeDrawsForRoster()
 	switch {
+	case s.Import != nil && l.hasSeedKeys():
+		l.finishImport()
 	case s.Draft != nil:
 		if len(s.Draft.Signatures) >= s.Authorities.QuorumSize() {
 			l.publishDraft()
@@ -49,7 +53,9 @@ func (l *Ledger) advanceSchedule() {
 // startEpochEarly makes the next header redraw all cohorts, without waiting for their terms to end.
 func (l *Ledger) startEpochEarly() { l.state.IsEpochRequested = true }
 
-func (l *Ledger) canDrawSeats() bool { return l.hasSeedKeys() && l.state.Time >= l.state.DrawsResumeAt }
+func (l *Ledger) canDrawSeats() bool {
+	return l.hasSeedKeys() && l.state.Time >= max(l.state.DrawsResumeAt, l.state.RosterRecoversAt)
+}
 
 func (l *Ledger) startGeneration() {
 	parameters, latest := l.Parameters(), l.GetLatestHeader()
@@ -145,7 +151,9 @@ func (l *Ledger) postponeDrawsForRoster() {
 	}
 	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
 	if l.RosterSize() == 0 || !isExpiring && 100*l.RosterSize() < minRosterPercentage*s.ExpectedRosterSize {
-		s.DrawsResumeAt = max(s.DrawsResumeAt, s.Time+parameters.GetAbsenceTimeout().Milliseconds())
+		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
+	} else if 100*l.RosterSize() >= restoredRosterPercentage*s.ExpectedRosterSize {
+		s.RosterRecoversAt = 0
 	}
 }
 

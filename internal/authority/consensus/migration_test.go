@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// openLegacyEngine returns an engine on a copy of testdata/version1, which the release with ledger
+// version 1 wrote. Its four authorities split a topic, lost a peer and replaced authority 1.
+func openLegacyEngine(t *testing.T) *Engine {
+	directory := t.TempDir()
+	requireSuccess(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
+	encoded, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
+	requireSuccess(t, err)
+	genesis, err := epoch.ParseGenesis(encoded)
+	requireSuccess(t, err)
+	e := &Engine{config: Config{Genesis: genesis, Directory: directory, Logger: slog.New(slog.DiscardHandler)}}
+	e.snapshots = newSnapshotStore(e.getChainDirectory())
+	return e
+}
+
+func TestVersion1ChainYieldsItsSignedHeaders(t *testing.T) {
+	e := openLegacyEngine(t)
+	requireSuccess(t, e.loadMigration())
+	history := e.History()
+	if len(history.Headers) != ledger.MaxImportedHeaderCount || len(e.migration.Replacements) != 1 {
+		t.Fatalf("headerCount=%d, replacementCount=%d", len(history.Headers), len(e.migration.Replacements))
+	}
+	for _, signed := range history.Headers {
+		header, err := e.config.Genesis.VerifyHeader(&signed)
+		requireSuccess(t, err)
+		for _, info := range header.Cohorts {
+			if !slices.ContainsFunc(history.Descriptors, func(encoded []byte) bool { return epoch.HashDescriptor(encoded) == info.Descriptor }) {
+				t.Errorf("generation=%d lacks a descriptor", header.Generation)
+			}
+		}
+	}
+	if _, err := os.Stat(filepath.Join(e.config.Directory, lastVoteFileName)); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the old chain's last vote would block the new chain: error=%v", err)
+	}
+
+	restarted := &Engine{config: e.config, snapshots: e.snapshots}
+	withoutSnapshot := openLegacyEngine(t)
+	requireSuccess(t, os.RemoveAll(withoutSnapshot.snapshots.directory))
+	for name, other := range map[string]*Engine{"after a restart": restarted, "from the first block": withoutSnapshot} {
+		requireSuccess(t, other.loadMigration())
+		if !bytes.Equal(codec.Encode(&other.migration), codec.Encode(&e.migration)) {
+			t.Errorf("the migration %s differs", name)
+		}
+	}
+}
+
+func TestVersion1ReplayThatDivergesLeavesTheChainInPlace(t *testing.T) {
+	e := openLegacyEngine(t)
+	requireSuccess(t, os.RemoveAll(e.snapshots.directory))
+	e.config.Genesis.Parameters.SplitThreshold *= 100 // keeps the network ID
+	if err := e.loadMigration(); !errors.Is(err, ErrCorruptChain) {
+		t.Errorf("error=%v, expected ErrCorruptChain", err)
+	}
+	e.config.Genesis.Parameters.SplitThreshold /= 100
+	requireSuccess(t, e.loadMigration())
+	if len(e.History().Headers) == 0 {
+		t.Error("the second attempt found no header")
+	}
+}

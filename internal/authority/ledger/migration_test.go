@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// buildVersion1History returns the history of an authority that has the signed headers up to generation
+// signedCount, and the next one as a draft if hasDraft is set.
+func (c *chain) buildVersion1History(signedCount int, hasDraft bool) *History {
+	history := &History{}
+	for generation := max(signedCount-MaxImportedHeaderCount, 0) + 1; generation <= signedCount || hasDraft && history.Draft == nil; generation++ {
+		// Two descriptors exceed one batch.
+		replicas := slices.Repeat([]netip.AddrPort{c.genesis.Authorities[0].Address}, maxImportLength/10)
+		encoded := codec.Encode(epoch.Descriptor{Epoch: uint64(generation), Replicas: replicas})
+		signed := epoch.SignedHeader{Header: epoch.Header{
+			ProtocolVersion: 1, Network: c.genesis.NetworkID(), Generation: uint64(generation), Epoch: uint64(generation),
+			ActivatesAt: c.now - 60_000, ExpiresAt: c.now + 600_000, RosterSize: 10,
+			Cohorts: []epoch.CohortInfo{{Descriptor: epoch.HashDescriptor(encoded)}},
+			Layout:  epoch.Layout{CohortCount: 1, Splits: []epoch.ShardID{epoch.GetRootShard(getTestTopic())}},
+		}}
+		history.Descriptors = append(history.Descriptors, encoded)
+		if generation > signedCount {
+			history.Draft = &signed.Header
+			continue
+		}
+		for index, signer := range c.signers {
+			signed.Signatures = append(signed.Signatures, epoch.SignAsAuthority(index, signer.SigningKey, signed.Header.ComputeDigest()))
+		}
+		history.Headers = append(history.Headers, signed)
+	}
+	return history
+}
+
+// restartWithHistories starts a new chain, on which each authority first imports its history.
+func (c *chain) restartWithHistories(histories []*History) {
+	c.Ledger = New(c.genesis)
+	for c.state.Import != nil || c.state.Draft != nil {
+		var transactions [][]byte
+		for index, signer := range c.signers {
+			batch := Batch{Import: signer.SelectImport(c.Ledger, histories[index])}
+			if batch.Import == nil {
+				requireSuccess(c.t, signer.AddContributions(c.Ledger, &batch))
+			}
+			transactions = append(transactions, signer.SignBatch(c.Ledger, &batch))
+		}
+		c.ExecuteBlock(c.now, transactions)
+		restored, err := Decode(c.genesis, c.Encode())
+		requireSuccess(c.t, err)
+		c.Ledger = restored
+	}
+	c.executeBlock = c.ExecuteBlock
+}
+
+func TestGenerationsContinueAfterVersion1(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.CohortCount = 1 })
+	empty, stale, current, drafting, ahead := &History{}, c.buildVersion1History(2, false), c.buildVersion1History(9, false),
+		c.buildVersion1History(9, true), c.buildVersion1History(10, false)
+	forged := c.buildVersion1History(20, true)
+	forged.Draft.Generation = 10
+	for i := range forged.Headers {
+		forged.Headers[i].Signatures = forged.Headers[i].Signatures[:1]
+	}
+	for _, test := range []struct {
+		name               string
+		histories          []*History
+		expectedGeneration uint64
+	}{
+		{"one authority stopped early and one lost its disk", []*History{stale, empty, current, current}, 10},
+		{"one authority published the draft", []*History{drafting, drafting, drafting, ahead}, 11},
+		{"the authority that published the draft lost its disk", []*History{drafting, drafting, stale, empty}, 11},
+		{"a liar completes the draft and withholds its descriptors", []*History{{Headers: ahead.Headers}, drafting, drafting, drafting}, 11},
+		{"a liar forges headers and a draft", []*History{forged, current, current, current}, 10},
+	} {
+		c.restartWithHistories(test.histories)
+		c.commitUnanimously(newJoinBatch(0, 5))
+		c.commitFor(2 * minGenerationDuration)
+		expectEqual(t, test.name+": IsVersion1 with half of the roster", c.GetLatestHeader().IsVersion1(), true)
+		header := c.startNetwork(9)
+		expectEqual(t, test.name+": Generation", header.Generation, test.expectedGeneration)
+		expectEqual(t, test.name+": ProtocolVersion", header.ProtocolVersion, 2)
+		expectEqual(t, test.name+": split count", len(header.Layout.Splits), 1)
+	}
+}
