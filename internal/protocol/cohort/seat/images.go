@@ -96,15 +96,17 @@ func (f *imageFetcher) requestImage(request imageRequest) (image *transfer.Image
 	return job.Image(), job.Image() == nil && f.awaitTime(job.ProgressedAt()+stallDuration)
 }
 
-// requestImports returns the images of the imports in entries, or false while one is being downloaded.
-func (f *imageFetcher) requestImports(entries *message.Handover, template imageRequest) (images []*transfer.Image, isComplete bool) {
+// requestImports is requestImage for each import in entries that has a certificate.
+func (f *imageFetcher) requestImports(entries *message.Handover, template imageRequest) (images []*transfer.Image, isAnyStalled bool) {
 	for _, imported := range entries.Imports {
-		if template.certificate = imported.Certificate; template.certificate != nil {
-			image, _ := f.requestImage(template)
+		if imported.Certificate != nil {
+			template.certificate = imported.Certificate
+			image, isStalled := f.requestImage(template)
 			images = append(images, image)
+			isAnyStalled = isAnyStalled || isStalled
 		}
 	}
-	return images, !slices.Contains(images, nil)
+	return images, isAnyStalled
 }
 
 func (f *imageFetcher) startJob(request imageRequest) *imageJob {

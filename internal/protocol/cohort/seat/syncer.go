@@ -22,6 +22,8 @@ const (
 type importingBatch struct {
 	*lane.Batch
 	certificate *snapshot.Certificate
+	// isStalled resumes the fetches for the lane, because the other members may have compacted the batch.
+	isStalled bool
 }
 
 // syncer fetches the certified batches that the store lacks. If the other members have compacted them,
@@ -92,7 +94,7 @@ func (s *syncer) fetchFromSigners() {
 func (s *syncer) fetchFrom(seat int, target snapshot.Vector) {
 	request := &message.LaneRequest{Held: s.store.Held(), Target: target}
 	for laneIndex, importing := range s.importing {
-		if importing != nil {
+		if importing != nil && !importing.isStalled {
 			request.Target[laneIndex] = 0
 		}
 	}
@@ -141,7 +143,7 @@ func (s *syncer) acceptBatch(fetched *message.CertifiedBatch) bool {
 			return false
 		}
 	}
-	s.importing[id.Lane] = &importingBatch{batch, certificate}
+	s.importing[id.Lane] = &importingBatch{Batch: batch, certificate: certificate}
 	s.finishImports()
 	s.history.addCertificate(certificate)
 	return true
@@ -154,11 +156,10 @@ func (s *syncer) finishImports() {
 		}
 		if s.store.IsNext(batch.ID) {
 			request := imageRequest{purpose: forCertifiedBatch, lane: batch.ID.Lane, fallbacks: listSigners(s.Cohort, batch.certificate)}
-			images, isComplete := s.images.requestImports(&batch.Content.Handover, request)
-			if !isComplete {
+			batch.Images, batch.isStalled = s.images.requestImports(&batch.Content.Handover, request)
+			if slices.Contains(batch.Images, nil) {
 				continue
 			}
-			batch.Images = images
 			s.store.Add(batch.Batch, batch.certificate)
 		}
 		s.importing[laneIndex] = nil

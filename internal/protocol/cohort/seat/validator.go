@@ -134,8 +134,8 @@ func (v validator) checkCertificate(imported *message.Import) error {
 // checkImports downloads the images of batch, and checks each import's gaps against them.
 func (v validator) checkImports(batch *proposedBatch) error {
 	request := imageRequest{purpose: forVote, lane: batch.ID.Lane, fallbacks: []netip.AddrPort{v.Cohort.Members[batch.ID.Lane].Address}}
-	images, isComplete := v.images.requestImports(&batch.Content.Handover, request)
-	if !isComplete {
+	images, _ := v.images.requestImports(&batch.Content.Handover, request)
+	if slices.Contains(images, nil) {
 		return errWaiting
 	}
 	batch.Images = images

@@ -65,8 +65,8 @@ type Download struct {
 	queries []*Query
 
 	fallbacks []netip.AddrPort
-	// promptServers answered their last query within the hedge delay, and are asked again first.
-	promptServers   []netip.AddrPort
+	// promptQueries were answered within the hedge delay, so their servers are asked again first.
+	promptQueries   []*Query
 	nextServerIndex int
 	hedgeDelay      int64
 	resumesAt       int64
@@ -164,10 +164,10 @@ func (d *Download) selectServer() (server netip.AddrPort, isFallback bool) {
 	d.unproductiveCount++
 	isFallbackTurn := d.unproductiveCount >= fallbackThreshold && (d.unproductiveCount-fallbackThreshold)%2 == 0
 	switch {
-	case len(d.promptServers) > 0:
-		server = d.promptServers[0]
-		d.promptServers = d.promptServers[1:]
-		return server, false
+	case len(d.promptQueries) > 0:
+		answered := d.promptQueries[0]
+		d.promptQueries = d.promptQueries[1:]
+		return answered.Server, answered.IsFallback
 	case len(d.fallbacks) > 0 && (isFallbackTurn || len(d.config.Servers) == 0):
 		return d.fallbacks[d.config.Random.IntN(len(d.fallbacks))], true
 	}
@@ -184,11 +184,8 @@ func (d *Download) FinishQuery(now int64, query *Query, response *message.FetchR
 	d.removeQuery(query)
 	d.progressedAt = now
 	d.unproductiveCount = 0
-	if query.IsFallback {
-		d.unproductiveCount = fallbackThreshold - 2 // the servers are probably gone
-	}
-	if d.isRecent(query.sentAt, now) && !query.IsFallback {
-		d.promptServers = append(d.promptServers, query.Server)
+	if d.isRecent(query.sentAt, now) {
+		d.promptQueries = append(d.promptQueries, query)
 	}
 	d.hedgeDelay = min(max(2*(now-query.sentAt), minHedgeDelay), maxHedgeDelay)
 }

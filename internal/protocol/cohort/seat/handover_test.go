@@ -1,0 +1,155 @@
+package seat_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// requireCompleteFor fails unless, throughout duration, one of servers has a complete snapshot.
+func (c *cluster) requireCompleteFor(duration int64, expectedCount int, servers ...*node) {
+	c.Helper()
+	for end := c.now + duration; c.now < end; c.runFor(250) {
+		if !slices.ContainsFunc(servers, func(n *node) bool { return n.servesTopic(expectedCount, true) }) {
+			c.Fatalf("no complete snapshot with count=%d, %d ms after the start", expectedCount, c.now-startTime)
+		}
+	}
+}
+
+func sumSentLengths(nodes []*node) (length int) {
+	for _, n := range nodes {
+		length += n.sentLength
+	}
+	return length
+}
+
+func TestHandoverKeepsLookupsCompleteAndRetiresOldSeats(t *testing.T) {
+	for _, seatCount := range []int{1, 4, 16} {
+		c, nodes := newRunningCluster(t, seatCount)
+		providers := c.registerProviders(nodes, 10, 0)
+		replayed := providers[0].signEntry(c.now-1, lease)
+		nodes[0].saveEntry(providers[0].signEntry(c.now, 0), 3_000)
+		successors := c.addCohort(c.now+5_000, seatCount)
+		c.requireCompleteFor(10_000, 9, nodes[0], successors[0])
+
+		successors[0].submitEntry(replayed, false)
+		successors[0].saveEntry(providers[1].signEntry(c.now, lease), 5_000)
+		c.requireCompleteFor(30_000, 9, successors[seatCount-1])
+		if index := slices.IndexFunc(nodes, func(n *node) bool { return !n.seat.IsRetired() }); index >= 0 {
+			t.Errorf("seatCount=%d: seat=%d has not retired", seatCount, index)
+		}
+	}
+}
+
+// The cluster fails on any message above 64 KiB, so the size of a state does not limit its handover.
+func TestLargeStateIsPrefetchedInPages(t *testing.T) {
+	const recordCount, stateLength = 3_000, 3_000 * 500
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, recordCount, record.MaxPayloadLength)
+	stopNodes(nodes[3])
+	successors := c.addCohort(c.now+25_000, 4)
+	c.runFor(25_000)
+	sentLength := sumSentLengths(nodes)
+	c.requireCompleteFor(15_000, recordCount, nodes[0], successors[0])
+	if length := (sumSentLengths(nodes) - sentLength) / len(successors); length > stateLength/100 {
+		t.Errorf("each successor fetched %d bytes after the seal, of a state of %d", length, stateLength)
+	}
+	stopNodes(nodes...)
+	successors[0].log = nil
+	startNodes(successors...)
+	successors[0].waitForTopic(30_000, recordCount, true)
+}
+
+func TestSplitAndMergeMoveEachRecordToItsOwner(t *testing.T) {
+	const recordCount = 1_000
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, recordCount, 0)
+	cohorts := c.addCohorts(c.now+3_000, []epoch.ShardID{epoch.GetRootShard(testTopic)}, 3, 4)
+	c.runFor(9_000)
+	layout, totalCount := &c.GetLatestHeader().Layout, 0
+	for _, shard := range layout.ListLeaves(testTopic) {
+		count, isComplete := cohorts[layout.FindCohort(shard)][0].readShard(shard)
+		if !isComplete {
+			t.Errorf("shard=%s is incomplete", shard)
+		}
+		totalCount += count
+	}
+	if totalCount != recordCount {
+		t.Errorf("shards hold %d records, expected %d", totalCount, recordCount)
+	}
+	c.addCohort(c.now+3_000, 4)[0].waitForTopic(9_000, recordCount, true)
+}
+
+func TestMemberCollectsSealWithoutCoordinators(t *testing.T) {
+	c, nodes := newRunningCluster(t, 40)
+	nodes[0].saveEntry(c.newEntry(0), 3_000)
+	stopNodes(nodes[:epoch.CoordinatorCount]...)
+	c.addCohort(c.now+3_000, 4)[0].waitForTopic(25_000, 1, true)
+}
+
+func TestSuccessorIssuesNoReceiptWhilePredecessorCan(t *testing.T) {
+	c := newCluster(t)
+	c.Parameters.MaxLease = 60_000
+	nodes := c.addCohort(startTime, 4)
+	for _, n := range nodes {
+		n.isUnaware = true
+	}
+	successors := c.addCohort(startTime+3_000, 4)
+	c.fencedAt = startTime + 60_000
+	c.runUntil(c.fencedAt - 15_000)
+	nodes[0].saveEntry(c.newProvider(0).signEntry(c.now, 60_000), 3_000)
+
+	entry := c.newProvider(1).signEntry(c.now, 30_000)
+	successors[0].submitEntry(entry, false)
+	c.runUntil(c.fencedAt - 1)
+	if err := successors[0].verifyReceipt(entry); !errors.Is(err, snapshot.ErrProvisional) {
+		t.Fatalf("before the fence: err=%v, expected ErrProvisional", err)
+	}
+	successors[0].saveEntry(entry, 1_000)
+	c.runUntil(c.fencedAt + c.Parameters.MaxLease)
+	successors[0].waitForTopic(0, 0, false)
+	successors[0].waitForTopic(7_000, 0, true)
+}
+
+func TestLastCheckpointIsServedAsPartialUntilSealArrives(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, 5, 0)
+	stopNodes(nodes[2:]...)
+	second := c.addCohort(c.now+3_000, 4)
+	second[0].waitForTopic(15_000, 5, false)
+	third := c.addCohort(c.now+3_000, 4)
+	c.runFor(40_000)
+	third[0].waitForTopic(0, 5, false)
+
+	nodes[2].start()
+	third[0].waitForTopic(30_000, 5, true)
+	third[0].saveEntry(c.newEntry(5), 3_000)
+	c.waitUntil(40_000, "retirement", func() bool { return nodes[0].seat.IsRetired() && second[0].seat.IsRetired() })
+}
+
+func TestRecordsPassCohortThatNeverStarted(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, 5, 0)
+	stopNodes(c.addCohort(c.now+3_000, 4)...)
+	c.runFor(10_000)
+	third := c.addCohort(c.now+3_000, 4)
+	third[0].waitForTopic(25_000, 5, false)
+}
+
+// Providers need time to find a cohort that starts long after its predecessor expired. Further
+// handovers must not restart that time.
+func TestRecoveryAfterExpiredHeaderIsNotProlongedByHandovers(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	stopNodes(nodes...)
+	c.runFor(2 * headerLifetime)
+	for range 5 {
+		nodes = c.addCohort(c.now+3_000, 4)
+		c.runFor(12_000)
+		nodes[0].waitForTopic(0, 0, false)
+	}
+	nodes[0].waitForTopic(5_000, 0, true)
+}
