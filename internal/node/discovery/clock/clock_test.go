@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,7 @@ type fixture struct {
 	*Clock
 	network      memnet.Network
 	cohort       epoch.Cohort
+	authorities  epoch.AuthoritySet
 	memberCount  int
 	localError   atomic.Int64
 	requestCount atomic.Int64
@@ -37,19 +39,35 @@ func newFixture(localError time.Duration) *fixture {
 		f.cohort.Members = append(f.cohort.Members, epoch.Member{Address: memnet.GetAddress(seat)})
 	}
 	f.Clock = New(Config{
-		Client: rpc.NewClient(&f.network, record.NetworkID{}),
-		Now:    func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
+		Client:         rpc.NewClient(&f.network, record.NetworkID{}),
+		Now:            func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
+		GetAuthorities: func() epoch.AuthoritySet { return f.authorities },
+		ResolveCohort:  func(context.Context) (*epoch.Cohort, error) { return &f.cohort, nil },
 	})
 	return f
+}
+
+func newTimeServer(getClockError func() time.Duration) (*rpc.Mux, record.PublicKey) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	mux := rpc.NewMux(record.NetworkID{})
+	Serve(mux, record.NetworkID{}, key, func() time.Time { return time.Now().Add(getClockError()) })
+	return mux, record.GetPublicKey(key)
+}
+
+// addAuthorities adds one authority for each element of clockErrors.
+func (f *fixture) addAuthorities(clockErrors []time.Duration) {
+	for i := range clockErrors {
+		mux, key := newTimeServer(func() time.Duration { return clockErrors[i] })
+		f.network.SetHandler(cohortSize+i, mux.Serve)
+		f.authorities = append(f.authorities, epoch.Authority{Key: key, Address: memnet.GetAddress(cohortSize + i)})
+	}
 }
 
 // addMembers seats count members with clockError. If replay is set, they answer a request with another nonce.
 func (f *fixture) addMembers(count int, clockError time.Duration, replay bool) {
 	for range count {
-		_, key, _ := ed25519.GenerateKey(nil)
-		mux := rpc.NewMux(record.NetworkID{})
-		New(Config{Now: func() time.Time { return time.Now().Add(clockError) }}).Serve(mux, key)
-		f.cohort.Members[f.memberCount].IdentityKey = record.GetPublicKey(key)
+		mux, key := newTimeServer(func() time.Duration { return clockError })
+		f.cohort.Members[f.memberCount].IdentityKey = key
 		f.network.SetHandler(f.memberCount, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 			f.requestCount.Add(1)
 			if replay {
@@ -63,7 +81,7 @@ func (f *fixture) addMembers(count int, clockError time.Duration, replay bool) {
 
 func (f *fixture) requireCorrectTime(t *testing.T) {
 	t.Helper()
-	if err := f.Synchronize(t.Context(), &f.cohort); err != nil {
+	if err := f.Synchronize(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	if clockError := time.Until(f.Now()); clockError.Abs() > time.Millisecond || !f.IsSynchronized() {
@@ -94,7 +112,7 @@ func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 			f.addMembers(53, -time.Hour, false)
 			f.addMembers(107, 0, false)
 			f.requireCorrectTime(t)
-			if f.Offset() != -localError {
+			if (f.Offset() + localError).Abs() > time.Millisecond {
 				t.Fatalf("offset=%v, expected %v", f.Offset(), -localError)
 			}
 		})
@@ -107,12 +125,12 @@ func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
 		f.addMembers(cohortSize/2, -time.Hour, false)
 		f.addMembers(cohortSize/2, -time.Hour, true)
 		for range 5 {
-			err := f.Synchronize(t.Context(), &f.cohort)
+			err := f.Synchronize(t.Context())
 			if !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 ||
 				!strings.Contains(err.Error(), "answerCount=") || !strings.Contains(err.Error(), "offset=-1h") {
 				t.Fatalf("offset=%v, err=%v", f.Offset(), err)
 			}
-			time.Sleep(maxRetryDelay)
+			time.Sleep(f.backoff.Max)
 		}
 	})
 }
@@ -139,7 +157,7 @@ func TestSilenceCausesBoundedTraffic(t *testing.T) {
 			f.network.SetHandler(seat, func(context.Context, netip.AddrPort, []byte) []byte { f.requestCount.Add(1); return nil })
 		}
 		for start := time.Now(); time.Since(start) < time.Minute; {
-			if err := f.Synchronize(t.Context(), &f.cohort); !errors.Is(err, ErrUnsynchronized) {
+			if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
 				t.Fatalf("err=%v", err)
 			}
 		}
@@ -149,5 +167,53 @@ func TestSilenceCausesBoundedTraffic(t *testing.T) {
 		}
 		f.addMembers(cohortSize, 0, false)
 		f.requireCorrectTime(t)
+	})
+}
+
+func TestAuthoritiesCorrectClockInOneRoundTripDespiteOneLiar(t *testing.T) {
+	for _, localError := range []time.Duration{0, -1500 * time.Millisecond, 20 * time.Second, -48 * time.Hour} {
+		for _, lie := range []time.Duration{localError, -900 * time.Millisecond, 900 * time.Millisecond, -maxOffset * 2} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(localError)
+				f.addMembers(cohortSize, localError, false)
+				f.addAuthorities([]time.Duration{lie, 0, 0, 0})
+				start := time.Now()
+				err := f.Synchronize(t.Context())
+				clockError, latency := time.Until(f.Now()), time.Since(start)
+				if err != nil || clockError.Abs() > maxAuthorityError || latency != memnet.RoundTripTime || f.requestCount.Load() > 0 {
+					t.Errorf("localError=%v, lie=%v: clockError=%v, latency=%v, err=%v", localError, lie, clockError, latency, err)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyQuorumOfAuthoritiesStepsSynchronizedClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		time.Sleep(readingLifetime)
+		for i, expected := range []time.Duration{0, 0, 4 * time.Hour} {
+			f.StartReading()(record.PublicKey{byte(i)}, time.Now().Add(4*time.Hour).UnixMilli())
+			f.StartReading()(f.authorities[i].Key, time.Now().Add(4*time.Hour).UnixMilli())
+			if actual := f.Offset().Round(time.Second); actual != expected {
+				t.Fatalf("authorityCount=%d: offset=%v, expected %v", i+1, actual, expected)
+			}
+		}
+	})
+}
+
+func TestMembersAreFallbackWhileOnlyLyingAuthorityAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(-5 * time.Second)
+		f.addMembers(cohortSize, 0, false)
+		f.addAuthorities([]time.Duration{-5 * time.Second})
+		f.authorities = append(f.authorities, slices.Repeat(epoch.AuthoritySet{{Address: memnet.GetAddress(cohortSize + 1)}}, 3)...)
+		start := time.Now()
+		f.requireCorrectTime(t)
+		if latency := time.Since(start); latency > fallbackDelay+2*memnet.RoundTripTime {
+			t.Errorf("latency=%v", latency)
+		}
 	})
 }

@@ -1,0 +1,53 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+// interval bounds an offset: network time minus local wall time.
+type interval struct{ lower, upper time.Duration }
+
+// combineIntervals returns the tightest bounds that signerCount intervals each support. They hold if
+// any signerCount of the signers include an honest one, whoever answered first. ok is false if there
+// are too few intervals.
+func combineIntervals(intervals []interval, signerCount int) (combined interval, ok bool) {
+	if len(intervals) < signerCount {
+		return interval{}, false
+	}
+	lowerBounds, upperBounds := make([]time.Duration, len(intervals)), make([]time.Duration, len(intervals))
+	for i, bounds := range intervals {
+		lowerBounds[i], upperBounds[i] = bounds.lower, bounds.upper
+	}
+	slices.Sort(lowerBounds)
+	slices.Sort(upperBounds)
+	lower, upper := lowerBounds[len(intervals)-signerCount], upperBounds[signerCount-1]
+	// The bounds cross if the honest clocks differ by more than a round trip.
+	return interval{min(lower, upper), max(lower, upper)}, true
+}
+
+// isWithin reports whether every offset of i is within maxError of offset.
+func (i interval) isWithin(offset, maxError time.Duration) bool {
+	return i.lower >= offset-maxError && i.upper <= offset+maxError
+}
+
+func (i interval) getMidpoint() time.Duration { return i.lower/2 + i.upper/2 }
+
+// selectOffset returns current if i contains it, so that a correct clock never steps, and otherwise
+// the midpoint. ok is false if the result could be wrong by more than maxError.
+func (i interval) selectOffset(current, maxError time.Duration) (offset time.Duration, ok bool) {
+	if i.lower <= current && current <= i.upper && i.isWithin(current, maxError) {
+		return current, true
+	}
+	return i.getMidpoint(), i.isWithin(i.getMidpoint(), maxError)
+}
+
+// countAgreeing returns the number of intervals that come within maxError of offset.
+func countAgreeing(intervals []interval, offset, maxError time.Duration) (count int) {
+	for _, bounds := range intervals {
+		if bounds.lower <= offset+maxError && bounds.upper >= offset-maxError {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,127 @@
+package clock
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
+	maxMemberError = 600 * time.Millisecond
+	// sampleSize seats are asked first. With 20% liars, they hold the majority
+	// that confirms a wrong clock with probability 0.4%, and must also have
+	// guessed its error.
+	sampleSize = 15
+	// hedgedSampleSize seats are asked if some of the first ones are silent.
+	hedgedSampleSize = 31
+	// While the result is open, the sample can grow after each hedgeDelay.
+	hedgeDelay = 300 * time.Millisecond
+)
+
+// memberSample collects the intervals of a growing random sample of a cohort.
+type memberSample struct {
+	seatCount, queriedCount int
+	// current is the offset that the clock applies.
+	current   time.Duration
+	intervals []interval
+}
+
+// decideOffset returns the offset to apply, if the answers so far determine one. The majority of any
+// sample can confirm the current offset, but only that of the whole cohort can replace it.
+func (s *memberSample) decideOffset() (time.Duration, bool) {
+	bounds, ok := combineIntervals(s.intervals, s.queriedCount/2+1)
+	switch {
+	case !ok:
+		return 0, false
+	case bounds.isWithin(s.current, maxMemberError):
+		return s.current, true
+	case s.queriedCount < s.seatCount:
+		return 0, false
+	}
+	return bounds.selectOffset(0, maxMemberError)
+}
+
+// computeSize returns the number of members to query while the result is open. Only disagreement
+// with the current offset involves the whole cohort. Silence can be caused by overload, which more
+// requests would worsen.
+func (s *memberSample) computeSize() int {
+	dissentCount := 0
+	for _, bounds := range s.intervals {
+		if (s.current < bounds.lower || s.current > bounds.upper) && !bounds.isWithin(s.current, maxMemberError) {
+			dissentCount++
+		}
+	}
+	switch {
+	case 3*dissentCount > s.queriedCount:
+		return s.seatCount
+	case len(s.intervals) > 0:
+		return min(max(hedgedSampleSize, s.queriedCount), s.seatCount)
+	}
+	return min(sampleSize, s.seatCount)
+}
+
+func (s *memberSample) describeFailure() error {
+	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.queriedCount/2+1, s.queriedCount)
+	if bounds, ok := combineIntervals(s.intervals, len(s.intervals)/2+1); ok {
+		return fmt.Errorf("%w; their median offset=%v", err, bounds.getMidpoint().Round(10*time.Millisecond))
+	}
+	return err
+}
+
+// queryMembers synchronizes the clock with the members of a cohort.
+func (c *Clock) queryMembers(ctx context.Context) error {
+	cohort, err := c.config.ResolveCohort(ctx)
+	if err != nil {
+		return err
+	}
+	// Both clocks are read first, so that a jump during the measurement voids it.
+	startedAt := c.readInstant()
+	seats := rand.Perm(len(cohort.Members))
+	sample := memberSample{seatCount: len(seats), current: c.getOffset()}
+	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > hedgedSampleSize})
+	defer q.close()
+	growSample := func() {
+		size := sample.computeSize()
+		for _, seat := range seats[sample.queriedCount:size] {
+			q.startCall(cohort.Members[seat].Address, cohort.Members[seat].IdentityKey)
+		}
+		sample.queriedCount = size
+	}
+
+	ticker := time.NewTicker(hedgeDelay)
+	defer ticker.Stop()
+	growSample()
+	for finishedCount := 0; finishedCount < sample.queriedCount; {
+		select {
+		case <-ticker.C:
+			growSample()
+		case r := <-q.readings:
+			finishedCount++
+			if r != nil {
+				ticker.Reset(hedgeDelay) // Answers that are still arriving indicate load, not silence.
+				sample.intervals = append(sample.intervals, r.bounds)
+			}
+			if offset, ok := sample.decideOffset(); ok {
+				c.applyFallback(&measurement{startedAt, offset})
+				return nil
+			}
+			if finishedCount == sample.queriedCount && ctx.Err() == nil {
+				growSample()
+			}
+		}
+	}
+	return sample.describeFailure()
+}
+
+// applyFallback applies next unless the authorities have synchronized the clock meanwhile.
+func (c *Clock) applyFallback(next *measurement) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.IsSynchronized() {
+		c.applyMeasurement(next)
+	}
+}

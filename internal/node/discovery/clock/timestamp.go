@@ -1,0 +1,89 @@
+package clock
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// callTimeout is the round trip beyond which a timestamp is too imprecise to be of use.
+	callTimeout = 2 * maxMemberError
+	// maxOffset keeps the arithmetic on a false timestamp from overflowing.
+	maxOffset = 100 * 365 * 24 * time.Hour
+)
+
+// Serve answers timestamp requests on mux with the result of now, signed by key.
+func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, now func() time.Time) {
+	rpc.GetTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error) {
+		timestamp := now().UnixMilli()
+		return &message.TimestampResponse{Timestamp: timestamp, Signature: ed25519.Sign(key, request.ComputeDigest(network, timestamp))}, nil
+	})
+}
+
+// reading is what one verified timestamp proves if its signer is honest.
+type reading struct {
+	signer record.PublicKey
+	sentAt instant
+	bounds interval
+}
+
+// newReading takes a timestamp that has just arrived, in reply to a request that left at sentAt.
+func newReading(signer record.PublicKey, sentAt instant, timestamp int64) reading {
+	offset := min(max(time.UnixMilli(timestamp).Sub(sentAt.wall), -maxOffset), maxOffset)
+	const resolution = time.Millisecond
+	return reading{signer, sentAt, interval{offset - time.Since(sentAt.monotonic), offset + resolution}}
+}
+
+// query collects timestamps for one nonce.
+type query struct {
+	clock   *Clock
+	ctx     context.Context
+	cancel  context.CancelFunc
+	request message.TimestampRequest
+	calls   sync.WaitGroup
+	// readings receives one value per call: nil if the call failed.
+	readings chan *reading
+}
+
+func (c *Clock) newQuery(ctx context.Context, maxCallCount int, options transport.CallOptions) *query {
+	options.SmallResponse = true
+	q := &query{clock: c, readings: make(chan *reading, maxCallCount)}
+	q.ctx, q.cancel = context.WithCancel(transport.WithCallOptions(ctx, options))
+	_, _ = rand.Read(q.request.Nonce[:]) // never fails
+	return q
+}
+
+// close ends the calls in flight and waits for them.
+func (q *query) close() {
+	q.cancel()
+	q.calls.Wait()
+}
+
+func (q *query) startCall(address netip.AddrPort, signer record.PublicKey) {
+	q.calls.Go(func() { q.readings <- q.fetchReading(address, signer) })
+}
+
+func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *reading {
+	config := &q.clock.config
+	ctx, cancel := context.WithTimeout(q.ctx, callTimeout)
+	defer cancel()
+	sentAt := q.clock.readInstant()
+	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &q.request)
+	if err != nil {
+		return nil
+	}
+	result := newReading(signer, sentAt, response.Timestamp)
+	if !signer.VerifySignature(q.request.ComputeDigest(config.Network, response.Timestamp), response.Signature) {
+		return nil
+	}
+	return &result
+}
