@@ -20,6 +20,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
@@ -28,6 +29,7 @@ import (
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -166,6 +168,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil
 }

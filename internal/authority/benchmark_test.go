@@ -51,7 +51,7 @@ func BenchmarkJoin(b *testing.B) {
 
 func joinNetwork(b *testing.B, p *testPeer) {
 	for topic := range byte(2) {
-		if _, err := p.RequestTicket(b.Context(), record.TopicID{topic + 1}); err != nil {
+		if _, err := p.RequestTicket(b.Context(), record.TopicID{topic + 1}, 1); err != nil {
 			b.Error(err)
 		}
 	}

@@ -124,16 +124,6 @@ func (p *Peer) Withdraw(ctx context.Context, topic string) (*provider.Confirmati
 	return p.provider.Withdraw(ctx, topic)
 }
 
-// CheckClock synchronizes the clock if necessary and returns network time minus local time,
-// or 0 if they differ by less than half a second.
-func (p *Peer) CheckClock(ctx context.Context) (time.Duration, error) {
-	_, cohort, err := p.resolver.ResolveCohort(ctx, record.TopicID{})
-	if err == nil {
-		err = p.clock.Synchronize(ctx, cohort)
-	}
-	return p.clock.Offset(), err
-}
-
 // ID returns the peer's identity key, or the zero value if it has none.
 func (p *Peer) ID() record.PublicKey {
 	if p.config.Keys.Identity == nil {

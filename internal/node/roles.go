@@ -97,7 +97,7 @@ func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 	ctx, cancel := context.WithTimeout(ctx, seatInterval)
 	defer cancel()
 	for _, cohort := range seats {
-		err := p.clock.Synchronize(ctx, cohort)
+		err := p.clock.Synchronize(ctx)
 		if latest := p.resolver.GetLatestHeader(); err == nil && cohort.Index < len(latest.Cohorts) {
 			_, err = p.resolver.GetCohort(ctx, latest, cohort.Index)
 		}

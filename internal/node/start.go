@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -110,16 +111,17 @@ func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request [
 
 func (p *Peer) startSeeker() (err error) {
 	config := &p.config
-	p.clock = clock.New(clock.Config{Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, Logger: config.Logger})
+	p.clock = p.newClock()
+	checkClock := func(ctx context.Context, _ *epoch.Cohort) error { return p.clock.Synchronize(ctx) }
 	p.resolver = resolver.New(resolver.Config{
 		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
-		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
+		BootstrapAddresses: config.BootstrapAddresses, CheckClock: checkClock, Logger: config.Logger,
 	})
 	p.addCloser(p.resolver.SaveCache)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
-		Now: p.Now, CheckClock: p.clock.Synchronize, Options: config.Lookup, Logger: config.Logger,
+		Now: p.Now, CheckClock: checkClock, Options: config.Lookup, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -135,7 +137,7 @@ func (p *Peer) startServices() (err error) {
 	}
 	p.seatAssigned = make(chan struct{}, 1)
 	rpc.ObserveAddress.Handle(p.mux, handleObserveAddress)
-	p.clock.Serve(p.mux, config.Keys.Identity)
+	clock.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.Now)
 	p.member, err = member.New(member.Config{
 		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		Client: p.client, Mux: p.mux, Resolver: p.resolver, Now: p.Now,
@@ -163,7 +165,8 @@ func (p *Peer) startProvider() (err error) {
 	}
 	p.provider, err = provider.New(provider.Config{
 		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
-		RequestTicket: p.admission.RequestTicket, GetPublicAddress: p.getPublicAddress,
+		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket,
+		FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
 		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
 	})
 	if err == nil {

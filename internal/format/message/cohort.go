@@ -1,12 +1,17 @@
 package message
 
-import "example.com/cohortnet/internal/format/snapshot"
+import (
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/snapshot"
+)
 
-// SubmitRequest asks the cohort that owns a record in Generation to save it.
+// SubmitRequest asks the cohort that owns a record to save it.
 type SubmitRequest struct {
 	_            struct{} `cbor:",toarray"`
-	Generation   uint64
+	Cohort       epoch.CohortID
 	Registration snapshot.Registration
+	// IsEscalated asks any member to hold the record, and to acknowledge that at once with an empty response.
+	IsEscalated bool
 }
 
 // SubmitResponse is a seat's answer to a SubmitRequest.

@@ -24,3 +24,11 @@ func (r Record) HasSameContent(other Record) bool {
 	return r.Lease() == other.Lease() && bytes.Equal(r.data[:issueOffset], other.data[:issueOffset]) &&
 		bytes.Equal(r.SignedBytes()[capacityOffset:], other.SignedBytes()[capacityOffset:])
 }
+
+// Content returns what the provider signed.
+func (r Record) Content() Content {
+	return Content{
+		Network: r.Network(), Topic: r.Topic(), IssuedAt: r.IssuedAt(), ExpiresAt: r.ExpiresAt(),
+		Capacity: r.Capacity(), Addresses: r.Addresses(), Tags: r.Tags(), Payload: r.Payload(), Endorsements: r.Endorsements(),
+	}
+}

@@ -26,6 +26,11 @@ func (c *Coalition) NewLyingAuthority(signingKey ed25519.PrivateKey) *Liar {
 func buildAuthorityRules() []rule {
 	return []rule{
 		newRule(OutgoingResponse, rpc.CheckIn, (*Liar).misinformRival),
+		newRule(OutgoingResponse, rpc.GetTimestamp, func(l *Liar, c *call[message.TimestampRequest, message.TimestampResponse]) verdict {
+			c.response.Timestamp = l.drawPastTimestamp()
+			c.response.Signature = ed25519.Sign(l.identityKey, c.request.ComputeDigest(l.networkID(), c.response.Timestamp))
+			return altered
+		}),
 		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, rpc.Empty]) verdict {
 			l.falsifyAnnouncement(c.request)
 			return altered
@@ -50,7 +55,7 @@ func (l *Liar) misinformRival(c *checkInCall) verdict {
 		return dropped
 	case 1:
 		c.response = &message.CheckInResponse{Outcome: message.OutcomeAddressLimit, Cookie: response.Cookie}
-		return altered
+		return l.signCheckInResponse(c)
 	}
 	response.Outcome, response.Reachable, response.ExpiresAt = message.OutcomeGranted, !response.Reachable, l.now()
 	response.ObservedAddress = netip.AddrPortFrom(response.ObservedAddress.Addr(), 0)
@@ -62,8 +67,17 @@ func (l *Liar) misinformRival(c *checkInCall) verdict {
 	for i := range response.Announcements {
 		l.falsifyAnnouncement(&response.Announcements[i])
 	}
+	return l.signCheckInResponse(c)
+}
+
+func (l *Liar) signCheckInResponse(c *checkInCall) verdict {
+	c.response.Timestamp = l.drawPastTimestamp()
+	c.response.Signature = ed25519.Sign(l.identityKey, c.response.ComputeDigest(l.networkID(), c.request))
 	return altered
 }
+
+// drawPastTimestamp returns a time up to 5 s ago. A peer that believed it would accept expired leases.
+func (l *Liar) drawPastTimestamp() int64 { return l.now() - int64(l.drawInt(5_000)) }
 
 // falsifyAnnouncement hides the peer's seats and replica slots, under a genuine or a forged header.
 func (l *Liar) falsifyAnnouncement(announcement *message.Announcement) {

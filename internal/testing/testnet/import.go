@@ -69,7 +69,7 @@ func attemptSubmission(ctx context.Context, sender *node.Peer, entry snapshot.En
 		return false
 	}
 	coordinator := cohort.Members[rand.IntN(min(len(cohort.Members), epoch.CoordinatorCount))]
-	request := &message.SubmitRequest{Generation: header.Generation, Registration: entry.Registration()}
+	request := &message.SubmitRequest{Cohort: header.FindOwner(shard), Registration: entry.Registration()}
 	response, err := rpc.Submit.Call(ctx, sender.Client(), coordinator.Address, request)
 	return err == nil && response.Receipt != nil
 }

@@ -15,13 +15,13 @@ import (
 // RequestTicket binds one of the key's slots to topic and returns a verified ticket with at least
 // unitCount units (see epoch.CountUnits) and three quarters of its lifetime left. It needs Run. It retries
 // until ctx ends or f+1 authorities refuse, for example with ErrTopicLimit. The caller stores and renews the ticket.
-func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCount ...int) (*epoch.Ticket, error) {
+func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error) {
 	if err := c.WaitAdmitted(ctx); err != nil {
 		return nil, err
 	}
 	var ticket *epoch.Ticket
 	err := c.runPoll(ctx, poll{
-		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(slices.Max(append(unitCount, 1)), math.MaxUint8))},
+		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(max(unitCount, 1), math.MaxUint8))},
 		verifyGrant: func(authority record.PublicKey, response *message.CheckInResponse) error {
 			return c.verifyTicketShare(authority, topic, response.Ticket)
 		},

@@ -34,7 +34,7 @@ var errInterrupted = errors.New("download was interrupted")
 
 // KeyResult describes one position of a pinned shard.
 type KeyResult struct {
-	// Record is valid if IsLive is set, which means that the snapshot counts it.
+	// Record is the zero value if the position is empty. IsLive means that the snapshot counts it.
 	Record record.Record
 	IsLive bool
 	// NextRank is the rank of the first live record after the position.
@@ -44,7 +44,7 @@ type KeyResult struct {
 // FetchKey returns what pin.Shards[shard] holds at position.
 func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position merkle.Key) (result KeyResult, err error) {
 	entry := &pin.Shards[shard]
-	if entry.Count == 0 {
+	if entry.Root == (merkle.Hash{}) {
 		return KeyResult{}, nil
 	}
 	request := &message.FetchKeyRequest{Shard: pin.getShardID(shard), Root: entry.Root, Position: position}

@@ -68,12 +68,12 @@ func (s *Service) handleSubmit(ctx context.Context, _ netip.AddrPort, request *m
 	if err != nil {
 		return nil, err
 	}
-	if active := s.config.Resolver.GetActiveHeader(s.now()); active != nil && active.Generation > request.Generation {
+	if active := s.config.Resolver.GetActiveHeader(s.now()); active != nil && active.Generation > request.Cohort.Generation {
 		return &message.SubmitResponse{ActiveGeneration: active.Generation}, nil
 	}
-	header := s.directory.FindHeader(request.Generation)
+	header := s.directory.FindHeader(request.Cohort.Generation)
 	if header == nil {
-		return nil, fmt.Errorf("%w: generation=%d is unknown", rpc.ErrUnavailable, request.Generation)
+		return nil, fmt.Errorf("%w: generation=%d is unknown", rpc.ErrUnavailable, request.Cohort.Generation)
 	}
 	shard := header.Layout.FindShard(entry.Record.Topic(), entry.ComputePosition())
 	runner, err := s.requireRunner(epoch.CohortID{Generation: header.Generation, Index: header.Layout.FindCohort(shard)})

@@ -4,21 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
-	"path/filepath"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/storage"
 )
-
-// intentExtension carries the format version of a stored intent.
-const intentExtension = ".registration-v1"
 
 // Advertisement is what a provider publishes about itself. Every field is optional.
 type Advertisement struct {
@@ -35,23 +32,21 @@ type Advertisement struct {
 	Lease time.Duration
 }
 
-// intent is the user's latest request for one topic, and the content of its file.
+// intent is the user's latest request for one topic.
 type intent struct {
 	Topic string
 	// Advertisement is nil for a withdrawal.
 	Advertisement *Advertisement
 
-	topicID   record.TopicID
-	unitCount int
+	topicID record.TopicID
 }
 
 // validate returns a deep copy of i with defaults applied, if a record can be built from it.
-func (i *intent) validate(genesis *epoch.Genesis) (*intent, error) {
+func (i *intent) validate(parameters *epoch.Parameters) (*intent, error) {
 	topicID, err := record.NewTopicID(i.Topic)
 	if err != nil || i.Advertisement == nil {
 		return &intent{Topic: i.Topic, topicID: topicID}, err
 	}
-	parameters := &genesis.Parameters
 	lease := cmp.Or(i.Advertisement.Lease, time.Duration(parameters.DefaultLease)*time.Millisecond)
 	minLease, maxLease := time.Duration(parameters.MinLease)*time.Millisecond, time.Duration(parameters.MaxLease)*time.Millisecond
 	if lease < minLease || lease > maxLease {
@@ -60,11 +55,10 @@ func (i *intent) validate(genesis *epoch.Genesis) (*intent, error) {
 	// The throwaway key ensures that no record of the provider exists without an Event.
 	throwawayKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	longestAddress := netip.MustParseAddrPort("[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535")
-	longest, err := record.Sign(throwawayKey, i.buildContent(genesis, 0, longestAddress))
-	if err != nil {
+	if _, err := record.Sign(throwawayKey, i.buildContent(longestAddress)); err != nil {
 		return nil, err
 	}
-	validated := &intent{topicID: topicID, unitCount: epoch.CountRecordUnits(longest)}
+	validated := &intent{topicID: topicID}
 	if err := codec.Decode(codec.Encode(i), validated); err != nil {
 		return nil, err
 	}
@@ -78,12 +72,21 @@ func (i *intent) usesPublicAddress() bool {
 	return !i.isWithdrawal() && len(i.Advertisement.Addresses) == 0
 }
 
-func (i *intent) equals(other *intent) bool { return bytes.Equal(codec.Encode(i), codec.Encode(other)) }
+// equals reports whether i and other, two validated intents of one topic, yield the same records.
+func (i *intent) equals(other *intent) bool {
+	a, b := i.Advertisement, other.Advertisement
+	if a == nil || b == nil {
+		return a == b
+	}
+	return slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Tags, b.Tags) && a.Capacity == b.Capacity &&
+		bytes.Equal(a.Payload, b.Payload) && slices.Equal(a.Endorsements, b.Endorsements) && a.Lease.Milliseconds() == b.Lease.Milliseconds()
+}
 
-func (i *intent) buildContent(genesis *epoch.Genesis, issuedAt int64, publicAddress netip.AddrPort) record.Content {
-	content := record.Content{Network: genesis.NetworkID(), Topic: i.topicID, IssuedAt: issuedAt, ExpiresAt: issuedAt}
+// buildContent returns content with issue time 0.
+func (i *intent) buildContent(publicAddress netip.AddrPort) record.Content {
+	var content record.Content
 	if a := i.Advertisement; a != nil {
-		content.ExpiresAt += a.Lease.Milliseconds()
+		content.ExpiresAt = a.Lease.Milliseconds()
 		content.Addresses, content.Tags, content.Capacity, content.Payload = a.Addresses, a.Tags, a.Capacity, a.Payload
 		content.Endorsements = a.Endorsements
 	}
@@ -93,47 +96,25 @@ func (i *intent) buildContent(genesis *epoch.Genesis, issuedAt int64, publicAddr
 	return content
 }
 
+// formatMultiaddr omits the port if it is 0: behind a symmetric NAT, every destination sees another one.
 func formatMultiaddr(address netip.AddrPort) string {
 	ip, family := address.Addr().Unmap().WithZone(""), "ip6"
 	if ip.Is4() {
 		family = "ip4"
 	}
+	if address.Port() == 0 {
+		return fmt.Sprintf("/%s/%s", family, ip)
+	}
 	return fmt.Sprintf("/%s/%s/udp/%d", family, ip, address.Port())
 }
 
-func (i *intent) getPath(directory string) string {
-	return filepath.Join(directory, i.topicID.String()+intentExtension)
-}
-
-func (i *intent) save(fileSystem storage.FS, directory string) error {
-	if err := fileSystem.MkdirAll(directory); err != nil {
-		return err
+// parseMultiaddr returns the address that formatMultiaddr turns into text, or the zero value.
+func parseMultiaddr(text string) netip.AddrPort {
+	host, portText, _ := strings.Cut(text, "/udp/")
+	ip, _ := netip.ParseAddr(path.Base(host))
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	if address := netip.AddrPortFrom(ip, uint16(port)); formatMultiaddr(address) == text {
+		return address
 	}
-	return storage.WriteFile(fileSystem, i.getPath(directory), codec.Encode(i))
-}
-
-func loadIntents(fileSystem storage.FS, directory string, genesis *epoch.Genesis) (intents []*intent, _ error) {
-	names, err := fileSystem.List(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("list registrations: %w", err)
-	}
-	for _, name := range names {
-		if filepath.Ext(name) != intentExtension {
-			continue
-		}
-		path := filepath.Join(directory, name)
-		stored := new(intent)
-		data, err := fileSystem.ReadFile(path)
-		if err == nil {
-			err = codec.Decode(data, stored)
-		}
-		if err == nil {
-			stored, err = stored.validate(genesis)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load registration: path=%q (remove the file and advertise again): %w", path, err)
-		}
-		intents = append(intents, stored)
-	}
-	return intents, nil
+	return netip.AddrPort{}
 }

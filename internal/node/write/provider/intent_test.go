@@ -12,7 +12,7 @@ import (
 
 // FuzzStoredIntent checks that every intent that loads can be signed.
 func FuzzStoredIntent(f *testing.F) {
-	genesis, key := &epoch.Genesis{Parameters: epoch.DefaultParameters()}, fixture.DeriveKey("provider", 0)
+	parameters, key := epoch.DefaultParameters(), fixture.DeriveKey("provider", 0)
 	f.Add(codec.Encode(intent{Topic: "a"}))
 	f.Add(codec.Encode(intent{Topic: "b", Advertisement: &Advertisement{Addresses: []string{"/ip4/192.0.2.1/tcp/1"}, Tags: []string{"gpu"}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -20,8 +20,8 @@ func FuzzStoredIntent(f *testing.F) {
 		if codec.Decode(data, &stored) != nil {
 			return
 		}
-		if validated, err := stored.validate(genesis); err == nil {
-			if _, err := record.Sign(key, validated.buildContent(genesis, 1, netip.MustParseAddrPort("[2001:db8::1]:4000"))); err != nil {
+		if validated, err := stored.validate(&parameters); err == nil {
+			if _, err := record.Sign(key, validated.buildContent(netip.MustParseAddrPort("[2001:db8::1]:4000"))); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -1,5 +1,5 @@
-// Package provider keeps a peer's registrations saved: it signs records, submits
-// them until it holds a verified receipt, renews them and withdraws them.
+// Package provider keeps a peer's registrations saved. It connects package registration, which
+// decides what to send, to the network, the clock, the authorities' tickets and the disk.
 //
 // What the user asked for is stored before anything is sent, so a restart resumes
 // every registration and every unfinished withdrawal. No server is trusted: only
@@ -14,16 +14,19 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -58,14 +61,7 @@ func (e *NotSavedError) Error() string {
 func (e *NotSavedError) Unwrap() []error { return []error{ErrNotSaved, e.Cause} }
 
 // Confirmation is the verified proof that a record is saved.
-type Confirmation struct {
-	Record     record.Record
-	Receipt    *snapshot.Receipt
-	AckCount   int
-	QuorumSize int
-	CohortSize int
-	ExpiresAt  time.Time
-}
+type Confirmation = registration.Confirmation
 
 // Event reports a record twice: before it is first sent, with a nil Confirmation,
 // and again if it is saved.
@@ -82,10 +78,11 @@ type Config struct {
 	Client   *rpc.Client
 	Resolver *resolver.Resolver
 	Clock    *clock.Clock
-	// RequestTicket is admission.Client.RequestTicket.
-	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount ...int) (*epoch.Ticket, error)
-	// ReleaseTicket is enrollment.Client.ReleaseTicket.
+	// RequestTicket and ReleaseTicket are the methods of enrollment.Client.
+	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
+	// FindRecord is seeker.Seeker.FindRecord.
+	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey, minTimestamp int64) (*record.Record, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
 	FS               storage.FS
@@ -96,36 +93,52 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Provider is safe for concurrent use. It has one goroutine per registration.
+// Provider is safe for concurrent use. It has one worker per topic.
 type Provider struct {
 	config    Config
+	store     store
+	directory *directoryCache
+	uplink    *rate.Limiter
 	startedAt time.Time
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
-	workers   sync.WaitGroup
+	tasks     sync.WaitGroup
 	counters  counters
+	// releaseCount is the number of topic slots that are being released.
+	releaseCount atomic.Int64
 
-	// storeMutex orders changes of a registration's file with changes of its map entry.
+	// storeMutex orders changes of a topic's files with changes of its latest operation.
 	// It is acquired before mutex, which is never held during I/O.
-	storeMutex    sync.Mutex
-	mutex         sync.Mutex
-	registrations map[record.TopicID]*registration
-	lastIssuedAt  int64
+	storeMutex sync.Mutex
+	mutex      sync.Mutex
+	// operations holds the latest operation of each topic, until it is a saved withdrawal.
+	operations map[record.TopicID]*operation
+	workers    map[record.TopicID]*worker
 }
 
 // New resumes the registrations and withdrawals stored in config.Directory.
 func New(config Config) (*Provider, error) {
-	intents, err := loadIntents(config.FS, config.Directory, config.Genesis)
-	if err != nil {
-		return nil, err
-	}
 	if config.OnWrite == nil {
 		config.OnWrite = func(Event) {}
 	}
-	p := &Provider{config: config, startedAt: time.Now(), registrations: make(map[record.TopicID]*registration)}
+	p := &Provider{
+		config:     config,
+		store:      store{config.FS, config.Directory, config.Logger},
+		uplink:     registration.NewUplinkLimiter(),
+		startedAt:  time.Now(),
+		operations: map[record.TopicID]*operation{},
+		workers:    map[record.TopicID]*worker{},
+	}
+	p.directory = &directoryCache{provider: p}
+	intents, err := p.store.loadIntents(p.getParameters())
+	if err != nil {
+		return nil, err
+	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	for _, stored := range intents {
-		p.startRegistration(stored)
+		resumed := newOperation(stored)
+		resumed.isResumed = true
+		p.startOperation(resumed)
 	}
 	return p, nil
 }
@@ -135,12 +148,13 @@ func (p *Provider) Close() {
 	p.storeMutex.Lock()
 	p.cancel(ErrClosed)
 	p.storeMutex.Unlock()
-	p.workers.Wait()
+	p.tasks.Wait()
 }
 
 // Advertise registers the peer under topic, replacing any earlier advertisement,
 // and returns once the record is saved. It is renewed until Withdraw. If ctx ends
-// first, the error is a *NotSavedError and the provider keeps trying.
+// first, the error is a *NotSavedError and the provider keeps trying. If ctx has
+// ended already, nothing changes.
 func (p *Provider) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error) {
 	return p.applyIntent(ctx, intent{Topic: topic, Advertisement: &advertisement})
 }
@@ -152,78 +166,112 @@ func (p *Provider) Withdraw(ctx context.Context, topic string) (*Confirmation, e
 }
 
 func (p *Provider) applyIntent(ctx context.Context, requested intent) (*Confirmation, error) {
-	validated, err := requested.validate(p.config.Genesis)
+	validated, err := requested.validate(p.getParameters())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	r, err := p.replaceRegistration(validated)
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, err)
+	}
+	started, err := p.replaceOperation(validated)
 	if err != nil {
 		return nil, fmt.Errorf("store registration: topic=%q: %w", requested.Topic, err)
 	}
-	return r.waitUntilSaved(ctx)
+	select {
+	case <-started.done:
+		return started.getResult(nil)
+	case <-p.ctx.Done():
+		return started.getResult(ErrClosed)
+	case <-ctx.Done():
+		return started.getResult(ctx.Err())
+	}
 }
 
-// replaceRegistration stores next and starts working on it. Concurrent calls with
-// equal intents share one record.
-func (p *Provider) replaceRegistration(next *intent) (*registration, error) {
+// replaceOperation stores next and starts working on it. Concurrent calls with equal intents share one record.
+func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	p.storeMutex.Lock()
 	defer p.storeMutex.Unlock()
 	p.mutex.Lock()
-	current, count := p.registrations[next.topicID], len(p.registrations)
+	current, count := p.operations[next.topicID], len(p.operations)
 	p.mutex.Unlock()
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, ErrClosed
-	case current == nil && count >= p.config.Genesis.Parameters.TopicSlotCount:
+	case current == nil && count >= p.getParameters().TopicSlotCount:
 		return nil, fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
-	case current != nil && current.getProgress().confirmation == nil && current.intent.equals(next):
+	case current != nil && !current.isDone() && !current.isResumed && current.intent.equals(next):
 		return current, nil
 	}
-	if err := next.save(p.config.FS, p.config.Directory); err != nil {
+	stored := storedIntent{Intent: next, Since: p.config.Clock.Now().UnixMilli()}
+	if next.isWithdrawal() {
+		p.store.saveWithdrawal(stored)
+	} else if err := p.store.saveIntent(stored); err != nil {
 		return nil, err
 	}
-	return p.startRegistration(next), nil
+	started := newOperation(stored)
+	started.isReplacement = current != nil
+	p.startOperation(started)
+	return started, nil
 }
 
-func (p *Provider) startRegistration(next *intent) *registration {
-	r := &registration{provider: p, intent: next, saved: make(chan struct{}), stopped: make(chan struct{})}
-	r.ctx, r.cancel = context.WithCancelCause(p.ctx)
-	r.progress.quorumSize = certificate.ComputeQuorumSize(p.config.Genesis.Parameters.CohortSize)
-
+func (p *Provider) startOperation(next *operation) {
+	topic := next.intent.topicID
+	next.progress.QuorumSize = certificate.ComputeQuorumSize(p.getParameters().CohortSize)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous := p.registrations[next.topicID]
-	p.registrations[next.topicID] = r
-	var previousStopped <-chan struct{}
-	if previous != nil {
-		previous.cancel(errSuperseded)
-		previousStopped = previous.stopped
+	if previous := p.operations[topic]; previous != nil {
+		previous.finish(errSuperseded)
 	}
-	p.workers.Go(func() { r.run(previousStopped) })
-	return r
+	p.operations[topic] = next
+	if p.workers[topic] == nil {
+		p.workers[topic] = newWorker(p, topic)
+		p.tasks.Go(p.workers[topic].run)
+	}
+	p.workers[topic].wake()
 }
 
-// removeRegistration forgets r unless a later call has replaced it.
-func (p *Provider) removeRegistration(r *registration) {
+// changeOperation calls applyChange with storeMutex held, unless a later call has replaced current.
+func (p *Provider) changeOperation(current *operation, applyChange func()) {
 	p.storeMutex.Lock()
 	defer p.storeMutex.Unlock()
-	if errors.Is(context.Cause(r.ctx), errSuperseded) {
-		return
-	}
-	_ = p.config.FS.Remove(r.getGrantPath()) // absent if no ticket was granted
-	if err := p.config.FS.Remove(r.intent.getPath(p.config.Directory)); err != nil {
-		p.config.Logger.Warn("cannot remove a finished registration", "topic", r.intent.Topic, "error", err)
-	}
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delete(p.registrations, r.intent.topicID)
+	isLatest := p.operations[current.intent.topicID] == current
+	p.mutex.Unlock()
+	if isLatest {
+		applyChange()
+	}
 }
 
-// reserveIssueTime returns the first time from earliest on that exceeds all earlier
-// results. The issue time is the sequence number of a record.
-func (p *Provider) reserveIssueTime(earliest int64) int64 {
+// removeOperation forgets the topic of finished. It returns false if a later call has replaced finished.
+func (p *Provider) removeOperation(finished *operation) (isRemoved bool) {
+	p.changeOperation(finished, func() {
+		p.store.removeTopic(finished.intent.topicID)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.operations, finished.intent.topicID)
+		isRemoved = true
+	})
+	return isRemoved
+}
+
+// takeOperation returns the latest operation of topic. If there is none, the topic's worker must stop.
+func (p *Provider) takeOperation(topic record.TopicID) *operation {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastIssuedAt = max(p.lastIssuedAt+1, earliest)
-	return p.lastIssuedAt
+	if p.operations[topic] == nil {
+		delete(p.workers, topic)
+	}
+	return p.operations[topic]
+}
+
+func (p *Provider) wakeWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, w := range p.workers {
+		w.wake()
+	}
+}
+
+func (p *Provider) getParameters() *epoch.Parameters {
+	return p.config.Genesis.GetParameters(p.config.Resolver.GetLatestHeader())
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,7 +113,9 @@ func TestProvider(t *testing.T) {
 		"ProvisionalReceiptIsNotSaved":                              checkProvisionalReceipt,
 		"RenewalSurvivesPowerLossAndAFullDisk":                      checkRenewal,
 		"ConcurrentCallsEndWithTheLastOne":                          checkConcurrentCalls,
-		"TopicLimitIsReportedAndNotRetried":                         checkTopicLimit,
+		"RestoredBackupYieldsToLaterRecords":                        checkRestoredBackup,
+		"WithdrawalNeedsNoDiskSpace":                                checkWithdrawalOnFullDisk,
+		"TopicLimitIsReportedUntilWithdrawal":                       checkTopicLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &subject{t: t, network: network, directory: t.TempDir()}
@@ -184,13 +188,57 @@ func checkConcurrentCalls(s *subject) {
 
 func checkTopicLimit(s *subject) {
 	s.advertiseTopic(provider.Advertisement{})
-	// The provider refuses while it has the registration, and the authorities while its ticket lasts.
-	for _, expectedCount := range []int{1, 0} {
-		_, err := s.Advertise(testnet.NewContext(s.t), "second-topic", provider.Advertisement{})
-		if count := len(s.Status().Registrations); !errors.Is(err, provider.ErrTopicLimit) || count != expectedCount {
-			s.t.Fatalf("err=%v, registrationCount=%d, expected %d", err, count, expectedCount)
-		}
-		_, err = s.Withdraw(testnet.NewContext(s.t), topic)
-		s.requireNoError(err)
+	if _, err := s.Advertise(testnet.NewContext(s.t), "second-topic", provider.Advertisement{}); !errors.Is(err, provider.ErrTopicLimit) {
+		s.t.Fatalf("err=%v, expected ErrTopicLimit from the provider", err)
+	}
+	_, err := s.Withdraw(testnet.NewContext(s.t), topic)
+	s.requireNoError(err)
+	_, err = s.Advertise(testnet.NewContext(s.t), "second-topic", provider.Advertisement{})
+	s.requireNoError(err)
+
+	s.restoreRegistrations(s.t.TempDir())
+	_, err = s.Advertise(testnet.NewContext(s.t), "third-topic", provider.Advertisement{})
+	if count := len(s.Status().Registrations); !errors.Is(err, provider.ErrTopicLimit) || count != 0 {
+		s.t.Fatalf("err=%v, registrationCount=%d, expected ErrTopicLimit from the authorities", err, count)
+	}
+}
+
+// restoreRegistrations restarts the peer with the files in backupDirectory as its registrations.
+func (s *subject) restoreRegistrations(backupDirectory string) {
+	s.requireNoError(s.Close())
+	s.Peer = nil
+	path := filepath.Join(s.directory, "registrations")
+	s.requireNoError(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(backupDirectory))))
+	s.restartPeer()
+}
+
+func checkRestoredBackup(s *subject) {
+	s.advertiseTopic(provider.Advertisement{Capacity: 1})
+	s.requireNoError(s.Close())
+	backupDirectory := s.t.TempDir()
+	s.requireNoError(os.CopyFS(backupDirectory, os.DirFS(filepath.Join(s.directory, "registrations"))))
+	s.restartPeer()
+	replacement := s.advertiseTopic(provider.Advertisement{Capacity: 2}).Record
+
+	s.restoreRegistrations(backupDirectory)
+	testnet.WaitUntil(s.t, testnet.Timeout, "a record is saved", func() bool { return s.lastSaved.Load().Supersedes(replacement) })
+	if capacity := s.lastSaved.Load().Capacity(); capacity != 2 {
+		s.t.Errorf("capacity=%d, expected that of the replacement", capacity)
+	}
+
+	_, err := s.Withdraw(testnet.NewContext(s.t), topic)
+	s.requireNoError(err)
+	s.restoreRegistrations(backupDirectory)
+	s.waitForWithdrawal()
+}
+
+func checkWithdrawalOnFullDisk(s *subject) {
+	s.advertiseTopic(provider.Advertisement{})
+	s.fileSystem.SetFull(true)
+	_, err := s.Withdraw(testnet.NewContext(s.t), topic)
+	s.requireNoError(err)
+	s.restartPeer()
+	if registrations := s.Status().Registrations; len(registrations) != 0 {
+		s.t.Errorf("registrations=%+v after a restart", registrations)
 	}
 }

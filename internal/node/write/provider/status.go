@@ -41,25 +41,26 @@ func (p *Provider) ListRegistrations() []RegistrationStatus {
 	now := p.config.Clock.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statuses := make([]RegistrationStatus, 0, len(p.registrations))
-	for _, r := range p.registrations {
-		statuses = append(statuses, r.getStatus(now))
+	statuses := make([]RegistrationStatus, 0, len(p.operations))
+	for _, o := range p.operations {
+		statuses = append(statuses, o.getStatus(now))
 	}
 	slices.SortFunc(statuses, func(a, b RegistrationStatus) int { return strings.Compare(a.Topic, b.Topic) })
 	return statuses
 }
 
-func (r *registration) getStatus(now time.Time) RegistrationStatus {
-	state := r.getProgress()
-	status := RegistrationStatus{Topic: r.intent.Topic, Withdrawing: r.intent.isWithdrawal()}
-	if state.lastError != nil {
-		status.LastError = state.lastError.Error()
+func (o *operation) getStatus(now time.Time) RegistrationStatus {
+	progress := o.getProgress()
+	status := RegistrationStatus{Topic: o.intent.Topic, Withdrawing: o.intent.isWithdrawal()}
+	if progress.Err != nil {
+		status.LastError = progress.Err.Error()
 	}
-	if state.confirmation != nil && !status.Withdrawing {
-		status.ExpiresAt = state.confirmation.ExpiresAt
+	if progress.Confirmation != nil && !status.Withdrawing {
+		status.ExpiresAt = progress.Confirmation.ExpiresAt
 		status.Saved = now.Before(status.ExpiresAt)
-		status.RenewalLag = max(now.Sub(state.renewAt), 0)
-		status.Lagging = status.RenewalLag >= r.getLagLimit()
+		status.RenewalLag = max(now.Sub(time.UnixMilli(progress.RenewsAt)), 0)
+		// At least a fifth of the lease remains when a renewal becomes late.
+		status.Lagging = status.RenewalLag >= min(o.intent.Advertisement.Lease/4, 10*time.Second)
 	}
 	return status
 }
@@ -68,8 +69,8 @@ func (r *registration) getStatus(now time.Time) RegistrationStatus {
 func (p *Provider) UsesPublicAddress() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, r := range p.registrations {
-		if r.intent.usesPublicAddress() {
+	for _, o := range p.operations {
+		if o.intent.usesPublicAddress() {
 			return true
 		}
 	}

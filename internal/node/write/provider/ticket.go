@@ -1,21 +1,18 @@
 package provider
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"net/netip"
-	"path/filepath"
 	"time"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/storage"
 )
 
 const (
-	// grantExtension carries the format version of a stored grant.
-	grantExtension = ".grant-v1"
-	ticketTimeout  = 5 * time.Second
+	releaseTimeout = 3 * time.Second
+	// ticketRetryCount attempts to replace a ticket fit in the second half of its lifetime.
+	ticketRetryCount = 24
 )
 
 // grant is what a registration has learned from the authorities. It is stored so
@@ -24,66 +21,67 @@ type grant struct {
 	Ticket epoch.Ticket
 	// PublicAddress is the address in the latest record, if the intent uses it.
 	PublicAddress netip.AddrPort
+
+	// retryAt is when a ticket that is still valid may be requested again.
+	retryAt int64
 }
 
-func (r *registration) getGrantPath() string {
-	return filepath.Join(r.provider.config.Directory, r.intent.topicID.String()+grantExtension)
-}
-
-// loadGrant leaves r.grant empty if its file is missing or damaged.
-func (r *registration) loadGrant() {
-	var stored grant
-	if data, err := r.provider.config.FS.ReadFile(r.getGrantPath()); err == nil && codec.Decode(data, &stored) == nil {
-		r.grant, r.storedGrant = stored, data
+func (w *worker) loadGrant() {
+	w.grant, w.isGrantDirty = w.provider.store.loadGrant(w.topic)
+	if w.grant.Ticket.ExpiresAt > 0 {
+		w.core.SetTicket(&w.grant.Ticket)
 	}
 }
 
-// storeGrant writes r.grant if it has changed. It runs after a record is saved, so that a slow disk delays no submission.
-func (r *registration) storeGrant() {
-	data := codec.Encode(r.grant)
-	if bytes.Equal(data, r.storedGrant) {
-		return
+// storeGrant runs after a record is saved, so that a slow disk delays no submission.
+func (w *worker) storeGrant() {
+	if w.isGrantDirty {
+		w.provider.store.saveGrant(w.topic, w.grant)
+		w.isGrantDirty = false
 	}
-	if err := storage.WriteFile(r.provider.config.FS, r.getGrantPath(), data); err != nil {
-		r.provider.config.Logger.Warn("cannot store a ticket", "topic", r.intent.Topic, "error", err)
-		return
-	}
-	r.storedGrant = data
 }
 
-// ensureTicket requests a new ticket unless the current one has minValidity left.
-func (r *registration) ensureTicket(minValidity, timeout time.Duration) error {
-	config := &r.provider.config
-	if r.grant.Ticket.ExpiresAt > config.Clock.Now().Add(minValidity).UnixMilli() && int(r.grant.Ticket.UnitCount) >= r.intent.unitCount {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
-	defer cancel()
-	ticket, err := config.RequestTicket(ctx, r.intent.topicID, r.intent.unitCount)
-	if err != nil {
+// isTicketAging reports whether the ticket should be replaced before a renewal has to wait for that.
+// A ticket without units reserves no capacity, so it is replaced at once.
+func (w *worker) isTicketAging(now int64) bool {
+	ticket := &w.grant.Ticket
+	isAging := ticket.UnitCount == 0 || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
+	return isAging && now >= w.grant.retryAt && !w.current.intent.isWithdrawal()
+}
+
+func (w *worker) startTicketRequest() {
+	p, core := w.provider, w.core
+	unitCount := core.GetUnitCount()
+	isSlotBeingReleased := p.releaseCount.Load() > 0
+	var ticket *epoch.Ticket
+	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
+		ticket, err = p.config.RequestTicket(ctx, w.topic, unitCount)
 		return err
-	}
-	r.grant.Ticket = *ticket
-	return nil
+	}, func(err error) {
+		if core != w.core {
+			return // The topic's slot was released meanwhile.
+		}
+		w.grant.retryAt = p.config.Clock.Now().UnixMilli() + p.getParameters().TicketLifetime/2/ticketRetryCount
+		switch {
+		case err == nil:
+			w.grant.Ticket = *ticket
+			w.isGrantDirty = true
+			core.SetTicket(ticket)
+		case core.Status().Confirmation != nil:
+			p.config.Logger.Warn("cannot renew a ticket", "topic", w.current.intent.Topic,
+				"expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
+		case errors.Is(err, ErrTopicLimit) && !isSlotBeingReleased && !w.current.stored.IsSaved:
+			w.removeOperation(err)
+		}
+	})
 }
 
 // releaseTicket frees the topic's slot. If that fails, the slot becomes free when its ticket expires.
-func (r *registration) releaseTicket() {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+func (w *worker) releaseTicket() {
+	config := &w.provider.config
+	ctx, cancel := context.WithTimeout(w.ctx, releaseTimeout)
 	defer cancel()
-	if err := r.provider.config.ReleaseTicket(ctx, r.intent.topicID); err != nil {
-		r.provider.config.Logger.Debug("cannot release a ticket", "topic", r.intent.Topic, "error", err)
-	}
-}
-
-// renewTicket replaces a ticket that is past half its lifetime. It runs between
-// renewals and ends before the next one is due, so no renewal waits for an authority.
-func (r *registration) renewTicket() {
-	config := &r.provider.config
-	halfLifetime := time.Duration(config.Genesis.Parameters.TicketLifetime/2) * time.Millisecond
-	timeout := min(ticketTimeout, r.getProgress().renewAt.Sub(config.Clock.Now()))
-	if err := r.ensureTicket(halfLifetime, timeout); err != nil && r.ctx.Err() == nil {
-		config.Logger.Warn("cannot renew a ticket", "topic", r.intent.Topic,
-			"expires_at", time.UnixMilli(r.grant.Ticket.ExpiresAt), "error", err)
+	if err := config.ReleaseTicket(ctx, w.topic); err != nil {
+		config.Logger.Debug("cannot release a ticket", "topic", w.current.intent.Topic, "error", err)
 	}
 }

@@ -41,7 +41,8 @@ type Schedule struct {
 // GetDueAge returns how much later than the stored record a renewal must be issued to be due.
 func (s Schedule) GetDueAge() int64 { return s.Lease / 3 }
 
-// GetRenewalAge returns the age at which a provider renews a record. jitter is in [0, 1].
+// GetRenewalAge returns the age at which a provider renews a record. jitter adds that many tenths
+// of the lease, and is at most 1.
 func (s Schedule) GetRenewalAge(jitter float64) int64 {
 	age := s.Lease*45/100 + int64(jitter*float64(s.Lease/10))
 	return max(min(age, s.Lease-renewalMargin), s.GetDueAge())

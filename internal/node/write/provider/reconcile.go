@@ -1,0 +1,70 @@
+package provider
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// needsReconciliation reports whether the current intent may be outdated: a data directory that was
+// restored from a backup lacks the later withdrawal or replacement. The cohort keeps that record for
+// the longest lease after its issue time, so the worker reads it before it signs anything.
+func (w *worker) needsReconciliation() bool {
+	return w.current.isResumed && !w.current.intent.isWithdrawal() && !w.isReconciled
+}
+
+func (w *worker) startReconciliation() {
+	config := &w.provider.config
+	// A snapshot holds every record that was saved one clock error before its timestamp.
+	minTimestamp := config.Clock.Now().Add(-time.Since(w.provider.startedAt)).UnixMilli() + epoch.ClockAllowance
+	var held *record.Record
+	w.startTask(&w.reconcileTask, func(ctx context.Context) (err error) {
+		held, err = config.FindRecord(ctx, w.topic, record.GetPublicKey(config.Key), minTimestamp)
+		if err != nil {
+			return fmt.Errorf("read the provider's own record: %w", err)
+		}
+		return nil
+	}, func(err error) {
+		if held != nil && w.needsReconciliation() {
+			w.reconcileIntent(*held)
+		}
+		w.isReconciled = err == nil
+	})
+}
+
+// reconcileIntent drops or replaces the resumed intent if held, the cohort's record, shows a later one.
+func (w *worker) reconcileIntent(held record.Record) {
+	p, resumed := w.provider, w.current
+	isLater := held.IssuedAt() > resumed.stored.Since
+	if isLater && held.IsWithdrawal() {
+		p.config.Logger.Warn("dropping a stored registration that was withdrawn later", "topic", resumed.intent.Topic)
+		w.removeOperation(errSuperseded)
+		return
+	}
+	w.core.SetListed(held)
+	// Until an intent is saved, the provider renews its predecessor, so a later record proves nothing.
+	later, err := recoverIntent(resumed.intent, held).validate(p.getParameters())
+	if err != nil || !isLater || !resumed.stored.IsSaved || later.equals(resumed.intent) {
+		return
+	}
+	p.changeOperation(resumed, func() {
+		p.config.Logger.Warn("replacing a stored registration with its later version", "topic", resumed.intent.Topic)
+		p.startOperation(newOperation(p.store.markSaved(later, held.IssuedAt())))
+	})
+}
+
+// recoverIntent returns the intent for the topic of previous that yields signed.
+func recoverIntent(previous *intent, signed record.Record) *intent {
+	content := signed.Content()
+	advertisement := &Advertisement{
+		Addresses: content.Addresses, Tags: content.Tags, Capacity: content.Capacity, Payload: content.Payload,
+		Endorsements: content.Endorsements, Lease: time.Duration(signed.Lease()) * time.Millisecond,
+	}
+	if previous.usesPublicAddress() && len(content.Addresses) == 1 && parseMultiaddr(content.Addresses[0]).IsValid() {
+		advertisement.Addresses = nil
+	}
+	return &intent{Topic: previous.Topic, Advertisement: advertisement}
+}

@@ -1,0 +1,57 @@
+package provider
+
+import (
+	"context"
+	"time"
+
+	"example.com/cohortnet/internal/network/request"
+)
+
+// taskTimeout bounds one attempt, after which its error becomes visible in the status.
+const taskTimeout = 5 * time.Second
+
+// task is background work of a worker that runs one attempt at a time.
+type task struct {
+	isRunning bool
+	backoff   request.Backoff
+	// err is the result of the latest attempt.
+	err error
+}
+
+// startTask starts an attempt unless one is running. After a failure, the attempt first backs off.
+// handleResult runs on the worker's goroutine.
+func (w *worker) startTask(t *task, runAttempt func(context.Context) error, handleResult func(error)) {
+	if t.isRunning {
+		return
+	}
+	t.isRunning = true
+	var delay time.Duration
+	if t.err == nil {
+		t.backoff = request.Backoff{Initial: 200 * time.Millisecond, Max: 2 * time.Second}
+	} else {
+		delay = t.backoff.NextDelay()
+	}
+	w.runInBackground(delay+taskTimeout, func(ctx context.Context) func() {
+		err := request.Sleep(ctx, delay)
+		if err == nil {
+			err = runAttempt(ctx)
+		}
+		return func() {
+			t.isRunning = false
+			t.err = err
+			handleResult(err)
+		}
+	})
+}
+
+// runInBackground calls work on a new goroutine, and then the function that it returns on the worker's.
+func (w *worker) runInBackground(timeout time.Duration, work func(context.Context) (applyResult func())) {
+	w.provider.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(w.ctx, timeout)
+		defer cancel()
+		select {
+		case w.completions <- work(ctx):
+		case <-w.ctx.Done():
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package registration
+
+import (
+	"errors"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// directoryPollInterval is the time, in ms, after which a missing header or descriptor is asked for again.
+const directoryPollInterval = 500
+
+var errNoOwner = errors.New("the header or descriptor of an active cohort for the topic is unavailable")
+
+// Directory is the provider's cache of verified headers and descriptors. A method returns nil for
+// what is missing, which the driver then fetches.
+type Directory interface {
+	GetLatestHeader() *epoch.Header
+	FindHeader(generation uint64) *epoch.Header
+	FindCohort(id epoch.CohortID) *epoch.Cohort
+}
+
+// owner is a cohort that owns the registration's shard, with a header that lists it.
+type owner struct {
+	id     epoch.CohortID
+	header *epoch.Header
+	cohort *epoch.Cohort
+}
+
+// findOwners returns the cohort that owns the registration at now, and the next one that is
+// announced. Either is nil if it is unknown.
+func (r *Registration) findOwners(now int64, out *Output) (active, successor *owner) {
+	directory, topic := r.config.Directory, r.config.Topic
+	position := epoch.ComputePosition(topic, record.GetPublicKey(r.config.Key))
+	for header := directory.GetLatestHeader(); header != nil; {
+		id := header.FindOwner(header.Layout.FindShard(topic, position))
+		info := header.FindCohortInfo(id)
+		if now >= info.ExpiresAt {
+			break
+		}
+		if now >= info.ActivatesAt {
+			return r.resolveOwner(now, id, header, out), successor
+		}
+		out.addDeadline(info.ActivatesAt)
+		successor = r.resolveOwner(now, id, header, out)
+		if id.Generation <= 1 {
+			break
+		}
+		header = directory.FindHeader(id.Generation - 1)
+	}
+	out.addDeadline(now + directoryPollInterval)
+	return nil, successor
+}
+
+func (r *Registration) resolveOwner(now int64, id epoch.CohortID, header *epoch.Header, out *Output) *owner {
+	cohort := r.config.Directory.FindCohort(id)
+	if cohort == nil {
+		out.addDeadline(now + directoryPollInterval)
+		return nil
+	}
+	r.status.QuorumSize = cohort.Keys.QuorumSize()
+	return &owner{id, header, cohort}
+}

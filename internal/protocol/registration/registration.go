@@ -1,0 +1,313 @@
+// Package registration keeps one provider's record of one topic saved. It decides when to sign, renew,
+// submit and escalate, and it verifies receipts.
+//
+// A record first goes to a few coordinators. If no receipt arrives in time, the provider escalates it
+// to every member of the cohort and of an announced successor, which then flag each checkpoint that
+// lacks it. mempool.Schedule defines the times.
+//
+// The package performs no I/O. Times are Unix milliseconds, and equal inputs give equal outputs.
+package registration
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
+)
+
+const (
+	// CallTimeout exceeds the time for which a coordinator holds a submission.
+	CallTimeout = 5_000
+	// Never is the deadline of a registration that waits only for input.
+	Never = math.MaxInt64
+	// refreshInterval is the time between requests for newer headers while a record stays unsaved.
+	// After a seat has reported one, it is hintedRefreshInterval.
+	refreshInterval       = 3_500
+	hintedRefreshInterval = 500
+)
+
+// Config holds the dependencies of a Registration. All are required.
+type Config struct {
+	Genesis   *epoch.Genesis
+	Key       ed25519.PrivateKey
+	Topic     record.TopicID
+	Directory Directory
+	// Uplink is the result of NewUplinkLimiter. All registrations of a provider share it.
+	Uplink *rate.Limiter
+	Seed   uint64
+}
+
+// Call is a request to send with rpc.Submit. Its outcome goes to HandleResponse.
+type Call struct {
+	Recipient netip.AddrPort
+	Request   *message.SubmitRequest
+
+	owner     *owner
+	record    record.Record
+	seatIndex int
+}
+
+// Output is the result of Advance.
+type Output struct {
+	// Signed holds the records that are new in Calls, or will be in later ones.
+	Signed []record.Record
+	Calls  []Call
+	// NeedsHeaders asks the driver to look for headers that Directory lacks.
+	NeedsHeaders bool
+	// NeedsTicket asks the driver for a ticket of at least GetUnitCount units.
+	NeedsTicket bool
+	// Deadline is when Advance must be called next.
+	Deadline int64
+}
+
+func (o *Output) addDeadline(deadline int64) { o.Deadline = min(o.Deadline, deadline) }
+
+// Status describes the progress of a registration.
+type Status struct {
+	// Confirmation is that of the latest saved record, or nil.
+	Confirmation *Confirmation
+	// IsConfirmed is set if Confirmation answers the latest call of SetContent.
+	IsConfirmed bool
+	// RenewsAt is when the latest listed record is due for renewal, or Never.
+	RenewsAt int64
+	// AckCount is the latest vote count that a coordinator reported. It is unverified.
+	AckCount, QuorumSize int
+	// Err is the latest failure since a record was saved.
+	Err error
+}
+
+// Registration is not safe for concurrent use. Call Advance after each input.
+type Registration struct {
+	config Config
+	random *rand.Rand
+
+	// content is what the provider asks for. Records issued from contentSince on answer that request.
+	content      *template
+	contentSince int64
+	// listed is the latest record that the cohort is known to hold, or nil.
+	listed *record.Record
+	// lastIssuedAt is the latest issue time, and so sequence number, that the key is known to have used.
+	lastIssuedAt int64
+	ticket       []byte
+
+	// requested carries content. renewal keeps listed alive while it has other content.
+	requested, renewal *write
+	refreshedAt        int64
+	hasHeaderHint      bool
+	status             Status
+}
+
+// New returns a registration without content.
+func New(config Config) *Registration {
+	return &Registration{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), status: Status{RenewsAt: Never}}
+}
+
+// SetContent makes r save a new record with content, and renew it. The lease is content.ExpiresAt
+// minus content.IssuedAt, and 0 withdraws. r supplies the network, the topic and the times.
+func (r *Registration) SetContent(content record.Content) error {
+	content.Network = r.config.Genesis.NetworkID()
+	content.Topic = r.config.Topic
+	next, err := newTemplate(r.config.Key, content)
+	if err != nil {
+		return err
+	}
+	if next.sample.IsWithdrawal() || r.content != nil && r.content.sample.IsWithdrawal() {
+		r.listed = nil // It must not be renewed, even if the withdrawal is replaced before its receipt arrives.
+		r.status.RenewsAt = Never
+	}
+	r.content = next
+	r.contentSince = r.lastIssuedAt + 1
+	r.status.IsConfirmed = false
+	if r.requested != nil {
+		r.requested.discardRecord()
+	}
+	return nil
+}
+
+// SetListed tells r of a record that an earlier run of the provider saved.
+func (r *Registration) SetListed(listed record.Record) {
+	r.lastIssuedAt = max(r.lastIssuedAt, listed.IssuedAt())
+	if r.listed != nil && !listed.Supersedes(*r.listed) {
+		return
+	}
+	// The first renewal can also be a tenth of the lease earlier, which spreads out providers that started together.
+	jitter := r.random.Float64()
+	if r.listed == nil {
+		jitter = 2*jitter - 1
+	}
+	r.listed = &listed
+	r.status.RenewsAt = Never
+	if !listed.IsWithdrawal() {
+		r.status.RenewsAt = listed.IssuedAt() + r.getSchedule(listed).GetRenewalAge(jitter)
+	}
+}
+
+// SetTicket replaces the ticket. r checks it before use.
+func (r *Registration) SetTicket(ticket *epoch.Ticket) { r.ticket = codec.Encode(ticket) }
+
+// GetUnitCount returns the ticket units that r needs. It requires an earlier SetContent.
+func (r *Registration) GetUnitCount() int {
+	unitCount := epoch.CountRecordUnits(r.content.sample)
+	if r.isReplacingListed() {
+		return max(unitCount, epoch.CountRecordUnits(*r.listed))
+	}
+	return unitCount
+}
+
+// Status returns the current status.
+func (r *Registration) Status() Status { return r.status }
+
+// Advance returns what to do at now, which must come from a synchronized clock.
+func (r *Registration) Advance(now int64) Output {
+	out := Output{Deadline: Never}
+	if r.content == nil {
+		return out
+	}
+	isRenewalDue := now >= r.status.RenewsAt
+	if !isRenewalDue {
+		out.addDeadline(r.status.RenewsAt)
+	}
+	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue)
+	r.renewal = keepWrite(r.renewal, isRenewalDue && r.isReplacingListed() && r.listed.IsLive(now))
+	if r.requested == nil {
+		return out
+	}
+	active, successor := r.findOwners(now, &out)
+	if active == nil {
+		r.status.Err = errNoOwner
+	}
+	r.scheduleRefresh(now, &out)
+	if active == nil && successor == nil {
+		return out
+	}
+	r.signWrites(now, &out)
+	for _, w := range []*write{r.renewal, r.requested} {
+		if w != nil && w.isSigned() {
+			r.sendWrite(now, w, active, successor, &out)
+		}
+	}
+	return out
+}
+
+// isReplacingListed reports whether the requested content is a lease that differs from the listed one.
+func (r *Registration) isReplacingListed() bool {
+	sample := r.content.sample
+	return r.listed != nil && !r.listed.IsWithdrawal() && !sample.IsWithdrawal() && !sample.HasSameContent(*r.listed)
+}
+
+func (r *Registration) scheduleRefresh(now int64, out *Output) {
+	interval := int64(refreshInterval)
+	if r.hasHeaderHint {
+		interval = hintedRefreshInterval
+	}
+	if r.requested.startedAt == 0 && r.status.Err == nil {
+		r.refreshedAt = now // A new write first tries the known header.
+	}
+	if now >= r.refreshedAt+interval {
+		out.NeedsHeaders = true
+		r.refreshedAt = now
+		r.hasHeaderHint = false
+	}
+	out.addDeadline(r.refreshedAt + interval)
+}
+
+// signWrites replaces the records that are due for it. The requested record is always the latest,
+// so that no renewal of earlier content can supersede it.
+func (r *Registration) signWrites(now int64, out *Output) {
+	if r.renewal != nil && now >= r.getSigningTime(r.renewal) && r.signWrite(now, r.renewal, r.listed.Content(), out) {
+		r.requested.discardRecord()
+		r.contentSince = r.lastIssuedAt + 1
+	}
+	if now >= r.getSigningTime(r.requested) {
+		r.signWrite(now, r.requested, r.content.Content, out)
+	}
+}
+
+// getSigningTime returns when w needs a new record: members hold only recent ones, and only renewals that are due.
+func (r *Registration) getSigningTime(w *write) int64 {
+	if !w.isSigned() {
+		return 0
+	}
+	signed := w.entry.Record
+	if signed.IsWithdrawal() {
+		return signed.IssuedAt() + r.config.Genesis.Parameters.MaxLease/2
+	}
+	signsAt := signed.IssuedAt() + r.getSchedule(signed).GetSigningInterval()
+	if signed.IssuedAt() < r.status.RenewsAt {
+		return min(signsAt, r.status.RenewsAt)
+	}
+	return signsAt
+}
+
+// signWrite reports whether w has a new record. It has none if the ticket does not admit it.
+func (r *Registration) signWrite(now int64, w *write, content record.Content, out *Output) bool {
+	w.discardRecord()
+	if r.ticket == nil {
+		out.NeedsTicket = true
+		return false
+	}
+	signed, err := signContent(r.config.Key, content, max(now, r.lastIssuedAt+1))
+	if err == nil {
+		err = r.checkTicket(signed)
+	}
+	if err != nil {
+		r.status.Err = err
+		out.NeedsTicket = true
+		return false
+	}
+	r.lastIssuedAt = signed.IssuedAt()
+	w.setEntry(now, snapshot.Entry{Record: signed, Ticket: r.ticket})
+	out.Signed = append(out.Signed, signed)
+	return true
+}
+
+// checkTicket applies the check of the members, so that a ticket that they would reject is replaced.
+func (r *Registration) checkTicket(signed record.Record) error {
+	batch := record.NewBatch(0)
+	err := r.config.Directory.GetLatestHeader().QueueTicket(batch, r.ticket, signed)
+	if err == nil {
+		err = batch.Verify()
+	}
+	if err != nil {
+		return fmt.Errorf("check ticket: %w", err)
+	}
+	return nil
+}
+
+func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, out *Output) {
+	out.addDeadline(r.getSigningTime(w))
+	isRenewal := r.listed != nil && w.entry.Record.HasSameContent(*r.listed)
+	if active != nil {
+		r.submitWrite(now, w, active, isRenewal, out)
+	}
+	if escalatesAt := r.getEscalationTime(w, isRenewal); now < escalatesAt {
+		out.addDeadline(escalatesAt)
+		return
+	}
+	r.escalateWrite(now, w, []*owner{active, successor}, out)
+}
+
+func (r *Registration) getEscalationTime(w *write, isRenewal bool) int64 {
+	schedule := r.getSchedule(w.entry.Record)
+	switch {
+	case w.entry.Record.IsWithdrawal():
+		return Never // Members hold no withdrawals.
+	case isRenewal:
+		return max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
+	}
+	return w.startedAt + mempool.EscalationDelay
+}
+
+func (r *Registration) getSchedule(signed record.Record) mempool.Schedule {
+	return mempool.Schedule{Lease: signed.Lease(), SlotDuration: r.config.Genesis.Parameters.RoundInterval}
+}

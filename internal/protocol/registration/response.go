@@ -1,0 +1,125 @@
+package registration
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+var (
+	// ErrInvalidReceipt reports a receipt that no honest seat sends.
+	ErrInvalidReceipt = errors.New("invalid receipt")
+
+	errNoReceipt   = errors.New("no coordinator returned a receipt")
+	errCohortEnded = errors.New("the cohort has been replaced")
+	errOutdated    = errors.New("the cohort holds a later record of the same key")
+)
+
+// Confirmation is the verified proof that a record is saved.
+type Confirmation struct {
+	Record     record.Record
+	Receipt    *snapshot.Receipt
+	AckCount   int
+	QuorumSize int
+	CohortSize int
+	ExpiresAt  time.Time
+}
+
+// HandleResponse takes the outcome of call: response, or else err. A timeout need not be reported.
+// It returns the reason why the call did not succeed, such as ErrInvalidReceipt or snapshot.ErrProvisional.
+func (r *Registration) HandleResponse(call Call, response *message.SubmitResponse, err error) error {
+	if r.requested == nil {
+		return nil
+	}
+	if err == nil {
+		err = r.checkResponse(call, response)
+	}
+	for _, w := range []*write{r.renewal, r.requested} {
+		if w != nil {
+			w.recordOutcome(call, response != nil, err)
+		}
+	}
+	if err != nil && !call.Request.IsEscalated {
+		r.status.Err = err
+	}
+	return err
+}
+
+func (w *write) recordOutcome(call Call, isAnswered bool, err error) {
+	for _, e := range w.escalations {
+		if e.request == call.Request && isAnswered {
+			e.recordAck(call.seatIndex)
+		}
+	}
+	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)
+	if hasFailed && w.submission != nil && w.submission.request == call.Request {
+		w.submission.replaceCall()
+	}
+}
+
+func (r *Registration) checkResponse(call Call, response *message.SubmitResponse) error {
+	switch {
+	case response.Receipt != nil:
+		return r.applyReceipt(call, response.Receipt)
+	case response.ActiveGeneration > r.config.Directory.GetLatestHeader().Generation:
+		r.hasHeaderHint = true
+		return errCohortEnded
+	case call.Request.IsEscalated:
+		return nil
+	}
+	r.status.AckCount = min(max(response.AckCount, 0), call.owner.cohort.Keys.QuorumSize()-1)
+	return errNoReceipt
+}
+
+func (r *Registration) applyReceipt(call Call, receipt *snapshot.Receipt) error {
+	saved, err := record.Parse(receipt.Key.Record)
+	if err != nil || saved.Provider() != record.GetPublicKey(r.config.Key) || saved.Topic() != r.config.Topic {
+		return fmt.Errorf("%w: it is for another topic or provider", ErrInvalidReceipt)
+	}
+	if call.record.Supersedes(saved) {
+		return fmt.Errorf("%w: it is for an earlier record", ErrInvalidReceipt)
+	}
+	if confirmed := r.status.Confirmation; confirmed != nil && !saved.Supersedes(confirmed.Record) {
+		return errNoReceipt
+	}
+	_, err = receipt.Verify(call.owner.header, call.owner.cohort)
+	if err != nil && !errors.Is(err, snapshot.ErrProvisional) {
+		return fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	if saved.IssuedAt() > r.lastIssuedAt || r.requested.isSigned() && saved.Supersedes(r.requested.entry.Record) {
+		return r.overtakeRecord(saved)
+	}
+	r.SetListed(saved)
+	if err == nil {
+		r.confirmRecord(saved, call.owner, receipt)
+	}
+	return err
+}
+
+// overtakeRecord makes the next record supersede saved, which another run of the provider signed.
+func (r *Registration) overtakeRecord(saved record.Record) error {
+	r.lastIssuedAt = saved.IssuedAt()
+	r.requested.discardRecord()
+	return errOutdated
+}
+
+func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt *snapshot.Receipt) {
+	r.status.Confirmation = &Confirmation{
+		Record:     saved,
+		Receipt:    receipt,
+		AckCount:   receipt.Index.Certificate.CountSigners(),
+		QuorumSize: signer.cohort.Keys.QuorumSize(),
+		CohortSize: len(signer.cohort.Members),
+		ExpiresAt:  time.UnixMilli(saved.ExpiresAt()),
+	}
+	if saved.IssuedAt() >= r.contentSince && saved.HasSameContent(r.content.sample) {
+		r.status.IsConfirmed = true
+		r.status.Err = nil
+		r.requested = nil
+	}
+}
