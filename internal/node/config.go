@@ -102,7 +102,7 @@ func (c *Config) validate() error {
 func (c *Config) applyDefaults() {
 	c.Mode = cmp.Or(c.Mode, ModeServe)
 	c.ListenAddress = cmp.Or(c.ListenAddress, ":0")
-	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Logger = limitWarnings(cmp.Or(c.Logger, slog.New(slog.DiscardHandler)))
 	if c.FS == nil {
 		c.FS = storage.OS{}
 	}

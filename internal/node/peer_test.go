@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/pem"
 	"errors"
 	"os"
 	"path/filepath"
@@ -66,6 +67,21 @@ func TestKeyFileIsChecked(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, append([]byte("\ufeff"), bytes.ReplaceAll(original, []byte("\n"), []byte("\r\n"))...), 0o600))
 	if runPeer(t, config).ID() != id {
 		t.Error("a byte order mark and CRLF changed the identity")
+	}
+
+	block, _ := pem.Decode(original)
+	block.Bytes[7] ^= 1
+	requireNoError(t, os.WriteFile(path, pem.EncodeToMemory(block), 0o600))
+	expectError(config, "is damaged")
+	requireNoError(t, os.Remove(path))
+	expectError(config, id.String())
+
+	block, _ = pem.Decode(original)
+	delete(block.Headers, "Checksum")
+	requireNoError(t, os.WriteFile(path, pem.EncodeToMemory(block), 0o600))
+	migratedID := runPeer(t, config).ID()
+	if migrated, _ := os.ReadFile(path); migratedID != id || !bytes.Equal(migrated, original) {
+		t.Error("a key file without a checksum was not migrated")
 	}
 
 	foreign := newConfig(t)
