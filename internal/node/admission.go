@@ -6,18 +6,13 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/cohortnet/internal/network/hedge"
-	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
-const (
-	// observationInterval leaves time for a check-in and a round within 10 s of an address change.
-	observationInterval = 3 * time.Second
-	// observerCount peers must report the same new address before the authorities are asked.
-	observerCount = 3
-)
+// suspensionThreshold is the gap in wall time that shows that the machine was suspended.
+const suspensionThreshold = 30 * time.Second
 
 func (p *Peer) startAdmission() (err error) {
 	config := &p.config
@@ -27,11 +22,15 @@ func (p *Peer) startAdmission() (err error) {
 	p.admission, err = enrollment.New(enrollment.Config{
 		Genesis: config.Genesis, Client: p.client, Mux: p.mux, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		PublicPort: config.PublicAddress.Port(), Invitation: config.Invitation, OnAnnouncement: p.handleAnnouncement, Logger: config.Logger,
-		OnAuthorities: p.hostnames.AddAuthorities,
+		StartClockReading: p.clock.StartReading, OnAuthorities: p.hostnames.AddAuthorities,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	p.addressTracker = address.NewTracker(address.Config{
+		Network: config.Genesis.NetworkID(), Client: p.client, SamplePeers: p.resolver.SamplePeers, ResolveCohort: p.resolveAnyCohort,
+		GetReportedAddress: func() netip.AddrPort { return p.admission.Status().ObservedAddress }, TriggerCheckIn: p.admission.TriggerCheckIn,
+	})
 	return nil
 }
 
@@ -50,55 +49,24 @@ func (p *Peer) getPublicAddress() netip.AddrPort {
 	if p.config.PublicAddress.IsValid() {
 		return p.config.PublicAddress
 	}
-	return p.admission.Status().ObservedAddress
+	return p.addressTracker.GetAddress()
 }
 
 // maintainAdmission makes the peer check in early after a suspension or an address change, until ctx ends.
 func (p *Peer) maintainAdmission(ctx context.Context) {
-	var reportedAddress netip.AddrPort
-	for wallTime := p.config.Now().Round(0); hedge.Sleep(ctx, observationInterval) == nil; {
+	for wallTime := p.config.Now().Round(0); request.Sleep(ctx, address.CheckInterval) == nil; {
 		previous := wallTime
-		if wallTime = p.config.Now().Round(0); wallTime.Sub(previous) > 10*observationInterval {
+		wallTime = p.config.Now().Round(0)
+		if wallTime.Sub(previous) > suspensionThreshold {
 			p.admission.TriggerCheckIn()
 		}
 		if p.config.PublicAddress.IsValid() || !p.provider.UsesPublicAddress() {
 			continue
 		}
-		if address, err := p.observeAddress(ctx); err == nil && address != p.getPublicAddress() && address != reportedAddress {
-			reportedAddress = address
-			p.admission.TriggerCheckIn()
+		if err := p.addressTracker.CheckAddress(ctx); err != nil {
+			p.config.Logger.Debug("cannot check the external address", "error", err)
 		}
 	}
-}
-
-// observeAddress returns the peer's address as other peers see it. The result is only a hint,
-// which spares the authorities a request from every provider every few seconds.
-func (p *Peer) observeAddress(ctx context.Context) (observed netip.AddrPort, _ error) {
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), observationInterval)
-	defer cancel()
-	current, counts := p.getPublicAddress(), make(map[netip.Addr]int)
-	err := hedge.Race[*netip.AddrPort]{
-		InitialCount: 1, HedgeCount: 1, HedgeDelay: observationInterval / 8, CallTimeout: observationInterval,
-		Next: hedge.Iterate(p.resolver.SamplePeers()),
-		Call: rpc.ObserveAddress.Prepare(p.client, &rpc.Empty{}),
-		Handle: func(_ netip.AddrPort, response *netip.AddrPort, err error) hedge.Verdict {
-			if err != nil {
-				return hedge.Replace
-			}
-			if observed = *response; current.Port() == 0 { // behind a symmetric NAT each observer sees another port
-				observed = netip.AddrPortFrom(observed.Addr(), 0)
-			}
-			if counts[observed.Addr()]++; observed == current || counts[observed.Addr()] == observerCount {
-				return hedge.Done
-			}
-			return hedge.Replace
-		},
-	}.Run(ctx)
-	return observed, err
-}
-
-func handleObserveAddress(_ context.Context, from netip.AddrPort, _ *rpc.Empty) (*netip.AddrPort, error) {
-	return &from, nil
 }
 
 func (p *Peer) describeAdmission(status *Status) {

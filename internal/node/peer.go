@@ -20,6 +20,7 @@ import (
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -53,8 +54,9 @@ type Peer struct {
 	seeker    *seeker.Seeker
 
 	// Set outside ModeSeek.
-	admission *enrollment.Client
-	provider  *provider.Provider
+	admission      *enrollment.Client
+	addressTracker *address.Tracker
+	provider       *provider.Provider
 
 	// Set in ModeServe.
 	member       *member.Service

@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -136,7 +137,7 @@ func (p *Peer) startServices() (err error) {
 		return nil
 	}
 	p.seatAssigned = make(chan struct{}, 1)
-	rpc.ObserveAddress.Handle(p.mux, handleObserveAddress)
+	address.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity)
 	clock.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.Now)
 	p.member, err = member.New(member.Config{
 		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
