@@ -47,7 +47,7 @@ func (s *KnownState) CheckProposals(proposals []ledger.Proposal) error {
 
 func (s *KnownState) checkProposal(proposal *ledger.Proposal) error {
 	if !proposal.ChangesAuthorities() {
-		return s.Policy.CheckProposal(proposal)
+		return s.CheckProposal(proposal)
 	}
 	_, err := ledger.BuildReplacement(s.genesis, s.genesis.Replacements, proposal)
 	return err

@@ -72,7 +72,7 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 
 // checkRemainingRoster keeps a stricter seat policy from handing the cohorts to the few peers that meet it first.
 func (l *Ledger) checkRemainingRoster(changed *Policy) error {
-	minSize := 0
+	var minSize int
 	switch {
 	case changed.ProtocolVersion != l.Policy().ProtocolVersion:
 		minSize = (3*l.RosterSize() + 3) / 4 // 20% liars can neither withhold it nor become a third

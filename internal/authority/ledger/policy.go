@@ -85,7 +85,7 @@ func explainFixedParameter(name string) string {
 
 // CheckProposal returns why a proposal that leaves the authorities unchanged cannot apply, or nil.
 func (p *Policy) CheckProposal(proposal *Proposal) error {
-	isInForce := false
+	var isInForce bool
 	switch proposal.Action {
 	case ActionSet:
 		changed := *p

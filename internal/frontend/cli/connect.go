@@ -47,7 +47,7 @@ func (f *clientFlags) bindCommand(command *cobra.Command, run serviceFunc) *cobr
 	f.registerRemote(command)
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "", "run without a node, on the network of this genesis `file`")
-	flags.Var(newListValue(&f.standalone.BootstrapAddresses, resolveAddress), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
 	command.MarkFlagsMutuallyExclusive("api", "genesis")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("genesis") {

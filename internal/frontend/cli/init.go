@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/protocol/risk"
 	"example.com/cohortnet/internal/storage"
@@ -170,6 +171,10 @@ func (r *initResult) formatText(text *textBuilder) {
 	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
 	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d peers are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
 	text.addRow("Stall risk:", formatProbability(r.Cohort.AnyStallProbability, "epochs"))
+	if r.MinRosterSize < r.Cohort.Size {
+		text.addRow("At launch:", fmt.Sprintf("%s, of which %d may fail or lie; the risk above applies from %d peers",
+			formatCount(r.MinRosterSize, "seat"), r.MinRosterSize-certificate.ComputeQuorumSize(r.MinRosterSize), r.Cohort.Size))
+	}
 	if len(r.AuthorityDirectories) > 0 {
 		text.addLine("")
 		text.addLine("Start the authorities:")
