@@ -1,0 +1,80 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/testing/process"
+)
+
+// authorityUsage describes one authority. Cores are CPU seconds per second.
+type authorityUsage struct {
+	JoinCores float64 `json:"join_cores"`
+	MeanCores float64 `json:"mean_cores"`
+	// PeakCores is the highest value of any second of the measurement.
+	PeakCores    float64 `json:"peak_cores"`
+	PeakMemoryMB int64   `json:"peak_memory_mb"`
+	// RosterSize includes the peers whose absence timeout has not elapsed.
+	RosterSize int    `json:"roster_size"`
+	Generation uint64 `json:"generation"`
+}
+
+// startCPUMeter returns a function that reports the cores used since this call.
+func startCPUMeter() (getCores func() float64) {
+	startedAt, initial := time.Now(), process.MeasureCPUTime()
+	return func() float64 {
+		return math.Round(100*(process.MeasureCPUTime()-initial).Seconds()/time.Since(startedAt).Seconds()) / 100
+	}
+}
+
+func runAuthority(ctx context.Context, t *task) (_ *measurement, err error) {
+	runtime.GOMAXPROCS(t.CoreCount)
+	secret, err := authority.LoadSecret(t.getPath(""))
+	if err != nil {
+		return nil, err
+	}
+	running, err := authority.Start(authority.Config{Genesis: t.Genesis, Secret: secret, Directory: t.getPath(""), Logger: slog.Default()})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, running.Close()) }()
+
+	join, err := measureUsage(ctx, t.Start, t.getPath("-join.pprof"))
+	if err != nil {
+		return nil, err
+	}
+	usage, err := measureUsage(ctx, t.End, t.getPath(".pprof"))
+	if err != nil {
+		return nil, err
+	}
+	status := running.Status()
+	usage.JoinCores = join.MeanCores
+	usage.RosterSize = status.RosterSize
+	usage.Generation = status.Generation
+	return &measurement{Authority: usage}, request.Sleep(ctx, drainTimeout)
+}
+
+// measureUsage observes the process until end, and writes its CPU profile to profilePath.
+func measureUsage(ctx context.Context, end time.Time, profilePath string) (*authorityUsage, error) {
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return nil, err
+	}
+	usage, getMeanCores := &authorityUsage{}, startCPUMeter()
+	for getCores := startCPUMeter(); time.Now().Before(end) && request.Sleep(ctx, time.Second) == nil; getCores = startCPUMeter() {
+		usage.PeakCores = max(usage.PeakCores, getCores())
+		usage.PeakMemoryMB = max(usage.PeakMemoryMB, process.MeasureMemory()/1e6)
+	}
+	usage.MeanCores = getMeanCores()
+	pprof.StopCPUProfile()
+	return usage, errors.Join(ctx.Err(), os.WriteFile(profilePath, profile.Bytes(), 0o600))
+}

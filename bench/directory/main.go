@@ -1,0 +1,190 @@
+// Command directory measures four authorities under the check-ins, probes and tickets of many peers.
+//
+//	go run ./bench/directory [-peer-count 200000] [-join 60s] [-duration 3m] [-output DIRECTORY]
+//
+// Each authority is a process with -core-count scheduler threads. Each peer has its own keys, loopback
+// address and UDP socket and runs the real enrollment client, but serves no seat. Peers leave without
+// notice. The command prints a JSON report, and leaves logs and CPU profiles in the output directory.
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/process"
+)
+
+const (
+	authorityCount = 4
+	// maxPeersPerProcess stays below common limits on open files.
+	maxPeersPerProcess = 12_500
+	// startDelay lets the authorities decide their first blocks, and settleDelay the last peers join.
+	startDelay  = 3 * time.Second
+	settleDelay = 5 * time.Second
+	// childCommand is followed by a task in JSON.
+	childCommand = "child"
+)
+
+// plan is what all processes of a run share.
+type plan struct {
+	OutputDirectory string
+	PeerCount       int
+	CoreCount       int
+	HourlyChurn     float64
+	// Peers join evenly from JoinStart to JoinEnd. Measurement lasts from Start to End.
+	JoinStart, JoinEnd, Start, End time.Time
+}
+
+func (p *plan) getPeerProcessCount() int {
+	return (p.PeerCount + maxPeersPerProcess - 1) / maxPeersPerProcess
+}
+
+func (p *plan) isMeasured(at time.Time) bool { return at.After(p.Start) && at.Before(p.End) }
+
+// task is the work of one child process.
+type task struct {
+	plan
+	Genesis     *epoch.Genesis
+	IsAuthority bool
+	Index       int
+}
+
+// getPath returns the path of the task's file with extension.
+func (t *task) getPath(extension string) string {
+	role := "peers"
+	if t.IsAuthority {
+		role = "authority"
+	}
+	return filepath.Join(t.OutputDirectory, fmt.Sprintf("%s-%d%s", role, t.Index, extension))
+}
+
+func main() {
+	if err := runCommand(os.Args[1:], os.Stdout); err != nil {
+		fmt.Fprintln(os.Stderr, "directory:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(arguments []string, output io.Writer) error {
+	if len(arguments) == 2 && arguments[0] == childCommand {
+		return runChild([]byte(arguments[1]))
+	}
+	p, err := parsePlan(arguments)
+	if err != nil {
+		return err
+	}
+	tasks, err := prepareTasks(p)
+	if err != nil {
+		return err
+	}
+	if err := runTasks(tasks); err != nil {
+		return err
+	}
+	summary, err := buildReport(tasks)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(summary)
+}
+
+func parsePlan(arguments []string) (p plan, err error) {
+	flags := flag.NewFlagSet("directory", flag.ContinueOnError)
+	flags.StringVar(&p.OutputDirectory, "output", os.TempDir(), "create the run's directory in this `directory`")
+	flags.IntVar(&p.PeerCount, "peer-count", 200_000, "peers that are online at any time")
+	flags.IntVar(&p.CoreCount, "core-count", 4, "GOMAXPROCS of each authority")
+	flags.Float64Var(&p.HourlyChurn, "hourly-churn", 0.15, "fraction of the peers that is replaced per hour")
+	joinDuration := flags.Duration("join", time.Minute, "time in which all peers start")
+	duration := flags.Duration("duration", 3*time.Minute, "time of the measurement")
+	if err := flags.Parse(arguments); err != nil {
+		return p, err
+	}
+	if p.PeerCount < 1 || p.PeerCount > ledger.MaxMemberCount || p.CoreCount < 1 || p.HourlyChurn <= 0 || *joinDuration < 0 || *duration < time.Second {
+		return p, fmt.Errorf("expected -peer-count from 1 to %d, a -duration of at least 1s, and positive other values", ledger.MaxMemberCount)
+	}
+	p.JoinStart = time.Now().Add(startDelay)
+	p.JoinEnd = p.JoinStart.Add(*joinDuration)
+	p.Start = p.JoinEnd.Add(settleDelay)
+	p.End = p.Start.Add(*duration)
+	p.OutputDirectory, err = os.MkdirTemp(p.OutputDirectory, "cohortnet-directory-")
+	return p, err
+}
+
+// prepareTasks creates a network with the default parameters, except for those that loopback addresses need.
+func prepareTasks(p plan) (tasks []*task, _ error) {
+	addresses, err := authority.FindLoopbackAddresses(authorityCount)
+	if err != nil {
+		return nil, err
+	}
+	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "directory-benchmark", epoch.LocalParameters(), addresses)
+	if err != nil {
+		return nil, err
+	}
+	for index, secret := range secrets {
+		t := &task{plan: p, Genesis: genesis, IsAuthority: true, Index: index}
+		if err := authority.SaveSecret(t.getPath(""), secret); err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, t)
+	}
+	for index := range p.getPeerProcessCount() {
+		tasks = append(tasks, &task{plan: p, Genesis: genesis, Index: index})
+	}
+	return tasks, nil
+}
+
+func runTasks(tasks []*task) (err error) {
+	group, err := process.NewGroup(len(tasks))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, group.Close()) }()
+	var children errgroup.Group
+	for _, t := range tasks {
+		encoded, err := json.Marshal(t)
+		if err != nil {
+			return err
+		}
+		child, err := group.Start(t.getPath(".log"), nil, childCommand, string(encoded))
+		if err != nil {
+			return err
+		}
+		children.Go(child.Wait)
+	}
+	return children.Wait()
+}
+
+func runChild(encodedTask []byte) error {
+	var t task
+	if err := json.Unmarshal(encodedTask, &t); err != nil {
+		return err
+	}
+	if err := t.Genesis.Finalize(); err != nil {
+		return err
+	}
+	run := runPeers
+	if t.IsAuthority {
+		run = runAuthority
+	}
+	measured, err := run(process.WatchParent(context.Background(), os.Stdin), &t)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(measured)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(t.getPath(".json"), encoded, 0o600)
+}
