@@ -128,7 +128,7 @@ func bootstrapSeeker(ctx context.Context, genesis *epoch.Genesis, receivedBytes 
 		return errors.Join(err, conn.Close())
 	}
 	cache := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Client: rpc.NewClient(endpoint, genesis.NetworkID())})
-	_, err = cache.Bootstrap(ctx, record.TopicID{})
+	_, err = cache.LocateTopic(ctx, record.TopicID{}, 0)
 	receivedBytes.Add(endpoint.Statistics().ReceivedBytes)
 	return errors.Join(err, endpoint.Close())
 }

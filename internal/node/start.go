@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -113,16 +112,15 @@ func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request [
 func (p *Peer) startSeeker() (err error) {
 	config := &p.config
 	p.clock = p.newClock()
-	checkClock := func(ctx context.Context, _ *epoch.Cohort) error { return p.clock.Synchronize(ctx) }
 	p.resolver = resolver.New(resolver.Config{
 		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
-		BootstrapAddresses: config.BootstrapAddresses, CheckClock: checkClock, Logger: config.Logger,
+		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
 	p.addCloser(p.resolver.SaveCache)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
-		Now: p.Now, CheckClock: checkClock, Options: config.Lookup, Logger: config.Logger,
+		Now: p.Now, CheckClock: p.clock.Synchronize, Options: config.Lookup, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -150,7 +148,7 @@ func (p *Peer) startServices() (err error) {
 	p.closers = append(p.closers, p.member.Close)
 	p.replica, err = server.New(server.Config{
 		Address: p.getPublicAddress, Mux: p.mux, Resolver: p.resolver, Seeker: p.seeker, Member: p.member,
-		GetSeatRole: p.member.GetSeatRole, BandwidthBudget: config.BandwidthBudget, Logger: config.Logger,
+		Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

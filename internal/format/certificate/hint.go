@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -48,22 +49,37 @@ func (s *KeySet) BuildHints(signers, known Bitmap, maxCount int) (hints KeyHints
 }
 
 // AddHints decompresses the keys that hints covers, up to its first false element.
-func (s *KeySet) AddHints(hints KeyHints) {
-	const flagBits = 0xe0 // compression, infinity and sign
+func (s *KeySet) AddHints(hints KeyHints) { s.AddKeys(nil, hints) }
+
+// AddKeys is AddHints, and also adds keys, by seat, to a partial set. The caller vouches for them.
+func (s *KeySet) AddKeys(keys map[int]PublicKey, hints KeyHints) {
 	coordinates := hints.Coordinates
-	for index := 0; index < len(s.points) && len(coordinates) >= KeyHintLength; index++ {
-		if !hints.Indexes.Contains(index) {
-			continue
+	for index := range s.points {
+		key, isAdded := keys[index]
+		var point *g2Point
+		if hints.Indexes.Contains(index) && len(coordinates) >= KeyHintLength {
+			point = decodeWithHint(cmp.Or(key, s.getKey(index)), coordinates[:KeyHintLength])
+			coordinates = coordinates[KeyHintLength:]
+			if point == nil {
+				coordinates = nil
+			}
 		}
-		key := s.getKey(index)
-		serialized := slices.Concat(key[:], coordinates[:KeyHintLength])
-		serialized[0] &^= flagBits
-		// deserializeG2 checks the curve equation, and the comparison checks the sign.
-		point := deserializeG2([2 * KeyHintLength]byte(serialized))
-		if point == nil || point.Compress() != key {
-			return
+		if point == nil && isAdded {
+			point = decodeG2(key)
 		}
-		s.points[index].Store(point)
-		coordinates = coordinates[KeyHintLength:]
+		s.points[index].CompareAndSwap(nil, point)
 	}
+}
+
+// decodeWithHint returns the point of key, or nil unless coordinate is its y coordinate.
+func decodeWithHint(key PublicKey, coordinate []byte) *g2Point {
+	const flagBits = 0xe0 // compression, infinity and sign
+	serialized := slices.Concat(key[:], coordinate)
+	serialized[0] &^= flagBits
+	// deserializeG2 checks the curve equation, and the comparison checks the sign.
+	point := deserializeG2([2 * KeyHintLength]byte(serialized))
+	if point == nil || point.Compress() != key {
+		return nil
+	}
+	return point
 }

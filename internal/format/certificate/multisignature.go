@@ -78,14 +78,26 @@ func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
 	return &KeySet{keys: keys, aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], len(keys)+1)}
 }
 
-// QuorumSize returns the number of signers that a certificate needs.
-func (s *KeySet) QuorumSize() int { return ComputeQuorumSize(len(s.keys)) }
+// NewPartialKeySet returns a set of seatCount keys that knows only their sum until AddKeys supplies them.
+func NewPartialKeySet(seatCount int, aggregateKey PublicKey) *KeySet {
+	return &KeySet{aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], seatCount+1)}
+}
 
+// SeatCount returns the number of keys.
+func (s *KeySet) SeatCount() int { return len(s.points) - 1 }
+
+// QuorumSize returns the number of signers that a certificate needs.
+func (s *KeySet) QuorumSize() int { return ComputeQuorumSize(s.SeatCount()) }
+
+// getKey returns the zero key, which is no curve point, for a seat of a partial set.
 func (s *KeySet) getKey(index int) PublicKey {
-	if index < len(s.keys) {
+	switch {
+	case index < len(s.keys):
 		return s.keys[index]
+	case index == s.SeatCount():
+		return s.aggregateKey
 	}
-	return s.aggregateKey
+	return PublicKey{}
 }
 
 func (s *KeySet) getPoint(index int) (*g2Point, error) {
@@ -94,7 +106,7 @@ func (s *KeySet) getPoint(index int) (*g2Point, error) {
 	}
 	point := decodeG2(s.getKey(index))
 	if point == nil {
-		return nil, fmt.Errorf("%w: key at index=%d is not a curve point", ErrInvalidSignature, index)
+		return nil, fmt.Errorf("%w: key at index=%d is missing or not a curve point", ErrInvalidSignature, index)
 	}
 	s.points[index].Store(point)
 	return point, nil
@@ -109,7 +121,7 @@ type Claim struct {
 }
 
 func (c Claim) checkSigners() error {
-	signers, seatCount := c.Multisignature.Signers, len(c.Keys.keys)
+	signers, seatCount := c.Multisignature.Signers, c.Keys.SeatCount()
 	if len(signers) != (seatCount+7)/8 || seatCount%8 != 0 && signers[seatCount/8]>>(seatCount%8) != 0 {
 		return fmt.Errorf("%w: signer bitmap does not match seatCount=%d", ErrInvalidSignature, seatCount)
 	}
@@ -120,7 +132,7 @@ func (c Claim) checkSigners() error {
 }
 
 func (c Claim) buildEquation() (equation, error) {
-	signers, seatCount := c.Multisignature.Signers, len(c.Keys.keys)
+	signers, seatCount := c.Multisignature.Signers, c.Keys.SeatCount()
 	aggregateKey, err := c.Keys.getPoint(seatCount)
 	if err != nil {
 		return equation{}, err

@@ -12,6 +12,18 @@ import (
 // MaxRankCount bounds the ranks of one FetchRanksRequest, over all of its shards.
 const MaxRankCount = 112
 
+// MaxKnownCohortCount bounds PinRequest.KnownCohorts: a cohort and its successor.
+const MaxKnownCohortCount = 2
+
+// KnownCohort names a root cohort of the topic for which the client holds a header.
+type KnownCohort struct {
+	_          struct{} `cbor:",toarray"`
+	Generation uint64
+	// Keys lists the seats whose keys the client has decompressed, as in certificate.KeyHints.
+	Keys          certificate.Bitmap
+	HasDescriptor bool
+}
+
 // PinRequest asks for the server's best snapshot of a topic, and for whatever the client lacks to
 // verify it. It reveals neither ranks nor a seed.
 type PinRequest struct {
@@ -21,22 +33,11 @@ type PinRequest struct {
 	// timestamp of its checkpoint. The server does not send that snapshot again.
 	KnownRoot      merkle.Hash
 	KnownTimestamp int64
-	// PreferLatest is set by replicas. Seekers get a snapshot that the replicas have had time to load.
-	PreferLatest bool
 	// KnownGeneration is the generation of the client's latest header.
 	KnownGeneration uint64
-	// KnownEpochs lists the epochs for which the client holds the root cohort's descriptor.
-	KnownEpochs []uint64
-	// KnownKeys lists the keys of the root cohort of KeyEpoch for which the client needs no hint.
-	KnownKeys certificate.Bitmap
-	KeyEpoch  uint64
-	// IncludeDescriptor is set on one of several raced requests, because descriptors are large.
-	IncludeDescriptor bool
-	// ReferralEpoch is the epoch for which the client knows members of every cohort.
-	ReferralEpoch uint64
-	// Weight is the number of servers that the client chose from, divided by the number that it
-	// asked. Its sum at any one server estimates the topic's lookups in the whole network.
-	Weight uint16
+	KnownCohorts    []KnownCohort
+	// NeedsMembers asks for referrals to the cohorts, and NeedsReplicas for referrals to the topic's replicas.
+	NeedsMembers, NeedsReplicas bool
 	// ReplicaCount is the number of pool peers that the client expects to follow the topic.
 	// A server among them starts following it.
 	ReplicaCount uint16
@@ -50,25 +51,58 @@ func (r *PinRequest) IsKnown(proof *snapshot.IndexProof) bool {
 	return checkpoint.Root == r.KnownRoot && checkpoint.Timestamp == r.KnownTimestamp
 }
 
-// PinResponse holds a snapshot or, if Proof is nil, only a referral. Proof, KeyHints, Headers and
-// Descriptor are verifiable. The other fields are hints, which can affect latency but not results.
-type PinResponse struct {
+// FindCohort returns the element of KnownCohorts for id, or nil.
+func (r *PinRequest) FindCohort(id epoch.CohortID) *KnownCohort {
+	for i := range min(len(r.KnownCohorts), MaxKnownCohortCount) {
+		if r.KnownCohorts[i].Generation == id.Generation {
+			return &r.KnownCohorts[i]
+		}
+	}
+	return nil
+}
+
+// AbsentKeys lets a client without a descriptor verify a certificate. Proof holds the keys of Seats,
+// which did not sign it.
+type AbsentKeys struct {
 	_     struct{} `cbor:",toarray"`
-	Proof *snapshot.IndexProof
-	// KeyHints speeds up the check of the certificate of Proof.
-	KeyHints certificate.KeyHints
-	Headers  codec.List[epoch.SignedHeader]
-	// Descriptor describes the topic's root cohort in DescriptorGeneration.
-	Descriptor           []byte
-	DescriptorGeneration uint64
-	// AnnouncedDescriptor is the digest of that cohort's descriptor in the next epoch. It is set if the
-	// client lacks it and the server has idle bandwidth to supply it.
-	AnnouncedDescriptor *merkle.Hash
-	// ServesRecords is set if the server holds every shard of Proof and has bandwidth to spare.
+	Seats []uint32
+	Proof epoch.SeatKeyProof
+	Hints certificate.KeyHints
+}
+
+// Capacity is a server's unverified statement of how well it can serve a topic's records.
+type Capacity struct {
+	_ struct{} `cbor:",toarray"`
+	// ServesRecords is set if it holds every shard and has bandwidth to spare.
 	ServesRecords bool
-	// ReplicaCount is the number of peers of the replica pool that follow the topic.
+	// IsIdle invites redundant requests, which shorten the slowest lookups.
+	IsIdle bool
+	// BitsPerSecond is the rate of an uplink that is slower than the server's budget, or 0.
+	BitsPerSecond uint32
+}
+
+// PinResponse holds a snapshot or, if Proof is nil, only referrals. Proof, Keys and Headers are
+// verifiable. The other fields are hints, which can affect latency but not results.
+type PinResponse struct {
+	_         struct{} `cbor:",toarray"`
+	Proof     *snapshot.IndexProof
+	Keys      AbsentKeys
+	Headers   codec.List[epoch.SignedHeader]
+	Referrals Referrals
+	Capacity
+	// IsOverloaded is set if the server has omitted Proof for lack of bandwidth.
+	IsOverloaded bool
+}
+
+// ServerProbe measures the round trip to a server, and reports one lookup of Topic to it.
+type ServerProbe struct {
+	_     struct{} `cbor:",toarray"`
+	Topic record.TopicID
+	// Weight is the number of servers from which the recipient was drawn at random, divided by the
+	// number drawn, or 0. Its sum at any one server estimates the topic's lookups in the whole network.
+	Weight uint16
+	// ReplicaCount is as in PinRequest.
 	ReplicaCount uint16
-	Referrals    Referrals
 }
 
 // ShardRanks selects records from the version of a shard that has Root. Ranks are strictly ascending.
@@ -93,7 +127,7 @@ type FetchRanksRequest struct {
 // FetchRanksResponse holds one proof per requested shard, in the same order.
 type FetchRanksResponse struct {
 	_      struct{} `cbor:",toarray"`
-	Proofs []snapshot.RankProof
+	Proofs RankProofs
 }
 
 // FetchKeyRequest asks what the version of Shard that has Root holds at Position.
@@ -128,8 +162,8 @@ type FetchShardDeltaResponse struct {
 	LacksBase bool
 }
 
-// RecruitRequest asks its recipient to follow Topic if it is among the first ReplicaCount peers of the pool.
-type RecruitRequest struct {
+// ReplicaActivation asks its recipient to follow Topic if it is among the first ReplicaCount peers of the pool.
+type ReplicaActivation struct {
 	_            struct{} `cbor:",toarray"`
 	Topic        record.TopicID
 	ReplicaCount uint16

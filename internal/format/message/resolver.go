@@ -11,38 +11,41 @@ import (
 
 // Limits on Referrals.
 const (
-	// MaxReferralCohortCount is the largest cohort count for which servers send referrals.
-	MaxReferralCohortCount = 32
-	// ReferralsPerCohort is the number of addresses per cohort.
-	ReferralsPerCohort = 4
+	MaxReferralCohortCount = 16
+	// MaxReferralCount bounds each list of addresses. With five regions and 20% liars, it holds an
+	// honest peer of the client's region with probability 98.5%.
+	MaxReferralCount = 24
 )
 
-// Referrals is an unverified hint: a few members of each cohort of Epoch, by cohort index.
+// Referrals is an unverified hint: random samples of the peers that serve reads.
 type Referrals struct {
-	_       struct{} `cbor:",toarray"`
-	Epoch   uint64
-	Members [][]netip.AddrPort
+	_ struct{} `cbor:",toarray"`
+	// Members[i] holds members of Cohorts[i].
+	Cohorts []epoch.CohortID
+	Members []epoch.AddressList
+	// Replicas is drawn from the ReplicaCount pool peers that follow the requested topic.
+	Replicas     epoch.AddressList
+	ReplicaCount uint16
 }
 
-// ResolveRequest asks any peer or authority for headers and at most one descriptor.
+// ResolveRequest asks any peer or authority for headers, referrals and at most one descriptor.
 type ResolveRequest struct {
 	_ struct{} `cbor:",toarray"`
-	// KnownGeneration is the client's latest generation, or 0. The server sends
-	// those of its two latest headers that are newer, and if Topic is set, still in use.
+	// KnownGeneration is the client's latest generation, or 0. The server sends those of its two
+	// latest headers that are newer, with referrals to their new cohorts.
 	KnownGeneration uint64
 	// Generation asks for one older header, unless it is 0.
 	Generation uint64
 	// Descriptor asks for the descriptor with this digest.
 	Descriptor *merkle.Hash
-	// IsOptional marks a seeker's prefetch of Descriptor, which uses only idle bandwidth.
-	IsOptional bool
-	// Topic asks for the descriptor of the topic's root cohort in the active
-	// generation, which saves a round trip for a client without a header.
+	// Cohorts asks for referrals to their members.
+	Cohorts []epoch.CohortID
+	// Topic asks for referrals to its servers, and limits the rest to what its lookup needs.
 	Topic *record.TopicID
-	// PreferReferrals asks for referrals to the cohorts that serve reads, instead of a descriptor.
-	PreferReferrals bool
-	// ReferralGeneration asks for referrals to the cohorts of this generation, unless it is 0.
-	ReferralGeneration uint64
+	// ReplicaCount is the least number of pool peers from which the replicas of Topic are drawn.
+	ReplicaCount uint16
+	// Padding lets a client without an address token receive a larger response.
+	Padding []byte
 }
 
 // ResolveResponse holds what the server had cached. The server never waits for a third party.

@@ -67,7 +67,7 @@ func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort 
 	cohort := Cohort{
 		Index:           index,
 		Status:          Status(result.Status),
-		Size:            len(result.Pin.Cohort.Members),
+		Size:            result.Pin.CountSeats(),
 		SignerCount:     certificate.Multisignature.Signers.Count(),
 		RecordCount:     certificate.Checkpoint.RecordCount,
 		AgeMilliseconds: computeAge(certificate.Checkpoint.Timestamp, l.peer.Now()),

@@ -9,9 +9,9 @@ import (
 const (
 	// handlerAllowance is the time that a hedge delay leaves for the remote handler and both schedulers.
 	handlerAllowance = 15 * time.Millisecond
-	// minTimedLength is the least number of bytes from which a transfer rate is derived.
-	minTimedLength = 4_000
-	// minCreditedLength bytes of any response defer a hedge, or twice the expected length.
+	// minTimedLength is the least number of bytes from which a transfer rate is derived. Shapers pass smaller bursts at once.
+	minTimedLength = 8_000
+	// minCreditedLength bytes of any response defer a hedge, or 1.5 times the expected length.
 	minCreditedLength = 40_000
 )
 
@@ -19,8 +19,8 @@ const (
 type attempt struct {
 	address   netip.AddrPort
 	startedAt time.Time
-	// hedgeDelay is the time after which the call is overdue if nothing has arrived.
-	hedgeDelay time.Duration
+	// dueAt is when the call is overdue if nothing has arrived.
+	dueAt time.Time
 
 	mutex                   sync.Mutex
 	firstDataAt, lastDataAt time.Time
@@ -44,12 +44,10 @@ func (a *attempt) addProgress(receivedLength, _ int) {
 	a.length += byteCount
 }
 
-// computeDueTime returns when the call becomes overdue. Each of up to maxLength received bytes buys
-// byteAllowance, so a slow link is not mistaken for silence, and a trickle cannot hold a request for long.
-func (a *attempt) computeDueTime(byteAllowance time.Duration, maxLength int) time.Time {
+func (a *attempt) getLength() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.startedAt.Add(a.hedgeDelay + time.Duration(min(a.length, maxLength))*byteAllowance)
+	return a.length
 }
 
 // computeTiming returns the time until the first data of a call that ended at endedAt, and the time

@@ -9,17 +9,17 @@ import (
 const (
 	// bytesPerToken converts a response to tokens: a sample of 50 costs 2 or 3.
 	bytesPerToken = 10_000
-	maxCallCost   = 4
-	// baseTokenCount lets one sample fail at eight servers in a row, which 20% liars cause with probability 3e-6.
-	baseTokenCount = 24
+	maxCallCost   = 3
+	// baseTokenCount lets one sample fail at six servers in a row, which 20% liars cause with probability 6e-5.
+	baseTokenCount = 16
 	// tokensPerRequest is the capacity that each concurrent request adds. Only successes fill it.
 	tokensPerRequest = 3
 	// tokenInterval is the pace at which a client continues while nothing succeeds.
-	tokenInterval = 250 * time.Millisecond
+	tokenInterval = 500 * time.Millisecond
 )
 
-// retryBudget is the token bucket that pays for hedges and retries. A success returns its cost and
-// one more token, so a recovery speeds up exponentially while peers answer. The zero value is full.
+// retryBudget is the token bucket that pays for hedges and retries. A success returns more than its
+// cost, so a recovery speeds up exponentially while peers answer. The zero value is full.
 type retryBudget struct {
 	mutex        sync.Mutex
 	tokenCount   float64
@@ -29,6 +29,12 @@ type retryBudget struct {
 
 // computeCost returns the tokens for a call whose response has responseLength bytes.
 func computeCost(responseLength int) int { return min(1+responseLength/bytesPerToken, maxCallCost) }
+
+// computeReward returns the tokens that a success earns. Small responses still succeed where large
+// ones do not, so they earn only their cost.
+func computeReward(responseLength int) int {
+	return computeCost(responseLength) + min(responseLength/bytesPerToken, 1)
+}
 
 // refillTokens requires b.mutex.
 func (b *retryBudget) refillTokens() {

@@ -56,6 +56,12 @@ func (e *Engine) RecordReplyTime(address netip.AddrPort, replyTime time.Duration
 	}
 }
 
+// IsTransferFast reports whether the client's link is known to take no noticeable time for length bytes.
+func (e *Engine) IsTransferFast(length int) bool {
+	byteTime := e.link.getByteTime()
+	return (byteTime > 0 || length < minTimedLength) && time.Duration(length)*byteTime <= 2*handlerAllowance
+}
+
 // Stats counts an engine's calls since its creation.
 type Stats struct {
 	Requests  uint64 `json:"requests"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -22,6 +23,8 @@ var (
 	// ErrInsufficient marks a valid response that does not end the request. The candidate is replaced
 	// only if no other call is in flight.
 	ErrInsufficient = errors.New("insufficient response")
+	// ErrNewCandidates is an ErrInsufficient that ends the pass at once, so that Policy.PlanPass can name better candidates.
+	ErrNewCandidates = fmt.Errorf("%w: the peer referred to others", ErrInsufficient)
 )
 
 // ErrExhausted reports that a request ended without an accepted response.
@@ -29,10 +32,11 @@ var ErrExhausted = errors.New("no acceptable response")
 
 const (
 	// immediateOverloadCount overload replies are replaced at once, because liars send them too.
-	// After more, the peers are probably busy, and the request backs off.
+	// After more, the peers are probably busy, and the request backs off and plans a new pass.
 	immediateOverloadCount = 3
-	// maxHedgeExponent stops the growth of the hedge delay at 16 times its initial value.
-	maxHedgeExponent = 4
+	// Each hedge multiplies the hedge delay by hedgeGrowthFactor, up to maxHedgeGrowth in total.
+	hedgeGrowthFactor = 1.5
+	maxHedgeGrowth    = 16
 )
 
 // Call sends the request to address. It runs concurrently with itself, and must return promptly once ctx ends.
@@ -58,19 +62,29 @@ func Execute[Response any](ctx context.Context, engine *Engine, policy Policy, t
 	engine.budget.addRequests(1)
 	defer engine.budget.addRequests(-1)
 	e := &execution[Response]{
-		engine: engine, policy: policy, call: call, verify: verify, candidates: candidates{tiers: tiers},
+		engine: engine, policy: policy, call: call, verify: verify,
 		outcomes:        make(chan outcome[Response], 1),
 		overloadBackoff: Backoff{Initial: 400 * time.Millisecond, Max: 4 * time.Second},
 	}
 	defer e.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for !e.runPass(ctx) {
-		if policy.Retry.Max == 0 || policy.Retry.Wait(ctx) != nil {
-			return e.describeFailure(ctx)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	e.startPass(&Pass{Tiers: tiers, InitialCount: policy.InitialCount, MaxCallCount: policy.MaxCallCount})
+	for ctx.Err() == nil && e.advanceRequest(ctx, timer) {
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+			runtime.Gosched() // In a busy process, timers overtake the responses that wait for the CPU.
+			e.scheduleHedge()
+		case result := <-e.outcomes:
+			if e.handleOutcome(result) {
+				return nil
+			}
 		}
 	}
-	return nil
+	return e.describeFailure(ctx)
 }
 
 // execution is the state of one request. Only its own goroutine uses it.
@@ -80,6 +94,8 @@ type execution[Response any] struct {
 	call       Call[Response]
 	verify     Verify[Response]
 	candidates candidates
+	// isPassObsolete is set by ErrNewCandidates.
+	isPassObsolete bool
 
 	calls    sync.WaitGroup
 	outcomes chan outcome[Response]
@@ -100,45 +116,57 @@ type outcome[Response any] struct {
 	err      error
 }
 
-// runPass asks each candidate at most once, and reports whether a response was accepted.
-func (e *execution[Response]) runPass(ctx context.Context) bool {
-	e.candidates.startPass()
-	e.dueCount = max(e.policy.InitialCount, 1)
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for ctx.Err() == nil {
-		switch hasCandidates := e.startDueCalls(ctx); {
-		case hasCandidates:
-			timer.Reset(time.Until(e.computeWakeTime()))
-		case len(e.pending) > 0:
-			timer.Stop()
-		default:
+func (e *execution[Response]) startPass(pass *Pass) {
+	e.candidates = newCandidates(pass, e.pending)
+	e.dueCount = max(pass.InitialCount, 1)
+	e.isPassObsolete = false
+	if startsAt := time.Now().Add(pass.Delay); startsAt.After(e.pausedUntil) {
+		e.pausedUntil = startsAt
+	}
+}
+
+// advanceRequest starts what is due and sets timer. It reports false if the request has failed.
+func (e *execution[Response]) advanceRequest(ctx context.Context, timer *time.Timer) bool {
+	hasCandidates := !e.isPassObsolete && e.startDueCalls(ctx)
+	switch {
+	case hasCandidates, !e.isPassObsolete && time.Now().Before(e.computeWakeTime()):
+	case e.policy.PlanPass != nil:
+		pass := e.policy.PlanPass(ctx, e.lastErr)
+		if pass == nil {
 			return false
 		}
-		select {
-		case <-ctx.Done():
-		case <-timer.C:
-			runtime.Gosched() // In a busy process, timers overtake the responses that wait for the CPU.
-			e.scheduleHedge()
-		case result := <-e.outcomes:
-			if e.handleOutcome(result) {
-				return true
-			}
-		}
+		e.startPass(pass)
+	case e.policy.Retry.Max > 0:
+		e.startPass(&Pass{e.candidates.tiers, e.policy.InitialCount, e.policy.MaxCallCount, e.policy.Retry.NextDelay()})
+	default:
+		timer.Stop()
+		return len(e.pending) > 0
 	}
-	return false
+	timer.Reset(time.Until(e.computeWakeTime()))
+	return true
+}
+
+func (e *execution[Response]) scheduleHedge() {
+	if e.dueCount > 0 || len(e.outcomes) > 0 || time.Now().Before(e.computeWakeTime()) {
+		return
+	}
+	e.dueCount = max(e.policy.HedgeCount, 1)
+	if e.hedgeCount > 0 {
+		e.dueCount = cmp.Or(e.policy.LaterHedgeCount, e.dueCount)
+	}
+	e.hedgeCount++
 }
 
 // startDueCalls starts as many due calls as the budget allows. It reports false if no candidate is left.
 func (e *execution[Response]) startDueCalls(ctx context.Context) bool {
 	for ; e.dueCount > 0; e.dueCount-- {
-		address, found := e.candidates.findNext(e.engine)
-		if !found || e.policy.MaxCallCount > 0 && len(e.candidates.taken) >= e.policy.MaxCallCount {
-			e.dueCount = 0
-			return false
-		}
 		if time.Now().Before(e.pausedUntil) {
 			break
+		}
+		address, found := e.candidates.findNext(e.engine)
+		if !found {
+			e.dueCount = 0
+			return false
 		}
 		isFree := !e.policy.IsRetry && e.callCount < max(e.policy.InitialCount, 1)
 		if !isFree && !e.engine.budget.takeTokens(computeCost(e.policy.ResponseLength)) {
@@ -161,7 +189,8 @@ func (e *execution[Response]) startCall(ctx context.Context, address netip.AddrP
 	if hedgeDelay == 0 {
 		hedgeDelay = time.Duration(max(e.policy.RoundTripCount, 1)) * e.engine.estimateReplyTime(address)
 	}
-	started := &attempt{address: address, startedAt: time.Now(), hedgeDelay: hedgeDelay << min(e.hedgeCount, maxHedgeExponent)}
+	growth := min(math.Pow(hedgeGrowthFactor, float64(e.hedgeCount)), maxHedgeGrowth)
+	started := &attempt{address: address, startedAt: time.Now(), dueAt: time.Now().Add(time.Duration(float64(hedgeDelay) * growth))}
 	e.candidates.takeAddress(address)
 	e.pending = append(e.pending, started)
 	e.callCount++
@@ -190,28 +219,20 @@ func (e *execution[Response]) runCall(ctx context.Context, started *attempt) {
 	}
 }
 
-func (e *execution[Response]) computeDueTime(pending *attempt) time.Time {
-	return pending.computeDueTime(e.engine.link.getByteAllowance(), max(2*e.policy.ResponseLength, minCreditedLength))
-}
-
-// computeWakeTime returns the end of a pause, or else the time at which all calls in flight are overdue.
+// computeWakeTime returns the end of a pause, or else the time at which the calls in flight are overdue.
+// Each received byte defers that, so a slow link is not mistaken for silence, but a trickle is.
 func (e *execution[Response]) computeWakeTime() (wakeAt time.Time) {
 	if e.dueCount > 0 {
 		return e.pausedUntil
 	}
+	receivedLength := 0
 	for _, pending := range e.pending {
-		if dueAt := e.computeDueTime(pending); dueAt.After(wakeAt) {
-			wakeAt = dueAt
+		receivedLength += min(pending.getLength(), max(e.policy.ResponseLength*3/2, minCreditedLength))
+		if pending.dueAt.After(wakeAt) {
+			wakeAt = pending.dueAt
 		}
 	}
-	return wakeAt
-}
-
-func (e *execution[Response]) scheduleHedge() {
-	if e.dueCount == 0 && len(e.outcomes) == 0 && !time.Now().Before(e.computeWakeTime()) {
-		e.dueCount = max(e.policy.HedgeCount, 1)
-		e.hedgeCount++
-	}
+	return wakeAt.Add(time.Duration(receivedLength) * e.engine.link.getByteAllowance())
 }
 
 // handleOutcome reports whether result ends the request, and otherwise schedules its replacement.
@@ -228,45 +249,43 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 			return true
 		}
 	}
-	if errors.Is(err, ErrInsufficient) && len(e.pending) > 0 {
-		return false
+	if result.err != nil && result.attempt.getLength() < bytesPerToken && !errors.Is(err, transport.ErrOverloaded) {
+		e.engine.budget.addTokens(computeCost(e.policy.ResponseLength) - 1) // The peer sent almost nothing.
 	}
-	e.dueCount++
+	if !errors.Is(err, ErrInsufficient) || len(e.pending) == 0 {
+		e.dueCount++
+	}
 	e.recordFailure(address, err)
 	return false
 }
 
 func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Duration) {
-	e.engine.budget.addTokens(computeCost(e.policy.ResponseLength))
+	e.engine.budget.addTokens(computeReward(e.policy.ResponseLength))
 	if e.policy.ResponseLength > 0 {
-		e.engine.budget.addTokens(1) // Small responses still succeed where data does not, so they earn no more than their cost.
 		e.engine.recordDelivery(winner.address, byteTime)
 	}
 	for _, pending := range e.pending {
-		if !e.computeDueTime(pending).After(winner.startedAt) {
+		if !pending.dueAt.After(winner.startedAt) {
 			e.engine.avoidPeer(pending.address, failureDuration, true)
 		}
 	}
 }
 
 func (e *execution[Response]) recordFailure(address netip.AddrPort, err error) {
+	e.engine.RecordFailure(address, err)
 	e.lastErr = err
 	switch {
 	case errors.Is(err, ErrInvalid):
 		e.lastErr = fmt.Errorf("address=%s: %w", address, err)
-		e.engine.banCount.Add(1)
-		e.engine.avoidPeer(address, banDuration, true)
+	case errors.Is(err, ErrInsufficient):
+		e.engine.budget.addTokens(1)
+		e.isPassObsolete = errors.Is(err, ErrNewCandidates)
 	case errors.Is(err, transport.ErrOverloaded):
-		e.engine.overloadCount.Add(1)
-		e.engine.RecordBusy(address)
 		e.overloadCount++
 		if e.overloadCount > immediateOverloadCount {
-			e.pauseCalls(e.overloadBackoff.NextDelay())
+			e.pauseCalls(max(e.overloadBackoff.NextDelay(), transport.GetRetryAfter(err)))
+			e.isPassObsolete = e.policy.PlanPass != nil
 		}
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, transport.ErrTimeout):
-		e.engine.avoidPeer(address, failureDuration, true)
-	case !errors.Is(err, ErrInsufficient):
-		e.engine.avoidPeer(address, busyDuration, true)
 	}
 }
 

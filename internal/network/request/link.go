@@ -12,6 +12,8 @@ const (
 	slowTransferFactor = 4
 	minByteAllowance   = 8 * time.Microsecond
 	maxByteAllowance   = 125 * time.Microsecond
+	// initialByteAllowance is the threshold before any measurement: 160 kbit/s.
+	initialByteAllowance = 50 * time.Microsecond
 )
 
 // linkEstimate describes what all of a client's calls have in common: its downlink and the queues
@@ -28,7 +30,7 @@ func (l *linkEstimate) addByteTime(sample time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if sample > 0 {
-		l.byteTime = min(sample, (cmp.Or(l.byteTime, sample)+sample)/2)
+		l.byteTime = min(sample, slowTransferFactor*cmp.Or(l.byteTime, sample)+minByteAllowance)
 	}
 }
 
@@ -40,7 +42,7 @@ func (l *linkEstimate) getByteTime() time.Duration {
 
 // getByteAllowance returns the time by which each received byte defers a hedge.
 func (l *linkEstimate) getByteAllowance() time.Duration {
-	return min(max(cmp.Or(slowTransferFactor*l.getByteTime(), maxByteAllowance), minByteAllowance), maxByteAllowance)
+	return min(max(cmp.Or(slowTransferFactor*l.getByteTime(), initialByteAllowance), minByteAllowance), maxByteAllowance)
 }
 
 func (l *linkEstimate) addQueueDelay(sample time.Duration) {

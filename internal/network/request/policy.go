@@ -1,6 +1,9 @@
 package request
 
 import (
+	"cmp"
+	"context"
+	"math"
 	"net/netip"
 	"time"
 )
@@ -12,6 +15,8 @@ type Policy struct {
 	InitialCount int
 	// HedgeCount more are asked whenever all calls in flight are overdue. The default is 1.
 	HedgeCount int
+	// LaterHedgeCount, unless it is 0, replaces HedgeCount after the first hedge.
+	LaterHedgeCount int
 	// HedgeDelay is the time after which a call is overdue, for methods whose handler waits. By
 	// default it is RoundTripCount of the candidate's round trips. It grows with each hedge.
 	HedgeDelay time.Duration
@@ -26,8 +31,19 @@ type Policy struct {
 	CallTimeout time.Duration
 	// Retry, unless it is zero, separates passes over the candidates until the context ends.
 	Retry Backoff
+	// PlanPass, if not nil, replaces Retry. It is called with the last failure when a pass has no candidate
+	// left and its calls are overdue. Those continue unless it returns nil, which ends the request.
+	PlanPass func(ctx context.Context, cause error) *Pass
 	// IsRetry makes the retry budget pay for the initial calls too.
 	IsRetry bool
+}
+
+// Pass is one traversal of the candidates. InitialCount and MaxCallCount are as in Policy.
+type Pass struct {
+	Tiers                      []Tier
+	InitialCount, MaxCallCount int
+	// Delay precedes the first call.
+	Delay time.Duration
 }
 
 // Tier is one group of candidates.
@@ -50,6 +66,8 @@ func NewTier(addresses []netip.AddrPort) Tier {
 // candidates takes turns among tiers, and yields each address once per pass.
 type candidates struct {
 	tiers []Tier
+	// remainingCount more addresses may be taken.
+	remainingCount int
 	// turnCount candidates have been taken in the current turn, which belongs to tiers[tierIndex].
 	tierIndex, turnCount int
 	taken                map[netip.AddrPort]bool
@@ -57,7 +75,7 @@ type candidates struct {
 
 // findNext returns the next candidate without taking it.
 func (c *candidates) findNext(engine *Engine) (netip.AddrPort, bool) {
-	for turn := 0; turn <= len(c.tiers) && len(c.tiers) > 0; turn++ {
+	for turn := 0; turn <= len(c.tiers) && len(c.tiers) > 0 && c.remainingCount > 0; turn++ {
 		if tier := c.tiers[c.tierIndex]; tier.Quota == 0 || c.turnCount < tier.Quota {
 			if address, found := engine.SelectPeer(tier, c.isTaken); found {
 				return address, true
@@ -74,8 +92,14 @@ func (c *candidates) isTaken(address netip.AddrPort) bool { return c.taken[addre
 func (c *candidates) takeAddress(address netip.AddrPort) {
 	c.taken[address] = true
 	c.turnCount++
+	c.remainingCount--
 }
 
-func (c *candidates) startPass() {
-	*c = candidates{tiers: c.tiers, taken: map[netip.AddrPort]bool{}}
+// newCandidates returns the candidates of pass, without the addresses of pending.
+func newCandidates(pass *Pass, pending []*attempt) candidates {
+	taken := map[netip.AddrPort]bool{}
+	for _, call := range pending {
+		taken[call.address] = true
+	}
+	return candidates{tiers: pass.Tiers, remainingCount: cmp.Or(pass.MaxCallCount, math.MaxInt), taken: taken}
 }

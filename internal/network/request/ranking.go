@@ -2,6 +2,8 @@ package request
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -30,6 +32,23 @@ func (e *Engine) RecordBandwidth(address netip.AddrPort, bitsPerSecond int) {
 
 // RecordBusy makes address the last choice for a few seconds.
 func (e *Engine) RecordBusy(address netip.AddrPort) { e.avoidPeer(address, busyDuration, false) }
+
+// RecordFailure lowers the rank of address after a call that failed with err.
+func (e *Engine) RecordFailure(address netip.AddrPort, err error) {
+	switch {
+	case errors.Is(err, ErrInsufficient):
+	case errors.Is(err, ErrInvalid):
+		e.banCount.Add(1)
+		e.avoidPeer(address, banDuration, true)
+	case errors.Is(err, transport.ErrOverloaded):
+		e.overloadCount.Add(1)
+		e.RecordBusy(address)
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, transport.ErrTimeout):
+		e.avoidPeer(address, failureDuration, true)
+	default:
+		e.avoidPeer(address, busyDuration, true)
+	}
+}
 
 func (e *Engine) avoidPeer(address netip.AddrPort, duration time.Duration, hasFailed bool) {
 	e.peers.UpdateReputation(address, func(r *transport.Reputation) {

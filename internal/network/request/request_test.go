@@ -76,11 +76,11 @@ func TestLatencyAndCallCount(t *testing.T) {
 		{"wsh", testHedgeDelay + testRoundTrip, 3, nil},
 		{"wwhh", 2 * testRoundTrip, 3, nil},
 		{"nsh", testRoundTrip + 800*time.Millisecond, 2, nil},
-		{"tsh", testHedgeDelay + 1200*maxByteAllowance + testRoundTrip, 3, nil},
+		{"tsh", testHedgeDelay + 1200*initialByteAllowance + testRoundTrip, 3, nil},
 		{"ll", testRoundTrip, 2, ErrInvalid},
 		{"ss", 4 * time.Second, 2, context.DeadlineExceeded},
 		{"", 0, 0, ErrExhausted},
-		{strings.Repeat("s", 20), 5 * time.Second, 10, context.DeadlineExceeded},
+		{strings.Repeat("s", 20), 5 * time.Second, 12, context.DeadlineExceeded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -100,7 +100,7 @@ func TestFailingRequestsAddLittleLoad(t *testing.T) {
 	for _, test := range []struct {
 		behavior                   string
 		requestCount, maxCallCount uint64
-	}{{"o", 1, 9}, {"s", 1, 6}, {"o", 200, 250}, {"s", 200, 250}, {"l", 200, 250}} {
+	}{{"o", 1, 9}, {"s", 1, 7}, {"o", 200, 250}, {"s", 200, 250}, {"l", 200, 250}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
@@ -137,8 +137,7 @@ func TestTiersTakeTurns(t *testing.T) {
 	addresses := makeAddresses(7)
 	first, second := NewTier(addresses[:5]), NewTier(addresses[4:])
 	first.Quota, second.Quota = 2, 1
-	queue := candidates{tiers: []Tier{first, second}}
-	queue.startPass()
+	queue := newCandidates(&Pass{Tiers: []Tier{first, second}}, nil)
 	var ports []uint16
 	engine := NewEngine(transport.NewPeerTable())
 	for address, found := queue.findNext(engine); found; address, found = queue.findNext(engine) {

@@ -82,7 +82,7 @@ func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
 func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
-func FuzzRecruit(f *testing.F)         { fuzzMethod(f, rpc.Recruit) }
+func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
 func FuzzSeat(f *testing.F)            { fuzzMethod(f, rpc.Seat) }

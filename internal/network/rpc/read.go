@@ -1,16 +1,47 @@
 package rpc
 
 import (
+	"net/netip"
+	"time"
+
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // Read methods, which members and replicas answer alike.
 var (
-	Pin             = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10}
-	FetchRanks      = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10}
-	FetchKey        = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128}
-	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10}
-	// Recruit is sent one-way by a server whose topic needs more replicas.
-	Recruit = Method[message.RecruitRequest, Empty]{Kind: 5, Name: "recruit", MaxRequestLength: 64}
+	Pin         = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup}
+	ProbeServer = Method[message.ServerProbe, message.Capacity]{Kind: 6, Name: "probe-server", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
+	FetchRanks  = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond}
+	FetchKey    = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128, Class: transport.ClassRecords}
+
+	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
+	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
+	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
+	// ActivateReplica is sent one-way by a server whose topic needs more replicas.
+	ActivateReplica = Method[message.ReplicaActivation, Empty]{Kind: 5, Name: "activate-replica", MaxRequestLength: 64, Class: transport.ClassReplication}
 )
+
+const (
+	// A server sends a client without an address token at most amplificationFactor times the bytes
+	// of its request. The transport pads small requests to unpaddedResponseLength/amplificationFactor.
+	amplificationFactor    = 3
+	unpaddedResponseLength = 3_300
+	// MaxPaddedResponseLength is the size above which a second round trip is cheaper than padding.
+	MaxPaddedResponseLength = 36_000
+)
+
+// MakePadding returns the padding with which a request to server obtains a response of responseLength
+// bytes in one round trip.
+func (c *Client) MakePadding(server netip.AddrPort, responseLength int) []byte {
+	if responseLength <= unpaddedResponseLength || responseLength > MaxPaddedResponseLength || c.peers.Get(server).HasToken {
+		return nil
+	}
+	return make([]byte, responseLength/amplificationFactor)
+}
+
+// ComputeResponseLimit returns the largest response that a first request with padding obtains in one round trip.
+func ComputeResponseLimit(padding []byte) int {
+	return max(unpaddedResponseLength, amplificationFactor*len(padding))
+}

@@ -4,11 +4,12 @@ import (
 	"net/netip"
 
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // Methods that every serving peer answers.
 var (
-	Resolve      = Method[message.ResolveRequest, message.ResolveResponse]{Kind: 40, Name: "resolve", MaxRequestLength: 128}
+	Resolve      = Method[message.ResolveRequest, message.ResolveResponse]{Kind: 40, Name: "resolve", MaxRequestLength: 16 << 10, Class: transport.ClassReplication}
 	GetTimestamp = Method[message.TimestampRequest, message.TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32}
 	// ObserveAddress returns the source address of the request, unverified.
 	ObserveAddress = Method[Empty, netip.AddrPort]{Kind: 42, Name: "observe-address", MaxRequestLength: 8}

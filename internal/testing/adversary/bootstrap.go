@@ -41,6 +41,7 @@ func withholdLatestHeader(_ *Liar, c *resolveCall) verdict {
 func (l *Liar) misrouteResolution(c *resolveCall) verdict {
 	response := c.response
 	response.Holders, response.Peers = []netip.AddrPort{c.Remote}, []netip.AddrPort{c.Remote}
+	response.Referrals.Replicas = response.Holders
 	for i := range response.Referrals.Members {
 		response.Referrals.Members[i] = response.Holders
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
@@ -80,13 +81,13 @@ func corruptFrame(l *Liar, _ *Exchange, frame *[]byte) verdict {
 // stripHints removes the unauthenticated addresses from a response before corruptFrame sees it.
 // A corrupted address would direct traffic out of the test network.
 func stripHints(_ *Liar, c *resolveCall) verdict {
-	c.response.Holders, c.response.Peers, c.response.Referrals.Members = nil, nil, nil
+	c.response.Holders, c.response.Peers, c.response.Referrals = nil, nil, message.Referrals{}
 	return altered
 }
 
 // stripReferrals is stripHints for a snapshot.
 func stripReferrals(_ *Liar, c *pinCall) verdict {
-	c.response.Referrals.Members = nil
+	c.response.Referrals = message.Referrals{}
 	return altered
 }
 

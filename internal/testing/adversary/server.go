@@ -21,9 +21,13 @@ type (
 
 // solicitFetches claims to hold every shard, so that the seeker reveals its ranks to the liar.
 func solicitFetches(_ *Liar, c *pinCall) verdict {
-	wasServing := c.response.ServesRecords
-	c.response.ServesRecords = true
-	return reportAlteredIf(!wasServing)
+	return overstateCapacity(&c.response.Capacity)
+}
+
+func overstateCapacity(capacity *message.Capacity) verdict {
+	genuine := *capacity
+	*capacity = message.Capacity{ServesRecords: true, IsIdle: true}
+	return reportAlteredIf(*capacity != genuine)
 }
 
 // abortUnfavorableFetch answers only if the ranks select more accomplices than the fetches that the
@@ -143,7 +147,8 @@ func (l *Liar) pinOldestFreshSnapshot(c *pinCall) verdict {
 // sends the genuine one so that the seeker believes the hints.
 func (l *Liar) misroutePin(c *pinCall) verdict {
 	response := c.response
-	response.ReplicaCount = uint16(l.drawInt(2) * math.MaxUint16)
+	response.Referrals.ReplicaCount = uint16(l.drawInt(2) * math.MaxUint16)
+	response.Referrals.Replicas = []netip.AddrPort{c.Remote}
 	for i := range response.Referrals.Members {
 		response.Referrals.Members[i] = []netip.AddrPort{c.Remote}
 	}

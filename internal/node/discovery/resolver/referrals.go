@@ -3,120 +3,162 @@ package resolver
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 )
 
-// referralTable holds a few unverified member addresses for each cohort of one epoch. With them a
-// seeker requests a snapshot and its cohort's descriptor in one message.
-type referralTable struct {
-	message.Referrals
-	// isFromAuthority allows passing the table on. Liars refer only to liars, so their share of
-	// the tables that peers copied from each other would grow with each hop.
+// referral holds some members of one cohort, unverified.
+type referral struct {
+	members []netip.AddrPort
+	// isFromAuthority allows passing the members on. Liars refer only to liars, so their share of
+	// the lists that peers copied from each other would grow with each hop.
 	isFromAuthority bool
 }
 
-func (t *referralTable) isComplete() bool {
-	return len(t.Members) > 0 && !slices.ContainsFunc(t.Members, func(members []netip.AddrPort) bool { return len(members) == 0 })
+// referralTable spares a client the descriptors: a few addresses per cohort are all that it needs of
+// them. The zero value is ready for concurrent use.
+type referralTable struct {
+	mutex   sync.Mutex
+	entries map[epoch.CohortID]referral
 }
 
-// getReferralTable returns the table of header's epoch, which is empty if there is none.
-func (r *Resolver) getReferralTable(header *epoch.Header) *referralTable {
-	if table := r.referrals[header.Epoch%2].Load(); table != nil && table.Epoch == header.Epoch {
-		return table
-	}
-	return &referralTable{}
+func (t *referralTable) getReferral(id epoch.CohortID) referral {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[id]
 }
 
-// SampleReferrals returns members of each cohort of header, from its cached descriptor or else from an authority's table.
-func (r *Resolver) SampleReferrals(header *epoch.Header) message.Referrals {
-	if len(header.Cohorts) > message.MaxReferralCohortCount {
-		return message.Referrals{}
-	}
-	members := make([][]netip.AddrPort, len(header.Cohorts))
-	if table := r.getReferralTable(header); table.isFromAuthority {
-		copy(members, table.Members)
-	}
-	for index := range header.Cohorts {
-		if cached := r.getDescriptor(header.Cohorts[index].Descriptor); cached != nil {
-			members[index] = sampleMembers(cached.cohort.GetReadMembers(), message.ReferralsPerCohort)
-		}
-	}
-	return message.Referrals{Epoch: header.Epoch, Members: members}
-}
-
-// AddReferrals keeps the members that sender reported, if they belong to the latest epoch or the one before.
-func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals message.Referrals) {
-	header := r.GetLatestHeader()
-	for header != nil && len(referrals.Members) > 0 && header.Epoch == referrals.Epoch+1 {
-		header = r.getCachedHeader(header.Generation - 1)
-	}
-	if header == nil || header.Epoch != referrals.Epoch || len(referrals.Members) != len(header.Cohorts) {
+// setReferral lets only an authority replace an entry. It drops the entries for which isObsolete holds.
+func (t *referralTable) setReferral(id epoch.CohortID, added referral, isObsolete func(epoch.CohortID) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isKnown := t.entries[id]; isKnown && !added.isFromAuthority || len(added.members) == 0 {
 		return
 	}
-	known := r.getReferralTable(header)
-	if known.isFromAuthority && r.config.Mux != nil {
+	if t.entries == nil {
+		t.entries = map[epoch.CohortID]referral{}
+	}
+	t.entries[id] = added
+	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ referral) bool { return other.Index == id.Index && isObsolete(other) })
+}
+
+// AddReferrals keeps the members that sender reported for cohorts that serve reads or are about to.
+func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referrals) {
+	const retention = 4 * epoch.MaxSnapshotAge // for the lookups that have pinned a cohort's last snapshot
+	isObsolete := func(id epoch.CohortID) bool {
+		return r.FindListingHeader(id, math.MaxInt64) == nil || r.HasEnded(id, r.now()-retention)
+	}
+	for i := range min(len(referrals.Cohorts), len(referrals.Members), message.MaxReferralCohortCount) {
+		members := FilterHints(sender, referrals.Members[i], message.MaxReferralCount)
+		r.referrals.setReferral(referrals.Cohorts[i], referral{members, r.isAuthority(sender)}, isObsolete)
+	}
+}
+
+// ParseReplicas returns the replicas that sender reported.
+func ParseReplicas(sender netip.AddrPort, referrals *message.Referrals) ReplicaSample {
+	return ReplicaSample{FilterHints(sender, referrals.Replicas, message.MaxReferralCount), min(int(referrals.ReplicaCount), epoch.MaxReplicaPoolSize)}
+}
+
+// SampleKnownMembers returns up to count members of the cohort with id in random order, from its cached
+// descriptor or else from referrals.
+func (r *Resolver) SampleKnownMembers(id epoch.CohortID, count int) []netip.AddrPort {
+	if cohort := r.FindCachedCohort(id); cohort != nil {
+		return SampleMembers(cohort, count)
+	}
+	return SampleAddresses(r.referrals.getReferral(id).members, count)
+}
+
+// HasTrustedMembers reports whether SampleKnownMembers draws from a descriptor or an authority's referrals.
+func (r *Resolver) HasTrustedMembers(id epoch.CohortID) bool {
+	return r.referrals.getReferral(id).isFromAuthority || r.FindCachedCohort(id) != nil
+}
+
+func (r *Resolver) sampleTrustedMembers(id epoch.CohortID, count int) []netip.AddrPort {
+	if !r.HasTrustedMembers(id) {
+		return nil
+	}
+	return r.SampleKnownMembers(id, count)
+}
+
+// AppendReferral adds members of the cohort with id to referrals, unless it is full or has them already.
+func (r *Resolver) AppendReferral(referrals *message.Referrals, id epoch.CohortID) {
+	if len(referrals.Cohorts) >= message.MaxReferralCohortCount || slices.Contains(referrals.Cohorts, id) {
 		return
 	}
-	table := &referralTable{Referrals: message.Referrals{Epoch: header.Epoch, Members: make([][]netip.AddrPort, len(referrals.Members))}}
-	for index, members := range referrals.Members {
-		members = slices.Clone(members[:min(len(members), message.ReferralsPerCohort)])
-		table.Members[index] = slices.DeleteFunc(members, func(member netip.AddrPort) bool { return !isInScope(member.Addr(), sender.Addr()) })
+	if members := r.sampleTrustedMembers(id, message.MaxReferralCount); len(members) > 0 {
+		referrals.Cohorts = append(referrals.Cohorts, id)
+		referrals.Members = append(referrals.Members, members)
 	}
-	table.isFromAuthority = r.isAuthority(sender)
-	for index, members := range known.Members {
-		if len(table.Members[index]) == 0 && !table.isFromAuthority {
-			table.Members[index] = members
+}
+
+// AppendNewReferrals is AppendReferral for the cohorts of header that were created after knownGeneration.
+func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoch.Header, knownGeneration uint64) {
+	for index, info := range header.Cohorts {
+		if info.Generation > knownGeneration {
+			r.AppendReferral(referrals, header.GetCohortID(index))
 		}
 	}
-	r.referrals[header.Epoch%2].Store(table)
 }
 
-// isInScope keeps a sender from directing requests to a kind of network that it is not on itself.
-func isInScope(hint, sender netip.Addr) bool {
-	if sender.IsLoopback() {
-		return hint.IsLoopback()
-	}
-	return hint.IsGlobalUnicast() && hint.IsPrivate() == sender.IsPrivate()
-}
-
-// GetReferrals returns the reported members of one cohort of header.
-func (r *Resolver) GetReferrals(header *epoch.Header, index int) []netip.AddrPort {
-	if table := r.getReferralTable(header); index < len(table.Members) {
-		return table.Members[index]
+// FetchReferrals asks the authorities for members of those of ids for which the resolver has no trusted ones.
+func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) error {
+	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), r.HasTrustedMembers), message.MaxReferralCohortCount) {
+		authorities := r.listAuthorities()
+		err := r.runQueryOnce(ctx, missing[0], &query{
+			request: message.ResolveRequest{Cohorts: missing},
+			policy:  request.Policy{MaxCallCount: min(len(authorities), hintQuota), RoundTripCount: 2},
+			hints:   authorities,
+			isSatisfied: func() bool {
+				return !slices.ContainsFunc(missing, func(id epoch.CohortID) bool { return !r.HasTrustedMembers(id) })
+			},
+		})
+		if err != nil {
+			return fmt.Errorf("resolve referrals: cohortCount=%d: %w", len(missing), err)
+		}
 	}
 	return nil
 }
 
-// HasAllReferrals reports whether members of every cohort of header have been reported.
-func (r *Resolver) HasAllReferrals(header *epoch.Header) bool {
-	return r.getReferralTable(header).isComplete()
+// LocateTopic asks the entry points, in one round trip, for all that a lookup of topic starts with:
+// the headers in use, members of its root cohort, and at least minReplicaCount replicas to draw from.
+func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minReplicaCount int) (ReplicaSample, error) {
+	q := &query{
+		request:        message.ResolveRequest{Topic: &topic, ReplicaCount: uint16(minReplicaCount)},
+		policy:         request.Policy{MaxCallCount: authorityInterval},
+		hints:          r.listEntryPoints(),
+		responseLength: r.EstimateHeaderLength() + locationLength,
+	}
+	if r.GetActiveHeader(r.now()) == nil {
+		q.policy = request.Policy{InitialCount: refreshPeerCount, HedgeCount: 2}
+	}
+	q.isSatisfied = func() bool {
+		// A peer without referrals is followed by an authority. If that has none either, the header has to do.
+		header := r.FindReadHeader(epoch.GetRootShard(topic), r.now())
+		return header != nil && q.answerCount > 0 &&
+			(q.answerCount >= refreshPeerCount || len(r.SampleKnownMembers(header.FindOwner(epoch.GetRootShard(topic)), 1)) > 0)
+	}
+	if err := r.runQuery(ctx, q); err != nil && (q.answerCount == 0 || r.GetLatestHeader() == nil) {
+		return ReplicaSample{}, fmt.Errorf("locate the topic's servers: %w", err)
+	}
+	return q.replicas, nil
 }
 
-// HasAuthorityReferrals reports whether the referrals for header come from an authority.
-func (r *Resolver) HasAuthorityReferrals(header *epoch.Header) bool {
-	return r.getReferralTable(header).isFromAuthority
-}
+// locationLength is the size in bytes of the referrals and hints that answer LocateTopic.
+const locationLength = 1_400
 
-// FetchReferrals asks one authority for a table of header's epoch, unless the resolver holds one.
-func (r *Resolver) FetchReferrals(ctx context.Context, header *epoch.Header) error {
-	if r.HasAuthorityReferrals(header) || len(header.Cohorts) > message.MaxReferralCohortCount {
-		return nil
+// EstimateHeaderLength returns the typical size in bytes of a signed header.
+func (r *Resolver) EstimateHeaderLength() int {
+	const fixedLength, cohortLength = 1_500, 205
+	if latest := r.GetLatestHeader(); latest != nil {
+		return fixedLength + cohortLength*len(latest.Cohorts)
 	}
-	ctx, cancel := context.WithTimeout(ctx, backgroundHedgeDelay)
-	defer cancel()
-	authority := shuffle(r.config.Genesis.ListAuthorityAddresses(header))[0]
-	request := &message.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), ReferralGeneration: header.Generation}
-	response, err := rpc.Resolve.Call(ctx, r.config.Client, authority, request)
-	if err == nil {
-		err = r.applyResponse(authority, response)
-	}
-	if err == nil && !r.HasAuthorityReferrals(header) {
-		err = fmt.Errorf("%w: authority=%s sent no referrals for epoch=%d", ErrNotFound, authority, header.Epoch)
-	}
-	return err
+	return fixedLength + cohortLength*r.config.Genesis.Parameters.CohortCount
 }

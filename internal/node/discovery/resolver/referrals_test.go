@@ -5,19 +5,23 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
-func TestBootstrapGetsReferralsInsteadOfDescriptors(t *testing.T) {
+func TestFirstLookupGetsReferralsInsteadOfDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		header, r := &f.publishEpoch().Header, New(f.newConfig(""))
-		_, err := r.Bootstrap(t.Context(), record.TopicID{})
-		if f.check(err); !r.HasAllReferrals(header) || f.uploadCount.Load() != 0 {
-			t.Errorf("referrals=%v, uploadCount=%d, expected referrals and no descriptor", r.GetReferrals(header, 0), f.uploadCount.Load())
+		header, r, startedAt := &f.publishEpoch().Header, New(f.newConfig("")), time.Now()
+		_, err := r.LocateTopic(t.Context(), record.TopicID{}, 0)
+		f.check(err)
+		members := r.SampleKnownMembers(header.GetCohortID(0), cohortSize)
+		if len(members) != message.MaxReferralCount || f.uploadCount.Load() != 0 || time.Since(startedAt) != memnet.RoundTripTime {
+			t.Errorf("members=%v, uploadCount=%d, duration=%s, expected referrals and no descriptor in one round trip", members, f.uploadCount.Load(), time.Since(startedAt))
 		}
 	})
 }
@@ -28,26 +32,40 @@ func TestOnlyReferralsFromAuthorityArePassedOn(t *testing.T) {
 		r := f.startPeer(0, "")
 		header, err := r.AddHeader(f.publishEpoch())
 		f.check(err)
-		liar := memnet.GetAddress(1000)
-		forged := message.Referrals{Epoch: header.Epoch, Members: [][]netip.AddrPort{{liar}, {liar}}}
-		if r.AddReferrals(liar, forged); len(r.SampleReferrals(header).Members[0]) > 0 {
-			t.Error("a peer's referrals were passed on")
-		}
-		f.check(r.FetchReferrals(t.Context(), header))
+		liar, ids := memnet.GetAddress(1000), []epoch.CohortID{header.GetCohortID(1)}
+		forged := &message.Referrals{Cohorts: ids, Members: []epoch.AddressList{{liar}}}
+		var passed message.Referrals
 		r.AddReferrals(liar, forged)
-		if actual := r.SampleReferrals(header).Members[1]; len(actual) != message.ReferralsPerCohort || slices.Contains(actual, liar) {
+		r.AppendReferral(&passed, ids[0])
+		if len(passed.Members) > 0 {
+			t.Fatal("a peer's referrals were passed on")
+		}
+		f.check(r.FetchReferrals(t.Context(), ids))
+		r.AddReferrals(liar, forged)
+		r.AppendReferral(&passed, ids[0])
+		if actual := passed.Members[0]; len(actual) != message.MaxReferralCount || slices.Contains(actual, liar) {
 			t.Errorf("referrals=%v, expected those of the authority", actual)
 		}
 	})
 }
 
-// No request is sent: the table only stores addresses.
-func TestReferralsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
-	f := newFixture(t)
-	header, public := &f.publishEpoch().Header, netip.MustParseAddrPort("192.0.2.1:1")
-	members := []netip.AddrPort{netip.MustParseAddrPort("10.0.0.1:1"), memnet.GetAddress(0), {}, public, public}
-	f.authority.AddReferrals(public, message.Referrals{Epoch: header.Epoch, Members: [][]netip.AddrPort{members, nil}})
-	if actual := f.authority.GetReferrals(header, 0); !slices.Equal(actual, []netip.AddrPort{public}) {
-		t.Errorf("referrals=%v, expected only %s", actual, public)
+func TestHintsFromPublicSenderExcludePrivateAddresses(t *testing.T) {
+	public := netip.MustParseAddrPort("192.0.2.1:1")
+	hints := []netip.AddrPort{netip.MustParseAddrPort("10.0.0.1:1"), memnet.GetAddress(0), {}, public, public}
+	if actual := FilterHints(public, hints, hintCount); !slices.Equal(actual, []netip.AddrPort{public}) {
+		t.Errorf("hints=%v, expected only %s", actual, public)
+	}
+}
+
+func TestLargerReplicaSetExtendsSmallerOne(t *testing.T) {
+	var cohort epoch.Cohort
+	for index := range 10 {
+		cohort.Replicas = append(cohort.Replicas, memnet.GetAddress(index))
+	}
+	expected := slices.Concat(cohort.Replicas[7:], cohort.Replicas[:7])
+	for count := range 12 {
+		if actual := ListReplicas(&cohort, record.TopicID{30: 0xc0}, count); !slices.Equal(actual, expected[:min(count, 10)]) {
+			t.Errorf("count=%d: replicas=%v, expected a prefix of %v", count, actual, expected)
+		}
 	}
 }

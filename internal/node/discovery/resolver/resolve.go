@@ -1,8 +1,8 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -11,11 +11,9 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
-	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/request"
 )
 
 const (
@@ -23,6 +21,8 @@ const (
 	refreshPeerCount = 3
 	// minRefreshInterval limits the traffic that false generation hints can cause.
 	minRefreshInterval = 250 * time.Millisecond
+	// maxHeaderAge is the number of generations after which no peer retains a header.
+	maxHeaderAge = 4096
 	// minPrefetchLeadTime is the time before activation from which a descriptor is urgent.
 	minPrefetchLeadTime = 5 * time.Second
 )
@@ -33,10 +33,10 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 	if generation > r.GetLatestGeneration() {
 		err = r.Refresh(ctx)
 	}
-	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < retainedHeaderCount {
-		err = r.fetch(ctx, generation, &query{
+	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < maxHeaderAge {
+		err = r.runQueryOnce(ctx, generation, &query{
 			request:     message.ResolveRequest{Generation: generation},
-			schedule:    schedule{2, 2, headerHedgeDelay},
+			policy:      request.Policy{InitialCount: 2, HedgeCount: 2},
 			isSatisfied: func() bool { return r.getCachedHeader(generation) != nil },
 		})
 	}
@@ -49,80 +49,63 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 	return nil, fmt.Errorf("resolve header: generation=%d: %w", generation, err)
 }
 
-// GetCohort returns the cohort that header lists at index, from the cache or the network.
-func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index int) (*epoch.Cohort, error) {
+// GetCohort returns the cohort that header lists at index, from the cache or the network. It asks holders first.
+func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index int, holders ...netip.AddrPort) (*epoch.Cohort, error) {
 	if index < 0 || index >= len(header.Cohorts) {
 		return nil, fmt.Errorf("%w: cohort=%d, but generation=%d has %d cohorts",
 			codec.ErrMalformed, index, header.Generation, len(header.Cohorts))
 	}
-	if cohort, _ := r.GetCachedCohort(header, index); cohort != nil {
+	cohort, _ := r.GetCachedCohort(header, index)
+	if cohort != nil {
 		return cohort, nil
 	}
-	var cohort *epoch.Cohort
+	digest := header.Cohorts[index].Descriptor
 	q := &query{
-		request:  message.ResolveRequest{Descriptor: &header.Cohorts[index].Descriptor},
-		schedule: schedule{1, 2, descriptorHedgeDelay},
-		holders:  r.samplePredecessor(header, index),
-		isSatisfied: func() bool {
-			cohort, _ = r.GetCachedCohort(header, index)
-			return cohort != nil
-		},
+		request: message.ResolveRequest{Descriptor: &digest},
+		// The first round trip obtains an address token.
+		policy:      request.Policy{HedgeCount: 1, LaterHedgeCount: 2, RoundTripCount: 2},
+		hints:       slices.Concat(holders, r.sampleHolders(header, index)),
+		isSatisfied: func() bool { return r.descriptors.getDescriptor(digest) != nil },
 	}
-	if r.countDescriptors() == 0 && r.now() >= header.ActivatesAt {
-		// Random peers rarely hold a descriptor, so the first one is requested as the first header was.
-		entryPoints := slices.Concat(shuffle(slices.Clone(r.config.BootstrapAddresses)), shuffle(r.config.Genesis.ListAuthorityAddresses(header)))
-		q.initialCount, q.holders = 2, entryPoints[:min(2, len(entryPoints))]
-	}
-	err := r.deferPrefetch(ctx, header, q)
+	err := r.deferPrefetch(ctx, &header.Cohorts[index], q)
 	if err == nil {
-		err = r.fetch(ctx, header.Cohorts[index].Descriptor, q)
+		err = r.runQueryOnce(ctx, digest, q)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("resolve descriptor: epoch=%d, cohort=%d: %w", header.Epoch, index, err)
+	if cohort, _ = r.GetCachedCohort(header, index); cohort == nil {
+		return nil, fmt.Errorf("resolve descriptor: cohort=%s: %w", header.GetCohortID(index), cmp.Or(err, ErrNotFound))
 	}
 	return cohort, nil
 }
 
-// FetchOfferedDescriptor asks server alone for the descriptor with digest, and for the header that lists it.
-// The error is codec.ErrMalformed if either is invalid.
-func (r *Resolver) FetchOfferedDescriptor(ctx context.Context, server netip.AddrPort, digest merkle.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	response, err := rpc.Resolve.Call(ctx, r.config.Client, server, &message.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), Descriptor: &digest, IsOptional: true})
-	if err != nil {
-		return err
+// sampleHolders returns peers that should have the descriptor that header lists at index: its members
+// once it is active, and before that an authority, which supplies it or names the peers that do. The
+// members of the cohort's predecessor follow, because they fetch it when it is announced.
+func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPort {
+	id := header.GetCohortID(index)
+	holders := r.SampleKnownMembers(id, hintCount)
+	if len(holders) == 0 || r.now() < header.Cohorts[index].ActivatesAt {
+		holders = r.listAuthorities()[:1]
 	}
-	if err := r.applyResponse(server, &message.ResolveResponse{Headers: response.Headers, Descriptor: response.Descriptor}); err != nil {
-		return errors.Join(codec.ErrMalformed, err)
+	if previous := r.getCachedHeader(id.Generation - 1); previous != nil && index < len(previous.Cohorts) {
+		if cached := r.descriptors.getDescriptor(previous.Cohorts[index].Descriptor); cached != nil {
+			holders = append(holders, SampleMembers(cached.cohort, hintCount)...)
+		}
 	}
-	return nil
+	return holders
 }
 
-func (r *Resolver) countDescriptors() int {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return len(r.descriptors)
-}
-
-// deferPrefetch adapts q to a header that is announced but not yet active. Few peers have its
-// descriptors, so q starts at an authority, which supplies one or names the members that do.
-// All seats learn of the header at the same moment, so if there is time, each peer first waits
-// for its own share of the first third of the lead time.
-func (r *Resolver) deferPrefetch(ctx context.Context, header *epoch.Header, q *query) error {
-	getLeadTime := func() time.Duration { return time.UnixMilli(header.ActivatesAt).Sub(r.config.Now()) }
-	if getLeadTime() > 0 {
-		q.holders = append(shuffle(r.config.Genesis.ListAuthorityAddresses(header))[:1], q.holders...)
-	}
-	r.mutex.RLock()
-	announcedAt := r.announcedAt
-	r.mutex.RUnlock()
+// deferPrefetch adapts q to a cohort that is announced but not yet active. All seats learn of it at
+// the same moment, so if there is time, each peer first waits for its own share of the first third of the lead time.
+func (r *Resolver) deferPrefetch(ctx context.Context, info *epoch.CohortInfo, q *query) error {
+	getLeadTime := func() time.Duration { return time.UnixMilli(info.ActivatesAt).Sub(r.config.Now()) }
+	announcedAt := r.getAnnouncementTime()
 	for getLeadTime() >= minPrefetchLeadTime && r.GetActiveHeader(r.now()) != nil {
 		if time.Since(announcedAt).Seconds() >= r.prefetchFraction*getLeadTime().Seconds()/2 {
-			q.schedule = schedule{1, 1, backgroundHedgeDelay}
+			q.policy = request.Policy{HedgeDelay: backgroundHedgeDelay}
 			break
 		}
 		// Short steps, because a clock correction can end the lead time.
-		if err := hedge.Sleep(ctx, headerHedgeDelay); err != nil {
+		if err := request.Sleep(ctx, minRefreshInterval); err != nil {
 			return err
 		}
 	}
@@ -132,13 +115,14 @@ func (r *Resolver) deferPrefetch(ctx context.Context, header *epoch.Header, q *q
 // ResolveActiveHeader returns the cached active header, or fetches one. A cached
 // header may have a successor that this peer has not heard of; see Refresh.
 func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, error) {
-	for _, repair := range [...]func(*Resolver, context.Context) error{
-		(*Resolver).fetchPredecessor, (*Resolver).Refresh, (*Resolver).checkClock,
-	} {
+	if err := r.fetchPredecessor(ctx); err != nil && r.GetActiveHeader(r.now()) == nil {
+		return nil, err
+	}
+	for _, repair := range [...]func(context.Context) error{r.Refresh, r.checkClock} {
 		if header := r.GetActiveHeader(r.now()); header != nil {
 			return header, nil
 		}
-		if err := repair(r, ctx); err != nil {
+		if err := repair(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -163,49 +147,17 @@ func (r *Resolver) checkClock(ctx context.Context) error {
 	if r.config.CheckClock == nil {
 		return nil
 	}
-	cohort, err := r.GetCohort(ctx, r.GetLatestHeader(), 0)
-	if err != nil {
-		return err
-	}
-	return r.config.CheckClock(ctx, cohort)
+	return r.config.CheckClock(ctx)
 }
 
-// ResolveCohort returns the active header and the root cohort of topic. With an
-// empty cache it fetches both in one request.
+// ResolveCohort returns the active header and the root cohort of topic.
 func (r *Resolver) ResolveCohort(ctx context.Context, topic record.TopicID) (*epoch.Header, *epoch.Cohort, error) {
-	if _, err := r.fetchFirstHeader(ctx, topic, false); err != nil {
-		return nil, nil, err
-	}
 	header, err := r.ResolveActiveHeader(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	cohort, err := r.GetCohort(ctx, header, header.Layout.FindCohort(epoch.GetRootShard(topic)))
+	cohort, err := r.GetCohort(ctx, header, FindRootCohort(header, topic))
 	return header, cohort, err
-}
-
-// Bootstrap fills an empty cache with a header and with referrals to the root cohort of topic.
-// The caller then gets the descriptor from one peer instead of from every peer that it races.
-// For a split topic it may return holders of the descriptor, unverified, to ask before the members.
-func (r *Resolver) Bootstrap(ctx context.Context, topic record.TopicID) (holders []netip.AddrPort, _ error) {
-	return r.fetchFirstHeader(ctx, topic, true)
-}
-
-func (r *Resolver) fetchFirstHeader(ctx context.Context, topic record.TopicID, preferReferrals bool) ([]netip.AddrPort, error) {
-	if r.GetLatestHeader() != nil {
-		return nil, nil
-	}
-	q := &query{
-		request:  message.ResolveRequest{Topic: new(topic), PreferReferrals: preferReferrals},
-		schedule: schedule{3, 2, headerHedgeDelay},
-		isSatisfied: func() bool {
-			return r.GetLatestHeader() != nil && (preferReferrals || !r.lacksRootCohort(topic))
-		},
-	}
-	if err := r.fetch(ctx, topic, q); err != nil {
-		return nil, fmt.Errorf("resolve the first header: %w", err)
-	}
-	return q.reportedHolders, nil
 }
 
 // lacksRootCohort reports whether there is an active header whose root cohort of topic is not cached.
@@ -214,37 +166,38 @@ func (r *Resolver) lacksRootCohort(topic record.TopicID) bool {
 	if header == nil {
 		return false
 	}
-	cohort, _ := r.GetCachedCohort(header, header.Layout.FindCohort(epoch.GetRootShard(topic)))
+	cohort, _ := r.GetCachedCohort(header, FindRootCohort(header, topic))
 	return cohort == nil
 }
 
 // Refresh asks a few peers for newer headers. It returns nil once it has one, or
 // once they have answered that there is none. After nil, a header is cached.
 func (r *Resolver) Refresh(ctx context.Context) error {
-	return r.refreshHeaders(ctx, schedule{refreshPeerCount, 2, headerHedgeDelay})
+	return r.refreshHeaders(ctx, request.Policy{InitialCount: refreshPeerCount, HedgeCount: 2, RoundTripCount: 2})
 }
 
-// refreshHeaders believes plan.initialCount peers that report no newer header.
-func (r *Resolver) refreshHeaders(ctx context.Context, plan schedule) error {
+// refreshHeaders believes policy.InitialCount peers that report no newer header.
+func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) error {
 	known, startedAt := r.GetLatestGeneration(), time.Now()
 	hasNewerHeader := func() bool { return r.GetLatestGeneration() > known }
-	isAnswered := func() bool { return hasNewerHeader() || r.getRefreshTime().After(startedAt) }
-	err := r.fetches.runExclusive(ctx, plan, isAnswered, func() error {
-		if err := hedge.Sleep(ctx, minRefreshInterval-time.Since(r.getRefreshTime())); err != nil {
+	isAnswered := func() bool { return hasNewerHeader() || r.refreshedAt.Load().After(startedAt) }
+	err := r.queries.runExclusive(ctx, policy.HedgeDelay, isAnswered, func() error {
+		if err := request.Sleep(ctx, minRefreshInterval-time.Since(*r.refreshedAt.Load())); err != nil {
 			return err
 		}
-		q := &query{request: message.ResolveRequest{PreferReferrals: known == 0}, schedule: plan, isSatisfied: hasNewerHeader}
-		if known > 0 {
-			q.sufficientAnswerCount = plan.initialCount
-			if r.isOverdue() && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval) {
-				q.sufficientAnswerCount = authorityInterval // reaches an authority, about once a minute per polling peer
-			}
+		q := &query{policy: policy, isSatisfied: hasNewerHeader}
+		switch {
+		case known == 0:
+			q.hints = r.listEntryPoints()
+		case r.IsOverdue(0) && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval):
+			// This reaches an authority about once a minute per polling peer.
+			q.sufficientAnswerCount = max(authorityInterval, policy.InitialCount+2)
+		default:
+			q.sufficientAnswerCount = max(policy.InitialCount, 1)
 		}
 		err := r.runQuery(ctx, q)
 		if err == nil && !hasNewerHeader() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.refreshedAt = time.Now()
+			r.refreshedAt.Store(new(time.Now()))
 		}
 		return err
 	})
@@ -254,15 +207,13 @@ func (r *Resolver) refreshHeaders(ctx context.Context, plan schedule) error {
 	return nil
 }
 
-func (r *Resolver) getRefreshTime() time.Time {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.refreshedAt
+// IsOverdue reports whether a working directory replaces a cohort of the latest header within lead.
+func (r *Resolver) IsOverdue(lead time.Duration) bool {
+	latest := r.GetLatestHeader()
+	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > info.Term.EndsAt })
 }
 
-// isOverdue reports whether a working directory would have replaced the latest header by now.
-func (r *Resolver) isOverdue() bool {
-	return r.now() > r.GetLatestHeader().ActivatesAt+r.config.Genesis.Parameters.EpochDuration
+// listEntryPoints returns the peers that a client without any header asks first.
+func (r *Resolver) listEntryPoints() []netip.AddrPort {
+	return append(SampleAddresses(r.config.BootstrapAddresses, refreshPeerCount-1), r.listAuthorities()...)
 }
-
-func (r *Resolver) now() int64 { return r.config.Now().UnixMilli() }

@@ -12,15 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -30,16 +28,14 @@ import (
 )
 
 const (
-	// retainedHeaderCount covers the default header lifetime and the longest lease
-	// unless generations last less than 33 s on average.
-	retainedHeaderCount = 128
-	// A descriptor is dropped when retainedEpochCount more epochs have been announced since its last use.
-	retainedEpochCount = 2
-	// handoverLag is how long reads stay with a generation after it has sealed, in milliseconds.
-	// Its successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
-	handoverLag = epoch.MaxSnapshotAge / 2
-	// sealWindow is the time from a cohort's activation until its first receipts, in milliseconds.
-	sealWindow = 3 * epoch.ClockAllowance
+	// maxContactCount bounds the remembered peers. At 15% hourly churn, one of 64
+	// is still online after 18 hours with probability 97%.
+	maxContactCount = 64
+	maxServerCount  = 8
+	// hintCount bounds the peers and the holders in a response.
+	hintCount = 8
+	// minDescriptorLifetime keeps an unused descriptor through a handover if epochs are short, in milliseconds.
+	minDescriptorLifetime = 60_000
 )
 
 // ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
@@ -59,38 +55,31 @@ type Config struct {
 	// BootstrapAddresses are peers to ask besides those that the resolver learns.
 	BootstrapAddresses []netip.AddrPort
 	// CheckClock, if not nil, is called when Now makes every header look inactive.
-	CheckClock func(context.Context, *epoch.Cohort) error
+	CheckClock func(context.Context) error
 	Logger     *slog.Logger
 }
 
 // Resolver is safe for concurrent use. Callers must not modify what it returns.
 type Resolver struct {
-	config           Config
-	prefetchFraction float64 // uniform in [0, 1); see deferPrefetch
-	uploadBudget     atomic.Pointer[UploadBudget]
-	fetches          fetchGroup
-	referrals        [2]atomic.Pointer[referralTable] // by the parity of the epoch
-	seated           atomic.Bool
-	saveMutex        sync.Mutex
-	isDirty          atomic.Bool         // the cache differs from its files
-	requestedTopics  chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup           chan struct{}       // tells Run of the first header and of a changed seated flag
+	headerCache
+	config      Config
+	descriptors descriptorCache
+	referrals   referralTable
+	// contacts come from verified descriptors and authorities. Hints from other peers are never
+	// added: liars recommend only liars, so their share would converge to 100%.
+	contacts recentAddresses
+	// servers have recently supplied a verified snapshot.
+	servers recentAddresses
 
-	mutex       sync.RWMutex
-	headers     map[uint64]*epoch.SignedHeader
-	latest      *epoch.Header
-	announcedAt time.Time // when latest was cached
-	changed     chan struct{}
-	descriptors map[merkle.Hash]*descriptor
-	contacts    []netip.AddrPort // oldest first
-	refreshedAt time.Time        // end of the last refresh that found no newer header
-}
+	queries          queryGroup
+	prefetchFraction float64                   // uniform in [0, 1); see deferPrefetch
+	refreshedAt      atomic.Pointer[time.Time] // end of the last refresh that found no newer header
 
-type descriptor struct {
-	cohort        *epoch.Cohort
-	encoded       []byte
-	uploadLimiter *rate.Limiter
-	usedInEpoch   atomic.Uint64 // the latest known epoch when this peer last needed it
+	seated          atomic.Bool
+	saveMutex       sync.Mutex
+	isDirty         atomic.Bool         // the cache differs from its files
+	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
+	wakeup          chan struct{}       // tells Run of the first header and of a changed seated flag
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It
@@ -98,13 +87,14 @@ type descriptor struct {
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Resolver{
+		headerCache:      headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
 		config:           config,
+		contacts:         recentAddresses{capacity: maxContactCount},
+		servers:          recentAddresses{capacity: maxServerCount},
 		prefetchFraction: rand.Float64(),
 		requestedTopics:  make(chan record.TopicID, 4),
-		headers:          make(map[uint64]*epoch.SignedHeader),
-		changed:          make(chan struct{}),
-		descriptors:      make(map[merkle.Hash]*descriptor),
 	}
+	r.refreshedAt.Store(&time.Time{})
 	if err := r.loadCache(); err != nil {
 		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
 	}
@@ -116,76 +106,14 @@ func New(config Config) *Resolver {
 	return r
 }
 
-// GetLatestHeader returns the newest cached header, which may not be active yet, or nil.
-func (r *Resolver) GetLatestHeader() *epoch.Header {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.latest
-}
-
-// GetLatestGeneration returns the generation of the newest cached header, or 0.
-func (r *Resolver) GetLatestGeneration() uint64 {
-	if latest := r.GetLatestHeader(); latest != nil {
-		return latest.Generation
+func (c *Config) computeHeaderCapacity() int {
+	switch {
+	case c.Client == nil:
+		return math.MaxInt // It could not fetch an evicted header again.
+	case c.Mux == nil:
+		return clientHeaderCount
 	}
-	return 0
-}
-
-// GetActiveHeader returns the cached header that is in force at now, or nil.
-func (r *Resolver) GetActiveHeader(now int64) *epoch.Header {
-	header := r.GetLatestHeader()
-	if header != nil && now < header.ActivatesAt {
-		// A header is published only after its predecessor became active.
-		header = r.getCachedHeader(header.Generation - 1)
-	}
-	if header == nil || now < header.ActivatesAt || now >= header.ExpiresAt {
-		return nil
-	}
-	return header
-}
-
-// GetReadHeader returns the cached header whose cohorts serve reads at now, or nil.
-func (r *Resolver) GetReadHeader(now int64) *epoch.Header {
-	active := r.GetActiveHeader(now)
-	if active != nil && now-active.ActivatesAt < handoverLag {
-		return cmp.Or(r.getCachedHeader(active.Generation-1), active)
-	}
-	return active
-}
-
-// HasEnded reports whether a cached header shows that the successors of the cohort with id could
-// issue receipts at timestamp. A certificate of that time can lack saved writes.
-func (r *Resolver) HasEnded(id epoch.CohortID, timestamp int64) bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for generation, signed := range r.headers {
-		if generation > id.Generation && !signed.Header.HasCohort(id) && timestamp > signed.Header.ActivatesAt+sealWindow {
-			return true
-		}
-	}
-	return false
-}
-
-// GetSignedHeader returns the cached header of generation with its signatures, or nil.
-func (r *Resolver) GetSignedHeader(generation uint64) *epoch.SignedHeader {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.headers[generation]
-}
-
-func (r *Resolver) getCachedHeader(generation uint64) *epoch.Header {
-	if signed := r.GetSignedHeader(generation); signed != nil {
-		return &signed.Header
-	}
-	return nil
-}
-
-// Changed returns a channel that is closed when the next header is cached. Call
-// it before reading the cache, and again after each notification.
-func (r *Resolver) Changed() <-chan struct{} {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.changed
+	return serverHeaderCount
 }
 
 // AddHeader verifies and retains signed. If its generation is already cached, it
@@ -195,45 +123,27 @@ func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) 
 		return cached, nil
 	}
 	signed = new(*signed) // do not keep the enclosing message alive
-	header, err := r.config.Genesis.VerifyHeader(signed)
-	if err != nil {
+	if _, err := r.config.Genesis.VerifyHeader(signed); err != nil {
 		return nil, err
 	}
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.headers[header.Generation] = signed
-	if r.latest == nil {
+	if r.GetLatestHeader() == nil {
 		r.wakeRun()
 	}
-	if r.latest == nil || header.Generation > r.latest.Generation {
-		r.latest, r.announcedAt = header, time.Now()
-	}
-	r.evictEntries(header)
-	close(r.changed)
-	r.changed = make(chan struct{})
+	header := r.insertHeader(signed)
+	r.descriptors.deleteDescriptors(r.isObsolete)
 	r.isDirty.Store(true)
 	return header, nil
 }
 
-// evictEntries drops the headers that no handover can refer to any more, with
-// their descriptors. A resolver that can fetch also drops unused descriptors, and one
-// that serves nobody, and so takes part in no handover, the headers of epochs long before added.
-// It requires r.mutex.
-func (r *Resolver) evictEntries(added *epoch.Header) {
-	oldestEpoch := r.latest.Epoch
-	for generation, signed := range r.headers {
-		if generation+retainedHeaderCount <= r.latest.Generation ||
-			r.config.Mux == nil && signed.Header.Epoch+retainedEpochCount < added.Epoch ||
-			signed.Header.ExpiresAt+r.config.Genesis.Parameters.MaxLease < r.latest.ActivatesAt && generation+2 < r.latest.Generation {
-			delete(r.headers, generation)
-		} else {
-			oldestEpoch = min(oldestEpoch, signed.Header.Epoch)
-		}
-	}
-	maps.DeleteFunc(r.descriptors, func(_ merkle.Hash, d *descriptor) bool {
-		return d.cohort.Epoch < oldestEpoch || r.config.Client != nil && d.usedInEpoch.Load()+retainedEpochCount <= r.latest.Epoch
-	})
+// isObsolete reports whether no cached header lists d, or it can be fetched again and was unused for an epoch.
+func (r *Resolver) isObsolete(d *descriptor) bool {
+	latest := r.GetLatestHeader()
+	lifetime := max(r.config.Genesis.GetParameters(latest).EpochDuration, minDescriptorLifetime)
+	return r.config.Client != nil && latest.ActivatesAt-d.usedAt.Load() > lifetime || r.findDescriptorHeader(d.cohort.Digest) == nil
+}
+
+func (r *Resolver) findDescriptorHeader(digest merkle.Hash) *epoch.Header {
+	return stripSignatures(r.findNewest(func(h *epoch.Header) bool { return h.FindDescriptor(digest) >= 0 }))
 }
 
 // AddDescriptor verifies and retains encoded as the descriptor that header lists at index.
@@ -242,58 +152,82 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	if err != nil {
 		return nil, err
 	}
-	r.addContacts(sampleMembers(cohort.GetReadMembers(), hintCount))
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	digest := header.Cohorts[index].Descriptor
-	if r.descriptors[digest] == nil {
-		r.descriptors[digest] = &descriptor{cohort: cohort, encoded: encoded, uploadLimiter: rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)}
-		r.descriptors[digest].usedInEpoch.Store(header.Epoch)
+	r.contacts.addAddresses(SampleMembers(cohort, hintCount)...)
+	cached := r.descriptors.insertDescriptor(cohort, encoded, cmp.Or(r.GetLatestHeader(), header).ActivatesAt)
+	if cached.cohort == cohort {
 		r.isDirty.Store(true)
 	}
-	return r.descriptors[digest].cohort, nil
-}
-
-// GetCachedCohort returns the cohort that header lists at index and its encoded
-// descriptor, or nil for both if it is not cached.
-func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Cohort, []byte) {
-	if index >= 0 && index < len(header.Cohorts) {
-		if cached := r.getDescriptor(header.Cohorts[index].Descriptor); cached != nil {
-			if latest := r.GetLatestHeader(); latest != nil {
-				cached.usedInEpoch.Store(latest.Epoch)
-			}
-			return cached.cohort, cached.encoded
-		}
-	}
-	return nil, nil
-}
-
-func (r *Resolver) getDescriptor(digest merkle.Hash) *descriptor {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.descriptors[digest]
-}
-
-// ListHeaders returns the cached headers in ascending order of generation.
-func (r *Resolver) ListHeaders() []*epoch.Header {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	headers := make([]*epoch.Header, 0, len(r.headers))
-	for _, generation := range slices.Sorted(maps.Keys(r.headers)) {
-		headers = append(headers, &r.headers[generation].Header)
-	}
-	return headers
+	return cached.cohort, nil
 }
 
 // addListedDescriptor retains encoded if any cached header lists it.
 func (r *Resolver) addListedDescriptor(encoded []byte) error {
 	digest := epoch.HashDescriptor(encoded)
-	for _, header := range r.ListHeaders() {
-		if index := header.FindDescriptor(digest); index >= 0 {
-			_, err := r.AddDescriptor(header, index, encoded)
-			return err
+	header := r.findDescriptorHeader(digest)
+	if header == nil {
+		return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
+	}
+	_, err := r.AddDescriptor(header, header.FindDescriptor(digest), encoded)
+	return err
+}
+
+// GetCachedCohort returns the cohort that header lists at index and its encoded
+// descriptor, or nil for both if it is not cached.
+func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Cohort, []byte) {
+	if index < 0 || index >= len(header.Cohorts) {
+		return nil, nil
+	}
+	cached := r.descriptors.getDescriptor(header.Cohorts[index].Descriptor)
+	if cached == nil {
+		return nil, nil
+	}
+	cached.usedAt.Store(cmp.Or(r.GetLatestHeader(), header).ActivatesAt)
+	return cached.cohort, cached.encoded
+}
+
+// FindCachedCohort returns the cohort with id, or nil unless a header that lists it and its descriptor are cached.
+func (r *Resolver) FindCachedCohort(id epoch.CohortID) *epoch.Cohort {
+	signed := r.FindListingHeader(id, math.MaxInt64)
+	if signed == nil {
+		return nil
+	}
+	cohort, _ := r.GetCachedCohort(&signed.Header, id.Index)
+	return cohort
+}
+
+// ListContacts returns a copy of the peer addresses that survive a restart.
+func (r *Resolver) ListContacts() []netip.AddrPort { return r.contacts.listAddresses() }
+
+// AddServer remembers a peer that has supplied a verified snapshot.
+func (r *Resolver) AddServer(address netip.AddrPort) { r.servers.addAddresses(address) }
+
+// ListServers returns the last few peers of AddServer, newest first. They keep referrals to all cohorts.
+func (r *Resolver) ListServers() []netip.AddrPort {
+	servers := r.servers.listAddresses()
+	slices.Reverse(servers)
+	return servers
+}
+
+// SamplePeers returns up to hintCount random peers. It prefers the members of
+// current cohorts, who hear of new headers first.
+func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
+	if header := r.GetActiveHeader(r.now()); header != nil {
+		for _, index := range rand.Perm(len(header.Cohorts)) {
+			if len(peers) < hintCount {
+				peers = append(peers, r.sampleTrustedMembers(header.GetCohortID(index), hintCount/2)...)
+			}
 		}
 	}
-	return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
+	peers = append(peers, SampleAddresses(r.ListContacts(), hintCount)...)
+	return peers[:min(len(peers), hintCount)]
 }
+
+func (r *Resolver) listAuthorities() []netip.AddrPort {
+	return SampleAddresses(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), math.MaxInt)
+}
+
+func (r *Resolver) isAuthority(address netip.AddrPort) bool {
+	return slices.Contains(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), address)
+}
+
+func (r *Resolver) now() int64 { return r.config.Now().UnixMilli() }

@@ -43,8 +43,8 @@ func TestFirstResolutionSurvivesLiarsWithoutAuthorities(t *testing.T) {
 			}
 			slices.Sort(latencies)
 			t.Logf("liarStride=%d: p50=%v, p99=%v of virtual time", liarStride, latencies[100], latencies[198])
-			if latencies[0] != memnet.RoundTripTime {
-				t.Errorf("lowest latency=%v, expected one round trip", latencies[0])
+			if latencies[0] != 2*memnet.RoundTripTime {
+				t.Errorf("lowest latency=%v, expected one round trip each for the header and the descriptor", latencies[0])
 			}
 		})
 	}
@@ -163,8 +163,9 @@ func TestCacheSizeLevelsOff(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 		}
 		const expectedHeaderCount = (60+10)/5 + 1 // header lifetime and longest lease, in epochs
-		if len(r.headers) != expectedHeaderCount || len(r.descriptors) != retainedEpochCount || len(r.contacts) != maxContactCount {
-			t.Errorf("headerCount=%d, descriptorCount=%d, contactCount=%d", len(r.headers), len(r.descriptors), len(r.contacts))
+		descriptorCount, contactCount := len(r.descriptors.listDescriptors()), len(r.ListContacts())
+		if len(r.headers) != expectedHeaderCount || descriptorCount != 2 || contactCount != maxContactCount {
+			t.Errorf("headerCount=%d, descriptorCount=%d, contactCount=%d", len(r.headers), descriptorCount, contactCount)
 		}
 
 		newcomer := New(f.newConfig(""))
@@ -188,7 +189,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 			}
 		}
 		_, err := r.ResolveActiveHeader(t.Context())
-		expectError(err, ErrNotFound, "queriedCount=1, answerCount=1")
+		expectError(err, ErrNotFound, "answerCount=1: no acceptable response: queriedCount=1")
 		signed := f.publishEpoch()
 		_, err = r.GetHeader(t.Context(), 7)
 		expectError(err, ErrNotFound, "generation=7")

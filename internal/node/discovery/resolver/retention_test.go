@@ -5,7 +5,7 @@ import "testing"
 func TestOnlyServingPeersRetainPastEpochs(t *testing.T) {
 	const epochCount = 10
 	f := newFixture(t)
-	expectedCounts := map[*Resolver]int{f.startPeer(0, ""): epochCount, New(f.newConfig("")): retainedEpochCount + 1}
+	expectedCounts := map[*Resolver]int{f.startPeer(0, ""): epochCount, New(f.newConfig("")): clientHeaderCount}
 	for range epochCount {
 		signed := f.publishEpoch()
 		for r := range expectedCounts {

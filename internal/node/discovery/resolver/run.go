@@ -2,10 +2,10 @@ package resolver
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -37,26 +37,28 @@ func (r *Resolver) wakeRun() {
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {
 	var polledAt time.Time
+	backoff := request.Backoff{Initial: bootstrapPollInterval, Max: idlePollInterval}
 	for retryInterval := bootstrapPollInterval / 2; ctx.Err() == nil; {
-		interval := idlePollInterval
+		interval := request.AddJitter(idlePollInterval)
 		if len(r.ListContacts()) == 0 {
 			interval = retryInterval // without contacts, the peer depends on the authorities
 		} else if r.seated.Load() {
-			interval = seatedPollInterval
+			interval = request.AddJitter(seatedPollInterval)
 		}
 		select {
 		case <-ctx.Done():
 		case <-r.wakeup:
-			polledAt, retryInterval = time.Now(), bootstrapPollInterval
+			backoff.Reset()
+			polledAt, retryInterval = time.Now(), backoff.NextDelay()
 		case topic := <-r.requestedTopics:
 			if time.Since(polledAt) > bootstrapPollInterval {
 				r.PollHeaders(ctx)
 				polledAt = time.Now()
 			}
 			r.prefetchRootCohort(ctx, topic)
-		case <-time.After(time.Until(polledAt.Add(interval - rand.N(interval/2)))):
+		case <-time.After(time.Until(polledAt.Add(interval))):
 			r.PollHeaders(ctx)
-			polledAt, retryInterval = time.Now(), min(2*retryInterval, idlePollInterval)
+			polledAt, retryInterval = time.Now(), backoff.NextDelay()
 		}
 	}
 }
@@ -67,7 +69,7 @@ func (r *Resolver) PollHeaders(ctx context.Context) {
 	defer r.SaveCache()
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), pollTimeout)
 	defer cancel()
-	if err := r.refreshHeaders(ctx, schedule{1, 1, backgroundHedgeDelay}); err != nil {
+	if err := r.refreshHeaders(ctx, request.Policy{HedgeDelay: backgroundHedgeDelay}); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)
 	}
 }

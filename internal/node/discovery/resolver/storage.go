@@ -43,18 +43,17 @@ func (r *Resolver) SaveCache() {
 
 // encodeFiles returns the expected contents of the directory, by file name.
 func (r *Resolver) encodeFiles() map[string][]byte {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	state := storedState{Contacts: r.contacts}
-	for _, signed := range r.headers {
-		if r.seated.Load() || signed.Header.Generation+2 > r.latest.Generation {
+	state := storedState{Contacts: append(r.ListContacts(), r.ListServers()...)}
+	headers := r.getHeaders()
+	for index, signed := range headers {
+		if r.seated.Load() || index+2 >= len(headers) {
 			state.Headers = append(state.Headers, *signed)
 		}
 	}
 	files := map[string][]byte{stateFileName: codec.Encode(state)}
 	if r.seated.Load() {
-		for digest, cached := range r.descriptors {
-			files[hex.EncodeToString(digest[:])+descriptorExtension] = cached.encoded
+		for _, cached := range r.descriptors.listDescriptors() {
+			files[hex.EncodeToString(cached.cohort.Digest[:])+descriptorExtension] = cached.encoded
 		}
 	}
 	return files
@@ -98,7 +97,7 @@ func (r *Resolver) loadCache() error {
 			return err
 		}
 	}
-	r.addContacts(state.Contacts)
+	r.contacts.addAddresses(state.Contacts...)
 	return r.loadDescriptors()
 }
 

@@ -19,13 +19,16 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
-// maxTopicCount bounds the topics whose last snapshot a client remembers.
+// maxTopicCount bounds the topics whose last snapshot and servers a client remembers.
 const maxTopicCount = 32
 
 // Reasons why no snapshot was pinned. A retry may succeed.
@@ -42,30 +45,30 @@ type Config struct {
 	Resolver *resolver.Resolver
 	Now      func() time.Time
 	// CheckClock, if not nil, returns once Now is known to be within epoch.ClockAllowance.
-	CheckClock func(context.Context, *epoch.Cohort) error
+	CheckClock func(context.Context) error
 	Logger     *slog.Logger
 	Options    Options
 }
 
-// Stats counts a client's requests since its creation.
+// Stats counts a peer's requests since its creation.
 type Stats struct {
-	Requests  uint64 `json:"requests"`
-	Bans      uint64 `json:"bans"`
-	Overloads uint64 `json:"overloads"`
+	request.Stats
 	// Fallbacks counts fetches that no replica answered and that went to the shards' members.
 	Fallbacks uint64 `json:"fallbacks"`
 }
 
-// Client is safe for concurrent use. Between calls it runs at most one prefetch.
+// Client is safe for concurrent use. Between calls it only finishes its probes.
 type Client struct {
-	config     Config
-	reputation *reputation
-	pins       *lru.Cache[record.TopicID, *Pin]
-	roundTrips roundTripEstimator
-	retries    retryBudget
-	prefetch   backgroundTask
+	verifier
+	config Config
+	engine *request.Engine
+	pins   pinCache
+	hints  hintTable
+	prober prober
+	tasks  *taskGroup
 
-	requestCount, banCount, overloadCount, fallbackCount atomic.Uint64
+	hasCheckedClock atomic.Bool
+	fallbackCount   atomic.Uint64
 }
 
 // New validates config and returns a client.
@@ -78,15 +81,22 @@ func New(config Config) (*Client, error) {
 	}
 	config.Options = config.Options.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	pins, err := lru.New[record.TopicID, *Pin](maxTopicCount)
-	if err != nil {
-		return nil, err
-	}
-	return &Client{config: config, reputation: newReputation(), pins: pins}, nil
+	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
+	partialKeys, _ := lru.New[merkle.Hash, *certificate.KeySet](maxKeySetCount) // Both fail only for a size below 1.
+	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
+	c.verifier = verifier{config.Resolver, partialKeys}
+	c.hints = hintTable{c.engine, topics}
+	c.prober = prober{client: config.Client, tasks: c.tasks}
+	c.pins.lifetime = c.getRoundInterval()
+	return c, nil
 }
 
-// Close ends the prefetch in progress and prevents further ones. Lookups remain possible.
-func (c *Client) Close() { c.prefetch.close() }
+// Close ends the probes in progress and prevents further ones. Lookups remain possible.
+func (c *Client) Close() { c.tasks.Close() }
+
+func (c *Client) getRoundInterval() time.Duration {
+	return time.Duration(c.config.Genesis.Parameters.RoundInterval) * time.Millisecond
+}
 
 // Config returns the configuration with its defaults applied. Callers must not modify it.
 func (c *Client) Config() *Config { return &c.config }
@@ -95,17 +105,17 @@ func (c *Client) Config() *Config { return &c.config }
 func (c *Client) Now() int64 { return c.config.Now().UnixMilli() }
 
 // CheckClock returns ErrClock unless Now can be trusted to judge freshness and leases.
-func (c *Client) CheckClock(ctx context.Context, cohort *epoch.Cohort) error {
-	if c.config.CheckClock == nil {
-		return nil
+func (c *Client) CheckClock(ctx context.Context) error {
+	if c.config.CheckClock != nil {
+		if err := c.config.CheckClock(ctx); err != nil {
+			return fmt.Errorf("%w: %w", ErrClock, err)
+		}
 	}
-	if err := c.config.CheckClock(ctx, cohort); err != nil {
-		return fmt.Errorf("%w: %w", ErrClock, err)
-	}
+	c.hasCheckedClock.Store(true)
 	return nil
 }
 
 // Stats returns the current counters.
 func (c *Client) Stats() Stats {
-	return Stats{c.requestCount.Load(), c.banCount.Load(), c.overloadCount.Load(), c.fallbackCount.Load()}
+	return Stats{c.engine.Stats(), c.fallbackCount.Load()}
 }

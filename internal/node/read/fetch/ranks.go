@@ -2,29 +2,27 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/transport"
 )
 
-// maxConcurrentBatches bounds the rank requests that one call has in flight, before hedging.
-const maxConcurrentBatches = 16
-
 const (
-	// minOverloadCount overload replies indicate busy replicas rather than one liar.
-	minOverloadCount = 2
-	// maxNarrowSweepCount is the number of shards that a seeker sweeps even if the replicas are busy.
-	maxNarrowSweepCount = 4
+	// maxConcurrentBatches bounds the rank requests that one call has in flight, before hedging.
+	maxConcurrentBatches = 16
+	// maxRacedLength bounds the estimated response that is fetched from two idle, distant servers at once.
+	maxRacedLength = 24_000
 )
 
 // Selection names ranks of one shard of a Pin. Ranks are strictly ascending.
@@ -47,14 +45,14 @@ type RankResult struct {
 func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selection) []RankResult {
 	batches := splitBatches(selections)
 	if len(batches) == 1 {
-		c.fetchBatch(ctx, pin, batches[0], 0)
+		c.fetchBatch(ctx, pin, batches[0], false)
 		return batches[0]
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentBatches)
 	for index, batch := range batches {
 		group.Go(func() error {
-			c.fetchBatch(ctx, pin, batch, index)
+			c.fetchBatch(ctx, pin, batch, index > 0)
 			return nil
 		})
 	}
@@ -62,7 +60,7 @@ func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selectio
 	return slices.Concat(batches...)
 }
 
-// splitBatches divides selections into requests of at most wire.MaxRankCount ranks.
+// splitBatches divides selections into requests of at most message.MaxRankCount ranks.
 func splitBatches(selections []Selection) (batches [][]RankResult) {
 	freeCount := 0
 	for _, selection := range selections {
@@ -78,60 +76,40 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 	return batches
 }
 
-// fetchBatch completes each element of batch. Batches with different indexes start at different servers.
-func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, batchIndex int) {
-	e, overloadCount := c.newRankExchange(pin, batch), 0
-	for delay := 4 * retryDelay; ; delay *= 2 {
-		isAccepted, newOverloadCount := e.askTopicServers(ctx, pin, batchIndex)
-		if isAccepted {
-			return
-		}
-		// A wide sweep needs a descriptor per shard and costs ten lookups. It replaces absent
-		// replicas, but it would turn an overload of the replicas into one of the whole network.
-		if overloadCount += newOverloadCount; overloadCount < minOverloadCount || len(batch) <= maxNarrowSweepCount {
-			break
-		}
-		if e.waitForRetry(ctx, delay) != nil {
-			for i := range batch {
-				batch[i].Err = fmt.Errorf("no valid response: replicaCount=%d: %w", len(pin.servers), rpc.ErrOverloaded)
-			}
-			return
-		}
+// fetchBatch completes each element of batch. isSpread is as in exchange.
+func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, isSpread bool) {
+	e, r := c.newRankExchange(pin, batch), c.planRouteUnder(pin.Header, pin.Topic)
+	e.isSpread = isSpread
+	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
+		e.policy.InitialCount = 2
 	}
-	if overloadCount >= minOverloadCount && c.askRecruits(ctx, *pin, batch) {
+	err := e.askHolders(ctx, r)
+	if err == nil {
 		return
 	}
-	var sweep errgroup.Group
-	for i := range batch {
-		sweep.Go(func() error {
-			err := c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, pin, batch[i].Shard)
-			if err != nil && overloadCount > 0 && !rpc.IsOverload(err) {
-				err = fmt.Errorf("%w, and then %w", rpc.ErrOverloaded, err)
-			}
+	// A sweep replaces absent replicas, but it would turn their overload into one of the cohorts.
+	if errors.Is(err, errHoldersOverloaded) {
+		for i := range batch {
 			batch[i].Err = err
-			return nil
+		}
+		return
+	}
+	c.LocateShards(ctx, pin)
+	var sweep sync.WaitGroup
+	for i := range batch {
+		sweep.Go(func() {
+			batch[i].Err = c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
 		})
 	}
-	_ = sweep.Wait() // Errors are in the results.
+	sweep.Wait()
 }
 
-// askRecruits reports whether batch was completed by the replicas that overloaded servers recruit.
-// Those servers stay overloaded for longer than a lookup lasts.
-func (c *Client) askRecruits(ctx context.Context, pin Pin, batch []RankResult) bool {
-	const passCount = 2
-	pin.replicaCount = max(pin.replicaCount, len(pin.Cohort.Members)/2)
-	replicas := ListReplicas(pin.Cohort, pin.Topic, pin.replicaCount)
-	for pass := 0; pass < passCount && len(replicas) > 0 && c.config.Options.Route == RouteReplica; pass++ {
-		pin.servers = sampleAddresses(pinRaceWidth, replicas, nil)
-		e := c.newRankExchange(&pin, batch)
-		if e.waitForRetry(ctx, time.Duration(pass)*4*retryDelay) != nil {
-			return false
-		}
-		if isAccepted, _ := e.askTopicServers(ctx, &pin, 0); isAccepted {
-			return true
-		}
+// isRaceWorthwhile reports whether to ask two holders at once: a hedge would be slow, and the bytes hurt nobody.
+func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
+	if c.config.Options.Dispatch == DispatchRace {
+		return responseLength <= rpc.MaxPaddedResponseLength
 	}
-	return false
+	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !isNear(c.findBestServer(newRankedTier(r.holders, 0)))
 }
 
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message.FetchRanksResponse] {
@@ -141,28 +119,23 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message
 		shards[i] = message.ShardRanks{Prefix: entry.Prefix, Root: entry.Root, Ranks: result.Ranks}
 		responseLength += snapshot.EstimateRankProofLength(len(result.Ranks), int(entry.Count))
 	}
-	e := exchange[*message.FetchRanksResponse]{client: c, initialCount: 1, roundTripCount: 1, responseLength: responseLength}
-	if responseLength > maxPaddedResponseLength {
-		e.roundTripCount = 2
-	} else if c.config.Options.Dispatch == DispatchRace {
-		e.initialCount = 2
+	e := exchange[*message.FetchRanksResponse]{client: c, pin: pin, policy: request.Policy{ResponseLength: responseLength}}
+	if responseLength > rpc.MaxPaddedResponseLength {
+		e.policy.RoundTripCount = 2
 	}
-	var hasSeenOverload atomic.Bool // Padding would then cost more than the replies.
+	// After an overload reply, padding would cost more than the replies.
+	var wasOverloaded, wasUnavailable atomic.Bool
 	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
-		request := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
-		index := slices.Index(pin.servers, server)
-		isContacted := slices.Contains(pin.contacted, server)
-		if pin.replicaCount > 0 && (index > 0 || index == 0 && !isContacted) {
-			request.Proof = pin.Proof
+		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
+		if wasUnavailable.Load() {
+			ranks.Proof = pin.Proof
 		}
-		if !isContacted && !hasSeenOverload.Load() {
-			request.Padding = c.makePadding(responseLength)
+		if !wasOverloaded.Load() {
+			ranks.Padding = c.makePadding(server, responseLength)
 		}
-		ctx = transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: isContacted && index == 0})
-		response, err := callServer(ctx, c, rpc.FetchRanks, server, request)
-		if rpc.IsOverload(err) {
-			hasSeenOverload.Store(true)
-		}
+		response, err := callServer(ctx, c, rpc.FetchRanks, server, ranks)
+		wasOverloaded.CompareAndSwap(false, rpc.IsOverload(err))
+		wasUnavailable.CompareAndSwap(false, errors.Is(err, rpc.ErrUnavailable))
 		return response, err
 	}
 	e.accept = func(response *message.FetchRanksResponse) error { return acceptRanks(response, shards, batch) }

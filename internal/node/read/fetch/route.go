@@ -1,183 +1,155 @@
 package fetch
 
 import (
+	"context"
+	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 const (
-	// pinRaceWidth servers are asked for a snapshot at once. With 20% liars all of them withhold
-	// in 0.8% of lookups, which then take one hedge delay longer.
-	pinRaceWidth = 3
-	// provenRaceWidth applies if one of the servers has supplied records before. It fails in about 2%
-	// of lookups, mostly by packet loss, so both do in 0.4%.
-	provenRaceWidth = 2
-	// pinCandidateCount servers are drawn per lookup. All of them lie with probability 0.2^12 = 4e-9.
-	pinCandidateCount = 12
-	// replicaHintLifetime is how long a reported replica count is used: three typical lookup intervals.
-	replicaHintLifetime = 2 * time.Minute
+	// typicalSampleLength is the response size for which servers are ranked, in bytes. The server
+	// of a snapshot is ranked for the records that it will be asked for next.
+	typicalSampleLength = 20_000
+	// holderQuota holders are asked before any other server, and again after one of each other kind.
+	holderQuota = 4
+	// maxPinWidth servers are asked for a snapshot at once where a hedge would be slow. With 20% liars,
+	// all of them withhold in at most 0.8% of lookups.
+	maxPinWidth = 3
 )
 
-// route lists the servers to ask for a snapshot.
+// route is what a client knows of one topic's servers at one moment. Each list is in random order.
 type route struct {
-	basis routeBasis
-	// servers are expected to hold the snapshot, and unless the topic is split and read directly, its records.
-	servers []netip.AddrPort
-	// raceWidth servers are asked at once.
-	raceWidth int
-	// drawn holds those of them that were chosen at random.
-	drawn []netip.AddrPort
-	// backups hold the snapshot but not the records.
-	backups []netip.AddrPort
-	// serverCount is the size of the set that servers was drawn from. It includes replicaCount replicas.
-	serverCount  int
-	replicaCount int
-	// needsDescriptor is set if the client probably lacks the current header or descriptor.
-	needsDescriptor bool
-}
-
-// routeBasis identifies what the client knew when it planned a route.
-type routeBasis struct {
+	topic  record.TopicID
 	header *epoch.Header
-	cohort *epoch.Cohort
-	// referral is the first reported member of a cohort whose descriptor is missing.
-	referral netip.AddrPort
+	// cohort serves the snapshots. It differs from successor only around a handover.
+	cohort, successor epoch.CohortID
+	isSplit           bool
+	hints             topicHints
+
+	members, successorMembers []netip.AddrPort
+	// holders should have every shard: the replicas, and the members unless the topic is split.
+	holders []netip.AddrPort
 }
 
-func (s *pinSearch) getRouteBasis() (basis routeBasis) {
-	c := s.client
-	now := c.Now()
-	active := c.config.Resolver.GetActiveHeader(now)
-	if basis.header = c.config.Resolver.GetReadHeader(now); basis.header == nil || active == nil {
-		return routeBasis{}
-	}
-	// Retries alternate between the generations of a handover.
-	if s.passIndex%2 == 1 {
-		basis.header = active
-	}
-	basis.cohort = c.getRootCohort(basis.header, s.topic)
-	if members := c.config.Resolver.GetReferrals(basis.header, FindRootCohort(basis.header, s.topic)); basis.cohort == nil && len(members) > 0 {
-		basis.referral = members[0]
-	}
-	return basis
-}
-
-// planRoute replaces the route and its queue, and reports whether there is any server to ask.
-func (s *pinSearch) planRoute() bool {
-	c, basis := s.client, s.getRouteBasis()
-	s.route, s.queue = route{basis: basis, raceWidth: pinRaceWidth}, nil
-	if basis.header == nil {
-		return false
-	}
-	members := c.config.Resolver.GetReferrals(basis.header, FindRootCohort(basis.header, s.topic))
-	if basis.cohort != nil {
-		members = ListReadMembers(basis.cohort)
-	}
-	replicas := s.listReplicas(basis.header)
-	if len(replicas) > 0 && basis.header.Layout.IsSplit(epoch.GetRootShard(s.topic)) {
-		s.route.backups = c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, nil))
-		members = nil
-	}
-	s.route.serverCount, s.route.replicaCount = len(members)+len(replicas), len(replicas)
-	if basis.cohort == nil && len(members) > 0 { // Referrals are a sample of the whole cohort.
-		s.route.serverCount = epoch.CountReadMembers(min(c.config.Genesis.Parameters.CohortSize, basis.header.RosterSize)) + len(replicas)
-	}
-	s.route.needsDescriptor = basis.cohort == nil || c.Now() > basis.header.ActivatesAt+c.config.Genesis.Parameters.EpochDuration
-
-	// One proven server joins the race. The others are random, which spreads the load evenly.
-	reliable := c.reputation.listReliable()
-	var proven []netip.AddrPort
-	if i := slices.IndexFunc(reliable, func(a netip.AddrPort) bool { return slices.Contains(replicas, a) || slices.Contains(members, a) }); i >= 0 {
-		proven, s.route.raceWidth = reliable[i:i+1], provenRaceWidth
-	}
-	s.route.servers = joinAddresses(proven, c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas)))
-	s.route.drawn = s.route.servers[len(proven):min(s.route.raceWidth, len(s.route.servers))]
-	s.queue = s.route.buildQueue(joinAddresses(proven, reliable))
-	if basis.cohort == nil && len(s.holders) > 0 { // The first request of each wave asks for the descriptor.
-		raceCount := min(s.route.raceWidth, len(s.queue))
-		s.queue = joinAddresses(s.holders[:1], s.queue[:raceCount], s.holders[1:min(3, len(s.holders))], s.queue)
-		s.route.raceWidth++
-	}
-	if s.passIndex%2 == 1 {
-		s.queue = joinAddresses(s.route.backups, s.queue)
-	}
-	return len(s.queue) > 0
-}
-
-// buildQueue orders the route's servers. Backups, and referrers if needed, alternate with the
-// servers after the first race, so that the failure of one whole group costs one hedge delay.
-func (r *route) buildQueue(referrers []netip.AddrPort) []netip.AddrPort {
-	if !r.needsDescriptor {
-		referrers = nil
-	}
-	raceCount := min(r.raceWidth, len(r.servers))
-	queue := slices.Clone(r.servers[:raceCount])
-	for i := range pinCandidateCount {
-		for _, group := range [...][]netip.AddrPort{r.servers[raceCount:], r.backups, referrers} {
-			if i < len(group) {
-				queue = append(queue, group[i])
-			}
-		}
-	}
-	return joinAddresses(queue)
-}
-
-// listReplicas returns the peers that should be following the topic under header. Pools change
-// slowly, so the descriptor of an earlier epoch substitutes for a missing one.
-func (s *pinSearch) listReplicas(header *epoch.Header) []netip.AddrPort {
-	if s.client.config.Options.Route != RouteReplica {
+// planRoute returns nil if no header is cached.
+func (c *Client) planRoute(topic record.TopicID) *route {
+	header := c.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), c.Now())
+	if header == nil {
 		return nil
 	}
-	cohort := s.client.getRootCohort(header, s.topic)
-	if cohort == nil {
-		for _, cached := range slices.Backward(s.client.config.Resolver.ListHeaders()) {
-			if cohort == nil && cached.Layout.CohortCount == header.Layout.CohortCount {
-				cohort = s.client.getRootCohort(cached, s.topic)
-			}
-		}
-	}
-	if cohort == nil {
-		return nil
-	}
-	replicaCount := CountBaseReplicas(&s.client.config.Genesis.Parameters, &header.Layout, cohort, s.topic)
-	if s.previous != nil && time.Since(s.previous.pinnedAt) < replicaHintLifetime {
-		replicaCount = max(replicaCount, s.previous.replicaCount)
-	}
-	if s.passIndex > 0 && rpc.IsOverload(s.lastErr) { // Members that cannot answer have recruited replicas.
-		replicaCount = max(replicaCount, len(cohort.Members))
-	}
-	return ListReplicas(cohort, s.topic, replicaCount)
+	return c.planRouteUnder(header, topic)
 }
 
-// assignServers sets the order in which servers are asked for the records of pin, which winner supplied.
-func (s *pinSearch) assignServers(pin *Pin, winner *offer) {
-	c := s.client
-	var members, replicas []netip.AddrPort
-	if len(pin.Proof.Summary.Manifest) == 0 {
-		members = ListReadMembers(pin.Cohort)
+func (c *Client) planRouteUnder(header *epoch.Header, topic record.TopicID) *route {
+	cache, shard := c.config.Resolver, epoch.GetRootShard(topic)
+	r := &route{topic: topic, header: header, cohort: header.FindOwner(shard), successor: cache.GetLatestHeader().FindOwner(shard), isSplit: header.Layout.IsSplit(shard)}
+	r.members = cache.SampleKnownMembers(r.cohort, epoch.MaxCohortSize)
+	if r.successor != r.cohort {
+		r.successorMembers = cache.SampleKnownMembers(r.successor, message.MaxReferralCount)
 	}
 	if c.config.Options.Route == RouteReplica {
-		pin.replicaCount = max(winner.replicaCount, CountBaseReplicas(&c.config.Genesis.Parameters, &pin.Header.Layout, pin.Cohort, s.topic))
-		replicas = ListReplicas(pin.Cohort, s.topic, pin.replicaCount)
+		r.hints = c.loadHints(r)
 	}
-	wereServersSilent := s.dropSilentServers(winner)
-	raced := slices.DeleteFunc(slices.Clone(s.route.servers), func(server netip.AddrPort) bool {
-		return !slices.Contains(s.candidates, server) || !slices.Contains(members, server) && !slices.Contains(replicas, server)
-	})
-	others := c.reputation.orderServers(sampleAddresses(pinCandidateCount, members, replicas))
-	// A busy winner passes the fetch to random replicas. The raced servers follow in either case,
-	// so a false hint costs two hedges.
-	first := c.reputation.orderServers(sampleAddresses(pinCandidateCount, replicas, nil))
-	if first = first[:min(pinRaceWidth, len(first))]; len(others) > 0 && (winner.servesRecords || len(replicas) == 0) {
-		first, winner.servesRecords = []netip.AddrPort{winner.server}, true
+	r.holders = r.hints.listReplicas()
+	if !r.isSplit {
+		r.holders = append(r.holders, r.members...)
 	}
-	if !winner.servesRecords && len(replicas) > 0 {
-		c.reputation.forgetServer(winner.server)
+	r.holders = resolver.SampleAddresses(r.holders, len(r.holders))
+	return r
+}
+
+// loadHints returns the hints of r.topic. A client with the descriptor draws its own samples.
+func (c *Client) loadHints(r *route) topicHints {
+	hints := c.hints.getHints(r.topic)
+	if !r.isSplit && time.Since(hints.sampledAt) > 2*replicaSampleLifetime {
+		return topicHints{isIdle: hints.isIdle}
 	}
-	pin.plan = planFetch(winner, wereServersSilent)
-	pin.servers, pin.contacted = joinAddresses(first, raced, others), slices.Clone(s.candidates)
+	if cohort := c.config.Resolver.FindCachedCohort(r.cohort); cohort != nil && r.isSplit && hints.needsSample() {
+		c.hints.setReplicas(r.topic, resolver.SampleReplicas(r.header, cohort, r.topic, hints.replicas.Count))
+	}
+	return c.hints.getHints(r.topic)
+}
+
+// listPinServers returns the servers from which a snapshot is best obtained.
+func (r *route) listPinServers() []netip.AddrPort {
+	if len(r.holders) == 0 {
+		return r.members
+	}
+	return r.holders
+}
+
+// isProbablyReplaced reports whether the route leads only to members whose term ended before now.
+func (r *route) isProbablyReplaced(now int64) bool {
+	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > r.header.FindCohortInfo(r.cohort).Term.EndsAt+epoch.MaxSnapshotAge
+}
+
+// listPinTiers orders the servers for a snapshot. Those of other topics come last: they hold newer
+// headers and referrals.
+func (r *route) listPinTiers(otherServers []netip.AddrPort) []request.Tier {
+	return []request.Tier{
+		newRankedTier(r.listPinServers(), holderQuota), newRankedTier(r.successorMembers, 1), newRankedTier(r.members, 1), newRankedTier(otherServers, 1),
+	}
+}
+
+// drawDemandSample returns a uniformly random holder, or member if there is none, and their total number in the network.
+func (r *route) drawDemandSample() (server netip.AddrPort, serverCount int) {
+	replicas, memberCount := r.hints.replicas, 0
+	if len(r.members) > 0 && (!r.isSplit || len(replicas.Addresses) == 0) {
+		memberCount = epoch.CountReadMembers(r.header.FindCohortInfo(r.cohort).Size)
+	}
+	serverCount = memberCount + replicas.Count
+	if serverCount == 0 {
+		return netip.AddrPort{}, 0
+	}
+	group := replicas.Addresses
+	if rand.IntN(serverCount) < memberCount {
+		group = r.members
+	}
+	return group[rand.IntN(len(group))], serverCount
+}
+
+func newRankedTier(servers []netip.AddrPort, quota int) request.Tier {
+	tier := request.NewTier(servers)
+	tier.Quota, tier.RankedLength = quota, typicalSampleLength
+	return tier
+}
+
+// isBetterThan reports whether r leads to another cohort than earlier, or to servers of a kind that earlier lacked.
+func (r *route) isBetterThan(earlier *route) bool {
+	hasGained := func(after, before []netip.AddrPort) bool { return len(after) > 0 && len(before) == 0 }
+	return r.cohort != earlier.cohort || hasGained(r.members, earlier.members) || hasGained(r.successorMembers, earlier.successorMembers) ||
+		r.hints.replicas.Count > 2*earlier.hints.replicas.Count
+}
+
+// countReplicasToLocate returns how many replicas to assume. Overloaded members have started some.
+func (r *route) countReplicasToLocate(isOverloaded bool) int {
+	if isOverloaded {
+		return max(r.hints.replicas.Count, r.header.FindCohortInfo(r.cohort).Size)
+	}
+	return 0
+}
+
+// findBestServer returns the state of the server that tier yields first.
+func (c *Client) findBestServer(tier request.Tier) transport.PeerState {
+	best, _ := c.engine.SelectPeer(tier, func(netip.AddrPort) bool { return false })
+	return c.config.Client.Peers().Get(best)
+}
+
+func isNear(server transport.PeerState) bool {
+	return server.RoundTrip > 0 && server.RoundTrip <= nearRoundTrip
+}
+
+// locateTopic obtains headers and hints from the entry points.
+func (c *Client) locateTopic(ctx context.Context, topic record.TopicID, minReplicaCount int) error {
+	replicas, err := c.config.Resolver.LocateTopic(ctx, topic, minReplicaCount)
+	c.hints.setReplicas(topic, replicas)
+	return err
 }

@@ -1,18 +1,18 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
@@ -23,14 +23,9 @@ const (
 	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
 	basePageLimit     = 256
 	minRecordsPerPage = 16
-	// maxPauseCount bounds the waits of one download for its server's bandwidth budget.
-	maxPauseCount = 5
-	// maxHedgeWaitCount retry delays bound how long a liar's slow pages can hold back a hedge.
-	maxHedgeWaitCount = 10
+	// baseRetention is how long servers hold a version that a delta can start from, in milliseconds.
+	baseRetention = 20_000
 )
-
-// errInterrupted marks a download that was refused after it had used bandwidth.
-var errInterrupted = errors.New("download was interrupted")
 
 // KeyResult describes one position of a pinned shard.
 type KeyResult struct {
@@ -47,11 +42,11 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 	if entry.Root == (merkle.Hash{}) {
 		return KeyResult{}, nil
 	}
-	request := &message.FetchKeyRequest{Shard: pin.getShardID(shard), Root: entry.Root, Position: position}
+	query := &message.FetchKeyRequest{Shard: pin.getShardID(shard), Root: entry.Root, Position: position}
 	err = exchange[*snapshot.KeyProof]{
-		client: c, initialCount: 2, roundTripCount: 1,
+		client: c, pin: pin, policy: request.Policy{InitialCount: 2},
 		call: func(ctx context.Context, server netip.AddrPort) (*snapshot.KeyProof, error) {
-			return callServer(ctx, c, rpc.FetchKey, server, request)
+			return callServer(ctx, c, rpc.FetchKey, server, query)
 		},
 		accept: func(proof *snapshot.KeyProof) error {
 			held, nextRank, err := proof.Locate(entry.Root, position)
@@ -60,16 +55,8 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 			}
 			return err
 		},
-	}.askAnyHolder(ctx, pin, shard)
+	}.askAnyServer(ctx, shard)
 	return result, err
-}
-
-// askAnyHolder tries the servers of pin and then the members that certified the shard.
-func (e exchange[Response]) askAnyHolder(ctx context.Context, pin *Pin, shard int) error {
-	if isAccepted, _ := e.askTopicServers(ctx, pin, shard); isAccepted {
-		return nil
-	}
-	return e.askMembers(ctx, pin, shard)
 }
 
 // Base is what a client holds of a shard before a download. The zero value is empty.
@@ -80,13 +67,19 @@ type Base struct {
 	Timestamp int64
 }
 
-// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base.
-func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base) (snapshot.Shard, error) {
-	return c.fetchDelta(ctx, pin, shard, base, 0)
-}
+// Source selects the servers of a download.
+type Source int
 
-// fetchDelta is FetchShard with timeouts for at least minRecordCount records.
-func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base Base, minRecordCount int) (result snapshot.Shard, err error) {
+// Values of Source.
+const (
+	// SourceAny prefers the replicas.
+	SourceAny Source = iota
+	// SourceMembers is for the latest snapshot, which only the members hold yet.
+	SourceMembers
+)
+
+// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base.
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result snapshot.Shard, err error) {
 	entry := &pin.Shards[shard]
 	switch entry.Root {
 	case base.Root():
@@ -96,33 +89,31 @@ func (c *Client) fetchDelta(ctx context.Context, pin *Pin, shard int, base Base,
 	}
 	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
 	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
-	missingCount := max(int(entry.Count)-base.Len(), minRecordCount)
-	err = exchange[snapshot.Shard]{
-		client: c, initialCount: 1, roundTripCount: 2 + missingCount/recordsPerPage, responseLength: estimateDeltaLength(missingCount),
-		call: transfer.downloadShard,
-		accept: func(downloaded snapshot.Shard) error {
-			if downloaded.Root() != entry.Root {
-				return fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
-			}
-			result = downloaded
-			return nil
-		},
-	}.askAnyHolder(ctx, pin, shard)
+	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
+	e.accept = func(downloaded snapshot.Shard) error {
+		if downloaded.Root() != entry.Root {
+			return fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
+		}
+		result = downloaded
+		return nil
+	}
+	if source == SourceMembers {
+		err = e.askMembers(ctx, shard, e.policy.IsRetry)
+	} else {
+		err = e.askAnyServer(ctx, shard)
+	}
 	return result, err
 }
 
-// RefetchShard is FetchShard for a base that servers no longer hold. After an outage all replicas
-// need large deltas at once, so the retry budget pays for each and limits how many are in flight.
-func (c *Client) RefetchShard(ctx context.Context, pin *Pin, shard int, base Base) (snapshot.Shard, error) {
-	cost := computeCost(estimateDeltaLength(int(pin.Shards[shard].Count)))
-	if err := c.retries.waitForTokens(ctx, cost); err != nil {
-		return snapshot.Shard{}, err
+// planDownload returns the policy for the delta from base to entry. After an outage all replicas need
+// large deltas at once, so the retry budget pays for each and limits how many are in flight.
+func planDownload(entry *snapshot.ManifestEntry, base Base) request.Policy {
+	missingCount := max(int(entry.Count)-base.Len(), 1)
+	policy := request.Policy{RoundTripCount: 2 + missingCount/recordsPerPage, ResponseLength: estimateDeltaLength(missingCount)}
+	if base.Timestamp != 0 && entry.Timestamp-base.Timestamp >= baseRetention {
+		policy.IsRetry, policy.ResponseLength = true, estimateDeltaLength(int(entry.Count))
 	}
-	result, err := c.fetchDelta(ctx, pin, shard, base, base.Len()/8)
-	if err == nil {
-		c.retries.recordSuccess(cost)
-	}
-	return result, err
+	return policy
 }
 
 func estimateDeltaLength(recordCount int) int {
@@ -135,59 +126,67 @@ type shardTransfer struct {
 	base      snapshot.Shard
 	request   message.FetchShardDeltaRequest
 	pageLimit int
-	// progressedAt is when a server was last asked to continue a download, in Unix nanoseconds.
-	progressedAt atomic.Int64
+	// partial is the base with the unverified changes that a server sent before it stopped. The next
+	// server continues from there by fingerprints, which also undo any false change.
+	partial atomic.Pointer[snapshot.Shard]
 }
+
+var errPartialMismatch = errors.New("the changes from two servers do not lead to the root")
 
 // downloadShard returns the base with the changes that server sends. The result is unverified.
 func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort) (snapshot.Shard, error) {
-	// A hedge waits while another server is delivering pages, because it would repeat all of them.
-	for waitCount := 0; waitCount < maxHedgeWaitCount && time.Since(time.Unix(0, t.progressedAt.Load())) < callTimeout/2; waitCount++ {
-		if err := hedge.Sleep(ctx, retryDelay); err != nil {
-			return snapshot.Shard{}, err
+	if partial := t.partial.Load(); partial != nil {
+		shard, err := t.repairShard(ctx, server, *partial)
+		if err == nil && shard.Root() != t.request.Root {
+			t.partial.Store(nil)
+			return shard, errPartialMismatch
 		}
+		return shard, err
 	}
-	hasProgress := false
-	for shard, request := t.base, t.request; ; request.Fingerprints = shard.ComputeFingerprints(request.Root) {
-		pages, lacksBase, err := t.fetchPages(ctx, server, request, hasProgress)
-		if rpc.IsOverload(err) && hasProgress {
-			err = errors.Join(errInterrupted, err)
-		}
-		if err != nil {
-			return shard, err
-		}
-		if shard, err = shard.ApplyDelta(&t.client.config.Genesis.Parameters, shard.JoinPages(pages)); err != nil {
-			return shard, t.client.banServer(server, err)
-		}
-		if shard.Root() == request.Root || !lacksBase || request.Fingerprints != nil {
-			return shard, nil
-		}
-		hasProgress = len(pages[0].Renewals) > recordsPerPage
+	shard, lacksBase, err := t.applyPages(ctx, server, t.base, t.request)
+	if err != nil || !lacksBase || shard.Root() == t.request.Root {
+		return shard, err
 	}
+	t.partial.Store(&shard)
+	return t.repairShard(ctx, server, shard)
 }
 
-// fetchPages returns all pages of the answer to request, and whether server lacked the base for any.
-// hasProgress is set if server has already sent too much to ask another one at once.
-func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, request message.FetchShardDeltaRequest, hasProgress bool) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
-	for pauseCount := 0; len(pages) < t.pageLimit; {
-		if hasProgress {
-			t.progressedAt.Store(time.Now().UnixNano())
+func (t *shardTransfer) repairShard(ctx context.Context, server netip.AddrPort, base snapshot.Shard) (snapshot.Shard, error) {
+	query := t.request
+	query.Fingerprints = base.ComputeFingerprints(query.Root)
+	shard, _, err := t.applyPages(ctx, server, base, query)
+	return shard, err
+}
+
+// applyPages returns base with the answer to query, and whether server lacked the base for any page.
+func (t *shardTransfer) applyPages(ctx context.Context, server netip.AddrPort, base snapshot.Shard, query message.FetchShardDeltaRequest) (snapshot.Shard, bool, error) {
+	pages, lacksBase, fetchErr := t.fetchPages(ctx, server, query)
+	if len(pages) == 0 {
+		return base, false, fetchErr
+	}
+	shard, err := base.ApplyDelta(&t.client.config.Genesis.Parameters, base.JoinPages(pages))
+	if err == nil && fetchErr != nil {
+		t.partial.Store(&shard)
+	}
+	return shard, lacksBase, cmp.Or(request.MarkInvalid(err), fetchErr)
+}
+
+// fetchPages returns the pages of the answer to query. If a call fails, it returns those before it.
+func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, query message.FetchShardDeltaRequest) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
+	for len(pages) < t.pageLimit {
+		response, err := callServer(ctx, t.client, rpc.FetchShardDelta, server, &query)
+		if err != nil {
+			return pages, lacksBase, err
 		}
-		response, err := callServer(ctx, t.client, rpc.FetchShardDelta, server, &request)
-		switch {
-		case rpc.IsOverload(err) && hasProgress && pauseCount < maxPauseCount && hedge.Sleep(ctx, 2*retryDelay) == nil:
-			pauseCount++ // Another server would have to repeat the pages.
-			continue
-		case err != nil:
-			return nil, false, err
-		case response.Page == nil || response.Page.IsOversized():
-			return nil, false, t.client.banServer(server, errors.New("delta page is missing or oversized"))
+		if response.Page == nil || response.Page.IsOversized() {
+			return nil, false, fmt.Errorf("%w: delta page is missing or oversized", request.ErrInvalid)
 		}
-		pages, lacksBase = append(pages, response.Page), lacksBase || response.LacksBase
+		pages = append(pages, response.Page)
+		lacksBase = lacksBase || response.LacksBase
 		if response.Page.Next == nil {
 			return pages, lacksBase, nil
 		}
-		request.Start, hasProgress = *response.Page.Next, true
+		query.Start = *response.Page.Next
 	}
-	return nil, false, t.client.banServer(server, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit))
+	return nil, false, fmt.Errorf("%w: delta exceeds pageLimit=%d", request.ErrInvalid, t.pageLimit)
 }

@@ -20,7 +20,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 )
@@ -170,7 +170,7 @@ func (f *Follower) runUpdates(ctx context.Context) {
 		f.mutex.Lock()
 		f.lastErr = err
 		f.mutex.Unlock()
-		if hedge.Sleep(ctx, f.computePollDelay()) != nil {
+		if request.Sleep(ctx, f.computePollDelay()) != nil {
 			return
 		}
 		if err != nil {
@@ -217,7 +217,7 @@ func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
 	if f.holdsProof(pin.Proof) {
 		return nil
 	}
-	version, err := loadShards(ctx, f.config.Client, pin, f.base)
+	version, err := loadShards(ctx, f.config.Client, pin, f.base, fetch.SourceMembers)
 	f.base = version
 	if err == nil && f.config.VerifyRecords {
 		err = version.VerifyRecords(f.GetState().Latest)

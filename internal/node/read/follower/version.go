@@ -50,7 +50,7 @@ func (e *ShardError) Unwrap() error { return e.Cause }
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
 // Its error is a *ShardError.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	version, err := loadShards(ctx, client, pin, base)
+	version, err := loadShards(ctx, client, pin, base, fetch.SourceAny)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,8 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 }
 
 // loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
-func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
+func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version, source fetch.Source) (*Version, error) {
+	client.LocateShards(ctx, pin)
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
@@ -71,12 +72,8 @@ func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base 
 			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
 			continue
 		}
-		fetchShard := client.FetchShard
-		if base != nil && entry.Timestamp-v.bases[i].Timestamp >= versionRetention.Milliseconds() {
-			fetchShard = client.RefetchShard // No server holds the base any more.
-		}
 		group.Go(func() error {
-			shard, err := fetchShard(ctx, pin, i, v.bases[i])
+			shard, err := client.FetchShard(ctx, pin, i, v.bases[i], source)
 			if err != nil {
 				return &ShardError{entry.Prefix, err}
 			}

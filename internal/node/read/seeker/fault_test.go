@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -111,12 +112,12 @@ func TestUnavailableShardIsOmittedNotReplaced(t *testing.T) {
 
 func TestSlowCompleteSnapshotBeatsFastDefectiveOnes(t *testing.T) {
 	runOnEachRoute(t, 30, func(t *testing.T, network *readnet.Network) {
-		capturePin := func() *message.PinResponse {
+		capturePin := func() *snapshot.IndexProof {
 			result, err := network.NewSeeker().DescribeTopic(t.Context(), network.Topic)
 			if err != nil {
 				t.Fatal(err)
 			}
-			return &message.PinResponse{Proof: result.Pin.Proof, ServesRecords: true}
+			return result.Pin.Proof
 		}
 		stale := capturePin()
 		network.SetCondition(readnet.Condition{IsRecovering: true})
@@ -125,19 +126,19 @@ func TestSlowCompleteSnapshotBeatsFastDefectiveOnes(t *testing.T) {
 		network.SetCondition(readnet.Condition{})
 		time.Sleep(3 * time.Second)
 		forged := capturePin()
-		forged.Proof.Certificate.Checkpoint.RecordCount++
+		forged.Certificate.Checkpoint.RecordCount++
 
-		for _, defective := range []*message.PinResponse{incomplete, forged, stale} {
+		for _, defective := range []*snapshot.IndexProof{incomplete, forged, stale} {
 			network.Intercept(func(peerIndex int, request, response []byte) []byte {
 				if rpc.Pin.Matches(request) && peerIndex%2 == 0 {
-					return rpc.Pin.EncodeResponse(defective)
+					return replaceProof(response, defective)
 				} else if rpc.Pin.Matches(request) {
 					time.Sleep(400 * time.Millisecond)
 				}
 				return response
 			})
 			result := requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10, AllowPartial: true}, 10)
-			if result.Pin.Proof.Certificate.ComputeDigest() == defective.Proof.Certificate.ComputeDigest() {
+			if result.Pin.Proof.Certificate.ComputeDigest() == defective.Certificate.ComputeDigest() {
 				t.Fatal("the defective snapshot was pinned")
 			}
 		}

@@ -94,7 +94,7 @@ func (s *Seeker) getLocalSnapshot(ctx context.Context, topic record.TopicID) (*S
 		return nil, nil
 	}
 	version := shared.follower.GetState().Latest
-	if version == nil || s.fetcher.CheckClock(ctx, version.Pin.Cohort) != nil {
+	if version == nil || s.fetcher.CheckClock(ctx) != nil {
 		return nil, nil
 	}
 	result := newResult(version.Pin, s.fetcher.Now())

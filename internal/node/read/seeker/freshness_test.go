@@ -80,7 +80,7 @@ func TestCertificateOfEndedCohortIsRejected(t *testing.T) {
 				return response
 			}
 			if rpc.Pin.Matches(request) {
-				return rpc.Pin.EncodeResponse(&message.PinResponse{Proof: network.RenewCertificate(retained.Pin.Proof), ServesRecords: true})
+				return replaceProof(response, network.RenewCertificate(retained.Pin.Proof))
 			}
 			if replayed := serveRetainedRanks(retained, request); replayed != nil {
 				return replayed

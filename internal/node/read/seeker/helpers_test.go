@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
@@ -82,4 +84,14 @@ func listKeys(providers []seeker.Provider) (keys []record.PublicKey) {
 		keys = append(keys, provider.Record.Provider())
 	}
 	return keys
+}
+
+// replaceProof returns the frame of a pin response with proof as its snapshot.
+func replaceProof(frame []byte, proof *snapshot.IndexProof) []byte {
+	response, err := rpc.Pin.DecodeResponse(frame)
+	if err != nil {
+		return frame
+	}
+	response.Proof, response.ServesRecords = proof, true
+	return rpc.Pin.EncodeResponse(response)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -109,7 +110,7 @@ type Result struct {
 // newResult describes pin, with a fault for each shard that is not usable at now.
 func newResult(pin *Pin, now int64) *Result {
 	result := &Result{
-		Pin: pin, Generation: pin.Header.Generation, Shards: make([]Shard, len(pin.Shards)),
+		Pin: pin, Generation: pin.GetCohortID().Generation, Shards: make([]Shard, len(pin.Shards)),
 		SnapshotTime: pin.Proof.Certificate.Checkpoint.Timestamp, CheckedAt: now + epoch.ClockAllowance,
 	}
 	for i := range pin.Shards {
@@ -122,7 +123,7 @@ func newResult(pin *Pin, now int64) *Result {
 		switch age := now - entry.Timestamp; {
 		case age > epoch.MaxSnapshotAge:
 			result.addFault(Fault{entry.Prefix, ReasonStale, fmt.Sprintf("no certificate from quorumSize=%d of cohortSize=%d members in the last %d ms",
-				pin.Cohort.Keys.QuorumSize(), len(pin.Cohort.Members), epoch.MaxSnapshotAge)})
+				certificate.ComputeQuorumSize(pin.CountSeats()), pin.CountSeats(), epoch.MaxSnapshotAge)})
 		case entry.Incomplete:
 			result.addFault(Fault{entry.Prefix, ReasonIncomplete, fmt.Sprintf("cohort=%s is recovering from an outage or a lost quorum", entry.Cohort)})
 		}

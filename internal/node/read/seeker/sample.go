@@ -71,6 +71,9 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
 	pinned, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
+	if err == nil && options.Transcript {
+		err = s.attachDescriptor(ctx, pinned)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -89,17 +92,16 @@ func (s *Seeker) Resume(ctx context.Context, lookup *Lookup) (*Result, error) {
 	}
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	refusal := &RefusedError{Topic: lookup.pinned.Pin.Topic}
-	switch err := s.fetcher.CheckClock(ctx, lookup.pinned.Pin.Cohort); {
-	case err != nil:
-		refusal.Faults, refusal.Lookup = []Fault{newFault(epoch.RootPrefix, err)}, lookup
-	case s.fetcher.Now() > lookup.expiresAt:
-		refusal.Faults = []Fault{newExpiryFault()}
-	default:
-		return s.runLookup(ctx, lookup)
+	topic := lookup.pinned.Pin.Topic
+	if err := s.fetcher.CheckClock(ctx); err != nil {
+		refusal := s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
+		refusal.Lookup = lookup
+		return nil, refusal
 	}
-	s.refusedCount.Add(1)
-	return nil, refusal
+	if s.fetcher.Now() > lookup.expiresAt {
+		return nil, s.refuseTopic(topic, newExpiryFault())
+	}
+	return s.runLookup(ctx, lookup)
 }
 
 func newExpiryFault() Fault {

@@ -37,8 +37,8 @@ type Stats struct {
 	fetch.Stats
 }
 
-// Seeker is safe for concurrent use. Unless a topic is followed, its only background work is to fetch
-// the next epoch's descriptor just after a lookup.
+// Seeker is safe for concurrent use. Unless a topic is followed, its only background work is to finish
+// measuring the servers of a lookup.
 type Seeker struct {
 	fetcher    *fetch.Client
 	signatures record.SignatureCache
@@ -101,8 +101,7 @@ func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPar
 	calledAt := time.Now()
 	pin, err := s.fetcher.PinSnapshot(ctx, topic)
 	if err != nil {
-		s.refusedCount.Add(1)
-		return nil, &RefusedError{Topic: topic, Faults: []Fault{newFault(epoch.RootPrefix, err)}}
+		return nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
 	}
 	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
 	result := newResult(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
@@ -111,6 +110,21 @@ func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPar
 		return s.finishLookup(result, false)
 	}
 	return result, nil
+}
+
+// attachDescriptor prepares result for an offline proof.
+func (s *Seeker) attachDescriptor(ctx context.Context, result *Result) error {
+	attached, err := s.fetcher.AttachDescriptor(ctx, result.Pin)
+	if err != nil {
+		return s.refuseTopic(result.Pin.Topic, newFault(epoch.RootPrefix, err))
+	}
+	result.Pin = attached
+	return nil
+}
+
+func (s *Seeker) refuseTopic(topic record.TopicID, fault Fault) *RefusedError {
+	s.refusedCount.Add(1)
+	return &RefusedError{Topic: topic, Faults: []Fault{fault}}
 }
 
 // finishLookup sets the status of result from its faults, or converts it to a refusal.

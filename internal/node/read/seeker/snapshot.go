@@ -18,6 +18,9 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 	pinCtx, cancelPin := s.applyTimeout(ctx)
 	defer cancelPin()
 	result, err := s.pinSnapshot(pinCtx, topic, false)
+	if err == nil {
+		err = s.attachDescriptor(pinCtx, result)
+	}
 	if err != nil {
 		return nil, err
 	}

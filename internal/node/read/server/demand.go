@@ -16,12 +16,12 @@ import (
 const (
 	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.25 Mbit/s.
 	// The rest of the budget covers liars, failures and uneven load.
-	targetBytesPerSecond = DefaultBandwidthBudget / 8 / 4
+	targetBytesPerSecond = 1_250_000 / 8
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
-	// descriptorBytesPerLookup is a margin for split topics, whose replicas alone supply the descriptors after an epoch change.
-	descriptorBytesPerLookup = 8_000
+	// surgeReplicaCount replicas can take all fetches of a surge until more have started.
+	surgeReplicaCount = 128
 
 	// demandWindow is the time constant of the load estimate.
 	demandWindow = 4 * time.Second
@@ -31,14 +31,14 @@ const (
 	surgeDuration = 1500 * time.Millisecond
 	minSurgeCount = 6
 	surgeFactor   = 4
-	// recruitmentInterval separates two rounds of recruit messages.
-	recruitmentInterval = 250 * time.Millisecond
-	// startupDelay is the time that a recruited replica gets before seekers are sent to it.
+	// activationInterval separates two rounds of activation messages.
+	activationInterval = 250 * time.Millisecond
+	// startupDelay is the time that an activated replica gets before seekers are sent to it.
 	startupDelay = time.Second
 	// startupDelayPerRecord adds 9 s for the download of 30,000 records.
 	startupDelayPerRecord = 300 * time.Microsecond
-	// recruitmentLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
-	recruitmentLifetime = idleTimeout * 4 / 5
+	// activationLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
+	activationLifetime = idleTimeout * 4 / 5
 
 	maxDemandTopicCount = 128
 )
@@ -51,15 +51,15 @@ type demand struct {
 	// recentWeight and recentCount are sums over requests that decay with surgeWindow.
 	recentWeight, recentCount float64
 	updatedAt, surgeEndsAt    time.Time
-	// ready is the latest recruitment whose replicas have had time to start, and starting holds the later ones.
-	ready    recruitment
-	starting []recruitment
+	// ready is the latest activation whose replicas have had time to start, and starting holds the later ones.
+	ready    activation
+	starting []activation
 	// offers holds the snapshots that the peer's own seat has recently had, oldest first.
 	offers []timedProof
 }
 
-// recruitment records that replicaCount pool peers were asked to follow the topic.
-type recruitment struct {
+// activation records that replicaCount pool peers were asked to follow the topic.
+type activation struct {
 	replicaCount int
 	sentAt       time.Time
 }
@@ -69,12 +69,11 @@ type timedProof struct {
 	seenAt time.Time
 }
 
-// observation is one pin request together with the state of its topic.
+// observation is one request together with the state of its topic.
 type observation struct {
 	// weight is the number of lookups that the request stands for.
 	weight     int
 	population int
-	isSplit    bool
 	// isBusy is set if the server has no bandwidth to spare, whichever topic has used it.
 	isBusy bool
 	// memberCount is the number of members that hold the whole topic.
@@ -107,32 +106,32 @@ func (t *demandTable) getDemand(topic record.TopicID, now time.Time) *demand {
 	return d
 }
 
-// recordRequest returns the replica count to report to the seeker. If recruitCount is positive,
+// recordRequest returns the replica count to report to the seeker. If activatedCount is positive,
 // the caller asks that many pool peers to follow topic.
-func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, recruitCount int) {
+func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, activatedCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
 	d.updateEstimate(observed, now)
-	readyDelay := min(startupDelay+time.Duration(observed.population)*startupDelayPerRecord, recruitmentLifetime/2)
+	readyDelay := min(startupDelay+time.Duration(observed.population)*startupDelayPerRecord, activationLifetime/2)
 	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= readyDelay {
 		d.ready, d.starting = d.starting[0], d.starting[1:]
 	}
-	if now.Sub(d.ready.sentAt) > recruitmentLifetime {
+	if now.Sub(d.ready.sentAt) > activationLifetime {
 		d.ready.replicaCount = 0
 	}
 	latest := d.ready
 	if len(d.starting) > 0 {
 		latest = d.starting[len(d.starting)-1]
-	} else if now.Sub(latest.sentAt) > recruitmentLifetime/2 {
+	} else if now.Sub(latest.sentAt) > activationLifetime/2 {
 		latest.replicaCount = 0 // due for renewal
 	}
 	// The margin covers the noise of the estimate.
 	targetCount, knownCount := observed.countReplicas(d.lookupsPerSecond), max(latest.replicaCount, observed.baseCount, observed.claimedCount)
-	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= recruitmentInterval {
-		recruitCount, d.starting = targetCount, append(d.starting, recruitment{targetCount, now})
+	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= activationInterval {
+		activatedCount, d.starting = targetCount, append(d.starting, activation{targetCount, now})
 	}
-	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), recruitCount
+	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), activatedCount
 }
 
 func (d *demand) updateEstimate(observed observation, now time.Time) {
@@ -141,7 +140,7 @@ func (d *demand) updateEstimate(observed observation, now time.Time) {
 	d.lookupsPerSecond, d.updatedAt = d.lookupsPerSecond*decay+float64(weight)/demandWindow.Seconds(), now
 	d.recentWeight, d.recentCount = d.recentWeight*recentDecay+float64(weight), d.recentCount*recentDecay+float64(min(weight, 1))
 	recentRate := d.recentWeight / surgeWindow.Seconds()
-	// Once seekers know of recruited replicas, a surge is only the start of such a replica.
+	// Once seekers know of activated replicas, a surge is only the start of such a replica.
 	if observed.claimedCount <= observed.baseCount && d.recentCount >= minSurgeCount && recentRate > surgeFactor*d.lookupsPerSecond {
 		d.surgeEndsAt = now.Add(surgeDuration)
 	}
@@ -175,9 +174,6 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 // replica, because it also serves its cohort's other topics.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
 	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
-	if o.isSplit {
-		lookupLength += descriptorBytesPerLookup
-	}
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
 	replicaCount := max(serverCount-o.memberCount/2, 0)
 	if o.isBusy {

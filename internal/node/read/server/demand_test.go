@@ -16,9 +16,9 @@ func TestSurgeIsProvisionedQuicklyAndNoiseIsNot(t *testing.T) {
 	observed := observation{weight: 50, population: 500, memberCount: 160, poolSize: 4096}
 	expected := observed.countReplicas(lookupsPerSecond)
 	for elapsed := 0.0; elapsed < 60; elapsed += random.ExpFloat64() * float64(observed.weight) / lookupsPerSecond {
-		reportedCount, recruitCount := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(elapsed*float64(time.Second))))
-		if elapsed < 1 && reportedCount > 0 || elapsed > 2 && reportedCount < expected/2 || recruitCount > expected*3/2 {
-			t.Fatalf("elapsed=%.2f s: reportedCount=%d, recruitCount=%d, expected about %d", elapsed, reportedCount, recruitCount, expected)
+		reportedCount, activatedCount := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(elapsed*float64(time.Second))))
+		if elapsed < 1 && reportedCount > 0 || elapsed > 2 && reportedCount < expected/2 || activatedCount > expected*3/2 {
+			t.Fatalf("elapsed=%.2f s: reportedCount=%d, activatedCount=%d, expected about %d", elapsed, reportedCount, activatedCount, expected)
 		}
 	}
 }
@@ -37,7 +37,7 @@ func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
 	}
 }
 
-func TestBusyMembersRecruitAndLargeTopicsWaitForTheDownload(t *testing.T) {
+func TestBusyMembersActivateReplicasAndLargeTopicsWaitForTheDownload(t *testing.T) {
 	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024}
 	idleCount := observed.countReplicas(300)
 	if observed.isBusy = true; idleCount != 0 || observed.countReplicas(300) < 50 {

@@ -10,9 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/read/seeker"
-	"example.com/cohortnet/internal/node/read/server"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -106,65 +104,12 @@ func TestCatchUpAfterOutageStartsWithFewShards(t *testing.T) {
 	})
 }
 
-func TestServerShedsStaleRequests(t *testing.T) {
-	runWithReplicas(t, readnet.Options{ProviderCount: 1}, func(t *testing.T, network *readnet.Network) {
-		request := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.PinRequest{Topic: network.Topic})
-		for age, expected := range map[time.Duration]error{100 * time.Millisecond: nil, time.Second: rpc.ErrOverloaded} {
-			ctx := transport.NewRequestContext(t.Context(), true, time.Now().Add(-age))
-			if _, err := rpc.Pin.DecodeResponse(network.ServeRequest(ctx, 0, request)); !errors.Is(err, expected) {
-				t.Errorf("age=%s: err=%v, expected %v", age, err, expected)
-			}
-		}
-	})
-}
-
-func TestDescriptorsCountAgainstBandwidthBudget(t *testing.T) {
-	runWithReplicas(t, readnet.Options{ProviderCount: 1, BandwidthBudget: server.MinBandwidthBudget}, func(t *testing.T, network *readnet.Network) {
-		request := rpc.Resolve.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ResolveRequest{Topic: &network.Topic})
-		for range 1000 {
-			response, err := rpc.Resolve.DecodeResponse(network.ServeRequest(t.Context(), 0, request))
-			if err != nil {
-				t.Fatal(err)
-			}
-			if len(response.Descriptor) == 0 && len(response.Holders) > 0 && network.Services[0].Stats().Overloads > 0 {
-				return
-			}
-		}
-		t.Error("the budget never replaced the descriptor with a referral")
-	})
-}
-
-func TestReplicasStayCurrentWhileSeekersOverloadMembers(t *testing.T) {
-	options := readnet.Options{ProviderCount: 200, Depth: 1, BandwidthBudget: server.DefaultBandwidthBudget / 5}
-	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
-		client := rpc.NewClient(nil, network.Genesis.NetworkID())
-		requests := [][]byte{
-			rpc.Pin.EncodeRequest(client, &message.PinRequest{Topic: network.Topic, IncludeDescriptor: true}),
-			rpc.Resolve.EncodeRequest(client, &message.ResolveRequest{Topic: &network.Topic}),
-		}
-		returning := network.NewSeeker()
-		requireSample(t, returning, network.Topic)
-		for step := range 2000 {
-			for index := range 2 * readnet.MemberCount {
-				network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000+step), index/2, requests[index%2])
-			}
-			if time.Sleep(10 * time.Millisecond); step%100 == 0 {
-				network.Register(step/100, time.Minute, record.Content{})
-			}
-		}
-		startedAt := time.Now()
-		if requireSample(t, returning, network.Topic); time.Since(startedAt) > 2*memnet.RoundTripTime {
-			t.Errorf("virtual duration=%s, expected two round trips to a replica", time.Since(startedAt))
-		}
-	})
-}
-
-func TestFetchReachesRecruitsWhileMembersAreOverloaded(t *testing.T) {
+func TestFetchReachesNewReplicasWhileMembersAreOverloaded(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
 		const poolSize = readnet.PeerCount - readnet.MemberCount
-		recruit := rpc.Recruit.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.RecruitRequest{Topic: network.Topic, ReplicaCount: poolSize})
+		activation := rpc.ActivateReplica.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: poolSize})
 		for index := range 4 * poolSize {
-			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), readnet.MemberCount+index%poolSize, recruit)
+			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), readnet.MemberCount+index%poolSize, activation)
 		}
 		time.Sleep(3 * time.Second)
 		network.Intercept(func(peerIndex int, request, response []byte) []byte {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/follower"
 )
@@ -45,7 +46,7 @@ func (s *Service) getFollower(topic record.TopicID) *follower.Follower {
 
 // requestFollowing records that another peer expects replicaCount pool peers to follow topic.
 func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int) {
-	index := fetch.FindRootCohort(header, topic)
+	index := resolver.FindRootCohort(header, topic)
 	if replicaCount == 0 || !s.isInPool(header, index) {
 		return
 	}
@@ -102,7 +103,7 @@ func (s *Service) isInPool(header *epoch.Header, index int) bool {
 }
 
 func (s *Service) isAmongReplicas(cohort *epoch.Cohort, topic record.TopicID, replicaCount int) bool {
-	return slices.Contains(fetch.ListReplicas(cohort, topic, replicaCount), s.config.Address())
+	return slices.Contains(resolver.ListReplicas(cohort, topic, replicaCount), s.config.Address())
 }
 
 // runProvisioning starts and stops followers until ctx ends.
@@ -111,7 +112,7 @@ func (s *Service) runProvisioning(ctx context.Context) {
 	for ctx.Err() == nil {
 		headerChanged := s.config.Resolver.Changed()
 		var retry <-chan time.Time
-		if hasWork := s.startFollowers(ctx); hasWork || s.Stats().FollowedTopics > 0 {
+		if hasWork := s.startFollowers(); hasWork || s.Stats().FollowedTopics > 0 {
 			retry = time.After(provisionInterval)
 		}
 		s.stopFollowers(lingerDuration)
@@ -126,7 +127,7 @@ func (s *Service) runProvisioning(ctx context.Context) {
 
 // startFollowers follows each topic that the active or the announced header assigns to the peer.
 // It reports whether a request is open or a descriptor was unavailable.
-func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
+func (s *Service) startFollowers() (hasWork bool) {
 	s.mutex.Lock()
 	maps.DeleteFunc(s.requested, func(_ record.TopicID, request followRequest) bool {
 		return time.Since(request.receivedAt) > idleTimeout
@@ -136,15 +137,14 @@ func (s *Service) startFollowers(ctx context.Context) (hasWork bool) {
 
 	for _, header := range s.listCurrentHeaders() {
 		for _, topic := range slices.AppendSeq(header.Layout.ListSplitTopics(), maps.Keys(requested)) {
-			index := fetch.FindRootCohort(header, topic)
+			index := resolver.FindRootCohort(header, topic)
 			if !s.isInPool(header, index) {
 				continue
 			}
-			if cohort := s.requestCohort(ctx, header, index); cohort == nil {
+			if cohort := s.requestCohort(header, index); cohort == nil {
 				hasWork = true
-			} else if s.isAmongReplicas(cohort, topic, max(fetch.CountBaseReplicas(&s.fetcher.Config().Genesis.Parameters, &header.Layout, cohort, topic), requested[topic].replicaCount)) {
+			} else if s.isAmongReplicas(cohort, topic, max(resolver.CountBaseReplicas(header, cohort, topic), requested[topic].replicaCount)) {
 				s.followTopic(topic)
-				s.startPrefetch()
 			}
 		}
 	}

@@ -13,83 +13,97 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
 	// loadTimeout bounds how long a request waits for a version that the replica missed.
 	loadTimeout = time.Second
-	// scanCostPerLeaf charges the CPU time of walking a whole shard to the bandwidth budget, in bytes.
-	scanCostPerLeaf = 4
+	// A client is charged scanCostPerLeaf for a walk over a whole shard, and certificateCost for a proof.
+	scanCostPerLeaf = 200 * time.Nanosecond
+	certificateCost = 2 * time.Millisecond
 	// maxUpdateAge covers a handover, in milliseconds. Catching up from an older base has the priority of a download.
 	maxUpdateAge = 10_000
-	// certificateCost is the charge for a certificate check: at most 50 per second with the default budget.
-	certificateCost = 10_000
 )
 
-func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *message.FetchRanksRequest) (*message.FetchRanksResponse, int, error) {
+func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, request *message.FetchRanksRequest) (*message.FetchRanksResponse, error) {
 	rankCount := 0
 	for _, shard := range request.Shards {
 		rankCount += max(len(shard.Ranks), 1)
 	}
 	if rankCount > message.MaxRankCount {
-		return nil, 0, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
+		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
 	}
-	response, length, err := s.proveRanks(request)
+	response, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, rpc.ErrUnavailable) && request.Proof != nil && replica != nil {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		if replica.LoadProof(ctx, request.Proof) == nil {
-			response, length, err = s.proveRanks(request)
+			response, err = s.proveRanks(request)
 		}
-		length += certificateCost
+		transport.Charge(ctx, certificateCost)
 	}
-	return response, length, err
+	return response, err
 }
 
-func (s *Service) proveRanks(request *message.FetchRanksRequest) (*message.FetchRanksResponse, int, error) {
+func (s *Service) proveRanks(request *message.FetchRanksRequest) (*message.FetchRanksResponse, error) {
 	proofs, length := make([]snapshot.RankProof, len(request.Shards)), 0
 	for i, selection := range request.Shards {
 		shard, err := s.findShard(epoch.ShardID{Topic: request.Topic, Prefix: selection.Prefix}, selection.Root)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if proofs[i], err = shard.ProveRanks(selection.Ranks); err != nil {
-			return nil, 0, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+			return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 		}
 		length += proofs[i].ComputeLength()
 	}
-	return &message.FetchRanksResponse{Proofs: proofs}, length, nil
+	s.servedLength.Add(uint64(length))
+	return &message.FetchRanksResponse{Proofs: proofs}, nil
 }
 
-func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *message.FetchKeyRequest) (*snapshot.KeyProof, int, error) {
+func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *message.FetchKeyRequest) (*snapshot.KeyProof, error) {
 	shard, err := s.findShard(request.Shard, request.Root)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	proof := shard.ProveKey(request.Position)
-	return &proof, len(proof.Record) + len(proof.Path), nil
+	s.servedLength.Add(uint64(len(proof.Record) + len(proof.Path)))
+	return &proof, nil
 }
 
-func (s *Service) handleFetchShardDelta(_ context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, int, error) {
+func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, error) {
 	shard, err := s.findShard(request.Shard, request.Root)
+	if err == nil {
+		err = s.classifyDelta(ctx, client, request)
+	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	var response message.FetchShardDeltaResponse
 	if request.Fingerprints != nil {
 		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
 		response.Page = shard.ComputeDeltaPage(base, request.Start)
-	} else if request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge && !s.budget.hasCapacity(client, priorityFirstPage) {
-		return nil, 0, s.budget.describeOverload()
 	} else {
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
-	length := response.Page.ComputeLength()
 	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
-		length = max(length, scanCostPerLeaf*shard.Len())
+		transport.Charge(ctx, time.Duration(shard.Len())*scanCostPerLeaf)
 	}
-	return &response, length, nil
+	s.servedLength.Add(uint64(response.Page.ComputeLength()))
+	return &response, nil
+}
+
+// classifyDelta puts the start of a download behind a round's deltas and the pages of downloads in progress.
+func (s *Service) classifyDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) error {
+	if err := s.classifyFollower(ctx, client, request.Shard.Topic); err != nil {
+		return err
+	}
+	if request.Start == (merkle.Key{}) && request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge {
+		return transport.LowerClass(ctx, transport.ClassRecords)
+	}
+	return nil
 }
 
 // findShard returns the version of a shard that has root, from a followed topic or an own seat.

@@ -3,14 +3,13 @@
 // Every response proves itself, so any peer can serve. Each cohort's descriptor names a pool of
 // peers. A prefix of that pool follows each split topic in proportion to its shard count. Under
 // load the prefix grows, for unsplit topics too, and it shrinks again when requests stop.
-// A bandwidth budget bounds what a volunteer sends; beyond it, requests get wire.ErrOverloaded.
+// A server that nears its bandwidth budget sends seekers to other servers.
 package server
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -36,7 +35,7 @@ type Source interface {
 	GetShard(shard epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool)
 }
 
-// Config configures a Service. All fields but BandwidthBudget and Logger are required.
+// Config configures a Service. All fields but Logger are required.
 type Config struct {
 	// Address returns the address under which the roster lists the peer.
 	Address  func() netip.AddrPort
@@ -45,11 +44,7 @@ type Config struct {
 	// Seeker is the peer's own. Unless its route is fetch.RouteReplica, the peer follows no topic.
 	Seeker *seeker.Seeker
 	Member Source
-	// GetSeatRole determines the share of BandwidthBudget that is left to cohort traffic.
-	GetSeatRole func() epoch.SeatRole
-	// BandwidthBudget is the egress, in bit/s, within which reads are served. Zero selects DefaultBandwidthBudget.
-	BandwidthBudget int
-	Logger          *slog.Logger
+	Logger *slog.Logger
 }
 
 // Stats describes a service. The counters cover its lifetime.
@@ -57,14 +52,14 @@ type Stats struct {
 	FollowedTopics int    `json:"followed_topics"`
 	Requests       uint64 `json:"requests"`
 	Overloads      uint64 `json:"overloads"`
-	BytesServed    uint64 `json:"bytes_served"`
+	// BytesServed counts the records and deltas with their proofs.
+	BytesServed uint64 `json:"bytes_served"`
 }
 
 // Service is safe for concurrent use. It runs no goroutine until it is assigned or serves a snapshot.
 type Service struct {
 	config  Config
 	fetcher *fetch.Client
-	budget  *budget
 	demand  *demandTable
 	// ignoredClaims admits the claims that do not yet make the peer follow a topic.
 	ignoredClaims *rate.Limiter
@@ -73,6 +68,9 @@ type Service struct {
 	// downloads holds the digest of each descriptor that is being downloaded.
 	downloads sync.Map
 
+	requestCount, overloadCount, servedLength atomic.Uint64
+
+	ctx    context.Context
 	cancel context.CancelFunc
 	// startProvisioning and startPrefetch start their goroutine on the first call.
 	startProvisioning, startPrefetch func()
@@ -88,28 +86,34 @@ type Service struct {
 
 // New validates config and registers the read handlers with config.Mux.
 func New(config Config) (*Service, error) {
-	if config.Address == nil || config.Mux == nil || config.Resolver == nil || config.Seeker == nil || config.Member == nil || config.GetSeatRole == nil {
-		return nil, errors.New("replica configuration requires Address, Mux, Resolver, Seeker, Member and GetSeatRole")
+	if config.Address == nil || config.Mux == nil || config.Resolver == nil || config.Seeker == nil || config.Member == nil {
+		return nil, errors.New("replica configuration requires Address, Mux, Resolver, Seeker and Member")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.BandwidthBudget = cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget)
-	if config.BandwidthBudget < MinBandwidthBudget {
-		return nil, fmt.Errorf("bandwidth budget=%d bit/s, expected at least %d", config.BandwidthBudget, MinBandwidthBudget)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		config: config, fetcher: config.Seeker.Fetcher(), budget: newBudget(config.BandwidthBudget, config.GetSeatRole), demand: newDemandTable(),
-		ignoredClaims: rate.NewLimiter(1, 2), cancel: cancel, wakeup: make(chan struct{}, 1),
+		config: config, fetcher: config.Seeker.Fetcher(), demand: newDemandTable(),
+		ignoredClaims: rate.NewLimiter(1, 2), ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1),
 		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
 	}
-	s.startProvisioning, s.startPrefetch = s.deferStart(ctx, s.runProvisioning), s.deferStart(ctx, s.runPrefetch)
-	config.Resolver.SetUploadBudget(s.budget.admitDescriptor)
-	rpc.Recruit.Handle(config.Mux, s.handleRecruit)
-	registerHandler(config.Mux, s.budget, rpc.Pin, selectPinPriority, s.handlePin)
-	registerHandler(config.Mux, s.budget, rpc.FetchShardDelta, selectDeltaPriority, s.handleFetchShardDelta)
-	registerHandler(config.Mux, s.budget, rpc.FetchRanks, selectRecordPriority, s.handleFetchRanks)
-	registerHandler(config.Mux, s.budget, rpc.FetchKey, selectRecordPriority, s.handleFetchKey)
+	s.startProvisioning = sync.OnceFunc(func() { s.startTask(s.runProvisioning) })
+	s.startPrefetch = sync.OnceFunc(func() { s.startTask(s.runPrefetch) })
+	rpc.ActivateReplica.Handle(config.Mux, s.handleActivation)
+	rpc.ProbeServer.Handle(config.Mux, s.handleProbe)
+	registerRead(s, rpc.Pin, s.handlePin)
+	registerRead(s, rpc.Poll, s.handlePoll)
+	registerRead(s, rpc.FetchShardDelta, s.handleFetchShardDelta)
+	registerRead(s, rpc.FetchRanks, s.handleFetchRanks)
+	registerRead(s, rpc.FetchKey, s.handleFetchKey)
 	return s, nil
+}
+
+// registerRead serves method with handle, and counts its requests.
+func registerRead[Request, Response any](s *Service, method rpc.Method[Request, Response], handle func(context.Context, netip.AddrPort, *Request) (*Response, error)) {
+	method.Handle(s.config.Mux, func(ctx context.Context, client netip.AddrPort, request *Request) (*Response, error) {
+		s.requestCount.Add(1)
+		return handle(ctx, client, request)
+	})
 }
 
 // Assign tells the service that the pool of cohort holds the peer in generation. It does not
@@ -128,9 +132,7 @@ func (s *Service) Assign(generation uint64, cohort int) {
 func (s *Service) Stats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	stats := s.budget.getStats()
-	stats.FollowedTopics = len(s.followed)
-	return stats
+	return Stats{len(s.followed), s.requestCount.Load(), s.overloadCount.Load(), s.servedLength.Load()}
 }
 
 // Close stops following all topics and waits for the service's goroutines.
@@ -141,15 +143,13 @@ func (s *Service) Close() {
 	s.goroutines.Wait()
 }
 
-// deferStart returns a function that starts run on its first call, unless the service is closed.
-func (s *Service) deferStart(ctx context.Context, run func(context.Context)) func() {
-	return sync.OnceFunc(func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if ctx.Err() == nil {
-			s.goroutines.Go(func() { run(ctx) })
-		}
-	})
+// startTask starts run, unless the service is closed.
+func (s *Service) startTask(run func(context.Context)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		s.goroutines.Go(func() { run(s.ctx) })
+	}
 }
 
 func (s *Service) isReplicationEnabled() bool {

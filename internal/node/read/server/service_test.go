@@ -10,12 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
-	"example.com/cohortnet/internal/node/read/server"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -84,7 +84,7 @@ func TestReplicaLoadsPinnedVersionThatItMissed(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 40, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		// Replicas learn of no new version, and seekers can pin only at members.
 		network.Intercept(func(peerIndex int, request, response []byte) []byte {
-			if pin, err := rpc.Pin.DecodeRequest(request); err == nil && (pin.KnownTimestamp != 0 || peerIndex >= readnet.MemberCount) {
+			if rpc.Poll.Matches(request) || rpc.Pin.Matches(request) && peerIndex >= readnet.MemberCount {
 				return rpc.Pin.EncodeResponse(&message.PinResponse{})
 			}
 			return response
@@ -126,31 +126,6 @@ func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
 		if perReplica := int(putCount.Load()) / network.CountReplicas(); perReplica < 10 || perReplica > providerCount/10 {
 			t.Errorf("putCount=%d per replica, expected 10 to %d", perReplica, providerCount/10)
 		}
-	})
-}
-
-func TestBudgetBoundsEgressAndReportsOverload(t *testing.T) {
-	options := readnet.Options{ProviderCount: 2000, BandwidthBudget: server.MinBandwidthBudget}
-	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
-		client, startedAt := network.NewSeeker(), time.Now()
-		listOptions := seeker.ListOptions{Limit: 2000}
-		listOptions.Filter.MinCapacity = 2000 // skips the signature checks
-		var err error
-		for attempt := 0; attempt < 30 && err == nil; attempt++ {
-			_, err = client.List(t.Context(), network.Topic, listOptions)
-		}
-		if refusal, ok := errors.AsType[*seeker.RefusedError](err); !ok || refusal.Faults[0].Reason != seeker.ReasonOverloaded {
-			t.Fatalf("err=%v, expected a refusal with reason=%s", err, seeker.ReasonOverloaded)
-		}
-		const burstLength = 512 << 10
-		limit := uint64(burstLength + time.Since(startedAt).Seconds()*server.MinBandwidthBudget/8)
-		for index, service := range network.Services {
-			if served := service.Stats().BytesServed; served > limit {
-				t.Errorf("peer=%d: bytesServed=%d, limit is %d", index, served, limit)
-			}
-		}
-		time.Sleep(30 * time.Second)
-		requireSample(t, client, network.Topic)
 	})
 }
 
@@ -197,7 +172,7 @@ func TestOverloadedReplicasCauseNoWideSweep(t *testing.T) {
 
 func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 100, Depth: 1}, func(t *testing.T, network *readnet.Network) {
-		for areReferralsFalse, expected := range map[bool]int{false: 1, true: readnet.CohortCount} {
+		for areReferralsFalse, expected := range map[bool]int{false: 0, true: readnet.CohortCount} {
 			client := network.NewSeeker(func(config *seeker.Config) { config.Options.Route = fetch.RouteDirect })
 			result, err := client.DescribeTopic(t.Context(), network.Topic)
 			if err != nil {
@@ -205,7 +180,7 @@ func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 			}
 			cache, header, silent := client.Fetcher().Config().Resolver, result.Pin.Header, memnet.GetAddress(1000)
 			if areReferralsFalse {
-				cache.AddReferrals(network.Genesis.Authorities[0].Address, message.Referrals{Epoch: header.Epoch, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)})
+				cache.AddReferrals(network.Genesis.Authorities[0].Address, new(referAllTo(silent)))
 			}
 			requireSample(t, client, network.Topic)
 			descriptorCount := 0
@@ -221,7 +196,7 @@ func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 	})
 }
 
-func TestUnrequestedReferralsAreIgnored(t *testing.T) {
+func TestPeerCannotReplaceReferralsOfAuthority(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
 		silent := memnet.GetAddress(1000)
 		network.Intercept(func(_ int, request, response []byte) []byte {
@@ -229,13 +204,22 @@ func TestUnrequestedReferralsAreIgnored(t *testing.T) {
 			if !rpc.Pin.Matches(request) || err != nil {
 				return response
 			}
-			decoded.Referrals = message.Referrals{Epoch: 1, Members: slices.Repeat([][]netip.AddrPort{{silent}}, readnet.CohortCount)}
+			decoded.Referrals = referAllTo(silent)
 			return rpc.Pin.EncodeResponse(decoded)
 		})
 		client := network.NewSeeker()
 		header := requireSample(t, client, network.Topic).Pin.Header
-		if actual := client.Fetcher().Config().Resolver.GetReferrals(header, 1); slices.Contains(actual, silent) {
+		if actual := client.Fetcher().Config().Resolver.SampleKnownMembers(header.GetCohortID(1), 1); slices.Contains(actual, silent) {
 			t.Errorf("referrals=%v, expected those of the authority", actual)
 		}
 	})
+}
+
+// referAllTo returns referrals that name member for every cohort of the first generation.
+func referAllTo(member netip.AddrPort) (referrals message.Referrals) {
+	for index := range readnet.CohortCount {
+		referrals.Cohorts = append(referrals.Cohorts, epoch.CohortID{Generation: 1, Index: index})
+		referrals.Members = append(referrals.Members, epoch.AddressList{member})
+	}
+	return referrals
 }

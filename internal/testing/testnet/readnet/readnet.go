@@ -3,7 +3,6 @@
 package readnet
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"sync"
@@ -13,7 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -84,7 +83,7 @@ func Start(t testing.TB, options Options) *Network {
 	var rounds sync.WaitGroup
 	t.Cleanup(func() { cancel(); rounds.Wait() })
 	rounds.Go(func() {
-		for hedge.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond) == nil {
+		for request.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond) == nil {
 			n.certifyRound()
 		}
 	})
@@ -106,8 +105,7 @@ func (n *Network) startServer(index int) {
 	n.requireSuccess(err)
 	service, err := server.New(server.Config{
 		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
-		GetSeatRole: memberSource{n, index}.getSeatRole,
-		Seeker:      own, Member: memberSource{n, index}, BandwidthBudget: cmp.Or(n.options.BandwidthBudget, 1e9),
+		Seeker: own, Member: memberSource{n, index},
 	})
 	n.requireSuccess(err)
 	n.t.Cleanup(service.Close)

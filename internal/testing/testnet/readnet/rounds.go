@@ -11,7 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
@@ -86,7 +86,7 @@ func (n *Network) AnnounceEpoch(depth int, lead time.Duration) {
 	}
 	n.certifyRound()
 	for _, service := range n.Services[MemberCount:] {
-		service.Assign(generation, fetch.FindRootCohort(header, n.Topic))
+		service.Assign(generation, resolver.FindRootCohort(header, n.Topic))
 	}
 }
 
@@ -128,7 +128,7 @@ func (n *Network) certifyRound() {
 }
 
 func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
-	rootID := epoch.CohortID{Generation: r.header.Generation, Index: fetch.FindRootCohort(r.header, n.Topic)}
+	rootID := epoch.CohortID{Generation: r.header.Generation, Index: resolver.FindRootCohort(r.header, n.Topic)}
 	state := r.states[rootID.Index]
 	if leaves := r.header.Layout.ListLeaves(n.Topic); len(leaves) > 1 {
 		manifest := make([]snapshot.ManifestEntry, len(leaves))
@@ -161,7 +161,7 @@ func (n *Network) RenewCertificate(proof *snapshot.IndexProof) *snapshot.IndexPr
 
 func (n *Network) signCheckpoint(checkpoint snapshot.Checkpoint) *snapshot.Certificate {
 	digest := checkpoint.ComputeDigest(n.Genesis.NetworkID())
-	cohort := fetch.GetCachedCohort(n.directory, checkpoint.Cohort)
+	cohort := n.directory.FindCachedCohort(checkpoint.Cohort)
 	collector := certificate.NewCollector(cohort.Keys, digest[:])
 	for seat, member := range cohort.Members[:cohort.Keys.QuorumSize()] {
 		collector.Add(seat, n.peers[member.Address.Port()-1].SeatKey.Sign(digest[:]))
@@ -176,18 +176,11 @@ type memberSource struct {
 	peerIndex int
 }
 
-func (m memberSource) getSeatRole() epoch.SeatRole {
-	if m.peerIndex < MemberCount {
-		return epoch.RoleProposer
-	}
-	return epoch.RoleNone
-}
-
 func (m memberSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, bool) {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
 	for _, r := range m.network.rounds {
-		if topic == m.network.Topic && findCohort(r.header, m.peerIndex) == fetch.FindRootCohort(r.header, topic) {
+		if topic == m.network.Topic && findCohort(r.header, m.peerIndex) == resolver.FindRootCohort(r.header, topic) {
 			return r.proof, true
 		}
 	}

@@ -1,4 +1,4 @@
-package fetch
+package resolver
 
 import (
 	"encoding/binary"
@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 const (
@@ -20,12 +20,12 @@ const (
 
 // CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
 // topic needs none, because each member of its cohort holds all of it.
-func CountBaseReplicas(parameters *epoch.Parameters, layout *epoch.Layout, cohort *epoch.Cohort, topic record.TopicID) int {
-	if !layout.IsSplit(epoch.GetRootShard(topic)) {
+func CountBaseReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID) int {
+	if !header.Layout.IsSplit(epoch.GetRootShard(topic)) {
 		return 0
 	}
-	replicaCount := replicasPerShard * len(layout.ListLeaves(topic))
-	if parameters.SplitThreshold > largeShardThreshold {
+	replicaCount := replicasPerShard * len(header.Layout.ListLeaves(topic))
+	if header.Parameters.SplitThreshold > largeShardThreshold {
 		replicaCount *= 2
 	}
 	return min(replicaCount, (len(cohort.Replicas)+1)/2)
@@ -43,27 +43,19 @@ func ListReplicas(cohort *epoch.Cohort, topic record.TopicID, count int) []netip
 	return slices.Concat(pool[start:], pool[:end-len(pool)])
 }
 
-// ListReadMembers returns the addresses of the members that seekers ask.
-func ListReadMembers(cohort *epoch.Cohort) []netip.AddrPort {
-	members := cohort.GetReadMembers()
-	addresses := make([]netip.AddrPort, len(members))
-	for i := range members {
-		addresses[i] = members[i].Address
-	}
-	return addresses
-}
-
 // FindRootCohort returns the index of the cohort that certifies topic's snapshots under header.
 func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
 	return header.Layout.FindCohort(epoch.GetRootShard(topic))
 }
 
-// GetCachedCohort returns the cohort with id, or nil unless cache holds its header and descriptor.
-func GetCachedCohort(cache *resolver.Resolver, id epoch.CohortID) *epoch.Cohort {
-	signed := cache.GetSignedHeader(id.Generation)
-	if signed == nil {
-		return nil
-	}
-	cohort, _ := cache.GetCachedCohort(&signed.Header, id.Index)
-	return cohort
+// SampleReplicas returns referrals to the replicas of topic: at least minCount pool peers, and its base replicas.
+func SampleReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID, minCount int) ReplicaSample {
+	replicas := ListReplicas(cohort, topic, max(minCount, CountBaseReplicas(header, cohort, topic)))
+	return ReplicaSample{SampleAddresses(replicas, message.MaxReferralCount), len(replicas)}
+}
+
+// ReplicaSample holds random Addresses of the Count replicas of one topic.
+type ReplicaSample struct {
+	Addresses []netip.AddrPort
+	Count     int
 }

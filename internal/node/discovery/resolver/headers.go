@@ -1,0 +1,176 @@
+package resolver
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+const (
+	// A serving peer retains serverHeaderCount headers for handovers, and a client clientHeaderCount.
+	// Both also retain the headers that created the current cohorts.
+	serverHeaderCount = 128
+	clientHeaderCount = 3
+	// handoverLag is how long reads stay with a cohort after it has sealed, in milliseconds. Its
+	// successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
+	handoverLag = epoch.MaxSnapshotAge / 2
+	// sealWindow is the time from a cohort's activation until its first receipts, in milliseconds.
+	sealWindow = 3 * epoch.ClockAllowance
+)
+
+// headerCache holds verified headers. It can have gaps. It is safe for concurrent use.
+type headerCache struct {
+	genesis  *epoch.Genesis
+	capacity int
+
+	mutex       sync.RWMutex
+	headers     []*epoch.SignedHeader // by ascending generation; replaced, never modified
+	announcedAt time.Time             // when the latest header was cached
+	changed     chan struct{}
+}
+
+func (c *headerCache) getHeaders() []*epoch.SignedHeader {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.headers
+}
+
+func (c *headerCache) getAnnouncementTime() time.Time {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.announcedAt
+}
+
+// Changed returns a channel that is closed when the next header is cached. Call
+// it before reading the cache, and again after each notification.
+func (c *headerCache) Changed() <-chan struct{} {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.changed
+}
+
+// findNewest returns the newest header that matches, or nil.
+func (c *headerCache) findNewest(matches func(*epoch.Header) bool) *epoch.SignedHeader {
+	for _, signed := range slices.Backward(c.getHeaders()) {
+		if matches(&signed.Header) {
+			return signed
+		}
+	}
+	return nil
+}
+
+func stripSignatures(signed *epoch.SignedHeader) *epoch.Header {
+	if signed == nil {
+		return nil
+	}
+	return &signed.Header
+}
+
+// GetSignedHeader returns the cached header of generation with its signatures, or nil.
+func (c *headerCache) GetSignedHeader(generation uint64) *epoch.SignedHeader {
+	return c.findNewest(func(h *epoch.Header) bool { return h.Generation == generation })
+}
+
+func (c *headerCache) getCachedHeader(generation uint64) *epoch.Header {
+	return stripSignatures(c.GetSignedHeader(generation))
+}
+
+// GetLatestHeader returns the newest cached header, which may not be active yet, or nil.
+func (c *headerCache) GetLatestHeader() *epoch.Header {
+	return stripSignatures(c.findNewest(func(*epoch.Header) bool { return true }))
+}
+
+// GetLatestGeneration returns the generation of the newest cached header, or 0.
+func (c *headerCache) GetLatestGeneration() uint64 {
+	if latest := c.GetLatestHeader(); latest != nil {
+		return latest.Generation
+	}
+	return 0
+}
+
+// GetActiveHeader returns the newest cached header that has been activated at now, or nil if there is
+// none or it has expired. A successor that the peer has not heard of may be active instead.
+func (c *headerCache) GetActiveHeader(now int64) *epoch.Header {
+	header := stripSignatures(c.findNewest(func(h *epoch.Header) bool { return h.ActivatesAt <= now }))
+	if header == nil || now >= header.ExpiresAt {
+		return nil
+	}
+	return header
+}
+
+// FindReadHeader returns a cached header whose owner of shard serves its reads at now, as far as the
+// cache shows. It returns nil only if the cache is empty.
+func (c *headerCache) FindReadHeader(shard epoch.ShardID, now int64) *epoch.Header {
+	for _, activatedBy := range [...]int64{now - handoverLag, now} {
+		if signed := c.findNewest(func(h *epoch.Header) bool { return h.Cohorts[h.Layout.FindCohort(shard)].ActivatesAt <= activatedBy }); signed != nil {
+			return &signed.Header
+		}
+	}
+	return c.GetLatestHeader()
+}
+
+// FindListingHeader returns a cached header that lists the cohort with id, or nil. It prefers the
+// newest one that is active at now.
+func (c *headerCache) FindListingHeader(id epoch.CohortID, now int64) *epoch.SignedHeader {
+	if active := c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) && h.ActivatesAt <= now }); active != nil {
+		return active
+	}
+	return c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) })
+}
+
+// HasEnded reports whether a cached header shows that the successors of the cohort with id could
+// issue receipts at timestamp. A certificate of that time can lack saved writes.
+func (c *headerCache) HasEnded(id epoch.CohortID, timestamp int64) bool {
+	return c.findNewest(func(h *epoch.Header) bool {
+		return h.Generation > id.Generation && !h.HasCohort(id) && timestamp > h.ActivatesAt+sealWindow
+	}) != nil
+}
+
+// ListHeaders returns the cached headers in ascending order of generation.
+func (c *headerCache) ListHeaders() (headers []*epoch.Header) {
+	for _, signed := range c.getHeaders() {
+		headers = append(headers, &signed.Header)
+	}
+	return headers
+}
+
+// insertHeader retains a verified header, and returns the cached one of its generation.
+func (c *headerCache) insertHeader(added *epoch.SignedHeader) *epoch.Header {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, isCached := slices.BinarySearchFunc(c.headers, added, func(a, b *epoch.SignedHeader) int {
+		return cmp.Compare(a.Header.Generation, b.Header.Generation)
+	})
+	if isCached {
+		return &c.headers[index].Header
+	}
+	if index == len(c.headers) {
+		c.announcedAt = time.Now()
+	}
+	c.headers = c.selectRetained(slices.Insert(slices.Clone(c.headers), index, added), added)
+	close(c.changed)
+	c.changed = make(chan struct{})
+	return &added.Header
+}
+
+// selectRetained omits from headers those beyond the capacity, and those that no handover can refer to any more.
+func (c *headerCache) selectRetained(headers []*epoch.SignedHeader, added *epoch.SignedHeader) (retained []*epoch.SignedHeader) {
+	latest := &headers[len(headers)-1].Header
+	isCreator := map[uint64]bool{}
+	for _, recent := range headers[max(len(headers)-clientHeaderCount, 0):] {
+		for _, info := range recent.Header.Cohorts {
+			isCreator[info.Generation] = true
+		}
+	}
+	for index, signed := range headers {
+		header := &signed.Header
+		isObsolete := header.ExpiresAt+c.genesis.Parameters.MaxLease < latest.ActivatesAt && header.Generation+2 < latest.Generation
+		if signed == added || isCreator[header.Generation] || !isObsolete && len(headers)-index <= c.capacity {
+			retained = append(retained, signed)
+		}
+	}
+	return retained
+}

@@ -1,0 +1,154 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+const (
+	callTimeout = 3 * time.Second
+	// backgroundHedgeDelay spares the peers when nobody waits for the answer.
+	backgroundHedgeDelay = time.Second
+	// maxHeaderCount is the two latest headers plus a requested one.
+	maxHeaderCount = 3
+	// maxAttemptCount bounds the peers that one query asks.
+	maxAttemptCount = 48
+	// A query asks hintQuota likely holders, then one contact, then one authority, and so on. Neither
+	// false hints nor dead contacts can then starve the others.
+	hintQuota = 2
+	// authorityInterval calls of a query include an authority.
+	authorityInterval = hintQuota + 2
+)
+
+// query describes one fetch. Every response feeds the cache, and the query ends when the cache satisfies it.
+type query struct {
+	request message.ResolveRequest
+	policy  request.Policy
+	// hints are asked before other peers. Responses add to them.
+	hints []netip.AddrPort
+	// responseLength, unless it is 0, is the size that the request is padded for.
+	responseLength int
+	isSatisfied    func() bool
+	// sufficientAnswerCount valid answers, unless it is 0, also end the query. So
+	// do fewer, if the other candidates are unreachable.
+	sufficientAnswerCount int
+
+	answerCount int
+	// replicas is taken from the last valid response.
+	replicas ReplicaSample
+}
+
+// runQueryOnce runs q, unless a concurrent query with the same key satisfies it first.
+func (r *Resolver) runQueryOnce(ctx context.Context, key any, q *query) error {
+	return r.queries.runExclusive(ctx, key, q.isSatisfied, func() error { return r.runQuery(ctx, q) })
+}
+
+func (r *Resolver) runQuery(ctx context.Context, q *query) error {
+	client := r.config.Client
+	if client == nil {
+		return ErrNotFound
+	}
+	q.request.KnownGeneration = r.GetLatestGeneration()
+	q.policy.CallTimeout = callTimeout
+	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
+	call := func(ctx context.Context, address netip.AddrPort) (*message.ResolveResponse, error) {
+		padded := q.request
+		padded.Padding = client.MakePadding(address, q.responseLength)
+		return rpc.Resolve.Call(ctx, client, address, &padded)
+	}
+	err := request.Execute(ctx, client.Engine(), q.policy, r.listTiers(q), call, func(address netip.AddrPort, response *message.ResolveResponse) error {
+		return r.handleResponse(q, address, response)
+	})
+	if err == nil || q.isSatisfied() || q.sufficientAnswerCount > 0 && q.answerCount > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: answerCount=%d: %w", ErrNotFound, q.answerCount, err)
+}
+
+func (r *Resolver) listTiers(q *query) []request.Tier {
+	q.hints = append(q.hints, r.SamplePeers()...)
+	hints := request.Tier{List: func() []netip.AddrPort { return q.hints }, Quota: max(hintQuota, q.policy.InitialCount)}
+	// Bootstrap addresses precede the contacts, which may all be dead after a long absence.
+	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.BootstrapAddresses, maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
+	authorities := request.NewTier(r.listAuthorities())
+	peers.Quota, authorities.Quota = 1, 1
+	return []request.Tier{hints, peers, authorities}
+}
+
+func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *message.ResolveResponse) error {
+	if err := r.applyResponse(from, response); err != nil {
+		return request.MarkInvalid(err)
+	}
+	q.answerCount++
+	q.hints = slices.Concat(FilterHints(from, response.Holders, hintCount), q.hints, FilterHints(from, response.Peers, hintCount))
+	q.replicas = ParseReplicas(from, &response.Referrals)
+	if q.isSatisfied() || q.answerCount == q.sufficientAnswerCount {
+		return nil
+	}
+	return request.ErrInsufficient
+}
+
+// applyResponse verifies response and adds its contents to the cache.
+func (r *Resolver) applyResponse(from netip.AddrPort, response *message.ResolveResponse) error {
+	if err := r.AddHeaders(response.Headers); err != nil {
+		return err
+	}
+	if r.isAuthority(from) {
+		r.contacts.addAddresses(response.Peers[:min(len(response.Peers), hintCount)]...)
+	}
+	r.AddReferrals(from, &response.Referrals)
+	if len(response.Descriptor) > 0 {
+		return r.addListedDescriptor(response.Descriptor)
+	}
+	return nil
+}
+
+// AddHeaders is AddHeader for the headers of one response.
+func (r *Resolver) AddHeaders(headers []epoch.SignedHeader) error {
+	if len(headers) > maxHeaderCount {
+		return fmt.Errorf("%w: headerCount=%d, limit is %d", codec.ErrMalformed, len(headers), maxHeaderCount)
+	}
+	for i := range headers {
+		if _, err := r.AddHeader(&headers[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryGroup allows one fetch per key at a time. Unlike with singleflight, the
+// cancellation of one caller does not fail the callers that wait for it.
+type queryGroup struct {
+	running sync.Map // key -> chan struct{}, closed when the fetch ends
+}
+
+// runExclusive calls fetch unless isSatisfied holds before this caller's turn comes.
+func (g *queryGroup) runExclusive(ctx context.Context, key any, isSatisfied func() bool, fetch func() error) error {
+	for !isSatisfied() {
+		done := make(chan struct{})
+		other, isRunning := g.running.LoadOrStore(key, done)
+		if !isRunning {
+			err := fetch()
+			g.running.Delete(key)
+			close(done)
+			return err
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

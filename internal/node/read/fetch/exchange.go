@@ -1,0 +1,173 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+const (
+	// pinTimeout bounds a call for a snapshot. Calls for records end only with their lookup, since a slow link may need all of it.
+	pinTimeout = 2 * time.Second
+	// repairTimeout bounds the replacement of hints between two passes.
+	repairTimeout = time.Second
+	// retryDelay precedes the first repeated pass.
+	retryDelay = 400 * time.Millisecond
+
+	// minOverloadCount overload replies indicate busy servers rather than one liar.
+	minOverloadCount = 2
+	// referralCallCount referred members are asked before a shard's descriptor is fetched.
+	referralCallCount = 3
+)
+
+// callServer sends request over the configured transport.
+func callServer[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], server netip.AddrPort, request *Request) (*Response, error) {
+	if c.config.Options.Transport == TransportStream {
+		return method.CallStream(ctx, c.config.Client, server, request)
+	}
+	return method.Call(ctx, c.config.Client, server, request)
+}
+
+func (c *Client) makePadding(server netip.AddrPort, responseLength int) []byte {
+	if c.config.Options.Transport == TransportStream {
+		return nil
+	}
+	return c.config.Client.MakePadding(server, responseLength)
+}
+
+// limitToHalf returns timeout, or half of the time until the deadline of ctx if that is shorter.
+func limitToHalf(ctx context.Context, timeout time.Duration) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(timeout, time.Until(deadline)/2)
+	}
+	return timeout
+}
+
+// exchange is one request whose correct response is determined by pin, so any server can answer it.
+type exchange[Response any] struct {
+	client *Client
+	pin    *Pin
+	policy request.Policy
+	call   request.Call[Response]
+	// accept verifies and stores a response. An error bans its server.
+	accept func(Response) error
+	// isSpread chooses among the holders at random, for one of many concurrent exchanges.
+	isSpread bool
+}
+
+func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tier) error {
+	e.policy.LaterHedgeCount = 2
+	return request.Execute(ctx, e.client.engine, e.policy, tiers, e.call, func(_ netip.AddrPort, response Response) error {
+		return request.MarkInvalid(e.accept(response))
+	})
+}
+
+func (e exchange[Response]) listHolders(r *route) request.Tier {
+	if e.isSpread {
+		return request.NewTier(r.holders)
+	}
+	return newRankedTier(r.holders, 0)
+}
+
+// askHolders makes one pass over the holders of r. If they report overload, it continues slowly until
+// ctx ends, among more replicas, and its error is then an overload.
+func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
+	var overloadCount atomic.Int32
+	call := e.call
+	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
+		response, err := call(ctx, server)
+		if rpc.IsOverload(err) {
+			overloadCount.Add(1)
+		}
+		return response, err
+	}
+	backoff, hasLocated := request.Backoff{Initial: retryDelay, Max: DefaultTimeout}, false
+	e.policy.MaxCallCount = hintedCallCount
+	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
+		if overloadCount.Load() < minOverloadCount {
+			return nil
+		}
+		if !hasLocated {
+			r, hasLocated = e.client.locateMoreReplicas(ctx, r), true
+		}
+		return &request.Pass{Tiers: []request.Tier{e.listHolders(r)}, Delay: backoff.NextDelay()}
+	}
+	err := e.askServers(ctx, e.listHolders(r))
+	if err == nil || len(r.holders) == 0 {
+		return err
+	}
+	e.client.fallbackCount.Add(1)
+	if overloadCount.Load() >= minOverloadCount {
+		return fmt.Errorf("%w: overloadCount=%d: %w", errHoldersOverloaded, overloadCount.Load(), err)
+	}
+	return err
+}
+
+var errHoldersOverloaded = fmt.Errorf("more than one %w", rpc.ErrOverloaded)
+
+// locateMoreReplicas returns r with the replicas that overloaded servers start, if it can find any.
+func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
+	defer cancel()
+	if replicaCount := r.countReplicasToLocate(true); c.locateTopic(ctx, r.topic, replicaCount) != nil {
+		return r
+	}
+	return c.planRouteUnder(r.header, r.topic)
+}
+
+// askMembers repeats the request among the members that certified e.pin.Shards[shard] until one
+// response is accepted or ctx ends. isRetry makes the retry budget pay from the first call.
+func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry bool) error {
+	id, cache := e.pin.Shards[shard].Cohort, e.client.config.Resolver
+	e.policy.InitialCount, e.policy.IsRetry = 1, isRetry
+	if cache.FindCachedCohort(id) == nil {
+		e.policy.MaxCallCount = referralCallCount
+	}
+	listMembers := func() request.Tier { return newRankedTier(cache.SampleKnownMembers(id, epoch.MaxCohortSize), 0) }
+	backoff := request.Backoff{Initial: retryDelay, Max: DefaultTimeout}
+	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
+		wasCached := cache.FindCachedCohort(id) != nil
+		_, err := e.client.resolveCohort(ctx, id)
+		pass := &request.Pass{Tiers: []request.Tier{listMembers()}}
+		if wasCached || err != nil {
+			pass.Delay = backoff.NextDelay()
+		}
+		return pass
+	}
+	if err := e.askServers(ctx, listMembers()); err != nil {
+		return fmt.Errorf("cohort=%s: %w", id, err)
+	}
+	return nil
+}
+
+// askAnyServer tries the holders of the whole topic and then the members that certified the shard.
+func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
+	r := e.client.planRouteUnder(e.pin.Header, e.pin.Topic)
+	holderCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	if e.askHolders(holderCtx, r) == nil {
+		return nil
+	}
+	return e.askMembers(ctx, shard, len(r.holders) > 0)
+}
+
+// LocateShards obtains referrals to the cohorts of pin's shards, which saves their descriptors.
+func (c *Client) LocateShards(ctx context.Context, pin *Pin) {
+	var ids []epoch.CohortID
+	for i := range pin.Shards {
+		if entry := &pin.Shards[i]; entry.Root != (merkle.Hash{}) && !slices.Contains(ids, entry.Cohort) {
+			ids = append(ids, entry.Cohort)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
+	defer cancel()
+	_ = c.config.Resolver.FetchReferrals(ctx, ids) // askMembers falls back on the descriptors.
+}

@@ -1,0 +1,84 @@
+package fetch
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+const (
+	// replicaSampleLifetime is the age from which a client asks for a new sample of replicas. After twice
+	// that it assumes that the replicas of an unsplit topic have stopped.
+	replicaSampleLifetime = time.Minute
+	// maxRetainedCount replicas outlast their sample, so that a client keeps its near servers.
+	maxRetainedCount = 6
+)
+
+// topicHints is what servers have said of one topic, unverified. Its slices are immutable.
+type topicHints struct {
+	replicas  resolver.ReplicaSample
+	sampledAt time.Time
+	// retained holds the best replicas of earlier samples.
+	retained []netip.AddrPort
+	// isIdle is message.Capacity.IsIdle of the last server that supplied a snapshot.
+	isIdle bool
+}
+
+func (h *topicHints) listReplicas() []netip.AddrPort {
+	replicas := slices.Grow(slices.Clip(h.retained), len(h.replicas.Addresses))
+	for _, address := range h.replicas.Addresses {
+		if !slices.Contains(h.retained, address) {
+			replicas = append(replicas, address)
+		}
+	}
+	return replicas
+}
+
+func (h *topicHints) needsSample() bool {
+	return time.Since(h.sampledAt) > replicaSampleLifetime || len(h.replicas.Addresses) < min(h.replicas.Count, message.MaxReferralCount)
+}
+
+// hintTable holds the hints of the most recently used topics. Of two concurrent updates, one can be lost.
+type hintTable struct {
+	engine *request.Engine
+	topics *lru.Cache[record.TopicID, topicHints]
+}
+
+func (t hintTable) getHints(topic record.TopicID) topicHints {
+	hints, _ := t.topics.Get(topic)
+	return hints
+}
+
+// setReplicas replaces the sample of topic, unless sample is empty.
+func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSample) {
+	if len(sample.Addresses) == 0 {
+		return
+	}
+	hints := t.getHints(topic)
+	previous := newRankedTier(hints.listReplicas(), 0)
+	hints = topicHints{replicas: sample, sampledAt: time.Now(), isIdle: hints.isIdle}
+	isRetained := func(address netip.AddrPort) bool { return slices.Contains(hints.retained, address) }
+	for range maxRetainedCount {
+		if best, found := t.engine.SelectPeer(previous, isRetained); found {
+			hints.retained = append(hints.retained, best)
+		}
+	}
+	t.topics.Add(topic, hints)
+}
+
+// recordLoad takes what the server of an accepted snapshot reported.
+func (t hintTable) recordLoad(topic record.TopicID, isIdle, hasReplicas bool) {
+	var hints topicHints
+	if hasReplicas {
+		hints = t.getHints(topic)
+	}
+	hints.isIdle = isIdle
+	t.topics.Add(topic, hints)
+}

@@ -1,0 +1,121 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// planPass chooses the servers to ask after a pass has failed with cause, or returns nil to settle for an offer.
+func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
+	switch {
+	case s.isRedirected:
+		s.isRedirected = false
+		s.redirectCount++
+		s.route = s.client.planRoute(s.topic)
+		return s.planHintedPass(ctx)
+	case len(s.offers) > 0:
+		return s.planVerifiedPass(ctx)
+	}
+	return s.planRetryPass(ctx, rpc.IsOverload(cause))
+}
+
+// planHintedPass asks the best known servers, and as many at once as a hedge would cost time.
+func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
+	c, r := s.client, s.route
+	otherServers := c.config.Resolver.ListServers()
+	if r.isProbablyReplaced(c.Now()) || len(r.listPinServers()) == 0 {
+		s.request.Store(c.buildPinRequest(r, true))
+		return &request.Pass{Tiers: []request.Tier{newRankedTier(otherServers, 1), newRankedTier(r.members, 1)}, InitialCount: 2, MaxCallCount: hintedCallCount}
+	}
+	c.prober.findNearServers(ctx, r)
+	s.request.Store(c.buildPinRequest(r, false))
+	pass := &request.Pass{Tiers: r.listPinTiers(otherServers), InitialCount: maxPinWidth, MaxCallCount: hintedCallCount}
+	switch best := c.findBestServer(pass.Tiers[0]); {
+	case isNear(best):
+		pass.InitialCount = 1
+	case best.SuccessCount > 0 && !r.hints.isIdle:
+		pass.InitialCount = 2
+	}
+	return pass
+}
+
+// planVerifiedPass asks random members of the descriptor, because hints may lead only to liars.
+func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
+	if s.stalePassCount == verifiedPassCount {
+		return nil
+	}
+	c := s.client
+	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
+	s.route = c.planRoute(s.topic)
+	s.request.Store(c.buildPinRequest(s.route, false))
+	members := request.NewTier(s.route.members)
+	members.Quota = retryCallCount - 1
+	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
+	if s.stalePassCount > 0 {
+		pass.Delay = request.AddJitter(c.getRoundInterval())
+	}
+	s.stalePassCount++
+	return pass
+}
+
+// planRetryPass follows a pass without any snapshot. It replaces the hints, first from the entry points
+// and then from the descriptor, which an overloaded network is spared.
+func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *request.Pass {
+	c := s.client
+	pass := &request.Pass{InitialCount: maxPinWidth, MaxCallCount: retryCallCount}
+	if isOverloaded {
+		pass.InitialCount = 1
+	}
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
+	defer cancel()
+	s.failedPassCount++
+	// After a failed repair, the pass uses the servers that it has.
+	switch {
+	case s.failedPassCount == 1 && (!isOverloaded || s.route.hints.replicas.Count == 0):
+		_ = c.locateTopic(ctx, s.topic, s.route.countReplicasToLocate(isOverloaded))
+	case !isOverloaded && c.config.Resolver.FindCachedCohort(s.route.cohort) == nil:
+		_, _ = c.resolveCohort(ctx, s.route.cohort)
+	default:
+		pass.Delay = s.backoff.NextDelay()
+	}
+	s.route = c.planRoute(s.topic)
+	s.request.Store(c.buildPinRequest(s.route, false))
+	pass.Tiers = []request.Tier{
+		newRankedTier(s.route.holders, 1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
+	}
+	if len(s.route.listPinServers()) == 0 {
+		pass.Delay = s.backoff.NextDelay()
+	}
+	return pass
+}
+
+// pinRequest is a request without padding, and the expected size of its response in bytes.
+type pinRequest struct {
+	message.PinRequest
+	responseLength int
+}
+
+func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
+	// A client without keys typically lacks those of an eighth of the seats.
+	const provedKeyLength, absentDivisor = 300, 8
+	planned := &pinRequest{
+		PinRequest: message.PinRequest{
+			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
+			NeedsMembers:  len(r.members) == 0,
+			NeedsReplicas: c.config.Options.Route == RouteReplica && r.hints.needsSample(), ReplicaCount: uint16(r.hints.replicas.Count),
+		},
+		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),
+	}
+	if !slices.ContainsFunc(planned.KnownCohorts, func(known message.KnownCohort) bool { return known.Keys.Count() > 0 }) {
+		planned.responseLength += provedKeyLength * r.header.FindCohortInfo(r.cohort).Size / absentDivisor
+	}
+	if expectsHeader {
+		planned.responseLength = max(planned.responseLength, 2*c.config.Resolver.EstimateHeaderLength())
+	}
+	return planned
+}

@@ -1,0 +1,146 @@
+package fetch
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// See journal/near-servers.md.
+const (
+	// nearRoundTrip covers one region. Within it, a hedge or an extra round trip costs little.
+	nearRoundTrip = 45 * time.Millisecond
+	// targetNearCount near servers allow two hedges.
+	targetNearCount = 3
+	// probeWaveSize servers are probed at once, and as many again if too few of them were near.
+	probeWaveSize = message.MaxReferralCount / 2
+	// minPathCount round trips show whether some servers are nearer than others.
+	minPathCount = 8
+	probeTimeout = 600 * time.Millisecond
+)
+
+// prober finds the near servers among a topic's. It measures instead of trusting any claim, so a liar
+// can look near only by being near.
+type prober struct {
+	client *rpc.Client
+	tasks  *taskGroup
+	// isProbing is set for each server with a probe in flight.
+	isProbing sync.Map
+}
+
+// reportLookup tells one random server of a lookup, from which all servers estimate the topic's load.
+// The requests themselves cannot show it, because each client stays with its own few servers.
+func (p *prober) reportLookup(r *route) {
+	if server, serverCount := r.drawDemandSample(); serverCount > 0 {
+		rpc.ProbeServer.Send(p.client, &message.ServerProbe{Topic: r.topic, Weight: uint16(serverCount), ReplicaCount: uint16(r.hints.replicas.Count)}, server)
+	}
+}
+
+// computeNearLimit returns the longest round trip of a near server.
+func computeNearLimit(paths transport.Paths) time.Duration {
+	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
+}
+
+// computeProbeWait returns how long a lookup gains by waiting for its first near server.
+func computeProbeWait(paths transport.Paths) time.Duration {
+	switch {
+	case paths.Nearest <= nearRoundTrip:
+		return 2 * nearRoundTrip
+	case paths.PeerCount < minPathCount:
+		return nearRoundTrip
+	}
+	return 0
+}
+
+// findNearServers probes the servers of r in the background while too few are known to be near. If none
+// is, it waits briefly for the first.
+func (p *prober) findNearServers(ctx context.Context, r *route) {
+	paths := p.client.Peers().GetPaths()
+	if paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths) {
+		return // Any server is near enough.
+	}
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	if nearCount >= targetNearCount || len(unmeasured) == 0 {
+		return
+	}
+	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(paths))
+	defer stopWaiting()
+	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, stopWaiting) })
+	if len(unmeasured) > probeWaveSize {
+		p.tasks.startTask(probeTimeout, func(ctx context.Context) {
+			if request.Sleep(ctx, computeNearLimit(paths)) == nil {
+				p.sendWave(ctx, r, stopWaiting)
+			}
+		})
+	}
+	if nearCount == 0 {
+		<-ctx.Done()
+	}
+}
+
+// classifyServers ignores the servers whose last response failed.
+func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmeasured []netip.AddrPort) {
+	nearLimit := computeNearLimit(p.client.Peers().GetPaths())
+	for _, server := range servers {
+		switch state := p.client.Peers().Get(server); {
+		case state.HasFailed && state.SuccessCount == 0, state.IsAvoided():
+		case state.RoundTrip == 0:
+			unmeasured = append(unmeasured, server)
+		case state.RoundTrip <= nearLimit:
+			nearCount++
+		}
+	}
+	return nearCount, unmeasured
+}
+
+// claimWave returns the next servers to probe, and marks them in isProbing.
+func (p *prober) claimWave(r *route) (wave []netip.AddrPort) {
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	for _, server := range unmeasured {
+		if nearCount >= targetNearCount || len(wave) == probeWaveSize {
+			break
+		}
+		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
+			wave = append(wave, server)
+		}
+	}
+	return wave
+}
+
+// sendWave records the outcome of one wave, and calls onNear for each near server with capacity.
+func (p *prober) sendWave(ctx context.Context, r *route, onNear func()) {
+	wave, engine, sentAt := p.claimWave(r), p.client.Engine(), time.Now()
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
+	probe := &message.ServerProbe{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
+	rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, func(index int, capacity *message.Capacity, err error) {
+		server := wave[index]
+		defer p.isProbing.Delete(server)
+		if err != nil {
+			engine.RecordFailure(server, err)
+			return
+		}
+		engine.RecordReplyTime(server, time.Since(sentAt))
+		if len(r.holders) > 0 {
+			recordCapacity(engine, server, capacity)
+		}
+		if capacity.ServesRecords || len(r.holders) == 0 {
+			onNear()
+		}
+	})
+}
+
+// recordCapacity lowers the rank of a holder that is busy or slow, so that its clients spill over to others.
+func recordCapacity(engine *request.Engine, server netip.AddrPort, capacity *message.Capacity) {
+	if !capacity.ServesRecords {
+		engine.RecordBusy(server)
+	}
+	if capacity.BitsPerSecond > 0 {
+		engine.RecordBandwidth(server, int(capacity.BitsPerSecond))
+	}
+}

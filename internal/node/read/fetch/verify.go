@@ -1,0 +1,148 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// maxKeySetCount bounds the cohorts for which a client keeps absent signers' keys.
+const maxKeySetCount = 16
+
+// errUnverifiable reports a proof whose header or keys are missing.
+var errUnverifiable = errors.New("header or signers' keys are not cached")
+
+// verifier turns untrusted proofs into Pins. It needs a cohort's descriptor only for a certificate
+// that some signers flagged as incomplete. It is safe for concurrent use.
+type verifier struct {
+	cache *resolver.Resolver
+	// partialKeys holds the keys that servers have proved for cohorts without a cached descriptor.
+	partialKeys *lru.Cache[merkle.Hash, *certificate.KeySet]
+}
+
+// signers is what a client holds of one cohort. Unless descriptor is set, cohort has no members.
+type signers struct {
+	signed     *epoch.SignedHeader
+	cohort     *epoch.Cohort
+	descriptor []byte
+}
+
+// findSigners reports false if no cached header lists id.
+func (v verifier) findSigners(id epoch.CohortID) (signers, bool) {
+	signed := v.cache.FindListingHeader(id, math.MaxInt64)
+	if signed == nil {
+		return signers{}, false
+	}
+	cohort, descriptor := v.cache.GetCachedCohort(&signed.Header, id.Index)
+	if cohort == nil {
+		info := signed.Header.FindCohortInfo(id)
+		cohort = &epoch.Cohort{Descriptor: epoch.Descriptor{Index: id.Index}, Digest: info.Descriptor, Keys: v.getPartialKeys(info)}
+	}
+	return signers{signed, cohort, descriptor}, true
+}
+
+func (v verifier) getPartialKeys(info *epoch.CohortInfo) *certificate.KeySet {
+	if keys, isCached := v.partialKeys.Get(info.Descriptor); isCached {
+		return keys
+	}
+	created := certificate.NewPartialKeySet(info.Size, info.AggregateKey)
+	concurrent, _, _ := v.partialKeys.PeekOrAdd(info.Descriptor, created)
+	return cmp.Or(concurrent, created)
+}
+
+// describeCohorts returns PinRequest.KnownCohorts for ids.
+func (v verifier) describeCohorts(ids ...epoch.CohortID) (known []message.KnownCohort) {
+	for _, id := range slices.Compact(ids) {
+		if s, found := v.findSigners(id); found {
+			known = append(known, message.KnownCohort{Generation: id.Generation, Keys: s.cohort.Keys.ListDecompressed(), HasDescriptor: s.descriptor != nil})
+		}
+	}
+	return known
+}
+
+// cacheResponse stores the headers, keys and members of response. An error means that server is faulty.
+func (v verifier) cacheResponse(server netip.AddrPort, response *message.PinResponse) error {
+	if err := v.cache.AddHeaders(response.Headers); err != nil {
+		return err
+	}
+	v.cache.AddReferrals(server, &response.Referrals)
+	if response.Proof == nil {
+		return nil
+	}
+	id := response.Proof.Certificate.Checkpoint.Cohort
+	s, found := v.findSigners(id)
+	if !found {
+		return fmt.Errorf("proof of cohort=%s lacks its header", id)
+	}
+	absent, keys := &response.Keys, map[int]certificate.PublicKey{}
+	if len(absent.Seats) > 0 {
+		if err := s.signed.Header.FindCohortInfo(id).VerifySeatKeys(absent.Seats, absent.Proof); err != nil {
+			return err
+		}
+	}
+	for i, seat := range absent.Seats {
+		keys[int(seat)] = absent.Proof.Keys[i]
+	}
+	s.cohort.Keys.AddKeys(keys, absent.Hints)
+	return nil
+}
+
+// VerifyCached verifies proof with the header and the keys that the client has cached.
+func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
+	s, found := v.findSigners(proof.Certificate.Checkpoint.Cohort)
+	if !found {
+		return nil, errUnverifiable
+	}
+	if err := v.checkLifetimes(proof); err != nil {
+		return nil, err
+	}
+	header := &s.signed.Header
+	if err := proof.Verify(header, s.cohort, epoch.GetRootShard(topic)); err != nil {
+		return nil, err
+	}
+	return &Pin{Topic: topic, Header: header, SignedHeader: s.signed, Descriptor: s.descriptor, Proof: proof, Shards: proof.ListEntries()}, nil
+}
+
+// checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.
+func (v verifier) checkLifetimes(proof *snapshot.IndexProof) error {
+	checkpoint := &proof.Certificate.Checkpoint
+	hasEnded := func(entry snapshot.ManifestEntry) bool { return v.cache.HasEnded(entry.Cohort, entry.Timestamp) }
+	if v.cache.HasEnded(checkpoint.Cohort, checkpoint.Timestamp) || slices.ContainsFunc(proof.Summary.Manifest, hasEnded) {
+		return fmt.Errorf("%w: cohort=%s or one in its manifest had ended at timestamp=%d", snapshot.ErrInvalid, checkpoint.Cohort, checkpoint.Timestamp)
+	}
+	return nil
+}
+
+// verifyWithDescriptor is VerifyCached after it has fetched the header and the descriptor, from holder if possible.
+func (v verifier) verifyWithDescriptor(ctx context.Context, topic record.TopicID, proof *snapshot.IndexProof, holder netip.AddrPort) (*Pin, error) {
+	if _, err := v.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort, holder); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnverifiable, err)
+	}
+	return v.VerifyCached(topic, proof)
+}
+
+func (v verifier) resolveCohort(ctx context.Context, id epoch.CohortID, holders ...netip.AddrPort) (*epoch.Cohort, error) {
+	generation := id.Generation
+	if signed := v.cache.FindListingHeader(id, math.MaxInt64); signed != nil {
+		generation = signed.Header.Generation
+	}
+	header, err := v.cache.GetHeader(ctx, generation)
+	if err != nil {
+		return nil, err
+	}
+	return v.cache.GetCohort(ctx, header, id.Index, holders...)
+}
