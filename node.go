@@ -99,7 +99,13 @@ func New(config Config) (*Node, error) {
 
 // Close stops the node and waits for its goroutines. Registrations are not withdrawn:
 // they lapse with their leases, or resume when a node starts on the same DataDirectory.
-func (n *Node) Close() error { return n.peer.Close() }
+//
+// In ModeServe it first tells the directory. If a cohort would lose its quorum, the node keeps its
+// seats for up to 30 s, until other peers have taken them over.
+func (n *Node) Close() error { return n.Shutdown(context.Background()) }
+
+// Shutdown is Close, except that the end of ctx also ends the wait for the directory and for other peers.
+func (n *Node) Shutdown(ctx context.Context) error { return n.peer.Shutdown(ctx) }
 
 // WaitReady blocks until the node knows the current cohorts and, outside ModeSeek, is admitted.
 // Calling it is optional; it separates a network that is still starting from a failed lookup.

@@ -30,7 +30,7 @@ func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
 	}
 	for _, index := range announcement.Seats {
 		if index >= 0 && index < len(header.Cohorts) {
-			p.member.Assign(header.Generation, index)
+			p.member.Assign(header.GetCohortID(index))
 		}
 	}
 	for _, slot := range announcement.Replicas {
@@ -72,7 +72,7 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 		for index := 0; header != nil && index < len(header.Cohorts); index++ {
 			cohort, _ := p.resolver.GetCachedCohort(header, index)
 			if cohort != nil && cohort.FindSeat(p.ID(), p.config.Keys.Seat.PublicKey()) >= 0 {
-				p.member.Assign(header.Generation, index)
+				p.member.Assign(header.GetCohortID(index))
 				seats = append(seats, cohort)
 			}
 			if cohort != nil && slices.Contains(cohort.Replicas, p.getPublicAddress()) {

@@ -18,12 +18,15 @@ type HostRequest struct {
 	Witness *epoch.WitnessStatement `cbor:"2,keyasint,omitempty"`
 	// Aggregate is answered with Aggregate.
 	Aggregate *AggregateRequest `cbor:"3,keyasint,omitempty"`
+	// Migration is answered with Migration.
+	Migration *MigrationRequest `cbor:"4,keyasint,omitempty"`
 }
 
 // HostResponse has at most one field set. None is a refusal, which a later request may overcome.
 type HostResponse struct {
 	Signature *certificate.Signature      `cbor:"0,keyasint,omitempty"`
 	Aggregate *certificate.Multisignature `cbor:"1,keyasint,omitempty"`
+	Migration *MigrationResponse          `cbor:"2,keyasint,omitempty"`
 }
 
 // ShardReport is addressed to a coordinator of the cohort Recipient.

@@ -80,7 +80,7 @@ func (f *nodeFlags) run(command *cobra.Command) error {
 		return err
 	}
 	f.peer.Logger.Info("node started", "id", node.FormatID(), "mode", f.peer.Mode, "address", node.Address(), "directory", f.peer.Directory, "version", getVersion())
-	err = errors.Join(f.serve(command.Context(), node), node.Close())
+	err = errors.Join(f.serve(command.Context(), node), node.Shutdown(context.Background()))
 	f.peer.Logger.Info("node stopped")
 	return err
 }

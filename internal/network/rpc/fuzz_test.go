@@ -85,7 +85,9 @@ func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
-func FuzzSeat(f *testing.F)            { fuzzMethod(f, rpc.Seat) }
+func FuzzSeatMessage(f *testing.F)     { fuzzMethod(f, rpc.SeatMessage) }
+func FuzzSeatTransfer(f *testing.F)    { fuzzMethod(f, rpc.SeatTransfer) }
+func FuzzManifest(f *testing.F)        { fuzzMethod(f, rpc.Manifest) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
 func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }

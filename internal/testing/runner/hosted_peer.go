@@ -72,7 +72,7 @@ func (h *hostedPeer) suspendPeer() {
 
 // shutDownPeer is suspendPeer for a clean departure, as after SIGTERM.
 func (h *hostedPeer) shutDownPeer() {
-	h.stopPeer(func(instance *peerInstance) { _ = instance.peer.Close() })
+	h.stopPeer(func(instance *peerInstance) { _ = instance.peer.Shutdown(context.Background()) })
 }
 
 func (h *hostedPeer) stopPeer(leaveNetwork func(*peerInstance)) {

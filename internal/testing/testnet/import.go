@@ -41,13 +41,14 @@ func (n *Network) ImportProviders(topic string, count int) {
 			if err != nil {
 				return err
 			}
-			return submitUntilSaved(ctx, n.Peers[index%len(n.Peers)], entry)
+			return SubmitUntilSaved(ctx, n.Peers[index%len(n.Peers)], entry)
 		})
 	}
 	n.requireNoError(submissions.Wait())
 }
 
-func submitUntilSaved(ctx context.Context, sender *node.Peer, entry snapshot.Entry) error {
+// SubmitUntilSaved sends entry from sender to random coordinators until one returns a receipt, or Timeout passes.
+func SubmitUntilSaved(ctx context.Context, sender *node.Peer, entry snapshot.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	for !attemptSubmission(ctx, sender, entry) {

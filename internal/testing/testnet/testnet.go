@@ -87,7 +87,7 @@ func (n *Network) StartAuthorities() {
 	for index, secret := range n.secrets {
 		name := fmt.Sprint("authority-", index)
 		authority, err := authority.Start(authority.Config{
-			Genesis: n.Genesis, Secret: secret, Directory: filepath.Join(n.directory, name), Logger: n.newLogger(name),
+			Genesis: n.Genesis, Secret: secret, Directory: filepath.Join(n.directory, name), Logger: NewLogger(n.t, name),
 		})
 		n.requireNoError(err)
 		n.authorities = append(n.authorities, authority)
@@ -131,7 +131,7 @@ func (n *Network) AddSeeker() *node.Peer {
 
 func (n *Network) startPeer(name string, configure func(*node.Config)) *node.Peer {
 	n.t.Helper()
-	config := node.Config{Genesis: n.Genesis, Directory: filepath.Join(n.directory, name), ListenAddress: "127.0.0.1:0", Logger: n.newLogger(name)}
+	config := node.Config{Genesis: n.Genesis, Directory: filepath.Join(n.directory, name), ListenAddress: "127.0.0.1:0", Logger: NewLogger(n.t, name)}
 	if configure != nil {
 		configure(&config)
 	}
@@ -155,12 +155,13 @@ func (n *Network) GenesisPath() string {
 	return path
 }
 
-func (n *Network) newLogger(name string) *slog.Logger {
+// NewLogger returns the logger of the node with name. It discards unless logLevelVariable is set.
+func NewLogger(t testing.TB, name string) *slog.Logger {
 	var level slog.Level
 	if level.UnmarshalText([]byte(os.Getenv(logLevelVariable))) != nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: level})).With("node", name)
+	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})).With("node", name)
 }
 
 func (n *Network) requireNoError(err error) {

@@ -2,11 +2,10 @@ package member
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 )
 
 const (
@@ -18,15 +17,14 @@ const (
 	headerIndex = -1
 )
 
-// directoryCache implements cohort.Directory: it reads the resolver's cache and fills misses in the background.
+// directoryCache implements local.Directory: it reads the resolver's cache and fills misses in the background.
+// Its methods require the service's mutex.
 type directoryCache struct {
-	service *Service
-
-	mutex      sync.Mutex
+	service    *Service
 	isFetching map[epoch.CohortID]bool
 }
 
-// FindHeader implements cohort.Directory.
+// FindHeader implements local.Directory.
 func (d *directoryCache) FindHeader(generation uint64) *epoch.Header {
 	resolver := d.service.config.Resolver
 	switch signed := resolver.GetSignedHeader(generation); {
@@ -43,10 +41,10 @@ func (d *directoryCache) FindHeader(generation uint64) *epoch.Header {
 	return nil
 }
 
-// FindCohort implements cohort.Directory.
+// FindCohort implements local.Directory.
 func (d *directoryCache) FindCohort(id epoch.CohortID) *epoch.Cohort {
 	header, resolver := d.FindHeader(id.Generation), d.service.config.Resolver
-	if header == nil || id.Index < 0 || id.Index >= header.Layout.CohortCount {
+	if header == nil || !header.HasCohort(id) {
 		return nil
 	}
 	cohort, _ := resolver.GetCachedCohort(header, id.Index)
@@ -59,22 +57,26 @@ func (d *directoryCache) FindCohort(id epoch.CohortID) *epoch.Cohort {
 	return cohort
 }
 
+// GetLatestHeader implements local.Directory.
+func (d *directoryCache) GetLatestHeader() *epoch.Header {
+	return d.service.config.Resolver.GetLatestHeader()
+}
+
 func (d *directoryCache) startFetch(key epoch.CohortID, fetch func(context.Context) error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	if d.isFetching[key] || len(d.isFetching) >= maxFetchCount {
 		return
 	}
 	d.isFetching[key] = true
-	d.service.startTask(func() {
-		ctx, cancel := context.WithTimeout(d.service.ctx, fetchTimeout)
+	service := d.service
+	service.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(service.ctx, fetchTimeout)
 		defer cancel()
 		if err := fetch(ctx); err != nil {
-			d.service.config.Logger.Debug("directory fetch failed", "cohort", key, "error", err)
+			service.config.Logger.Debug("directory fetch failed", "cohort", key, "error", err)
+		} else if key.Index != headerIndex { // the resolver announces headers itself
+			service.applyInput(service.host.ObserveDirectory)
 		}
-		_ = hedge.Sleep(d.service.ctx, fetchCooldown) // cancellation only shortens the cooldown
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		delete(d.isFetching, key)
+		_ = request.Sleep(service.ctx, fetchCooldown) // cancellation only shortens the cooldown
+		service.applyInput(func(int64) { delete(d.isFetching, key) })
 	})
 }

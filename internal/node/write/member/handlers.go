@@ -2,103 +2,80 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/protocol/cohort/host"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
-// submitTimeout is how long a seat waits for a receipt before it answers without one.
-const submitTimeout = 3 * time.Second
+// forgeryPenalty is the CPU time that a request with an invalid signature costs its sender's allowance.
+const forgeryPenalty = 100 * time.Millisecond
 
-// requireRunner returns the seat for id. A request for an unknown seat can be the first news of it,
-// for example after a partition, so the service then checks the descriptor.
-func (s *Service) requireRunner(id epoch.CohortID) (*seatRunner, error) {
-	s.mutex.RLock()
-	runner, isAssigned := s.seats[id], s.isAssigned[id]
-	s.mutex.RUnlock()
-	if runner != nil {
-		return runner, nil
-	}
-	if !isAssigned && s.discoveryLimiter.Allow() {
-		if header := s.directory.FindHeader(id.Generation); header != nil && id.Index >= 0 && id.Index < header.Layout.CohortCount {
-			s.Assign(id.Generation, id.Index)
-		}
-	}
-	return nil, fmt.Errorf("%w: no seat in cohort=%s", rpc.ErrUnavailable, id)
+func (s *Service) registerHandlers() {
+	registerHandler(s, rpc.SeatMessage, func(now int64, envelope *message.Envelope) (*rpc.Empty, error) {
+		return &rpc.Empty{}, s.host.HandleEnvelope(now, envelope)
+	})
+	registerHandler(s, rpc.SeatFetch, s.host.HandleFetch)
+	registerHandler(s, rpc.SeatTransfer, s.host.HandleFetch)
+	registerHandler(s, rpc.Manifest, s.host.HandleRequest)
+	registerHandler(s, rpc.Witness, s.host.HandleRequest)
+	registerHandler(s, rpc.Migration, s.host.HandleRequest)
+	rpc.Submit.Handle(s.config.Mux, s.handleSubmit)
 }
 
-func (s *Service) handleSeatRequest(ctx context.Context, from netip.AddrPort, request *message.SeatRequest) (response *message.SeatResponse, err error) {
-	runner, err := s.requireRunner(request.Cohort)
-	if err != nil {
-		return nil, err
-	}
-	// The state machine limits proposers by their keys. Other requests are anonymous.
-	if request.Proposal == nil && request.Decision == nil {
-		source := requestSource{address: from, validated: transport.IsValidated(ctx)}
-		if !s.sources.isAllowed(source) {
-			return nil, fmt.Errorf("%w: address=%s exceeded its budget", rpc.ErrOverloaded, from)
+// registerHandler serves method with handle, a method of the host.
+func registerHandler[Request, Response any](s *Service, method rpc.Method[Request, Response], handle func(int64, *Request) (*Response, error)) {
+	method.Handle(s.config.Mux, func(ctx context.Context, from netip.AddrPort, request *Request) (response *Response, err error) {
+		if fetch, isFetch := any(request).(*message.FetchRequest); isFetch && fetch.IsBulk() {
+			if err := transport.LowerClass(ctx, rpc.SeatTransfer.Class); err != nil {
+				return nil, err
+			}
 		}
-		defer func() { s.sources.charge(source, computeCost(request, response, err)) }()
-	}
-	err = runner.step(func(now int64) (err error) {
-		if response, err = runner.seat.HandleRequest(now, request); err != nil || response.Vote == nil {
-			return err
-		}
-		// This is the only path on which a vote leaves the process.
-		if err := runner.log.save(runner.seat.GetDurableState()); err != nil {
-			runner.logger.Warn("vote withheld: cannot sync the seat log", "error", err)
-			return fmt.Errorf("%w: cannot sync the seat log", rpc.ErrUnavailable)
-		}
-		return nil
+		err = errClosed
+		s.applyInput(func(now int64) { response, err = handle(now, request) })
+		return response, s.reportRefusal(ctx, from, err)
+	})
+}
+
+func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
+	responses, err := make(chan *message.SubmitResponse, 1), errClosed
+	s.applyInput(func(now int64) {
+		err = s.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
 	})
 	if err != nil {
-		runner.logger.Debug("seat request rejected", "address", from, "error", err)
-		return nil, err
+		return nil, s.reportRefusal(ctx, from, err)
 	}
-	return response, nil
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-ctx.Done():
+		return &message.SubmitResponse{}, nil
+	case <-s.ctx.Done():
+		return nil, errClosed
+	}
 }
 
-func (s *Service) handleSubmit(ctx context.Context, _ netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
-	entry, err := request.Registration.Parse()
-	if err != nil {
-		return nil, err
-	}
-	if active := s.config.Resolver.GetActiveHeader(s.now()); active != nil && active.Generation > request.Cohort.Generation {
-		return &message.SubmitResponse{ActiveGeneration: active.Generation}, nil
-	}
-	header := s.directory.FindHeader(request.Cohort.Generation)
-	if header == nil {
-		return nil, fmt.Errorf("%w: generation=%d is unknown", rpc.ErrUnavailable, request.Cohort.Generation)
-	}
-	shard := header.Layout.FindShard(entry.Record.Topic(), entry.ComputePosition())
-	runner, err := s.requireRunner(epoch.CohortID{Generation: header.Generation, Index: header.Layout.FindCohort(shard)})
+// reportRefusal logs err, charges the sender of a forgery, and returns the error for the wire.
+func (s *Service) reportRefusal(ctx context.Context, from netip.AddrPort, err error) error {
 	if err == nil {
-		err = runner.step(func(now int64) error { return runner.seat.Submit(now, request.Registration) })
+		return nil
 	}
-	if err != nil {
-		return nil, err
+	s.config.Logger.Debug("seat request refused", "address", from, "error", err)
+	switch {
+	case errors.Is(err, host.ErrNoSeat):
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+	case errors.Is(err, mempool.ErrFull):
+		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
+	case errors.Is(err, record.ErrInvalidSignature), errors.Is(err, certificate.ErrInvalidSignature):
+		transport.Charge(ctx, forgeryPenalty)
 	}
-
-	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
-	defer cancel()
-	for {
-		view := runner.getView()
-		response := &message.SubmitResponse{Receipt: view.FindReceipt(entry), ActiveGeneration: header.Generation, AckCount: view.AckCount}
-		if view.IsSealed {
-			response.ActiveGeneration++
-		}
-		if response.Receipt != nil || view.IsSealed {
-			return response, nil
-		}
-		select {
-		case <-view.receiptsChanged:
-		case <-ctx.Done():
-			return response, nil
-		}
-	}
+	return err
 }

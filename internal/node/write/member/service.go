@@ -1,17 +1,16 @@
-// Package member runs the seats that one peer holds. It connects the state machines of package
-// cohort to the network, the disk and the clock, and it enforces "fsync before vote".
+// Package member connects a peer's host.Host, the state machine of its seats, to the network, the
+// disk and the clock.
 package member
 
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
@@ -20,11 +19,15 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/protocol/cohort/host"
+	"example.com/cohortnet/internal/protocol/cohort/local"
 	"example.com/cohortnet/internal/storage"
 )
 
-// maxFinishedCount bounds the remembered cohorts in which the peer has no seat, or a retired one.
-const maxFinishedCount = 4096
+// maxTimerDelay bounds how late a deadline is met after the clock was corrected or the machine suspended.
+const maxTimerDelay = 5 * time.Second
+
+var errClosed = fmt.Errorf("%w: seats have stopped", rpc.ErrUnavailable)
 
 // Config holds a service's dependencies. Every field is required.
 type Config struct {
@@ -41,52 +44,44 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Service runs the seats of one peer. A service without seats has no goroutines.
+// Service runs the seats of one peer. Each input is processed on the goroutine that delivers it.
+// The service has one timer and one goroutine, plus one for each call or disk write in progress.
 type Service struct {
-	config    Config
-	startedAt time.Time // read only as a monotonic time
-	ctx       context.Context
-	cancel    context.CancelFunc
-	tasks     sync.WaitGroup
-	directory *directoryCache
-	retired   *retiredSeats
-	sources   sourceLimiter
-	// discoveryLimiter bounds the descriptor downloads that requests for unknown seats cause.
-	discoveryLimiter *rate.Limiter
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks gains goroutines only under mutex and before ctx ends.
+	tasks sync.WaitGroup
+	view  atomic.Pointer[host.View]
 
-	mutex sync.RWMutex
-	seats map[epoch.CohortID]*seatRunner
-	// isAssigned holds the cohorts whose seat is starting, running, retired or known not to exist.
-	isAssigned map[epoch.CohortID]bool
-	// forgottenGeneration is the newest generation that isAssigned no longer describes.
-	forgottenGeneration uint64
+	mutex sync.Mutex
+	host  *host.Host
+	timer *time.Timer
+	// deadline is the time for which timer is set.
+	deadline int64
 }
 
 // New registers the service's handlers and resumes the seats that have a log in config.Directory.
-func New(config Config) (*Service, error) {
-	ids, err := listLogs(config.FS, config.Directory)
-	if err != nil {
-		return nil, fmt.Errorf("list seat logs: directory=%q: %w", config.Directory, err)
+func New(config Config) (_ *Service, err error) {
+	s := &Service{config: config}
+	startedAt := time.Now()
+	hostConfig := host.Config{
+		Network: config.Genesis.NetworkID(), Parameters: &config.Genesis.Parameters,
+		IdentityKey: config.IdentityKey, SeatKey: config.SeatKey,
+		Directory: &directoryCache{service: s, isFetching: map[epoch.CohortID]bool{}},
+		FS:        config.FS, Path: config.Directory, Logger: config.Logger,
+		GetUptime:     func() int64 { return time.Since(startedAt).Milliseconds() },
+		GetUplinkRate: func() int64 { return int64(config.Client.GetEgress().BitsPerSecond / 8) },
 	}
-	retired, err := loadRetiredSeats(config.FS, config.Directory)
-	if err != nil {
+	_, _ = rand.Read(hostConfig.RandomSeed[:]) // never fails
+	if s.host, err = host.New(s.getTime(), hostConfig); err != nil {
 		return nil, err
 	}
-	s := &Service{
-		retired:          retired,
-		config:           config,
-		startedAt:        time.Now(),
-		discoveryLimiter: rate.NewLimiter(2, 16),
-		seats:            map[epoch.CohortID]*seatRunner{},
-		isAssigned:       map[epoch.CohortID]bool{},
-	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.directory = &directoryCache{service: s, isFetching: map[epoch.CohortID]bool{}}
-	rpc.Seat.Handle(config.Mux, s.handleSeatRequest)
-	rpc.Submit.Handle(config.Mux, s.handleSubmit)
-	for _, id := range ids {
-		s.Assign(id.Generation, id.Index)
-	}
+	s.view.Store(s.host.View())
+	s.timer = time.NewTimer(0)
+	s.tasks.Go(s.run)
+	s.registerHandlers()
 	return s, nil
 }
 
@@ -96,114 +91,83 @@ func (s *Service) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.tasks.Wait()
+	s.host.Close()
 	return nil
 }
 
-// startTask runs task in a goroutine that Close waits for, unless the service is closed.
-func (s *Service) startTask(task func()) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.ctx.Err() == nil {
-		s.tasks.Go(task)
+func (s *Service) getTime() int64 { return s.config.Now().UnixMilli() }
+
+// run feeds the timer and new headers to the host until the service closes.
+func (s *Service) run() {
+	for headerAdded := s.config.Resolver.Changed(); ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.timer.C:
+			s.applyInput(func(int64) { s.deadline = local.NoDeadline })
+		case <-headerAdded:
+			headerAdded = s.config.Resolver.Changed()
+			s.applyInput(s.host.ObserveDirectory)
+		}
 	}
 }
 
-func (s *Service) now() int64 { return s.config.Now().UnixMilli() }
+// applyInput runs input under the lock and performs the host's output. After Close it does nothing.
+func (s *Service) applyInput(input func(now int64)) {
+	output := s.advanceHost(input)
+	s.sendMessages(&output)
+}
 
-// Assign starts the peer's seat in a cohort, if the cohort's descriptor lists the peer. It returns
-// at once, and repeated calls have no effect.
-func (s *Service) Assign(generation uint64, cohortIndex int) {
-	id := epoch.CohortID{Generation: generation, Index: cohortIndex}
+func (s *Service) advanceHost(input func(now int64)) host.Output {
 	s.mutex.Lock()
-	isNew := !s.isAssigned[id] && generation > s.forgottenGeneration
-	if isNew {
-		s.isAssigned[id] = true
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return host.Output{}
 	}
-	if len(s.isAssigned) > maxFinishedCount {
-		s.forgetOldestGeneration()
-	}
-	s.mutex.Unlock()
-	if isNew {
-		s.startTask(func() { s.runSeat(id) })
-	}
+	input(s.getTime())
+	output := s.host.Advance(s.getTime())
+	s.view.Store(s.host.View())
+	s.setTimer(output.Deadline)
+	s.startTasks(&output)
+	return output
 }
 
-// forgetOldestGeneration requires s.mutex.
-func (s *Service) forgetOldestGeneration() {
-	oldest := s.config.Resolver.GetLatestGeneration()
-	for id := range s.isAssigned {
-		oldest = min(oldest, id.Generation)
+// setTimer requires s.mutex.
+func (s *Service) setTimer(deadline int64) {
+	switch deadline {
+	case s.deadline:
+	case local.NoDeadline:
+		s.timer.Stop()
+	default:
+		s.timer.Reset(time.Duration(min(deadline-s.getTime(), maxTimerDelay.Milliseconds())) * time.Millisecond)
 	}
-	s.forgottenGeneration = oldest
-	maps.DeleteFunc(s.isAssigned, func(id epoch.CohortID, _ bool) bool { return id.Generation == oldest })
+	s.deadline = deadline
+}
+
+// Assign starts the peer's seat in the cohort with id, if the cohort's descriptor lists the peer.
+// Repeated calls have no effect.
+func (s *Service) Assign(id epoch.CohortID) {
+	s.applyInput(func(now int64) { s.host.Assign(now, id) })
 }
 
 // GetIndexProof returns the best proof of topic's root shard among the peer's seats.
 func (s *Service) GetIndexProof(topic record.TopicID) (best *snapshot.IndexProof, found bool) {
-	now := s.now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, runner := range s.seats {
-		if proof := runner.getView().GetIndexProof(topic, now); proof != nil && (best == nil || proof.CompareQuality(best, now) > 0) {
-			best = proof
-		}
-	}
+	best = s.view.Load().GetIndexProof(topic, s.getTime())
 	return best, best != nil
 }
 
 // GetShard returns the version of a shard that has root, if one of the peer's seats holds it.
 func (s *Service) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, runner := range s.seats {
-		if shard, found := runner.getView().GetShard(id, root); found {
-			return shard, true
-		}
-	}
-	return snapshot.Shard{}, false
+	return s.view.Load().GetShard(id, root)
 }
 
 // GetSeatRole returns the highest role among the peer's seats.
 func (s *Service) GetSeatRole() (role epoch.SeatRole) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, runner := range s.seats {
-		if runner.seatIndex < epoch.ProposerCount {
+	for _, seat := range s.view.Load().Seats {
+		if seat.IsCoordinator {
 			return epoch.RoleProposer
 		}
 		role = epoch.RoleVoter
 	}
 	return role
-}
-
-// Stats describes the seats of a peer.
-type Stats struct {
-	// SeatCount counts the seats of the current and the next generation.
-	SeatCount int `json:"seat_count"`
-	// SealedSeatCount counts the seats that wait for their successors to take over.
-	SealedSeatCount int `json:"sealed_seat_count"`
-	// RecordCount is the number of live records in the unsealed seats' latest certificates.
-	RecordCount int `json:"record_count"`
-	// CertificateAge is the age of the oldest of those certificates.
-	CertificateAge time.Duration `json:"certificate_age_ns"`
-}
-
-// Stats returns the current figures.
-func (s *Service) Stats() (stats Stats) {
-	now := s.now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, runner := range s.seats {
-		view := runner.getView()
-		if view.IsSealed {
-			stats.SealedSeatCount++
-			continue
-		}
-		stats.SeatCount++
-		if checkpoint := view.GetLatestCheckpoint(); checkpoint != nil {
-			stats.RecordCount += int(checkpoint.RecordCount)
-			stats.CertificateAge = max(stats.CertificateAge, time.Duration(now-checkpoint.Timestamp)*time.Millisecond)
-		}
-	}
-	return stats
 }

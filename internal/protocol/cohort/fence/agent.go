@@ -17,7 +17,7 @@ const (
 	searchRetention = 60_000
 	// A short term starts to collect extensions in its last 1/leadDivisor, after a punctual
 	// directory has published the next header.
-	leadDivisor = 8
+	leadDivisor = 5
 )
 
 // Agent performs all of one peer's roles: witness, coordinator of a witness cohort, and member that

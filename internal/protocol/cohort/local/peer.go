@@ -58,6 +58,21 @@ type Peer struct {
 	calls []Call
 }
 
+// Seat describes a peer's seat in one cohort.
+type Seat struct {
+	Peer *Peer
+	ID   epoch.CohortID
+	// Header created the cohort.
+	Header    *epoch.Header
+	Cohort    *epoch.Cohort
+	SeatIndex int
+	// Parameters are those of the genesis.
+	Parameters *epoch.Parameters
+}
+
+// GetInfo returns the header's entry for the seat's cohort.
+func (s Seat) GetInfo() *epoch.CohortInfo { return s.Header.FindCohortInfo(s.ID) }
+
 // FindSeat returns the peer's seat in cohort, or -1.
 func (p *Peer) FindSeat(cohort *epoch.Cohort) int {
 	return cohort.FindSeat(record.GetPublicKey(p.IdentityKey), p.SeatKey.PublicKey())

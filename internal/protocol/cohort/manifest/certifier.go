@@ -27,19 +27,8 @@ const (
 	maxAge  = epoch.MaxSnapshotAge - maxLead
 )
 
-// Seat describes the local peer's seat in one cohort.
-type Seat struct {
-	Peer *local.Peer
-	ID   epoch.CohortID
-	// Header created the cohort.
-	Header       *epoch.Header
-	Cohort       *epoch.Cohort
-	SeatIndex    int
-	SlotInterval int64
-}
-
 // signMessage completes m as a message of the seat.
-func (s Seat) signMessage(m message.ManifestMessage) *message.HostRequest {
+func signMessage(s local.Seat, m message.ManifestMessage) *message.HostRequest {
 	m.Cohort = s.ID
 	m.Sender = s.SeatIndex
 	digest := m.ComputeDigest(s.Peer.Network)
@@ -47,7 +36,7 @@ func (s Seat) signMessage(m message.ManifestMessage) *message.HostRequest {
 	return &message.HostRequest{Manifest: &m}
 }
 
-func (s Seat) verifySender(m *message.ManifestMessage) error {
+func verifySender(s local.Seat, m *message.ManifestMessage) error {
 	digest := m.ComputeDigest(s.Peer.Network)
 	if !s.Cohort.Members[m.Sender].IdentityKey.VerifySignature(digest[:], m.Signature) {
 		return fmt.Errorf("%w: manifest message of seat=%d", record.ErrInvalidSignature, m.Sender)
@@ -55,25 +44,25 @@ func (s Seat) verifySender(m *message.ManifestMessage) error {
 	return nil
 }
 
-func (s Seat) buildCheckpoint(timestamp int64, index snapshot.State) snapshot.Checkpoint {
+func buildCheckpoint(s local.Seat, timestamp int64, index snapshot.State) snapshot.Checkpoint {
 	return snapshot.Checkpoint{Cohort: s.ID, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest}
 }
 
 // Certifier is one seat's part in certifying its cohort's manifests. It is not safe for concurrent use.
 type Certifier struct {
-	seat        Seat
+	seat        local.Seat
 	reports     *reportPool
 	voter       *voter
 	coordinator *coordinator // nil on other seats
 }
 
 // NewCertifier returns nil if seat's cohort is the root cohort of no split topic.
-func NewCertifier(seat Seat) *Certifier {
+func NewCertifier(seat local.Seat) *Certifier {
 	topics := snapshot.Scope{Header: seat.Header, Index: seat.ID.Index}.ListManifestTopics()
 	if len(topics) == 0 {
 		return nil
 	}
-	reports := &reportPool{peer: seat.Peer, topics: topics, slotInterval: seat.SlotInterval, best: map[epoch.ShardID]snapshot.IndexProof{}}
+	reports := &reportPool{peer: seat.Peer, topics: topics, slotInterval: seat.Parameters.RoundInterval, best: map[epoch.ShardID]snapshot.IndexProof{}}
 	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, reports: reports, ballots: map[ballotKey]*ballot{}, view: &View{}}}
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {
 		c.coordinator = &coordinator{seat: seat, reports: reports, voter: c.voter}
@@ -102,7 +91,7 @@ func (c *Certifier) HandleReport(report *snapshot.IndexProof) error {
 
 // HandleMessage processes HostRequest.Manifest. An error means that m is malformed or forged.
 func (c *Certifier) HandleMessage(m *message.ManifestMessage) error {
-	if m.Sender < 0 || m.Sender >= len(c.seat.Cohort.Members) || m.Timestamp%c.seat.SlotInterval != 0 {
+	if m.Sender < 0 || m.Sender >= len(c.seat.Cohort.Members) || m.Timestamp%c.seat.Parameters.RoundInterval != 0 {
 		return fmt.Errorf("%w: manifest message has sender=%d, timestamp=%d", codec.ErrMalformed, m.Sender, m.Timestamp)
 	}
 	now, isFromCoordinator := c.seat.Peer.Now, local.IsCoordinator(c.seat.Cohort, m.Sender)

@@ -33,7 +33,7 @@ type slotPlan struct {
 // so only if the certified manifests are about to lose freshness or coverage that it could provide,
 // because every manifest costs each member one pairing per shard cohort.
 type coordinator struct {
-	seat    Seat
+	seat    local.Seat
 	reports *reportPool
 	voter   *voter
 	// plannedUntil is the timestamp of the latest slot that got a plan.
@@ -71,7 +71,7 @@ func (c *coordinator) advance(sealsAt int64) (deadline int64) {
 
 // planSlot adds the plan of the current slot, and returns the start of the next one.
 func (c *coordinator) planSlot(sealsAt int64) (deadline int64) {
-	info, interval := &c.seat.Header.Cohorts[c.seat.ID.Index], c.seat.SlotInterval
+	info, interval := c.seat.GetInfo(), c.seat.Parameters.RoundInterval
 	timestamp := c.seat.Peer.Now - c.seat.Peer.Now%interval
 	if timestamp >= min(sealsAt, info.ExpiresAt) {
 		return local.NoDeadline
@@ -88,7 +88,7 @@ func (c *coordinator) planSlot(sealsAt int64) (deadline int64) {
 func (c *coordinator) computeRank(timestamp int64) int {
 	count := local.CountCoordinators(c.seat.Cohort)
 	// The offset keeps a coordinator from leading the manifest and the checkpoint of the same slot.
-	first := int((timestamp/c.seat.SlotInterval + int64(count/2)) % int64(count))
+	first := int((timestamp/c.seat.Parameters.RoundInterval + int64(count/2)) % int64(count))
 	backups := slices.DeleteFunc(shuffleSeats(count, timestamp, c.seat.ID.Index), func(seat int) bool { return seat == first })
 	return 1 + slices.Index(backups, c.seat.SeatIndex)
 }
@@ -105,7 +105,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	case plan.rank > 0 && c.hasAdequateCertificate(plan.timestamp, index):
 	case plan.rank > 0 && !plan.hasWaited && c.hasAdequateProposal(plan.timestamp, index):
 		plan.hasWaited = true
-		plan.startsAt = now + c.seat.SlotInterval*proposalWaitPercent/100
+		plan.startsAt = now + c.seat.Parameters.RoundInterval*proposalWaitPercent/100
 		return false
 	default:
 		c.turns = append(c.turns, startTurn(c.seat, plan.timestamp, reports, index))
@@ -115,13 +115,13 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 
 func (c *coordinator) hasAdequateCertificate(timestamp int64, own snapshot.State) bool {
 	return slices.ContainsFunc(c.voter.view.certified, func(held certifiedIndex) bool {
-		return held.getTimestamp() >= timestamp-c.seat.SlotInterval && c.isAdequate(timestamp, held.index, own)
+		return held.getTimestamp() >= timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(timestamp, held.index, own)
 	})
 }
 
 func (c *coordinator) hasAdequateProposal(timestamp int64, own snapshot.State) bool {
 	for key, b := range c.voter.ballots {
-		if key.timestamp >= timestamp-c.seat.SlotInterval && b.vote != nil && c.isAdequate(timestamp, b.index, own) {
+		if key.timestamp >= timestamp-c.seat.Parameters.RoundInterval && b.vote != nil && c.isAdequate(timestamp, b.index, own) {
 			return true
 		}
 	}
@@ -134,7 +134,7 @@ func (c *coordinator) isAdequate(timestamp int64, other, own snapshot.State) boo
 	now := c.seat.Peer.Now
 	return !slices.ContainsFunc(c.reports.topics, func(topic record.TopicID) bool {
 		required := rateManifest(own, topic, now)
-		required.OldestTimestamp = min(required.OldestTimestamp, timestamp-c.seat.SlotInterval)
+		required.OldestTimestamp = min(required.OldestTimestamp, timestamp-c.seat.Parameters.RoundInterval)
 		return required.IsBetterThan(rateManifest(other, topic, now))
 	})
 }

@@ -64,7 +64,9 @@ func (n *testNetwork) addGeneration(activatesAt int64, splits []epoch.ShardID, m
 		c := &testCohort{id: header.GetCohortID(index), members: identities, state: snapshot.State{}.Merge(scope, n.entries, startsAt)}
 		for seatIndex, identity := range identities {
 			peerIndex := int(identity.Address.Port()) - 1
-			seat := Seat{n.Peers[peerIndex], c.id, header, n.directory.FindCohort(c.id), seatIndex, slotInterval}
+			seat := local.Seat{
+				Peer: n.Peers[peerIndex], ID: c.id, Header: header, Cohort: n.directory.FindCohort(c.id), SeatIndex: seatIndex, Parameters: &header.Parameters,
+			}
 			n.certifiers[peerIndex][c.id] = NewCertifier(seat)
 			if seatIndex < epoch.CoordinatorCount {
 				c.reporters = append(c.reporters, NewReporter(seat))
@@ -222,7 +224,7 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 		alter(n, proposal)
 		n.Peers[1].Now = endedAt
 		member := n.certifiers[1][current.id]
-		signed := n.certifiers[0][current.id].seat.signMessage(message.ManifestMessage{Timestamp: endedAt, Proposal: proposal}).Manifest
+		signed := signMessage(n.certifiers[0][current.id].seat, message.ManifestMessage{Timestamp: endedAt, Proposal: proposal}).Manifest
 		forged := *signed
 		forged.Sender = 2
 		if member.HandleMessage(&forged) == nil || member.HandleMessage(signed) != nil {

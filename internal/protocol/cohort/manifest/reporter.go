@@ -24,14 +24,14 @@ type route struct {
 
 // Reporter sends the shards of one coordinator's cohort to the root cohorts of their topics.
 type Reporter struct {
-	seat   Seat
+	seat   local.Seat
 	routes []route
 	// headers are those from which routes was derived.
 	headers []*epoch.Header
 }
 
 // NewReporter returns the reporter of seat, which must be a coordinator.
-func NewReporter(seat Seat) *Reporter { return &Reporter{seat: seat} }
+func NewReporter(seat local.Seat) *Reporter { return &Reporter{seat: seat} }
 
 // SendReports sends each proof that is better than the last one of its shard. getProof returns nil
 // for a shard that has no readable certificate.
@@ -73,7 +73,7 @@ func (r *Reporter) listRoutes() (routes []route) {
 
 func (r *Reporter) selectRecipients(root *epoch.Cohort, timestamp int64) (seats []int) {
 	coordinatorCount := local.CountCoordinators(r.seat.Cohort)
-	rotation := int(timestamp / r.seat.SlotInterval % epoch.CoordinatorCount)
+	rotation := int(timestamp / r.seat.Parameters.RoundInterval % epoch.CoordinatorCount)
 	for seat := range local.CountCoordinators(root) {
 		if (seat+r.seat.SeatIndex+senderCount*rotation)%coordinatorCount < senderCount {
 			seats = append(seats, seat)

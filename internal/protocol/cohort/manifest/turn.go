@@ -18,7 +18,7 @@ const (
 
 // turn is one coordinator's attempt to certify one proposal.
 type turn struct {
-	seat         Seat
+	seat         local.Seat
 	proposal     *message.HostRequest
 	collector    *certificate.Collector
 	voters       certificate.Bitmap
@@ -27,12 +27,12 @@ type turn struct {
 	isDecided    bool
 }
 
-func startTurn(seat Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
-	checkpoint := seat.buildCheckpoint(timestamp, index)
+func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
+	checkpoint := buildCheckpoint(seat, timestamp, index)
 	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
 	t := &turn{
 		seat:         seat,
-		proposal:     seat.signMessage(message.ManifestMessage{Timestamp: timestamp, Proposal: &message.ManifestProposal{Reports: reports}}),
+		proposal:     signMessage(seat, message.ManifestMessage{Timestamp: timestamp, Proposal: &message.ManifestProposal{Reports: reports}}),
 		collector:    certificate.NewCollector(seat.Cohort.Keys, digest[:]),
 		voters:       certificate.NewBitmap(len(seat.Cohort.Members)),
 		retransmitAt: seat.Peer.Now + retransmitInterval,
@@ -53,7 +53,7 @@ func (t *turn) handleVote(m *message.ManifestMessage) error {
 	if t.isFinished() || t.voters.Contains(m.Sender) {
 		return nil
 	}
-	if err := t.seat.verifySender(m); err != nil {
+	if err := verifySender(t.seat, m); err != nil {
 		return err
 	}
 	t.voters.Add(m.Sender)
@@ -64,7 +64,7 @@ func (t *turn) handleVote(m *message.ManifestMessage) error {
 	decision, _ := t.collector.Aggregate()
 	if t.countMissingVotes() <= 0 {
 		t.isDecided = true
-		request := t.seat.signMessage(message.ManifestMessage{Timestamp: t.getTimestamp(), Decision: &decision})
+		request := signMessage(t.seat, message.ManifestMessage{Timestamp: t.getTimestamp(), Decision: &decision})
 		t.seat.Peer.Send(t.seat.Cohort, local.ListOtherSeats(t.seat.Cohort, nil), request)
 	}
 	return nil

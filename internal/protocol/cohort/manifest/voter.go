@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/local"
 )
 
 // voteRepeatInterval separates a coordinator's retransmission from the copy of a second relay.
@@ -30,7 +31,7 @@ type ballot struct {
 
 // voter verifies, relays and signs proposals, and keeps those that get a certificate.
 type voter struct {
-	seat    Seat
+	seat    local.Seat
 	reports *reportPool
 	ballots map[ballotKey]*ballot
 	view    *View
@@ -50,7 +51,7 @@ func (v *voter) handleProposal(m *message.ManifestMessage) error {
 	if b.hasProposal && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
 		return nil
 	}
-	if err := v.seat.verifySender(m); err != nil {
+	if err := verifySender(v.seat, m); err != nil {
 		return err
 	}
 	if !b.hasProposal {
@@ -72,9 +73,9 @@ func (v *voter) signProposal(b *ballot, m *message.ManifestMessage) {
 	}
 	peer := v.seat.Peer
 	peer.Send(v.seat.Cohort, planRelays(v.seat.Cohort, m).listTargets(v.seat.SeatIndex), &message.HostRequest{Manifest: m})
-	checkpoint := v.seat.buildCheckpoint(m.Timestamp, b.index)
+	checkpoint := buildCheckpoint(v.seat, m.Timestamp, b.index)
 	digest := checkpoint.ComputeVoteDigest(peer.Network, false)
-	b.vote = v.seat.signMessage(message.ManifestMessage{Timestamp: m.Timestamp, Vote: new(peer.SeatKey.Sign(digest[:]))})
+	b.vote = signMessage(v.seat, message.ManifestMessage{Timestamp: m.Timestamp, Vote: new(peer.SeatKey.Sign(digest[:]))})
 	v.acceptDecision(b, m.Timestamp)
 }
 
@@ -100,7 +101,7 @@ func (v *voter) handleDecision(m *message.ManifestMessage) error {
 	if b.decision != nil {
 		return nil
 	}
-	if err := v.seat.verifySender(m); err != nil {
+	if err := verifySender(v.seat, m); err != nil {
 		return err
 	}
 	b.decision = m.Decision
@@ -112,7 +113,7 @@ func (v *voter) acceptDecision(b *ballot, timestamp int64) {
 	if b.vote == nil || b.decision == nil {
 		return
 	}
-	decided := &snapshot.Certificate{Checkpoint: v.seat.buildCheckpoint(timestamp, b.index), Multisignature: *b.decision}
+	decided := &snapshot.Certificate{Checkpoint: buildCheckpoint(v.seat, timestamp, b.index), Multisignature: *b.decision}
 	if decided.Verify(v.seat.Header, v.seat.Cohort) == nil {
 		v.view = v.view.addCertified(certifiedIndex{decided, b.index})
 	}

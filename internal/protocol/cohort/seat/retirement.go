@@ -88,3 +88,6 @@ func (r *retirement) retireIfConfirmed(owners []epoch.CohortID) {
 		r.retiresAt = min(r.retiresAt, r.now+stateRetention)
 	}
 }
+
+// IsInherited reports whether every cohort that now owns the seat's positions has certified a state without gaps.
+func (s *Seat) IsInherited() bool { return s.retirement.retiresAt != math.MaxInt64 }

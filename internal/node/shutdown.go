@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/cohortnet/internal/network/request"
+)
+
+const (
+	// departureTimeout bounds the delay that unreachable authorities add to a shutdown.
+	departureTimeout = 3 * time.Second
+	// handoverTimeout bounds the time for which a departing peer keeps its seats.
+	handoverTimeout      = 30 * time.Second
+	handoverPollInterval = 200 * time.Millisecond
+)
+
+// Shutdown is Close after a clean departure: a serving peer asks the directory for no further seats.
+// If one of its cohorts could not seal without it, it keeps voting until the successors have the
+// state. The end of ctx, or handoverTimeout, ends that wait.
+func (p *Peer) Shutdown(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	defer context.AfterFunc(p.ctx, cancel)()
+	if p.announceDeparture(ctx) {
+		p.config.Logger.Info("waiting for other peers to take over this node's seats", "timeout", handoverTimeout)
+		for !p.member.IsHandedOver() && ctx.Err() == nil {
+			_ = request.Sleep(ctx, handoverPollInterval) // the loop condition handles cancellation
+		}
+	}
+	return p.Close()
+}
+
+func (p *Peer) announceDeparture(ctx context.Context) (isSeatNeeded bool) {
+	if p.config.Mode != ModeServe || p.ctx.Err() != nil || !p.admission.Status().Admitted {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, departureTimeout)
+	defer cancel()
+	isSeatNeeded, err := p.admission.Depart(ctx)
+	if err != nil {
+		p.config.Logger.Info("stopping without notice to the directory", "error", err)
+	}
+	return isSeatNeeded
+}

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/local"
+	"example.com/cohortnet/internal/protocol/cohort/seat"
+)
+
+// SubmitTimeout is how long a seat waits for a receipt before it answers without one.
+const SubmitTimeout = 3_500
+
+// Submit passes a provider's write to a seat. Unless it returns an error, the host calls reply exactly
+// once, from this call or from an Advance within SubmitTimeout. reply must not call the host.
+func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*message.SubmitResponse)) error {
+	h.setTime(now)
+	entry, err := request.Registration.Parse()
+	if err != nil {
+		return err
+	}
+	if active := h.peer.FindActiveHeader(); active != nil && active.Generation > request.Cohort.Generation && !active.HasCohort(request.Cohort) {
+		reply(&message.SubmitResponse{ActiveGeneration: active.Generation})
+		return nil
+	}
+	s, err := h.requireSeat(request.Cohort)
+	if err != nil {
+		return err
+	}
+	s.markDue()
+	if err := s.core.Submit(now, request.Registration, request.IsEscalated); err != nil {
+		return err
+	}
+	if request.IsEscalated {
+		reply(&message.SubmitResponse{})
+		return nil
+	}
+	s.submissions.add(submission{entry, now + SubmitTimeout, reply}, s.core.View())
+	return nil
+}
+
+// submission is a provider's call that waits for a receipt.
+type submission struct {
+	entry     snapshot.Entry
+	expiresAt int64
+	reply     func(*message.SubmitResponse)
+}
+
+// submissionQueue holds one seat's submissions in the order of their expiry.
+type submissionQueue struct {
+	peer    *local.Peer
+	waiting []submission
+	// checkedView is the view in which no element of waiting has a receipt.
+	checkedView *seat.View
+}
+
+// add answers s if view can, and otherwise queues it.
+func (q *submissionQueue) add(s submission, view *seat.View) {
+	receipt := view.FindReceipt(s.entry)
+	if receipt == nil && !view.IsSealed && q.peer.Now < s.expiresAt {
+		q.waiting = append(q.waiting, s)
+		return
+	}
+	response := &message.SubmitResponse{Receipt: receipt, AckCount: view.AckCount}
+	if active := q.peer.FindActiveHeader(); active != nil && view.IsSealed {
+		response.ActiveGeneration = active.Generation
+	}
+	s.reply(response)
+}
+
+// sendReplies answers the submissions that have a receipt or have expired, and returns the next expiry.
+func (q *submissionQueue) sendReplies(view *seat.View) (deadline int64) {
+	if view != q.checkedView {
+		q.checkedView = view
+		waiting := q.waiting
+		q.waiting = nil
+		for _, s := range waiting {
+			q.add(s, view)
+		}
+	}
+	for len(q.waiting) > 0 {
+		first := q.waiting[0]
+		if q.peer.Now < first.expiresAt {
+			return first.expiresAt
+		}
+		q.waiting = q.waiting[1:]
+		q.add(first, view)
+	}
+	return local.NoDeadline
+}

@@ -1,0 +1,84 @@
+package virtualnet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+// scriptedAuthority speaks an authority's side of the wire protocol, without a ledger.
+type scriptedAuthority struct {
+	genesis *epoch.Genesis
+	index   int
+	key     ed25519.PrivateKey
+	client  *rpc.Client
+	cache   *resolver.Resolver
+	isDown  atomic.Bool
+}
+
+func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAuthority {
+	a := &scriptedAuthority{genesis: n.Genesis, index: index, key: key}
+	mux := rpc.NewMux(n.Genesis.NetworkID())
+	a.cache = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux, Logger: testnet.NewLogger(n.t, "authority")})
+	clock.Serve(mux, n.Genesis.NetworkID(), key, time.Now)
+	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	endpoint, err := transport.NewEndpoint(transport.Config{
+		Conn: n.sockets.Listen(n.Genesis.Authorities[index].Address),
+		Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+			if a.isDown.Load() {
+				return rpc.EncodeError(rpc.ErrUnavailable)
+			}
+			return mux.Serve(ctx, from, request)
+		},
+	})
+	n.requireNoError(err)
+	n.t.Cleanup(func() { n.requireNoError(endpoint.Close()) })
+	a.client = rpc.NewClient(endpoint, n.Genesis.NetworkID())
+	return a
+}
+
+// SetAuthoritiesDown selects whether the authorities refuse every request.
+func (n *Network) SetAuthoritiesDown(isDown bool) {
+	for _, a := range n.authorities {
+		a.isDown.Store(isDown)
+	}
+}
+
+// IssueTicket returns a ticket of the first authority.
+func (n *Network) IssueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
+	return n.authorities[0].issueTicket(key, request)
+}
+
+// getExpiry is rounded, so that all authorities sign the same ticket.
+func (a *scriptedAuthority) getExpiry() int64 {
+	return time.Now().Truncate(time.Minute).UnixMilli() + a.genesis.Parameters.TicketLifetime
+}
+
+func (a *scriptedAuthority) issueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
+	ticket := &epoch.Ticket{ExpiresAt: a.getExpiry(), UnitCount: request.UnitCount}
+	digest := ticket.ComputeDigest(a.genesis.NetworkID(), key, request.Topic)
+	ticket.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(a.index, a.key, digest)}
+	return ticket
+}
+
+func (a *scriptedAuthority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+	response := &message.CheckInResponse{
+		Outcome: message.OutcomeGranted, ObservedAddress: from, ExpiresAt: a.getExpiry(), Reachable: request.Seat != nil, Timestamp: time.Now().UnixMilli(),
+	}
+	if request.Ticket != nil && request.Ticket.UnitCount > 0 {
+		response.Ticket = a.issueTicket(request.Key, *request.Ticket)
+	}
+	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
+	return response, nil
+}

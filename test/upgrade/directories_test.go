@@ -1,0 +1,123 @@
+package upgrade
+
+import (
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/testnet"
+	"example.com/cohortnet/internal/testing/testnet/virtualnet"
+)
+
+const (
+	authorityCount = 4
+	// returningCount nodes start again after the upgrade.
+	returningCount = nodeCount - 1
+)
+
+// The test runs in virtual time, from one minute after the released binary wrote the directories.
+func TestReleasedNodeDirectoriesKeepTheirRegistrations(t *testing.T) {
+	for name, variant := range map[string]struct{ hasLostLogs, hasAnnouncedHeader bool }{
+		"unchanged": {},
+		"the quorum needs two members that never voted": {hasLostLogs: true},
+		"the last generation was only announced":        {hasAnnouncedHeader: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := copyTestdata(t)
+			if variant.hasLostLogs {
+				requireNoError(t, os.Remove(filepath.Join(directory, "node-0/cohort/seat-2-0.log")))
+				requireNoError(t, os.Remove(filepath.Join(directory, "node-1/cohort/seat-2-0.log")))
+			}
+			synctest.Test(t, func(t *testing.T) { checkRegistrations(t, restartNetwork(t, directory, variant.hasAnnouncedHeader)) })
+		})
+	}
+}
+
+// copyTestdata restores the private file modes, which git does not keep.
+func copyTestdata(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS("testdata")))
+	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	return directory
+}
+
+func restartNetwork(t *testing.T, directory string, hasAnnouncedHeader bool) *virtualnet.Network {
+	type document struct {
+		SnapshotTime time.Time `json:"snapshot_time"`
+	}
+	time.Sleep(time.Until(readJSON[document](t, "testdata/documents/"+smallTopic+"-snapshot.json").SnapshotTime) + time.Minute)
+	genesis, err := node.LoadGenesis(filepath.Join(directory, "genesis.json"))
+	requireNoError(t, err)
+	secrets := make([]authority.Secret, authorityCount)
+	for index := range secrets {
+		secrets[index], err = authority.LoadSecret(filepath.Join(directory, fmt.Sprint("authority-", index)))
+		requireNoError(t, err)
+	}
+	n := virtualnet.Open(t, genesis, secrets)
+	var members []int
+	for index := range returningCount {
+		nodeDirectory := filepath.Join(directory, fmt.Sprint("node-", index))
+		port := readJSON[uint16](t, filepath.Join(nodeDirectory, "port"))
+		n.AddConfiguredPeer(node.Config{Directory: nodeDirectory}, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port))
+		members = append(members, index)
+	}
+	cache := n.Peers[0].Resolver()
+	headers := cache.ListHeaders()
+	for _, header := range headers {
+		descriptors := make([][]byte, len(header.Cohorts))
+		for index := range descriptors {
+			_, descriptors[index] = cache.GetCachedCohort(header, index)
+		}
+		n.ServeHeader(header, descriptors)
+		if hasAnnouncedHeader && header == headers[len(headers)-1] {
+			n.ServeHeader(deriveNextHeader(t, *header), descriptors)
+		}
+	}
+	topic, err := record.NewTopicID(splitTopic)
+	requireNoError(t, err)
+	n.StartEpoch(5*time.Second, []epoch.ShardID{epoch.GetRootShard(topic)}, members, members)
+	return n
+}
+
+// deriveNextHeader returns a version 1 successor of header that activated while the network was stopped.
+func deriveNextHeader(t *testing.T, header epoch.Header) (next *epoch.Header) {
+	header.Generation++
+	header.ActivatesAt = time.Now().Add(-10 * time.Second).UnixMilli()
+	requireNoError(t, codec.Decode(codec.Encode(&header), &next)) // derives the cohorts' IDs
+	return next
+}
+
+func checkRegistrations(t *testing.T, n *virtualnet.Network) {
+	restartedAt, observer := time.Now(), n.AddPeer(node.ModeSeek)
+	for name, expected := range readJSON[map[string]listing](t, "testdata/listings.json") {
+		topic, err := record.NewTopicID(name)
+		requireNoError(t, err)
+		var result *seeker.Result
+		testnet.WaitForSuccess(t, func() (err error) {
+			result, err = observer.Seeker().List(t.Context(), topic, seeker.ListOptions{})
+			return err
+		})
+		var ids []string
+		for _, provider := range result.Providers {
+			ids = append(ids, provider.Record.Provider().String())
+		}
+		slices.Sort(ids)
+		if !slices.Equal(ids, expected.listProviderIDs()) {
+			t.Errorf("topic=%q: the first complete listing has providers=%v, expected %v", name, ids, expected.listProviderIDs())
+		}
+	}
+	t.Logf("lookups were complete %v after the restart", time.Since(restartedAt))
+}

@@ -1,0 +1,7 @@
+package upgrade
+
+import "testing"
+
+func TestReleasedDocumentsVerifyAndGiveTheSameDraws(t *testing.T) {
+	checkDocuments(t, buildBinary(t, "../.."), "testdata")
+}

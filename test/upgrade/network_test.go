@@ -1,0 +1,94 @@
+//go:build acceptance && unix
+
+package upgrade
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	// absentProviderCount providers register once and never run again.
+	absentProviderCount = 2
+	withdrawnNodeIndex  = 1
+	// splitPopulation counts the nodes and the absent providers, less one withdrawal of each.
+	splitPopulation = nodeCount + absentProviderCount - 2
+	smallPopulation = 3
+)
+
+var updatesTestdata = flag.Bool("update", false, "rewrite testdata with the files of the released binary")
+
+func TestRestartedNetworkKeepsItsIdentitiesAndRegistrations(t *testing.T) {
+	n := newProcessNetwork(t, obtainReleasedBinary(t))
+	providerIDs := n.startProcesses(nodeCount)
+	n.registerProviders()
+	expected := map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
+	n.stopProcesses()
+	if *updatesTestdata {
+		n.saveTestdata(expected)
+	}
+
+	n.binaryPath = buildBinary(t, "../..")
+	restartedAt := time.Now()
+	if restartedIDs := n.startProcesses(returningCount); !slices.Equal(restartedIDs, providerIDs[:returningCount]) {
+		t.Errorf("provider IDs=%v, expected %v", restartedIDs, providerIDs[:returningCount])
+	}
+	for topic, before := range expected {
+		if ids := n.waitForListing(topic).listProviderIDs(); !slices.Equal(ids, before.listProviderIDs()) {
+			t.Errorf("topic=%q: the first complete listing has providers=%v, expected %v", topic, ids, before.listProviderIDs())
+		}
+	}
+	t.Logf("lookups were complete %v after the restart", time.Since(restartedAt).Round(100*time.Millisecond))
+	n.run("advertise", splitTopic, n.getAPIFlag(withdrawnNodeIndex), "--receipt", n.getPath("documents/registration.json"))
+	checkDocuments(t, n.binaryPath, n.directory)
+}
+
+func (n *processNetwork) registerProviders() {
+	requireNoError(n.t, os.Mkdir(n.getPath("documents"), 0o700))
+	for index := range nodeCount {
+		n.run("advertise", splitTopic, n.getAPIFlag(index), "--lease=10m", "--receipt", n.getPath("documents/registration.json"))
+	}
+	for index := range smallPopulation {
+		n.run("advertise", smallTopic, n.getAPIFlag(nodeCount-1-index), "--lease=10m", "--tag=gpu")
+	}
+	for index := range absentProviderCount {
+		n.run("advertise", splitTopic, n.getGenesisFlag(), "--dir", n.getPath("absent-%d", index), "--lease=10m")
+	}
+	n.run("withdraw", splitTopic, n.getGenesisFlag(), "--dir", n.getPath("absent-0"))
+	n.run("withdraw", splitTopic, n.getAPIFlag(withdrawnNodeIndex), "--receipt", n.getPath("documents/withdrawal.json"))
+}
+
+// createDocuments waits until topic has population and minShardCount, then stores a sample, a snapshot and a draw.
+func (n *processNetwork) createDocuments(topic string, population, minShardCount int) (result listing) {
+	for start := time.Now(); len(result.Providers) != population || len(result.Shards) < minShardCount; time.Sleep(time.Second) {
+		if result = n.waitForListing(topic); time.Since(start) > stepTimeout {
+			n.t.Fatalf("topic=%q has population=%d, shardCount=%d", topic, len(result.Providers), len(result.Shards))
+		}
+	}
+	snapshotPath := n.getPath("documents/%s-snapshot.json", topic)
+	n.runUntilSuccess("sample", topic, n.getAPIFlag(0), "--count=2", "--proof", n.getPath("documents/%s-sample.json", topic))
+	n.runUntilSuccess("snapshot", topic, n.getAPIFlag(0), "--count=3", "--output", snapshotPath)
+	n.run("draw", snapshotPath, n.getGenesisFlag(), "--seed", drawSeed, "--proof", n.getPath("documents/%s-draw.json", topic))
+	return result
+}
+
+func (n *processNetwork) saveTestdata(listings map[string]listing) {
+	requireNoError(n.t, os.RemoveAll("testdata"))
+	encoded, err := json.MarshalIndent(listings, "", "  ")
+	requireNoError(n.t, err)
+	requireNoError(n.t, os.WriteFile(n.getPath("listings.json"), encoded, 0o600))
+	for _, pattern := range []string{"*.json", "documents/*", "authority-*/authority.key", "node-*/*.key", "node-*/port", "node-*/*/*"} {
+		paths, err := filepath.Glob(filepath.Join(n.directory, pattern))
+		requireNoError(n.t, err)
+		for _, path := range paths {
+			target := filepath.Join("testdata", path[len(n.directory):])
+			requireNoError(n.t, os.MkdirAll(filepath.Dir(target), 0o755))
+			requireSuccess(n.t, "cp", path, target)
+		}
+	}
+}
