@@ -55,7 +55,7 @@ func ParseRegistrations(registrations []Registration) (entries []Entry, err erro
 // supersedes is a total order on the entries of one provider and topic, so all members keep the same grant.
 func (e Entry) supersedes(other Entry) bool {
 	if bytes.Equal(e.Record.Bytes(), other.Record.Bytes()) {
-		return e.Grant.compare(other.Grant) > 0
+		return e.Grant.Compare(other.Grant) > 0
 	}
 	return e.Record.Supersedes(other.Record)
 }

@@ -43,7 +43,8 @@ func (g Grant) Append(buffer []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)), g.UnitCount)
 }
 
-func (g Grant) compare(other Grant) int {
+// Compare orders grants by expiry and then by units.
+func (g Grant) Compare(other Grant) int {
 	return cmp.Or(cmp.Compare(g.ExpiresAt, other.ExpiresAt), cmp.Compare(g.UnitCount, other.UnitCount))
 }
 

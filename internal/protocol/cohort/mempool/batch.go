@@ -29,7 +29,7 @@ type Batch struct {
 // candidate is a write with its sort key. Lower keys are served first.
 type candidate struct {
 	*write
-	stored *record.Record
+	stored *snapshot.Entry
 	// round implements round-robin order: a provider's or a write's nth turn follows all earlier turns.
 	round    int
 	priority int64
@@ -43,22 +43,34 @@ func sortCandidates(candidates []candidate) {
 
 // newCandidate orders due renewals by deadline, due changes and withdrawals of a lease by arrival,
 // and other writes by how long ago their provider was served.
-func (p *Pool) newCandidate(w *write, stored *record.Record) candidate {
+func (p *Pool) newCandidate(w *write, stored *snapshot.Entry) candidate {
 	c := candidate{write: w, stored: stored}
 	switch {
 	case w.isDue && w.kind == kindRenewal:
-		deadline := max(w.queuedAt+p.getSchedule(w.Record).getHoldTime(), p.getLapseTime(stored))
-		c.priority = deadline / p.config.Parameters.RoundInterval
+		c.priority = p.getRenewalDeadline(w, stored) / p.config.Parameters.RoundInterval
+		if w.Grant != stored.Grant {
+			c.round = 1 // It travels in full, so a burst of new tickets would delay many other renewals.
+		}
 	case w.isDue || stored == nil || c.endsLease():
 		c.priority = w.queuedAt / arrivalBucketDuration
 	default:
-		c.priority = stored.IssuedAt() / arrivalBucketDuration
+		c.priority = stored.Record.IssuedAt() / arrivalBucketDuration
 	}
 	return c
 }
 
+// getRenewalDeadline returns when w should be saved: before its provider escalates, if it arrived in
+// time. If all renewals were ordered by expiry, a burst of late ones would displace the punctual ones.
+func (p *Pool) getRenewalDeadline(w *write, stored *snapshot.Entry) int64 {
+	schedule := p.getSchedule(w.Record)
+	if escalatesAt := stored.Record.IssuedAt() + schedule.GetEscalationAge(); w.queuedAt < escalatesAt {
+		return escalatesAt
+	}
+	return w.queuedAt + schedule.getHoldTime()
+}
+
 func (c candidate) endsLease() bool {
-	return c.kind == kindWithdrawal && c.stored != nil && !c.stored.IsWithdrawal()
+	return c.kind == kindWithdrawal && c.stored != nil && !c.stored.Record.IsWithdrawal()
 }
 
 // SelectBatch returns the most urgent entries that state lacks, of at most maxLength bytes as sent:
@@ -107,7 +119,7 @@ func sortByProviderShare(candidates []candidate) {
 // this timestamp can hold.
 func (p *Pool) HasUncovered(state State, timestamp, receivedBy int64) bool {
 	for w := range p.iterateWrites {
-		if w.receivedAt <= receivedBy && p.isSelectable(w, timestamp) && !isCovered(w.Record, findRecord(state, w.Record)) {
+		if w.receivedAt <= receivedBy && p.isSelectable(w, timestamp) && !isCovered(w.Record, findEntry(state, w.Record)) {
 			return true
 		}
 	}
@@ -130,7 +142,7 @@ type batchBuilder struct {
 // It does not skip one that is too long, because shorter ones could then starve it.
 func (b *batchBuilder) addCandidates(candidates []candidate, maxLength int) []candidate {
 	for i, c := range candidates {
-		if isCovered(c.Record, findRecord(b.state, c.Record)) {
+		if isCovered(c.Record, findEntry(b.state, c.Record)) {
 			continue
 		}
 		length := b.state.MeasureEntry(c.Entry)

@@ -3,7 +3,7 @@ package mempool
 import (
 	"slices"
 
-	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 // Durations in milliseconds.
@@ -29,14 +29,25 @@ const (
 
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
-	return timestamp < p.recoversAt || p.hasStalled(state, timestamp) || p.hasOverdueWrite(state, timestamp, timestamp, timestamp)
+	return timestamp < p.recoversAt || p.hasStalled(state, timestamp) ||
+		p.hasObligation(state, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
 }
 
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
 // also covers the deadlines that would pass before those of the successor.
 func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
-	return p.IsIncomplete(state, timestamp) || p.hasOverdueWrite(state, timestamp, timestamp-minSealHoldTime, timestamp+inheritedHoldTime)
+	return p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, func(o obligation) bool {
+		if o.heldAt <= timestamp-minSealHoldTime && o.deadline <= timestamp+inheritedHoldTime {
+			return true
+		}
+		// After a late announcement, a successor starts even the short timer of a renewal too late.
+		reachesSuccessorAt := min(p.announcedAt, timestamp) + discoveryPeriod
+		return o.isRenewal && o.deadline < reachesSuccessorAt+o.holdTime
+	})
 }
+
+// ObserveSuccessors records that the seat knows the header that replaces its cohort. Only the first call has an effect.
+func (p *Pool) ObserveSuccessors(now int64) { p.announcedAt = min(p.announcedAt, now) }
 
 // InheritIncomplete records that the cohort imported a seal that more than f members flagged. The
 // flag is then incomplete until the providers that were waiting are saved. Repeated calls have no effect.
@@ -66,7 +77,7 @@ func (p *Pool) hasStalled(state State, timestamp int64) bool {
 // hasLapse reports whether state has a lease that was live at since and lapses before until.
 func (p *Pool) hasLapse(state State, since, until int64) bool {
 	for entry := range state.Entries() {
-		if entry.Record.IsLive(since) && p.getLapseTime(&entry.Record) < until {
+		if entry.Record.IsLive(since) && p.getLapseTime(&entry) < until {
 			return true
 		}
 	}
@@ -74,23 +85,36 @@ func (p *Pool) hasLapse(state State, since, until int64) bool {
 }
 
 // getLapseTime returns the earliest timestamp of a snapshot that a seeker can use after stored expires.
-func (p *Pool) getLapseTime(stored *record.Record) int64 {
+func (p *Pool) getLapseTime(stored *snapshot.Entry) int64 {
 	if stored == nil {
 		return 0
 	}
-	return stored.ExpiresAt() - p.getSchedule(*stored).getReadHorizon()
+	return stored.Record.ExpiresAt() - p.getSchedule(stored.Record).getReadHorizon()
 }
 
-// hasOverdueWrite reports whether a write that was held by heldBy is due in state at timestamp, and
-// has a deadline of at most deadlineBy.
-func (p *Pool) hasOverdueWrite(state State, timestamp, heldBy, deadlineBy int64) bool {
+// obligation describes a held write that is due in some state.
+type obligation struct {
+	// deadline is the first timestamp at which a checkpoint without the write is incomplete.
+	heldAt, deadline int64
+	isRenewal        bool
+	// holdTime is the longest that a successor holds the write if it is a renewal.
+	holdTime int64
+}
+
+// hasObligation reports whether isViolated holds for a held write that is due in state at timestamp.
+func (p *Pool) hasObligation(state State, timestamp int64, isViolated func(obligation) bool) bool {
 	for w := range p.iterateWrites {
-		if !w.isHeld() || w.timers[0].startedAt > heldBy || !w.Record.IsLive(timestamp) {
+		if !w.isHeld() || !w.Record.IsLive(timestamp) {
 			continue
 		}
-		stored := findRecord(state, w.Record)
-		writeKind, isDue := classifyWrite(w.Record, stored)
-		if isDue && max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)) <= deadlineBy {
+		stored := findEntry(state, w.Record)
+		writeKind, isDue := classifyWrite(w.Entry, stored)
+		if isDue && isViolated(obligation{
+			heldAt:    w.timers[0].startedAt,
+			deadline:  max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)),
+			isRenewal: writeKind == kindRenewal,
+			holdTime:  min(p.getSchedule(w.Record).getHoldTime(), inheritedHoldTime),
+		}) {
 			return true
 		}
 	}
@@ -98,7 +122,7 @@ func (p *Pool) hasOverdueWrite(state State, timestamp, heldBy, deadlineBy int64)
 }
 
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
-func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *record.Record, timestamp int64) int64 {
+func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
 	heldAt := w.timers[0].startedAt
 	if heldAt <= p.recoversAt {
 		return heldAt

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 )
 
 func TestCensoredRenewalIsFlaggedInTimeForEveryLease(t *testing.T) {
@@ -181,5 +182,26 @@ func TestFullPoolFlagsRefusedWriteAndAdmitsRenewals(t *testing.T) {
 	p.ObserveCheckpoint(startTime+300_000, state, startTime+300_000)
 	if p.Len() != 0 || p.length != 0 {
 		t.Errorf("after all leases ended: count=%d, length=%d", p.Len(), p.length)
+	}
+}
+
+func TestSealCoversRecentRenewalOnlyAfterLateAnnouncement(t *testing.T) {
+	for lead, expected := range map[int64]bool{1_000: true, 10_000: false} {
+		state := newState(newEntry(1, startTime-17_000, 30_000, 0))
+		p := newMemberPool(state)
+		p.ObserveSuccessors(startTime - lead)
+		addEntry(t, p, startTime, newEntry(1, startTime-7_000, 30_000, 0), Escalated)
+		if actual := p.IsSealIncomplete(state, startTime); actual != expected {
+			t.Errorf("lead=%d: isSealIncomplete=%t", lead, actual)
+		}
+	}
+}
+
+func TestBannedProviderCannotForceFlag(t *testing.T) {
+	p, entry := newMemberPool(newState()), newEntry(1, startTime, 300_000, 0)
+	addEntry(t, p, startTime, entry, Escalated)
+	p.RemoveProviders(func(provider record.PublicKey) bool { return provider == entry.Record.Provider() })
+	if flaggedAt := findFirstIncomplete(p, newState(), startTime, startTime+registrationBound, nil); flaggedAt != 0 {
+		t.Errorf("incomplete after %d ms", flaggedAt-startTime)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
 const (
@@ -19,8 +20,8 @@ const (
 	honestProviderCount    = 200
 )
 
-// cohortModel connects pools by lanes with the protocol's byte limits. All lanes select at the same
-// time, and a batch is in the checkpoint of the next slot. Three coordinators save nothing.
+// cohortModel connects pools by lanes with the protocol's byte limits. Lanes select in groups of three
+// that see only the batches of earlier groups. A batch is in the checkpoint of the next slot. Three coordinators save nothing.
 type cohortModel struct {
 	t                     *testing.T
 	coordinators, members []*Pool
@@ -58,7 +59,7 @@ func (m *cohortModel) sendEntry(pools []*Pool, now int64, entry snapshot.Entry, 
 func (m *cohortModel) renewHonestLeases(now int64) {
 	for i := range honestProviderCount {
 		renewal := newEntry(firstHonestIndex+i, now, 30_000, 0)
-		switch age := now - findRecord(m.state, renewal.Record).IssuedAt(); {
+		switch age := now - findEntry(m.state, renewal.Record).Record.IssuedAt(); {
 		case age == 10_000:
 			m.sendEntry(m.coordinators[i%honestCoordinatorCount:][:1], now, renewal, Submitted)
 		case age > 30_000-maxReadHorizon:
@@ -96,10 +97,19 @@ func (m *cohortModel) runSlot(now int64) {
 	for _, p := range m.members {
 		p.ObserveCheckpoint(now, m.state, now)
 	}
+	var proposed mapState
 	for i, p := range m.coordinators {
+		if i%3 == 0 {
+			proposed = m.state.mergeEntries(m.batched)
+		}
 		p.ObserveCheckpoint(now, m.state, now)
 		m.laneBudgets[i] = min(m.laneBudgets[i]+laneBytesPerSlot, laneBurstLength)
-		for _, entry := range p.SelectBatch(m.state, now, m.laneBudgets[i]).Entries {
+		fullLength := 0
+		for _, entry := range p.SelectBatch(proposed, now, m.laneBudgets[i]).Entries {
+			fullLength += entry.GetFullLength()
+			if fullLength > lane.MaxBatchLength {
+				break
+			}
 			m.laneBudgets[i] -= m.state.MeasureEntry(entry)
 			m.batched = append(m.batched, entry)
 		}
@@ -144,6 +154,16 @@ func buildBursts(lease, period int64, isChange bool) func(int, int64) *snapshot.
 	}
 }
 
+// buildAlternatingTickets renews as often as is due, each time with the ticket that the state lacks.
+func buildAlternatingTickets(keyIndex int, elapsed int64) *snapshot.Entry {
+	if elapsed%10_000 != 0 {
+		return nil
+	}
+	entry := newEntry(keyIndex, startTime+elapsed, 30_000, 0)
+	entry.Grant.ExpiresAt = elapsed / 10_000 % 2
+	return &entry
+}
+
 // run returns the greatest age that the latest complete checkpoint reached.
 func (f flood) run(t *testing.T, send sendFunc) (maxCompleteAge int64) {
 	var stored []snapshot.Entry
@@ -163,7 +183,7 @@ func (f flood) run(t *testing.T, send sendFunc) (maxCompleteAge int64) {
 			m.runSlot(now)
 		}
 	}
-	t.Logf("maxCompleteAge=%d ms", m.maxCompleteAge)
+	t.Logf("%s: maxCompleteAge=%d ms", f.name, m.maxCompleteAge)
 	return m.maxCompleteAge
 }
 
@@ -194,6 +214,7 @@ func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
 		{flood{"steady late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
 		{flood{"simultaneous late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 1)}, allTargets},
 		{flood{"simultaneous late renewals of 60 s", 4_096, 60_000, 65_000, buildLateRenewals(60_000, 1)}, allTargets},
+		{flood{"alternating tickets", 2_048, 30_000, 45_000, buildAlternatingTickets}, largeFloodTargets},
 		{flood{"16000 late renewals", 16_000, 120_000, 125_000, buildLateRenewals(120_000, 1)}, allTargets[1:]},
 		{flood{"16000 early renewals", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, false)}, largeFloodTargets},
 		{flood{"16000 changes", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, true)}, largeFloodTargets},

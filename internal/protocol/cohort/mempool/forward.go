@@ -12,15 +12,16 @@ const (
 	// forwardInterval is the least time, in ms, between two messages to one coordinator.
 	forwardInterval = 250
 	// A seat sends each coordinator heldBytesPerSecond of held writes, in bursts of heldBurstLength.
-	// All members of a full cohort together then use 1.8 Mbit/s of a coordinator's downlink.
-	heldBytesPerSecond = 1_400
-	heldBurstLength    = 6_000
+	// All members of a full cohort together then use 3.6 Mbit/s of a coordinator's downlink.
+	heldBytesPerSecond = 2_800
+	heldBurstLength    = 8_000
 	// maxSubmissionLength bounds the submissions that a coordinator passes on per forwardInterval,
 	// which uses 0.7 Mbit/s of its uplink. It saves the rest in its own lane.
 	maxSubmissionLength = 2_000
-	// maxSubmissionCount compressed renewals exceed maxSubmissionLength.
-	maxSubmissionCount = 32
-	// MaxForwardLength bounds the entries of one Forward, in bytes as sent.
+	// maxSubmissionCount of the shortest entries exceed maxSubmissionLength.
+	maxSubmissionCount = 8
+	// MaxForwardLength bounds the entries of one Forward, in bytes. They travel with their tickets,
+	// which a coordinator needs if the state changes while its batch is pending.
 	MaxForwardLength = heldBurstLength + 2*record.MaxLength + maxSubmissionLength
 
 	// resendSlotCount is how many slots after its last copy a held write is forwarded anew.
@@ -94,11 +95,11 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 	f.refillBudgets(now)
 	renewals, changes := p.listHeldWrites(now)
 	f.hasHeldWrites = len(renewals)+len(changes) > 0
-	f.assignCopies(p.state, renewals, priorityCopyCount)
-	f.assignCopies(p.state, changes, 1)
-	f.assignCopies(p.state, append(renewals, changes...), len(f.links))
+	f.assignCopies(renewals, priorityCopyCount)
+	f.assignCopies(changes, 1)
+	f.assignCopies(append(renewals, changes...), len(f.links))
 
-	submissions := f.takeSubmissions(p.state)
+	submissions := f.takeSubmissions()
 	for i := range f.links {
 		l := &f.links[i]
 		l.entries = append(l.entries, submissions...)
@@ -120,6 +121,7 @@ func (p *Pool) listHeldWrites(now int64) (renewals, changes []candidate) {
 		c := p.newCandidate(w, stored)
 		c.round = w.forwarding.copyCount
 		if w.kind == kindRenewal {
+			c.priority = p.getForwardingPriority(now, w)
 			renewals = append(renewals, c)
 		} else {
 			changes = append(changes, c)
@@ -128,6 +130,17 @@ func (p *Pool) listHeldWrites(now int64) (renewals, changes []candidate) {
 	sortCandidates(renewals)
 	sortCandidates(changes)
 	return renewals, changes
+}
+
+// getForwardingPriority orders renewals by hold time, and then the latest first. In a backlog, other
+// members have probably sent an earlier one, and oldest-first order would make every renewal late.
+// One that has outlasted its hold time precedes them all.
+func (p *Pool) getForwardingPriority(now int64, w *write) int64 {
+	holdTime, age := p.getSchedule(w.Record).getHoldTime(), now-w.queuedAt
+	if age >= holdTime {
+		return 0
+	}
+	return holdTime + age
 }
 
 // scheduleResends presumes that the copies of a write were lost if every coordinator has had time to save it.
@@ -150,25 +163,25 @@ func (f *forwarder) refillBudgets(now int64) {
 
 // assignCopies adds one copy of each candidate per pass, until each has maxRecipientCount recipients
 // or the budgets are spent.
-func (f *forwarder) assignCopies(state State, candidates []candidate, maxRecipientCount int) {
+func (f *forwarder) assignCopies(candidates []candidate, maxRecipientCount int) {
 	for range maxRecipientCount {
 		for _, c := range candidates {
 			if !slices.ContainsFunc(f.links, func(l link) bool { return l.budgetLength > 0 }) {
 				return
 			}
 			if bits.OnesCount64(c.forwarding.recipients) < maxRecipientCount {
-				f.assignCopy(state, c.write)
+				f.assignCopy(c.write)
 			}
 		}
 	}
 }
 
 // assignCopy adds w to the message of one more coordinator, if one has the budget.
-func (f *forwarder) assignCopy(state State, w *write) {
+func (f *forwarder) assignCopy(w *write) {
 	for offset := range f.links {
 		index := (int(w.tiebreak%uint64(len(f.links))) + w.forwarding.copyCount + offset) % len(f.links)
 		if l := &f.links[index]; w.forwarding.recipients&(1<<index) == 0 && l.budgetLength > 0 {
-			l.budgetLength -= state.MeasureEntry(w.Entry)
+			l.budgetLength -= w.GetFullLength()
 			l.entries = append(l.entries, w.Entry)
 			w.forwarding.recipients |= 1 << index
 			w.forwarding.copyCount++
@@ -178,12 +191,12 @@ func (f *forwarder) assignCopy(state State, w *write) {
 	}
 }
 
-func (f *forwarder) takeSubmissions(state State) []snapshot.Entry {
+func (f *forwarder) takeSubmissions() []snapshot.Entry {
 	submissions := f.submissions
 	f.submissions = nil
 	length := 0
 	for i, entry := range submissions {
-		length += state.MeasureEntry(entry)
+		length += entry.GetFullLength()
 		if length > maxSubmissionLength {
 			return submissions[:i]
 		}

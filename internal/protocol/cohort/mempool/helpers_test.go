@@ -1,15 +1,12 @@
 package mempool
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"iter"
 	"maps"
-	"math"
 	"testing"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -28,17 +25,13 @@ func newEntry(providerIndex int, issuedAt, lease int64, capacity uint64) snapsho
 	for _, field := range []uint64{uint64(providerIndex), uint64(issuedAt), uint64(issuedAt + lease), capacity} {
 		data = binary.BigEndian.AppendUint64(data, field)
 	}
-	const payloadLength = 198
+	const payloadLength, ticketLength = 198, 156
 	data = append(data, 0, 0, 0, 0, 0, payloadLength)
 	parsed, err := record.Parse(append(data, make([]byte, payloadLength+ed25519.SignatureSize)...))
 	if err != nil {
 		panic(err)
 	}
-	return snapshot.Entry{Record: parsed, Ticket: encodeTicket(math.MaxInt64)}
-}
-
-func encodeTicket(expiresAt int64) []byte {
-	return codec.Encode(&epoch.Ticket{ExpiresAt: expiresAt, Signatures: make([]epoch.AuthoritySignature, 2)})
+	return snapshot.Entry{Record: parsed, Ticket: make([]byte, ticketLength)}
 }
 
 type mapState map[registrationKey]snapshot.Entry
@@ -48,7 +41,7 @@ func newState(entries ...snapshot.Entry) mapState { return mapState{}.mergeEntri
 func (s mapState) mergeEntries(entries []snapshot.Entry) mapState {
 	merged := maps.Clone(s)
 	for _, entry := range entries {
-		if !isCovered(entry.Record, findRecord(merged, entry.Record)) {
+		if !isCovered(entry.Record, findEntry(merged, entry.Record)) {
 			merged[getRegistrationKey(entry.Record)] = entry
 		}
 	}
@@ -65,10 +58,10 @@ func (s mapState) Entries() iter.Seq[snapshot.Entry] { return maps.Values(s) }
 func (s mapState) MeasureEntry(entry snapshot.Entry) int {
 	const compressedLength = 81
 	stored, found := s.Find(entry.Record)
-	if found && bytes.Equal(stored.Ticket, entry.Ticket) && (entry.Record.IsWithdrawal() || entry.Record.HasSameContent(stored.Record)) {
+	if found && stored.Grant == entry.Grant && (entry.Record.IsWithdrawal() || entry.Record.HasSameContent(stored.Record)) {
 		return compressedLength
 	}
-	return len(entry.Record.Bytes()) + len(entry.Ticket)
+	return entry.GetFullLength()
 }
 
 func newConfig(seatIndex int) Config {

@@ -13,10 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -85,7 +85,9 @@ type Pool struct {
 	certifiedAt int64
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
-	forwarder  forwarder
+	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
+	announcedAt int64
+	forwarder   forwarder
 }
 
 // New returns an empty pool.
@@ -96,6 +98,7 @@ func New(config Config) *Pool {
 		registrations: map[registrationKey]*registration{},
 		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
+		announcedAt:   math.MaxInt64,
 		forwarder:     newForwarder(config),
 	}
 	if config.IsRestart {
@@ -122,7 +125,7 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	key := getRegistrationKey(entry.Record)
 	r := p.registrations[key]
 	if r == nil {
-		r = &registration{stored: findRecord(p.state, entry.Record)}
+		r = &registration{stored: findEntry(p.state, entry.Record)}
 	}
 	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
 		return nil
@@ -148,12 +151,9 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	return nil
 }
 
-func (p *Pool) newWrite(now int64, entry snapshot.Entry, stored *record.Record, source Source) *write {
+func (p *Pool) newWrite(now int64, entry snapshot.Entry, stored *snapshot.Entry, source Source) *write {
 	w := &write{Entry: entry, receivedAt: now, queuedAt: now, tiebreak: p.random.Uint64()}
-	w.kind, w.isDue = classifyWrite(entry.Record, stored)
-	if w.kind == kindRenewal {
-		w.Ticket = p.selectRenewalTicket(entry)
-	}
+	w.kind, w.isDue = classifyWrite(entry, stored)
 	issuedAt := entry.Record.IssuedAt()
 	if source == Escalated && w.isDue && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
 		w.timers = []timer{{issuedAt: issuedAt, startedAt: now}}
@@ -161,22 +161,21 @@ func (p *Pool) newWrite(now int64, entry snapshot.Entry, stored *record.Record, 
 	return w
 }
 
-// selectRenewalTicket returns the stored ticket while it is valid. A provider that alternated
-// between two tickets would otherwise make each of its renewals travel in full.
-func (p *Pool) selectRenewalTicket(entry snapshot.Entry) []byte {
-	var ticket epoch.Ticket
-	stored, found := p.state.Find(entry.Record)
-	if found && entry.Record.HasSameContent(stored.Record) && codec.Decode(stored.Ticket, &ticket) == nil && entry.Record.IssuedAt() < ticket.ExpiresAt {
-		return stored.Ticket
-	}
-	return entry.Ticket
-}
-
 func (p *Pool) hasCapacity(w *write) bool {
 	if !w.isDue {
 		return p.length < maxPoolLength/2
 	}
 	return w.kind == kindRenewal || p.length < maxPoolLength
+}
+
+// RemoveProviders drops the writes of the keys that isBanned selects. No coordinator would save them.
+func (p *Pool) RemoveProviders(isBanned func(record.PublicKey) bool) {
+	for key, r := range p.registrations {
+		if isBanned(key.provider) {
+			p.length -= r.getLength()
+			delete(p.registrations, key)
+		}
+	}
 }
 
 // ObserveCheckpoint removes the writes that state, the state of a certified checkpoint, has saved.
@@ -209,7 +208,7 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 		if w == nil {
 			continue
 		}
-		if stored := findRecord(p.state, w.Record); stored != nil && !isCovered(*stored, previous) {
+		if stored := findEntry(p.state, w.Record); stored != nil && !isCovered(stored.Record, previous) {
 			r.stored = stored
 			p.reclassifyWrite(now, w, stored)
 		}
@@ -220,15 +219,15 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 }
 
 // reclassifyWrite updates w after the cohort saved another record of its provider.
-func (p *Pool) reclassifyWrite(now int64, w *write, stored *record.Record) {
+func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
 	w.reclassifiedAt = p.getReclassificationTime(w, now)
-	w.kind, w.isDue = classifyWrite(w.Record, stored)
+	w.kind, w.isDue = classifyWrite(w.Entry, stored)
 	w.queuedAt = now
 	w.forwarding = forwardingState{}
 	switch {
 	case !w.isDue:
 		w.timers = nil
-	case stored.IsWithdrawal() || now < p.getLapseTime(stored):
+	case stored.Record.IsWithdrawal() || now < p.getLapseTime(stored):
 		// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
 		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt < getRenewalThreshold(stored) })
 	}
@@ -249,7 +248,7 @@ func (p *Pool) getSchedule(r record.Record) Schedule {
 }
 
 // iterateWrites yields each write with the stored record of its registration, in no fixed order.
-func (p *Pool) iterateWrites(yield func(*write, *record.Record) bool) {
+func (p *Pool) iterateWrites(yield func(*write, *snapshot.Entry) bool) {
 	for _, r := range p.registrations {
 		for _, w := range r.writes {
 			if w != nil && !yield(w, r.stored) {
@@ -259,9 +258,9 @@ func (p *Pool) iterateWrites(yield func(*write, *record.Record) bool) {
 	}
 }
 
-func findRecord(state State, r record.Record) *record.Record {
+func findEntry(state State, r record.Record) *snapshot.Entry {
 	if entry, found := state.Find(r); found {
-		return &entry.Record
+		return &entry
 	}
 	return nil
 }
@@ -273,6 +272,4 @@ func (emptyState) Find(record.Record) (snapshot.Entry, bool) { return snapshot.E
 
 func (emptyState) Entries() iter.Seq[snapshot.Entry] { return slices.Values([]snapshot.Entry(nil)) }
 
-func (emptyState) MeasureEntry(entry snapshot.Entry) int {
-	return len(codec.Encode(entry.Registration()))
-}
+func (emptyState) MeasureEntry(entry snapshot.Entry) int { return entry.GetFullLength() }

@@ -19,7 +19,8 @@ const (
 type kind int
 
 const (
-	// kindRenewal repeats the content of the stored record.
+	// kindRenewal repeats the content of the stored record, with the same or a later ticket. Another
+	// ticket prevents compression, so a provider must not gain priority by alternating between two.
 	kindRenewal kind = iota
 	// kindChange is a first record, or one with other content.
 	kindChange
@@ -27,27 +28,28 @@ const (
 	kindCount
 )
 
-// classifyWrite returns the kind of r, and whether the cohort owes it to the provider. stored is nil
+// classifyWrite returns the kind of entry, and whether the cohort owes it to the provider. stored is nil
 // if the state has no record. The thresholds bound the due writes per ticket unit and second.
-func classifyWrite(r record.Record, stored *record.Record) (_ kind, isDue bool) {
+func classifyWrite(entry snapshot.Entry, stored *snapshot.Entry) (_ kind, isDue bool) {
+	r := entry.Record
 	switch {
 	case r.IsWithdrawal():
 		return kindWithdrawal, false
 	case stored == nil:
 		return kindChange, true
-	case r.HasSameContent(*stored):
+	case r.HasSameContent(stored.Record) && entry.Grant.Compare(stored.Grant) >= 0:
 		return kindRenewal, r.IssuedAt() >= getRenewalThreshold(stored)
 	}
-	return kindChange, r.Supersedes(*stored) && r.IssuedAt() >= min(stored.IssuedAt()+changeDueAge, stored.ExpiresAt())
+	return kindChange, r.Supersedes(stored.Record) && r.IssuedAt() >= min(stored.Record.IssuedAt()+changeDueAge, stored.Record.ExpiresAt())
 }
 
 // getRenewalThreshold returns the earliest issue time of a due renewal of stored.
-func getRenewalThreshold(stored *record.Record) int64 {
-	return stored.IssuedAt() + Schedule{Lease: stored.Lease()}.GetDueAge()
+func getRenewalThreshold(stored *snapshot.Entry) int64 {
+	return stored.Record.IssuedAt() + Schedule{Lease: stored.Record.Lease()}.GetDueAge()
 }
 
-func isCovered(r record.Record, stored *record.Record) bool {
-	return stored != nil && !r.Supersedes(*stored)
+func isCovered(r record.Record, stored *snapshot.Entry) bool {
+	return stored != nil && !r.Supersedes(stored.Record)
 }
 
 // timer records that a due write with this issue time was escalated to the seat.
@@ -118,7 +120,7 @@ func getRegistrationKey(r record.Record) registrationKey {
 // write at the coordinators by one without priority, and leave the members' timers running.
 type registration struct {
 	// stored is the latest record seen in a certified checkpoint, or nil.
-	stored *record.Record
+	stored *snapshot.Entry
 	writes [kindCount]*write
 }
 
