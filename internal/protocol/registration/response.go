@@ -47,6 +47,8 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 	if err != nil && !call.Request.IsEscalated {
 		r.status.Err = err
 	}
+	// The seats of a retired cohort have forgotten it, and so cannot name its successor.
+	r.hasHeaderHint = r.hasHeaderHint || errors.Is(err, rpc.ErrUnavailable) && !call.Request.IsEscalated
 	return err
 }
 

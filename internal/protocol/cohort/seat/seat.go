@@ -135,6 +135,9 @@ func New(now int64, config Config) (*Seat, error) {
 	s.retirement = newRetirement(env, s.lifetime)
 
 	s.lifetime.advance()
+	if s.lifetime.knowsSealingHeader() {
+		s.writes.pool.ObserveSuccessors(now)
+	}
 	s.history.restore(replayed.Certificates)
 	s.history.publishView()
 	return s, nil
@@ -150,6 +153,7 @@ func (s *Seat) IsRetired() bool { return s.retirement.isRetired }
 func (s *Seat) ObserveHeaders(now int64) {
 	s.setTime(now)
 	s.lifetime.searchTimer.reset()
+	s.writes.pool.RemoveProviders(s.getLatestHeader().IsBanned)
 }
 
 // ReportLogFailure tells the seat that a write failed. Its next Output with a Log is a rewrite.
