@@ -72,6 +72,9 @@ func (e *Engine) migrateChain(path string) error {
 
 // replayLegacyChain returns nil unless the chain directory holds a chain of version 1.
 func (e *Engine) replayLegacyChain() (_ *ledger.Migration, err error) {
+	if _, err := os.Stat(e.getChainDirectory()); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	stores, err := openDatabases(e.getChainDirectory())
 	if err != nil {
 		return nil, err

@@ -54,7 +54,7 @@ func newNodeCommand() *cobra.Command {
 	addChoiceFlag(command, (*string)(&f.peer.Mode), "mode", "whether the node holds seats, only advertises, or only looks up", "serve", "provide", "seek")
 	flags.StringVar(&f.peer.ListenAddress, "listen", ":0", "UDP `host:port` for other peers")
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
-	flags.Var(newListValue(&f.peer.BootstrapAddresses, resolveAddress), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
 	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on answers to other peers' lookups, in `bit/s` (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
