@@ -135,9 +135,6 @@ func New(now int64, config Config) (*Seat, error) {
 	s.retirement = newRetirement(env, s.lifetime)
 
 	s.lifetime.advance()
-	if s.lifetime.knowsSealingHeader() {
-		s.writes.pool.ObserveSuccessors(now)
-	}
 	s.history.restore(replayed.Certificates)
 	s.history.publishView()
 	return s, nil
@@ -173,6 +170,9 @@ func (s *Seat) Advance(now int64) Output {
 	s.setTime(now)
 	s.output.Deadline = math.MaxInt64
 	s.lifetime.advance()
+	if s.lifetime.knowsSealingHeader() {
+		s.writes.pool.ObserveSuccessors(now)
+	}
 	s.expireCalls()
 	s.recovery.advance()
 	s.syncer.advance()
