@@ -18,9 +18,12 @@ import (
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
-// A real directory would spread these 34 MB over about twenty cohorts.
-func TestCohortHandsOverMoreThanOneMessageCanHold(t *testing.T) {
-	const cohortSize, keyCount, topicCount = 4, 340, 64
+// 2,048 records of four units each are the most that the directory admits to one cohort.
+func TestCohortHandsOverTheLargestAdmittedState(t *testing.T) { checkLargeHandover(t, 32) }
+
+// checkLargeHandover replaces a cohort in which each of keyCount keys has 64 records of 1.5 kB.
+func checkLargeHandover(t *testing.T, keyCount int) {
+	const cohortSize, topicCount = 4, 64
 	parameters := epoch.LocalParameters()
 	parameters.MaxLease = time.Hour.Milliseconds()
 	runVirtualTest(t, parameters, cohortSize, func(t *testing.T, n *virtualNetwork) {
@@ -41,7 +44,7 @@ func TestCohortHandsOverMoreThanOneMessageCanHold(t *testing.T) {
 		for index := range byte(topicCount) {
 			result, err := n.observer.Seeker().Sample(t.Context(), record.TopicID{index}, seeker.SampleOptions{Count: 1})
 			requireNoError(t, err)
-			if result.Population != keyCount {
+			if result.Population != uint64(keyCount) {
 				t.Fatalf("topic=%d has population=%d after the handover, expected %d", index, result.Population, keyCount)
 			}
 		}

@@ -21,16 +21,6 @@ type Member struct {
 	SeatKey     certificate.PublicKey
 }
 
-// SeatRole says how much work a seat does. Roles are in ascending order.
-type SeatRole int
-
-// Values of SeatRole.
-const (
-	RoleNone SeatRole = iota
-	RoleVoter
-	RoleProposer
-)
-
 // Descriptor lists one cohort's members, by seat. Epoch is the one in which they were drawn.
 type Descriptor struct {
 	_            struct{} `cbor:",toarray"`

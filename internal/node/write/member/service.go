@@ -160,14 +160,3 @@ func (s *Service) GetIndexProof(topic record.TopicID) (best *snapshot.IndexProof
 func (s *Service) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool) {
 	return s.view.Load().GetShard(id, root)
 }
-
-// GetSeatRole returns the highest role among the peer's seats.
-func (s *Service) GetSeatRole() (role epoch.SeatRole) {
-	for _, seat := range s.view.Load().Seats {
-		if seat.IsCoordinator {
-			return epoch.RoleProposer
-		}
-		role = epoch.RoleVoter
-	}
-	return role
-}

@@ -12,12 +12,11 @@ import (
 
 // hostedSeat connects a seat to its log, its waiting providers, the witnesses and the manifests.
 type hostedSeat struct {
-	peer          *local.Peer
-	witnesses     *fence.Agent
-	id            epoch.CohortID
-	info          *epoch.CohortInfo
-	isCoordinator bool
-	startedAt     int64
+	peer      *local.Peer
+	witnesses *fence.Agent
+	id        epoch.CohortID
+	info      *epoch.CohortInfo
+	startedAt int64
 
 	core        *seat.Seat
 	writer      logWriter

@@ -104,11 +104,10 @@ func (h *Host) describeSeat(id epoch.CohortID, config seat.Config) local.Seat {
 
 func (h *Host) newHostedSeat(description local.Seat, core *seat.Seat, log *seatLog) *hostedSeat {
 	s := &hostedSeat{
-		peer: h.peer, witnesses: h.witnesses, id: description.ID, info: description.GetInfo(),
-		isCoordinator: local.IsCoordinator(description.Cohort, description.SeatIndex), startedAt: h.peer.Now,
+		peer: h.peer, witnesses: h.witnesses, id: description.ID, info: description.GetInfo(), startedAt: h.peer.Now,
 		core: core, writer: logWriter{log: log}, submissions: submissionQueue{peer: h.peer}, certifier: manifest.NewCertifier(description),
 	}
-	if s.isCoordinator {
+	if local.IsCoordinator(description.Cohort, description.SeatIndex) {
 		s.reporter = manifest.NewReporter(description)
 	}
 	s.markDue()

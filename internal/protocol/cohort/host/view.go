@@ -22,8 +22,7 @@ type View struct {
 // SeatView describes one running seat.
 type SeatView struct {
 	*seat.View
-	Cohort        epoch.CohortID
-	IsCoordinator bool
+	Cohort epoch.CohortID
 	// IsInherited is set once the successors have the seat's state.
 	IsInherited bool
 	// ServesFrom is the later of the cohort's activation and the seat's start in this process.
@@ -33,7 +32,7 @@ type SeatView struct {
 
 func (s *hostedSeat) getView() SeatView {
 	view := SeatView{
-		View: s.core.View(), Cohort: s.id, IsCoordinator: s.isCoordinator,
+		View: s.core.View(), Cohort: s.id,
 		IsInherited: s.core.IsInherited(), ServesFrom: max(s.info.ActivatesAt, s.startedAt),
 	}
 	if s.certifier != nil {
