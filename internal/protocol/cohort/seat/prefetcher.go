@@ -48,7 +48,7 @@ func newPrefetcher(env *environment, images *imageFetcher) *prefetcher {
 func (p *prefetcher) schedulePass(f *prefetch, lead int64) {
 	lead = max(min(lead, p.startsAt-p.now), 0)
 	f.certificate = nil
-	p.startTimer(&f.pollTimer, p.startsAt-lead+p.random.Int64N(lead/2+1)-p.now)
+	p.startTimer(&f.pollTimer, max(p.startsAt-lead+p.random.Int64N(lead/2+1)-p.now, 1))
 }
 
 func (p *prefetcher) advance() {
