@@ -2,7 +2,6 @@ package message
 
 import (
 	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -27,11 +26,11 @@ func (r *FetchRequest) IsBulk() bool { return r.Pages != nil }
 
 // FetchResponse is empty if the seat lacks the requested data.
 type FetchResponse struct {
-	Certificate *snapshot.Certificate      `cbor:"1,keyasint,omitempty"`
-	Batches     codec.List[CertifiedBatch] `cbor:"2,keyasint,omitempty"`
+	Certificate *snapshot.Certificate `cbor:"1,keyasint,omitempty"`
+	Batches     []CertifiedBatch      `cbor:"2,keyasint,omitempty"`
 	// Inventory is the preimage of a checkpoint's Inventory digest.
-	Inventory []byte                `cbor:"3,keyasint,omitempty"`
-	Pages     codec.List[PageDelta] `cbor:"4,keyasint,omitempty"`
+	Inventory []byte      `cbor:"3,keyasint,omitempty"`
+	Pages     []PageDelta `cbor:"4,keyasint,omitempty"`
 }
 
 // LaneRequest asks for the certified batches above Held, up to Target.
@@ -54,7 +53,7 @@ type PageRequest struct {
 	Inventory merkle.Hash
 	// Salt keys the fingerprints, so that no provider can make two of them collide.
 	Salt  uint64
-	Pages codec.List[PageQuery]
+	Pages []PageQuery
 }
 
 // PageQuery names one page and the entries in its range that the requester already holds.

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -9,8 +8,8 @@ import (
 // Handover holds the entries of a batch that concern the cohort's predecessors.
 type Handover struct {
 	_       struct{} `cbor:",toarray"`
-	Imports codec.List[Import]
-	Fences  codec.List[ImportedFence]
+	Imports []Import
+	Fences  []ImportedFence
 }
 
 // IsEmpty reports whether h has no entry.
@@ -40,7 +39,7 @@ type Import struct {
 	// IsIncomplete is set if Certificate is a seal that more than f members flagged.
 	IsIncomplete bool
 	// Gaps holds the gaps of Certificate, or else the predecessors of Source, as far as they concern the importer.
-	Gaps codec.List[Gap]
+	Gaps []Gap
 }
 
 // ImportedFence proves that no cohort of Term issues a receipt from FencedAt.

@@ -54,9 +54,9 @@ type SeatMessage struct {
 	// Certificate announces the result of a request.
 	Certificate *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
 	// Writes forwards registrations to a coordinator.
-	Writes     codec.List[snapshot.Registration] `cbor:"5,keyasint,omitempty"`
-	LaneQuery  *LaneQuery                        `cbor:"6,keyasint,omitempty"`
-	LaneStatus *LaneStatus                       `cbor:"7,keyasint,omitempty"`
+	Writes     []snapshot.Registration `cbor:"5,keyasint,omitempty"`
+	LaneQuery  *LaneQuery              `cbor:"6,keyasint,omitempty"`
+	LaneStatus *LaneStatus             `cbor:"7,keyasint,omitempty"`
 }
 
 // VoteRequest asks for a signature of the checkpoint that each member computes from Timestamp and Vector.
@@ -70,7 +70,7 @@ type VoteRequest struct {
 	IsSeal    bool
 	Vector    snapshot.Vector
 	// Certificates holds the certificates of the batches in Vector that members may not have seen.
-	Certificates codec.List[snapshot.Certificate]
+	Certificates []snapshot.Certificate
 	// Batch is the next batch of the sender's lane, or nil.
 	Batch *SignedBatchID
 	// Content is the content of Batch. It is nil in a repeated request.
@@ -114,7 +114,7 @@ type Refusal struct {
 	// NeedsContent asks for the request with the content of its batch.
 	NeedsContent bool
 	// Certificates holds the member's highest certificate of each lane that is above the request's vector.
-	Certificates codec.List[snapshot.Certificate]
+	Certificates []snapshot.Certificate
 }
 
 // LaneQuery asks for a LaneStatus after the sender's restart.
@@ -130,9 +130,9 @@ type LaneStatus struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce [16]byte
 	// Certificates holds the highest certificate of each lane.
-	Certificates codec.List[snapshot.Certificate]
+	Certificates []snapshot.Certificate
 	// Votes holds the last uncertified batch of each lane, or two batches that conflict at that sequence.
-	Votes codec.List[SignedBatchID]
+	Votes []SignedBatchID
 	// IsSealed is set once the sender signs only seals.
 	IsSealed bool
 }

@@ -54,7 +54,7 @@ func (c *Certificate) UnmarshalCBOR(data []byte) error {
 // IsComplete reports whether the state holds every live registration saved before the timestamp,
 // and a quorum knows of no provider that it keeps out.
 func (c *Certificate) IsComplete() bool {
-	return c.Incomplete == nil && !c.Checkpoint.HasGap && c.Checkpoint.IsComplete()
+	return c.Incomplete == nil && !c.Checkpoint.HasGap
 }
 
 // HasSigner reports whether seat signed c, with either flag.
@@ -93,7 +93,7 @@ func (c *Certificate) BuildClaims(header *epoch.Header, cohort *epoch.Cohort) ([
 	}
 	completeCount := c.Multisignature.Signers.Count()
 	claims := []certificate.Claim{buildClaim(*c.Incomplete, true, cohort.Keys.QuorumSize()-completeCount)}
-	if len(c.Multisignature.Signers) > 0 {
+	if len(c.Multisignature.Signers) > 0 || c.Multisignature.Signature != (certificate.Signature{}) {
 		claims = append(claims, buildClaim(c.Multisignature, false, completeCount))
 	}
 	return claims, nil
@@ -132,13 +132,4 @@ func (c *Certificate) Verify(header *epoch.Header, cohort *epoch.Cohort) error {
 // ComputeDigest returns a hash of the checkpoint together with its signatures.
 func (c *Certificate) ComputeDigest() merkle.Hash {
 	return codec.ComputeDigest("cohortnet/certificate/1", c)
-}
-
-// BuildClaim serves the rounds of protocol version 1 until they are removed. See BuildClaims.
-func (c *Certificate) BuildClaim(header *epoch.Header, cohort *epoch.Cohort) (certificate.Claim, error) {
-	claims, err := (&Certificate{Checkpoint: c.Checkpoint, Multisignature: c.Multisignature}).BuildClaims(header, cohort)
-	if err != nil {
-		return certificate.Claim{}, err
-	}
-	return claims[0], nil
 }

@@ -59,11 +59,6 @@ type Checkpoint struct {
 	Inventory merkle.Hash
 	// Version1 is set in a checkpoint of protocol version 1, which keeps its encoding and its digest.
 	Version1 *Version1Fields `cbor:"-"`
-
-	// Sealed, Recovering and Gaps serve the rounds of protocol version 1 until they are removed.
-	Sealed     bool  `cbor:"-"`
-	Recovering bool  `cbor:"-"`
-	Gaps       []Gap `cbor:"-"`
 }
 
 // checkpointFields is Checkpoint without its CBOR methods.
@@ -71,7 +66,7 @@ type checkpointFields Checkpoint
 
 // MarshalCBOR implements cbor.Marshaler.
 func (c *Checkpoint) MarshalCBOR() ([]byte, error) {
-	if c.isVersion1() {
+	if c.Version1 != nil {
 		return codec.Encode(c.convertToVersion1()), nil
 	}
 	return codec.Encode((*checkpointFields)(c)), nil
@@ -94,7 +89,7 @@ func isArrayOf(data []byte, length byte) bool {
 
 // ComputeDigest identifies c. It is also the message that members with the complete flag sign.
 func (c *Checkpoint) ComputeDigest(network record.NetworkID) merkle.Hash {
-	if c.isVersion1() {
+	if c.Version1 != nil {
 		return codec.ComputeDigest("cohortnet/checkpoint/1", network[:], c)
 	}
 	return codec.ComputeDigest("cohortnet/checkpoint/2", network[:], (*checkpointFields)(c))
@@ -113,13 +108,8 @@ func (c *Checkpoint) ComputeVoteDigest(network record.NetworkID, isIncomplete bo
 func (c *Checkpoint) IsSealed() bool { return c.Kind == KindSeal || c.Kind == KindLateSeal }
 
 // IsReadable reports whether seekers may use c as a snapshot.
-func (c *Checkpoint) IsReadable() bool { return c.Kind < KindLateSeal && !c.Sealed }
+func (c *Checkpoint) IsReadable() bool { return c.Kind < KindLateSeal }
 
 // IsProvisional reports whether an earlier cohort can still certify the same shards. A record in a
 // provisional checkpoint is served, but it is not saved.
-func (c *Checkpoint) IsProvisional() bool {
-	return c.Kind == KindProvisional || hasUnfencedGap(c.Gaps, c.Timestamp)
-}
-
-// IsComplete serves the rounds of protocol version 1 until they are removed. See Certificate.IsComplete.
-func (c *Checkpoint) IsComplete() bool { return len(c.Gaps) == 0 && !c.Recovering }
+func (c *Checkpoint) IsProvisional() bool { return c.Kind == KindProvisional }

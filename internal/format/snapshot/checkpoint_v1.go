@@ -20,7 +20,7 @@ type checkpointVersion1 struct {
 	RecordCount  uint32
 	IsSealed     bool
 	IsRecovering bool
-	Gaps         codec.List[Gap]
+	Gaps         []Gap
 }
 
 // Version1Fields holds the signed fields that only a checkpoint of protocol version 1 has.
@@ -37,16 +37,10 @@ type Gap struct {
 	FencedAt int64
 }
 
-func hasUnfencedGap(gaps []Gap, timestamp int64) bool {
-	return slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.FencedAt > timestamp })
-}
-
-func (c *Checkpoint) isVersion1() bool { return c.Version1 != nil || c.Sealed || !c.IsComplete() }
-
 func (c *Checkpoint) convertToVersion1() *checkpointVersion1 {
 	return &checkpointVersion1{
 		Cohort: c.Cohort, Timestamp: c.Timestamp, Root: c.Root, RecordCount: c.RecordCount,
-		IsSealed: c.Sealed, IsRecovering: c.Recovering, Gaps: c.Gaps,
+		IsSealed: c.IsSealed(), IsRecovering: c.Version1.IsRecovering, Gaps: c.Version1.Gaps,
 	}
 }
 
@@ -59,12 +53,11 @@ func (c *Checkpoint) decodeVersion1(data []byte) error {
 		Cohort: v.Cohort, Timestamp: v.Timestamp, Root: v.Root, RecordCount: v.RecordCount,
 		HasGap:   v.IsRecovering || len(v.Gaps) > 0,
 		Version1: &Version1Fields{IsRecovering: v.IsRecovering, Gaps: v.Gaps},
-		Sealed:   v.IsSealed, Recovering: v.IsRecovering, Gaps: v.Gaps,
 	}
 	switch {
 	case v.IsSealed:
 		c.Kind = KindLateSeal
-	case hasUnfencedGap(v.Gaps, v.Timestamp):
+	case slices.ContainsFunc(v.Gaps, func(gap Gap) bool { return gap.FencedAt > v.Timestamp }):
 		c.Kind = KindProvisional
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -15,16 +14,16 @@ const registrationOverhead = 7
 // CompressedEntries is the form in which a coordinator proposes entries to members that hold a known state.
 type CompressedEntries struct {
 	_             struct{} `cbor:",toarray"`
-	Registrations codec.List[Registration]
-	Groups        codec.List[CompressedGroup]
+	Registrations []Registration
+	Groups        []CompressedGroup
 }
 
 // CompressedGroup holds the entries of one topic that derive from, and keep the grant of, an entry of the state.
 type CompressedGroup struct {
 	_           struct{} `cbor:",toarray"`
 	Topic       record.TopicID
-	Renewals    codec.List[Renewal]
-	Withdrawals codec.List[Renewal]
+	Renewals    []Renewal
+	Withdrawals []Renewal
 }
 
 // GetFullLength returns the bytes that e takes as a Registration.

@@ -5,16 +5,15 @@ import (
 	"fmt"
 	"math"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 )
 
 const (
-	// MaxIssueLead is how far, in milliseconds, a record's issue time may be ahead of a checkpoint
-	// that holds it: the clock errors of the provider and of the coordinator.
-	MaxIssueLead = 2 * epoch.ClockAllowance
+	// MaxIssueLead is how far, in milliseconds, a record's issue time may be ahead of the checkpoint
+	// that certifies its batch: the longest slot, and the clock errors of the provider and the coordinator.
+	MaxIssueLead = epoch.MaxSnapshotAge/4 + 2*epoch.ClockAllowance
 	// retentionMargin exceeds the spread between the timestamps of concurrent checkpoints.
 	retentionMargin = 10_000
 )
@@ -70,11 +69,10 @@ func (e Entry) ComputePosition() merkle.Key {
 	return epoch.ComputePosition(e.Record.Topic(), e.Record.Provider())
 }
 
-// GetRetention returns the period during which checkpoints hold e. It ends only after every older
-// record of the provider has expired, so a replay cannot undo a withdrawal or a replacement.
-func (e Entry) GetRetention(parameters *epoch.Parameters) merkle.Interval {
-	issuedAt := e.Record.IssuedAt()
-	return merkle.Interval{From: issuedAt - MaxIssueLead, Until: issuedAt + parameters.MaxLease + retentionMargin}
+// getDeletionTime returns the first timestamp at which no state holds e. Every older record of the
+// provider has expired by then, so a replay cannot undo a withdrawal or a replacement.
+func (e Entry) getDeletionTime(parameters *epoch.Parameters) int64 {
+	return e.Record.IssuedAt() + parameters.MaxLease + retentionMargin
 }
 
 func (e Entry) commit(isLive bool) merkle.Commitment {
@@ -87,7 +85,7 @@ func (e Entry) commit(isLive bool) merkle.Commitment {
 
 // newLeaf returns e with weight 1 or 0, valid for exactly the timestamps that justify that weight.
 func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[Entry] {
-	validity := merkle.Interval{From: math.MinInt64, Until: e.GetRetention(parameters).Until}
+	validity := merkle.Interval{From: math.MinInt64, Until: e.getDeletionTime(parameters)}
 	lapsesAt := e.Record.ExpiresAt()
 	if e.Record.IsWithdrawal() {
 		lapsesAt = validity.From
@@ -100,40 +98,28 @@ func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[E
 	return &merkle.Leaf[Entry]{Commitment: e.commit(isLive), Validity: validity, Value: e}
 }
 
-// hasUnexpiredTicket reports whether e was issued before its ticket expired. It checks no signature.
-func (e Entry) hasUnexpiredTicket() bool {
-	var ticket epoch.Ticket
-	return codec.Decode(e.Ticket, &ticket) == nil && e.Record.IssuedAt() < ticket.ExpiresAt
-}
-
-// VerifyEntries checks the network, lease length, ticket and signature of every entry. It trusts the
-// grants and records in verified. The result does not depend on the current time.
-func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, verified State) error {
-	const batchLength = 256 // bounds memory, and the work wasted on a forged state
-	for start := 0; start < len(entries); start += batchLength {
-		chunk := entries[start:min(start+batchLength, len(entries))]
-		batch := record.NewBatch(3 * len(chunk))
-		for _, entry := range chunk {
-			r := entry.Record
-			if r.Network() != header.Network {
-				return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())
-			}
-			if lease := r.ExpiresAt() - r.IssuedAt(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
-				return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
-			}
-			previous, _ := verified.Find(&header.Layout, entry)
-			if entry.Grant != previous.Grant || !previous.Grant.Admits(r) || !bytes.Equal(entry.Ticket, previous.Ticket) {
-				if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
-					return err
-				}
-			}
-			if !bytes.Equal(r.Bytes(), previous.Record.Bytes()) {
-				batch.AddRecord(r)
+// VerifyEntries checks the network, lease length, admission and signature of every entry. An entry without
+// a ticket must have the grant that certified, a state under header's layout, holds for its provider.
+// The result does not depend on the current time.
+func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, certified State) error {
+	batch := record.NewBatch(len(entries))
+	for _, entry := range entries {
+		r := entry.Record
+		if r.Network() != header.Network {
+			return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())
+		}
+		if lease := r.Lease(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
+			return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
+		}
+		previous, _ := certified.Find(&header.Layout, entry)
+		if len(entry.Ticket) > 0 || entry.Grant != previous.Grant || !entry.Grant.Admits(r) {
+			if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
+				return err
 			}
 		}
-		if err := batch.Verify(); err != nil {
-			return err
+		if !bytes.Equal(r.Bytes(), previous.Record.Bytes()) {
+			batch.AddRecord(r)
 		}
 	}
-	return nil
+	return batch.Verify()
 }

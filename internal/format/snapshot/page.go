@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -47,7 +46,7 @@ type DeltaPage struct {
 	_     struct{} `cbor:",toarray"`
 	Delta ShardDelta
 	// Renewals holds further puts, of live records.
-	Renewals codec.List[Renewal]
+	Renewals []Renewal
 	// ReplacedBuckets lists the fingerprint buckets whose whole contents the pages replace.
 	ReplacedBuckets []byte
 	// Next is the position at which the next page starts, or nil on the last page.

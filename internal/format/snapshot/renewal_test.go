@@ -20,27 +20,30 @@ func TestRenewalsReuseOnlyUnchangedContentAndValidTickets(t *testing.T) {
 	first := directory.NewEntry(0, topic, 0, lease)
 	base := snapshot.State{}.Merge(snapshot.Scope{Parameters: &parameters, Header: header}, []snapshot.Entry{first}, 0)
 	renewed := directory.NewEntry(0, topic, 1, lease)
+	withdrawal := directory.NewEntry(0, topic, 1, 0)
 
-	registrations, groups := base.CompressEntries(&header.Layout, []snapshot.Entry{
+	compressed := base.Compress(&header.Layout, []snapshot.Entry{
+		withdrawal,
 		renewed,
 		directory.NewEntry(0, topic, 1, lease+1),
-		directory.NewEntry(0, topic, 1, 0),
 		directory.NewEntry(0, topic, afterTicketExpiry, lease),
 		directory.NewEntry(1, topic, 1, lease),
 	})
-	expanded, ok := base.ExpandRenewals(&header.Layout, groups)
-	if len(registrations) != 4 || !ok || !reflect.DeepEqual(expanded, []snapshot.Registration{renewed.Registration()}) {
-		t.Fatalf("registrationCount=%d, ok=%t, expanded=%v; expected one renewal", len(registrations), ok, expanded)
+	renewed.Ticket = nil
+	withdrawal.Ticket = nil
+	expanded, err := base.Expand(&header.Layout, &compressed)
+	if len(compressed.Registrations) != 3 || err != nil || !reflect.DeepEqual(expanded[3:], []snapshot.Entry{renewed, withdrawal}) {
+		t.Fatalf("registrationCount=%d, err=%v; expected one renewal and one withdrawal", len(compressed.Registrations), err)
 	}
-	if _, ok := (snapshot.State{}).ExpandRenewals(&header.Layout, groups); ok {
+	if _, err := (snapshot.State{}).Expand(&header.Layout, &compressed); err == nil {
 		t.Error("renewal expanded without a previous entry")
 	}
-	groups[0].Renewals[0].IssuedAt = afterTicketExpiry
-	if _, ok := base.ExpandRenewals(&header.Layout, groups); ok {
+	compressed.Groups[0].Renewals[0].IssuedAt = afterTicketExpiry
+	if _, err := base.Expand(&header.Layout, &compressed); err == nil {
 		t.Error("renewal expanded with an expired ticket")
 	}
 
-	forged, _ := first.Record.Renew(2, groups[0].Renewals[0].Signature)
+	forged, _ := first.Record.Renew(2, compressed.Groups[0].Renewals[0].Signature)
 	for _, test := range []struct {
 		record   record.Record
 		expected error

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
@@ -119,22 +118,18 @@ type Put struct {
 // ShardDelta turns one version of a shard into another.
 type ShardDelta struct {
 	_       struct{} `cbor:",toarray"`
-	Puts    codec.List[Put]
-	Deletes codec.List[merkle.Key]
+	Puts    []Put
+	Deletes []merkle.Key
 }
 
-// ComputeDelta returns the changes from base to s. Members need tickets; replicas do not.
-func (s Shard) ComputeDelta(base Shard, includeTickets bool) (delta ShardDelta) {
+// ComputeDelta returns the changes from base to s, without tickets and grants.
+func (s Shard) ComputeDelta(base Shard) (delta ShardDelta) {
 	for before, after := range s.Diff(base.Tree) {
 		if after == nil {
 			delta.Deletes = append(delta.Deletes, before.Key)
-			continue
+		} else {
+			delta.Puts = append(delta.Puts, Put{Registration: Registration{Record: after.Value.Record.Bytes()}, IsLive: after.Weight > 0})
 		}
-		put := Put{Registration: after.Value.Registration(), IsLive: after.Weight > 0}
-		if !includeTickets {
-			put.Registration.Ticket = nil
-		}
-		delta.Puts = append(delta.Puts, put)
 	}
 	return delta
 }

@@ -23,11 +23,6 @@ func (s Scope) FindShard(entry Entry) (shard epoch.ShardID, isOwned bool) {
 	return shard, s.Header.Layout.FindCohort(shard) == s.Index
 }
 
-// OwnsPosition reports whether the scope owns the shard of topic that contains position.
-func (s Scope) OwnsPosition(topic record.TopicID, position merkle.Key) bool {
-	return s.Header.Layout.FindCohort(s.Header.Layout.FindShard(topic, position)) == s.Index
-}
-
 // ListManifestTopics returns the split topics whose root shard the scope owns.
 func (s Scope) ListManifestTopics() (topics []record.TopicID) {
 	for _, topic := range s.Header.Layout.ListSplitTopics() {
@@ -38,8 +33,7 @@ func (s Scope) ListManifestTopics() (topics []record.TopicID) {
 	return topics
 }
 
-// indexItem is a summary with the records below it. shard is empty for a manifest, and for a shard
-// that a Delta transferred as a summary only.
+// indexItem is a summary with the records below it. shard is empty for a manifest.
 type indexItem struct {
 	summary Summary
 	shard   Shard
@@ -115,35 +109,6 @@ func (s State) Covers(layout *epoch.Layout, entry Entry) bool {
 	return found && !entry.Record.Supersedes(held.Record)
 }
 
-// ListUncovered returns the entries of s that other, a state with the same layout, does not cover
-// and whose retention has not ended at timestamp. Its cost follows the size of the difference.
-func (s State) ListUncovered(parameters *epoch.Parameters, other State, timestamp int64) (entries []Entry) {
-	for before, after := range s.diff(other) {
-		for theirs, ours := range after.shard.Diff(before.shard.Tree) {
-			if ours != nil && !ours.Value.isStub() && timestamp < ours.Value.GetRetention(parameters).Until &&
-				(theirs == nil || ours.Value.Record.Supersedes(theirs.Value.Record)) {
-				entries = append(entries, ours.Value)
-			}
-		}
-	}
-	return entries
-}
-
-// diff iterates over the (base, s) items that differ. A missing item is an empty shard.
-func (s State) diff(base State) iter.Seq2[indexItem, indexItem] {
-	return func(yield func(before, after indexItem) bool) {
-		s.index.Diff(base.index)(func(before, after *merkle.Leaf[indexItem]) bool {
-			switch {
-			case before == nil:
-				return yield(indexItem{}, after.Value)
-			case after == nil:
-				return yield(before.Value, indexItem{summary: Summary{Shard: before.Value.summary.Shard}})
-			}
-			return yield(before.Value, after.Value)
-		})
-	}
-}
-
 // Merge returns s with those entries added that scope owns, its header does not ban and s does not cover,
 // weighted at timestamp. The result does not depend on the order of entries or of calls.
 func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
@@ -177,7 +142,7 @@ func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
 		changes := merkle.Changes[Entry]{}
 		for leaf := range item.Value.shard.FindInvalid(timestamp) {
 			changes[leaf.Key] = nil
-			if entry := leaf.Value; timestamp < entry.GetRetention(parameters).Until {
+			if entry := leaf.Value; timestamp < entry.getDeletionTime(parameters) {
 				changes.Put(entry.newLeaf(parameters, entry.Record.IsLive(timestamp)))
 			}
 		}

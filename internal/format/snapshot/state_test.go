@@ -1,7 +1,6 @@
 package snapshot_test
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -97,68 +96,5 @@ func TestReplayNeverRevivesWithdrawnRecord(t *testing.T) {
 	}
 	if state.Root() != (merkle.Hash{}) {
 		t.Error("the state is not empty after the retention period")
-	}
-}
-
-func TestListUncoveredMatchesCovers(t *testing.T) {
-	c, random := newTestCohort(), rand.New(rand.NewPCG(2, 2))
-	for trial := range 50 {
-		state, entries, timestamp := c.drawState(random)
-		other, _, _ := c.drawState(random)
-		other, timestamp = other.Merge(c.Scope, entries[:len(entries)/2], 0), timestamp+10_000
-		expected := c.buildReferenceState(entries, timestamp)
-		for _, entry := range entries {
-			if other.Covers(&c.Header.Layout, entry) {
-				delete(expected, string(entry.Record.Bytes()))
-			}
-		}
-		actual := state.ListUncovered(c.Parameters, other, timestamp)
-		if len(actual) != len(expected) || !maps.Equal(c.buildReferenceState(actual, timestamp), expected) {
-			t.Fatalf("trial=%d: %d uncovered entries differ from the %d expected", trial, len(actual), len(expected))
-		}
-	}
-}
-
-func TestDeltaReproducesRootWithOnlySelectedRecords(t *testing.T) {
-	c, random := newTestCohort(), rand.New(rand.NewPCG(3, 3))
-	for _, isSelected := range []snapshot.ShardFilter{snapshot.SelectAllShards, func(shard epoch.ShardID) bool { return shard.Topic == c.splitTopic }} {
-		var base, replica snapshot.State
-		for trial := range 40 {
-			state, _, _ := c.drawState(random)
-			if trial%3 == 0 {
-				state = state.SetManifest(c.splitTopic, []snapshot.ManifestEntry{{Prefix: epoch.RootPrefix, Count: uint32(trial)}})
-			}
-			delta := state.ComputeDelta(base, isSelected)
-			var err error
-			if replica, err = replica.ApplyDelta(c.Parameters, &delta, isSelected); err != nil || replica.Root() != state.Root() {
-				t.Fatalf("trial=%d: delta gives another root, error=%v", trial, err)
-			}
-			for summary := range replica.Summaries() {
-				if len(summary.Manifest) == 0 && (replica.GetShard(summary.Shard).Root() == summary.Root) != isSelected(summary.Shard) {
-					t.Fatalf("trial=%d: the records of shard=%s must be present exactly if it is selected", trial, summary.Shard)
-				}
-			}
-			base = state
-		}
-	}
-}
-
-func TestApplyDeltaRejectsHiddenAndMisplacedRecords(t *testing.T) {
-	c := newTestCohort()
-	entry := c.directory.NewEntry(0, c.splitTopic, 0, 30_000)
-	shard, _ := c.FindShard(entry)
-	putInto := func(topic record.TopicID, prefix epoch.Prefix) snapshot.Delta {
-		puts := []snapshot.Put{{Registration: entry.Registration(), IsLive: true}}
-		return snapshot.Delta{Changes: []snapshot.ShardChange{{Shard: epoch.ShardID{Topic: topic, Prefix: prefix}, Delta: snapshot.ShardDelta{Puts: puts}}}}
-	}
-	for name, delta := range map[string]snapshot.Delta{
-		"summary instead of records": {Summaries: []snapshot.Summary{{Shard: shard, Root: merkle.Hash{1}, Count: 1}}},
-		"another topic":              putInto(c.unsplitTopic, shard.Prefix),
-		"another prefix":             putInto(c.splitTopic, shard.Prefix^1),
-		"invalid prefix":             putInto(c.splitTopic, 0),
-	} {
-		if _, err := (snapshot.State{}).ApplyDelta(c.Parameters, &delta, snapshot.SelectAllShards); !errors.Is(err, snapshot.ErrInvalid) {
-			t.Errorf("%s: ApplyDelta = %v, expected ErrInvalid", name, err)
-		}
 	}
 }

@@ -3,12 +3,12 @@ package snapshot_test
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"testing"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/testing/fixture"
@@ -34,13 +34,20 @@ func (c *testCohort) certifyState(state snapshot.State, edits ...func(*snapshot.
 	for _, edit := range edits {
 		edit(&checkpoint)
 	}
-	digest := checkpoint.ComputeDigest(c.Header.Network)
+	return &snapshot.Certificate{Checkpoint: checkpoint, Multisignature: c.collectVotes(&checkpoint, false, 0, 1, 2, 3)}
+}
+
+func (c *testCohort) collectVotes(checkpoint *snapshot.Checkpoint, isIncomplete bool, seats ...int) certificate.Multisignature {
+	return c.signDigest(checkpoint.ComputeVoteDigest(c.Header.Network, isIncomplete), seats...)
+}
+
+func (c *testCohort) signDigest(digest merkle.Hash, seats ...int) certificate.Multisignature {
 	collector := certificate.NewCollector(c.cohort.Keys, digest[:])
-	for seat, peer := range c.peers {
-		collector.Add(seat, peer.SeatKey.Sign(digest[:]))
+	for _, seat := range seats {
+		collector.Add(seat, c.peers[seat].SeatKey.Sign(digest[:]))
 	}
 	multisignature, _ := collector.Aggregate()
-	return &snapshot.Certificate{Checkpoint: checkpoint, Multisignature: multisignature}
+	return multisignature
 }
 
 func (c *testCohort) buildReceipt(edits ...func(*snapshot.Checkpoint)) *snapshot.Receipt {
@@ -69,10 +76,7 @@ func TestProofsRejectEachCorruption(t *testing.T) {
 		shard := epoch.GetRootShard(topic)
 		checkEachElement(t, state.Prove(c.certifyState(state), shard), func(proof *snapshot.IndexProof) error { return proof.Verify(c.Header, c.cohort, shard) })
 	}
-	fencedGap := func(checkpoint *snapshot.Checkpoint) {
-		checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp}}
-	}
-	checkEachElement(t, c.buildReceipt(fencedGap), func(receipt *snapshot.Receipt) error {
+	checkEachElement(t, c.buildReceipt(), func(receipt *snapshot.Receipt) error {
 		_, err := receipt.Verify(c.Header, c.cohort)
 		return err
 	})
@@ -94,7 +98,8 @@ func TestProofsRejectEachCorruption(t *testing.T) {
 func TestSignedCheckpointsThatAreNotReceipts(t *testing.T) {
 	c := newTestCohort()
 	for name, edit := range map[string]func(*snapshot.Checkpoint){
-		"sealed":             func(checkpoint *snapshot.Checkpoint) { checkpoint.Sealed = true },
+		"late seal":          func(checkpoint *snapshot.Checkpoint) { checkpoint.Kind = snapshot.KindLateSeal },
+		"manifest":           func(checkpoint *snapshot.Checkpoint) { checkpoint.Kind = snapshot.KindManifest },
 		"another cohort":     func(checkpoint *snapshot.Checkpoint) { checkpoint.Cohort.Index++ },
 		"another generation": func(checkpoint *snapshot.Checkpoint) { checkpoint.Cohort.Generation++ },
 		"before activation":  func(checkpoint *snapshot.Checkpoint) { checkpoint.Timestamp = c.Header.ActivatesAt - 1 },
@@ -104,11 +109,59 @@ func TestSignedCheckpointsThatAreNotReceipts(t *testing.T) {
 			t.Errorf("%s: Verify = %v, expected ErrInvalid", name, err)
 		}
 	}
-	unfencedGap := func(checkpoint *snapshot.Checkpoint) {
-		checkpoint.Gaps = []snapshot.Gap{{FencedAt: checkpointTimestamp + 1}}
+	for _, kind := range []snapshot.Kind{snapshot.KindProvisional, snapshot.KindSeal} {
+		receipt := c.buildReceipt(func(checkpoint *snapshot.Checkpoint) { checkpoint.Kind = kind })
+		if _, err := receipt.Verify(c.Header, c.cohort); !errors.Is(err, snapshot.ErrProvisional) {
+			t.Errorf("kind=%d: Verify = %v, expected ErrProvisional", kind, err)
+		}
 	}
-	if _, err := c.buildReceipt(unfencedGap).Verify(c.Header, c.cohort); !errors.Is(err, snapshot.ErrProvisional) {
-		t.Errorf("unfenced gap: Verify = %v, expected ErrProvisional", err)
+}
+
+func TestCertificateNeedsQuorumOfDistinctSignersAcrossFlags(t *testing.T) {
+	c := newTestCohort()
+	checkpoint := c.certifyState(snapshot.State{}).Checkpoint
+	verify := func(flagged *snapshot.Certificate) error { return flagged.Verify(c.Header, c.cohort) }
+	for _, test := range []struct {
+		complete, incomplete []int
+		isValid              bool
+	}{{[]int{0, 1}, []int{2}, true}, {nil, []int{0, 1, 2}, true}, {[]int{0}, []int{1}, false}, {[]int{0, 1}, []int{1}, false}} {
+		flagged := &snapshot.Certificate{Checkpoint: checkpoint, Incomplete: new(c.collectVotes(&checkpoint, true, test.incomplete...))}
+		if test.complete != nil {
+			flagged.Multisignature = c.collectVotes(&checkpoint, false, test.complete...)
+		}
+		if err := verify(flagged); (err == nil) != test.isValid || flagged.IsComplete() {
+			t.Errorf("%+v: err=%v, isComplete=%t", test, err, flagged.IsComplete())
+		}
+		if test.isValid {
+			checkEachElement(t, flagged, verify)
+		}
+		if verify(&snapshot.Certificate{Checkpoint: checkpoint, Multisignature: *flagged.Incomplete}) == nil {
+			t.Errorf("%+v: incomplete votes verified as complete ones", test)
+		}
+	}
+}
+
+func TestVersion1CertificateKeepsItsEncodingAndMeaning(t *testing.T) {
+	c := newTestCohort()
+	for _, test := range []struct {
+		isSealed, isRecovering bool
+		gaps                   []snapshot.Gap
+		expectedKind           snapshot.Kind
+	}{
+		{},
+		{isRecovering: true},
+		{isSealed: true, expectedKind: snapshot.KindLateSeal},
+		{gaps: []snapshot.Gap{{FencedAt: checkpointTimestamp}}},
+		{gaps: []snapshot.Gap{{FencedAt: checkpointTimestamp + 1}}, expectedKind: snapshot.KindProvisional},
+	} {
+		fields := []any{epoch.CohortID{Generation: 1}, checkpointTimestamp, merkle.Hash{1}, 6, test.isSealed, test.isRecovering, test.gaps}
+		encoded := codec.Encode([]any{fields, c.signDigest(codec.ComputeDigest("cohortnet/checkpoint/1", c.Header.Network[:], fields), 0, 1, 2)})
+		var decoded snapshot.Certificate
+		err := errors.Join(codec.Decode(encoded, &decoded), decoded.Verify(c.Header, c.cohort))
+		if err != nil || !bytes.Equal(codec.Encode(&decoded), encoded) || decoded.Checkpoint.Kind != test.expectedKind ||
+			decoded.IsComplete() == (test.isRecovering || test.gaps != nil) {
+			t.Errorf("%+v: err=%v, decoded=%+v", test, err, decoded.Checkpoint)
+		}
 	}
 }
 
@@ -204,22 +257,17 @@ func FuzzRankProof(f *testing.F) {
 	})
 }
 
-// FuzzApplyDelta checks that every count in the result is backed by records that the state holds.
-func FuzzApplyDelta(f *testing.F) {
-	c := newTestCohort()
-	base, _ := c.buildState()
-	next := snapshot.State{}.Merge(c.Scope, c.drawEntries(rand.New(rand.NewPCG(4, 4)), 4), 0)
-	f.Add(codec.Encode(next.ComputeDelta(base, snapshot.SelectAllShards)))
+func FuzzEntryList(f *testing.F) {
+	_, entries := newTestCohort().buildState()
+	encoded, _ := snapshot.EntryList(entries).MarshalBinary()
+	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var delta snapshot.Delta
-		if codec.Decode(data, &delta) != nil {
+		var list snapshot.EntryList
+		if list.UnmarshalBinary(data) != nil {
 			return
 		}
-		state, _ := base.ApplyDelta(c.Parameters, &delta, snapshot.SelectAllShards)
-		for summary := range state.Summaries() {
-			if shard := state.GetShard(summary.Shard); len(summary.Manifest) == 0 && (shard.Root() != summary.Root || shard.Weight() != summary.Count) {
-				t.Errorf("summary=%+v does not match its records", summary)
-			}
+		if reencoded, _ := list.MarshalBinary(); !bytes.Equal(reencoded, data) {
+			t.Errorf("list of %d entries has two encodings", len(list))
 		}
 	})
 }

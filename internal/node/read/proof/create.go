@@ -71,7 +71,7 @@ func buildSample(topic string, chain *trustChain, query sampling.Query, checkedA
 func buildSnapshot(topic string, chain *trustChain, rules Rules, shards []snapshot.Shard) *Document {
 	contents := make([]snapshot.ShardDelta, len(shards))
 	for i, shard := range shards {
-		contents[i] = shard.ComputeDelta(snapshot.Shard{}, false)
+		contents[i] = shard.ComputeDelta(snapshot.Shard{})
 	}
 	return newDocument(KindSnapshot, topic, chain, &rules, contents)
 }

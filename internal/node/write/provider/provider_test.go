@@ -144,7 +144,7 @@ func checkProvisionalReceipt(s *subject) {
 	s.requireNoError(err)
 	s.requireWithdrawalFails(func(stats provider.Stats) uint64 { return stats.Provisional }, func(r *message.SubmitResponse) {
 		signed := &r.Receipt.Index.Certificate
-		signed.Checkpoint.Gaps = []snapshot.Gap{{FencedAt: header.ExpiresAt}}
+		signed.Checkpoint.Kind = snapshot.KindProvisional
 		digest := signed.Checkpoint.ComputeDigest(header.Network)
 		collector := certificate.NewCollector(cohort.Keys, digest[:])
 		for _, member := range s.network.Peers {

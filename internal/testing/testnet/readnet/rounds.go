@@ -147,7 +147,7 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 		state = state.SetManifest(n.Topic, manifest)
 	}
 
-	checkpoint := snapshot.Checkpoint{Cohort: rootID, Timestamp: now, Root: state.Root(), Recovering: n.condition.IsRecovering}
+	checkpoint := snapshot.Checkpoint{Cohort: rootID, Timestamp: now, Root: state.Root(), HasGap: n.condition.IsRecovering}
 	return state.Prove(n.signCheckpoint(checkpoint), epoch.GetRootShard(n.Topic))
 }
 
