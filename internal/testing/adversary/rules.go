@@ -28,7 +28,9 @@ func buildRules() map[Behavior][]rule {
 // buildServerRules returns what liars do when they answer reads, as members or as replicas.
 func buildServerRules() map[Behavior][]rule {
 	solicit := newRule(OutgoingResponse, rpc.Pin, solicitFetches)
-	solicitByProbe := newRule(OutgoingResponse, rpc.ProbeServer, func(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict { return overstateCapacity(c.response) })
+	solicitByProbe := newRule(OutgoingResponse, rpc.ProbeServer, func(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
+		return overstateCapacity(c.response)
+	})
 	pinOldest := newRule(OutgoingResponse, rpc.Pin, (*Liar).pinOldestFreshSnapshot)
 	return map[Behavior][]rule{
 		SelectiveAbort:    {solicit, solicitByProbe, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},

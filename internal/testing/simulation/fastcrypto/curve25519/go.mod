@@ -1,3 +1,0 @@
-module github.com/oasisprotocol/curve25519-voi
-
-go 1.26.8

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"errors"
+	"net/netip"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/protocol/cohort/host"
+)
+
+// sendEnvelope shows envelope to the monitor and the coalition, and transmits it.
+func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envelope) {
+	s := n.simulation
+	author := s.directory.cohorts[envelope.Cohort].nodes[envelope.Sender]
+	if author == n {
+		body := new(message.SeatMessage)
+		requireSuccess(codec.Decode(envelope.Body, body))
+		s.monitor.observeMessage(envelope, body)
+		if !n.isLiar {
+			s.coalition.observeEnvelope(envelope, body, recipients)
+		}
+		if s.network.censorshipCount > 0 && !n.isLiar && proposesRecords(body) {
+			return
+		}
+	}
+	for _, recipient := range recipients {
+		to := s.findNode(recipient)
+		s.network.transmit(n.endpoint, to.endpoint, packet{length: len(envelope.Body)}, func() { to.receiveEnvelope(author, envelope) })
+	}
+}
+
+func proposesRecords(body *message.SeatMessage) bool {
+	return body.Request != nil && body.Request.Content != nil && body.Request.Content.Handover.IsEmpty()
+}
+
+func (n *node) receiveEnvelope(author *node, envelope *message.Envelope) {
+	p := n.process
+	p.handleInput(func() {
+		// Such an error bans the author, so no liar may be able to provoke it between honest nodes.
+		if err := p.host.HandleEnvelope(p.getLocalTime(), envelope); err != nil && !errors.Is(err, host.ErrNoSeat) && !author.isLiar {
+			n.simulation.reportViolation("honest message rejected", "node=%d, author=%d: %v", n.index, author.index, err)
+		}
+	})
+}
+
+// sendHostRequest transmits request one-way.
+func (n *node) sendHostRequest(recipients []netip.AddrPort, request *message.HostRequest) {
+	request, length := encodeMessage(request)
+	for _, recipient := range recipients {
+		to := n.simulation.findNode(recipient)
+		n.simulation.network.transmit(n.endpoint, to.endpoint, packet{length: length}, func() { to.serveHostRequest(request, func(*message.HostResponse) {}) })
+	}
+}
+
+// serveHostRequest calls reply with the response, with nil for an error, or not at all.
+func (n *node) serveHostRequest(request *message.HostRequest, reply func(*message.HostResponse)) {
+	if n.isLiar {
+		n.simulation.coalition.serveHostRequest(n, request, reply)
+	}
+	p := n.process
+	p.handleInput(func() {
+		response, err := p.host.HandleRequest(p.getLocalTime(), request)
+		if err != nil {
+			response = nil
+		}
+		reply(response)
+	})
+}
+
+// serveFetch calls reply as serveHostRequest does.
+func (n *node) serveFetch(request *message.FetchRequest, reply func(*message.FetchResponse)) {
+	if n.isLiar {
+		n.simulation.coalition.serveFetch(request, reply)
+	}
+	p := n.process
+	p.handleInput(func() {
+		response, _ := p.host.HandleFetch(p.getLocalTime(), request)
+		reply(response)
+	})
+}
+
+// serveSubmit calls reply as serveHostRequest does.
+func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.SubmitResponse)) {
+	if n.isLiar && request.IsEscalated && n.simulation.plan.Strategy.AcknowledgesWrites {
+		reply(&message.SubmitResponse{})
+	}
+	p := n.process
+	p.handleInput(func() {
+		if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
+			reply(nil)
+		}
+	})
+}

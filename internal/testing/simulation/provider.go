@@ -1,0 +1,199 @@
+package simulation
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/registration"
+	"example.com/cohortnet/internal/testing/fixture"
+)
+
+var errRefused = errors.New("the seat refused the write")
+
+// provider drives the shipped registration of one key and topic.
+type provider struct {
+	*endpoint
+	simulation   *simulation
+	key          ed25519.PrivateKey
+	history      *writeHistory
+	clockOffset  int64
+	resolver     *resolver
+	registration *registration.Registration
+	alarm        alarm
+
+	lease            int64
+	content          record.Content
+	isStopped        bool
+	isAwaitingTicket bool
+	// unsaved is the first record that the provider signed after its last receipt, at unsavedSince, or nil.
+	unsaved      *record.Record
+	unsavedSince int64
+}
+
+func (s *simulation) startProviders() {
+	for range s.plan.ProviderCount {
+		p := s.addProvider(drawElement(s.random, s.topics...))
+		s.schedule(drawBetween(s.random, 0, drawElement(s.random, 10_000, 10_000, s.plan.Duration)), func() {
+			p.advertise()
+			if s.random.IntN(3) == 0 {
+				p.scheduleChange()
+			}
+		})
+	}
+}
+
+// startFlood makes the plan's flood keys advertise records of nearly the maximum length.
+func (s *simulation) startFlood() {
+	var tags []string
+	for index := range record.MaxTagCount {
+		tags = append(tags, fmt.Sprintf("%0*d", record.MaxTagLength, index))
+	}
+	s.recordEvent("fault: flood", "keyCount=%d", s.plan.FloodKeyCount)
+	for range s.plan.FloodKeyCount {
+		p := s.addProvider(s.topics[0])
+		p.content.Tags = tags
+		p.advertise()
+	}
+}
+
+func (s *simulation) addProvider(topic record.TopicID) *provider {
+	p := &provider{
+		endpoint:    &endpoint{index: len(s.providers)},
+		simulation:  s,
+		key:         fixture.DeriveKey("provider", len(s.providers)),
+		clockOffset: s.drawClockOffset(),
+		lease:       drawElement(s.random, s.genesis.Parameters.MinLease, s.plan.MaxLease),
+	}
+	p.history = s.monitor.addHistory(fmt.Sprint("provider=", p.index), p.key, topic)
+	p.resolver = newResolver(s, p.endpoint, 0, p.advance)
+	p.registration = registration.New(registration.Config{
+		Genesis: s.genesis, Key: p.key, Topic: topic, Directory: p.resolver, Uplink: registration.NewUplinkLimiter(), Seed: s.random.Uint64(),
+	})
+	s.providers = append(s.providers, p)
+	p.checkIn()
+	return p
+}
+
+func (p *provider) checkIn() {
+	p.resolver.refreshHeaders()
+	p.simulation.schedule(p.simulation.drawCheckInDelay(), p.checkIn)
+}
+
+// advertise saves new content, and renews it.
+func (p *provider) advertise() {
+	p.content.Capacity++
+	p.content.ExpiresAt = p.lease
+	p.isStopped = false
+	requireSuccess(p.registration.SetContent(p.content))
+	p.requestTicket()
+}
+
+func (p *provider) withdraw() {
+	p.history.stopTrying()
+	p.isStopped = false
+	p.content.ExpiresAt = 0
+	requireSuccess(p.registration.SetContent(record.Content{}))
+	p.advance()
+}
+
+// stop lets the lease lapse.
+func (p *provider) stop() {
+	p.history.stopTrying()
+	p.isStopped = true
+	p.unsaved = nil
+}
+
+func (p *provider) scheduleChange() {
+	s := p.simulation
+	s.schedule(drawBetween(s.random, 1_000, drawElement[int64](s.random, 10_000, 45_000)), func() {
+		drawElement(s.random, p.advertise, p.advertise, p.withdraw, p.stop)()
+		p.scheduleChange()
+	})
+}
+
+func (p *provider) requestTicket() {
+	if p.isAwaitingTicket {
+		return
+	}
+	p.isAwaitingTicket = true
+	p.simulation.directory.requestTicket(p.key, p.history.topic, p.registration.GetUnitCount(), func(ticket *epoch.Ticket) {
+		p.isAwaitingTicket = false
+		p.registration.SetTicket(ticket)
+		p.resolver.refreshHeaders()
+		if p.content.ExpiresAt > 0 && !p.isStopped {
+			p.history.startTrying(p.simulation.now)
+		}
+		p.advance()
+	})
+}
+
+func (p *provider) advance() {
+	if p.isStopped {
+		return
+	}
+	s, localTime := p.simulation, p.simulation.now+p.clockOffset
+	output := p.registration.Advance(localTime)
+	p.alarm.set(&s.eventQueue, output.Deadline-localTime, p.advance)
+	for _, signed := range output.Signed {
+		s.recordEvent("record issued", "%v", s.monitor.observeIssue(p.history, signed))
+		if p.unsaved == nil {
+			p.unsaved = &signed
+			p.unsavedSince = s.now
+		}
+	}
+	for _, call := range output.Calls {
+		p.sendCall(call)
+	}
+	if output.NeedsHeaders {
+		p.resolver.refreshHeaders()
+	}
+	if output.NeedsTicket {
+		p.requestTicket()
+	}
+}
+
+func (p *provider) sendCall(call registration.Call) {
+	s, server := p.simulation, p.simulation.findNode(call.Recipient)
+	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
+	s.coalition.observeWrite(sent)
+	s.network.transmit(p.endpoint, server.endpoint, packet{length: len(sent.Record) + len(sent.Ticket), isReliable: true}, func() {
+		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
+			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
+				if s.now <= deadline && !p.isStopped {
+					p.handleResponse(call, response)
+				}
+			})
+		})
+	})
+}
+
+func (p *provider) handleResponse(call registration.Call, response *message.SubmitResponse) {
+	var callErr error
+	if response == nil {
+		callErr = errRefused
+	}
+	s, previous := p.simulation, p.registration.Status().Confirmation
+	if err := p.registration.HandleResponse(call, response, callErr); errors.Is(err, registration.ErrInvalidReceipt) {
+		s.reportViolation("honest message rejected", "receipt from address=%s: %v", call.Recipient, err)
+	}
+	if confirmation := p.registration.Status().Confirmation; confirmation != previous {
+		p.recordConfirmation(confirmation)
+	}
+	p.advance()
+}
+
+func (p *provider) recordConfirmation(confirmation *registration.Confirmation) {
+	s := p.simulation
+	s.monitor.observeReceipt(confirmation.Receipt, confirmation.Record)
+	if p.unsaved != nil && !p.unsaved.Supersedes(confirmation.Record) {
+		s.result.SaveLatencies = append(s.result.SaveLatencies, s.now-p.unsavedSince)
+		p.unsaved = nil
+	}
+	if confirmation.Record.IsWithdrawal() && p.content.ExpiresAt == 0 {
+		s.directory.releaseTicket(p.key, p.history.topic)
+	}
+}
