@@ -23,7 +23,28 @@ withdrawal or replacement waits until the process is 2 s old.
 Check-ins are up to a minute apart, and the target is 10 s. Asking the authorities every 3 s would send
 them 13,000 requests per second from 40,000 providers. A provider that advertises its observed address
 asks one peer instead. Three peers that report a new address trigger a check-in, and only the
-authorities' answer changes the record.
+authorities' answer changes the record. That left a record pointing at the old address for a whole outage of the
+authorities. Now a change that persists for another 3 s goes to a cohort, and a majority of signatures decides.
+Three peers were not enough for that: with 20% liars they all lie in 0.8% of the checks, or every 6 minutes.
+
+## Renewing while a change is unsaved
+
+Each renewal of the old content gets a later issue time than the change, and would undo it. So the change is
+signed again after each renewal. A receipt for the earlier version of the change must then not count as saved,
+because the renewal may still follow it.
+
+## Escalating within an uplink
+
+One escalation is 160 requests of about 600 bytes. Repeating all of them every few seconds in an outage would,
+by calculation, send each member 5 Mbit/s from 4,096 providers. Only the first goes to everyone at once.
+Later ones start with 12 requests and add two per acknowledgement, and stop at a quorum.
+
+## Restored backups
+
+A resumed registration reads its own record before it signs. A snapshot may be 8 s old and miss a withdrawal
+just before the restart, so the read waits for one that is later than the start of the process. That delays the
+first renewal by a few seconds. Lookups of empty shards used to skip the server, which would have hidden the
+withdrawal of a topic's only provider.
 
 ## A wrong alarm about memory
 
