@@ -52,6 +52,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	const retention = (4 + 10 + 20 + 2) * time.Second
 	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
 		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
+		p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
 	}})
 	p := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
 	runBatch := func(batch int) (heapBytes int64) {

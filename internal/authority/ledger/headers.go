@@ -78,7 +78,7 @@ func (l *Ledger) newHeader(layout epoch.Layout, parameters *epoch.Parameters, ac
 // asks the authorities to sign it. A draft is never revised, even if it is signed late: its first
 // signatures are already public.
 func (l *Ledger) draftHeader(header *epoch.Header) {
-	for index := range header.Cohorts {
+	for _, index := range header.Layout.ListChangedCohorts(&cmp.Or(l.GetLatestHeader(), header).Layout) {
 		info := &header.Cohorts[index]
 		info.Generation = header.Generation
 		info.ActivatesAt = header.ActivatesAt

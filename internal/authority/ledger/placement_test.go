@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -208,4 +209,15 @@ func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, pea
 		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohortUnits(&active.Layout)))
 	}
 	return c.now - startedAt - duration, peakUnitCount
+}
+
+func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {
+	c := newChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 16, 300_000 })
+	c.startNetwork(8)
+	c.commitClaims(newTicketClaims(0, 101, getTestTopic(), 1))
+	expectEqual(t, "recreated cohorts", fmt.Sprint(listCreatedCohorts(c.commitUntilHeader())), "[0 1 2 3]")
+}
+
+func listCreatedCohorts(header *epoch.Header) []int {
+	return slices.DeleteFunc(listIndexes(0, len(header.Cohorts)), func(index int) bool { return !header.IsCreatorOf(index) })
 }

@@ -15,9 +15,9 @@ const (
 	// A lead is the time from a header's publication to its activation, in which members prefetch.
 	minRotationLead = 4_000
 	maxRotationLead = 15_000
-	// maxTermGrace is how long a term outlasts its planned rotation. Witnesses start to sign extensions
-	// that long before a term ends, so they sign none while the directory is on time.
-	maxTermGrace = 30_000
+	// termGrace is how long a term outlasts its planned rotation, so that witnesses sign no extension
+	// while the directory is on time.
+	termGrace = epoch.ExtensionLead
 )
 
 // rotation is the timetable by which cohorts are redrawn. Each cohort has a fixed phase within the epoch.
@@ -41,10 +41,8 @@ func (r rotation) getLead() int64 {
 	return min(max(step/3, minRotationLead), maxRotationLead)
 }
 
-func (r rotation) getGrace() int64 { return min(r.epochDuration/4, maxTermGrace) }
-
 // getRotationTime returns the planned activation time of the successors of term's cohorts.
-func (r rotation) getRotationTime(term epoch.Term) int64 { return term.EndsAt - r.getGrace() }
+func (r rotation) getRotationTime(term epoch.Term) int64 { return term.EndsAt - termGrace }
 
 // planTerm returns the term of the cohort that header draws at index. It rotates at the first time of
 // its phase that is over half an epoch away. Phases follow the index with its bits reversed, which
@@ -54,7 +52,7 @@ func (r rotation) planTerm(header *epoch.Header, index int) epoch.Term {
 	step := int64(bits.Reverse8(uint8(index))) >> (8 - bitCount)
 	phase := r.origin - step*r.epochDuration>>bitCount
 	epochCount := (header.ActivatesAt+r.epochDuration/2-phase)/r.epochDuration + 1
-	return epoch.Term{Generation: header.Generation, EndsAt: phase + epochCount*r.epochDuration + r.getGrace()}
+	return epoch.Term{Generation: header.Generation, EndsAt: phase + epochCount*r.epochDuration + termGrace}
 }
 
 // listDueCohorts returns the cohorts of header whose successors must be drawn at time now to start on time.
