@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"math"
-	"os"
 	"runtime"
-	"runtime/pprof"
 	"time"
 
 	"example.com/cohortnet/internal/authority"
@@ -48,11 +45,11 @@ func runAuthority(ctx context.Context, t *task) (_ *measurement, err error) {
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
 
-	join, err := measureUsage(ctx, t.Start, t.getPath("-join.pprof"))
+	join, err := measureUsage(ctx, t.Start)
 	if err != nil {
 		return nil, err
 	}
-	usage, err := measureUsage(ctx, t.End, t.getPath(".pprof"))
+	usage, err := measureUsage(ctx, t.End)
 	if err != nil {
 		return nil, err
 	}
@@ -63,18 +60,13 @@ func runAuthority(ctx context.Context, t *task) (_ *measurement, err error) {
 	return &measurement{Authority: usage}, request.Sleep(ctx, drainTimeout)
 }
 
-// measureUsage observes the process until end, and writes its CPU profile to profilePath.
-func measureUsage(ctx context.Context, end time.Time, profilePath string) (*authorityUsage, error) {
-	var profile bytes.Buffer
-	if err := pprof.StartCPUProfile(&profile); err != nil {
-		return nil, err
-	}
+// measureUsage observes the process until end.
+func measureUsage(ctx context.Context, end time.Time) (*authorityUsage, error) {
 	usage, getMeanCores := &authorityUsage{}, startCPUMeter()
 	for getCores := startCPUMeter(); time.Now().Before(end) && request.Sleep(ctx, time.Second) == nil; getCores = startCPUMeter() {
 		usage.PeakCores = max(usage.PeakCores, getCores())
 		usage.PeakMemoryMB = max(usage.PeakMemoryMB, process.MeasureMemory()/1e6)
 	}
 	usage.MeanCores = getMeanCores()
-	pprof.StopCPUProfile()
-	return usage, errors.Join(ctx.Err(), os.WriteFile(profilePath, profile.Bytes(), 0o600))
+	return usage, ctx.Err()
 }

@@ -8,6 +8,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -17,6 +18,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -178,8 +180,13 @@ func runChild(encodedTask []byte) error {
 	if t.IsAuthority {
 		run = runAuthority
 	}
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return err
+	}
 	measured, err := run(process.WatchParent(context.Background(), os.Stdin), &t)
-	if err != nil {
+	pprof.StopCPUProfile()
+	if err := errors.Join(err, os.WriteFile(t.getPath(".pprof"), profile.Bytes(), 0o600)); err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(measured)
