@@ -99,9 +99,14 @@ func (c *Checkpoint) ComputeDigest(network record.NetworkID) merkle.Hash {
 func (c *Checkpoint) ComputeVoteDigest(network record.NetworkID, isIncomplete bool) merkle.Hash {
 	digest := c.ComputeDigest(network)
 	if isIncomplete {
-		return codec.ComputeDigest("cohortnet/incomplete/2", digest[:])
+		return ComputeIncompleteDigest(digest)
 	}
 	return digest
+}
+
+// ComputeIncompleteDigest returns what a member with the incomplete flag signs for the checkpoint with digest.
+func ComputeIncompleteDigest(digest merkle.Hash) merkle.Hash {
+	return codec.ComputeDigest("cohortnet/incomplete/2", digest[:])
 }
 
 // IsSealed reports whether c is a final state of its cohort.

@@ -132,7 +132,7 @@ func TestRejoinCyclingSuspendsCheckInsOnlyWithoutSeat(t *testing.T) {
 	for _, hasSeat := range []bool{false, true} {
 		for range 16 {
 			if now = now.Add(genesis.Parameters.GetCheckInInterval()); hasSeat {
-				handler(t.Context(), netip.AddrPort{}, rpc.Method[rpc.Empty, rpc.Empty]{Kind: 20}.EncodeRequest(client, nil))
+				handler(t.Context(), netip.AddrPort{}, rpc.SeatMessage.EncodeRequest(client, &message.Envelope{}))
 			}
 			liar.Intercept(adversary.OutgoingRequest, &adversary.Exchange{Request: rpc.CheckIn.EncodeRequest(client, &message.CheckInRequest{KnownGeneration: 1})})
 		}

@@ -2,7 +2,8 @@
 //
 // A Liar is an honest peer with an interceptor between it and the transport. The interceptor holds
 // the peer's keys, so whatever it alters carries valid signatures. It also filters what the honest
-// peer receives, which makes that peer propose and certify well-formed but censored states.
+// peer receives, which makes that peer propose and certify well-formed but censored states. As a
+// coordinator, a Liar can replace its peer's rounds with the tactics of package attack.
 // Protocol code therefore needs no knowledge of faults.
 //
 // A Liar sends only to addresses that its own peer contacts or that a verified descriptor lists.
@@ -37,6 +38,10 @@ const (
 	RejoinCycling        Behavior = "rejoin_cycling"
 	InvalidVotes         Behavior = "invalid_votes"
 	Garbage              Behavior = "garbage"
+	HideBatches          Behavior = "hide_batches"
+	StarveMembers        Behavior = "starve_members"
+	ForceIncomplete      Behavior = "force_incomplete"
+	ClaimProximity       Behavior = "claim_proximity"
 
 	// FloodProposals tries to exhaust members instead of deceiving them. Mix omits it, because the
 	// liars' own traffic would dominate a run's CPU and egress figures. Select it by name to test the
@@ -49,6 +54,8 @@ const (
 	Mix Behavior = "mix"
 	// LyingAuthority is the fixed behavior of Coalition.NewLyingAuthority.
 	LyingAuthority Behavior = "lying_authority"
+	// FloodWrites is the fixed behavior of Coalition.NewFlooder.
+	FloodWrites Behavior = "flood_writes"
 )
 
 // ListBehaviors returns every way in which a peer can lie.
@@ -56,7 +63,8 @@ func ListBehaviors() []Behavior {
 	return []Behavior{
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
 		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
-		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, FloodProposals,
+		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, HideBatches, StarveMembers,
+		ForceIncomplete, ClaimProximity, FloodProposals,
 	}
 }
 

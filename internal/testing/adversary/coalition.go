@@ -38,8 +38,8 @@ type Coalition struct {
 // strategy implements one behavior.
 type strategy struct {
 	rules []rule
-	// faultCount is the number of messages that the rules altered, delayed or dropped.
-	faultCount atomic.Uint64
+	// faultCount is the number of messages that the rules composed, altered, delayed or dropped.
+	faultCount *atomic.Uint64
 }
 
 // NewCoalition returns a coalition whose behavior is Mix.
@@ -49,7 +49,7 @@ func NewCoalition(config Config) *Coalition {
 	}
 	c := &Coalition{config: config, encoder: rpc.NewClient(nil, config.Genesis.NetworkID()), strategies: map[Behavior]*strategy{}}
 	for behavior, rules := range buildRules() {
-		c.strategies[behavior] = &strategy{rules: rules}
+		c.strategies[behavior] = &strategy{rules: rules, faultCount: new(atomic.Uint64)}
 	}
 	c.SetBehaviors(Mix)
 	return c
@@ -64,7 +64,7 @@ func (c *Coalition) SetBehaviors(behaviors ...Behavior) {
 	c.behaviors.Store(new(slices.Clone(behaviors)))
 }
 
-// GetFaultCounts returns the number of messages that each behavior has altered, delayed or dropped.
+// GetFaultCounts returns the number of messages that each behavior has composed, altered, delayed or dropped.
 // A count of 0 means that a run did not exercise the behavior.
 func (c *Coalition) GetFaultCounts() map[Behavior]uint64 {
 	counts := make(map[Behavior]uint64, len(c.strategies))

@@ -91,25 +91,12 @@ func stripReferrals(_ *Liar, c *pinCall) verdict {
 	return altered
 }
 
-// replayFrames returns the rule that sends, for rotationInterval, the first frame with the same key
-// instead of each later one. getKey returns nil for a message that is not to be replayed.
-func replayFrames[Request, Response any](stage Stage, method rpc.Method[Request, Response], getKey func(*Request) any) rule {
-	return rule{stage, func(l *Liar, exchange *Exchange) verdict {
-		if !method.Matches(exchange.Request) {
-			return unchanged
-		}
-		request, err := method.DecodeRequest(exchange.Request)
-		frame := &exchange.Request
-		if err == nil && stage == OutgoingResponse {
-			frame = &exchange.Response
-			_, err = method.DecodeResponse(*frame)
-		}
-		if err != nil || getKey(request) == nil {
-			return unchanged
-		}
-		var isReplayed bool
-		key := fmt.Sprint(stage, method.Kind, getKey(request))
-		*frame, isReplayed = l.recordedFrames.loadOrStore(l.now(), key, *frame, rotationInterval.Milliseconds())
+// replayResponses returns the rule that sends, for rotationInterval, the first successful response with the
+// same key instead of each later one.
+func replayResponses[Request, Response any](method rpc.Method[Request, Response], getKey func(*Request) any) rule {
+	return newRule(OutgoingResponse, method, func(l *Liar, c *call[Request, Response]) verdict {
+		frame, isReplayed := l.recordedFrames.loadOrStore(l.now(), fmt.Sprint(method.Kind, getKey(c.request)), c.Response, rotationInterval.Milliseconds())
+		c.response, _ = method.DecodeResponse(frame) // it decoded when it was recorded
 		return reportAlteredIf(isReplayed)
-	}}
+	})
 }

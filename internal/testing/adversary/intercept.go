@@ -30,25 +30,14 @@ type Exchange struct {
 	IsDropped bool
 	// Delay postpones an outgoing message.
 	Delay time.Duration
-
-	followUps []FollowUp
 }
 
-// FollowUp is a one-way message that the honest peer did not send.
-type FollowUp struct {
-	To    netip.AddrPort
-	Frame []byte
-	Delay time.Duration
-}
-
-// Intercept applies the liar's current behavior to exchange, and returns the additional messages to
-// send. It performs no I/O, so a deterministic simulation can call it directly.
-func (l *Liar) Intercept(stage Stage, exchange *Exchange) []FollowUp {
+// Intercept applies the liar's current behavior to exchange.
+func (l *Liar) Intercept(stage Stage, exchange *Exchange) {
 	current := l.selectStrategy()
 	if current == nil {
-		return nil
+		return
 	}
-	exchange.followUps = nil
 	for _, r := range current.rules {
 		if r.stage != stage || exchange.IsDropped {
 			continue
@@ -58,7 +47,6 @@ func (l *Liar) Intercept(stage Stage, exchange *Exchange) []FollowUp {
 			current.faultCount.Add(1)
 		}
 	}
-	return exchange.followUps
 }
 
 // selectStrategy returns nil while the liar's behavior is Honest.

@@ -1,12 +1,14 @@
 package adversary
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +29,7 @@ type Liar struct {
 	seatKey        *certificate.PrivateKey
 	rotationOffset int64
 	honestHandler  atomic.Pointer[transport.Handler]
+	honestNetwork  atomic.Pointer[transport.Network]
 	// fixedStrategy, if not nil, replaces the coalition's behaviors.
 	fixedStrategy *strategy
 	// seatedAt is when the peer last received a request for a seat.
@@ -36,6 +39,7 @@ type Liar struct {
 	random      *rand.Rand
 
 	cohorts        cache[epoch.CohortID, *cohortInfo]
+	attackers      cache[epoch.CohortID, *seatAttacker]
 	recordedFrames cache[string, []byte]
 	oldSnapshots   cache[record.TopicID, *snapshot.IndexProof]
 }
@@ -47,9 +51,6 @@ func (c *Coalition) NewLiar(identityKey ed25519.PrivateKey, seatKey *certificate
 	return &Liar{coalition: c, identityKey: identityKey, seatKey: seatKey, random: random, rotationOffset: int64(random.Uint32())}
 }
 
-// Attach gives the liar access to its peer's state. WrapHandler calls it.
-func (l *Liar) Attach(honest transport.Handler) { l.honestHandler.Store(&honest) }
-
 // queryOwnPeer returns the honest peer's response to request, or nil if it has none.
 func queryOwnPeer[Request, Response any](l *Liar, method rpc.Method[Request, Response], request *Request) *Response {
 	handler := l.honestHandler.Load()
@@ -59,6 +60,11 @@ func queryOwnPeer[Request, Response any](l *Liar, method rpc.Method[Request, Res
 	frame := (*handler)(context.Background(), netip.AddrPort{}, method.EncodeRequest(l.coalition.encoder, request))
 	response, _ := method.DecodeResponse(frame)
 	return response
+}
+
+// fetchFromOwnSeat returns the honest peer's response to request, or an empty one.
+func (l *Liar) fetchFromOwnSeat(request *message.FetchRequest) *message.FetchResponse {
+	return cmp.Or(queryOwnPeer(l, rpc.SeatTransfer, request), &message.FetchResponse{})
 }
 
 // findHeader returns the header of generation from the honest peer's resolver, or nil.
@@ -73,7 +79,16 @@ func (l *Liar) findHeader(generation uint64) *epoch.Header {
 // cohortInfo is a cohort with the header of its generation.
 type cohortInfo struct {
 	*epoch.Cohort
+	id     epoch.CohortID
 	header *epoch.Header
+	// ownSeat is the liar's seat, or -1.
+	ownSeat    int
+	lyingSeats []int
+}
+
+// findSeat returns the seat at address, or -1.
+func (c *cohortInfo) findSeat(address netip.AddrPort) int {
+	return slices.IndexFunc(c.Members, func(member epoch.Member) bool { return member.Address == address })
 }
 
 // findCohort returns the cohort with id from the honest peer's resolver, or nil.
@@ -82,7 +97,7 @@ func (l *Liar) findCohort(id epoch.CohortID) *cohortInfo {
 		return info
 	}
 	header := l.findHeader(id.Generation)
-	if header == nil || id.Index < 0 || id.Index >= len(header.Cohorts) {
+	if header == nil || !header.HasCohort(id) {
 		return nil
 	}
 	response := queryOwnPeer(l, rpc.Resolve, &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &header.Cohorts[id.Index].Descriptor})
@@ -93,7 +108,13 @@ func (l *Liar) findCohort(id epoch.CohortID) *cohortInfo {
 	if err != nil {
 		return nil
 	}
-	info, _ := l.cohorts.loadOrStore(l.now(), id, &cohortInfo{cohort, header}, rotationInterval.Milliseconds())
+	info := &cohortInfo{Cohort: cohort, id: id, header: header, ownSeat: cohort.FindSeat(record.GetPublicKey(l.identityKey), l.seatKey.PublicKey())}
+	for seat, member := range cohort.Members {
+		if l.coalition.config.IsAccomplice(member.IdentityKey) {
+			info.lyingSeats = append(info.lyingSeats, seat)
+		}
+	}
+	info, _ = l.cohorts.loadOrStore(l.now(), id, info, rotationInterval.Milliseconds())
 	return info
 }
 

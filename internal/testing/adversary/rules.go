@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
@@ -12,12 +13,16 @@ func buildRules() map[Behavior][]rule {
 	rules := map[Behavior][]rule{
 		Silent:  editOutgoingFrames(dropFrame),
 		Delay:   editOutgoingFrames(delayFrame),
-		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, rpc.Resolve, stripHints), newRule(OutgoingResponse, rpc.Pin, stripReferrals)),
+		Garbage: slices.Insert(editOutgoingFrames(corruptFrame), 0, newRule(OutgoingResponse, rpc.Resolve, stripHints), editPins(stripReferrals)),
 
 		RejoinCycling:  {{IncomingRequest, (*Liar).recordSeat}, newRule(OutgoingRequest, rpc.CheckIn, (*Liar).leaveRoster)},
 		LyingAuthority: buildAuthorityRules(),
+		FloodWrites:    nil,
 	}
-	for _, roleRules := range []map[Behavior][]rule{buildServerRules(), buildBootstrapRules()} {
+	for behavior, tactics := range buildTactics() {
+		rules[behavior] = buildAttackerRules(tactics)
+	}
+	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildServerRules(), buildBootstrapRules()} {
 		for behavior, list := range roleRules {
 			rules[behavior] = append(rules[behavior], list...)
 		}
@@ -25,24 +30,59 @@ func buildRules() map[Behavior][]rule {
 	return rules
 }
 
+// buildSeatRules returns what liars do to the messages of their own seats.
+func buildSeatRules() map[Behavior][]rule {
+	withholdVotes, denyAllVotes := newSeatRule(OutgoingRequest, withholdVote), newSeatRule(OutgoingRequest, denyVotes)
+	serveNothing := editTransfers(func(*Liar, snapshot.EntryList) snapshot.EntryList { return nil })
+	return map[Behavior][]rule{
+		SelectiveAbort:    {withholdVotes, newSeatRule(OutgoingRequest, abortRound)},
+		InflateCounts:     {distortReports(inflateCount)},
+		DeflateCounts:     {distortReports(deflateCount)},
+		HideRivals:        censorWrites((*Liar).isRival),
+		IgnoreWithdrawals: censorWrites(isWithdrawal),
+		DiscardWrites:     append([]rule{denyAllVotes, newRule(IncomingRequest, rpc.Submit, (*Liar).acknowledgeWithoutStoring)}, serveNothing...),
+		StaleReplay: {
+			denyAllVotes,
+			replayResponses(rpc.SeatFetch, func(request *message.FetchRequest) any { return request.Cohort }),
+			replayResponses(rpc.Submit, func(*message.SubmitRequest) any { return "any provider" }),
+		},
+		ForgeRecords: append(editTransfers((*Liar).forgeFirstEntry), newSeatRule(OutgoingRequest, (*Liar).forgeForward)),
+		WithholdCertificates: {
+			newSeatRule(OutgoingRequest, withholdCertificate),
+			newRule(OutgoingRequest, rpc.Manifest, withholdReport),
+			newRule(OutgoingResponse, rpc.SeatFetch, stripCertificate),
+			newRule(OutgoingResponse, rpc.Submit, stripReceipt),
+		},
+		StaleManifest:   {newRule(IncomingRequest, rpc.Manifest, (*Liar).ignoreReport)},
+		Misroute:        {newRule(OutgoingResponse, rpc.SeatTransfer, misroutePages), newRule(IncomingRequest, rpc.Submit, redirectProvider)},
+		InvalidVotes:    {newSeatRule(OutgoingRequest, (*Liar).signWrongMessage)},
+		HideBatches:     append([]rule{withholdVotes}, serveNothing...),
+		StarveMembers:   append(censorWrites((*Liar).isRival), withholdVotes),
+		ForceIncomplete: append(censorWrites((*Liar).isRival), newSeatRule(OutgoingRequest, (*Liar).flagVote)),
+		FloodProposals:  {newSeatRule(OutgoingRequest, demandContent)},
+	}
+}
+
 // buildServerRules returns what liars do when they answer reads, as members or as replicas.
 func buildServerRules() map[Behavior][]rule {
-	solicit := newRule(OutgoingResponse, rpc.Pin, solicitFetches)
+	solicit := editPins(solicitFetches)
 	solicitByProbe := newRule(OutgoingResponse, rpc.ProbeServer, func(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
 		return overstateCapacity(c.response)
 	})
-	pinOldest := newRule(OutgoingResponse, rpc.Pin, (*Liar).pinOldestFreshSnapshot)
+	getTopic := func(request *message.PinRequest) any { return request.Topic }
+	pinOldest := editPins((*Liar).pinOldestFreshSnapshot)
 	return map[Behavior][]rule{
 		SelectiveAbort:    {solicit, solicitByProbe, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},
 		InflateCounts:     {distortPins(inflateCount)},
 		DeflateCounts:     {distortPins(deflateCount)},
 		HideRivals:        append(censorReads((*Liar).isRival), solicit, replaceFetchedRecords((*Liar).replaceRival)),
 		IgnoreWithdrawals: append(censorReads(isWithdrawal), pinOldest),
-		StaleReplay:       {replayFrames(OutgoingResponse, rpc.Pin, func(request *message.PinRequest) any { return request.Topic })},
+		StaleReplay:       {replayResponses(rpc.Pin, getTopic), replayResponses(rpc.Poll, getTopic)},
 		ForgeRecords:      {solicit, replaceFetchedRecords((*Liar).forgeFirstRecord), editDeltaPages(forgeDelta)},
 		ExpiredRecords:    {solicit, replaceFetchedRecords((*Liar).expireFirstRecord), editDeltaPages(reviveDelta)},
+		ClaimProximity:    {solicit, newRule(IncomingRequest, rpc.ProbeServer, answerProbeAtOnce), {IncomingRequest, withholdRecords}},
 		StaleManifest:     {pinOldest},
-		Misroute:          {solicit, newRule(OutgoingResponse, rpc.Pin, (*Liar).misroutePin), newRule(IncomingRequest, rpc.FetchRanks, chooseOwnRanks)},
+		Misroute:          {solicit, editPins((*Liar).misroutePin), newRule(IncomingRequest, rpc.FetchRanks, chooseOwnRanks)},
 	}
 }
 

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 
@@ -18,6 +19,24 @@ type (
 	keyCall   = call[message.FetchKeyRequest, snapshot.KeyProof]
 	deltaCall = call[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]
 )
+
+// editPins returns the rule that applies edit to the snapshots that the peer offers to seekers and to followers.
+func editPins(edit func(*Liar, *pinCall) verdict) rule {
+	pin, poll := newRule(OutgoingResponse, rpc.Pin, edit), newRule(OutgoingResponse, rpc.Poll, edit)
+	return rule{OutgoingResponse, func(l *Liar, exchange *Exchange) verdict {
+		return cmp.Or(pin.apply(l, exchange), poll.apply(l, exchange))
+	}}
+}
+
+// answerProbeAtOnce makes the liar seem as near and as idle as its link allows, whatever it holds.
+func answerProbeAtOnce(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
+	c.response = &message.Capacity{}
+	return overstateCapacity(c.response)
+}
+
+func withholdRecords(_ *Liar, exchange *Exchange) verdict {
+	return dropIf(rpc.FetchRanks.Matches(exchange.Request) || rpc.FetchKey.Matches(exchange.Request) || rpc.FetchShardDelta.Matches(exchange.Request))
+}
 
 // solicitFetches claims to hold every shard, so that the seeker reveals its ranks to the liar.
 func solicitFetches(_ *Liar, c *pinCall) verdict {
@@ -122,7 +141,7 @@ func editDeltaPages(edit deltaEdit) rule {
 
 // distortPins returns the rule that claims distorted populations under a genuine certificate.
 func distortPins(distort countDistortion) rule {
-	return newRule(OutgoingResponse, rpc.Pin, func(_ *Liar, c *pinCall) verdict {
+	return editPins(func(_ *Liar, c *pinCall) verdict {
 		if c.response.Proof == nil {
 			return unchanged
 		}

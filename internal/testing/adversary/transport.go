@@ -15,10 +15,10 @@ var errDropped = fmt.Errorf("%w: message dropped by fault injection", rpc.ErrUna
 
 // WrapHandler returns a handler that intercepts the calls which honest serves.
 func (l *Liar) WrapHandler(honest transport.Handler) transport.Handler {
-	l.Attach(honest)
+	l.honestHandler.Store(&honest)
 	return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 		exchange := &Exchange{Remote: from, Request: request}
-		l.Serve(ctx, exchange)
+		l.serveExchange(ctx, exchange)
 		if exchange.IsDropped || exchange.waitForDelay(ctx) != nil {
 			return nil
 		}
@@ -26,9 +26,10 @@ func (l *Liar) WrapHandler(honest transport.Handler) transport.Handler {
 	}
 }
 
-// Serve completes an incoming exchange, consulting the attached handler unless a rule answers first.
-func (l *Liar) Serve(ctx context.Context, exchange *Exchange) {
-	if l.Intercept(IncomingRequest, exchange); !exchange.IsDropped && exchange.Response == nil {
+// serveExchange completes an incoming exchange, consulting the attached handler unless a rule answers first.
+func (l *Liar) serveExchange(ctx context.Context, exchange *Exchange) {
+	l.Intercept(IncomingRequest, exchange)
+	if !exchange.IsDropped && exchange.Response == nil {
 		exchange.Response = (*l.honestHandler.Load())(ctx, exchange.Remote, exchange.Request)
 		l.Intercept(OutgoingResponse, exchange)
 	}
@@ -43,6 +44,7 @@ func (e *Exchange) waitForDelay(ctx context.Context) error {
 
 // WrapNetwork returns a network that intercepts the messages which the peer sends through honest.
 func (l *Liar) WrapNetwork(honest transport.Network) transport.Network {
+	l.honestNetwork.Store(&honest)
 	return &network{liar: l, honest: honest}
 }
 
@@ -60,7 +62,8 @@ func (n *network) CallStream(ctx context.Context, to netip.AddrPort, request []b
 }
 
 func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit func(context.Context, netip.AddrPort, []byte) ([]byte, error)) ([]byte, error) {
-	if n.interceptExchange(OutgoingRequest, exchange); exchange.IsDropped {
+	n.liar.Intercept(OutgoingRequest, exchange)
+	if exchange.IsDropped {
 		return nil, errDropped
 	}
 	err := exchange.waitForDelay(ctx)
@@ -70,7 +73,8 @@ func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit 
 	if err != nil {
 		return nil, err
 	}
-	if n.interceptExchange(IncomingResponse, exchange); exchange.IsDropped {
+	n.liar.Intercept(IncomingResponse, exchange)
+	if exchange.IsDropped {
 		return nil, errDropped
 	}
 	return exchange.Response, nil
@@ -78,14 +82,9 @@ func (n *network) forwardCall(ctx context.Context, exchange *Exchange, transmit 
 
 func (n *network) Send(to netip.AddrPort, message []byte, class transport.Class) {
 	exchange := &Exchange{Remote: to, Request: message}
-	if n.interceptExchange(OutgoingRequest, exchange); !exchange.IsDropped {
+	n.liar.Intercept(OutgoingRequest, exchange)
+	if !exchange.IsDropped {
 		n.sendAfter(exchange.Delay, to, exchange.Request, class)
-	}
-}
-
-func (n *network) interceptExchange(stage Stage, exchange *Exchange) {
-	for _, followUp := range n.liar.Intercept(stage, exchange) {
-		n.sendAfter(followUp.Delay, followUp.To, followUp.Frame, transport.ClassRound)
 	}
 }
 
@@ -94,5 +93,18 @@ func (n *network) sendAfter(delay time.Duration, to netip.AddrPort, frame []byte
 		time.AfterFunc(delay, func() { n.honest.Send(to, frame, class) })
 	} else {
 		n.honest.Send(to, frame, class)
+	}
+}
+
+// sendUnintercepted sends request, which the liar composed itself, one-way to recipients. It sends
+// nothing while the liar's behavior is Honest.
+func sendUnintercepted[Request, Response any](l *Liar, method rpc.Method[Request, Response], request *Request, recipients []netip.AddrPort) {
+	current, frame := l.selectStrategy(), method.EncodeRequest(l.coalition.encoder, request)
+	if current == nil {
+		return
+	}
+	current.faultCount.Add(uint64(len(recipients)))
+	for _, recipient := range recipients {
+		(*l.honestNetwork.Load()).Send(recipient, frame, method.Class)
 	}
 }

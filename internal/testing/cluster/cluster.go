@@ -10,12 +10,14 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/storage"
@@ -101,7 +103,35 @@ func (t *Testbed) StartPeer(plan *scenario.Peer, dataDirectory string, adjustmen
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
+	if plan.FloodedTopic != "" {
+		return t.startFlooder(config, plan.FloodedTopic)
+	}
 	return node.New(config)
+}
+
+// startFlooder starts a peer that floods its writes for topicName, besides any other lies.
+func (t *Testbed) startFlooder(config node.Config, topicName string) (*node.Peer, error) {
+	topic, err := record.NewTopicID(topicName)
+	if err != nil {
+		return nil, err
+	}
+	var started atomic.Pointer[node.Peer]
+	flooder := t.Coalition.NewFlooder(config.Keys.Identity, topic, func(id epoch.CohortID) *epoch.Cohort {
+		if peer := started.Load(); peer != nil {
+			return peer.Resolver().FindCachedCohort(id)
+		}
+		return nil
+	})
+	wrapInner := config.WrapNetwork
+	config.WrapNetwork = func(network transport.Network) transport.Network {
+		if wrapInner != nil {
+			network = wrapInner(network)
+		}
+		return flooder.WrapNetwork(network)
+	}
+	peer, err := node.New(config)
+	started.Store(peer)
+	return peer, err
 }
 
 // BuildAdvertisement returns what node advertises. An explicit address, as that of a real service,

@@ -22,6 +22,8 @@ type Peer struct {
 	Join, Leave   time.Duration
 	ClockOffset   time.Duration
 	Registrations []Registration
+	// FloodedTopic is the topic whose writes the peer floods, or empty.
+	FloodedTopic string
 
 	// The peer's position in skewTopic must start with skewPrefix.
 	skewTopic  record.TopicID

@@ -122,6 +122,9 @@ func (p *providerPool) addProvider(topic string, at time.Duration) {
 
 	lease := time.Duration(p.scenario.Leases[p.leases.drawIndex(p.random)].Duration)
 	role.Registrations = append(role.Registrations, Registration{Topic: topic, Advertise: at, Withdraw: Never, Lease: lease})
+	if p.group.Floods {
+		role.FloodedTopic = topic
+	}
 	if skew := p.group.KeySkew; p.random.Float64() < skew.Fraction && role.skewPrefix == "" && (faulty || !skew.LiarsOnly) {
 		role.skewTopic, _ = record.NewTopicID(topic) // Parse has validated the name.
 		role.skewPrefix = skew.Prefix

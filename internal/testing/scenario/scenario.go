@@ -92,6 +92,8 @@ type TopicGroup struct {
 	// TurnoverPerSecond is the rate at which one provider withdraws and another advertises.
 	TurnoverPerSecond float64 `json:"turnover_per_second"`
 	KeySkew           KeySkew `json:"key_skew"`
+	// Floods makes each provider of the group send every write to all members of its cohort, as an escalation.
+	Floods bool `json:"flood"`
 }
 
 // PopulationPoint is the population of a topic group at an offset.

@@ -13,7 +13,8 @@ import (
 const (
 	probeInterval = 500
 	// pinAttemptCount is the number of honest members that a lookup asks for a snapshot.
-	pinAttemptCount = 6
+	pinAttemptCount  = 6
+	unusableOfferAge = 2 * epoch.MaxSnapshotAge
 	// warmUpDuration covers the first header and the first checkpoints.
 	warmUpDuration = 15_000
 	// saveTimeout is how long a provider waits for a receipt in a healthy network.
@@ -30,7 +31,8 @@ const (
 type prober struct {
 	*simulation
 	// healthySince is the start of the current series of successful probes.
-	healthySince int64
+	healthySince            int64
+	offerCount, offerAgeSum int64
 }
 
 func (s *simulation) startProbes() { s.schedule(warmUpDuration, (&prober{simulation: s}).probeNetwork) }
@@ -102,12 +104,26 @@ func (p *prober) lookUpTopic(topic record.TopicID) (best snapshot.Quality) {
 		members := slices.Clone(p.directory.cohorts[header.FindOwner(epoch.GetRootShard(topic))].nodes)
 		members = slices.DeleteFunc(members, func(n *node) bool { return !n.isResponsive() })
 		for _, index := range p.random.Perm(len(members))[:min(pinAttemptCount, len(members))] {
-			if quality := p.rateOffer(members[index], topic); quality.IsBetterThan(best) {
+			quality := p.rateOffer(members[index], topic)
+			if header == active {
+				p.recordOffer(quality)
+			}
+			if quality.IsBetterThan(best) {
 				best = quality
 			}
 		}
 	}
 	return best
+}
+
+func (p *prober) recordOffer(quality snapshot.Quality) {
+	age := p.now - quality.OldestTimestamp
+	if quality.UsableFraction < 1 {
+		age = unusableOfferAge
+	}
+	p.offerCount++
+	p.offerAgeSum += age
+	p.result.Damage.MeanOfferAge = p.offerAgeSum / p.offerCount
 }
 
 func (p *prober) rateOffer(server *node, topic record.TopicID) snapshot.Quality {

@@ -13,9 +13,11 @@ import (
 func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envelope) {
 	s := n.simulation
 	author := s.directory.cohorts[envelope.Cohort].nodes[envelope.Sender]
+	p := packet{kind: "relayed", length: len(envelope.Body)}
 	if author == n {
 		body := new(message.SeatMessage)
 		requireSuccess(codec.Decode(envelope.Body, body))
+		p.kind = classifyMessage(body)
 		s.monitor.observeMessage(envelope, body)
 		if !n.isLiar {
 			s.coalition.observeEnvelope(envelope, body, recipients)
@@ -26,8 +28,20 @@ func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envel
 	}
 	for _, recipient := range recipients {
 		to := s.findNode(recipient)
-		s.network.transmit(n.endpoint, to.endpoint, packet{length: len(envelope.Body)}, func() { to.receiveEnvelope(author, envelope) })
+		s.network.transmit(n.endpoint, to.endpoint, p, func() { to.receiveEnvelope(author, envelope) })
 	}
+}
+
+func classifyMessage(body *message.SeatMessage) string {
+	switch {
+	case body.Request != nil:
+		return "request"
+	case body.Writes != nil:
+		return "forward"
+	case body.LaneQuery != nil || body.LaneStatus != nil:
+		return "restart"
+	}
+	return "answer"
 }
 
 func proposesRecords(body *message.SeatMessage) bool {
@@ -49,7 +63,7 @@ func (n *node) sendHostRequest(recipients []netip.AddrPort, request *message.Hos
 	request, length := encodeMessage(request)
 	for _, recipient := range recipients {
 		to := n.simulation.findNode(recipient)
-		n.simulation.network.transmit(n.endpoint, to.endpoint, packet{length: length}, func() { to.serveHostRequest(request, func(*message.HostResponse) {}) })
+		n.simulation.network.transmit(n.endpoint, to.endpoint, packet{kind: "manifest", length: length}, func() { to.serveHostRequest(request, func(*message.HostResponse) {}) })
 	}
 }
 

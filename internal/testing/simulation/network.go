@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"reflect"
 	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -26,6 +28,8 @@ type endpoint struct {
 
 // packet describes one message.
 type packet struct {
+	// kind labels the message in a trace.
+	kind   string
 	length int
 	// isReliable is set for the two messages of a call, which the transport retransmits.
 	isReliable bool
@@ -41,6 +45,8 @@ type network struct {
 	congestionCount int
 	// censorshipCount is positive while every honest request with records is lost.
 	censorshipCount int
+	// tracedLengths sums, by kind, the bytes that honest peers sent since the last line of the trace about them.
+	tracedLengths map[string]int
 }
 
 // partition separates the endpoints in isIsolated from the others and from the directory.
@@ -88,6 +94,9 @@ func (n *network) transmit(from, to *endpoint, p packet, deliver func()) {
 		return
 	}
 	n.result.Damage.HonestByteCount += int64(p.length + datagramOverhead)
+	if n.trace != nil {
+		n.tracedLengths[p.kind] += p.length + datagramOverhead
+	}
 	delay, isQueued := n.enqueuePacket(from, p)
 	if to.isLiar {
 		deliver()
@@ -110,6 +119,14 @@ func (n *network) transmit(from, to *endpoint, p packet, deliver func()) {
 	}
 }
 
+// traceTraffic periodically writes the bytes that were sent to the trace.
+func (n *network) traceTraffic() {
+	const interval = 10_000
+	_, _ = fmt.Fprintf(n.trace, "%6d sent bytes: %v\n", n.now-startTime, n.tracedLengths) // diagnostic only
+	n.tracedLengths = map[string]int{}
+	n.schedule(interval, n.traceTraffic)
+}
+
 // encodeMessage returns value as its recipients decode it, and its length.
 func encodeMessage[Message any](value *Message) (decoded *Message, length int) {
 	encoded, decoded := codec.Encode(value), new(Message)
@@ -119,7 +136,7 @@ func encodeMessage[Message any](value *Message) (decoded *Message, length int) {
 
 // sendResponse carries the response of a call to onResponse.
 func sendResponse[Response any](n *network, from, to *endpoint, response *Response, isBulk bool, onResponse func(*Response)) {
-	p := packet{isReliable: true, isBulk: isBulk}
+	p := packet{kind: reflect.TypeFor[Response]().Name(), isReliable: true, isBulk: isBulk}
 	if response != nil {
 		response, p.length = encodeMessage(response)
 	}

@@ -134,7 +134,7 @@ func (p *process) startWrite(write host.Write) {
 func (p *process) sendFetch(fetch host.Fetch) {
 	s, server := p.simulation, p.simulation.findNode(fetch.Recipient)
 	request, length := encodeMessage(fetch.Request)
-	s.network.transmit(p.endpoint, server.endpoint, packet{length: length, isReliable: true}, func() {
+	s.network.transmit(p.endpoint, server.endpoint, packet{kind: "fetch", length: length, isReliable: true}, func() {
 		server.serveFetch(request, func(response *message.FetchResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, request.IsBulk(), func(response *message.FetchResponse) {
 				p.handleInput(func() { p.host.HandleFetchResponse(p.getLocalTime(), fetch, response) })
@@ -159,7 +159,7 @@ func (p *process) sendCall(call local.Call) {
 				p.handleInput(func() { p.host.HandleResponse(p.getLocalTime(), call, index, response) })
 			}
 		}
-		s.network.transmit(p.endpoint, server.endpoint, packet{length: length, isReliable: true}, func() {
+		s.network.transmit(p.endpoint, server.endpoint, packet{kind: "witness", length: length, isReliable: true}, func() {
 			server.serveHostRequest(request, func(response *message.HostResponse) {
 				sendResponse(&s.network, server.endpoint, p.endpoint, response, false, handleResponse)
 			})

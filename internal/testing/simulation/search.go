@@ -51,6 +51,8 @@ func Search(base Plan) iter.Seq[Trial] {
 type Damage struct {
 	// MaxSnapshotAge is the greatest age of the newest complete snapshot that a lookup found.
 	MaxSnapshotAge int64
+	// MeanOfferAge is the mean age of the snapshot that a single member offered. An unusable one counts as unusableOfferAge.
+	MeanOfferAge int64
 	// MaxSaveDelay is the longest wait of an honest provider for a receipt.
 	MaxSaveDelay int64
 	// FlaggedCount is the number of checkpoints that an honest member flagged as incomplete.
@@ -62,10 +64,10 @@ type Damage struct {
 // computeScore returns the objective of a search. Flags and traffic weigh little: they only lead the
 // search across strategies that delay nothing yet.
 func (t *Trial) computeScore() int64 {
-	const flagWeight, bytesPerPoint = 100, 2_000
+	const offerWeight, flagWeight, bytesPerPoint = 10, 100, 5_000
 	if t.Result.Violation != nil {
 		return math.MaxInt64
 	}
 	damage := t.Result.Damage
-	return damage.MaxSnapshotAge + damage.MaxSaveDelay + flagWeight*damage.FlaggedCount + damage.HonestByteCount/int64(t.Plan.PeerCount)/bytesPerPoint
+	return damage.MaxSnapshotAge + offerWeight*damage.MeanOfferAge + damage.MaxSaveDelay + flagWeight*damage.FlaggedCount + damage.HonestByteCount/int64(t.Plan.PeerCount)/bytesPerPoint
 }

@@ -73,6 +73,9 @@ func Run(plan Plan, trace io.Writer) (result Result) {
 		s.topics = append(s.topics, codec.ComputeDigest("topic", plan.Seed, index))
 	}
 	s.network.simulation = s
+	if trace != nil {
+		s.network.traceTraffic()
+	}
 	s.monitor = newMonitor(s)
 	s.directory = startDirectory(s)
 	s.coalition = newCoalition(s)
