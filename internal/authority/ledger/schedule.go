@@ -142,7 +142,7 @@ func getEarliestExpiry(header *epoch.Header) int64 {
 	return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.ExpiresAt, b.ExpiresAt) }).ExpiresAt
 }
 
-// postponeDrawsForRoster requires that the roster has been large enough for a whole absence timeout.
+// postponeDrawsForRoster waits after a collapse of the roster: an absence timeout, or less the more of it is back.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
 func (l *Ledger) postponeDrawsForRoster() {
 	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
@@ -152,9 +152,11 @@ func (l *Ledger) postponeDrawsForRoster() {
 	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
 	if l.RosterSize() == 0 || !isExpiring && 100*l.RosterSize() < minRosterPercentage*s.ExpectedRosterSize {
 		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
-	} else if 100*l.RosterSize() >= restoredRosterPercentage*s.ExpectedRosterSize {
-		s.RosterRecoversAt = 0
+		return
 	}
+	missingPercentage := max(restoredRosterPercentage-100*l.RosterSize()/max(s.ExpectedRosterSize, 1), 0)
+	delay := parameters.GetAbsenceTimeout().Milliseconds() * int64(missingPercentage) / (restoredRosterPercentage - minRosterPercentage)
+	s.RosterRecoversAt = min(s.RosterRecoversAt, s.Time+delay)
 }
 
 // postponeDrawsAfterOutage lets the authorities remove the peers that left while no block was decided.
