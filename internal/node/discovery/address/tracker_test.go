@@ -39,7 +39,9 @@ func TestOnlyMajorityOfCohortChangesAddressWithoutAuthorities(t *testing.T) {
 					observed = netip.AddrPortFrom(next.Addr(), next.Port()+uint16(seatIndex*test.portStep))
 				}
 				Serve(mux, record.NetworkID{}, fixture.DeriveKey(test.signerRole, seatIndex))
-				network.SetHandler(seatIndex, func(ctx context.Context, _ netip.AddrPort, frame []byte) []byte { return mux.Serve(ctx, observed, frame) })
+				network.SetHandler(seatIndex, func(ctx context.Context, _ netip.AddrPort, frame []byte) []byte {
+					return mux.Serve(ctx, observed, frame)
+				})
 				peers = append(peers, memnet.GetAddress(seatIndex))
 				cohort.Members = append(cohort.Members, epoch.Member{Address: peers[seatIndex], IdentityKey: record.GetPublicKey(fixture.DeriveKey("member", seatIndex))})
 			}

@@ -209,7 +209,7 @@ func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 		return nil, err
 	}
 	started := newOperation(stored)
-	started.isReplacement = current != nil
+	started.isReplacement = current != nil && !current.intent.equals(next)
 	p.startOperation(started)
 	return started, nil
 }

@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
 const (
 	releaseTimeout = 3 * time.Second
+	// The next request follows a ticket that proves unusable, or a ban, after these delays.
+	unusableTicketDelay = 2 * time.Second
+	banDelay            = 15 * time.Second
 	// ticketRetryCount attempts to replace a ticket fit in the second half of its lifetime.
 	ticketRetryCount = 24
 )
@@ -24,6 +28,9 @@ type grant struct {
 
 	// retryAt is when a ticket that is still valid may be requested again.
 	retryAt int64
+	// Until pausedUntil, another request for requestedUnitCount units would have the same result.
+	pausedUntil        time.Time
+	requestedUnitCount int
 }
 
 func (w *worker) loadGrant() {
@@ -52,6 +59,10 @@ func (w *worker) isTicketAging(now int64) bool {
 func (w *worker) startTicketRequest() {
 	p, core := w.provider, w.core
 	unitCount := core.GetUnitCount()
+	if time.Now().Before(w.grant.pausedUntil) && unitCount == w.grant.requestedUnitCount {
+		return
+	}
+	w.grant.requestedUnitCount = unitCount
 	isSlotBeingReleased := p.releaseCount.Load() > 0
 	var ticket *epoch.Ticket
 	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
@@ -66,7 +77,10 @@ func (w *worker) startTicketRequest() {
 		case err == nil:
 			w.grant.Ticket = *ticket
 			w.isGrantDirty = true
+			w.grant.pausedUntil = time.Now().Add(unusableTicketDelay)
 			core.SetTicket(ticket)
+		case errors.Is(err, enrollment.ErrBanned):
+			w.grant.pausedUntil = time.Now().Add(banDelay)
 		case core.Status().Confirmation != nil:
 			p.config.Logger.Warn("cannot renew a ticket", "topic", w.current.intent.Topic,
 				"expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
