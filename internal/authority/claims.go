@@ -18,6 +18,8 @@ import (
 
 const (
 	maxQueuedClaimCount = 1 << 15
+	// secondaryDelay lets the f+1 primary authorities admit a key before the others verify its proof too.
+	secondaryDelay = 1500 * time.Millisecond
 	// revoteDelay is the least time between two votes on the same key and topic.
 	revoteDelay = 3 * time.Second
 	// A subnet causes at most claimsPerKey * MaxKeysPerSubnet votes per claimWindow. The ledger's caps
@@ -98,7 +100,7 @@ func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
 	case queued.isPrimary:
 		q.primary <- queued
 	default:
-		q.secondary <- queued
+		time.AfterFunc(secondaryDelay, func() { q.secondary <- queued })
 	}
 	return nil
 }

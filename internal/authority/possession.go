@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/certificate"
@@ -10,6 +11,7 @@ import (
 
 const (
 	possessionBatchLength = 32
+	possessionBatchDelay  = 20 * time.Millisecond
 	// maxRetryAfter is in milliseconds.
 	maxRetryAfter = 20_000
 )
@@ -25,17 +27,24 @@ func (a *Authority) verifySeatKeys(ctx context.Context) {
 	for ctx.Err() == nil {
 		batch := drainQueue(drainQueue(nil, q.primary), q.secondary)
 		if len(batch) == 0 {
-			select {
-			case <-ctx.Done():
-			case queued := <-q.primary:
-				batch = append(batch, queued)
-			case queued := <-q.secondary:
-				batch = append(batch, queued)
-			}
+			batch = q.waitForBatch(ctx)
 		}
 		if batch = a.dropDecidedClaims(batch); len(batch) > 0 {
 			q.verifyBatch(batch)
 		}
+	}
+}
+
+// waitForBatch returns the next claim and the primary ones that follow within possessionBatchDelay.
+func (q *claimQueue) waitForBatch(ctx context.Context) []queuedClaim {
+	select {
+	case <-ctx.Done():
+		return nil
+	case queued := <-q.secondary:
+		return []queuedClaim{queued}
+	case queued := <-q.primary:
+		time.Sleep(possessionBatchDelay)
+		return drainQueue([]queuedClaim{queued}, q.primary)
 	}
 }
 
