@@ -140,7 +140,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	config, self := &a.config, a.description
 	listenAddress := a.resolveListenAddress(ctx, self.Host, self.Address)
 	mux := rpc.NewMux(config.Genesis.NetworkID())
-	client, err := a.openEndpoint(config.Conn, listenAddress, mux.Serve)
+	client, err := a.openEndpoint(config.Conn, listenAddress, mux)
 	if err != nil {
 		return err
 	}
@@ -173,21 +173,28 @@ func (a *Authority) startServices(ctx context.Context) error {
 	return nil
 }
 
-// openEndpoint serves handler on conn, or on a new socket at address if conn is nil.
-func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, handler transport.Handler) (_ *rpc.Client, err error) {
+// openEndpoint serves mux, which may be nil, on conn, or on a new socket at address if conn is nil.
+func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, mux *rpc.Mux) (_ *rpc.Client, err error) {
 	if conn == nil {
 		if conn, err = transport.ListenUDP(address); err != nil {
 			return nil, err
 		}
 	}
-	if handler != nil && a.config.WrapHandler != nil {
-		handler = a.config.WrapHandler(handler)
+	config := transport.Config{Conn: conn}
+	if mux != nil {
+		config = transport.Config{Conn: conn, Handler: mux.Serve, GetProfile: mux.GetProfile, Secret: a.config.Secret.DeriveSigningKey()}
+		if a.config.WrapHandler != nil {
+			config.Handler = a.config.WrapHandler(mux.Serve)
+		}
 	}
-	endpoint, err := transport.NewEndpoint(transport.Config{Conn: conn, Handler: handler})
+	endpoint, err := transport.NewEndpoint(config)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	a.resources = append(a.resources, endpoint)
+	if err := endpoint.CheckReceiveBuffer(); err != nil && mux != nil {
+		a.config.Logger.Warn("socket buffer is small", "error", err)
+	}
 	network := a.hostnames.WrapNetwork(endpoint)
 	if a.config.WrapNetwork != nil {
 		network = a.config.WrapNetwork(network)

@@ -30,10 +30,6 @@ func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, requ
 	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
 		return response, nil
 	}
-	// An authority that has fallen behind would otherwise work only for peers that have timed out.
-	if err := rpc.CheckRequestAge(ctx); err != nil {
-		return nil, err
-	}
 	claim, err := a.verifyCheckIn(request, from.Addr())
 	if err != nil {
 		return nil, err

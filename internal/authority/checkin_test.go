@@ -129,18 +129,28 @@ func TestStartRejectsDirectoryThatIsInUseOrForeign(t *testing.T) {
 	}
 }
 
+// laggingSocket reports that each datagram has waited for lag.
+type laggingSocket struct {
+	transport.BatchConn
+	lag *atomic.Int64
+}
+
+func (s laggingSocket) ReadBatch(deliver transport.DatagramHandler) error {
+	return s.BatchConn.ReadBatch(func(datagram []byte, from transport.Route, arrivedAt time.Time) {
+		deliver(datagram, from, arrivedAt.Add(-time.Duration(s.lag.Load())))
+	})
+}
+
 func TestLaggingAuthorityShedsCheckInsAndThenAdmits(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	var lag atomic.Int64
-	lag.Store(int64(time.Second))
-	n.configs[0].WrapHandler = func(handler transport.Handler) transport.Handler {
-		return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-			return handler(transport.NewRequestContext(ctx, true, time.Now().Add(-time.Duration(lag.Load()))), from, request)
-		}
-	}
+	lag.Store(int64(3 * time.Second))
+	socket, err := transport.ListenUDP(n.genesis.Authorities[0].Address)
+	requireSuccess(t, err)
+	n.configs[0].Conn = laggingSocket{transport.NewBatchConn(socket), &lag}
 	n.startAuthorities(0)
 	peer := n.startPeer(peerOptions{})
-	waitUntil(t, "the check-in was shed", func() bool { return errors.Is(peer.Status().Err, rpc.ErrOverloaded) })
+	waitUntil(t, "the check-in was shed", func() bool { return rpc.IsOverload(peer.Status().Err) })
 	lag.Store(0)
 	requireSuccess(t, peer.WaitAdmitted(newTestContext(t)))
 }

@@ -22,6 +22,9 @@ import (
 // ErrInvalidConfig reports a Config that New cannot use.
 var ErrInvalidConfig = errors.New("invalid node configuration")
 
+// DefaultBandwidthBudget is the default of Config.BandwidthBudget.
+const DefaultBandwidthBudget = 5_000_000
+
 // Mode selects what a peer does for the network.
 type Mode string
 
@@ -52,7 +55,7 @@ type Config struct {
 	BootstrapAddresses []netip.AddrPort
 	// Invitation admits the peer to a network that requires one.
 	Invitation string
-	// BandwidthBudget limits read responses, in bit/s. Zero selects the default.
+	// BandwidthBudget limits all that a serving peer sends, in bit/s. Zero selects DefaultBandwidthBudget.
 	BandwidthBudget int
 	// MaxFlowCount is transport.Config.MaxFlowCount.
 	MaxFlowCount int
@@ -93,6 +96,8 @@ func (c *Config) validate() error {
 		problem = fmt.Sprintf("each of bootstrapAddresses=%v needs a unicast IP address and a port", c.BootstrapAddresses)
 	case c.BandwidthBudget < 0 || c.MaxFlowCount < 0:
 		problem = fmt.Sprintf("bandwidthBudget=%d and maxFlowCount=%d must not be negative", c.BandwidthBudget, c.MaxFlowCount)
+	case cmp.Or(c.Mode, ModeServe) == ModeServe && cmp.Or(c.BandwidthBudget, DefaultBandwidthBudget) < transport.MinBitsPerSecond:
+		problem = fmt.Sprintf("bandwidth budget=%d bit/s, expected at least %d", c.BandwidthBudget, transport.MinBitsPerSecond)
 	default:
 		return nil
 	}

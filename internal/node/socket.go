@@ -1,11 +1,15 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
 	"strconv"
 
+	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/storage"
 )
@@ -38,4 +42,57 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 		}
 	}
 	return conn, nil
+}
+
+func (p *Peer) startTransport() (err error) {
+	config := &p.config
+	if config.Conn == nil {
+		if config.Conn, err = config.openSocket(); err != nil {
+			return err
+		}
+	}
+	if config.Mode == ModeServe {
+		p.mux = rpc.NewMux(config.Genesis.NetworkID())
+	}
+	if p.endpoint, err = transport.NewEndpoint(p.configureEndpoint()); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.endpoint.Close)
+	if err := p.endpoint.CheckReceiveBuffer(); err != nil && config.Mode == ModeServe {
+		config.Logger.Warn("socket buffer is small", "error", err)
+	}
+
+	network := transport.Network(p.endpoint)
+	if config.WrapNetwork != nil {
+		network = config.WrapNetwork(network)
+	}
+	p.hostnames = hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil))
+	p.client = rpc.NewEndpointClient(p.endpoint, p.hostnames.WrapNetwork(network), config.Genesis.NetworkID())
+	return nil
+}
+
+// configureEndpoint sets a budget only for a serving peer. The others send nothing but their user's own requests.
+func (p *Peer) configureEndpoint() transport.Config {
+	config := &p.config
+	endpoint := transport.Config{
+		Conn: config.Conn, MaxFlowCount: config.MaxFlowCount, Secret: config.Keys.Identity,
+		IsDialable: newDialGuard(config.Genesis, config.BootstrapAddresses),
+	}
+	if config.Mode != ModeServe {
+		return endpoint
+	}
+	endpoint.BudgetBitsPerSecond = cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget)
+	endpoint.GetProfile = p.mux.GetProfile
+	endpoint.Handler = p.handleRequest
+	if config.WrapHandler != nil {
+		endpoint.Handler = config.WrapHandler(p.handleRequest)
+	}
+	return endpoint
+}
+
+func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+	if !p.isStarted.Load() || p.ctx.Err() != nil {
+		return rpc.EncodeError(rpc.ErrUnavailable)
+	}
+	return p.mux.Serve(ctx, from, request)
 }

@@ -1,14 +1,8 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"net"
-	"net/netip"
 
-	"example.com/cohortnet/internal/network/hostname"
-	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -70,43 +64,6 @@ func (p *Peer) openDirectory() error {
 		return nil
 	}
 	return config.loadKeys()
-}
-
-func (p *Peer) startTransport() (err error) {
-	config := &p.config
-	if config.Conn == nil {
-		if config.Conn, err = config.openSocket(); err != nil {
-			return err
-		}
-	}
-	var handler transport.Handler
-	if config.Mode == ModeServe {
-		p.mux = rpc.NewMux(config.Genesis.NetworkID())
-		if handler = p.handleRequest; config.WrapHandler != nil {
-			handler = config.WrapHandler(handler)
-		}
-	}
-	p.endpoint, err = transport.NewEndpoint(transport.Config{Conn: config.Conn, Handler: handler, MaxFlowCount: config.MaxFlowCount})
-	if err != nil {
-		return err
-	}
-	p.closers = append(p.closers, p.endpoint.Close)
-
-	network := transport.Network(p.endpoint)
-	if config.WrapNetwork != nil {
-		network = config.WrapNetwork(network)
-	}
-	p.hostnames = hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil))
-	network = p.hostnames.WrapNetwork(guardNetwork(network, config.Genesis, config.BootstrapAddresses))
-	p.client = rpc.NewEndpointClient(p.endpoint, network, config.Genesis.NetworkID())
-	return nil
-}
-
-func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-	if !p.isStarted.Load() || p.ctx.Err() != nil {
-		return rpc.EncodeError(rpc.ErrUnavailable)
-	}
-	return p.mux.Serve(ctx, from, request)
 }
 
 func (p *Peer) startSeeker() (err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -59,9 +60,7 @@ func (n redirectedNetwork) CallStream(ctx context.Context, to netip.AddrPort, re
 type callFunc func(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error)
 
 func (t *Table) redirectCall(ctx context.Context, to netip.AddrPort, request []byte, call callFunc) ([]byte, error) {
-	t.mutex.RLock()
-	target := t.targets[to]
-	t.mutex.RUnlock()
+	target := t.findTarget(to)
 	if target == nil {
 		return call(ctx, to, request)
 	}
@@ -71,4 +70,19 @@ func (t *Table) redirectCall(ctx context.Context, to netip.AddrPort, request []b
 		target.ReportFailure(address)
 	}
 	return response, err
+}
+
+// CallEach implements transport.Broadcaster.
+func (n redirectedNetwork) CallEach(ctx context.Context, recipients []netip.AddrPort, request []byte, handleResult transport.ResultHandler) {
+	if slices.ContainsFunc(recipients, func(to netip.AddrPort) bool { return n.table.findTarget(to) != nil }) {
+		transport.CallSeparately(ctx, n, recipients, request, handleResult)
+	} else {
+		transport.CallEach(ctx, n.Network, recipients, request, handleResult)
+	}
+}
+
+func (t *Table) findTarget(address netip.AddrPort) *Target {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.targets[address]
 }

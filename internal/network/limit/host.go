@@ -1,4 +1,4 @@
-// Package limit defines the host to which a request is attributed, and a rate limiter per key.
+// Package limit defines the host to which a request is attributed, and limits on rate and concurrency per key.
 package limit
 
 import "net/netip"

@@ -9,6 +9,8 @@ import (
 const (
 	// evictionSampleSize is the number of keys among which a full table evicts the least used.
 	evictionSampleSize = 8
+	// maxDebtFactor bounds a bucket's debt, as a multiple of the burst.
+	maxDebtFactor = 4
 	// sweepInterval is the least time between two removals of the keys whose buckets are full.
 	sweepInterval = 10 * time.Second
 )
@@ -49,12 +51,13 @@ func (l *Keyed[Key]) Allow(key Key, cost float64) bool {
 	return true
 }
 
-// Charge takes cost tokens from the bucket of key, which can go into debt.
+// Charge takes cost tokens from the bucket of key, which can go into a bounded debt.
 func (l *Keyed[Key]) Charge(key Key, cost float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Since(l.createdAt)
-	l.storeBucket(key, max(l.fullAt[key], now)+l.computeRefillTime(cost), now)
+	fullAt := max(l.fullAt[key], now) + l.computeRefillTime(cost)
+	l.storeBucket(key, min(fullAt, now+(1+maxDebtFactor)*l.burstDuration), now)
 }
 
 // GetDelay returns the time until the bucket of key is out of debt.

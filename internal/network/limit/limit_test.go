@@ -76,3 +76,32 @@ func TestFullTableStillLimitsOldAndNewKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestDebtIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewKeyed[string](1, 1, 1)
+		limiter.Charge("key", 1e6)
+		if delay := limiter.GetDelay("key"); delay != maxDebtFactor*time.Second {
+			t.Errorf("delay=%s, expected %ds", delay, maxDebtFactor)
+		}
+	})
+}
+
+func TestGreedyKeysCannotExhaustSemaphore(t *testing.T) {
+	const capacity, greedyCount = 1000, 100
+	semaphore := NewSemaphore[int](capacity)
+	for key := range greedyCount {
+		for range capacity {
+			semaphore.TryAcquire(key, 1)
+		}
+	}
+	if held := semaphore.GetHeldAmount(0); held < capacity/6 || !semaphore.TryAcquire(greedyCount, 1) {
+		t.Errorf("the first key holds %d units, expected at least %d and one unit for a new key", held, capacity/6)
+	}
+	for key := range greedyCount + 1 {
+		semaphore.Release(key, semaphore.GetHeldAmount(key))
+	}
+	if semaphore.free != capacity || len(semaphore.held) != 0 {
+		t.Errorf("free=%d, keyCount=%d after all releases", semaphore.free, len(semaphore.held))
+	}
+}

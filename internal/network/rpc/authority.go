@@ -1,11 +1,18 @@
 package rpc
 
 import (
+	"time"
+
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // Methods with which an authority catches up when the blocks that it lacks have been pruned.
 var (
-	GetLedgerOffer = Method[Empty, message.LedgerOfferResponse]{Kind: 70, Name: "get-ledger-offer", MaxRequestLength: 8}
-	GetLedgerChunk = Method[message.LedgerChunkRequest, []byte]{Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256, MaxResponseLength: 2 << 20}
+	GetLedgerOffer = Method[Empty, message.LedgerOfferResponse]{
+		Kind: 70, Name: "get-ledger-offer", MaxRequestLength: 8, Class: transport.ClassControl,
+	}
+	GetLedgerChunk = Method[message.LedgerChunkRequest, []byte]{
+		Kind: 71, Name: "get-ledger-chunk", MaxRequestLength: 256, MaxResponseLength: 2 << 20, Class: transport.ClassReplication, Cost: 10 * time.Millisecond,
+	}
 )

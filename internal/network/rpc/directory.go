@@ -1,12 +1,21 @@
 package rpc
 
 import (
+	"time"
+
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // Methods between peers and authorities. Kinds 70-79 are used among authorities.
 var (
-	CheckIn  = Method[message.CheckInRequest, message.CheckInResponse]{Kind: 60, Name: "check-in", MaxRequestLength: 8 << 10}
-	Probe    = Method[message.ProbeRequest, message.ProbeResponse]{Kind: 61, Name: "probe", MaxRequestLength: 64}
-	Announce = Method[message.Announcement, Empty]{Kind: 62, Name: "announce", MaxRequestLength: 512 << 10}
+	CheckIn = Method[message.CheckInRequest, message.CheckInResponse]{
+		Kind: 60, Name: "check-in", MaxRequestLength: 8 << 10, Class: transport.ClassControl, Cost: 200 * time.Microsecond,
+	}
+	Probe = Method[message.ProbeRequest, message.ProbeResponse]{
+		Kind: 61, Name: "probe", MaxRequestLength: 64, Class: transport.ClassControl,
+	}
+	Announce = Method[message.Announcement, Empty]{
+		Kind: 62, Name: "announce", MaxRequestLength: 512 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond,
+	}
 )

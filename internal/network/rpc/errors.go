@@ -1,11 +1,9 @@
 package rpc
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/network/transport"
@@ -44,18 +42,6 @@ func decodeError(frame []byte) error {
 		return fmt.Errorf("%w: response of %d bytes has no valid status", codec.ErrMalformed, len(frame))
 	}
 	return fmt.Errorf("%w: server replied %q", statusErrors[frame[0]-1], frame[1:])
-}
-
-// maxRequestAge is the longest that a redundant request may wait for the CPU. By then its sender has
-// asked other servers, and the peer's remaining CPU time belongs to its checkpoint rounds.
-const maxRequestAge = 500 * time.Millisecond
-
-// CheckRequestAge returns ErrOverloaded if the request of a handler's ctx is no longer worth answering.
-func CheckRequestAge(ctx context.Context) error {
-	if age := transport.GetRequestAge(ctx); age > maxRequestAge {
-		return fmt.Errorf("%w: request age=%d ms, limit is %d", ErrOverloaded, age.Milliseconds(), maxRequestAge.Milliseconds())
-	}
-	return nil
 }
 
 // IsOverload reports whether err is an explicit overload reply.

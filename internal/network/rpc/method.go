@@ -11,10 +11,8 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -55,11 +53,14 @@ type Method[Request, Response any] struct {
 	Cost time.Duration
 }
 
-// defaultMaxResponseLength fits several headers and the largest descriptor.
-const defaultMaxResponseLength = 1 << 20
+const (
+	// defaultMaxResponseLength fits several headers and the largest descriptor.
+	defaultMaxResponseLength = 1 << 20
+	defaultCost              = 100 * time.Microsecond
+)
 
-func (m Method[Request, Response]) limitResponse(ctx context.Context) context.Context {
-	return transport.WithResponseLimit(ctx, cmp.Or(m.MaxResponseLength, defaultMaxResponseLength))
+func (m Method[Request, Response]) applyProfile(ctx context.Context) context.Context {
+	return transport.WithCallProfile(ctx, m.Class, cmp.Or(m.MaxResponseLength, defaultMaxResponseLength))
 }
 
 // Empty is the body of a message without fields.
@@ -67,13 +68,13 @@ type Empty struct{}
 
 // Call sends request in datagrams and waits for the response, which is not nil if the error is.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
-	frame, err := client.network.Call(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
+	frame, err := client.network.Call(m.applyProfile(ctx), to, m.EncodeRequest(client, request))
 	return m.finishCall(to, frame, err)
 }
 
 // CallStream is Call over QUIC.
 func (m Method[Request, Response]) CallStream(ctx context.Context, client *Client, to netip.AddrPort, request *Request) (*Response, error) {
-	frame, err := client.network.CallStream(m.limitResponse(ctx), to, m.EncodeRequest(client, request))
+	frame, err := client.network.CallStream(m.applyProfile(ctx), to, m.EncodeRequest(client, request))
 	return m.finishCall(to, frame, err)
 }
 
@@ -81,7 +82,7 @@ func (m Method[Request, Response]) CallStream(ctx context.Context, client *Clien
 func (m Method[Request, Response]) Prepare(client *Client, request *Request) func(context.Context, netip.AddrPort) (*Response, error) {
 	encoded := m.EncodeRequest(client, request)
 	return func(ctx context.Context, to netip.AddrPort) (*Response, error) {
-		frame, err := client.network.Call(m.limitResponse(ctx), to, encoded)
+		frame, err := client.network.Call(m.applyProfile(ctx), to, encoded)
 		return m.finishCall(to, frame, err)
 	}
 }
@@ -91,7 +92,7 @@ func (m Method[Request, Response]) Prepare(client *Client, request *Request) fun
 func (m Method[Request, Response]) CallEach(ctx context.Context, client *Client, recipients []netip.AddrPort, request *Request,
 	handleResult func(index int, response *Response, err error),
 ) {
-	transport.CallEach(m.limitResponse(ctx), client.network, recipients, m.EncodeRequest(client, request), func(index int, frame []byte, err error) {
+	transport.CallEach(m.applyProfile(ctx), client.network, recipients, m.EncodeRequest(client, request), func(index int, frame []byte, err error) {
 		response, err := m.finishCall(recipients[index], frame, err)
 		handleResult(index, response, err)
 	})
@@ -157,7 +158,7 @@ func decodeBody[Body any](encoded []byte) (*Body, error) {
 
 // Handle registers handler for m, replacing any earlier one. A handler's error reaches the caller.
 func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Context, from netip.AddrPort, request *Request) (*Response, error)) {
-	var serve route = func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error) {
+	serve := func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error) {
 		request, err := m.DecodeRequest(frame)
 		if err != nil {
 			return nil, err
@@ -168,46 +169,6 @@ func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Con
 		}
 		return m.EncodeResponse(response), nil
 	}
-	mux.routes[m.Kind].Store(&serve)
-}
-
-type route func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
-
-// Mux dispatches the requests of one network by kind. It is safe for concurrent use.
-type Mux struct {
-	preamble       preamble
-	routes         [256]atomic.Pointer[route]
-	malformedCount atomic.Uint64
-}
-
-// NewMux returns a mux without handlers for the network with networkID.
-func NewMux(networkID record.NetworkID) *Mux { return &Mux{preamble: newPreamble(networkID)} }
-
-// MalformedCount returns the number of requests that were refused as malformed.
-func (m *Mux) MalformedCount() uint64 { return m.malformedCount.Load() }
-
-// Serve is a transport.Handler.
-func (m *Mux) Serve(ctx context.Context, from netip.AddrPort, frame []byte) []byte {
-	response, err := m.dispatch(ctx, from, frame)
-	if err == nil {
-		return response
-	}
-	if errors.Is(err, codec.ErrMalformed) {
-		m.malformedCount.Add(1)
-	}
-	return EncodeError(err)
-}
-
-func (m *Mux) dispatch(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error) {
-	if len(frame) < headerLength || frame[0] != Version {
-		return nil, fmt.Errorf("%w: expected a request of wire version %d", codec.ErrMalformed, Version)
-	}
-	if preamble(frame) != m.preamble {
-		return nil, ErrWrongNetwork
-	}
-	serve := m.routes[frame[preambleLength]].Load()
-	if serve == nil {
-		return nil, fmt.Errorf("%w: no handler for kind=%d", ErrUnavailable, frame[preambleLength])
-	}
-	return (*serve)(ctx, from, frame)
+	profile := transport.RequestProfile{Class: m.Class, Cost: cmp.Or(m.Cost, defaultCost), MaxSize: headerLength + m.MaxRequestLength}
+	mux.routes[m.Kind].Store(&route{profile, serve})
 }

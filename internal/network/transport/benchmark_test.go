@@ -13,22 +13,21 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 )
 
-// callsPerClient is below the per-socket rate limit.
+// callsPerClient makes the cost of a new endpoint negligible.
 const callsPerClient = 4000
 
 // BenchmarkCall measures both ends of a loopback call. With -cpu 1, its time is CPU time.
 func BenchmarkCall(b *testing.B) {
 	for _, variant := range []struct {
-		name                                     string
-		useStream, disableOffload, disableParity bool
-		callsPerClient                           int
+		name                      string
+		useStream, disableOffload bool
+		callsPerClient            int
 	}{
-		{"datagram", false, false, false, callsPerClient},
-		{"datagram-no-parity", false, false, true, callsPerClient},
-		{"datagram-no-offload", false, true, false, callsPerClient},
-		{"datagram-new-endpoint", false, false, false, 1},
-		{"stream", true, false, false, callsPerClient},
-		{"stream-new-endpoint", true, false, false, 1},
+		{"datagram", false, false, callsPerClient},
+		{"datagram-no-offload", false, true, callsPerClient},
+		{"datagram-new-endpoint", false, false, 1},
+		{"stream", true, false, callsPerClient},
+		{"stream-new-endpoint", true, false, 1},
 	} {
 		openSocket := func(b *testing.B) net.PacketConn {
 			if variant.disableOffload {
@@ -40,7 +39,7 @@ func BenchmarkCall(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", variant.name, responseSize), func(b *testing.B) {
 				request, response := makePayload(200), makePayload(responseSize)
 				server := startEndpoint(b, transport.Config{
-					Conn: openSocket(b), DisableParity: variant.disableParity, EgressBytesPerSecond: 2e9,
+					Conn:    openSocket(b),
 					Handler: func(context.Context, netip.AddrPort, []byte) []byte { return response },
 				})
 				b.ReportAllocs()

@@ -14,30 +14,49 @@ const (
 	maxPollInterval = 400 * time.Millisecond
 	// redundantCallTimeout exceeds the time after which servers shed a request.
 	redundantCallTimeout = 700 * time.Millisecond
-	// maxReactionCount bounds the retransmissions and buffers that a server can elicit from one call.
+	// The end of a burst counts as lost after gapTimeoutFactor mean gaps, but not before minGapTimeout.
+	gapTimeoutFactor = 3
+	minGapTimeout    = 50 * time.Millisecond
+	// maxReactionCount bounds the retransmissions and buffers that a server can elicit from one call without progress.
 	maxReactionCount = 16
 )
 
 // errUseStream ends the datagram phase of a call whose response needs QUIC.
 var errUseStream = errors.New("response requires a stream")
 
+// callAction is what a call must transmit next.
+type callAction uint8
+
+const (
+	actionNone callAction = iota
+	// actionRepeat sends one datagram that asks again for the current burst.
+	actionRepeat
+	// actionCompleteRequest sends the fragments in call.missing.
+	actionCompleteRequest
+	actionNextBurst
+)
+
 // call is the client's state machine for one datagram exchange. The client drives all loss
 // recovery; the server has no timers. call performs no I/O, and times are endpoint uptimes.
 type call struct {
 	id      uint64
 	request []byte
-	options CallOptions
+	options *CallOptions
 	path    path
 
 	startedAt, lastReplyAt time.Duration
 	// deadline is the time at which handleTimeout is due.
-	deadline      time.Duration
-	backoff       time.Duration
-	lastTimestamp int64
-	reactionCount int
-	// requestDelivered is set while the server is known to hold the whole request.
-	requestDelivered bool
-	replied          bool
+	deadline, timeout time.Duration
+	reactionCount     int
+	// missing is the set of request fragments that the server last reported to lack.
+	missing  fragmentSet
+	hasReply bool
+
+	// sequence numbers the requested bursts. The current one has at most burstLength fragments, or any number if that is zero.
+	sequence, burstLength uint8
+	burst                 burstArrival
+	// heldAtBurstStart is response.received when the current burst was requested.
+	heldAtBurstStart fragmentSet
 	response         assembly
 	err              error
 }
@@ -45,95 +64,123 @@ type call struct {
 func (c *call) isFinished() bool { return c.err != nil || c.response.isComplete() }
 
 // startCall returns the first transmission.
-func (c *call) startCall(now time.Duration, disableParity bool) transmission {
-	c.startedAt, c.lastReplyAt, c.lastTimestamp = now, now, -1
-	c.backoff = c.path.roundTrip.getRetransmissionTimeout()
+func (c *call) startCall(burstLength uint8, now time.Duration) transmission {
+	c.startedAt = now
+	c.lastReplyAt = now
+	c.burstLength = burstLength
+	c.timeout = c.path.roundTrip.getRetransmissionTimeout()
 	if c.options.IsRedundant {
-		c.backoff = max(c.backoff, redundantCallTimeout)
+		c.timeout = max(c.timeout, redundantCallTimeout)
 	}
 	layout := computeLayout(len(c.request))
 	if c.options.DuplicateRequest {
 		return c.makeRequest(now, layout.getAllFragments())
 	}
-	return c.makeRequest(now, layout.selectInitialFragments(disableParity))
+	return c.makeRequest(now, layout.selectBurst(0, 0))
 }
 
-// handleTimeout returns the one datagram that restarts a stalled exchange.
-func (c *call) handleTimeout(now time.Duration) transmission {
-	if now < c.deadline {
-		return transmission{}
-	}
+func (c *call) handleTimeout(now time.Duration) callAction {
 	if now-c.lastReplyAt >= silenceTimeout || now-c.startedAt >= datagramCallTimeout {
 		c.err = ErrTimeout
-		return transmission{}
+		return actionNone
 	}
 	limit := maxRetransmissionTimeout
-	if c.replied {
+	if c.hasReply {
 		limit = max(maxPollInterval, c.path.roundTrip.getRetransmissionTimeout())
 	}
-	c.backoff = min(2*c.backoff, limit)
-	if !c.requestDelivered && len(c.request) <= maxFragmentSize {
-		return c.makeRequest(now, makeFragmentRange(1))
-	}
-	return c.makePoll(now)
+	c.timeout = min(2*c.timeout, limit)
+	c.deadline = now + c.timeout
+	return actionRepeat
 }
 
-// handleReply consumes a packet of the server and returns the immediate reaction, if any.
-func (c *call) handleReply(p *packet, now time.Duration) transmission {
-	c.lastReplyAt, c.path.token = now, p.token
-	c.replied, c.requestDelivered = true, true
+// handleReply consumes a packet of the server that reached the socket at arrivedAt.
+func (c *call) handleReply(p *packet, arrivedAt time.Time, now time.Duration) callAction {
+	c.lastReplyAt = now
+	c.path.token = p.token
+	c.hasReply = true
 	switch p.kind {
 	case kindResponse:
-		c.addResponseFragment(p, now)
+		return c.addResponseFragment(p, arrivedAt, now)
 	case kindProgress:
-		missing := computeLayout(len(c.request)).getAllFragments() &^ decodeFragmentSet(p.fragment)
-		c.requestDelivered = missing == 0
-		if missing != 0 && c.allowReaction() {
-			return c.makeRequest(now, missing)
+		c.missing = computeLayout(len(c.request)).getAllFragments() &^ decodeFragmentSet(p.fragment)
+		if c.missing != 0 {
+			return c.limitReaction(actionCompleteRequest)
 		}
 	case kindValidate:
-		if c.allowReaction() {
-			return c.makePoll(now)
-		}
+		return c.limitReaction(actionRepeat)
 	case kindUseStream:
 		c.err = errUseStream
+	case kindOverloaded:
+		c.err = &OverloadError{RetryAfter: decodeRetryAfter(p.fragment)}
 	default:
-		c.err = ErrOverloaded
+		c.err = ErrMalformedResponse
 	}
-	return transmission{}
+	return actionNone
 }
 
-func (c *call) addResponseFragment(p *packet, now time.Duration) {
-	if !c.response.acceptsPacket(p) && c.allowReaction() {
+func (c *call) addResponseFragment(p *packet, arrivedAt time.Time, now time.Duration) callAction {
+	if !c.response.acceptsPacket(p) && c.limitReaction(actionNextBurst) != actionNone {
 		c.response = assembly{} // The server lost its state and ran the handler again.
 	}
+	isCurrent := p.sequence == c.sequence
 	if c.response.addFragment(p) {
-		if c.options.OnProgress != nil {
-			c.options.OnProgress(min(c.response.received.countFragments()*p.layout.fragmentSize, p.layout.messageSize), p.layout.messageSize)
+		if isCurrent {
+			c.burst.addFragment(p, arrivedAt)
 		}
-		c.deadline = now + c.path.roundTrip.getReorderWindow()
-		c.backoff = c.path.roundTrip.getRetransmissionTimeout() / 2 // handleTimeout doubles it.
+		if c.options.OnProgress != nil {
+			c.options.OnProgress(c.response.countReceivedBytes(), p.layout.messageSize)
+		}
+		c.deadline = now + max(minGapTimeout, gapTimeoutFactor*c.burst.getMeanGap())
+		c.timeout = c.path.roundTrip.getRetransmissionTimeout()
+	}
+	switch {
+	case !p.isLast || !isCurrent:
+		return actionNone
+	case c.response.received == c.heldAtBurstStart:
+		return c.limitReaction(actionNextBurst)
+	default:
+		return actionNextBurst
 	}
 }
 
-func (c *call) allowReaction() bool {
+// limitReaction counts a reaction, and returns action unless there were too many.
+func (c *call) limitReaction(action callAction) callAction {
 	c.reactionCount++
-	return c.reactionCount <= maxReactionCount
+	if c.reactionCount > maxReactionCount {
+		return actionNone
+	}
+	return action
+}
+
+// startBurst returns the poll for the next burst.
+func (c *call) startBurst(burstLength uint8, now time.Duration) transmission {
+	c.timeout += c.burst.lastAt.Sub(c.burst.firstAt) // Other calls' bursts can be ahead on the downlink.
+	c.sequence++
+	c.burstLength = burstLength
+	c.burst = burstArrival{}
+	c.heldAtBurstStart = c.response.received
+	return c.makeRepetition(now)
+}
+
+// makeRepetition returns the request if it is one datagram and unanswered, and otherwise a poll.
+func (c *call) makeRepetition(now time.Duration) transmission {
+	if !c.hasReply && len(c.request) <= maxFragmentSize {
+		return c.makeRequest(now, makeFragmentRange(1))
+	}
+	return makeControlTransmission(c.beginTransmission(now), kindPoll, c.response.received.encodeBitmap())
 }
 
 func (c *call) makeRequest(now time.Duration, fragments fragmentSet) transmission {
 	// Padding raises the amplification limit of a client without a token to three full datagrams.
-	padded := c.path.token == 0 && !c.options.SmallResponse && len(c.request) <= maxFragmentSize
-	return transmission{envelope: c.beginTransmission(now), message: c.request, fragments: fragments, padded: padded}
+	isPadded := c.path.token == 0 && !c.options.SmallResponse && len(c.request) <= maxFragmentSize
+	return transmission{envelope: c.beginTransmission(now), message: c.request, fragments: fragments, isPadded: isPadded}
 }
 
-func (c *call) makePoll(now time.Duration) transmission {
-	return makeControlTransmission(c.beginTransmission(now), kindPoll, c.response.received.encodeBitmap())
-}
-
-// beginTransmission restarts the timeout and returns a request envelope with a new timestamp.
+// beginTransmission restarts the timeout and returns a request envelope.
 func (c *call) beginTransmission(now time.Duration) envelope {
-	c.deadline = now + c.backoff
-	c.lastTimestamp = max(now.Microseconds(), c.lastTimestamp+1)
-	return envelope{kind: kindRequest, timestamp: uint32(c.lastTimestamp), callID: c.id, token: c.path.token}
+	c.deadline = now + c.timeout
+	return envelope{
+		kind: kindRequest, callID: c.id, token: c.path.token,
+		timestamp: uint32(now.Microseconds()), sequence: c.sequence, burstLength: c.burstLength,
+	}
 }

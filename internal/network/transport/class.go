@@ -7,7 +7,7 @@ type Class int8
 
 // The classes in ascending order. The zero value is ClassLookup.
 const (
-	// ClassBackground is served only by a mostly idle peer: prefetches, scans, and hosts above their share.
+	// ClassBackground gets only capacity that is left over: prefetches, scans, and hosts above their share.
 	ClassBackground Class = iota - 1
 	// ClassLookup starts a lookup.
 	ClassLookup
@@ -23,14 +23,44 @@ const (
 	classCount = int(ClassRound-ClassBackground) + 1
 )
 
+// egressQueueCount is less than classCount because the classes of lookups share a queue:
+// once admitted, a response should not starve behind those of other lookups.
+const egressQueueCount = 4
+
+// classPolicy holds the thresholds beyond which the requests of a class are shed.
+type classPolicy struct {
+	// maxWait bounds the wait for the CPU, and maxOverloadWait does so while such waits persist.
+	maxWait, maxOverloadWait time.Duration
+	// maxEgressDelay bounds the time that the uplink needs for the bytes ahead of the response.
+	maxEgressDelay time.Duration
+	// budgetReserve is the share of the budget's burst that is left to higher classes.
+	budgetReserve float64
+	// queueIndex selects the egress queue. Queue 0 is served first.
+	queueIndex int
+}
+
+var classPolicies = [classCount]classPolicy{
+	{100 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 0.85, 3}, // ClassBackground
+	{500 * time.Millisecond, targetWait, 100 * time.Millisecond, 0.6, 3},            // ClassLookup
+	{500 * time.Millisecond, 4 * targetWait, 200 * time.Millisecond, 0.5, 3},        // ClassRecords
+	{time.Second, time.Second, 500 * time.Millisecond, 0.35, 2},                     // ClassReplication
+	{2 * time.Second, time.Second, time.Second, 0.05, 1},                            // ClassControl
+	{silenceTimeout, silenceTimeout, maxQueueDelay, 0, 0},                           // ClassRound
+}
+
 // getIndex returns the position of c in an array of classCount elements.
 func (c Class) getIndex() int { return int(c - ClassBackground) }
+
+func (c Class) getPolicy() *classPolicy { return &classPolicies[c.getIndex()] }
+
+// ProfilePrefixSize is the number of leading bytes that determine a request's profile.
+const ProfilePrefixSize = 16
 
 // RequestProfile is what a server knows of a request before it decodes it.
 type RequestProfile struct {
 	Class Class
 	// Cost is the handler's typical CPU time.
 	Cost time.Duration
-	// MaxSize is the size of the largest valid request, in bytes.
+	// MaxSize is the size of the largest valid request, in bytes. The body of a larger stream request is not read.
 	MaxSize int
 }

@@ -2,152 +2,226 @@ package transport
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"fmt"
+	"math"
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// datagramClient connects call state machines to the socket and to timers.
+// datagramClient connects call state machines to the scheduler and to timers.
 type datagramClient struct {
 	endpoint *Endpoint
 
-	mutex sync.Mutex // Also guards the state machines in calls.
-	calls map[uint64]*pendingCall
-	// abandoned holds recent calls that were canceled before their first reply.
-	abandoned rotatingCache[uint64, abandonedCall]
+	mutex  sync.Mutex // Also guards the calls and their groups.
+	calls  map[uint64]*pendingCall
+	window receiveWindow
 }
 
-const abandonedGenerationSize = 64
-
-type abandonedCall struct {
-	to        netip.AddrPort
-	startedAt time.Duration
+// callGroup is the calls for which one goroutine waits.
+type callGroup struct {
+	options  CallOptions
+	class    Class
+	calls    []pendingCall
+	finished chan *pendingCall
+	// timer fires at wakeAt, which is not after the deadline of any call.
+	timer  *time.Timer
+	wakeAt time.Duration
 }
 
 type pendingCall struct {
 	call
+	group    *callGroup
+	index    int
 	to       netip.AddrPort
-	timer    *time.Timer
-	finished chan struct{}
+	isQueued atomic.Bool
 }
 
-func newDatagramClient(endpoint *Endpoint) *datagramClient {
-	client := &datagramClient{endpoint: endpoint, calls: map[uint64]*pendingCall{}}
-	client.abandoned.costLimit = abandonedGenerationSize
-	return client
-}
-
-func generateCallID() uint64 {
-	var id [8]byte
-	_, _ = rand.Read(id[:]) // Never fails.
-	return binary.BigEndian.Uint64(id[:])
-}
-
-// callPeer performs one datagram exchange.
-func (c *datagramClient) callPeer(ctx context.Context, to netip.AddrPort, callID uint64, request []byte) ([]byte, error) {
-	pending := &pendingCall{
-		call: call{id: callID, request: request, options: getCallOptions(ctx)},
-		to:   to, finished: make(chan struct{}),
+// getResult requires a finished call.
+func (p *pendingCall) getResult() ([]byte, error) {
+	if p.err != nil {
+		return nil, p.err
 	}
-	if err := c.runCall(ctx, pending); err != nil {
-		return nil, err
-	}
-	if report := pending.options.ReportRoundTrip; report != nil {
-		report(c.endpoint.peers.GetLongRoundTrip())
-	}
-	response, ok := pending.response.restoreMessage()
+	response, ok := p.response.restoreMessage()
 	if !ok {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrMalformedResponse)
 	}
 	return response, nil
 }
 
-func (c *datagramClient) runCall(ctx context.Context, pending *pendingCall) error {
-	first := c.registerCall(pending)
-	defer c.unregisterCall(pending)
-	if err := c.endpoint.sender.sendTransmission(&first, pending.to); err != nil {
-		return err
+func (g *callGroup) scheduleWake(deadline, now time.Duration) {
+	if deadline < g.wakeAt {
+		g.wakeAt = deadline
+		g.timer.Reset(deadline - now)
 	}
-	for {
+}
+
+// runCalls performs one datagram exchange with each recipient, and passes each to handleFinished.
+func (c *datagramClient) runCalls(ctx context.Context, recipients []netip.AddrPort, request []byte, handleFinished func(*pendingCall)) {
+	group := &callGroup{
+		options: getCallOptions(ctx), class: getCallProfile(ctx).class,
+		calls: make([]pendingCall, len(recipients)), finished: make(chan *pendingCall, len(recipients)),
+		timer: time.NewTimer(datagramCallTimeout), wakeAt: math.MaxInt64,
+	}
+	defer group.timer.Stop()
+	for index, to := range recipients {
+		group.calls[index] = pendingCall{call: call{request: request, options: &group.options}, group: group, index: index, to: unmapAddress(to)}
+		c.startCall(ctx, &group.calls[index])
+	}
+	for remainingCount := len(recipients); remainingCount > 0; {
 		select {
-		case <-pending.finished:
-			return pending.err
+		case pending := <-group.finished:
+			remainingCount--
+			handleFinished(pending)
 		case <-ctx.Done():
-			return ctx.Err()
+			c.abortCalls(group, ctx.Err())
 		case <-c.endpoint.lifetime.Done():
-			return ErrClosed
-		case <-pending.timer.C:
+			c.abortCalls(group, ErrClosed)
+		case <-group.timer.C:
 			runtime.Gosched() // In a busy process, timers overtake the reader that holds the reply.
-			c.advanceCall(pending.id, nil)
+			c.handleTimeouts(group)
 		}
 	}
 }
 
-func (c *datagramClient) registerCall(pending *pendingCall) transmission {
-	now := c.endpoint.getUptime()
-	pending.path = c.endpoint.peers.getPath(pending.to)
-	first := pending.startCall(now, c.endpoint.config.DisableParity)
-	pending.timer = time.NewTimer(pending.deadline - now)
+func (c *datagramClient) startCall(ctx context.Context, pending *pendingCall) {
+	endpoint := c.endpoint
+	err := ctx.Err()
+	if err == nil {
+		err = endpoint.checkMessage(pending.to, pending.request)
+	}
+	pending.id = endpoint.generateCallID(pending.to, kindRequest)
+	pending.path = endpoint.peers.getPath(pending.to)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err == nil {
+		err = c.sendTransmission(pending, pending.startCall(c.computeBurstLength(pending), endpoint.getUptime()))
+	}
+	if err != nil {
+		pending.err = err
+		c.finishCall(pending)
+		return
+	}
 	c.calls[pending.id] = pending
-	return first
+	pending.group.scheduleWake(pending.deadline, pending.startedAt)
 }
 
-func (c *datagramClient) unregisterCall(pending *pendingCall) {
+// computeBurstLength returns the part of the window that other calls than pending do not use. It requires c.mutex.
+func (c *datagramClient) computeBurstLength(pending *pendingCall) uint8 {
+	if !c.window.isBounded() || pending.options.SmallResponse && pending.response.received == 0 {
+		return 0
+	}
+	length := int(c.window.length)
+	for _, other := range c.calls {
+		if other != pending {
+			length -= max(0, int(other.burstLength)-other.burst.receivedCount)
+		}
+		if length <= 1 {
+			return 1
+		}
+	}
+	return uint8(length)
+}
+
+// sendTransmission requires c.mutex.
+func (c *datagramClient) sendTransmission(pending *pendingCall, content transmission) error {
+	entry := outgoing{transmission: content, to: Route{Remote: pending.to}, class: pending.group.class, isQueued: &pending.isQueued}
+	return c.endpoint.scheduler.sendEntry(&entry)
+}
+
+// finishCall requires c.mutex.
+func (c *datagramClient) finishCall(pending *pendingCall) {
+	delete(c.calls, pending.id)
+	pending.group.finished <- pending
+}
+
+func (c *datagramClient) abortCalls(group *callGroup, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pending.timer.Stop()
-	delete(c.calls, pending.id)
-	if !pending.replied {
-		c.abandoned.setValue(pending.id, abandonedCall{pending.to, pending.startedAt}, 1)
+	for index := range group.calls {
+		if pending := &group.calls[index]; !pending.isFinished() {
+			pending.err = cause
+			c.finishCall(pending)
+		}
 	}
 }
 
-// advanceCall passes reply, or a timeout if reply is nil, to the call with callID. Replies are
-// matched by call ID alone, because a multihomed server may answer from another address.
-func (c *datagramClient) advanceCall(callID uint64, reply *packet) {
+func (c *datagramClient) handleTimeouts(group *callGroup) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.endpoint.getUptime()
-	pending := c.calls[callID]
-	if pending == nil {
-		c.recordLateReply(reply, now)
-		return
-	}
-	if pending.isFinished() {
-		return
-	}
-	var reaction transmission
-	if reply == nil {
-		reaction = pending.handleTimeout(now)
-	} else {
-		if !pending.replied {
-			c.endpoint.peers.recordReply(pending.to, reply.token, measureRoundTrip(reply, pending.startedAt, now))
+	group.wakeAt = math.MaxInt64
+	for index := range group.calls {
+		switch pending := &group.calls[index]; {
+		case pending.isFinished():
+		case now < pending.deadline:
+			group.scheduleWake(pending.deadline, now)
+		default:
+			c.performAction(pending, pending.handleTimeout(now), now)
 		}
-		reaction = pending.handleReply(reply, now)
-	}
-	if pending.isFinished() {
-		close(pending.finished)
-		return
-	}
-	pending.timer.Reset(pending.deadline - now)
-	if reaction.fragments != 0 {
-		c.endpoint.counters.retransmissions.Add(1)
-		// Holding the mutex keeps the caller from returning while its request is being read.
-		// A failed write is equivalent to a lost datagram.
-		_ = c.endpoint.sender.sendTransmission(&reaction, pending.to)
 	}
 }
 
-// recordLateReply keeps the token of a server that lost a race, which saves a round trip on a later call.
-func (c *datagramClient) recordLateReply(reply *packet, now time.Duration) {
-	if abandoned, found := c.abandoned.getValue(reply.callID); found {
-		c.abandoned.deleteValue(reply.callID)
-		c.endpoint.peers.recordReply(abandoned.to, reply.token, measureRoundTrip(reply, abandoned.startedAt, now))
+// handleReply matches reply by its call ID alone, because a multihomed server may answer from another address.
+func (c *datagramClient) handleReply(reply *packet, from netip.AddrPort, arrivedAt time.Time) {
+	peers, now := c.endpoint.peers, c.endpoint.getUptime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pending := c.calls[reply.callID]
+	if pending == nil {
+		c.handleLateReply(reply, from, now)
+		return
+	}
+	if !pending.hasReply {
+		pending.path = peers.recordReply(pending.to, reply.token, measureRoundTrip(reply, now-pending.startedAt, now))
+	}
+	action := pending.handleReply(reply, arrivedAt, now)
+	if reply.kind == kindOverloaded {
+		peers.recordOverload(pending.to, GetRetryAfter(pending.err))
+	}
+	c.performAction(pending, action, now)
+}
+
+// performAction treats a failed write like a lost datagram. It requires c.mutex.
+func (c *datagramClient) performAction(pending *pendingCall, action callAction, now time.Duration) {
+	if pending.isFinished() {
+		if pending.err == nil && pending.burst.receivedCount >= minBurstLength {
+			pending.burst.sentCount = pending.burst.receivedCount // The rest was not needed.
+			c.window.addBurst(&pending.burst)
+		}
+		c.finishCall(pending)
+		return
+	}
+	switch {
+	case action == actionNextBurst:
+		c.window.addBurst(&pending.burst)
+		_ = c.sendTransmission(pending, pending.startBurst(c.computeBurstLength(pending), now))
+	case action == actionNone || pending.isQueued.Load():
+	case action == actionRepeat:
+		c.endpoint.counters.retransmissions.Add(1)
+		_ = c.sendTransmission(pending, pending.makeRepetition(now))
+	case action == actionCompleteRequest:
+		c.endpoint.counters.retransmissions.Add(1)
+		_ = c.sendTransmission(pending, pending.makeRequest(now, pending.missing))
+	}
+	pending.group.scheduleWake(pending.deadline, now)
+}
+
+// handleLateReply keeps the token in the reply to a one-way message or to a call that lost a race,
+// which saves a round trip later. The call ID proves the reply without any state.
+func (c *datagramClient) handleLateReply(reply *packet, from netip.AddrPort, now time.Duration) {
+	endpoint, age := c.endpoint, getCallAge(reply.callID, now)
+	if !reply.isLast || age > silenceTimeout {
+		return
+	}
+	isOneWay := reply.kind != kindResponse && endpoint.key.isValidCallID(reply.callID, from, kindOneWay)
+	if !endpoint.peers.hasRepliedWithin(from, age) && (isOneWay || endpoint.key.isValidCallID(reply.callID, from, kindRequest)) {
+		endpoint.peers.recordReply(from, reply.token, measureRoundTrip(reply, age, now))
+	}
+	if isOneWay && reply.kind == kindValidate {
+		header := envelope{callID: reply.callID, token: reply.token}
+		endpoint.admission.sendNotice(makeControlTransmission(header, kindPoll, fragmentSet(0).encodeBitmap()), Route{Remote: from}, true)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,8 @@ import (
 )
 
 func TestCallDurationInVirtualTime(t *testing.T) {
-	const firstTimeout, reorderWindow = 120 * time.Millisecond, 10 * time.Millisecond
+	// The largest messages exceed the first burst of the pacer.
+	const firstTimeout, maxPacingDelay = 120 * time.Millisecond, 6 * time.Millisecond
 	for name, test := range map[string]struct {
 		hasToken                  bool
 		requestSize, responseSize int
@@ -29,12 +31,12 @@ func TestCallDurationInVirtualTime(t *testing.T) {
 		"large response with a token":                  {true, 40, 65536, 0, 0, roundTripTime},
 		"response loss within parity":                  {true, 40, 25000, serverPort, 2, roundTripTime},
 		"request loss within parity":                   {true, 25000, 40, clientPort, 2, roundTripTime},
-		"response loss beyond parity":                  {true, 40, 25000, serverPort, 3, reorderWindow + 2*roundTripTime},
-		"request loss beyond parity":                   {true, 25000, 40, clientPort, 3, firstTimeout + 2*roundTripTime},
+		"response loss beyond parity":                  {true, 40, 25000, serverPort, 3, 2 * roundTripTime},
+		"request loss beyond parity":                   {true, 25000, 40, clientPort, 3, 2 * roundTripTime},
 		"lost small request":                           {true, 40, 40, clientPort, 1, firstTimeout + roundTripTime},
 		"lost small response":                          {true, 40, 40, serverPort, 1, firstTimeout + roundTripTime},
 		"entirely lost request":                        {true, 25000, 40, clientPort, 23, firstTimeout + 2*roundTripTime},
-		"entirely lost response":                       {true, 40, 25000, serverPort, 23, firstTimeout + reorderWindow + 2*roundTripTime},
+		"entirely lost response":                       {true, 40, 25000, serverPort, 23, firstTimeout + 3*roundTripTime},
 	} {
 		runVirtualTest(t, name, func(t *testing.T) {
 			var requestCount atomic.Int64
@@ -46,7 +48,7 @@ func TestCallDurationInVirtualTime(t *testing.T) {
 			requestCount.Store(0)
 			network.dropNextDatagrams(test.lossyPort, test.lostCount)
 			duration := checkCall(t, client.Call, server, test.requestSize, test.responseSize)
-			if duration != test.expected || requestCount.Load() != 1 {
+			if duration < test.expected || duration > test.expected+maxPacingDelay || requestCount.Load() != 1 {
 				t.Errorf("duration=%v, requestCount=%d, expected %v and 1", duration, requestCount.Load(), test.expected)
 			}
 		})
@@ -77,7 +79,8 @@ func TestSpuriousTimeoutDoesNotRepeatResponse(t *testing.T) {
 		checkCall(t, client.Call, server, 4, 0)
 		checkCall(t, client.Call, server, 4, 25000)
 		time.Sleep(time.Second)
-		const expected = 1 + 23 + 1
+		const probeCount = 2
+		const expected = 1 + 23 + 1 + probeCount
 		if sentCount := server.Statistics().SentDatagrams; client.Statistics().Retransmissions != 1 || sentCount != expected {
 			t.Errorf("client=%+v, server sent %d datagrams, expected %d", client.Statistics(), sentCount, expected)
 		}
@@ -99,20 +102,19 @@ func TestCallsSurviveHeavyLoss(t *testing.T) {
 }
 
 // With seed 1 the run is deterministic. Of 4,000 calls, 0.02% are expected to be delayed with both kinds of
-// redundancy, 0.5% with parity alone and 10.4% with neither; another seed would miss a bound with probability below 1e-4.
+// redundancy, and 0.5% with parity alone; another seed would miss a bound with probability below 1e-4.
 func TestRedundancyAvoidsRetransmissions(t *testing.T) {
 	for name, test := range map[string]struct {
-		disableParity, duplicateRequest bool
-		minDelayed, maxDelayed          int
+		duplicateRequest       bool
+		minDelayed, maxDelayed int
 	}{
-		"no redundancy":                {true, false, 320, 520},
-		"parity":                       {false, false, 4, 45},
-		"parity and duplicate request": {false, true, 0, 8},
+		"parity":                       {false, 4, 45},
+		"parity and duplicate request": {true, 0, 8},
 	} {
 		runVirtualTest(t, name, func(t *testing.T) {
 			network := newVirtualNetwork(t, 0.005)
 			client := network.startEndpoint(clientPort, transport.Config{})
-			server := network.startEndpoint(serverPort, transport.Config{Handler: answerRequest, DisableParity: test.disableParity})
+			server := network.startEndpoint(serverPort, transport.Config{Handler: answerRequest})
 			call := func(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 				return client.Call(transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: test.duplicateRequest}), to, request)
 			}
@@ -198,21 +200,6 @@ func TestCallRestartsWhenServerLosesState(t *testing.T) {
 	})
 }
 
-func TestPacingDelaysAndThenRejects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newVirtualNetwork(t, 0)
-		client := network.startEndpoint(clientPort, transport.Config{})
-		server := network.startEndpoint(serverPort, transport.Config{Handler: answerRequest, EgressBytesPerSecond: 1_000_000})
-		checkCall(t, client.Call, server, 4, 0)
-		startedAt := time.Now()
-		// The burst and 500 ms of queue hold 11 responses of 55 kB.
-		rejectedCount := countOverloads(t, client.Call, server, 30, 50000)
-		if duration := time.Since(startedAt); rejectedCount != 19 || duration < 500*time.Millisecond {
-			t.Errorf("rejectedCount=%d, duration=%v, expected 19 and at least 500ms", rejectedCount, duration)
-		}
-	})
-}
-
 func countOverloads(t *testing.T, call callFunction, server *transport.Endpoint, callCount, responseSize int) int64 {
 	t.Helper()
 	var calls sync.WaitGroup
@@ -234,14 +221,16 @@ func TestBusySourceIsRejectedWithoutAffectingOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newVirtualNetwork(t, 0)
 		client, server := network.startPair(countRequests(new(atomic.Int64), time.Second))
+		checkCall(t, client.Call, server, 4, 0)
 		var otherCall sync.WaitGroup
 		defer otherCall.Wait()
 		otherCall.Go(func() {
 			time.Sleep(roundTripTime)
 			checkCall(t, network.startEndpoint(3, transport.Config{}).Call, server, 4, 10)
 		})
-		if rejectedCount := countOverloads(t, client.Call, server, 600, 10); rejectedCount != 600-512 {
-			t.Errorf("rejectedCount=%d, expected %d", rejectedCount, 600-512)
+		const callCount, maxRunningCount = 1500, 1405 // A sixth of the memory for requests.
+		if rejectedCount := countOverloads(t, client.Call, server, callCount, 10); rejectedCount != callCount-maxRunningCount {
+			t.Errorf("rejectedCount=%d, expected %d", rejectedCount, callCount-maxRunningCount)
 		}
 	})
 }
@@ -262,23 +251,56 @@ func TestFlowCountIsBounded(t *testing.T) {
 	})
 }
 
-func TestCallReportsRoundTripWithoutHandlerTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, server := newVirtualNetwork(t, 0).startPair(countRequests(new(atomic.Int64), 50*time.Millisecond))
-		var reported time.Duration
-		ctx := transport.WithCallOptions(t.Context(), transport.CallOptions{ReportRoundTrip: func(estimate time.Duration) { reported = estimate }})
-		if _, err := client.Call(ctx, server.Address(), makeRequest(4, 4)); err != nil || reported != roundTripTime*5/4 {
-			t.Errorf("roundTrip=%s, err=%v, expected %s", reported, err, roundTripTime*5/4)
-		}
-	})
-}
-
 func TestRedundantCallIsRetransmittedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, server := newVirtualNetwork(t, 0).startPair(countRequests(new(atomic.Int64), 500*time.Millisecond))
 		_, err := client.Call(transport.WithCallOptions(t.Context(), transport.CallOptions{IsRedundant: true}), server.Address(), makeRequest(4, 4))
 		if sentCount := client.Statistics().SentDatagrams; err != nil || sentCount != 1 {
 			t.Errorf("sentCount=%d, err=%v, expected one datagram", sentCount, err)
+		}
+	})
+}
+
+func TestCallEachReportsEveryOutcomeWithoutGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serverCount, timeout = 160, 2 * time.Second
+		network := newVirtualNetwork(t, 0.05)
+		client := network.startEndpoint(clientPort, transport.Config{})
+		recipients := []netip.AddrPort{getLoopbackAddress(serverPort)} // Nothing listens there.
+		for index := range uint16(serverCount) {
+			recipients = append(recipients, network.startEndpoint(serverPort+1+index, transport.Config{Handler: answerRequest}).Address())
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		initialCount := runtime.NumGoroutine()
+		time.AfterFunc(roundTripTime/4, func() {
+			if addedCount := runtime.NumGoroutine() - initialCount; addedCount > serverCount/10 {
+				t.Errorf("%d calls added %d goroutines", serverCount, addedCount)
+			}
+		})
+		outcomes := map[int]error{}
+		transport.CallEach(ctx, client, recipients, makeRequest(4, 100), func(index int, response []byte, err error) {
+			outcomes[index] = err
+			if index > 0 && len(response) != 100 {
+				t.Errorf("index=%d: received %d bytes, error %v", index, len(response), err)
+			}
+		})
+		if len(outcomes) != len(recipients) || !errors.Is(outcomes[0], context.DeadlineExceeded) {
+			t.Errorf("outcomeCount=%d, first=%v, expected %d and DeadlineExceeded", len(outcomes), outcomes[0], len(recipients))
+		}
+	})
+}
+
+func TestProgressCoversDatagramsAndStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := newVirtualNetwork(t, 0).startPair(answerRequest)
+		for _, responseSize := range []int{25_000, 200_000} {
+			var reports []int
+			ctx := transport.WithProgress(t.Context(), func(receivedBytes, _ int) { reports = append(reports, receivedBytes) })
+			_, err := client.Call(ctx, server.Address(), makeRequest(4, responseSize))
+			if err != nil || len(reports) < 2 || !slices.IsSorted(reports) || slices.Max(reports) != responseSize {
+				t.Errorf("responseSize=%d: reports=%v, error=%v", responseSize, reports, err)
+			}
 		}
 	})
 }

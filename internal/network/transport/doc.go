@@ -10,6 +10,10 @@
 // message must prove itself. It does validate addresses: until a source has
 // echoed a token, it is sent at most three times the bytes received from it.
 //
+// Load control has two parts, which both follow a message's Class. The admission stage
+// sheds requests that the CPU or the egress cannot serve in time, and bounds each host's
+// share. The scheduler sends all bytes, within a budget and at the measured rate of the uplink.
+//
 // Duplicate requests are suppressed for a few seconds, not across restarts or
 // long partitions, so handlers must be idempotent.
 package transport

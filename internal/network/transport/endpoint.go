@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,15 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+	"example.com/cohortnet/internal/network/limit"
 )
 
 const (
-	// maxQueuedSendBytes bounds the one-way messages that are waiting for QUIC.
-	maxQueuedSendBytes = 64 << 20
 	// readErrorDelay keeps a persistent socket error from occupying a core.
 	readErrorDelay = time.Millisecond
 )
@@ -27,17 +24,20 @@ type Endpoint struct {
 	config    Config
 	conn      BatchConn
 	startedAt time.Time
-	// arrivedAt belongs to the read loop.
-	arrivedAt time.Time
+	key       endpointKey
+	// lastCallTime is the start time in the latest call ID, in microseconds.
+	lastCallTime atomic.Int64
 
 	counters    counters
-	sender      sender
+	scheduler   *scheduler
+	admission   *admission
 	peers       *PeerTable
 	flows       *flowTable
 	client      *datagramClient
-	server      *datagramServer
+	server      *datagramServer // Nil without a handler.
 	connections *connectionCache
-	sendBudget  *semaphore.Weighted
+	// sendMemory bounds the one-way messages that are waiting for QUIC.
+	sendMemory *limit.Semaphore[netip.AddrPort]
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -55,17 +55,23 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	if err := config.validateFields(); err != nil {
 		return nil, err
 	}
+	config.applyDefaults()
 	e := &Endpoint{
 		config:     config,
 		conn:       NewBatchConn(config.Conn),
 		startedAt:  time.Now(),
+		key:        generateEndpointKey(),
 		peers:      NewPeerTable(),
 		flows:      newFlowTable(config.MaxFlowCount),
-		sendBudget: semaphore.NewWeighted(maxQueuedSendBytes),
+		sendMemory: limit.NewSemaphore[netip.AddrPort](maxRequestMemory),
 	}
-	egressRate := rate.Limit(cmp.Or(config.EgressBytesPerSecond, DefaultEgressBytesPerSecond))
-	e.sender = sender{conn: e.conn, pacer: rate.NewLimiter(egressRate, pacingBurstSize), counters: &e.counters}
-	e.client, e.server, e.connections = newDatagramClient(e), newDatagramServer(e), newConnectionCache(e)
+	e.scheduler = newScheduler(e.conn, config.BudgetBitsPerSecond, &e.counters)
+	e.admission = newAdmission(e.scheduler, &e.counters)
+	e.client = &datagramClient{endpoint: e, calls: map[uint64]*pendingCall{}}
+	e.connections = newConnectionCache(e)
+	if config.Handler != nil {
+		e.server = newDatagramServer(e)
+	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.goroutines.Go(e.runReadLoop)
 	return e, nil
@@ -77,45 +83,51 @@ func (e *Endpoint) Address() netip.AddrPort { return ConvertAddress(e.conn.Local
 // Peers returns the table of the servers that the endpoint has called.
 func (e *Endpoint) Peers() *PeerTable { return e.peers }
 
-// Egress describes an endpoint's capacity to send.
-type Egress struct {
-	// BitsPerSecond is the lesser of the bandwidth budget and the measured rate of the uplink.
-	BitsPerSecond int `json:"bits_per_second"`
-	// IsLinkLimited reports that the uplink is slower than the budget.
-	IsLinkLimited bool `json:"is_link_limited"`
-	// Utilization is the recently used share of the capacity, from 0 to 1.
-	Utilization float64 `json:"utilization"`
+// GetEgress returns the current capacity to send.
+func (e *Endpoint) GetEgress() Egress { return e.scheduler.getEgress() }
+
+// CheckReceiveBuffer returns an error with the remedy if the system granted a smaller socket buffer than requested.
+func (e *Endpoint) CheckReceiveBuffer() error {
+	if size := getReceiveBufferSize(e.conn); size != 0 && size < socketBufferSize {
+		return fmt.Errorf("the UDP receive buffer holds %d bytes, so bursts may be lost; run sysctl -w net.core.rmem_max=%d and restart", size, socketBufferSize)
+	}
+	return nil
 }
 
-// GetEgress returns the current capacity to send.
-func (e *Endpoint) GetEgress() Egress { return Egress{BitsPerSecond: 8 * int(e.sender.pacer.Limit())} }
-
 // Call implements Network. It fails with ErrTimeout after 5 s without any reply.
-func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
-	return e.callPeer(ctx, unmapAddress(to), request, len(request) > MaxDatagramMessageSize)
+func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) (response []byte, err error) {
+	if len(request) > MaxDatagramMessageSize {
+		return e.CallStream(ctx, to, request)
+	}
+	e.CallEach(ctx, []netip.AddrPort{to}, request, func(_ int, result []byte, callErr error) { response, err = result, callErr })
+	return response, err
 }
 
 // CallStream implements Network.
-func (e *Endpoint) CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
-	return e.callPeer(ctx, unmapAddress(to), request, true)
+func (e *Endpoint) CallStream(ctx context.Context, to netip.AddrPort, request []byte) (response []byte, err error) {
+	to = unmapAddress(to)
+	if err = cmp.Or(ctx.Err(), e.checkMessage(to, request)); err == nil {
+		response, err = e.callOverStream(ctx, to, streamMessage{kind: kindRequest, body: request})
+	}
+	return response, e.describeFailure(to, err)
 }
 
 // Send implements Network. A message that fits datagrams is sent once, with parity if it has several fragments.
-func (e *Endpoint) Send(to netip.AddrPort, message []byte, _ Class) {
+func (e *Endpoint) Send(to netip.AddrPort, message []byte, class Class) {
 	to = unmapAddress(to)
-	if e.admitMessage(to, message) != nil {
+	if e.checkMessage(to, message) != nil {
 		return
 	}
 	if len(message) > MaxDatagramMessageSize {
-		e.sendOverStream(to, message)
+		e.sendOverStream(to, message, class)
 		return
 	}
-	known := e.peers.getPath(to)
-	_ = e.sender.sendTransmission(&transmission{ // Delivery is best effort.
-		envelope:  envelope{kind: kindOneWay, callID: generateCallID(), token: known.token},
-		message:   message,
-		fragments: computeLayout(len(message)).selectInitialFragments(e.config.DisableParity),
-	}, to)
+	header := envelope{
+		kind: kindOneWay, callID: e.generateCallID(to, kindOneWay),
+		token: e.peers.getPath(to).token, timestamp: uint32(e.getUptime().Microseconds()),
+	}
+	content := transmission{envelope: header, message: message, fragments: computeLayout(len(message)).selectBurst(0, 0)}
+	_ = e.scheduler.sendEntry(&outgoing{transmission: content, to: Route{Remote: to}, class: class}) // Delivery is best effort.
 }
 
 // Close cancels calls and handlers, closes the socket, and waits for
@@ -129,48 +141,58 @@ func (e *Endpoint) Close() (err error) {
 		if stack != nil {
 			err = stack.Close()
 		}
+		e.scheduler.Close()
 		err = errors.Join(err, e.conn.Close())
 		e.goroutines.Wait()
 	})
 	return err
 }
 
-func (e *Endpoint) callPeer(ctx context.Context, to netip.AddrPort, request []byte, useStream bool) (response []byte, err error) {
-	callID := generateCallID()
-	if err = cmp.Or(ctx.Err(), e.admitMessage(to, request)); err == nil {
-		if !useStream {
-			response, err = e.client.callPeer(ctx, to, callID, request)
+// CallEach implements Broadcaster. It fetches any responses that need QUIC last.
+func (e *Endpoint) CallEach(ctx context.Context, recipients []netip.AddrPort, request []byte, handleResult ResultHandler) {
+	var redirected []*pendingCall
+	e.client.runCalls(ctx, recipients, request, func(finished *pendingCall) {
+		if response, err := finished.getResult(); errors.Is(err, errUseStream) {
+			redirected = append(redirected, finished)
+		} else {
+			handleResult(finished.index, response, e.describeFailure(finished.to, err))
 		}
-		if useStream || errors.Is(err, errUseStream) {
-			response, err = e.callOverStream(ctx, to, streamMessage{kindRequest, callID, request})
-		}
+	})
+	for _, finished := range redirected {
+		response, err := e.callOverStream(ctx, finished.to, streamMessage{kindRequest, finished.id, request})
+		handleResult(finished.index, response, e.describeFailure(finished.to, err))
 	}
-	if err == nil {
-		return response, nil
-	}
-	if e.lifetime.Err() != nil {
-		err = ErrClosed
-	}
-	return nil, fmt.Errorf("call peer: address=%s: %w", to, err)
 }
 
-func (e *Endpoint) sendOverStream(to netip.AddrPort, message []byte) {
-	size := int64(len(message))
-	if !e.sendBudget.TryAcquire(size) {
+// describeFailure returns nil for a nil cause.
+func (e *Endpoint) describeFailure(to netip.AddrPort, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	if e.lifetime.Err() != nil {
+		cause = ErrClosed
+	}
+	return fmt.Errorf("call peer: address=%s: %w", to, cause)
+}
+
+func (e *Endpoint) sendOverStream(to netip.AddrPort, message []byte, class Class) {
+	if !e.sendMemory.TryAcquire(to, len(message)) {
 		e.counters.overloads.Add(1)
 		return
 	}
-	queued := streamMessage{kind: kindOneWay, body: bytes.Clone(message)}
 	e.startGoroutine(func() {
-		defer e.sendBudget.Release(size)
-		_, _ = e.callOverStream(e.lifetime, to, queued) // Delivery is best effort.
+		defer e.sendMemory.Release(to, len(message))
+		_, _ = e.callOverStream(WithCallProfile(e.lifetime, class, 0), to, streamMessage{kind: kindOneWay, body: message}) // Delivery is best effort.
 	})
 }
 
-// admitMessage checks an outgoing message against the endpoint's limits.
-func (e *Endpoint) admitMessage(to netip.AddrPort, message []byte) error {
+// checkMessage checks an outgoing message against the endpoint's limits.
+func (e *Endpoint) checkMessage(to netip.AddrPort, message []byte) error {
 	if !to.IsValid() || to.Port() == 0 || to.Addr().IsMulticast() {
 		return errors.New("destination is not a unicast IP address with a nonzero port")
+	}
+	if e.config.IsDialable != nil && !e.config.IsDialable(to) {
+		return ErrNotDialable
 	}
 	if len(message) > MaxRequestSize {
 		return fmt.Errorf("%w: size=%d, limit=%d", ErrMessageTooLarge, len(message), MaxRequestSize)
@@ -178,17 +200,18 @@ func (e *Endpoint) admitMessage(to netip.AddrPort, message []byte) error {
 	return e.flows.addDestination(to, e.getUptime())
 }
 
-// acquireQuota takes amount from the quotas of from in limiter, or counts the rejection.
-func (e *Endpoint) acquireQuota(limiter *sourceLimiter, from source, amount int32) bool {
-	admitted := limiter.acquireUnits(from, amount, e.getUptime())
-	if !admitted {
-		e.counters.overloads.Add(1)
+// generateCallID gives each call another start time.
+func (e *Endpoint) generateCallID(to netip.AddrPort, kind packetKind) uint64 {
+	for {
+		previous := e.lastCallTime.Load()
+		if startedAt := max(e.getUptime().Microseconds(), previous+1); e.lastCallTime.CompareAndSwap(previous, startedAt) {
+			return e.key.computeCallID(uint32(startedAt), to, kind)
+		}
 	}
-	return admitted
 }
 
-func (e *Endpoint) invokeHandler(from source, request []byte, arrivedAt time.Time) []byte {
-	return e.config.Handler(NewRequestContext(e.lifetime, from.validated, arrivedAt), from.address, request)
+func (e *Endpoint) makeRequestContext(from source, class Class, isOneWay bool, arrivedAt time.Time) requestContext {
+	return requestContext{Context: e.lifetime, admission: e.admission, source: from, class: class, isOneWay: isOneWay, arrivedAt: arrivedAt}
 }
 
 func (e *Endpoint) getUptime() time.Duration { return time.Since(e.startedAt) }
@@ -217,9 +240,7 @@ func (e *Endpoint) runReadLoop() {
 	}
 }
 
-func (e *Endpoint) dispatchDatagram(datagram []byte, route Route, arrivedAt time.Time) {
-	from := route.Remote
-	e.arrivedAt = arrivedAt
+func (e *Endpoint) dispatchDatagram(datagram []byte, from Route, arrivedAt time.Time) {
 	e.counters.receivedBytes.Add(uint64(len(datagram)))
 	e.counters.receivedDatagrams.Add(1)
 	if len(datagram) > 0 && datagram[0]&quicHeaderBits != 0 {
@@ -231,10 +252,22 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, route Route, arrivedAt time
 	switch p, ok := decodePacket(datagram); {
 	case !ok:
 		e.counters.malformedDatagrams.Add(1)
+	case p.kind == kindProbe:
+		e.answerProbe(&p, from, arrivedAt)
+	case p.kind == kindEcho:
+		e.scheduler.handleEcho(&p, arrivedAt)
 	case !p.kind.isFromClient():
-		e.client.advanceCall(p.callID, &p)
-	case e.config.Handler != nil:
-		e.server.handlePacket(&p, len(datagram), from)
+		e.client.handleReply(&p, from.Remote, arrivedAt)
+	case e.server != nil:
+		e.server.handlePacket(&p, len(datagram), from, arrivedAt)
+	}
+}
+
+// answerProbe keeps an endpoint without a handler invisible to all but its servers.
+func (e *Endpoint) answerProbe(probe *packet, from Route, arrivedAt time.Time) {
+	if e.server != nil || e.peers.hasRepliedWithin(from.Remote, tokenPeriod) {
+		header := envelope{callID: probe.callID, timestamp: uint32(time.Since(arrivedAt).Microseconds())}
+		e.admission.sendNotice(makeControlTransmission(header, kindEcho, nil), from, false)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestMessageSizesOverLoopback(t *testing.T) {
 	}
 }
 
-func TestSendDeliversOnceWithoutReply(t *testing.T) {
+func TestSendDeliversOnceAndReceivesOnlyOneToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		received := make(chan []byte, 8)
 		client, server := newVirtualNetwork(t, 0).startPair(func(_ context.Context, _ netip.AddrPort, message []byte) []byte {
@@ -49,13 +49,12 @@ func TestSendDeliversOnceWithoutReply(t *testing.T) {
 		for _, size := range []int{0, 100, 25000, 200000} {
 			message := makePayload(size)
 			client.Send(server.Address(), message, transport.ClassLookup)
-			clear(message)
 			time.Sleep(2 * time.Second)
 			if len(received) != 1 || !bytes.Equal(<-received, makePayload(size)) {
 				t.Fatalf("size=%d: the message was not delivered exactly once and intact", size)
 			}
-			if size <= transport.MaxDatagramMessageSize && server.Statistics().SentBytes != 0 {
-				t.Errorf("size=%d: server=%+v, expected no reply", size, server.Statistics())
+			if size <= transport.MaxDatagramMessageSize && server.Statistics().SentDatagrams > 3 {
+				t.Errorf("size=%d: server=%+v, expected only a token and the echoes of two probes", size, server.Statistics())
 			}
 		}
 	})
@@ -76,7 +75,7 @@ func TestOversizedMessagesAreRejected(t *testing.T) {
 func TestCallerLimitsResponseSize(t *testing.T) {
 	const limit = 2 * transport.MaxDatagramMessageSize
 	client, server := startEndpoint(t, transport.Config{}), startEndpoint(t, transport.Config{Handler: answerRequest})
-	ctx := transport.WithResponseLimit(t.Context(), limit)
+	ctx := transport.WithCallProfile(t.Context(), transport.ClassLookup, limit)
 	for responseSize, expected := range map[int]error{limit: nil, limit + 1: transport.ErrMessageTooLarge} {
 		if _, err := client.Call(ctx, server.Address(), makeRequest(4, responseSize)); !errors.Is(err, expected) {
 			t.Errorf("responseSize=%d: error=%v, expected %v", responseSize, err, expected)
@@ -86,9 +85,9 @@ func TestCallerLimitsResponseSize(t *testing.T) {
 
 func TestInvalidArgumentsAreNamed(t *testing.T) {
 	for expected, config := range map[string]transport.Config{
-		"Conn":                    {},
-		"EgressBytesPerSecond=-1": {Conn: plainConn{}, EgressBytesPerSecond: -1},
-		"MaxFlowCount=-2":         {Conn: plainConn{}, MaxFlowCount: -2},
+		"Conn":                   {},
+		"BudgetBitsPerSecond=-1": {Conn: plainConn{}, BudgetBitsPerSecond: -1},
+		"MaxFlowCount=-2":        {Conn: plainConn{}, MaxFlowCount: -2},
 	} {
 		if _, err := transport.NewEndpoint(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected it to name %s", err, expected)
@@ -148,11 +147,12 @@ func TestCloseEndsCallsAndHandlers(t *testing.T) {
 func TestStreamCallRecoversFromServerRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newVirtualNetwork(t, 0)
-		client, server := network.startPair(answerRequest)
+		config := transport.Config{Handler: answerRequest, Secret: []byte("secret")}
+		client, server := network.startEndpoint(clientPort, transport.Config{}), network.startEndpoint(serverPort, config)
 		checkCall(t, client.CallStream, server, 100, 100)
 		time.Sleep(time.Second)
 		closeEndpoint(t, server)
-		server = network.startEndpoint(serverPort, transport.Config{Handler: answerRequest})
+		server = network.startEndpoint(serverPort, config)
 		// One round trip each for the stateless reset, the handshake and the call.
 		if duration := checkCall(t, client.CallStream, server, 100, 100); duration != 3*roundTripTime {
 			t.Errorf("duration=%v, expected %v", duration, 3*roundTripTime)

@@ -15,6 +15,8 @@ var (
 	ErrMalformedResponse = errors.New("malformed response")
 	// ErrMessageTooLarge reports a message above MaxRequestSize or MaxResponseSize. Do not retry.
 	ErrMessageTooLarge = errors.New("message is too large")
+	// ErrNotDialable reports a destination that Config.IsDialable refuses. Do not retry.
+	ErrNotDialable = errors.New("the network does not allow this destination")
 	// ErrClosed reports that the endpoint is closed. Do not retry.
 	ErrClosed = errors.New("endpoint is closed")
 )

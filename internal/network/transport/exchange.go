@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// amplificationFactor bounds the bytes sent to an unvalidated address per byte received from it.
@@ -15,6 +18,7 @@ type exchangeState uint8
 
 const (
 	stateReceiving exchangeState = iota
+	stateDeferred                // The request is complete and waits for a token.
 	stateRunning
 	stateAnswered
 	stateSilent // The handler returned nil, or the message is one-way.
@@ -23,53 +27,76 @@ const (
 
 // exchange is the server's state machine for one call. It performs no I/O, and times are endpoint uptimes.
 type exchange struct {
+	callID   uint64
+	route    Route
+	isOneWay bool
+	// hadToken is set if the first datagram had a valid token.
+	hadToken bool
+
 	state    exchangeState
-	request  assembly
-	response []byte
+	assembly assembly
+	// request and context belong to the handler during stateRunning.
+	request       []byte
+	context       requestContext
+	response      []byte
+	responseClass Class
+	retryAfter    time.Duration
+
 	// sentCount is the number of response datagrams sent so far.
 	sentCount int
+	// burst is the set of fragments that answered burstSequence.
+	burst         fragmentSet
+	burstSequence uint8
+	isQueued      atomic.Bool
 
-	validated bool
-	// credit is the number of bytes that may still be sent while validated is false.
+	isValidated bool
+	// credit is the number of bytes that may still be sent while isValidated is false.
 	credit int
 
-	lastTimestamp  uint32
-	lastReceivedAt time.Duration
+	// latest is the header of the client's latest datagram, and held the response fragments that it has reported.
+	latest     envelope
+	held       fragmentSet
+	receivedAt time.Duration
 }
 
-// receivePacket accounts for a datagram of the client and reports whether it starts a new transmission.
-func (x *exchange) receivePacket(p *packet, datagramSize int, validated bool, now time.Duration) bool {
-	isNew := p.timestamp != x.lastTimestamp
-	x.lastTimestamp, x.lastReceivedAt = p.timestamp, now
-	x.validated = x.validated || validated
+// receivePacket accounts for a datagram of the client.
+func (x *exchange) receivePacket(p *packet, datagramSize int, isValidated bool, now time.Duration) {
+	x.latest = p.envelope
+	x.receivedAt = now
+	x.isValidated = x.isValidated || isValidated
 	x.credit += amplificationFactor * datagramSize
-	if x.state == stateReceiving && p.kind != kindPoll {
-		x.request.addFragment(p)
+	if p.kind == kindPoll {
+		x.held = decodeFragmentSet(p.fragment)
+	} else if x.state == stateReceiving {
+		x.assembly.addFragment(p)
 	}
-	return isNew
+}
+
+func (x *exchange) rejectRequest(cause error) {
+	x.state = stateRejected
+	x.request = nil
+	x.response = nil
+	x.retryAfter = GetRetryAfter(cause)
 }
 
 // getMemorySize estimates the bytes that the exchange retains, bookkeeping included.
 func (x *exchange) getMemorySize() int {
-	const overhead = 256
-	return overhead + len(x.request.buffer) + len(x.response)
+	const overhead = 512
+	return overhead + len(x.assembly.buffer) + len(x.request) + len(x.response)
 }
 
-// makeReply returns what to send to a client that holds the response fragments in held.
-func (x *exchange) makeReply(header envelope, held fragmentSet, now time.Duration, disableParity bool) transmission {
-	header.timestamp = x.lastTimestamp + uint32((now - x.lastReceivedAt).Microseconds())
-	var reply transmission
-	switch x.state {
-	case stateReceiving:
-		reply = makeControlTransmission(header, kindProgress, x.request.received.encodeBitmap())
-	case stateRunning:
-		reply = makeControlTransmission(header, kindProgress, makeFragmentRange(maxFragmentCount).encodeBitmap())
-	case stateAnswered:
-		reply = x.makeResponse(header, held, disableParity)
-	case stateRejected:
-		reply = makeControlTransmission(header, kindOverloaded, nil)
-	case stateSilent:
+// hasLostBurst reports whether the client asks for a new burst and has missed much of the last.
+func (x *exchange) hasLostBurst() bool {
+	return x.latest.sequence != x.burstSequence && (x.burst&^x.held).countFragments() > x.burst.countFragments()/heavyLossDivisor
+}
+
+// makeReply returns what to send to the client, with token.
+func (x *exchange) makeReply(token uint64, now time.Duration) transmission {
+	header := envelope{
+		callID: x.callID, token: token, sequence: x.latest.sequence,
+		timestamp: x.latest.timestamp + uint32((now - x.receivedAt).Microseconds()),
 	}
+	reply := x.selectReply(header)
 	if !x.hasCredit(&reply) {
 		return transmission{}
 	}
@@ -77,33 +104,56 @@ func (x *exchange) makeReply(header envelope, held fragmentSet, now time.Duratio
 	return reply
 }
 
-func (x *exchange) makeResponse(header envelope, held fragmentSet, disableParity bool) transmission {
-	if len(x.response) > MaxDatagramMessageSize {
+func (x *exchange) selectReply(header envelope) transmission {
+	switch {
+	case x.state == stateDeferred:
+		return makeControlTransmission(header, kindValidate, nil)
+	case x.isOneWay && !x.isValidated:
+		return makeControlTransmission(header, kindToken, nil)
+	case x.isOneWay || x.state == stateSilent:
+		return transmission{}
+	case x.state == stateReceiving:
+		return makeControlTransmission(header, kindProgress, x.assembly.received.encodeBitmap())
+	case x.state == stateRejected:
+		return makeControlTransmission(header, kindOverloaded, encodeRetryAfter(x.retryAfter))
+	case x.state == stateRunning || x.isQueued.Load():
+		return makeControlTransmission(header, kindProgress, makeFragmentRange(maxFragmentCount).encodeBitmap())
+	case len(x.response) > MaxDatagramMessageSize:
 		return makeControlTransmission(header, kindUseStream, nil)
+	default:
+		return x.makeResponse(header)
 	}
+}
+
+// makeResponse returns a new burst for a new sequence number. A repeated one means that the client timed
+// out, probably with the burst in flight. If not, the burst's last fragment makes it ask for the rest.
+func (x *exchange) makeResponse(header envelope) transmission {
 	header.kind = kindResponse
 	layout := computeLayout(len(x.response))
-	reply := transmission{envelope: header, message: x.response, fragments: layout.getAllFragments() &^ held}
-	if x.sentCount == 0 {
-		reply.fragments = layout.selectInitialFragments(disableParity)
-	} else if held == 0 {
-		// The response is probably still in flight. If not, one fragment makes the client poll for the rest.
-		reply.fragments = makeFragmentRange(1)
-	}
-	if !x.hasCredit(&reply) {
-		reply.fragments &= layout.getDataFragments()
+	isNewBurst := x.burst == 0 || x.latest.sequence != x.burstSequence
+	reply := transmission{envelope: header, message: x.response, fragments: x.burst.selectLast()}
+	if isNewBurst {
+		reply.fragments = layout.selectBurst(x.held, int(x.latest.burstLength))
+		if !x.hasCredit(&reply) {
+			reply.fragments &= layout.getDataFragments()
+		}
 	}
 	if !x.hasCredit(&reply) {
 		return makeControlTransmission(header, kindValidate, nil)
 	}
-	sentCount := x.sentCount + reply.fragments.countFragments()
-	if sentCount > retransmissionFactor*layout.totalCount+retransmissionSlack {
-		return makeControlTransmission(header, kindOverloaded, nil)
+	x.sentCount += reply.fragments.countFragments()
+	if x.sentCount > retransmissionFactor*layout.totalCount+retransmissionSlack {
+		x.rejectRequest(ErrOverloaded)
+		return x.selectReply(header)
 	}
-	x.sentCount = sentCount
+	if isNewBurst {
+		x.burst = reply.fragments
+		x.burstSequence = x.latest.sequence
+		reply.burstLength = uint8(x.burst.countFragments())
+	}
 	return reply
 }
 
 func (x *exchange) hasCredit(reply *transmission) bool {
-	return x.validated || reply.getTotalSize() <= x.credit
+	return x.isValidated || reply.getTotalSize() <= x.credit
 }

@@ -23,5 +23,11 @@ func (e *Endpoint) OpenStalledStream(ctx context.Context, to netip.AddrPort) (io
 	return stream, err
 }
 
+// IsProbe reports whether datagram is a probe or its echo.
+func IsProbe(datagram []byte) bool {
+	p, ok := decodePacket(datagram)
+	return ok && p.kind >= kindProbe
+}
+
 // SetConnectionCapacity lowers the limit on outbound QUIC connections before the first call.
 func (e *Endpoint) SetConnectionCapacity(capacity int) { e.connections.capacity = capacity }

@@ -30,6 +30,18 @@ func (s fragmentSet) encodeBitmap() []byte    { return binary.BigEndian.AppendUi
 func (s fragmentSet) countFragments() int     { return bits.OnesCount64(uint64(s)) }
 func (s fragmentSet) hasIndex(index int) bool { return s&(1<<index) != 0 }
 
+// selectFirst returns the count lowest indexes of s.
+func (s fragmentSet) selectFirst(count int) fragmentSet {
+	rest := s
+	for range count {
+		rest &= rest - 1
+	}
+	return s &^ rest
+}
+
+// selectLast returns the highest index of s.
+func (s fragmentSet) selectLast() fragmentSet { return s &^ s.selectFirst(s.countFragments()-1) }
+
 // fragmentLayout divides a message into dataCount fragments of equal size,
 // followed by parity fragments. Any dataCount of them restore the message.
 type fragmentLayout struct {
@@ -59,22 +71,18 @@ func (l fragmentLayout) getDatagramSize() int          { return headerSize + l.f
 func (l fragmentLayout) getDataFragments() fragmentSet { return makeFragmentRange(l.dataCount) }
 func (l fragmentLayout) getAllFragments() fragmentSet  { return makeFragmentRange(l.totalCount) }
 
-// selectInitialFragments returns the fragments of a first transmission. The parity
-// of a single fragment is a full copy, which only CallOptions.DuplicateRequest sends.
-func (l fragmentLayout) selectInitialFragments(disableParity bool) fragmentSet {
-	if disableParity || l.dataCount == 1 {
-		return l.getDataFragments()
+// selectBurst returns up to maxCount fragments that are not in held, or all of them if maxCount is zero.
+// The parity of a single fragment is a full copy, which only CallOptions.DuplicateRequest sends.
+func (l fragmentLayout) selectBurst(held fragmentSet, maxCount int) fragmentSet {
+	missing := l.getAllFragments() &^ held
+	switch {
+	case l.dataCount == 1 || held.countFragments() >= l.dataCount: // In the second case, held describes another message.
+		return makeFragmentRange(1)
+	case maxCount == 0:
+		return missing
+	default:
+		return missing.selectFirst(min(maxCount, l.dataCount-held.countFragments()))
 	}
-	return l.getAllFragments()
-}
-
-// ComputeWireSize returns the bytes that sending a message of messageSize takes without loss, parity included.
-func ComputeWireSize(messageSize int) int {
-	layout := computeLayout(messageSize)
-	if layout.dataCount == 1 {
-		return layout.getDatagramSize()
-	}
-	return layout.totalCount * layout.getDatagramSize()
 }
 
 // getErasureCodes returns the immutable Reed-Solomon code for each data fragment count from 2.
@@ -96,9 +104,10 @@ var getErasureCodes = sync.OnceValue(func() []reedsolomon.Encoder {
 // transmission is a selection of one message's fragments. The zero value sends nothing.
 type transmission struct {
 	envelope
-	message   []byte
-	fragments fragmentSet
-	padded    bool // Extends each datagram to maxDatagramSize.
+	message     []byte
+	fragments   fragmentSet
+	isPadded    bool // Extends each datagram to maxDatagramSize.
+	isContinued bool // More fragments of the same burst follow.
 }
 
 // makeControlTransmission returns the single datagram that carries body.
@@ -108,7 +117,7 @@ func makeControlTransmission(header envelope, kind packetKind, body []byte) tran
 }
 
 func (t *transmission) getDatagramSize() int {
-	if t.padded {
+	if t.isPadded {
 		return maxDatagramSize
 	}
 	return computeLayout(len(t.message)).getDatagramSize()
@@ -123,20 +132,24 @@ func (t *transmission) encodeDatagrams(buffer *scratchBuffer) []byte {
 	// Selected fragments fill the front of buffer. The others follow, as input for parity.
 	selectedEnd, unselectedEnd := 0, t.getTotalSize()
 	fragments := buffer.fragments[:header.layout.totalCount]
+	needsParity := t.fragments&^header.layout.getDataFragments() != 0
 	for index := range fragments {
 		end := &unselectedEnd
 		if t.fragments.hasIndex(index) {
 			end = &selectedEnd
+		} else if !needsParity {
+			continue
 		}
 		datagram := buffer.bytes[*end : *end+datagramSize]
 		*end += datagramSize
 		header.fragmentIndex = index
+		header.isLast = !t.isContinued && t.fragments>>index == 1
 		header.encodeHeader(datagram)
 		fragments[index] = datagram[headerSize:header.layout.getDatagramSize()]
 		copiedCount := copy(fragments[index], t.message[min(index*header.layout.fragmentSize, len(t.message)):])
 		clear(datagram[headerSize+copiedCount:])
 	}
-	if t.fragments&^header.layout.getDataFragments() != 0 {
+	if needsParity {
 		computeParity(fragments, header.layout.dataCount)
 	}
 	return buffer.bytes[:selectedEnd]
@@ -165,6 +178,10 @@ func (a *assembly) acceptsPacket(p *packet) bool {
 
 func (a *assembly) isComplete() bool {
 	return a.received != 0 && a.received.countFragments() >= a.layout.dataCount
+}
+
+func (a *assembly) countReceivedBytes() int {
+	return min(a.received.countFragments()*a.layout.fragmentSize, a.layout.messageSize)
 }
 
 // addFragment copies the fragment of p and reports whether it was needed.

@@ -93,8 +93,9 @@ type virtualNetwork struct {
 	t        *testing.T
 	emulator *netem.Emulator
 
+	memory *netem.MemoryNetwork
+
 	mutex      sync.Mutex
-	sockets    map[netip.AddrPort]*virtualSocket
 	shouldDrop func(from netip.AddrPort) bool
 }
 
@@ -104,7 +105,7 @@ func newVirtualNetwork(t *testing.T, loss float64) *virtualNetwork {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &virtualNetwork{t: t, emulator: emulator, sockets: map[netip.AddrPort]*virtualSocket{}}
+	return &virtualNetwork{t: t, emulator: emulator, memory: netem.NewMemoryNetwork()}
 }
 
 const (
@@ -113,14 +114,17 @@ const (
 )
 
 func (n *virtualNetwork) startEndpoint(port uint16, config transport.Config) *transport.Endpoint {
-	socket := &virtualSocket{
-		network: n, address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port),
-		inbox: make(chan virtualDatagram, 4096), closed: make(chan struct{}),
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.sockets[socket.address] = socket
-	config.Conn = n.emulator.Wrap(socket)
+	return n.startHost(getLoopbackAddress(port), netem.AccessLink{}, config)
+}
+
+func getLoopbackAddress(port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port)
+}
+
+func (n *virtualNetwork) startHost(address netip.AddrPort, link netem.AccessLink, config transport.Config) *transport.Endpoint {
+	conn := n.emulator.Wrap(filteredSocket{n.memory.Listen(address), n})
+	conn.SetAccessLink(link)
+	config.Conn = conn
 	return startEndpoint(n.t, config)
 }
 
@@ -141,44 +145,17 @@ func (n *virtualNetwork) dropNextDatagrams(port uint16, count int) {
 	}
 }
 
-type virtualDatagram struct {
-	data []byte
-	from netip.AddrPort
+// filteredSocket applies virtualNetwork.shouldDrop.
+type filteredSocket struct {
+	transport.BatchConn
+	network *virtualNetwork
 }
 
-type virtualSocket struct {
-	net.PacketConn // Nil: the endpoint sets no deadlines.
-	network        *virtualNetwork
-	address        netip.AddrPort
-	inbox          chan virtualDatagram
-	closed         chan struct{}
-}
-
-func (s *virtualSocket) WriteTo(data []byte, to net.Addr) (int, error) {
+func (s filteredSocket) WriteBatch(datagrams []byte, datagramSize int, to transport.Route) error {
 	s.network.mutex.Lock()
 	defer s.network.mutex.Unlock()
-	receiver := s.network.sockets[transport.ConvertAddress(to)]
-	if receiver != nil && (s.network.shouldDrop == nil || !s.network.shouldDrop(s.address)) {
-		select {
-		case receiver.inbox <- virtualDatagram{bytes.Clone(data), s.address}:
-		default:
-		}
+	for len(datagrams) > 0 && !transport.IsProbe(datagrams) && s.network.shouldDrop != nil && s.network.shouldDrop(transport.ConvertAddress(s.LocalAddr())) {
+		datagrams = datagrams[datagramSize:]
 	}
-	return len(data), nil
-}
-
-func (s *virtualSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	select {
-	case datagram := <-s.inbox:
-		return copy(buffer, datagram.data), net.UDPAddrFromAddrPort(datagram.from), nil
-	case <-s.closed:
-		return 0, nil, net.ErrClosed
-	}
-}
-
-func (s *virtualSocket) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(s.address) }
-
-func (s *virtualSocket) Close() error {
-	close(s.closed)
-	return nil
+	return s.BatchConn.WriteBatch(datagrams, datagramSize, to)
 }

@@ -53,7 +53,7 @@ func FuzzDatagramSequence(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		var server exchange
-		client := call{request: make([]byte, 3000)}
+		client := call{request: make([]byte, 3000), options: new(CallOptions)}
 		receivedBytes, sentBytes := 0, 0
 		for _, datagram := range [][]byte{first, second, third} {
 			p, ok := decodePacket(datagram)
@@ -65,15 +65,17 @@ func FuzzDatagramSequence(f *testing.F) {
 				t.Fatalf("header %x was encoded again as %x", datagram[:headerSize], header)
 			}
 			if !p.kind.isFromClient() {
-				reaction := client.handleReply(&p, 0)
+				client.handleReply(&p, time.Time{}, 0)
+				new(receiveWindow).addBurst(&client.burst)
+				reaction := client.makeRequest(0, client.missing)
 				reaction.encodeDatagrams(new(scratchBuffer))
 				continue
 			}
-			if server.receivePacket(&p, len(datagram), false, 0); server.request.isComplete() {
-				server.request.restoreMessage()
+			if server.receivePacket(&p, len(datagram), false, 0); server.assembly.isComplete() {
+				server.assembly.restoreMessage()
 				server.state, server.response = stateAnswered, make([]byte, p.timestamp%10000)
 			}
-			reply := server.makeReply(envelope{}, fragmentSet(p.callID), 0, false)
+			reply := server.makeReply(0, 0)
 			receivedBytes, sentBytes = receivedBytes+len(datagram), sentBytes+len(reply.encodeDatagrams(new(scratchBuffer)))
 			if sentBytes > amplificationFactor*receivedBytes {
 				t.Fatalf("sentBytes=%d, receivedBytes=%d", sentBytes, receivedBytes)
@@ -91,7 +93,12 @@ func FuzzReadStreamMessage(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 9, 0, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reservedSize := 0
-		message, err := readStreamMessage(bytes.NewReader(input), MaxRequestSize, func(size int) bool {
+		stream := bytes.NewReader(input)
+		message, bodySize, err := readStreamPrefix(stream)
+		if err != nil {
+			return
+		}
+		message.body, err = readStreamBody(stream, message.body, bodySize, MaxRequestSize, func(size int) bool {
 			reservedSize += size
 			return true
 		})
@@ -106,7 +113,7 @@ func FuzzReadStreamMessage(f *testing.F) {
 }
 
 func TestTokenIsBoundToKeyAddressAndTime(t *testing.T) {
-	key, otherKey := generateTokenKey(), generateTokenKey()
+	key, otherKey := generateEndpointKey(), generateEndpointKey()
 	address := netip.MustParseAddr("192.0.2.1")
 	token := key.issueToken(address, 5*tokenPeriod)
 	for period := range 10 {
@@ -116,60 +123,6 @@ func TestTokenIsBoundToKeyAddressAndTime(t *testing.T) {
 	}
 	if key.isValidToken(token, address.Next(), 5*tokenPeriod) || otherKey.isValidToken(token, address, 5*tokenPeriod) {
 		t.Error("token is valid for another address or key")
-	}
-}
-
-func TestSourceLimiterAppliesEveryScope(t *testing.T) {
-	limiter := sourceLimiter{quotas: [scopeCount]quota{{9, 1}, {9, 2}, {9, 6}}}
-	for _, step := range []struct {
-		address             string
-		validated, expected bool
-	}{
-		{"[2001:db8::1]:1", false, true},
-		{"[2001:db8::1]:1", false, false}, // Socket quota.
-		{"[2001:db8::2]:1", false, true},
-		{"[2001:db8::3]:2", false, false}, // Host quota of the /64.
-		{"127.0.0.1:1", false, true},
-		{"127.0.0.1:2", false, true},
-		{"127.0.0.1:3", false, true},
-		{"192.0.2.1:1", false, true},
-		{"192.0.2.2:1", false, false}, // Quota of all unvalidated sources.
-		{"[2001:db8::1]:1", true, true},
-	} {
-		if admitted := limiter.acquireUnits(source{netip.MustParseAddrPort(step.address), step.validated}, 1, 0); admitted != step.expected {
-			t.Errorf("%+v: admitted=%t", step, admitted)
-		}
-	}
-}
-
-func TestSixtyHostsCannotExhaustAQuota(t *testing.T) {
-	for _, quotas := range [][scopeCount]quota{getRequestQuotas(), getConnectionQuotas(), getMemoryQuotas()} {
-		limiter, amount := sourceLimiter{quotas: quotas}, quotas[scopeAll].concurrent/1024
-		host := netip.MustParseAddr("192.0.2.1")
-		for range 60 {
-			for port := range uint16(1024) {
-				limiter.acquireUnits(source{address: netip.AddrPortFrom(host, port)}, amount, 0)
-			}
-			host = host.Next()
-		}
-		if !limiter.acquireUnits(source{address: netip.AddrPortFrom(host, 1)}, amount, 0) {
-			t.Errorf("quotas=%v: another host was rejected", quotas)
-		}
-	}
-}
-
-func TestSourceLimiterBoundsRate(t *testing.T) {
-	limiter := sourceLimiter{quotas: getRequestQuotas()}
-	from := source{address: netip.MustParseAddrPort("192.0.2.1:1")}
-	admittedCount := int32(0)
-	for uptime := time.Duration(0); uptime < 2*time.Second; uptime += 100 * time.Microsecond {
-		if limiter.acquireUnits(from, 1, uptime) {
-			admittedCount++
-			limiter.releaseUnits(from, 1)
-		}
-	}
-	if expected := 2 * limiter.quotas[scopeSocket].perSecond; admittedCount != expected || len(limiter.activeCounts) != 0 {
-		t.Errorf("admittedCount=%d, expected %d; activeCounts=%v", admittedCount, expected, limiter.activeCounts)
 	}
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"time"
 )
 
 // CallOptions are performance hints for Call. They never change its result.
@@ -20,9 +19,6 @@ type CallOptions struct {
 	// a lost request then costs that long. Set it when other servers are asked the same, so that
 	// retransmissions do not multiply an overload. See journal/overload.md.
 	IsRedundant bool
-	// ReportRoundTrip, if not nil, receives the round-trip time within which most of the endpoint's
-	// servers have replied, when the call succeeds. Unlike a caller that races, it sees the losers too.
-	ReportRoundTrip func(time.Duration)
 	// OnProgress, if not nil, is called as parts of the response arrive. It must not block.
 	OnProgress func(receivedBytes, totalBytes int)
 }
@@ -57,17 +53,23 @@ func getCallOptions(ctx context.Context) CallOptions {
 	return options
 }
 
-type responseLimitKey struct{}
-
-// WithResponseLimit returns a context whose calls fail with ErrMessageTooLarge instead of
-// downloading a stream response of more than size bytes. The default is MaxResponseSize.
-func WithResponseLimit(ctx context.Context, size int) context.Context {
-	return context.WithValue(ctx, responseLimitKey{}, size)
+// callProfile holds what the method of a call determines.
+type callProfile struct {
+	class           Class
+	maxResponseSize int
 }
 
-func getResponseLimit(ctx context.Context) int {
-	if size, ok := ctx.Value(responseLimitKey{}).(int); ok {
-		return min(size, MaxResponseSize)
+type callProfileKey struct{}
+
+// WithCallProfile returns a context whose calls are sent in class, and fail with ErrMessageTooLarge instead of
+// downloading a stream response of more than maxResponseSize bytes. The defaults are ClassLookup and MaxResponseSize.
+func WithCallProfile(ctx context.Context, class Class, maxResponseSize int) context.Context {
+	return context.WithValue(ctx, callProfileKey{}, callProfile{class, min(maxResponseSize, MaxResponseSize)})
+}
+
+func getCallProfile(ctx context.Context) callProfile {
+	if profile, ok := ctx.Value(callProfileKey{}).(callProfile); ok {
+		return profile
 	}
-	return MaxResponseSize
+	return callProfile{ClassLookup, MaxResponseSize}
 }

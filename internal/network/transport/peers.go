@@ -116,13 +116,22 @@ func (t *PeerTable) RecordRoundTrip(address netip.AddrPort, sample time.Duration
 	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { t.addSample(entry, sample) })
 }
 
-// recordReply stores the token and the round-trip time of a reply from address.
-func (t *PeerTable) recordReply(address netip.AddrPort, token uint64, roundTrip time.Duration) {
+// recordReply stores the token and the round-trip time of a reply from address, and returns the new path.
+func (t *PeerTable) recordReply(address netip.AddrPort, token uint64, roundTrip time.Duration) (updated path) {
 	t.updateEntry(address, func(entry *peerEntry, now time.Duration) {
 		entry.token = token
 		entry.tokenReceivedAt = now
 		t.addSample(entry, roundTrip)
+		updated = path{entry.roundTrip, token}
 	})
+	return updated
+}
+
+func (t *PeerTable) hasRepliedWithin(address netip.AddrPort, age time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry, found := t.entries.getValue(address)
+	return found && entry.token != 0 && time.Since(t.origin)-entry.tokenReceivedAt <= age
 }
 
 func (t *PeerTable) recordOverload(address netip.AddrPort, retryAfter time.Duration) {

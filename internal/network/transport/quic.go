@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// applicationProtocol versions the stream format.
-	applicationProtocol = "cohortnet/1"
+	applicationProtocol = "cohortnet/2"
 	connectionIDLength  = 8
 	// connectionIdleTimeout closes a connection without traffic. There are no keep-alives.
 	connectionIdleTimeout = 20 * time.Second
@@ -31,16 +32,11 @@ type quicStack struct {
 }
 
 func startQUICStack(endpoint *Endpoint) (*quicStack, error) {
-	conn := newQUICPacketConn(&endpoint.sender)
-	stack := &quicStack{conn: conn, transport: &quic.Transport{
-		Conn:               conn,
-		ConnectionIDLength: connectionIDLength,
-		// A constant key lets a restarted peer reset its former connections at once. Forging a reset
-		// takes a connection ID, hence a position on the path, from which packets can be dropped anyway.
-		StatelessResetKey: &quic.StatelessResetKey{},
-	}}
+	conn := newQUICPacketConn(endpoint.scheduler)
+	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("cohortnet/stateless-reset/"), endpoint.config.Secret...)))
+	stack := &quicStack{conn: conn, transport: &quic.Transport{Conn: conn, ConnectionIDLength: connectionIDLength, StatelessResetKey: &resetKey}}
 	if endpoint.config.Handler != nil {
-		if err := startStreamServer(endpoint, stack.transport); err != nil {
+		if err := startStreamServer(endpoint, stack); err != nil {
 			return nil, errors.Join(fmt.Errorf("start QUIC listener: %w", err), stack.Close())
 		}
 	}

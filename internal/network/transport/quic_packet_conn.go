@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 )
 
@@ -19,22 +20,53 @@ type queuedDatagram struct {
 // quicPacketConn is the share of the socket that quic-go sees. It has no deadlines: quic-go
 // sets one only to interrupt ReadFrom on shutdown, and quicStack.Close closes the connection first.
 type quicPacketConn struct {
-	sender *sender
-	queue  chan *queuedDatagram
-	closed chan struct{}
+	scheduler *scheduler
+	queue     chan *queuedDatagram
+	closed    chan struct{}
+
+	mutex sync.Mutex
+	peers rotatingCache[netip.AddrPort, quicPeer]
 }
 
-func newQUICPacketConn(sender *sender) *quicPacketConn {
-	return &quicPacketConn{sender: sender, queue: make(chan *queuedDatagram, quicQueueLength), closed: make(chan struct{})}
+// quicPeer determines how the packets to one remote socket are sent.
+type quicPeer struct {
+	local netip.Addr
+	// class is that of the latest stream. Packets are encrypted, so streams cannot be told apart.
+	class     Class
+	hasStream bool
 }
 
-func (c *quicPacketConn) enqueueDatagram(datagram []byte, from netip.AddrPort) {
+func newQUICPacketConn(scheduler *scheduler) *quicPacketConn {
+	conn := &quicPacketConn{scheduler: scheduler, queue: make(chan *queuedDatagram, quicQueueLength), closed: make(chan struct{})}
+	conn.peers.costLimit = maxInboundConnections + maxOutboundConnections
+	return conn
+}
+
+func (c *quicPacketConn) setClass(remote netip.AddrPort, class Class) {
+	c.updatePeer(remote, func(peer *quicPeer) {
+		peer.class = class
+		peer.hasStream = true
+	})
+}
+
+func (c *quicPacketConn) updatePeer(remote netip.AddrPort, update func(*quicPeer)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	peer, _ := c.peers.getValue(remote)
+	update(&peer)
+	c.peers.setValue(remote, peer, 1)
+}
+
+func (c *quicPacketConn) enqueueDatagram(datagram []byte, from Route) {
 	if len(datagram) > maxReceivedDatagramSize {
-		c.sender.counters.malformedDatagrams.Add(1)
+		c.scheduler.counters.malformedDatagrams.Add(1)
 		return
 	}
+	if from.Local.IsValid() {
+		c.updatePeer(from.Remote, func(peer *quicPeer) { peer.local = from.Local })
+	}
 	select {
-	case c.queue <- &queuedDatagram{bytes.Clone(datagram), from}:
+	case c.queue <- &queuedDatagram{bytes.Clone(datagram), from.Remote}:
 	default: // QUIC treats the drop as congestion.
 	}
 }
@@ -49,7 +81,15 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (c *quicPacketConn) WriteTo(datagram []byte, to net.Addr) (int, error) {
-	return len(datagram), c.sender.writeDatagrams(datagram, len(datagram), ConvertAddress(to))
+	remote := ConvertAddress(to)
+	c.mutex.Lock()
+	peer, _ := c.peers.getValue(remote)
+	c.mutex.Unlock()
+	err := c.scheduler.sendEntry(&outgoing{quicPacket: datagram, to: Route{remote, peer.local}, class: peer.class, isUnvalidated: !peer.hasStream})
+	if errors.Is(err, ErrOverloaded) { // An error would close the connection.
+		err = nil
+	}
+	return len(datagram), err
 }
 
 func (c *quicPacketConn) Close() error {
@@ -57,7 +97,7 @@ func (c *quicPacketConn) Close() error {
 	return nil
 }
 
-func (c *quicPacketConn) LocalAddr() net.Addr            { return c.sender.conn.LocalAddr() }
+func (c *quicPacketConn) LocalAddr() net.Addr            { return c.scheduler.conn.LocalAddr() }
 func (*quicPacketConn) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
 func (*quicPacketConn) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
 func (*quicPacketConn) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }

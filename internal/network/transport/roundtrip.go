@@ -8,7 +8,6 @@ const (
 	maxRetransmissionTimeout     = time.Second
 	// handlerAllowance is the least time that a timeout leaves to the remote handler.
 	handlerAllowance = 25 * time.Millisecond
-	minReorderWindow = 10 * time.Millisecond
 )
 
 // roundTripEstimator smooths round-trip times as in RFC 6298. Its first timeout is 1.5 rather
@@ -32,13 +31,8 @@ func (r *roundTripEstimator) getRetransmissionTimeout() time.Duration {
 	return min(max(timeout, minRetransmissionTimeout), maxRetransmissionTimeout)
 }
 
-// getReorderWindow returns the gap after which the rest of a partial response counts as lost.
-func (r *roundTripEstimator) getReorderWindow() time.Duration {
-	return min(max(r.smoothed/8, minReorderWindow), minRetransmissionTimeout)
-}
-
-// measureRoundTrip returns the sample in a reply to a call that started at startedAt. Times are endpoint uptimes.
-func measureRoundTrip(reply *packet, startedAt, now time.Duration) time.Duration {
+// measureRoundTrip returns the sample in a reply to a call of callAge. now is the endpoint's uptime.
+func measureRoundTrip(reply *packet, callAge, now time.Duration) time.Duration {
 	roundTrip := time.Duration(int32(uint32(now.Microseconds())-reply.timestamp)) * time.Microsecond
-	return max(min(roundTrip, now-startedAt), time.Microsecond) // The server controls the timestamp.
+	return max(min(roundTrip, callAge), time.Microsecond) // The server controls the timestamp.
 }

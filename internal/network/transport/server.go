@@ -6,171 +6,189 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cohortnet/internal/network/stack"
+	"example.com/cohortnet/internal/network/limit"
 )
 
 const (
-	// exchangeRetention is how long, at least, an unused exchange suppresses duplicates and keeps
-	// its response, memory permitting. It exceeds the longest gap between a client's datagrams.
-	exchangeRetention = 2 * maxRetransmissionTimeout
-	// Memory limits of one cache generation in bytes.
-	validatedGenerationSize   = 16 << 20
-	unvalidatedGenerationSize = 4 << 20
+	// maxRequestMemory bounds the requests in progress, for datagrams and for streams each.
+	maxRequestMemory = 128 << 20
+	// handlerMemory estimates the stack of a handler.
+	handlerMemory = 16 << 10
 )
-
-type exchangeKey struct {
-	from   netip.AddrPort
-	callID uint64
-}
-
-type exchangeCache = rotatingCache[exchangeKey, *exchange]
 
 // datagramServer connects exchange state machines to the socket and to the handler.
 type datagramServer struct {
-	endpoint       *Endpoint
-	tokenKey       tokenKey
-	requestLimiter sourceLimiter
+	endpoint   *Endpoint
+	dispatcher dispatcher
+	memory     *limit.Semaphore[account]
 
-	mutex sync.Mutex // Also guards the exchanges.
-	// An exchange is cached by whether its first datagram had a valid token,
-	// so that spoofed traffic cannot evict the exchanges of validated clients.
-	validatedExchanges, unvalidatedExchanges exchangeCache
-	expiryScheduled                          bool
+	mutex             sync.Mutex // Also guards each exchange.
+	exchanges         exchangeTable
+	isExpiryScheduled bool
 }
 
 func newDatagramServer(endpoint *Endpoint) *datagramServer {
-	return &datagramServer{
-		endpoint:             endpoint,
-		tokenKey:             generateTokenKey(),
-		requestLimiter:       sourceLimiter{quotas: getRequestQuotas()},
-		validatedExchanges:   exchangeCache{costLimit: validatedGenerationSize},
-		unvalidatedExchanges: exchangeCache{costLimit: unvalidatedGenerationSize},
-	}
+	s := &datagramServer{endpoint: endpoint, memory: limit.NewSemaphore[account](maxRequestMemory), exchanges: newExchangeTable()}
+	s.dispatcher = dispatcher{serveExchange: s.serveExchange, goroutines: &endpoint.goroutines}
+	return s
 }
 
 // handlePacket consumes a client's packet. Only the endpoint's read loop calls it.
-func (s *datagramServer) handlePacket(p *packet, datagramSize int, from netip.AddrPort) {
-	key := exchangeKey{from, p.callID}
-	s.mutex.Lock()
-	reply := s.advanceExchange(key, p, datagramSize)
-	s.mutex.Unlock()
-	s.sendReply(&reply, from)
-}
-
-// advanceExchange requires s.mutex.
-func (s *datagramServer) advanceExchange(key exchangeKey, p *packet, datagramSize int) transmission {
+func (s *datagramServer) handlePacket(p *packet, datagramSize int, from Route, arrivedAt time.Time) {
 	now := s.endpoint.getUptime()
-	validated := s.tokenKey.isValidToken(p.token, key.from.Addr(), now)
-	x, cache := s.findExchange(key)
-	isNewExchange := x == nil
-	if isNewExchange {
-		x, cache = &exchange{}, &s.unvalidatedExchanges
-		if validated {
-			cache = &s.validatedExchanges
-		}
-	}
-	isNewTransmission := x.receivePacket(p, datagramSize, validated, now)
-	if isNewExchange && p.kind != kindPoll {
-		s.storeExchange(cache, key, x)
-	}
-	needsReply := isNewTransmission && x.state != stateReceiving
-	if x.state == stateReceiving && x.request.isComplete() {
-		needsReply = !s.startHandler(cache, key, x, p.kind == kindOneWay)
-	}
-	switch {
-	case p.kind == kindPoll:
-		return s.makeReply(key, x, decodeFragmentSet(p.fragment))
-	case p.kind == kindRequest && needsReply:
-		return s.makeReply(key, x, 0)
-	default:
-		return transmission{}
-	}
-}
-
-// startHandler runs the handler on the complete request of x, unless a quota rejects it. It requires s.mutex.
-func (s *datagramServer) startHandler(cache *exchangeCache, key exchangeKey, x *exchange, isOneWay bool) bool {
-	endpoint, from, request := s.endpoint, source{key.from, x.validated}, x.request
-	x.request = assembly{}
-	if !endpoint.acquireQuota(&s.requestLimiter, from, 1) {
-		x.state = stateRejected
-		return false
-	}
-	x.state = stateRunning
-	arrivedAt := endpoint.arrivedAt
-	endpoint.goroutines.Go(func() {
-		stack.Reserve()
-		var response []byte
-		if message, ok := request.restoreMessage(); ok {
-			response = endpoint.invokeHandler(from, message, arrivedAt)
-		} else {
-			endpoint.counters.malformedDatagrams.Add(1)
-		}
-		s.requestLimiter.releaseUnits(from, 1)
-		if isOneWay {
-			response = nil
-		}
-		reply := s.finishExchange(cache, key, x, response)
-		s.sendReply(&reply, key.from)
-	})
-	return true
-}
-
-func (s *datagramServer) finishExchange(cache *exchangeCache, key exchangeKey, x *exchange, response []byte) transmission {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if response == nil {
-		x.state = stateSilent
-		return transmission{}
+	x, isKnown := s.exchanges.findExchange(from.Remote, p.callID)
+	wasValidated := isKnown && x.isValidated
+	isValidated := wasValidated || s.endpoint.key.isValidToken(p.token, from.Remote.Addr(), now)
+	if !isKnown {
+		x = &exchange{callID: p.callID, route: from, isOneWay: p.kind == kindOneWay, hadToken: isValidated}
 	}
-	x.state, x.response = stateAnswered, response
-	s.storeExchange(cache, key, x)
-	return s.makeReply(key, x, 0)
+	x.receivePacket(p, datagramSize, isValidated, now)
+	wasAdmitted := x.state > stateDeferred
+	if x.state == stateReceiving && x.assembly.isComplete() {
+		s.restoreRequest(x)
+	}
+	if x.state == stateDeferred {
+		s.admitExchange(x, arrivedAt)
+	}
+	if x.state == stateAnswered && x.sentCount == 0 && x.isValidated && !wasValidated {
+		s.readmitResponse(x, arrivedAt)
+	}
+	if !isKnown && needsState(x, p) {
+		s.storeExchange(x)
+	}
+	// The response acknowledges a request that has just started, also if parity fragments follow.
+	hasJustStarted := x.state == stateRunning && !wasAdmitted || x.state >= stateRunning && x.state != stateRejected && p.fragmentIndex > 0
+	if p.isLast && (x.isOneWay || !hasJustStarted) {
+		s.sendReply(x)
+	}
 }
 
-// makeReply requires s.mutex.
-func (s *datagramServer) makeReply(key exchangeKey, x *exchange, held fragmentSet) transmission {
-	now := s.endpoint.getUptime()
-	header := envelope{callID: key.callID, token: s.tokenKey.issueToken(key.from.Addr(), now)}
-	return x.makeReply(header, held, now, s.endpoint.config.DisableParity)
+// needsState reports whether a later datagram can refer to x, which p has started.
+func needsState(x *exchange, p *packet) bool {
+	if p.kind == kindPoll {
+		return false
+	}
+	return p.layout.dataCount > 1 || x.state == stateDeferred || x.state == stateRunning && !x.isOneWay
 }
 
-// sendReply treats a failed write like a lost datagram, from which the client recovers.
-func (s *datagramServer) sendReply(reply *transmission, to netip.AddrPort) {
-	if reply.fragments != 0 && errors.Is(s.endpoint.sender.sendTransmission(reply, to), ErrOverloaded) {
-		rejection := makeControlTransmission(reply.envelope, kindOverloaded, nil)
-		_ = s.endpoint.sender.sendTransmission(&rejection, to)
+// restoreRequest requires s.mutex.
+func (s *datagramServer) restoreRequest(x *exchange) {
+	request, ok := x.assembly.restoreMessage()
+	x.assembly = assembly{}
+	if !ok {
+		s.endpoint.counters.malformedDatagrams.Add(1)
+		x.state = stateSilent
+		return
+	}
+	x.state = stateDeferred
+	x.request = request
+}
+
+// admitExchange starts or rejects x, or leaves it deferred. It requires s.mutex.
+func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
+	profile := s.endpoint.config.GetProfile(x.request[:min(len(x.request), ProfilePrefixSize)])
+	x.context = s.endpoint.makeRequestContext(getSource(x.route.Remote, x.isValidated), profile.Class, x.isOneWay, arrivedAt)
+	switch err := s.endpoint.admission.admitRequest(&x.context, profile.Cost); {
+	case errors.Is(err, errNeedsToken):
+	case err != nil:
+		x.rejectRequest(err)
+	case s.memory.TryAcquire(x.context.payer, handlerMemory+len(x.request)):
+		x.state = stateRunning
+		s.dispatcher.addExchange(x)
+	case x.isValidated:
+		x.rejectRequest(s.endpoint.admission.refuseRequest(0))
+	}
+}
+
+// readmitResponse applies the host's share to a response that has waited for validation. It requires s.mutex.
+func (s *datagramServer) readmitResponse(x *exchange, arrivedAt time.Time) {
+	request := s.endpoint.makeRequestContext(getSource(x.route.Remote, true), x.responseClass, false, arrivedAt)
+	if err := s.endpoint.admission.admitRequest(&request, 0); err != nil {
+		x.rejectRequest(err)
+	}
+	x.responseClass = request.class
+}
+
+// serveExchange runs the handler, unless the capacity has gone while x waited.
+func (s *datagramServer) serveExchange(x *exchange) {
+	var response []byte
+	admission := s.endpoint.admission
+	err := admission.checkCapacity(&x.context, x.context.class)
+	if err == nil {
+		now := time.Now()
+		admission.waits.addSample(now.Sub(x.context.arrivedAt), x.context.class, now)
+		response = s.endpoint.config.Handler(&x.context, x.route.Remote, x.request)
+	}
+	s.memory.Release(x.context.payer, handlerMemory+len(x.request))
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	x.request = nil
+	switch {
+	case x.isOneWay || err == nil && response == nil:
+		x.state = stateSilent
+		return
+	case err != nil:
+		x.rejectRequest(err)
+	default:
+		x.state = stateAnswered
+		x.response = response
+		x.responseClass = x.context.class
+		s.storeExchange(x)
+	}
+	s.sendReply(x)
+}
+
+// sendReply treats a failed write like a lost datagram, from which the client recovers. It requires s.mutex.
+func (s *datagramServer) sendReply(x *exchange) {
+	if x.isOneWay && x.isValidated {
+		return
+	}
+	endpoint, now := s.endpoint, s.endpoint.getUptime()
+	if x.hasLostBurst() {
+		endpoint.scheduler.recordLoss(x.route.Remote)
+	}
+	reply := x.makeReply(endpoint.key.issueToken(x.route.Remote.Addr(), now), now)
+	if reply.fragments == 0 {
+		return
+	}
+	if reply.kind != kindResponse {
+		endpoint.admission.sendNotice(reply, x.route, x.isValidated)
+		return
+	}
+	entry := outgoing{transmission: reply, to: x.route, class: x.responseClass, isUnvalidated: !x.isValidated, isQueued: &x.isQueued}
+	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), entry.class, entry.getTotalCost())
+	if x.held != 0 { // A response waits its turn among the lookups once, not for each burst.
+		entry.class = max(entry.class, ClassReplication)
+	}
+	if err := endpoint.scheduler.sendEntry(&entry); errors.Is(err, ErrOverloaded) {
+		x.rejectRequest(err)
+		s.sendReply(x)
 	}
 }
 
 // takeResponse removes and returns the response that a client was told to fetch over QUIC, or nil.
-func (s *datagramServer) takeResponse(key exchangeKey) []byte {
+func (s *datagramServer) takeResponse(from netip.AddrPort, callID uint64) ([]byte, Class) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	x, cache := s.findExchange(key)
-	if x == nil || x.state != stateAnswered {
-		return nil
+	x, found := s.exchanges.findExchange(from, callID)
+	if !found || x.state != stateAnswered {
+		return nil, 0
 	}
 	response := x.response
-	x.state, x.response = stateSilent, nil
-	s.storeExchange(cache, key, x)
-	return response
-}
-
-// findExchange requires s.mutex.
-func (s *datagramServer) findExchange(key exchangeKey) (*exchange, *exchangeCache) {
-	for _, cache := range [...]*exchangeCache{&s.validatedExchanges, &s.unvalidatedExchanges} {
-		if x, found := cache.getValue(key); found {
-			return x, cache
-		}
-	}
-	return nil, nil
+	x.state = stateSilent
+	x.response = nil
+	s.storeExchange(x)
+	return response, x.responseClass
 }
 
 // storeExchange requires s.mutex.
-func (s *datagramServer) storeExchange(cache *exchangeCache, key exchangeKey, x *exchange) {
-	cache.setValue(key, x, x.getMemorySize())
-	if !s.expiryScheduled {
-		s.expiryScheduled = true
+func (s *datagramServer) storeExchange(x *exchange) {
+	s.exchanges.storeExchange(x)
+	if !s.isExpiryScheduled {
+		s.isExpiryScheduled = true
 		time.AfterFunc(exchangeRetention, s.expireExchanges)
 	}
 }
@@ -179,10 +197,9 @@ func (s *datagramServer) storeExchange(cache *exchangeCache, key exchangeKey, x 
 func (s *datagramServer) expireExchanges() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.validatedExchanges.rotateGenerations()
-	s.unvalidatedExchanges.rotateGenerations()
-	s.expiryScheduled = s.validatedExchanges.countEntries()+s.unvalidatedExchanges.countEntries() > 0
-	if s.expiryScheduled {
+	s.exchanges.expireUnused()
+	s.isExpiryScheduled = !s.exchanges.isEmpty()
+	if s.isExpiryScheduled {
 		time.AfterFunc(exchangeRetention, s.expireExchanges)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/quic-go/quic-go"
@@ -48,27 +49,33 @@ func writeStreamMessage(stream io.WriteCloser, message streamMessage) error {
 	return stream.Close()
 }
 
-// readStreamMessage reads a message with a non-nil body of at most sizeLimit bytes. The buffer
-// grows with the data received, and reserveMemory may reject each growth.
-func readStreamMessage(stream io.Reader, sizeLimit int, reserveMemory func(size int) bool) (streamMessage, error) {
+// readStreamPrefix reads a message up to the first ProfilePrefixSize bytes of its body, and returns the size of the whole body.
+func readStreamPrefix(stream io.Reader) (message streamMessage, bodySize int, err error) {
 	var header [streamHeaderSize]byte
 	if _, err := io.ReadFull(stream, header[:]); err != nil {
-		return streamMessage{}, err
+		return message, 0, err
 	}
-	bodySize := binary.BigEndian.Uint32(header[9:])
-	if int64(bodySize) > int64(sizeLimit) {
-		return streamMessage{}, fmt.Errorf("%w: size=%d, limit=%d", ErrMessageTooLarge, bodySize, sizeLimit)
+	bodySize = int(min(binary.BigEndian.Uint32(header[9:]), math.MaxInt32))
+	message = streamMessage{packetKind(header[0]), binary.BigEndian.Uint64(header[1:]), make([]byte, min(bodySize, ProfilePrefixSize))}
+	_, err = io.ReadFull(stream, message.body)
+	return message, bodySize, err
+}
+
+// readStreamBody extends body to bodySize bytes, unless that exceeds sizeLimit. The buffer
+// grows with the data received, and reserveMemory may reject each growth.
+func readStreamBody(stream io.Reader, body []byte, bodySize, sizeLimit int, reserveMemory func(size int) bool) ([]byte, error) {
+	if bodySize > sizeLimit {
+		return nil, fmt.Errorf("%w: size=%d, limit=%d", ErrMessageTooLarge, bodySize, sizeLimit)
 	}
-	body := []byte{}
-	for offset := 0; offset < int(bodySize); offset = len(body) {
-		growth := min(int(bodySize)-offset, max(3*offset, initialReadSize))
+	for offset := len(body); offset < bodySize; offset = len(body) {
+		growth := min(bodySize-offset, max(3*offset, initialReadSize))
 		if !reserveMemory(growth) {
-			return streamMessage{}, ErrOverloaded
+			return nil, ErrOverloaded
 		}
 		body = slices.Grow(body, growth)[:offset+growth]
 		if _, err := io.ReadFull(stream, body[offset:]); err != nil {
-			return streamMessage{}, err
+			return nil, err
 		}
 	}
-	return streamMessage{kind: packetKind(header[0]), callID: binary.BigEndian.Uint64(header[1:]), body: body}, nil
+	return body, nil
 }

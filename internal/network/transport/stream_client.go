@@ -17,6 +17,11 @@ const minLivenessTimeout = 2 * time.Second
 
 // callOverStream sends request on a QUIC stream and returns the body of the response.
 func (e *Endpoint) callOverStream(ctx context.Context, to netip.AddrPort, request streamMessage) ([]byte, error) {
+	stack, err := e.getQUICStack()
+	if err != nil {
+		return nil, err
+	}
+	stack.conn.setClass(to, getCallProfile(ctx).class)
 	streamContext, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
 	response, wasStale, err := e.attemptStreamCall(streamContext, to, request)
@@ -82,13 +87,36 @@ func exchangeOnStream(ctx context.Context, connection *quic.Conn, request stream
 	defer context.AfterFunc(ctx, cancelStream)()
 	// If the write fails, the server has reset the stream or the connection has ended. The read reports why.
 	_ = writeStreamMessage(stream, request)
-	response, err := readStreamMessage(stream, getResponseLimit(ctx), func(int) bool { return true })
+	response, err := readStreamResponse(ctx, stream)
 	if err != nil {
 		cancelStream()
 		return nil, err
 	}
 	stream.CancelRead(codeCanceled) // Releases the stream even if its end has not been read.
-	return response.body, nil
+	return response, nil
+}
+
+func readStreamResponse(ctx context.Context, stream io.Reader) ([]byte, error) {
+	response, bodySize, err := readStreamPrefix(stream)
+	if err != nil {
+		return nil, err
+	}
+	if onProgress := getCallOptions(ctx).OnProgress; onProgress != nil {
+		stream = io.TeeReader(stream, &progressWriter{onProgress, len(response.body), bodySize})
+	}
+	return readStreamBody(stream, response.body, bodySize, getCallProfile(ctx).maxResponseSize, func(int) bool { return true })
+}
+
+// progressWriter reports the number of bytes written to it.
+type progressWriter struct {
+	onProgress                func(receivedBytes, totalBytes int)
+	receivedBytes, totalBytes int
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	w.receivedBytes += len(data)
+	w.onProgress(w.receivedBytes, w.totalBytes)
+	return len(data), nil
 }
 
 func translateQUICError(err error) error {
@@ -100,7 +128,7 @@ func translateQUICError(err error) error {
 		isTransportError && transportError.ErrorCode == quic.ConnectionRefused:
 		return ErrOverloaded
 	case isStreamError && streamError.ErrorCode == codeTooLarge:
-		return fmt.Errorf("%w: response exceeds limit=%d", ErrMessageTooLarge, MaxResponseSize)
+		return fmt.Errorf("%w: the request or the response exceeds the server's limit", ErrMessageTooLarge)
 	case isNetworkError && networkError.Timeout():
 		return fmt.Errorf("%w: %w", ErrTimeout, err)
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):

@@ -4,50 +4,72 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"example.com/cohortnet/internal/network/limit"
 )
 
-// minStreamBytesPerSecond is the rate at which a request must arrive, after silenceTimeout of slack.
-const minStreamBytesPerSecond = 32 << 10
+const (
+	// minStreamBytesPerSecond is the rate at which a request must arrive, after silenceTimeout of slack.
+	minStreamBytesPerSecond = 16 << 10
+	maxInboundConnections   = 1024
+	// Beyond maxUnvalidatedConnections, a handshake starts with a Retry, which costs a round trip.
+	maxUnvalidatedConnections = 128
+	handshakeCost             = 2 * time.Millisecond
+)
 
-// streamServer answers requests on inbound QUIC connections. It has its own request
-// limiter, because a slow stream holds a slot that datagrams must not have to wait for.
+// streamServer answers requests on inbound QUIC connections. It has its own memory
+// bound, because a slow stream holds memory that datagrams must not have to wait for.
 type streamServer struct {
-	endpoint                                         *Endpoint
-	connectionLimiter, requestLimiter, memoryLimiter sourceLimiter
+	endpoint    *Endpoint
+	conn        *quicPacketConn
+	connections *limit.Semaphore[source]
+	memory      *limit.Semaphore[source]
 }
 
-func startStreamServer(endpoint *Endpoint, transport *quic.Transport) error {
+func startStreamServer(endpoint *Endpoint, stack *quicStack) error {
 	server := &streamServer{
-		endpoint:          endpoint,
-		connectionLimiter: sourceLimiter{quotas: getConnectionQuotas()},
-		requestLimiter:    sourceLimiter{quotas: getRequestQuotas()},
-		memoryLimiter:     sourceLimiter{quotas: getMemoryQuotas()},
+		endpoint:    endpoint,
+		conn:        stack.conn,
+		connections: limit.NewSemaphore[source](maxInboundConnections),
+		memory:      limit.NewSemaphore[source](maxRequestMemory),
 	}
-	transport.ConnContext = server.admitConnection
-	transport.VerifySourceAddress = func(address net.Addr) bool { // A Retry costs a round trip.
-		return server.connectionLimiter.isUnderLoad(source{address: ConvertAddress(address)})
+	stack.transport.ConnContext = server.admitConnection
+	stack.transport.VerifySourceAddress = func(net.Addr) bool {
+		return server.connections.GetHeldAmount(source{}) >= maxUnvalidatedConnections || server.admitHandshake(source{}) != nil
 	}
 	certificate, err := generateCertificate()
 	if err != nil {
 		return err
 	}
-	listener, err := transport.Listen(makeTLSConfig(certificate), makeQUICConfig(maxStreamsPerConnection))
+	listener, err := stack.transport.Listen(makeTLSConfig(certificate), makeQUICConfig(maxStreamsPerConnection))
 	if err == nil {
 		endpoint.goroutines.Go(func() { server.acceptConnections(listener) })
 	}
 	return err
 }
 
-// admitConnection applies the connection quotas before the handshake. ctx ends with the connection.
+// admitHandshake assumes ClassControl, because only the streams reveal the class.
+func (s *streamServer) admitHandshake(from source) error {
+	request := s.endpoint.makeRequestContext(from, ClassControl, false, time.Now())
+	return s.endpoint.admission.admitRequest(&request, handshakeCost)
+}
+
+// admitConnection runs before the handshake. ctx ends with the connection.
 func (s *streamServer) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	from := source{ConvertAddress(client.RemoteAddr), client.AddrVerified}
-	if !s.endpoint.acquireQuota(&s.connectionLimiter, from, 1) {
-		return nil, ErrOverloaded
+	from := getSource(ConvertAddress(client.RemoteAddr), client.AddrVerified)
+	if from.isValidated {
+		if err := s.admitHandshake(from); err != nil {
+			return nil, err
+		}
 	}
-	context.AfterFunc(ctx, func() { s.connectionLimiter.releaseUnits(from, 1) })
+	if !s.connections.TryAcquire(from, 1) {
+		return nil, s.endpoint.admission.refuseRequest(0)
+	}
+	context.AfterFunc(ctx, func() { s.connections.Release(from, 1) })
 	return ctx, nil
 }
 
@@ -71,62 +93,90 @@ func (s *streamServer) acceptStreams(connection *quic.Conn) {
 			return
 		}
 		unusedTimer.Reset(streamTimeout + silenceTimeout)
-		s.endpoint.goroutines.Go(func() {
-			err := s.serveStream(stream, source{address: ConvertAddress(connection.RemoteAddr()), validated: true})
-			stream.CancelRead(getStreamErrorCode(err))
-			if err != nil {
-				stream.CancelWrite(getStreamErrorCode(err))
-			}
-		})
+		address := ConvertAddress(connection.RemoteAddr())
+		inbound := &inboundStream{Stream: stream, server: s, address: address, source: getSource(address, true), startedAt: time.Now()}
+		if inbound.reserveMemory(handlerMemory) {
+			s.endpoint.goroutines.Go(func() { inbound.finishStream(inbound.serveRequest()) })
+		} else {
+			inbound.finishStream(ErrOverloaded)
+		}
 	}
 }
 
-func (s *streamServer) serveStream(stream *quic.Stream, from source) error {
-	if !s.endpoint.acquireQuota(&s.requestLimiter, from, 1) {
-		return ErrOverloaded
+// inboundStream carries one request and its response.
+type inboundStream struct {
+	*quic.Stream
+	server       *streamServer
+	address      netip.AddrPort
+	source       source
+	startedAt    time.Time
+	reservedSize int
+}
+
+// reserveMemory also extends the read deadline by the time that size bytes may take.
+func (s *inboundStream) reserveMemory(size int) bool {
+	if !s.server.memory.TryAcquire(s.source, size) {
+		s.server.endpoint.counters.overloads.Add(1)
+		return false
 	}
-	defer s.requestLimiter.releaseUnits(from, 1)
-	deadline := time.Now().Add(streamTimeout)
-	request, reservedSize, err := s.readRequest(stream, from)
-	defer s.memoryLimiter.releaseUnits(from, reservedSize)
-	if err = errors.Join(err, stream.SetWriteDeadline(deadline)); err != nil {
+	s.reservedSize += size
+	transferTime := computeTransferTime(float64(s.reservedSize-handlerMemory), minStreamBytesPerSecond)
+	_ = s.SetReadDeadline(s.startedAt.Add(min(silenceTimeout+transferTime, streamTimeout))) // Always returns nil.
+	return true
+}
+
+func (s *inboundStream) finishStream(err error) {
+	s.server.memory.Release(s.source, s.reservedSize)
+	s.CancelRead(getStreamErrorCode(err))
+	if err != nil {
+		s.CancelWrite(getStreamErrorCode(err))
+	}
+}
+
+func (s *inboundStream) serveRequest() error {
+	endpoint, deadline := s.server.endpoint, s.startedAt.Add(streamTimeout)
+	request, bodySize, err := readStreamPrefix(s)
+	if err = errors.Join(err, s.SetWriteDeadline(deadline)); err != nil {
 		return err
 	}
-	response := s.endpoint.server.takeResponse(exchangeKey{from.address, request.callID})
+	response, class := endpoint.server.takeResponse(s.address, request.callID)
 	if response == nil {
-		response = s.endpoint.invokeHandler(from, request.body, time.Now())
+		if response, class, err = s.computeResponse(request, bodySize); err != nil {
+			return err
+		}
 	}
+	s.CancelRead(codeCanceled)
 	switch {
 	case request.kind == kindOneWay:
 		response = nil // The empty response lets the sender release the message.
 	case response == nil: // No reply at all: the stream stays open until the client cancels it.
-		ctx, cancel := context.WithDeadline(stream.Context(), deadline)
+		ctx, cancel := context.WithDeadline(s.Context(), deadline)
 		defer cancel()
 		<-ctx.Done()
 		return ctx.Err()
 	case len(response) > MaxResponseSize:
 		return ErrMessageTooLarge
 	}
-	return writeStreamMessage(stream, streamMessage{kindResponse, request.callID, response})
+	s.server.conn.setClass(s.address, class)
+	endpoint.admission.chargeEgress(s.source, class, len(response))
+	return writeStreamMessage(s, streamMessage{kindResponse, request.callID, response})
 }
 
-// readRequest extends the read deadline as data arrives. The caller must release reservedSize, also after an error.
-func (s *streamServer) readRequest(stream *quic.Stream, from source) (request streamMessage, reservedSize int32, err error) {
-	startedAt := time.Now()
-	extendDeadline := func() {
-		transferTime := time.Duration(reservedSize) * time.Second / minStreamBytesPerSecond
-		_ = stream.SetReadDeadline(startedAt.Add(min(silenceTimeout+transferTime, streamTimeout))) // Always returns nil.
+// computeResponse admits a request by its prefix, reads the rest and runs the handler.
+func (s *inboundStream) computeResponse(request streamMessage, bodySize int) ([]byte, Class, error) {
+	endpoint := s.server.endpoint
+	profile := endpoint.config.GetProfile(request.body)
+	ctx := endpoint.makeRequestContext(s.source, profile.Class, request.kind == kindOneWay, time.Now())
+	if err := endpoint.admission.admitRequest(&ctx, profile.Cost); err != nil {
+		return nil, 0, err
 	}
-	extendDeadline()
-	request, err = readStreamMessage(stream, MaxRequestSize, func(size int) bool {
-		admitted := s.endpoint.acquireQuota(&s.memoryLimiter, from, int32(size))
-		if admitted {
-			reservedSize += int32(size)
-			extendDeadline()
-		}
-		return admitted
-	})
-	return request, reservedSize, err
+	body, err := readStreamBody(s, request.body, bodySize, min(profile.MaxSize, MaxRequestSize), s.reserveMemory)
+	if err != nil {
+		return nil, 0, err
+	}
+	ctx.arrivedAt = time.Now()
+	response := endpoint.config.Handler(&ctx, s.address, body)
+	return response, ctx.class, nil
 }
 
 func getStreamErrorCode(err error) quic.StreamErrorCode {

@@ -11,35 +11,53 @@ import (
 // tokenPeriod is the minimum lifetime of a token: it is valid in its period of issue and in the next.
 const tokenPeriod = time.Hour
 
-// tokenKey issues and checks address-validation tokens. A token covers the IP
-// address but not the port, so that it outlasts a NAT rebinding.
-type tokenKey [16]byte
+// endpointKey authenticates the values that an endpoint recognizes without storing them.
+type endpointKey [16]byte
 
-func generateTokenKey() (key tokenKey) {
+func generateEndpointKey() (key endpointKey) {
 	_, _ = rand.Read(key[:]) // Never fails.
 	return key
 }
 
-func (k *tokenKey) issueToken(address netip.Addr, uptime time.Duration) uint64 {
+// issueToken returns an address-validation token. It covers no port, so that it outlasts a NAT rebinding.
+func (k *endpointKey) issueToken(address netip.Addr, uptime time.Duration) uint64 {
 	return k.computeToken(address, uint64(uptime/tokenPeriod))
 }
 
-func (k *tokenKey) isValidToken(token uint64, address netip.Addr, uptime time.Duration) bool {
+func (k *endpointKey) isValidToken(token uint64, address netip.Addr, uptime time.Duration) bool {
 	period := uint64(uptime / tokenPeriod)
 	if period&1 != token&1 {
 		period--
 	}
-	return token == k.computeToken(address, period)
+	return token != 0 && token == k.computeToken(address, period)
 }
 
-// computeToken returns 63 bits of SHA-256(key, address, period) and the lowest bit of period.
-// The input has a fixed length and the output is truncated, so length extension does not apply.
-func (k *tokenKey) computeToken(address netip.Addr, period uint64) uint64 {
-	var input [40]byte
-	addressBytes := address.As16()
-	copy(input[:], k[:])
-	copy(input[16:], addressBytes[:])
-	binary.BigEndian.PutUint64(input[32:], period)
-	digest := sha256.Sum256(input[:])
-	return binary.BigEndian.Uint64(digest[:])&^1 | period&1
+// computeToken returns 63 bits of a tag and the lowest bit of period.
+func (k *endpointKey) computeToken(address netip.Addr, period uint64) uint64 {
+	return k.computeTag(kindToken, netip.AddrPortFrom(address, 0), period)&^1 | period&1
+}
+
+// computeCallID returns startedAt, an uptime in microseconds, followed by 32 bits of a tag.
+func (k *endpointKey) computeCallID(startedAt uint32, to netip.AddrPort, kind packetKind) uint64 {
+	return uint64(startedAt)<<32 | k.computeTag(kind, to, uint64(startedAt))>>32
+}
+
+func (k *endpointKey) isValidCallID(callID uint64, to netip.AddrPort, kind packetKind) bool {
+	return callID == k.computeCallID(uint32(callID>>32), to, kind)
+}
+
+func getCallAge(callID uint64, uptime time.Duration) time.Duration {
+	return (time.Duration(int32(uint32(uptime.Microseconds())-uint32(callID>>32))) * time.Microsecond).Abs()
+}
+
+// computeTag returns 64 bits of the SHA-256 hash of the key and its arguments. The input has a
+// fixed length and the output is truncated, so length extension does not apply.
+func (k *endpointKey) computeTag(purpose packetKind, address netip.AddrPort, counter uint64) uint64 {
+	var buffer [43]byte
+	addressBytes := address.Addr().As16()
+	input := append(append(buffer[:0], k[:]...), addressBytes[:]...)
+	input = binary.BigEndian.AppendUint16(input, address.Port())
+	input = binary.BigEndian.AppendUint64(input, counter)
+	digest := sha256.Sum256(append(input, byte(purpose)))
+	return binary.BigEndian.Uint64(digest[:])
 }

@@ -1,0 +1,160 @@
+package transport_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/testing/netem"
+)
+
+// virtualCore runs one computation at a time, in order of arrival.
+type virtualCore chan struct{}
+
+func (c virtualCore) spendTime(duration time.Duration) {
+	c <- struct{}{}
+	time.Sleep(duration)
+	<-c
+}
+
+// meteredSocket makes the read loop compete for a virtualCore.
+type meteredSocket struct {
+	transport.BatchConn
+	core virtualCore
+}
+
+func (s meteredSocket) ReadBatch(deliver transport.DatagramHandler) error {
+	return s.BatchConn.ReadBatch(func(datagram []byte, from transport.Route, arrivedAt time.Time) {
+		s.core.spendTime(20 * time.Microsecond)
+		deliver(datagram, from, arrivedAt)
+	})
+}
+
+func TestOverloadedCPUKeepsGoodputAndRounds(t *testing.T) {
+	const duration, capacity = 10 * time.Second, 200
+	for _, loadFactor := range []float64{2, 4, 10} {
+		runVirtualTest(t, fmt.Sprint(loadFactor), func(t *testing.T) {
+			network, core, config := newVirtualNetwork(t, 0), make(virtualCore, 1), configureServer()
+			config.Conn = meteredSocket{network.emulator.Wrap(network.memory.Listen(getLoopbackAddress(serverPort))), core}
+			config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
+				core.spendTime(time.Second / capacity)
+				return []byte{}
+			}
+			server, clients := startEndpoint(t, config), network.startClients(100, 100, transport.Config{})
+			waitForLookups := workload{clients, server, transport.ClassLookup, 0, loadFactor * capacity, duration}.startCalls(t)
+			votes := workload{clients, server, transport.ClassRound, 0, 10, duration}.startCalls(t)()
+			goodputShare := float64(len(waitForLookups().latencies)) / duration.Seconds() / capacity
+			later := workload{clients, server, transport.ClassLookup, 0, capacity / 4, duration}.startCalls(t)()
+			t.Logf("goodputShare=%.2f voteP90=%v lostVotes=%d laterFailures=%d", goodputShare, votes.getPercentile(90), votes.countFailures(), later.countFailures())
+			if goodputShare < 0.85 || votes.getPercentile(90) > roundTripTime+100*time.Millisecond || votes.countFailures()+later.countFailures() > 0 {
+				t.Error("expected goodputShare=0.85, every vote on time, and no failure after the overload")
+			}
+		})
+	}
+}
+
+func TestOneHostWithManyPortsCannotStarveOthers(t *testing.T) {
+	for _, class := range []transport.Class{transport.ClassRecords, transport.ClassReplication, transport.ClassRound} {
+		runVirtualTest(t, fmt.Sprint(class), func(t *testing.T) {
+			const duration = 20 * time.Second
+			network := newVirtualNetwork(t, 0)
+			server := network.startServer(netem.AccessLink{})
+			var ports []*transport.Endpoint
+			for port := range uint16(1024) {
+				ports = append(ports, network.startHost(netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), 1+port), netem.AccessLink{}, transport.Config{}))
+			}
+			waitForFlood := workload{ports, server, class, sampleSize, 200, duration}.startCalls(t)
+			time.Sleep(2 * time.Second)
+			others := workload{network.startClients(100, 20, transport.Config{}), server, transport.ClassLookup, sampleSize, 5, duration}.startCalls(t)()
+			// The host still gets the capacity that the others leave.
+			if floodCount := len(waitForFlood().latencies); others.countFailures() > 0 || floodCount < 150 {
+				t.Errorf("%d of %d other calls failed, floodCount=%d, expected 0 and at least 150", others.countFailures(), others.callCount, floodCount)
+			}
+		})
+	}
+}
+
+func TestUnvalidatedFloodCostsOthersAtMostOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, firstForgedPort = 15 * time.Second, 1000
+		network := newVirtualNetwork(t, 0)
+		server := network.startServer(netem.AccessLink{})
+		// Like forged addresses, these sources never see a token.
+		network.emulator.SetPartition(func(_, to netip.AddrPort) bool { return to.Port() >= firstForgedPort })
+		waitForFlood := workload{network.startClients(firstForgedPort, 50, transport.Config{}), server, transport.ClassRound, 3500, 75, duration}.startCalls(t)
+		waitForLookups := workload{network.startClients(100, 50, transport.Config{}), server, transport.ClassLookup, sampleSize, 5, duration}.startCalls(t)
+		votes := workload{network.startClients(200, 50, transport.Config{}), server, transport.ClassRound, 200, 5, duration}.startCalls(t)()
+		for _, result := range []*workloadResult{waitForLookups(), votes} {
+			if result.countFailures() > 0 || result.getPercentile(90) > 2*roundTripTime {
+				t.Errorf("failureCount=%d, p90=%v, expected 0 and %v", result.countFailures(), result.getPercentile(90), 2*roundTripTime)
+			}
+		}
+		waitForFlood()
+	})
+}
+
+func TestPenaltyRefusesHostAndDefersUnvalidatedMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var validatedCount atomic.Int64
+		network := newVirtualNetwork(t, 0)
+		client, server := network.startPair(func(ctx context.Context, _ netip.AddrPort, request []byte) []byte {
+			if transport.IsValidated(ctx) {
+				validatedCount.Add(1)
+			}
+			transport.Charge(ctx, 2*time.Second)
+			return request
+		})
+		for index, expected := range []error{nil, nil, transport.ErrOverloaded} {
+			if _, err := client.Call(t.Context(), server.Address(), nil); !errors.Is(err, expected) {
+				t.Errorf("call %d: error=%v, expected %v", index, err, expected)
+			}
+		}
+		if delay := time.Until(client.Peers().Get(server.Address()).RetryAt); delay < time.Second {
+			t.Errorf("retryAfter=%v, expected at least 1s", delay)
+		}
+		network.startEndpoint(3, transport.Config{}).Send(server.Address(), nil, transport.ClassRound)
+		time.Sleep(2 * roundTripTime)
+		if validatedCount.Load() != 2 {
+			t.Errorf("validatedCount=%d, expected the second call and the one-way message", validatedCount.Load())
+		}
+	})
+}
+
+func TestLowerClassFailsOnlyUnderLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, config := newVirtualNetwork(t, 0), configureServer()
+		config.Handler = func(ctx context.Context, _ netip.AddrPort, _ []byte) []byte {
+			if transport.LowerClass(ctx, transport.ClassBackground) != nil {
+				return []byte{}
+			}
+			return make([]byte, transport.MaxDatagramMessageSize)
+		}
+		client, server := network.startEndpoint(clientPort, transport.Config{}), network.startEndpoint(serverPort, config)
+		var sizes []int
+		for range 10 {
+			response, _ := client.Call(t.Context(), server.Address(), makeClassRequest(transport.ClassRound, 0))
+			sizes = append(sizes, len(response))
+		}
+		if sizes[0] == 0 || !slices.Contains(sizes, 0) {
+			t.Errorf("sizes=%v, expected full responses and then an empty one", sizes)
+		}
+	})
+}
+
+func TestOversizedStreamRequestIsNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newVirtualNetwork(t, 0)
+		client, server := network.startEndpoint(clientPort, transport.Config{}), network.startServer(netem.AccessLink{})
+		_, err := client.Call(t.Context(), server.Address(), make([]byte, 8<<20))
+		if receivedBytes := server.Statistics().ReceivedBytes; !errors.Is(err, transport.ErrMessageTooLarge) || receivedBytes > 200_000 {
+			t.Errorf("error=%v after %d bytes, expected ErrMessageTooLarge within 200000", err, receivedBytes)
+		}
+	})
+}

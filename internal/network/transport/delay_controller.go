@@ -1,0 +1,107 @@
+package transport
+
+import "time"
+
+const (
+	// initialLinkRate, 20 Mbit/s, lets a sample's records leave in one burst. Rates are in bytes per second.
+	initialLinkRate = 2_500_000
+	maxLinkRate     = MaxBitsPerSecond / 8
+	minLinkRate     = 16_000
+	// A sample shows congestion if the queue exceeds congestedDelay and holds more than congestedBacklog
+	// bytes of this endpoint. The second condition keeps a share of a link whose queue a TCP flow fills.
+	congestedDelay   = 30 * time.Millisecond
+	congestedBacklog = 16 << 10
+	// decreaseFactor of the measured rate lets the queue drain.
+	decreaseFactor = 0.9
+	// The rate grows once per round trip, by increaseStep times the number of consecutive round trips
+	// below emptyQueueDelay, up to maxStepCount.
+	emptyQueueDelay = 5 * time.Millisecond
+	increaseStep    = 0.01
+	maxStepCount    = 25
+	// staleRateAge is the time without a change after which a low rate doubles.
+	staleRateAge = 5 * time.Minute
+	// maxSpacingExponent bounds the doubling of the probe spacing on a link with spare capacity.
+	maxSpacingExponent = 4
+)
+
+// delayController sets the pacing rate from the queueing delay of the uplink. It is not safe for concurrent use.
+type delayController struct {
+	rate                   float64
+	changedAt, decreasedAt time.Time
+	// isLimiting is set if the rate has delayed a datagram since changedAt. An unused rate does not grow.
+	isLimiting bool
+	// congestedCount is the number of consecutive samples with congestion, and drainRate their greatest.
+	congestedCount  int
+	drainRate       float64
+	stepCount       int
+	spacingExponent int
+}
+
+func (s *delaySample) isCongested() bool {
+	return s.queueDelay > congestedDelay && s.drainRate*s.queueDelay.Seconds() > congestedBacklog
+}
+
+// addSample reports whether sample has confirmed congestion.
+func (c *delayController) addSample(sample delaySample, now time.Time) bool {
+	if sample.sentAt.Before(c.decreasedAt) {
+		return false
+	}
+	if !sample.isCongested() {
+		c.resetCongestion()
+		c.considerIncrease(sample, now)
+		return false
+	}
+	c.spacingExponent = 0
+	c.congestedCount++
+	c.drainRate = max(c.drainRate, sample.drainRate)
+	if c.congestedCount < referenceCount {
+		return false
+	}
+	c.setRate(min(c.rate, decreaseFactor*c.drainRate), now)
+	c.resetCongestion()
+	c.decreasedAt = now
+	c.stepCount = 0
+	return true
+}
+
+func (c *delayController) considerIncrease(sample delaySample, now time.Time) {
+	switch {
+	case sample.sentAt.Before(c.changedAt) || sample.queueDelay < -emptyQueueDelay:
+		return
+	case !c.isLimiting:
+		c.spacingExponent = min(c.spacingExponent+1, maxSpacingExponent)
+		return
+	case sample.queueDelay > emptyQueueDelay:
+		c.stepCount = 1
+	default:
+		c.stepCount = min(c.stepCount+1, maxStepCount)
+	}
+	c.setRate((1+increaseStep*float64(c.stepCount))*c.rate, now)
+}
+
+// relaxStaleRate reports whether it changed the rate. Otherwise a peer that sends little
+// because its link seems slow would never learn that the link has recovered.
+func (c *delayController) relaxStaleRate(now time.Time) bool {
+	if c.rate >= initialLinkRate || now.Sub(c.changedAt) < staleRateAge {
+		return false
+	}
+	c.setRate(min(2*c.rate, initialLinkRate), now)
+	return true
+}
+
+func (c *delayController) setRate(rate float64, now time.Time) {
+	c.rate = min(max(rate, minLinkRate), maxLinkRate)
+	c.changedAt = now
+	c.isLimiting = false
+	c.spacingExponent = 0
+}
+
+func (c *delayController) resetCongestion() {
+	c.congestedCount = 0
+	c.drainRate = 0
+}
+
+// getProbeSpacing returns the number of bytes between two probes.
+func (c *delayController) getProbeSpacing() int {
+	return max(minProbeSpacing, int(c.rate*emptyQueueDelay.Seconds())) << c.spacingExponent
+}

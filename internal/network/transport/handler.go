@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"context"
+	"net/netip"
+	"time"
+)
+
+// Handler answers one request. It owns request and may retain it. A nil
+// response sends no reply at all; the response to a one-way message is discarded.
+// The handler must not modify the response after returning it.
+// The transport authenticates nobody: from is only the sender's network address.
+type Handler func(ctx context.Context, from netip.AddrPort, request []byte) []byte
+
+// requestContext is the context of a handler.
+type requestContext struct {
+	context.Context
+	admission *admission
+	source    source
+	payer     account
+	class     Class
+	isOneWay  bool
+	arrivedAt time.Time
+}
+
+type requestKey struct{}
+
+func (c *requestContext) Value(key any) any {
+	if key == (requestKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
+// IsValidated reports, given a handler's context, whether the sender has shown that it
+// receives traffic at its IP address. Otherwise that address may be forged.
+func IsValidated(ctx context.Context) bool {
+	request, ok := ctx.Value(requestKey{}).(*requestContext)
+	return ok && request.source.isValidated
+}
+
+// LowerClass moves the request of a handler's context to class, if that is lower than its own. If
+// class is being shed, it returns ErrOverloaded instead. Only the handler's goroutine may call it.
+func LowerClass(ctx context.Context, class Class) error {
+	request, ok := ctx.Value(requestKey{}).(*requestContext)
+	if !ok || class >= request.class {
+		return nil
+	}
+	if err := request.admission.checkCapacity(request, class); err != nil {
+		return err
+	}
+	request.class = class
+	return nil
+}
+
+// Charge bills the sender of the request of a handler's context for CPU time beyond the request's
+// profile. Only the handler's goroutine may call it.
+func Charge(ctx context.Context, cost time.Duration) {
+	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
+		request.admission.chargeCPU(request, cost)
+	}
+}
