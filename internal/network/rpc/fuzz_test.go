@@ -28,7 +28,9 @@ func populateValue(value reflect.Value) {
 		populateValue(value.Index(0))
 	case kind == reflect.Struct:
 		for i := range value.NumField() {
-			populateValue(value.Field(i))
+			if value.Type().Field(i).Name != "Version1" { // It replaces the other fields in the encoding.
+				populateValue(value.Field(i))
+			}
 		}
 	case kind == reflect.Bool:
 		value.SetBool(true)
