@@ -60,12 +60,12 @@ func newTestNetwork(t *testing.T, identities []fixture.Peer) *testNetwork {
 func (n *testNetwork) addGeneration(activatesAt int64, splits []epoch.ShardID, members ...[]fixture.Peer) {
 	header := n.directory.AddGeneration(activatesAt, expiresAt, splits, members...)
 	for index, identities := range members {
-		scope := snapshot.Scope{Parameters: &header.Parameters, Header: header, Index: index}
+		scope := snapshot.Scope{Parameters: new(epoch.DefaultParameters()), Header: header, Index: index}
 		c := &testCohort{id: header.GetCohortID(index), members: identities, state: snapshot.State{}.Merge(scope, n.entries, startsAt)}
 		for seatIndex, identity := range identities {
 			peerIndex := int(identity.Address.Port()) - 1
 			seat := local.Seat{
-				Peer: n.Peers[peerIndex], ID: c.id, Header: header, Cohort: n.directory.FindCohort(c.id), SeatIndex: seatIndex, Parameters: &header.Parameters,
+				Peer: n.Peers[peerIndex], ID: c.id, Header: header, Cohort: n.directory.FindCohort(c.id), SeatIndex: seatIndex, Parameters: new(epoch.DefaultParameters()),
 			}
 			n.certifiers[peerIndex][c.id] = NewCertifier(seat)
 			if seatIndex < epoch.CoordinatorCount {

@@ -107,3 +107,6 @@ func (n *Network) requireNoError(err error) {
 		n.t.Fatal(err)
 	}
 }
+
+// GetConfig returns the configuration of Peers[index], which the caller may change before RestartPeer.
+func (n *Network) GetConfig(index int) *node.Config { return &n.configs[index] }
