@@ -33,6 +33,10 @@ Other single-key attacks that I found while writing the pool:
 - Certify a batch with the victim's renewal and keep it out of every vector. Only a certified checkpoint ends a timer.
 - Alternate between two tickets, so that no renewal compresses. A step back to an earlier ticket is no renewal.
 
+The simulation found two more. A liar certified the same timestamp again with the older vector, after members had
+dropped the saved write; they now keep its timers until their locks exclude that. And with a short `max_lease_ms`,
+the state deleted the victim's expired record, which turned an overdue renewal into a first record with time left.
+
 Handovers discard timers, so with epochs under a minute a censored first record was never flagged. A seal
 now looks ahead by half a hold time, and the successor uses only that half. My first threshold ignored
 writes held under 10 s, and the test found the hole with epochs of 8 and 9 s. The Spin model found another

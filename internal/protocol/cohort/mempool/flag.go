@@ -103,22 +103,36 @@ type obligation struct {
 
 // hasObligation reports whether isViolated holds for a held write that is due in state at timestamp.
 func (p *Pool) hasObligation(state State, timestamp int64, isViolated func(obligation) bool) bool {
-	for w := range p.iterateWrites {
-		if !w.isHeld() || !w.Record.IsLive(timestamp) {
-			continue
-		}
-		stored := findEntry(state, w.Record)
-		writeKind, isDue := classifyWrite(w.Entry, stored)
-		if isDue && isViolated(obligation{
-			heldAt:    w.timers[0].startedAt,
-			deadline:  max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)),
-			isRenewal: writeKind == kindRenewal,
-			holdTime:  min(p.getSchedule(w.Record).getHoldTime(), inheritedHoldTime),
-		}) {
+	isWriteViolated := func(w *write, lastStored *snapshot.Entry) bool {
+		o, found := p.findObligation(w, lastStored, state, timestamp)
+		return found && isViolated(o)
+	}
+	for w, lastStored := range p.iterateWrites {
+		if isWriteViolated(w, lastStored) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(p.served, func(s servedWrite) bool { return isWriteViolated(s.write, s.previous) })
+}
+
+// findObligation reports whether w is held, and due in state at timestamp. lastStored is the latest
+// certified entry that w would replace.
+func (p *Pool) findObligation(w *write, lastStored *snapshot.Entry, state State, timestamp int64) (obligation, bool) {
+	if !w.isHeld() || !w.Record.IsLive(timestamp) {
+		return obligation{}, false
+	}
+	heldAt := w.timers[0].startedAt
+	stored := findEntry(state, w.Record)
+	if stored == nil && lastStored != nil && lastStored.Record.IsLive(heldAt) {
+		stored = lastStored // An overdue renewal stays one when the state deletes the expired record.
+	}
+	writeKind, isDue := classifyWrite(w.Entry, stored)
+	return obligation{
+		heldAt:    heldAt,
+		deadline:  max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)),
+		isRenewal: writeKind == kindRenewal,
+		holdTime:  min(p.getSchedule(w.Record).getHoldTime(), inheritedHoldTime),
+	}, isDue
 }
 
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.

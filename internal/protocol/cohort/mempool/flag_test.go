@@ -205,3 +205,19 @@ func TestBannedProviderCannotForceFlag(t *testing.T) {
 		t.Errorf("incomplete after %d ms", flaggedAt-startTime)
 	}
 }
+
+func TestOverdueRenewalFlagsEveryStateThatLacksIt(t *testing.T) {
+	const now = startTime + 6_000
+	stored, renewal := newEntry(1, startTime-16_000, 30_000, 0), newEntry(1, startTime, 30_000, 0)
+	for name, test := range map[string]struct{ certified, requested mapState }{
+		"a larger vector was certified": {newState(renewal), newState(stored)},
+		"the stored record was deleted": {newState(), newState()},
+	} {
+		p := newMemberPool(newState(stored))
+		addEntry(t, p, startTime, renewal, Escalated)
+		p.ObserveCheckpoint(now, test.certified, now)
+		if !p.IsIncomplete(test.requested, now) || p.IsIncomplete(newState(renewal), now) {
+			t.Errorf("%s: the flag does not depend on the renewal", name)
+		}
+	}
+}

@@ -28,6 +28,9 @@ const (
 	maxPoolLength = 32 << 20
 	// maxClockDifference is how far, in ms, an honest provider's clock can be ahead of a member's.
 	maxClockDifference = 2 * epoch.ClockAllowance
+	// lockDelay is how long, in ms, after the timestamp of a certified checkpoint the members' locks can
+	// still admit a smaller vector: the signing window and their clock errors.
+	lockDelay = 3_000 + maxClockDifference
 )
 
 // Errors of Pool.Add. A later retry can succeed.
@@ -83,6 +86,8 @@ type Pool struct {
 	// a state can end a timer: a certified batch may stay outside every later vector.
 	state       State
 	certifiedAt int64
+	// served is ordered by servedAt.
+	served []servedWrite
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
@@ -189,6 +194,7 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	}
 	p.state = state
 	p.certifiedAt = timestamp
+	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })
 	p.length = 0
 	for key, r := range p.registrations {
 		p.refreshRegistration(now, r)
@@ -210,11 +216,28 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 		}
 		if stored := findEntry(p.state, w.Record); stored != nil && !isCovered(stored.Record, previous) {
 			r.stored = stored
+			p.retainTimers(w, previous)
 			p.reclassifyWrite(now, w, stored)
 		}
 		if !isCovered(w.Record, r.stored) && !p.isObsolete(w.Record, now) && (w.isHeld() || p.isCoordinator()) {
 			r.putWrite(w)
 		}
+	}
+}
+
+// servedWrite is a held write as it was before a checkpoint served its provider. A lying coordinator
+// can omit that checkpoint's batch for lockDelay, and have the result signed for as long again.
+type servedWrite struct {
+	write    *write
+	previous *snapshot.Entry
+	servedAt int64
+}
+
+func (p *Pool) retainTimers(w *write, previous *snapshot.Entry) {
+	if w.isHeld() {
+		retained := *w
+		retained.timers = slices.Clone(w.timers)
+		p.served = append(p.served, servedWrite{&retained, previous, p.certifiedAt})
 	}
 }
 
