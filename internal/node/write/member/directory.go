@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
 )
@@ -13,6 +15,9 @@ const (
 	fetchTimeout  = 5 * time.Second
 	// fetchCooldown limits how often a request from another peer can make this peer repeat a fetch.
 	fetchCooldown = 250 * time.Millisecond
+	// Requests from other peers can start requestedFetchRate fetches per second.
+	requestedFetchRate  = 2
+	requestedFetchBurst = 16
 	// headerIndex stands for a generation's header in directoryCache.isFetching.
 	headerIndex = -1
 )
@@ -22,6 +27,14 @@ const (
 type directoryCache struct {
 	service    *Service
 	isFetching map[epoch.CohortID]bool
+	// isServingRequest is set while the host handles a request, which can name any generation.
+	// requestLimiter keeps the resulting fetches from displacing those that the seats need.
+	isServingRequest bool
+	requestLimiter   *rate.Limiter
+}
+
+func newDirectoryCache(service *Service) *directoryCache {
+	return &directoryCache{service: service, isFetching: map[epoch.CohortID]bool{}, requestLimiter: rate.NewLimiter(requestedFetchRate, requestedFetchBurst)}
 }
 
 // FindHeader implements local.Directory.
@@ -64,6 +77,9 @@ func (d *directoryCache) GetLatestHeader() *epoch.Header {
 
 func (d *directoryCache) startFetch(key epoch.CohortID, fetch func(context.Context) error) {
 	if d.isFetching[key] || len(d.isFetching) >= maxFetchCount {
+		return
+	}
+	if d.isServingRequest && !d.requestLimiter.Allow() {
 		return
 	}
 	d.isFetching[key] = true

@@ -40,14 +40,14 @@ func registerHandler[Request, Response any](s *Service, method rpc.Method[Reques
 			}
 		}
 		err = errClosed
-		s.applyInput(func(now int64) { response, err = handle(now, request) })
+		s.applyRequest(func(now int64) { response, err = handle(now, request) })
 		return response, s.reportRefusal(ctx, from, err)
 	})
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
 	responses, err := make(chan *message.SubmitResponse, 1), errClosed
-	s.applyInput(func(now int64) {
+	s.applyRequest(func(now int64) {
 		err = s.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
 	})
 	if err != nil {

@@ -54,9 +54,10 @@ type Service struct {
 	tasks sync.WaitGroup
 	view  atomic.Pointer[host.View]
 
-	mutex sync.Mutex
-	host  *host.Host
-	timer *time.Timer
+	mutex     sync.Mutex
+	host      *host.Host
+	directory *directoryCache
+	timer     *time.Timer
 	// deadline is the time for which timer is set.
 	deadline int64
 }
@@ -64,11 +65,12 @@ type Service struct {
 // New registers the service's handlers and resumes the seats that have a log in config.Directory.
 func New(config Config) (_ *Service, err error) {
 	s := &Service{config: config}
+	s.directory = newDirectoryCache(s)
 	startedAt := time.Now()
 	hostConfig := host.Config{
 		Network: config.Genesis.NetworkID(), Parameters: &config.Genesis.Parameters,
 		IdentityKey: config.IdentityKey, SeatKey: config.SeatKey,
-		Directory: &directoryCache{service: s, isFetching: map[epoch.CohortID]bool{}},
+		Directory: s.directory,
 		FS:        config.FS, Path: config.Directory, Logger: config.Logger,
 		GetUptime:     func() int64 { return time.Since(startedAt).Milliseconds() },
 		GetUplinkRate: func() int64 { return int64(config.Client.GetEgress().BitsPerSecond / 8) },
@@ -116,6 +118,15 @@ func (s *Service) run() {
 func (s *Service) applyInput(input func(now int64)) {
 	output := s.advanceHost(input)
 	s.sendMessages(&output)
+}
+
+// applyRequest is applyInput for a request from another peer.
+func (s *Service) applyRequest(input func(now int64)) {
+	s.applyInput(func(now int64) {
+		s.directory.isServingRequest = true
+		input(now)
+		s.directory.isServingRequest = false
+	})
 }
 
 func (s *Service) advanceHost(input func(now int64)) host.Output {
