@@ -14,7 +14,11 @@ import (
 // sendMessages transmits the one-way messages of output.
 func (s *Service) sendMessages(output *host.Output) {
 	for _, m := range output.Messages {
-		rpc.SeatMessage.Send(s.config.Client, m.Envelope, m.Recipients...)
+		method := rpc.SeatMessage
+		if m.IsDeferrable {
+			method.Class = transport.ClassControl
+		}
+		method.Send(s.config.Client, m.Envelope, m.Recipients...)
 	}
 	for _, call := range output.Calls {
 		if call.Timeout == 0 {

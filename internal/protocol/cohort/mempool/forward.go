@@ -20,6 +20,10 @@ const (
 	maxSubmissionLength = 2_000
 	// maxSubmissionCount of the shortest entries exceed maxSubmissionLength.
 	maxSubmissionCount = 8
+	// A coordinator passes on no submissions while their mean spacing, in ms, is below minSubmissionSpacing.
+	// At that rate the writes of all coordinators fill one batch per slot.
+	minSubmissionSpacing    = 125
+	submissionBurstDuration = 2_000
 	// MaxForwardLength bounds the entries of one Forward, in bytes. They travel with their tickets,
 	// which a coordinator needs if the state changes while its batch is pending.
 	MaxForwardLength = heldBurstLength + 2*record.MaxLength + maxSubmissionLength
@@ -53,6 +57,8 @@ type forwarder struct {
 	submissions   []snapshot.Entry
 	hasHeldWrites bool
 	forwardedAt   int64
+	// busyUntil is when the submissions so far would have ended, had they been minSubmissionSpacing apart.
+	busyUntil int64
 }
 
 // link is a token bucket with the entries of the next message. The last entry can overdraw it, or
@@ -72,8 +78,11 @@ func newForwarder(config Config) (f forwarder) {
 	return f
 }
 
-func (f *forwarder) queueSubmission(w *write) {
-	if len(f.submissions) < maxSubmissionCount {
+// queueSubmission shares w with the other coordinators, so that one batch per slot saves all writes. At a
+// higher rate each lane has a batch in each slot anyway, and shared writes would be in several of them.
+func (f *forwarder) queueSubmission(now int64, w *write) {
+	f.busyUntil = min(max(f.busyUntil, now)+minSubmissionSpacing, now+2*submissionBurstDuration)
+	if f.busyUntil <= now+submissionBurstDuration && len(f.submissions) < maxSubmissionCount {
 		f.submissions = append(f.submissions, w.Entry)
 	}
 }

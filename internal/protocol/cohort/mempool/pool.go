@@ -146,7 +146,7 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
 	if source == Submitted && !p.Contains(w.Entry) {
-		p.forwarder.queueSubmission(w)
+		p.forwarder.queueSubmission(now, w)
 	}
 	p.length -= r.getLength()
 	r.putWrite(w)

@@ -91,7 +91,7 @@ func (c *coordinator) advanceRound() {
 		}
 	}
 	if !r.isFinished() && r.isSeal == c.lifetime.isSealed && !c.awaitTime(r.slot+votingWindow) {
-		r.repeatRequest()
+		r.sendDueRequests()
 		return
 	}
 	if r.result == nil {

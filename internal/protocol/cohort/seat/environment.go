@@ -46,7 +46,6 @@ type environment struct {
 }
 
 func newEnvironment(now int64, config Config) *environment {
-	config.Log = nil
 	header, index := config.Header, config.Cohort.Index
 	e := &environment{
 		Config: config,
@@ -61,12 +60,13 @@ func newEnvironment(now int64, config Config) *environment {
 	e.store = lane.NewStore(e.scope, e.ancestry)
 	e.startsAt = e.roundUpToSlot(header.ActivatesAt)
 	e.isCatchingUp = e.mayHaveVotedBefore()
+	e.Log = nil
 	return e
 }
 
 // mayHaveVotedBefore reports whether an earlier process can have signed for this seat.
 func (e *environment) mayHaveVotedBefore() bool {
-	return e.ProcessStartedAt >= e.startsAt-maxClockDifference
+	return len(e.Log) > 0 || e.ProcessStartedAt >= e.startsAt-maxClockDifference
 }
 
 func (e *environment) seatCount() int { return len(e.Cohort.Members) }

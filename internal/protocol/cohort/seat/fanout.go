@@ -14,7 +14,9 @@ const (
 	// datagramOverhead covers an envelope's signature and all headers below it.
 	datagramOverhead = 160
 	// A request goes through relays if direct copies would occupy the uplink for longer than maxDirectDuration.
-	maxDirectDuration = 200
+	// A repeated one uses the longer limit, because the relays may be why the first one failed.
+	maxDirectDuration       = 200
+	maxDirectRepeatDuration = 800
 	// maxProposalDuration bounds the time for which the first copies of a new batch occupy the uplink.
 	maxProposalDuration = 500
 )
@@ -36,15 +38,15 @@ func (e *environment) getUplinkRate() int {
 
 // countFirstCopies returns the number of copies of a large request that a coordinator sends itself.
 func (e *environment) countFirstCopies() int {
-	if e.seatCount() < minRelayedSeatCount {
+	if !e.mayUseRelays(e.SeatIndex) {
 		return e.seatCount()
 	}
 	return relaysPerGroup * countRelayGroups(e.seatCount())
 }
 
-// sendRequest sends request to seats, or through relays to all members if that is much cheaper. It
-// returns the time that the bytes take on the uplinks.
-func (f *fanOut) sendRequest(request message.VoteRequest, seats []int) (duration int64) {
+// sendRequest sends request to seats, or through relays to all members if direct copies would take longer
+// than maxDuration. It returns the time that the bytes take on the uplinks.
+func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDuration int) (duration int64) {
 	if request.Timestamp != f.timestamp {
 		f.timestamp = request.Timestamp
 		f.attemptCount = 0
@@ -56,7 +58,7 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int) (duration
 	f.attemptCount++
 
 	length, rate := len(codec.Encode(&request))+datagramOverhead, f.getUplinkRate()
-	request.IsRelayed = len(seats) > f.countFirstCopies()+epoch.CoordinatorCount && len(seats)*length > maxDirectDuration*rate
+	request.IsRelayed = len(seats) > f.countFirstCopies()+epoch.CoordinatorCount && len(seats)*length > maxDuration*rate
 	if request.IsRelayed {
 		// Coordinators take a turn of their own unless they see this one soon.
 		plan, includesCoordinators := newRelayPlan(f.seatCount(), f.SeatIndex, &request), 2*epoch.CoordinatorCount*length <= maxDirectDuration*rate

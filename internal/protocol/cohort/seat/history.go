@@ -150,6 +150,7 @@ func (h *history) addCertified(added certifiedState) {
 		h.store.Compact(h.certified[0].version, h.certified[0].Certificate)
 		h.certified = h.certified[1:]
 	}
+	h.servedImages = slices.DeleteFunc(h.servedImages, func(image *transfer.Image) bool { return h.findVersion(image.Digest()) == nil })
 	if h.certified[len(h.certified)-1] == added {
 		h.writes.observeCheckpoint(added.version)
 	}

@@ -38,6 +38,9 @@ const (
 	maxProposedLength = 32_000
 	// relayRate, per coordinator, is twice a member's fair share of the requests that it passes on.
 	relayRate = 2.5
+	// pairingCost is the length of the renewals whose verification takes as long as a pairing or a new state.
+	pairingCost      = 2_000
+	pairingsPerFence = 8
 )
 
 // getSignatureLimit bounds the new checkpoints that a member computes and signs for one requester.
@@ -54,11 +57,26 @@ func (e *environment) getProposalLimit() rateLimit {
 // It leaves room for certificates, and for batches that must be verified again.
 func (e *environment) getVerificationLimit() rateLimit {
 	limit := e.getProposalLimit()
-	return rateLimit{rate: 1.25*limit.rate + minVerificationCost/float64(e.slotDuration()), burst: 2 * limit.burst}
+	return rateLimit{rate: 1.25*limit.rate + pairingCost/float64(e.slotDuration()), burst: 2 * limit.burst}
 }
 
 // getRelayLimit bounds the bytes of the requests that a member passes on to its group for one coordinator.
 func (e *environment) getRelayLimit() rateLimit {
 	const referenceSeatCount = 160 // in a smaller cohort, each member is a relay more often
-	return rateLimit{rate: relayRate * max(1, referenceSeatCount/float64(e.seatCount())), burst: 2 * maxProposedLength}
+	return rateLimit{rate: relayRate * max(1, referenceSeatCount/float64(e.seatCount())), burst: maxProposedLength}
 }
+
+// getReplyLimit bounds the bytes of the refusals and seals that a member sends to seat. A coordinator gets
+// the certificates of all lanes twice per slot.
+func (e *environment) getReplyLimit(seat int) rateLimit {
+	if e.isCoordinator(seat) {
+		return rateLimit{rate: 5, burst: 12_000}
+	}
+	return rateLimit{rate: 1, burst: 2_000}
+}
+
+// getRepeatLimit bounds how often a member sends a requester a vote that it signed before.
+func (*environment) getRepeatLimit() rateLimit { return rateLimit{rate: 3.0 / repeatDelay, burst: 8} }
+
+// getStatusLimit bounds the lane statuses that a member sends to one seat.
+func (*environment) getStatusLimit() rateLimit { return rateLimit{rate: 1.0 / maxQueryDelay, burst: 4} }

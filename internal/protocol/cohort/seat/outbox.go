@@ -43,11 +43,10 @@ func (e *environment) signEnvelope(body *message.SeatMessage) *message.Envelope 
 	return message.SignEnvelope(e.Header.Network, e.id, e.SeatIndex, e.IdentityKey, body)
 }
 
-func (e *environment) appendMessage(messages []Message, envelope *message.Envelope, seats []int) []Message {
+func (e *environment) appendMessage(messages []Message, outgoing Message, seats []int) []Message {
 	if len(seats) == 0 {
 		return messages
 	}
-	outgoing := Message{Envelope: envelope}
 	for _, seat := range seats {
 		if seat == e.SeatIndex {
 			outgoing.IsLocal = true
@@ -59,12 +58,16 @@ func (e *environment) appendMessage(messages []Message, envelope *message.Envelo
 }
 
 func (e *environment) send(envelope *message.Envelope, seats ...int) {
-	e.output.Messages = e.appendMessage(e.output.Messages, envelope, seats)
+	e.output.Messages = e.appendMessage(e.output.Messages, Message{Envelope: envelope}, seats)
+}
+
+func (e *environment) sendDeferrable(envelope *message.Envelope, seats ...int) {
+	e.output.Messages = e.appendMessage(e.output.Messages, Message{Envelope: envelope, IsDeferrable: true}, seats)
 }
 
 // sendAfterSync sends envelope once all that the seat has stored so far is durable.
 func (e *environment) sendAfterSync(envelope *message.Envelope, seats ...int) {
-	e.output.AfterSync = e.appendMessage(e.output.AfterSync, envelope, seats)
+	e.output.AfterSync = e.appendMessage(e.output.AfterSync, Message{Envelope: envelope}, seats)
 }
 
 // startCall sends request. onFinish runs exactly once, with nil if the call failed or timed out.

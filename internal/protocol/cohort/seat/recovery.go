@@ -22,6 +22,12 @@ const (
 	maxQueryDelay = 3_000
 )
 
+// querier is a member's account of one restarted seat.
+type querier struct {
+	lastSentAt int64
+	budget     tokenBucket
+}
+
 // recovery rebuilds the seat's obligations after a restart, whatever the age of its log. Each certificate
 // that has the seat's vote also has an honest signer among any quorum of replies.
 type recovery struct {
@@ -33,14 +39,13 @@ type recovery struct {
 	nonce      [16]byte
 	responders certificate.Bitmap
 	queryTimer timer
-	// answeredQueries holds, by seat, the SentAt of the last answered query.
-	answeredQueries map[int]int64
+	queriers   map[int]querier
 }
 
 func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
 	r := &recovery{
 		environment: env, lifetime: lifetime, history: history, voter: voter,
-		responders: certificate.NewBitmap(env.seatCount()), answeredQueries: map[int]int64{},
+		responders: certificate.NewBitmap(env.seatCount()), queriers: map[int]querier{},
 	}
 	binary.BigEndian.PutUint64(r.nonce[:], env.random.Uint64())
 	binary.BigEndian.PutUint64(r.nonce[8:], env.random.Uint64())
@@ -61,11 +66,14 @@ func (r *recovery) advance() {
 
 // handleQuery also answers while the seat is catching up, or a cohort could not survive a common power loss.
 func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
-	if query.SentAt < r.answeredQueries[sender]+minQueryDelay/2 || query.SentAt < r.now-2*restartDelay || query.SentAt > r.now+restartDelay {
+	account := r.queriers[sender]
+	isFresh := query.SentAt > max(account.lastSentAt, r.now-2*restartDelay) && query.SentAt <= r.now+restartDelay
+	if !isFresh || !account.budget.trySpend(r.now, r.getStatusLimit(), 1) {
 		return
 	}
-	r.answeredQueries[sender] = query.SentAt
-	r.send(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
+	account.lastSentAt = query.SentAt
+	r.queriers[sender] = account
+	r.sendDeferrable(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
 		Nonce:        query.Nonce,
 		Certificates: r.store.ListProofs(snapshot.Vector{}),
 		Votes:        r.store.ListVotes(),

@@ -21,6 +21,10 @@ type relayPlan struct {
 	seatCount, groupCount, offset int
 }
 
+func (e *environment) mayUseRelays(seat int) bool {
+	return e.isCoordinator(seat) && e.seatCount() >= minRelayedSeatCount
+}
+
 // countRelayGroups balances the copies that a coordinator sends against those that a relay sends.
 func countRelayGroups(seatCount int) int {
 	return int(math.Round(math.Sqrt(float64(seatCount) / relaysPerGroup)))

@@ -34,15 +34,22 @@ type pendingRequest struct {
 	contentLength int
 	// isRefused is set once the lock has refused the request. The member still stores its batch, so that
 	// the request for the raised vector need not carry it again.
-	isRefused  bool
-	retryTimer timer
-	batch      *proposedBatch
+	isRefused bool
+	batch     *proposedBatch
+}
+
+// computeVerificationCost returns what the batch of r is charged against the verification limit.
+func (r *pendingRequest) computeVerificationCost() int {
+	entries := &r.Content.Handover
+	return max(r.contentLength, pairingCost) + pairingCost*(len(entries.Imports)+pairingsPerFence*len(entries.Fences))
 }
 
 // requester is a member's account of one seat that asks it for votes.
 type requester struct {
-	seat                                             int
-	signatureBudget, verificationBudget, relayBudget tokenBucket
+	seat int
+	// Each budget bounds one cost that the seat can cause. limit.go has their limits.
+	signatureBudget, verificationBudget, relayBudget, replyBudget, repeatBudget tokenBucket
+	fetchTimer                                                                  timer
 
 	// latest is the latest request, and attempts has a bit for each attempt received with its timestamp.
 	latest   ballotKey
@@ -92,7 +99,7 @@ func (r *requester) enqueue(request *message.VoteRequest, length int) {
 // checkRequest rejects a request that no honest seat sends, whatever its state and its clock.
 func (e *environment) checkRequest(sender int, request *message.VoteRequest) error {
 	isValid := request.Timestamp >= e.startsAt && request.Timestamp%e.slotDuration() == 0 && request.Attempt < maxAttemptCount &&
-		(request.IsSeal || e.isCoordinator(sender)) && (!request.IsRelayed || e.seatCount() >= minRelayedSeatCount)
+		(request.IsSeal || e.isCoordinator(sender)) && (!request.IsRelayed || e.mayUseRelays(sender))
 	if batch := request.Batch; batch != nil {
 		isValid = isValid && !request.IsSeal && int(batch.ID.Lane) == sender && batch.ID.Sequence == request.Vector[sender]+1
 	}

@@ -16,7 +16,12 @@ const (
 	// lingerDuration is how long a round collects votes beyond the quorum. Each absent signer costs
 	// every seeker a key.
 	lingerDuration = 100
+	// contentDelay lets one attempt answer all members that ask for a batch.
+	contentDelay = 50
 )
+
+// maxRepeatedLength is the length, in bytes, up to which a repeated request includes its batch.
+const maxRepeatedLength = 1_000
 
 // round is one seat's effort to certify a checkpoint for one timestamp. It raises its vector until
 // that covers the locks of a quorum.
@@ -35,10 +40,13 @@ type round struct {
 	tallies []*tally
 	request message.VoteRequest
 	// required joins the vectors that refusals have proven.
-	required     snapshot.Vector
-	lacksContent certificate.Bitmap
-	raiseTimer   timer
-	repeatTimer  timer
+	required snapshot.Vector
+	// lacksContent holds the members that asked for the batch after a request omitted it.
+	lacksContent      certificate.Bitmap
+	wasContentOmitted bool
+	raiseTimer        timer
+	repeatTimer       timer
+	contentTimer      timer
 	// result is the best certificate so far.
 	result *snapshot.Certificate
 }
@@ -60,15 +68,14 @@ func (r *round) propose() bool {
 		r.request.Content = r.batch.Compress(r.layout(), version.State)
 	}
 	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
-	r.lacksContent = certificate.NewBitmap(r.seatCount())
-
-	request := r.request
-	if len(r.tallies) > 1 {
-		request.Content = nil // members have stored it, even if they refused
+	if len(r.tallies) == 1 {
+		r.lacksContent = certificate.NewBitmap(r.seatCount())
+		duration := r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
+		r.startTimer(&r.repeatTimer, repeatDelay+duration)
+	} else {
+		r.repeatRequest()
 	}
-	duration := r.sendRequest(request, selectSeats(r.seatCount(), r.getTally().isAwaited))
-	r.startTimer(&r.raiseTimer, repeatDelay+duration)
-	r.repeatTimer = r.raiseTimer
+	r.raiseTimer = r.repeatTimer
 	return true
 }
 
@@ -89,7 +96,10 @@ func (r *round) handleVote(seat int, vote *message.Vote) {
 
 // handleRefusal requires that the history has accepted the certificates of refusal.
 func (r *round) handleRefusal(seat int, refusal *message.Refusal) {
-	if refusal.NeedsContent {
+	if refusal.NeedsContent && r.getTally().isAwaited(seat) && r.wasContentOmitted {
+		if r.lacksContent.Count() == 0 {
+			r.contentTimer = timer{r.now, max(r.contentTimer.expiresAt, r.now+contentDelay)}
+		}
 		r.lacksContent.Add(seat)
 	}
 	for index := range refusal.Certificates {
@@ -112,27 +122,37 @@ func (r *round) isFinished() bool {
 	return r.result != nil && (r.result.Incomplete == nil || !r.getTally().canBecomeComplete())
 }
 
-// repeatRequest sends the next attempt when it is due.
-func (r *round) repeatRequest() {
+// sendDueRequests raises the vector, repeats the request or delivers the batch, when each is due.
+func (r *round) sendDueRequests() {
 	switch {
 	case r.getTally().hasCompleteQuorum():
 	case r.canRaise() && r.awaitTimer(&r.raiseTimer) && r.propose():
 	case r.awaitTimer(&r.repeatTimer):
-		isAwaited := r.getTally().isAwaited
-		withoutContent := r.request
-		withoutContent.Content = nil
-		withoutContent.Certificates = nil
-		duration := r.sendRequest(withoutContent, selectSeats(r.seatCount(), func(seat int) bool { return isAwaited(seat) && !r.needsContent(seat) }))
-		duration += r.sendRequest(r.request, selectSeats(r.seatCount(), func(seat int) bool { return isAwaited(seat) && r.needsContent(seat) }))
-		clear(r.lacksContent)
-		r.startTimer(&r.repeatTimer, repeatDelay+duration)
+		r.request.Certificates = nil // a member that lacks one fetches the batch with it
+		r.repeatRequest()
+	case r.lacksContent.Count() > 0 && r.awaitTimer(&r.contentTimer):
+		r.startTimer(&r.repeatTimer, r.repeatTimer.expiresAt-r.now+r.sendContent())
+		r.contentTimer = r.repeatTimer
 	}
 }
 
-// needsContent reports whether a repeated request to seat is the whole one. For a short batch that saves a round trip.
-func (r *round) needsContent(seat int) bool {
-	const maxShortLength = 2_000
-	return r.batch == nil || r.lacksContent.Contains(seat) || r.batch.Content.Entries.GetStoredLength() <= maxShortLength
+// repeatRequest asks the members that have not voted. Most have stored the batch, even if they refused.
+func (r *round) repeatRequest() {
+	request := r.request
+	if r.batch != nil && r.batch.Content.Entries.GetStoredLength() > maxRepeatedLength {
+		request.Content = nil
+		r.wasContentOmitted = true
+	}
+	seats := selectSeats(r.seatCount(), func(seat int) bool { return r.getTally().isAwaited(seat) && !r.lacksContent.Contains(seat) })
+	duration := r.sendRequest(request, seats, maxDirectRepeatDuration)
+	r.startTimer(&r.repeatTimer, repeatDelay+duration+r.sendContent())
+}
+
+// sendContent sends the whole request to the members that asked for it, and returns the time that takes.
+func (r *round) sendContent() (duration int64) {
+	duration = r.sendRequest(r.request, selectSeats(r.seatCount(), r.lacksContent.Contains), maxDirectRepeatDuration)
+	clear(r.lacksContent)
+	return duration
 }
 
 // takeCertificate returns a certificate that improves on result, once it is due, or nil.

@@ -69,8 +69,10 @@ type Config struct {
 type Message struct {
 	Recipients []netip.AddrPort
 	// IsLocal is set if the driver must also pass Envelope to the sending seat's HandleEnvelope.
-	IsLocal  bool
-	Envelope *message.Envelope
+	IsLocal bool
+	// IsDeferrable marks bytes whose amount other peers control. They must not delay the seat's other messages.
+	IsDeferrable bool
+	Envelope     *message.Envelope
 }
 
 // Call is a request whose response the driver passes to HandleResponse.

@@ -5,13 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
-
-// minVerificationCost is the least that a batch is charged, in bytes, because it also costs a state.
-const minVerificationCost = 2_000
 
 // voter answers vote requests. It holds the rules on which safety depends.
 type voter struct {
@@ -80,7 +78,7 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 func (v *voter) relayRequest(r *requester, envelope *message.Envelope, request *message.VoteRequest) {
 	plan := newRelayPlan(v.seatCount(), r.seat, request)
 	if plan.isRelay(v.SeatIndex) && r.relayBudget.trySpend(v.now, v.getRelayLimit(), len(envelope.Body)) {
-		v.send(envelope, plan.listGroup(v.SeatIndex)...)
+		v.sendDeferrable(envelope, plan.listGroup(v.SeatIndex)...)
 	}
 }
 
@@ -108,7 +106,7 @@ func (v *voter) processRequest(r *requester) (isFinished bool) {
 		return true
 	}
 	if seal := v.findSealFor(request); seal != nil {
-		v.send(v.signEnvelope(&message.SeatMessage{Certificate: seal}), r.seat)
+		v.sendReply(r, &message.SeatMessage{Certificate: seal})
 		return true
 	}
 	if !request.isRefused && !v.coversLock(request.VoteRequest) {
@@ -119,8 +117,8 @@ func (v *voter) processRequest(r *requester) (isFinished bool) {
 		return true
 	}
 	if !v.store.Held().Covers(request.Vector) {
-		if v.awaitTimer(&request.retryTimer) {
-			v.startTimer(&request.retryTimer, 2*minFetchDelay)
+		if v.awaitTimer(&r.fetchTimer) {
+			v.startTimer(&r.fetchTimer, repeatDelay)
 			v.syncer.fetchFrom(r.seat, request.Vector)
 		}
 		return false
@@ -159,7 +157,13 @@ func (v *voter) sendRefusal(r *requester, needsContent bool) {
 	if !needsContent {
 		refusal.Certificates = v.store.ListProofs(r.pending.Vector)
 	}
-	v.send(v.signEnvelope(&message.SeatMessage{Refusal: refusal}), r.seat)
+	v.sendReply(r, &message.SeatMessage{Refusal: refusal})
+}
+
+func (v *voter) sendReply(r *requester, body *message.SeatMessage) {
+	if r.replyBudget.trySpend(v.now, v.getReplyLimit(r.seat), len(codec.Encode(body))+datagramOverhead) {
+		v.send(v.signEnvelope(body), r.seat)
+	}
 }
 
 // storeBatch returns nil once the store has the batch of r's pending request, if any, and the seat may vote for it.
@@ -177,7 +181,7 @@ func (v *voter) storeBatch(r *requester) (err error) {
 	case request.Content == nil:
 		v.sendRefusal(r, true)
 		return errRefused
-	case !r.verificationBudget.trySpend(v.now, v.getVerificationLimit(), max(request.contentLength, minVerificationCost)):
+	case !r.verificationBudget.trySpend(v.now, v.getVerificationLimit(), request.computeVerificationCost()):
 		return errRefused
 	default:
 		if request.batch, err = v.validator.checkEntries(request.VoteRequest); err != nil {
@@ -193,6 +197,9 @@ func (v *voter) storeBatch(r *requester) (err error) {
 
 func (v *voter) sendVote(r *requester) {
 	key := newBallotKey(r.pending.VoteRequest)
+	if v.ballots[key] != nil && !r.repeatBudget.trySpend(v.now, v.getRepeatLimit(), 1) {
+		return
+	}
 	if v.ballots[key] == nil && r.signatureBudget.trySpend(v.now, v.getSignatureLimit(), 1) {
 		v.signBallot(key)
 	}

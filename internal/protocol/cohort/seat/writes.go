@@ -158,7 +158,7 @@ func (q *writeQueue) advance() {
 		}
 		// A chunk of the longest records and tickets still fits an envelope.
 		for chunk := range slices.Chunk(body.Writes, message.MaxEnvelopeLength/(2*record.MaxLength)) {
-			q.send(q.signEnvelope(&message.SeatMessage{Writes: chunk}), forward.SeatIndex)
+			q.sendDeferrable(q.signEnvelope(&message.SeatMessage{Writes: chunk}), forward.SeatIndex)
 		}
 	}
 	if forwardAt, ok := q.pool.GetForwardTime(); ok {
