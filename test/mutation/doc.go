@@ -1,6 +1,6 @@
-// Package mutation shows that the history checker detects real defects. Each
-// test builds cohortnet-bench with a few source lines replaced, through
-// `go build -overlay`, and runs a scenario that the unmodified build passes.
+// Package mutation shows that the checks detect real defects. Each test builds the system with a
+// few lines replaced, through package overlay, and runs a check that the unmodified build passes:
+// a scenario with the history checker, the simulation, or the tests of the mutated package.
 //
 // The tests take minutes and need the build tag "mutation":
 //

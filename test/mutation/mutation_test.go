@@ -3,19 +3,19 @@
 package mutation
 
 import (
-	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/overlay"
 )
 
 func TestCheckerDetectsMutants(t *testing.T) {
+	t.Parallel()
 	for _, mutant := range listMutants() {
 		t.Run(mutant.name+"/mutant", func(t *testing.T) {
 			t.Parallel()
@@ -42,31 +42,22 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // writeOverlay returns the value of the go command's -overlay flag that applies edits.
-func writeOverlay(t *testing.T, edits []edit) (overlayPath string) {
-	replacements := map[string]string{}
-	for _, edit := range edits {
-		sourcePath, err := filepath.Abs(filepath.Join("../..", edit.path))
-		requireNoError(t, err)
-		source, err := os.ReadFile(cmp.Or(replacements[sourcePath], sourcePath))
-		requireNoError(t, err)
-		if count := strings.Count(string(source), edit.original); count != 1 {
-			t.Fatalf("path=%s has %d occurrences of %q, expected 1: update the mutant", edit.path, count, edit.original)
-		}
-		replacements[sourcePath] = filepath.Join(t.TempDir(), "mutant.go")
-		requireNoError(t, os.WriteFile(replacements[sourcePath], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+func writeOverlay(t *testing.T, edits []overlay.Edit) string {
+	overlayPath, err := overlay.Write(t.Context(), t.TempDir(), edits)
 	requireNoError(t, err)
-	overlayPath = filepath.Join(t.TempDir(), "overlay.json")
-	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }
 
 // buildBinary returns the path of a cohortnet-bench that was compiled with edits.
-func buildBinary(t *testing.T, edits []edit) string {
-	binaryPath := filepath.Join(t.TempDir(), "cohortnet-bench")
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeOverlay(t, edits), "-o", binaryPath, "../../cmd/cohortnet-bench")
-	if output, err := build.CombinedOutput(); err != nil {
+func buildBinary(t *testing.T, edits []overlay.Edit) string {
+	return runBuild(t, edits, "../../cmd/cohortnet-bench", "build")
+}
+
+// runBuild compiles packagePath with edits by the given go subcommand, and returns the path of the binary.
+func runBuild(t *testing.T, edits []overlay.Edit, packagePath string, subcommand ...string) string {
+	binaryPath := filepath.Join(t.TempDir(), "mutant")
+	arguments := slices.Concat(subcommand, []string{"-ldflags=-s", "-overlay", writeOverlay(t, edits), "-o", binaryPath, packagePath})
+	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	return binaryPath

@@ -43,6 +43,14 @@ func PrependStatements(packagePath, function, statements string, imports ...stri
 	return Edit{packagePath: packagePath, pattern: pattern, template: "${0} {" + statements + "};", imports: imports}
 }
 
+// Package returns the import path of the package that e changes.
+func (e Edit) Package() string {
+	if strings.HasPrefix(e.packagePath, "internal/") {
+		return modulePath + "/" + e.packagePath
+	}
+	return e.packagePath
+}
+
 // Write stores the edited sources in outputDirectory, and returns the value for -overlay.
 func Write(ctx context.Context, outputDirectory string, edits []Edit) (overlayPath string, _ error) {
 	replacements := map[string]string{}
@@ -66,10 +74,7 @@ func Write(ctx context.Context, outputDirectory string, edits []Edit) (overlayPa
 
 // findSource returns the file that e applies to, with the earlier replacements.
 func (e Edit) findSource(ctx context.Context, replacements map[string]string) (sourcePath string, source []byte, _ error) {
-	packagePath := e.packagePath
-	if strings.HasPrefix(packagePath, "internal/") {
-		packagePath = modulePath + "/" + packagePath
-	}
+	packagePath := e.Package()
 	listing, err := exec.CommandContext(ctx, "go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, packagePath).Output()
 	if err != nil {
 		return "", nil, fmt.Errorf("list files: package=%s: %w", packagePath, err)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -22,10 +23,17 @@ type rollback struct {
 // peers ends by the heal time.
 func (s *simulation) scheduleFaults() {
 	i := &injector{simulation: s}
+	injectors := map[string]func(duration int64){
+		"crash": i.crashNodes, "pause": i.pauseNodes, "full disk": i.fillDisks, "slow disk": i.slowDisks, "rollback": i.rollBackDisk,
+		"clock step": i.stepClocks, "partition": i.partitionNodes, "isolated quorum": i.isolateQuorum, "congestion": i.congestNetwork,
+		"censorship": i.censorBatches, "directory outage": i.stopDirectory,
+	}
+	kinds := s.plan.FaultKinds
+	if kinds == nil {
+		kinds = append(slices.Sorted(maps.Keys(injectors)), "rollback", "partition")
+	}
 	for range s.plan.FaultCount {
-		i.scheduleFault(drawElement(s.random,
-			i.crashNodes, i.pauseNodes, i.fillDisks, i.slowDisks, i.rollBackDisk, i.rollBackDisk, i.stepClocks,
-			i.partitionNodes, i.partitionNodes, i.isolateQuorum, i.congestNetwork, i.censorBatches, i.stopDirectory))
+		i.scheduleFault(injectors[drawElement(s.random, kinds...)])
 	}
 	if s.plan.DestroysPeers {
 		i.scheduleFault(i.destroyNodes)

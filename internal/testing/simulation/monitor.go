@@ -38,6 +38,8 @@ type cohortMonitor struct {
 	certifiedBatches map[snapshot.BatchID]*candidate
 	candidates       map[merkle.Hash]*candidate
 	certified        []*candidate
+	// lastTimestamps holds, by seat, the highest timestamp of a vote.
+	lastTimestamps []int64
 	// checked is the last state whose records were checked, and saved the last state of a receipt.
 	checked, saved snapshot.State
 }
@@ -86,6 +88,7 @@ func (m *monitor) addCohort(c *cohort) {
 		store:            lane.NewStore(scope, handover.NewAncestry(scope, m.directory.findHeader(c.header.Generation-1))),
 		proposedBatches:  map[snapshot.BatchID]*lane.Batch{},
 		certifiedBatches: map[snapshot.BatchID]*candidate{},
+		lastTimestamps:   make([]int64, len(c.nodes)),
 		candidates:       map[merkle.Hash]*candidate{},
 	}
 }
@@ -116,6 +119,8 @@ func (m *monitor) observeMessage(envelope *message.Envelope, body *message.SeatM
 		// A coordinator's own vote leaves it only in its certificate.
 		digest := body.Certificate.Checkpoint.ComputeDigest(cohort.header.Network)
 		m.observeVote(cohort, envelope.Sender, digest, !body.Certificate.Multisignature.Signers.Contains(envelope.Sender))
+	case body.LaneQuery != nil:
+		m.checkRestartDelay(cohort, envelope.Sender)
 	case body.Refusal != nil && !cohort.nodes[envelope.Sender].isLiar:
 		m.recordEvent("refusal", "cohort=%s seat=%d timestamp=%d needsContent=%t", cohort.id, envelope.Sender, body.Refusal.Timestamp-startTime, body.Refusal.NeedsContent)
 	}
@@ -160,6 +165,7 @@ func (m *monitor) observeVote(cohort *cohortMonitor, seat int, digest merkle.Has
 	m.checkVote(c, seat)
 	c.votedAt[seat] = m.now
 	c.voteCount++
+	cohort.lastTimestamps[seat] = max(cohort.lastTimestamps[seat], c.Timestamp)
 	if !isIncomplete {
 		c.completeVoteCount++
 	} else if c.voteCount == c.completeVoteCount+1 {

@@ -37,6 +37,8 @@ type Plan struct {
 	// Duration is the period that holds the FaultCount faults.
 	Duration   int64
 	FaultCount int
+	// FaultKinds, if not nil, limits the faults to those with these names in scheduleFaults.
+	FaultKinds []string
 	// DestroysPeers adds the permanent loss of up to half of the peers, which new ones replace.
 	DestroysPeers bool
 	// AwaitsRetirement continues the run until the sealed seats have retired.

@@ -10,6 +10,9 @@ import (
 // visibilityDelay is the promised time from "saved" to every complete result.
 const visibilityDelay = 10_000
 
+// signingWindow is how long after its timestamp a member may sign a checkpoint.
+const signingWindow = 3_000
+
 // checkRecords requires the records of c and of its batch to be genuine, and c's count to be that of its live records.
 func (m *monitor) checkRecords(c *candidate) {
 	entries := listChangedEntries(c.version.State, c.cohort.checked)
@@ -38,6 +41,10 @@ func (m *monitor) checkVote(c *candidate, seat int) {
 	if c.Timestamp > m.now+m.plan.MaxClockOffset {
 		m.reportViolation("early vote", "seat=%d signs %v", seat, c)
 	}
+	// Pauses and slow disks delay a vote after it was signed.
+	if !m.plan.HasFaults() && m.now > c.Timestamp+signingWindow+4*maxSyncDelay+m.plan.MaxClockOffset {
+		m.reportViolation("late vote", "seat=%d signs %v", seat, c)
+	}
 	if signed := c.cohort.certifiedBatches[getLanePosition(c.Batch)]; signed != nil && signed.Batch != c.Batch && signed.votedAt[seat] != 0 {
 		m.reportViolation("equivocation", "seat=%d signs %v after %v", seat, c, signed)
 	}
@@ -47,6 +54,13 @@ func (m *monitor) checkVote(c *candidate, seat int) {
 		if votedAt != 0 && (isBinding && !c.Vector.Covers(signed.Vector) || signed.IsSealed() && !c.IsSealed() && !signed.Vector.Covers(c.Vector)) {
 			m.reportViolation("lock", "seat=%d signs %v after %v", seat, c, signed)
 		}
+	}
+}
+
+// checkRestartDelay requires a restarted seat to ask for its votes only once no member can add to them.
+func (m *monitor) checkRestartDelay(cohort *cohortMonitor, seat int) {
+	if timestamp := cohort.lastTimestamps[seat]; m.now-m.plan.MaxClockOffset < timestamp+signingWindow {
+		m.reportViolation("early query", "seat=%d of cohort=%s asks while members can sign timestamp=%d", seat, cohort.id, timestamp-startTime)
 	}
 }
 
