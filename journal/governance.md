@@ -24,6 +24,11 @@ stays connected for 16 blocks. The wider kind is any change that leaves no runni
 only while a quorum of the resulting set answers. My first version probed a candidate at its recorded address
 instead of its name, and never voted; the test with an outdated address found that.
 
+That was not the whole kind. Under load, the third successor in a row stayed at height 0. A chain that waits for a
+newcomer produces no further snapshot, and the newcomer needs the same offer from f+1 authorities. One that had
+itself started from the latest snapshot could not offer it, and nobody could offer a snapshot of the very last
+block. An authority now keeps the offer that it installed, and falls back to its previous snapshot.
+
 Growth raises f, while older tickets have only the old f+1 signatures. Requiring the new threshold at once would
 void every ticket. The header carries the smallest threshold whose tickets can still be valid.
 

@@ -92,6 +92,21 @@ func TestRunningAuthoritiesAreReplacedWhileAnotherIsDown(t *testing.T) {
 	requireSuccess(t, n.startPeer(peerOptions{}).WaitAdmitted(newTestContext(t)))
 }
 
+func TestAuthorityThatInstalledASnapshotSuppliesIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2)
+	waitUntil(t, "the first blocks were pruned", func() bool { return n.authorities[0].Status().Height > 2*n.configs[0].SnapshotInterval+1 })
+	n.stopAuthorities(2) // the chain halts
+	n.startAuthorities(3)
+	waitUntil(t, "the snapshot was installed", func() bool { return n.authorities[3].Status().Height > 0 })
+
+	n.stopAuthorities(1)
+	n.configs[2].Directory = t.TempDir()
+	n.startAuthorities(2)
+	n.waitForBlocks(2)
+}
+
 func TestChangeThatWouldHaltTheDirectoryWaits(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, nil)

@@ -11,6 +11,8 @@ import (
 	cometstore "github.com/cometbft/cometbft/store"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -121,4 +123,21 @@ func (d *databases) prepareStart(chainID string) error {
 	default:
 		return nil
 	}
+}
+
+// installedOfferKey holds the offer from which the chain directory was created. The node lacks the
+// block at its height, and so cannot rebuild it.
+const installedOfferKey = "installed-offer"
+
+func (d *databases) saveInstalledOffer(offer *message.LedgerOffer) error {
+	return d.byName[blockDatabaseName].SetSync([]byte(installedOfferKey), codec.Encode(offer))
+}
+
+// loadInstalledOffer returns nil if there is none.
+func (d *databases) loadInstalledOffer() *message.LedgerOffer {
+	var offer message.LedgerOffer
+	if encoded, err := d.byName[blockDatabaseName].Get([]byte(installedOfferKey)); err != nil || codec.Decode(encoded, &offer) != nil {
+		return nil
+	}
+	return &offer
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	cometstate "github.com/cometbft/cometbft/state"
 
@@ -27,12 +28,26 @@ func (e *Engine) handleGetOffer(context.Context, netip.AddrPort, *rpc.Empty) (*m
 	}
 	response := &message.LedgerOfferResponse{}
 	e.ViewLedger(func(l *ledger.Ledger) { response.Replacements = l.Replacements() })
-	offer, err := e.snapshots.describeLatest()
-	if err == nil && offer != nil && running.completeOffer(offer) == nil {
+	if offer := e.buildOffer(running); offer != nil {
 		digest := offer.ComputeDigest(e.config.Genesis.NetworkID())
 		response.Offer, response.Signature = offer, ed25519.Sign(e.config.SigningKey, digest[:])
 	}
 	return response, nil
+}
+
+// buildOffer returns the latest snapshot from which another node can continue, or nil. The chain may
+// be waiting for that node, so the offer must not depend on a further block or snapshot.
+func (e *Engine) buildOffer(running *runningNode) *message.LedgerOffer {
+	heights, _ := e.snapshots.listHeights() // an unreadable directory holds nothing to offer
+	for _, height := range slices.Backward(heights) {
+		if offer, err := e.snapshots.describeSnapshot(height); err == nil && running.completeOffer(offer) == nil {
+			return offer
+		}
+		if installed := running.databases.loadInstalledOffer(); installed != nil && installed.Height == height {
+			return installed
+		}
+	}
+	return nil
 }
 
 // completeOffer adds what CometBFT needs to continue from offer.Height.

@@ -198,6 +198,6 @@ func createChainDirectory(directory string, offer *message.LedgerOffer, encodedL
 		newSnapshotStore(directory).saveSnapshot(offer.Height, encodedLedger),
 		stores.newStateStore().Bootstrap(*state),
 		blocks.SaveSeenCommit(offer.Height, commit),
-		stores.byName[blockDatabaseName].SetSync([]byte("snapshot-digest"), offer.Digest[:]), // also syncs the commit
+		stores.saveInstalledOffer(offer), // also syncs the commit
 		stores.Close())
 }

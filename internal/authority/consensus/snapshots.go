@@ -82,13 +82,9 @@ func readChecksummedFile(path string) ([]byte, error) {
 	return data[sha256.Size:], nil
 }
 
-// describeLatest returns the height, length and digest of the latest snapshot, or nil if there is none.
-func (s snapshotStore) describeLatest() (*message.LedgerOffer, error) {
-	heights, err := s.listHeights()
-	if err != nil || len(heights) == 0 {
-		return nil, err
-	}
-	offer := &message.LedgerOffer{Height: heights[len(heights)-1]}
+// describeSnapshot returns the height, length and digest of the snapshot at height.
+func (s snapshotStore) describeSnapshot(height int64) (*message.LedgerOffer, error) {
+	offer := &message.LedgerOffer{Height: height}
 	information, err := os.Stat(s.getPath(offer.Height))
 	if err != nil {
 		return nil, err
