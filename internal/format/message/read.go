@@ -168,3 +168,18 @@ type ReplicaActivation struct {
 	Topic        record.TopicID
 	ReplicaCount uint16
 }
+
+// BundleRequest asks a replica for its first version after Poll.KnownTimestamp, as soon as it has one.
+type BundleRequest struct {
+	_    struct{} `cbor:",toarray"`
+	Poll PinRequest
+	// BaseRoots holds the root of each of the client's shards, in position order.
+	BaseRoots []merkle.Hash
+}
+
+// BundleResponse holds a snapshot and, for each shard, the whole delta from the client's version, or nil.
+type BundleResponse struct {
+	_     struct{} `cbor:",toarray"`
+	Poll  PinResponse
+	Pages []*snapshot.DeltaPage
+}

@@ -19,6 +19,7 @@ var (
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
 	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
 	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
+	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
 	// ActivateReplica is sent one-way by a server whose topic needs more replicas.
 	ActivateReplica = Method[message.ReplicaActivation, Empty]{Kind: 5, Name: "activate-replica", MaxRequestLength: 64, Class: transport.ClassReplication}
 )

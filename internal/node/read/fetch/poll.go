@@ -24,27 +24,14 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
 	}
-	poll := &message.PinRequest{
-		Topic: topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(),
-		KnownCohorts: c.describeCohorts(id, c.config.Resolver.GetLatestHeader().FindOwner(epoch.GetRootShard(topic))),
-	}
-	if current != nil {
-		checkpoint := &current.Proof.Certificate.Checkpoint
-		poll.KnownRoot, poll.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp
-	}
+	poll := c.buildPoll(topic, id, current)
 	var pin *Pin
 	call := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
 		return callServer(ctx, c, rpc.Poll, server, poll)
 	}
-	verify := func(server netip.AddrPort, response *message.PinResponse) error {
-		err := c.cacheResponse(server, response)
-		if err == nil && response.Proof != nil && (current == nil || response.Proof.CompareQuality(current.Proof, c.Now()) > 0) {
-			pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
-		}
-		if errors.Is(err, errUnverifiable) {
-			return err
-		}
-		return request.MarkInvalid(err)
+	verify := func(server netip.AddrPort, response *message.PinResponse) (err error) {
+		pin, err = c.verifyPolled(ctx, server, response, topic, current)
+		return err
 	}
 	members := request.NewTier(resolver.SampleMembers(cohort, hintedCallCount))
 	err = request.Execute(ctx, c.engine, request.Policy{CallTimeout: pinTimeout}, []request.Tier{members}, call, verify)
@@ -65,4 +52,27 @@ func (c *Client) resolvePolledCohort(ctx context.Context, topic record.TopicID, 
 	id := header.FindOwner(shard)
 	cohort, err := c.config.Resolver.GetCohort(ctx, header, id.Index)
 	return id, cohort, err
+}
+
+// buildPoll returns the request for a snapshot of the cohort with id that is better than current, which can be nil.
+func (c *Client) buildPoll(topic record.TopicID, id epoch.CohortID, current *Pin) *message.PinRequest {
+	latest := c.config.Resolver.GetLatestHeader()
+	poll := &message.PinRequest{Topic: topic, KnownGeneration: latest.Generation, KnownCohorts: c.describeCohorts(id, latest.FindOwner(epoch.GetRootShard(topic)))}
+	if current != nil {
+		checkpoint := &current.Proof.Certificate.Checkpoint
+		poll.KnownRoot, poll.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp
+	}
+	return poll
+}
+
+// verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.
+func (c *Client) verifyPolled(ctx context.Context, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
+	err := c.cacheResponse(server, response)
+	if err == nil && response.Proof != nil && (current == nil || response.Proof.CompareQuality(current.Proof, c.Now()) > 0) {
+		pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
+	}
+	if errors.Is(err, errUnverifiable) {
+		return nil, err
+	}
+	return pin, request.MarkInvalid(err)
 }

@@ -6,11 +6,15 @@
 package follower
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -63,6 +67,7 @@ type Follower struct {
 	loading     *semaphore.Weighted // held while a version is downloaded
 	base        *Version            // the result of the latest download, even a failed one; requires loading
 	loadLimiter *rate.Limiter
+	feeders     atomic.Pointer[[]netip.AddrPort]
 
 	mutex    sync.RWMutex
 	versions []*Version // by ascending quality
@@ -155,7 +160,7 @@ func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) er
 	if !f.loadLimiter.Allow() {
 		return fmt.Errorf("%w: more than %d requested versions per second", rpc.ErrOverloaded, loadsPerSecond)
 	}
-	return f.loadOnce(ctx, pin)
+	return f.loadOnce(ctx, fetch.Bundle{Pin: pin})
 }
 
 func (f *Follower) holdsProof(proof *snapshot.IndexProof) bool {
@@ -180,20 +185,50 @@ func (f *Follower) runUpdates(ctx context.Context) {
 }
 
 func (f *Follower) runUpdate(ctx context.Context) error {
-	var current *fetch.Pin
+	client, latest := f.config.Client, cmp.Or(f.GetState().Latest, &Version{})
 	timeout := fetch.MaxTimeout
-	if latest := f.GetState().Latest; latest != nil {
-		if current = latest.Pin; current.IsComplete(f.config.Client.Now()) {
-			timeout = updateTimeout
-		}
+	if latest.Pin != nil && latest.Pin.IsComplete(client.Now()) {
+		timeout = updateTimeout
 	}
+	bundle, err := f.fetchBundle(ctx, latest)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	pin, err := f.config.Client.PollSnapshot(ctx, f.config.Topic, current)
-	if err != nil || pin == nil {
+	if err != nil {
+		bundle.Pin, err = client.PollSnapshot(ctx, f.config.Topic, latest.Pin)
+	}
+	if err != nil || bundle.Pin == nil {
 		return err
 	}
-	return f.loadOnce(ctx, pin)
+	return f.loadOnce(ctx, bundle)
+}
+
+var errNoFeeder = errors.New("no feeder, or no time to wait for one")
+
+// fetchBundle asks a feeder, if latest stays complete even if that one withholds.
+func (f *Follower) fetchBundle(ctx context.Context, latest *Version) (fetch.Bundle, error) {
+	feeders := f.feeders.Load()
+	if feeders == nil || latest.Pin == nil || !latest.Pin.IsComplete(f.config.Client.Now()+updateTimeout.Milliseconds()) {
+		return fetch.Bundle{}, errNoFeeder
+	}
+	return f.config.Client.FetchBundle(ctx, *feeders, latest.Pin, latest.Shards)
+}
+
+// SetFeeders names other followers of the topic, which the follower then asks before the members.
+func (f *Follower) SetFeeders(feeders []netip.AddrPort) { f.feeders.Store(&feeders) }
+
+// WaitForVersion returns the best version once it is newer than timestamp, or nil if ctx ends first.
+func (f *Follower) WaitForVersion(ctx context.Context, timestamp int64) *Version {
+	for {
+		state := f.GetState()
+		if state.Latest != nil && state.Latest.Pin.Proof.Certificate.Checkpoint.Timestamp > timestamp {
+			return state.Latest
+		}
+		select {
+		case <-state.Changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // computePollDelay returns the time until the next certificate is due. Once it is overdue, polls
@@ -208,8 +243,9 @@ func (f *Follower) computePollDelay() time.Duration {
 	return min(max(untilDue, -untilDue/16, interval/8), interval) + rand.N(interval/16)
 }
 
-// loadOnce adds the version of pin, unless it is held already.
-func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
+// loadOnce adds the version of bundle, unless it is held already.
+func (f *Follower) loadOnce(ctx context.Context, bundle fetch.Bundle) error {
+	pin := bundle.Pin
 	if err := f.loading.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -217,7 +253,7 @@ func (f *Follower) loadOnce(ctx context.Context, pin *fetch.Pin) error {
 	if f.holdsProof(pin.Proof) {
 		return nil
 	}
-	version, err := loadShards(ctx, f.config.Client, pin, f.base, fetch.SourceMembers)
+	version, err := loadShards(ctx, f.config.Client, bundle, f.base, fetch.SourceMembers)
 	f.base = version
 	if err == nil && f.config.VerifyRecords {
 		err = version.VerifyRecords(f.GetState().Latest)

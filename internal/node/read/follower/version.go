@@ -50,7 +50,7 @@ func (e *ShardError) Unwrap() error { return e.Cause }
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
 // Its error is a *ShardError.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	version, err := loadShards(ctx, client, pin, base, fetch.SourceAny)
+	version, err := loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
 	if err != nil {
 		return nil, err
 	}
@@ -58,13 +58,17 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 }
 
 // loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
-func loadShards(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version, source fetch.Source) (*Version, error) {
+func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {
+	pin := bundle.Pin
 	client.LocateShards(ctx, pin)
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for i, entry := range pin.Shards {
 		v.bases[i] = base.selectPrefix(entry.Prefix)
+		if supplied, found := bundle.Shards[entry.Root]; found {
+			v.bases[i].Shard = supplied
+		}
 		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
 			continue
 		}

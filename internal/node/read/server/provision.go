@@ -143,8 +143,8 @@ func (s *Service) startFollowers() (hasWork bool) {
 			}
 			if cohort := s.requestCohort(header, index); cohort == nil {
 				hasWork = true
-			} else if s.isAmongReplicas(cohort, topic, max(resolver.CountBaseReplicas(header, cohort, topic), requested[topic].replicaCount)) {
-				s.followTopic(topic)
+			} else {
+				s.followIfListed(header, cohort, topic, requested[topic].replicaCount)
 			}
 		}
 	}
@@ -157,7 +157,21 @@ func (s *Service) listCurrentHeaders() []*epoch.Header {
 	return slices.DeleteFunc(headers, func(header *epoch.Header) bool { return header == nil })
 }
 
-func (s *Service) followTopic(topic record.TopicID) {
+// followIfListed follows topic if the peer is among its base replicas or the first requestedCount.
+func (s *Service) followIfListed(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID, requestedCount int) {
+	baseCount := resolver.CountBaseReplicas(header, cohort, topic)
+	replicas := resolver.ListReplicas(cohort, topic, max(baseCount, requestedCount))
+	index := slices.Index(replicas, s.config.Address())
+	if index < 0 {
+		return
+	}
+	replica := s.followTopic(topic)
+	if baseCount > 0 {
+		replica.SetFeeders(selectFeeders(replicas, index))
+	}
+}
+
+func (s *Service) followTopic(topic record.TopicID) *follower.Follower {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.followed[topic] == nil {
@@ -165,6 +179,7 @@ func (s *Service) followTopic(topic record.TopicID) {
 		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic})}
 	}
 	s.followed[topic].neededAt = time.Now()
+	return s.followed[topic].follower
 }
 
 // stopFollowers stops the followers that have not been needed for minIdleTime.

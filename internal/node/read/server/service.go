@@ -102,6 +102,7 @@ func New(config Config) (*Service, error) {
 	rpc.ProbeServer.Handle(config.Mux, s.handleProbe)
 	registerRead(s, rpc.Pin, s.handlePin)
 	registerRead(s, rpc.Poll, s.handlePoll)
+	registerRead(s, rpc.FetchBundle, s.handleFetchBundle)
 	registerRead(s, rpc.FetchShardDelta, s.handleFetchShardDelta)
 	registerRead(s, rpc.FetchRanks, s.handleFetchRanks)
 	registerRead(s, rpc.FetchKey, s.handleFetchKey)
