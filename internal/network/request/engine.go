@@ -42,18 +42,39 @@ func (e *Engine) estimateReplyTime(address netip.AddrPort) time.Duration {
 	if paths.PeerCount < minSampleCount {
 		roundTrip = max(roundTrip, initialRoundTrip)
 	}
-	roundTrip = cmp.Or(e.peers.Get(address).RoundTrip, roundTrip)
+	roundTrip = cmp.Or(e.GetPeer(address).RoundTrip, roundTrip)
 	return min(roundTrip+roundTrip/8+2*e.link.getQueueDelay()+handlerAllowance, maxReplyTime)
 }
 
-// RecordReplyTime takes the time after which address started to answer. It stands for the round trip
-// if the transport has measured none.
+// GetPeer returns the state of address. Its RoundTrip is the engine's own measurement if there is one.
+func (e *Engine) GetPeer(address netip.AddrPort) transport.PeerState {
+	state := e.peers.Get(address)
+	state.RoundTrip = cmp.Or(state.ReplyTime, state.RoundTrip)
+	return state
+}
+
+// Paths summarizes the round trips to all peers.
+type Paths struct {
+	transport.Paths
+	// Nearest is the shortest recent reply time, or zero.
+	Nearest time.Duration
+}
+
+// GetPaths returns the current summary.
+func (e *Engine) GetPaths() Paths { return Paths{e.peers.GetPaths(), e.link.getNearest()} }
+
+// RecordReplyTime takes the time after which address started to answer.
 func (e *Engine) RecordReplyTime(address netip.AddrPort, replyTime time.Duration) {
-	if roundTrip := e.peers.Get(address).RoundTrip; roundTrip > 0 {
-		e.link.addQueueDelay(replyTime - roundTrip)
-	} else {
-		e.peers.RecordRoundTrip(address, max(replyTime, time.Microsecond))
+	replyTime = min(max(replyTime, time.Microsecond), maxReplyTime)
+	previous := e.GetPeer(address).RoundTrip
+	if previous == 0 {
+		e.peers.RecordRoundTrip(address, replyTime) // A stream yields no measurement of the transport's own.
 	}
+	e.link.addReplyTime(replyTime, cmp.Or(previous, replyTime))
+	e.peers.UpdateReputation(address, func(r *transport.Reputation) {
+		const riseDivisor = 8
+		r.ReplyTime = min(replyTime, cmp.Or(r.ReplyTime+r.ReplyTime/riseDivisor, replyTime))
+	})
 }
 
 // IsTransferFast reports whether the client's link is known to take no noticeable time for length bytes.

@@ -37,6 +37,8 @@ const (
 	// Each hedge multiplies the hedge delay by hedgeGrowthFactor, up to maxHedgeGrowth in total.
 	hedgeGrowthFactor = 1.5
 	maxHedgeGrowth    = 16
+	// lossRecoveryTime covers the pause after a first burst has overflowed the queue of a slow link.
+	lossRecoveryTime = 400 * time.Millisecond
 )
 
 // Call sends the request to address. It runs concurrently with itself, and must return promptly once ctx ends.
@@ -232,7 +234,8 @@ func (e *execution[Response]) computeWakeTime() (wakeAt time.Time) {
 			wakeAt = pending.dueAt
 		}
 	}
-	return wakeAt.Add(time.Duration(receivedLength) * e.engine.link.getByteAllowance())
+	transferTime := time.Duration(receivedLength) * e.engine.link.getByteAllowance()
+	return wakeAt.Add(transferTime + min(transferTime, lossRecoveryTime))
 }
 
 // handleOutcome reports whether result ends the request, and otherwise schedules its replacement.

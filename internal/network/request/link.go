@@ -8,22 +8,23 @@ import (
 
 const (
 	// A response counts as arriving while its rate is at least 1/slowTransferFactor of the usual one.
-	// That threshold stays between 1 Mbit/s and 64 kbit/s.
+	// That threshold stays between 2 Mbit/s and 64 kbit/s.
 	slowTransferFactor = 4
-	minByteAllowance   = 8 * time.Microsecond
+	minByteAllowance   = 4 * time.Microsecond
 	maxByteAllowance   = 125 * time.Microsecond
 	// initialByteAllowance is the threshold before any measurement: 160 kbit/s.
 	initialByteAllowance = 50 * time.Microsecond
 )
 
 // linkEstimate describes what all of a client's calls have in common: its downlink and the queues
-// on the way. Both estimates fall faster than they rise, so one slow liar hardly delays later hedges.
+// on the way. The estimates fall faster than they rise, so one slow liar hardly delays later hedges.
 type linkEstimate struct {
 	mutex sync.Mutex
 	// byteTime is the transfer time per byte of the faster recent responses, or zero.
 	byteTime time.Duration
 	// queueDelay is the usual time by which a response follows its round trip.
 	queueDelay time.Duration
+	nearest    time.Duration
 }
 
 func (l *linkEstimate) addByteTime(sample time.Duration) {
@@ -45,14 +46,23 @@ func (l *linkEstimate) getByteAllowance() time.Duration {
 	return min(max(cmp.Or(slowTransferFactor*l.getByteTime(), initialByteAllowance), minByteAllowance), maxByteAllowance)
 }
 
-func (l *linkEstimate) addQueueDelay(sample time.Duration) {
+// addReplyTime takes the reply time of a peer with the given round trip.
+func (l *linkEstimate) addReplyTime(replyTime, roundTrip time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.queueDelay = (l.queueDelay + min(max(sample, 0), 3*(l.queueDelay+handlerAllowance))) / 2
+	const riseDivisor = 1024 // for a client that has moved
+	l.nearest = min(cmp.Or(l.nearest+l.nearest/riseDivisor, replyTime), replyTime)
+	l.queueDelay = (l.queueDelay + min(max(replyTime-roundTrip, 0), 3*(l.queueDelay+handlerAllowance))) / 2
 }
 
 func (l *linkEstimate) getQueueDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.queueDelay
+}
+
+func (l *linkEstimate) getNearest() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.nearest
 }

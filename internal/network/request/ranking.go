@@ -75,7 +75,7 @@ func (e *Engine) SelectPeer(tier Tier, isExcluded func(netip.AddrPort) bool) (se
 		if found && lowestCost == 0 {
 			break
 		}
-		if cost := model.computeCost(e.peers.Get(address)); (!found || cost < lowestCost) && address.IsValid() && !isExcluded(address) {
+		if cost := model.computeCost(e.GetPeer(address)); (!found || cost < lowestCost) && address.IsValid() && !isExcluded(address) {
 			selected, lowestCost, found = address, cost, true
 		}
 	}

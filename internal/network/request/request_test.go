@@ -76,7 +76,7 @@ func TestLatencyAndCallCount(t *testing.T) {
 		{"wsh", testHedgeDelay + testRoundTrip, 3, nil},
 		{"wwhh", 2 * testRoundTrip, 3, nil},
 		{"nsh", testRoundTrip + 800*time.Millisecond, 2, nil},
-		{"tsh", testHedgeDelay + 1200*initialByteAllowance + testRoundTrip, 3, nil},
+		{"tsh", testHedgeDelay + 2*1200*initialByteAllowance + testRoundTrip, 3, nil},
 		{"ll", testRoundTrip, 2, ErrInvalid},
 		{"ss", 4 * time.Second, 2, context.DeadlineExceeded},
 		{"", 0, 0, ErrExhausted},

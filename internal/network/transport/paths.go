@@ -1,14 +1,11 @@
 package transport
 
 import (
-	"cmp"
 	"time"
 )
 
 // Paths summarizes the round-trip times of all servers. It is zero until a server has answered.
 type Paths struct {
-	// Nearest is the shortest recent round trip.
-	Nearest time.Duration
 	// Mean and Deviation describe the round trip to a new server. They rest on PeerCount servers.
 	Mean, Deviation time.Duration
 	PeerCount       int
@@ -16,9 +13,7 @@ type Paths struct {
 
 // addSample takes one round trip. Only a server's first one is an unbiased sample of all servers.
 func (p *Paths) addSample(sample time.Duration, isFirst bool) {
-	// Nearest rises slowly, for a client that has moved.
-	const averagedCount, nearestDivisor = 16, 1024
-	p.Nearest = min(cmp.Or(p.Nearest+p.Nearest/nearestDivisor, sample), sample)
+	const averagedCount = 16
 	if !isFirst {
 		return
 	}

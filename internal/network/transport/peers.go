@@ -25,6 +25,9 @@ type PeerState struct {
 
 // Reputation is what the request engine has concluded from a server's responses.
 type Reputation struct {
+	// ReplyTime is the shortest recent time until a response started, or zero. Unlike
+	// PeerState.RoundTrip, it does not depend on the processing time that the server reports.
+	ReplyTime time.Duration
 	// ByteTime is the transfer time per byte of the last large response, or zero.
 	ByteTime time.Duration
 	// AvoidedUntil ends the period in which the server is asked last, in Unix nanoseconds.

@@ -43,12 +43,12 @@ func (p *prober) reportLookup(r *route) {
 }
 
 // computeNearLimit returns the longest round trip of a near server.
-func computeNearLimit(paths transport.Paths) time.Duration {
+func computeNearLimit(paths request.Paths) time.Duration {
 	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
 }
 
 // computeProbeWait returns how long a lookup gains by waiting for its first near server.
-func computeProbeWait(paths transport.Paths) time.Duration {
+func computeProbeWait(paths request.Paths) time.Duration {
 	switch {
 	case paths.Nearest <= nearRoundTrip:
 		return 2 * nearRoundTrip
@@ -61,7 +61,7 @@ func computeProbeWait(paths transport.Paths) time.Duration {
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
 // is, it waits briefly for the first.
 func (p *prober) findNearServers(ctx context.Context, r *route) {
-	paths := p.client.Peers().GetPaths()
+	paths := p.client.Engine().GetPaths()
 	if paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths) {
 		return // Any server is near enough.
 	}
@@ -86,9 +86,9 @@ func (p *prober) findNearServers(ctx context.Context, r *route) {
 
 // classifyServers ignores the servers whose last response failed.
 func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmeasured []netip.AddrPort) {
-	nearLimit := computeNearLimit(p.client.Peers().GetPaths())
+	nearLimit := computeNearLimit(p.client.Engine().GetPaths())
 	for _, server := range servers {
-		switch state := p.client.Peers().Get(server); {
+		switch state := p.client.Engine().GetPeer(server); {
 		case state.HasFailed && state.SuccessCount == 0, state.IsAvoided():
 		case state.RoundTrip == 0:
 			unmeasured = append(unmeasured, server)

@@ -140,7 +140,7 @@ func (r *route) countReplicasToLocate(isOverloaded bool) int {
 // findBestServer returns the state of the server that tier yields first.
 func (c *Client) findBestServer(tier request.Tier) transport.PeerState {
 	best, _ := c.engine.SelectPeer(tier, func(netip.AddrPort) bool { return false })
-	return c.config.Client.Peers().Get(best)
+	return c.engine.GetPeer(best)
 }
 
 func isNear(server transport.PeerState) bool {

@@ -86,11 +86,12 @@ func (s *Service) handleProbe(_ context.Context, _ netip.AddrPort, probe *messag
 func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, weight, claimedCount int) int {
 	cohort := view.cohort
 	observed := observation{
-		weight:       min(weight, len(cohort.Members)+len(cohort.Replicas)),
-		baseCount:    resolver.CountBaseReplicas(view.header, cohort, topic),
-		claimedCount: claimedCount,
-		isBusy:       view.egress.Utilization > busyUtilization,
-		poolSize:     len(cohort.Replicas),
+		weight:        min(weight, len(cohort.Members)+len(cohort.Replicas)),
+		baseCount:     resolver.CountBaseReplicas(view.header, cohort, topic),
+		claimedCount:  claimedCount,
+		isBusy:        view.egress.Utilization > busyUtilization,
+		bitsPerSecond: view.egress.BitsPerSecond,
+		poolSize:      len(cohort.Replicas),
 	}
 	for _, entry := range view.proof.ListEntries() {
 		observed.population += int(entry.Count)

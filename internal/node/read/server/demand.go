@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
@@ -76,6 +77,8 @@ type observation struct {
 	population int
 	// isBusy is set if the server has no bandwidth to spare, whichever topic has used it.
 	isBusy bool
+	// bitsPerSecond is the server's capacity to send.
+	bitsPerSecond int
 	// memberCount is the number of members that hold the whole topic.
 	memberCount int
 	// baseCount replicas follow without load, and the seeker believes that claimedCount do.
@@ -177,7 +180,9 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
 	replicaCount := max(serverCount-o.memberCount/2, 0)
 	if o.isBusy {
-		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
+		// The other servers may have as little capacity as this one.
+		busyCount := int(lookupsPerSecond * float64(8*lookupLength) / (idleUtilization * float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))))
+		replicaCount = max(replicaCount, busyCount-o.memberCount/2, min(busyCount, surgeReplicaCount))
 	}
 	return min(replicaCount, o.poolSize)
 }

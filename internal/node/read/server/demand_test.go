@@ -38,7 +38,7 @@ func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
 }
 
 func TestBusyMembersActivateReplicasAndLargeTopicsWaitForTheDownload(t *testing.T) {
-	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024}
+	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024, bitsPerSecond: 4_000_000}
 	idleCount := observed.countReplicas(300)
 	if observed.isBusy = true; idleCount != 0 || observed.countReplicas(300) < 50 {
 		t.Errorf("replicaCount=%d when idle and %d when busy, expected 0 and at least 50", idleCount, observed.countReplicas(300))

@@ -3,9 +3,11 @@
 package readnet
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
-// Dimensions of a network. Peers below MemberCount hold seats, and the others form the replica pool.
+// Default dimensions of a network. Peers below MemberCount hold seats, and the others form the replica pool.
 const (
 	CohortCount = 4
 	CohortSize  = 7
@@ -34,9 +36,11 @@ const (
 type Options struct {
 	ProviderCount int
 	// Depth is the number of times that the topic is split: it has 4^Depth shards.
-	Depth           int
-	Lookup          seeker.Options
-	BandwidthBudget int
+	Depth  int
+	Lookup seeker.Options
+	// CohortSize and PoolSize, unless they are 0, replace the default dimensions.
+	CohortSize, PoolSize int
+	Links                *Links
 }
 
 // Network is one topic with its servers. Its methods are safe for concurrent use.
@@ -48,6 +52,8 @@ type Network struct {
 	t         testing.TB
 	options   Options
 	links     memnet.Network
+	sockets   *sockets // nil without Options.Links
+	rewrite   atomic.Pointer[Rewrite]
 	peers     []fixture.Peer
 	directory *resolver.Resolver
 	resolvers []*resolver.Resolver
@@ -61,17 +67,24 @@ type Network struct {
 
 // Start returns a network that has certified its providers and whose replicas have loaded them.
 func Start(t testing.TB, options Options) *Network {
-	n := &Network{Topic: record.TopicID{1}, t: t, options: options, peers: fixture.NewPeers(PeerCount)}
+	options.CohortSize = cmp.Or(options.CohortSize, CohortSize)
+	peerCount := CohortCount*options.CohortSize + cmp.Or(options.PoolSize, PeerCount-MemberCount)
+	n := &Network{Topic: record.TopicID{1}, t: t, options: options, peers: fixture.NewPeers(peerCount)}
+	if options.Links != nil {
+		var err error
+		n.sockets, err = newSockets(options.Links)
+		n.requireSuccess(err)
+	}
 	n.Genesis = &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
-		Authorities: []epoch.Authority{{Key: record.GetPublicKey(fixture.NewDirectory().Key), Address: memnet.GetAddress(PeerCount)}},
+		Authorities: []epoch.Authority{{Key: record.GetPublicKey(fixture.NewDirectory().Key), Address: memnet.GetAddress(peerCount)}},
 		Parameters:  epoch.DefaultParameters(),
 	}
 	n.requireSuccess(n.Genesis.Finalize())
 	mux := rpc.NewMux(n.Genesis.NetworkID())
 	n.directory = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux})
-	n.links.SetHandler(PeerCount, mux.Serve)
-	for index := range PeerCount {
+	n.connectServer(peerCount, mux, mux.Serve, 0)
+	for index := range peerCount {
 		n.startServer(index)
 	}
 	for index := range options.ProviderCount {
@@ -100,51 +113,51 @@ func (n *Network) requireSuccess(err error) {
 
 func (n *Network) startServer(index int) {
 	mux := rpc.NewMux(n.Genesis.NetworkID())
-	config := n.ConfigureSeeker(&n.links, mux)
-	own, err := seeker.New(config)
-	n.requireSuccess(err)
+	client := n.connectServer(index, mux, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+		response := mux.Serve(ctx, from, request)
+		if rewrite := n.rewrite.Load(); rewrite != nil && *rewrite != nil {
+			return (*rewrite)(index, request, response)
+		}
+		return response
+	}, cmp.Or(n.options.Links, &Links{}).BandwidthBudget)
+	config := n.configureSeeker(client, mux)
 	service, err := server.New(server.Config{
 		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
-		Seeker: own, Member: memberSource{n, index},
+		Seeker: n.startSeeker(config), Member: memberSource{n, index},
 	})
 	n.requireSuccess(err)
 	n.t.Cleanup(service.Close)
 	n.Services, n.resolvers, n.handlers = append(n.Services, service), append(n.resolvers, config.Resolver), append(n.handlers, mux.Serve)
-	n.links.SetHandler(index, mux.Serve)
 }
 
-// ConfigureSeeker returns the configuration of a seeker with empty caches. mux can be nil.
-func (n *Network) ConfigureSeeker(network transport.Network, mux *rpc.Mux) seeker.Config {
-	client := rpc.NewClient(network, n.Genesis.NetworkID())
+func (n *Network) configureSeeker(client *rpc.Client, mux *rpc.Mux) seeker.Config {
 	cache := resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Client: client, Mux: mux})
 	return seeker.Config{Genesis: n.Genesis, Client: client, Resolver: cache, Now: time.Now, Options: n.options.Lookup}
 }
 
-// NewSeeker returns a first-time seeker whose configuration the functions in configure have modified.
-func (n *Network) NewSeeker(configure ...func(*seeker.Config)) *seeker.Seeker {
-	config := n.ConfigureSeeker(&n.links, nil)
-	for _, modify := range configure {
-		modify(&config)
-	}
+func (n *Network) startSeeker(config seeker.Config) *seeker.Seeker {
 	created, err := seeker.New(config)
 	n.requireSuccess(err)
 	n.t.Cleanup(created.Close)
 	return created
 }
 
-// Intercept passes every response of every peer through rewrite, which returns nil to withhold it.
-// It replaces any earlier interception, and a nil rewrite makes all peers honest.
-func (n *Network) Intercept(rewrite func(peerIndex int, request, response []byte) []byte) {
-	for index, honest := range n.handlers {
-		if rewrite == nil {
-			n.links.SetHandler(index, honest)
-			continue
-		}
-		n.links.SetHandler(index, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-			return rewrite(index, request, honest(ctx, from, request))
-		})
+// NewSeeker returns a first-time seeker whose configuration the functions in configure have modified.
+// The network must not have Links.
+func (n *Network) NewSeeker(configure ...func(*seeker.Config)) *seeker.Seeker {
+	config := n.configureSeeker(rpc.NewClient(&n.links, n.Genesis.NetworkID()), nil)
+	for _, modify := range configure {
+		modify(&config)
 	}
+	return n.startSeeker(config)
 }
+
+// Rewrite returns what the peer at peerIndex sends instead of response, or nil to withhold it.
+type Rewrite func(peerIndex int, request, response []byte) []byte
+
+// Intercept passes every response of every peer through rewrite. It replaces any earlier
+// interception, and a nil rewrite makes all peers honest.
+func (n *Network) Intercept(rewrite Rewrite) { n.rewrite.Store(&rewrite) }
 
 // ServeRequest returns the honest response of the peer at peerIndex, without delay.
 func (n *Network) ServeRequest(ctx context.Context, peerIndex int, request []byte) []byte {

@@ -46,11 +46,11 @@ type round struct {
 }
 
 // findCohort returns the cohort of a peer in an epoch, or -1. Each epoch moves every member to the next cohort.
-func findCohort(header *epoch.Header, peerIndex int) int {
-	if peerIndex >= MemberCount {
+func (n *Network) findCohort(header *epoch.Header, peerIndex int) int {
+	if peerIndex >= CohortCount*n.options.CohortSize {
 		return -1
 	}
-	return (peerIndex/CohortSize + int(header.Epoch)) % CohortCount
+	return (peerIndex/n.options.CohortSize + int(header.Epoch)) % CohortCount
 }
 
 // AdvanceEpoch activates a new epoch in which the topic has 4^depth shards.
@@ -85,7 +85,7 @@ func (n *Network) AnnounceEpoch(depth int, lead time.Duration) {
 		}
 	}
 	n.certifyRound()
-	for _, service := range n.Services[MemberCount:] {
+	for _, service := range n.Services[CohortCount*n.options.CohortSize:] {
 		service.Assign(generation, resolver.FindRootCohort(header, n.Topic))
 	}
 }
@@ -94,7 +94,7 @@ func (n *Network) encodeDescriptor(header *epoch.Header, index int) []byte {
 	descriptor := epoch.Descriptor{Epoch: header.Epoch, Index: index}
 	var keys []certificate.PublicKey
 	for peerIndex, peer := range n.peers {
-		switch findCohort(header, peerIndex) {
+		switch n.findCohort(header, peerIndex) {
 		case -1:
 			descriptor.Replicas = append(descriptor.Replicas, peer.Address)
 		case index:
@@ -180,7 +180,7 @@ func (m memberSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof,
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
 	for _, r := range m.network.rounds {
-		if topic == m.network.Topic && findCohort(r.header, m.peerIndex) == resolver.FindRootCohort(r.header, topic) {
+		if topic == m.network.Topic && m.network.findCohort(r.header, m.peerIndex) == resolver.FindRootCohort(r.header, topic) {
 			return r.proof, true
 		}
 	}
@@ -191,7 +191,7 @@ func (m memberSource) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Sha
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
 	for _, r := range m.network.rounds {
-		if index := findCohort(r.header, m.peerIndex); index >= 0 && r.states[index].GetShard(id).Root() == root {
+		if index := m.network.findCohort(r.header, m.peerIndex); index >= 0 && r.states[index].GetShard(id).Root() == root {
 			return r.states[index].GetShard(id), true
 		}
 	}

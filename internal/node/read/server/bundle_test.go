@@ -1,0 +1,62 @@
+package server_test
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/testnet/readnet"
+)
+
+func TestFeedersSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
+	const providerCount, shardCount, roundCount = 200, 16, 8
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, PoolSize: 200}, func(t *testing.T, network *readnet.Network) {
+		falsify := func(response []byte) []byte {
+			bundle, _ := rpc.FetchBundle.DecodeResponse(response)
+			slices.Reverse(bundle.Pages)
+			return rpc.FetchBundle.EncodeResponse(bundle)
+		}
+		for _, test := range []struct {
+			behavior string
+			rewrite  func(response []byte) []byte
+		}{{"honest", bytes.Clone}, {"false", falsify}, {"silent", func([]byte) []byte { return nil }}} {
+			var deltaCount atomic.Int64
+			network.Intercept(func(_ int, request, response []byte) []byte {
+				if rpc.FetchShardDelta.Matches(request) {
+					deltaCount.Add(1)
+				} else if rpc.FetchBundle.Matches(request) {
+					return test.rewrite(response)
+				}
+				return response
+			})
+			for range roundCount {
+				for index := range providerCount {
+					network.Register(index, 5*time.Minute, record.Content{})
+				}
+				time.Sleep(time.Duration(network.Genesis.Parameters.RoundInterval) * time.Millisecond)
+				requireCurrentReplicas(t, network)
+			}
+			perRound := int(deltaCount.Load()) / roundCount / network.CountReplicas()
+			if test.behavior == "honest" && perRound > shardCount/2 {
+				t.Errorf("deltaCount=%d per replica and round, expected at most %d", perRound, shardCount/2)
+			}
+		}
+	})
+}
+
+// requireCurrentReplicas fails unless every server of the topic offers a snapshot that stays complete for 2 s.
+func requireCurrentReplicas(t *testing.T, network *readnet.Network) {
+	t.Helper()
+	request := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.PinRequest{Topic: network.Topic})
+	for index := range network.Services {
+		response, err := rpc.Pin.DecodeResponse(network.ServeRequest(t.Context(), index, request))
+		if err != nil || response.Proof != nil && !response.Proof.IsComplete(time.Now().Add(2*time.Second).UnixMilli()) {
+			t.Fatalf("peer=%d: err=%v, expected a current snapshot", index, err)
+		}
+	}
+}
