@@ -285,6 +285,9 @@ func (e *execution[Response]) recordFailure(address netip.AddrPort, err error) {
 		e.isPassObsolete = errors.Is(err, ErrNewCandidates)
 	case errors.Is(err, transport.ErrOverloaded):
 		e.overloadCount++
+		if e.overloadCount > 1 {
+			e.engine.link.addBusyRegion(e.engine.GetPeer(address).RoundTrip)
+		}
 		if e.overloadCount > immediateOverloadCount {
 			e.pauseCalls(max(e.overloadBackoff.NextDelay(), transport.GetRetryAfter(err)))
 			e.isPassObsolete = e.policy.PlanPass != nil

@@ -12,6 +12,8 @@ const (
 	slowTransferFactor = 4
 	minByteAllowance   = 4 * time.Microsecond
 	maxByteAllowance   = 125 * time.Microsecond
+	// busyRegionDuration covers the remaining requests of one lookup.
+	busyRegionDuration = time.Second
 	// initialByteAllowance is the threshold before any measurement: 160 kbit/s.
 	initialByteAllowance = 50 * time.Microsecond
 )
@@ -25,6 +27,9 @@ type linkEstimate struct {
 	// queueDelay is the usual time by which a response follows its round trip.
 	queueDelay time.Duration
 	nearest    time.Duration
+	// The peers within busyRadius are presumed to be overloaded until busyUntil.
+	busyRadius time.Duration
+	busyUntil  time.Time
 }
 
 func (l *linkEstimate) addByteTime(sample time.Duration) {
@@ -65,4 +70,21 @@ func (l *linkEstimate) getNearest() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.nearest
+}
+
+// addBusyRegion presumes that the peers as near as roundTrip are overloaded. Their clients all prefer them.
+func (l *linkEstimate) addBusyRegion(roundTrip time.Duration) {
+	radius := max(l.getBusyRadius(), roundTrip+roundTrip/8)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.busyRadius, l.busyUntil = radius, time.Now().Add(busyRegionDuration)
+}
+
+func (l *linkEstimate) getBusyRadius() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Now().After(l.busyUntil) {
+		return 0
+	}
+	return l.busyRadius
 }

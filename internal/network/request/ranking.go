@@ -69,7 +69,7 @@ func (e *Engine) recordDelivery(address netip.AddrPort, byteTime time.Duration) 
 
 // SelectPeer returns the next address of tier for which isExcluded is false, or false if there is none.
 func (e *Engine) SelectPeer(tier Tier, isExcluded func(netip.AddrPort) bool) (selected netip.AddrPort, found bool) {
-	model := costModel{time.Now().UnixNano(), tier.RankedLength, e.peers.GetPaths(), e.link.getByteTime()}
+	model := costModel{time.Now().UnixNano(), tier.RankedLength, e.peers.GetPaths(), e.link.getByteTime(), e.link.getBusyRadius()}
 	var lowestCost time.Duration
 	for _, address := range tier.List() {
 		if found && lowestCost == 0 {
@@ -88,6 +88,7 @@ type costModel struct {
 	length       int
 	paths        transport.Paths
 	linkByteTime time.Duration
+	busyRadius   time.Duration
 }
 
 // computeCost returns the expected time to obtain m.length bytes by asking peer first.
@@ -101,6 +102,9 @@ func (m costModel) computeCost(peer transport.PeerState) time.Duration {
 	// Failures decide the tail latency, so one weighs more than the round trip that it wastes.
 	const roundTripsPerFailure = 4
 	roundTrip := cmp.Or(peer.RoundTrip, m.paths.Mean+m.paths.Deviation/2)
+	if roundTrip < m.busyRadius {
+		roundTrip += maxReplyTime
+	}
 	transferTime := time.Duration(m.length) * max(cmp.Or(peer.ByteTime, typicalByteTime), m.linkByteTime)
 	failureCost := roundTripsPerFailure * (roundTrip + handlerAllowance)
 	return roundTrip + transferTime + time.Duration(estimateFailureRate(peer.Reputation)*float64(failureCost))
