@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
@@ -70,7 +70,7 @@ func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipi
 		calls.Go(func() {
 			announcement := g.buildAnnouncement(recipient)
 			for range announceAttemptCount {
-				if _, err := rpc.Announce.Call(ctx, p.client, recipient, &announcement); err == nil || hedge.Sleep(ctx, announceRetryDelay) != nil {
+				if _, err := rpc.Announce.Call(ctx, p.client, recipient, &announcement); err == nil || request.Sleep(ctx, announceRetryDelay) != nil {
 					return
 				}
 			}

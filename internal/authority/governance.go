@@ -13,7 +13,7 @@ import (
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 )
 
 // reviewInterval is the time between reads of the operator's approvals.
@@ -29,7 +29,7 @@ type review struct {
 // reviewApprovals maintains a.reviews until ctx ends.
 func (a *Authority) reviewApprovals(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
-	for hedge.Sleep(ctx, reviewInterval) == nil {
+	for request.Sleep(ctx, reviewInterval) == nil {
 		if !a.Status().Current {
 			continue // an old ledger could show an approval as in force
 		}

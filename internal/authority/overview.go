@@ -14,7 +14,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 )
 
 const (
@@ -74,7 +74,7 @@ type overviewWriter struct {
 func (w *overviewWriter) writeOverviews(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
 	for isRunning := true; isRunning; {
-		isRunning = hedge.Sleep(ctx, overviewInterval) == nil
+		isRunning = request.Sleep(ctx, overviewInterval) == nil
 		if err := w.writeFiles(isRunning); err != nil {
 			warning.Do(func() { w.config.Logger.Warn("status not saved", "error", err) })
 		}

@@ -16,7 +16,7 @@ import (
 	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 )
 
 // maxLedgerAge is the age of the latest block above which an authority grants and submits nothing
@@ -87,7 +87,7 @@ func (a *Authority) findProblem(l *ledger.Ledger) string {
 // logStalls tells the operator why no header appears, until ctx ends.
 func (a *Authority) logStalls(ctx context.Context) {
 	const logInterval = 15 * time.Second
-	for hedge.Sleep(ctx, logInterval) == nil {
+	for request.Sleep(ctx, logInterval) == nil {
 		a.engine.ViewLedger(func(l *ledger.Ledger) {
 			if problem := a.findProblem(l); problem != "" {
 				a.config.Logger.Warn("the authority is unhealthy", "problem", problem, "height", l.Height())

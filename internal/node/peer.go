@@ -16,8 +16,8 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/address"
@@ -99,12 +99,13 @@ func (p *Peer) WaitReady(ctx context.Context) error {
 	if err := p.WaitAdmitted(ctx); err != nil {
 		return err
 	}
-	for delay := 250 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
+	backoff := request.Backoff{Initial: 250 * time.Millisecond, Max: 2 * time.Second}
+	for {
 		_, err := p.resolver.ResolveActiveHeader(ctx)
 		if err == nil {
 			return nil
 		}
-		if stopErr := errors.Join(p.ctx.Err(), hedge.Sleep(ctx, delay)); stopErr != nil {
+		if stopErr := errors.Join(p.ctx.Err(), backoff.Wait(ctx)); stopErr != nil {
 			return fmt.Errorf("wait for an active header: %w; last attempt: %w", stopErr, err)
 		}
 	}

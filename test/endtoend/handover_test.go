@@ -10,7 +10,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
@@ -69,7 +69,7 @@ func (m *visibilityMonitor) checkListing(calledAt time.Time, result *seeker.Resu
 
 // toggleProvider alternately advertises and withdraws p, slowly enough for each write to be checked.
 func (m *visibilityMonitor) toggleProvider(ctx context.Context, p *node.Peer, firstDelay time.Duration) {
-	for delay, isListed := firstDelay, true; hedge.Sleep(ctx, delay) == nil; delay, isListed = visibilityBound+time.Second, !isListed {
+	for delay, isListed := firstDelay, true; request.Sleep(ctx, delay) == nil; delay, isListed = visibilityBound+time.Second, !isListed {
 		m.writeRecord(ctx, p, isListed)
 	}
 }
@@ -90,7 +90,7 @@ func TestWritesAreVisibleThroughSplitMergeAndEpochChanges(t *testing.T) {
 	observer := network.AddSeeker()
 	for range 3 {
 		load.Go(func() {
-			for hedge.Sleep(ctx, 50*time.Millisecond) == nil {
+			for request.Sleep(ctx, 50*time.Millisecond) == nil {
 				calledAt := time.Now()
 				if result, err := observer.Seeker().List(ctx, topicID, seeker.ListOptions{Limit: 100}); err == nil {
 					monitor.checkListing(calledAt, result)

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/bench/compare/jsonfile"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/process"
 )
@@ -76,7 +76,7 @@ func (w *worker) ownsHost(hostIndex int) bool { return hostIndex%w.WorkerCount =
 func (w *worker) getOffset() time.Duration { return time.Since(w.MeasurementStart) }
 
 func (w *worker) sleepUntil(ctx context.Context, offset time.Duration) error {
-	return hedge.Sleep(ctx, offset-w.getOffset())
+	return request.Sleep(ctx, offset-w.getOffset())
 }
 
 func (w *worker) runLocked(operation func()) {

@@ -13,8 +13,8 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/request"
 )
 
 // minDialDelay is the least time between connection attempts. CometBFT's own dialer waits up to
@@ -67,7 +67,7 @@ func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switc
 				connections.StopPeerGracefully(connection)
 			}
 		}
-		_ = hedge.Sleep(ctx, minDialDelay) // fails only when ctx ends
+		_ = request.Sleep(ctx, minDialDelay) // fails only when ctx ends
 	}
 }
 
@@ -75,7 +75,7 @@ func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switc
 func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch, authority epoch.Authority) {
 	id, target := getNodeID(authority), hostname.NewTarget(net.DefaultResolver, authority.ConsensusHost, authority.ConsensusAddress)
 	// The jitter separates the attempts of two authorities, which otherwise reject each other as duplicates.
-	for delay := rand.N(minDialDelay); hedge.Sleep(ctx, delay) == nil; delay = minDialDelay + rand.N(2*minDialDelay) {
+	for delay := rand.N(minDialDelay); request.Sleep(ctx, delay) == nil; delay = minDialDelay + rand.N(2*minDialDelay) {
 		if connections.Peers().Has(id) {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/httpapi"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/storage"
 	"example.com/cohortnet/internal/testing/process"
@@ -158,7 +158,7 @@ func monitorReadiness(ctx context.Context, node *node.Peer, logger *slog.Logger)
 		case !wasReady:
 			logger.Info("node is ready", "generation", node.Status().Generation)
 		}
-		if wasReady = err == nil; wasReady && hedge.Sleep(ctx, readinessInterval) != nil {
+		if wasReady = err == nil; wasReady && request.Sleep(ctx, readinessInterval) != nil {
 			return
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
@@ -39,7 +39,7 @@ func (e *Exchange) waitForDelay(ctx context.Context) error {
 	if e.Delay == 0 {
 		return nil
 	}
-	return hedge.Sleep(ctx, e.Delay)
+	return request.Sleep(ctx, e.Delay)
 }
 
 // WrapNetwork returns a network that intercepts the messages which the peer sends through honest.

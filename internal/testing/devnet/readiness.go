@@ -10,7 +10,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/cluster"
@@ -87,7 +87,7 @@ func (n *Network) WaitReady(ctx context.Context) error {
 		}
 	}
 	// Servers offer a snapshot only once replicas hold it, so others can lag the observer's by two rounds.
-	if err := hedge.Sleep(ctx, 3*time.Duration(n.Testbed.Genesis.Parameters.RoundInterval)*time.Millisecond); err != nil {
+	if err := request.Sleep(ctx, 3*time.Duration(n.Testbed.Genesis.Parameters.RoundInterval)*time.Millisecond); err != nil {
 		return err
 	}
 	return cluster.WriteJSON(n.GetManifestPath(), &n.Manifest)

@@ -13,7 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/testing/fixture"
@@ -52,7 +52,7 @@ func SubmitUntilSaved(ctx context.Context, sender *node.Peer, entry snapshot.Ent
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	for !attemptSubmission(ctx, sender, entry) {
-		if err := hedge.Sleep(ctx, 200*time.Millisecond); err != nil {
+		if err := request.Sleep(ctx, 200*time.Millisecond); err != nil {
 			return fmt.Errorf("import provider=%s: %w", entry.Record.Provider(), err)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cohortnet/internal/network/hedge"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -34,14 +34,14 @@ func (n *Network) SetHandler(index int, handler transport.Handler) {
 }
 
 // Call implements transport.Network.
-func (n *Network) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+func (n *Network) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
 	n.CallCount.Add(1)
-	if err := hedge.Sleep(ctx, RoundTripTime/2); err != nil {
+	if err := request.Sleep(ctx, RoundTripTime/2); err != nil {
 		return nil, err
 	}
-	if response := n.deliverRequest(ctx, to, request); response != nil {
+	if response := n.deliverRequest(ctx, to, frame); response != nil {
 		n.ResponseBytes.Add(int64(len(response)))
-		return response, hedge.Sleep(ctx, RoundTripTime/2)
+		return response, request.Sleep(ctx, RoundTripTime/2)
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
