@@ -36,6 +36,8 @@ Other single-key attacks that I found while writing the pool:
 The simulation found two more. A liar certified the same timestamp again with the older vector, after members had
 dropped the saved write; they now keep its timers until their locks exclude that. And with a short `max_lease_ms`,
 the state deleted the victim's expired record, which turned an overdue renewal into a first record with time left.
+A third needed an unsaved change: saving its oldest copy made the held renewal one of outdated content. Members now hold
+the change beside the renewal.
 
 Handovers discard timers, so with epochs under a minute a censored first record was never flagged. A seal
 now looks ahead by half a hold time, and the successor uses only that half. My first threshold ignored

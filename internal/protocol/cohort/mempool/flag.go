@@ -152,16 +152,20 @@ func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, 
 	if index < 0 {
 		return expiresAt
 	}
-	startedAt := max(w.timers[index].startedAt, p.getReclassificationTime(w, timestamp))
+	startedAt := max(w.timers[index].startedAt, p.getReclassificationTime(w, stored, timestamp))
 	return min(expiresAt, startedAt+p.getSchedule(w.Record).getHoldTime())
 }
 
 // getReclassificationTime returns since when w has had a renewal's priority, given that it has it at
 // now. Time spent in a backlog of changes must not count against a renewal's short hold time. A write
 // that seemed a change only because the seat lacked the stored record was always a renewal.
-func (p *Pool) getReclassificationTime(w *write, now int64) int64 {
+func (p *Pool) getReclassificationTime(w *write, stored *snapshot.Entry, now int64) int64 {
 	if w.kind == kindRenewal || now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod {
 		return w.reclassifiedAt
+	}
+	// A censor gains no time by saving an old change of a provider whose renewal it has withheld.
+	if renewal := w.heldRenewal; renewal != nil && renewal.issuedAt > stored.Record.IssuedAt() {
+		return renewal.startedAt
 	}
 	return now
 }

@@ -221,3 +221,17 @@ func TestOverdueRenewalFlagsEveryStateThatLacksIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLateSaveOfChangeRestartsNoTimer(t *testing.T) {
+	p := newMemberPool(newState(newEntry(1, startTime-16_000, 30_000, 0)))
+	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
+	addEntry(t, p, startTime, newEntry(1, startTime+1, 30_000, 1), Escalated)
+	const now = startTime + 6_000
+	changed := newState(newEntry(1, startTime-15_000, 30_000, 1))
+	for range 2 {
+		if !p.IsIncomplete(changed, now) {
+			t.Error("complete although the saved change is about to expire")
+		}
+		p.ObserveCheckpoint(now, changed, now)
+	}
+}

@@ -135,7 +135,7 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
 		return nil
 	}
-	w := p.newWrite(now, entry, r.stored, source)
+	w := p.newWrite(now, entry, r, source)
 	if !w.isHeld() && !p.isCoordinator() {
 		return nil
 	}
@@ -156,11 +156,13 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	return nil
 }
 
-func (p *Pool) newWrite(now int64, entry snapshot.Entry, stored *snapshot.Entry, source Source) *write {
+func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
 	w := &write{Entry: entry, receivedAt: now, queuedAt: now, tiebreak: p.random.Uint64()}
-	w.kind, w.isDue = classifyWrite(entry, stored)
+	w.kind, w.isDue = classifyWrite(entry, r.stored)
+	// The change that accompanies a held renewal takes its place if an earlier copy of the change is saved.
+	isStandby := w.kind == kindChange && r.writes[kindRenewal] != nil && r.writes[kindRenewal].isHeld()
 	issuedAt := entry.Record.IssuedAt()
-	if source == Escalated && w.isDue && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
+	if source == Escalated && (w.isDue || isStandby) && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
 		w.timers = []timer{{issuedAt: issuedAt, startedAt: now}}
 	}
 	return w
@@ -243,7 +245,8 @@ func (p *Pool) retainTimers(w *write, previous *snapshot.Entry) {
 
 // reclassifyWrite updates w after the cohort saved another record of its provider.
 func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
-	w.reclassifiedAt = p.getReclassificationTime(w, now)
+	w.reclassifiedAt = p.getReclassificationTime(w, stored, now)
+	w.heldRenewal = nil
 	w.kind, w.isDue = classifyWrite(w.Entry, stored)
 	w.queuedAt = now
 	w.forwarding = forwardingState{}

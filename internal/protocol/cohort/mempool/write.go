@@ -70,7 +70,9 @@ type write struct {
 	timers []timer
 	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
 	reclassifiedAt int64
-	forwarding     forwardingState
+	// heldRenewal is, for a change, the latest issue time and the first timer of its provider's held renewal.
+	heldRenewal *timer
+	forwarding  forwardingState
 }
 
 func (w *write) isHeld() bool { return len(w.timers) > 0 }
@@ -127,9 +129,12 @@ type registration struct {
 func (r *registration) putWrite(w *write) {
 	if existing := r.writes[w.kind]; existing != nil {
 		existing.mergeWrite(w)
-		return
+	} else {
+		r.writes[w.kind] = w
 	}
-	r.writes[w.kind] = w
+	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() {
+		change.heldRenewal = &timer{issuedAt: renewal.Record.IssuedAt(), startedAt: max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}
+	}
 }
 
 func (r *registration) getLength() (length int) {
