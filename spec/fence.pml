@@ -8,7 +8,7 @@
 #define MAX_ROLLBACK_COUNT 3
 
 #ifdef WITHOUT_FENCE_QUORUM
-#define FENCE_SIZE 94
+#define FENCE_SIZE 95
 #else
 #define FENCE_SIZE 96
 #endif
@@ -22,6 +22,7 @@
 byte uncommitted_count = WITNESS_COUNT - LIAR_COUNT, extended_count, fenced_count;
 /* Witnesses whose disk has lost the signature. */
 byte lost_extension_count, lost_fence_count, rollback_count;
+bool has_broken_promise;
 byte extension_signer_count = LIAR_COUNT, fence_signer_count = LIAR_COUNT;
 
 active proctype run_witnesses() {
@@ -41,8 +42,11 @@ active proctype run_witnesses() {
 #ifdef WITHOUT_RESTART_DATE
   :: d_step { lost_extension_count > 0 -> lost_extension_count--; fence_signer_count++ }
 #endif
-#ifdef WITHOUT_WITNESS_RECOVERY
+  /* A witness that lost its promise counts as faulty for the term, so only one can. Without fsync, any crash loses it. */
+#ifdef WITHOUT_PROMISE_SYNC
   :: d_step { lost_fence_count > 0 -> lost_fence_count--; extension_signer_count++ }
+#else
+  :: d_step { lost_fence_count > 0 && !has_broken_promise -> has_broken_promise = true; extension_signer_count++ }
 #endif
   od
 }

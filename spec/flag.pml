@@ -13,16 +13,11 @@
 #define ESCALATION_DELAY (10 * SECOND)
 #define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - DELIVERY_ALLOWANCE)
 #define INHERITED_HOLD_TIME (MAX_HOLD_TIME / 2)
-#define MIN_SEAL_HOLD_TIME (10 * SECOND)
+/* A waiting provider reaches a successor within this time of its announcement. */
+#define DISCOVERY_PERIOD (6 * SECOND)
 #define MIN_STALL_DURATION (10 * SECOND)
 #define MAX_STALL_DURATION (20 * SECOND)
 #define STALL_RECOVERY_PERIOD (10 * SECOND)
-/* The provider reaches a successor this long before its activation. */
-#ifdef WITHOUT_EARLY_ANNOUNCEMENT
-#define ANNOUNCEMENT_LEAD 0
-#else
-#define ANNOUNCEMENT_LEAD MIN_SEAL_HOLD_TIME
-#endif
 #define NEVER 9999
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
@@ -44,27 +39,33 @@ inline select_write(renews, escalation, hold, exclusion) {
 }
 
 /* The seal has the timestamp event_at, which is also the successor's activation. */
-inline check_handover() {
+inline check_handover(announcement_lead) {
+  short discovered_at = event_at - announcement_lead + DISCOVERY_PERIOD;
   bool is_seal_incomplete = get_deadline(held_at) <= event_at;
-  short successor_held_at = max(held_at, event_at - ANNOUNCEMENT_LEAD);
+  short successor_held_at = max(held_at, discovered_at);
   short successor_deadline = get_deadline(successor_held_at);
 #ifndef WITHOUT_STRICT_SEAL_FLAG
   is_seal_incomplete = is_seal_incomplete ||
-    held_at <= event_at - MIN_SEAL_HOLD_TIME && get_deadline(held_at) <= event_at + INHERITED_HOLD_TIME;
+    held_at <= event_at - DISCOVERY_PERIOD && get_deadline(held_at) <= event_at + INHERITED_HOLD_TIME;
+#endif
+#ifndef WITHOUT_LATE_ANNOUNCEMENT_FLAG
+  is_seal_incomplete = is_seal_incomplete ||
+    is_renewal && held_at <= event_at && get_deadline(held_at) < discovered_at + min(hold_time, INHERITED_HOLD_TIME);
 #endif
 #ifndef WITHOUT_INHERITED_HOLD_TIME
   if
-  :: successor_held_at <= event_at -> successor_deadline = min(successor_deadline, max(event_at + INHERITED_HOLD_TIME, get_lapse_time))
+  :: successor_held_at <= max(discovered_at, event_at) -> successor_deadline = min(successor_deadline, max(event_at + INHERITED_HOLD_TIME, get_lapse_time))
   :: else
   fi;
 #endif
 #ifndef WITHOUT_INHERITED_FLAG
   if
-  :: is_seal_incomplete && successor_held_at <= event_at -> successor_deadline = get_lapse_time
+  :: is_seal_incomplete && successor_held_at <= max(discovered_at, event_at) -> successor_deadline = get_lapse_time
   :: else
   fi;
 #endif
-  assert(successor_deadline <= max(excluded_at, event_at))
+  /* A renewal that is escalated after the seal, but before the provider knows the successor, starts its timer that much later. */
+  assert(successor_deadline <= max(excluded_at, event_at) + (is_renewal && held_at > event_at -> successor_held_at - held_at : 0))
 }
 
 /* Nothing is certified or delivered from event_at to timestamp, and members lose their timers. */
@@ -104,7 +105,8 @@ active proctype run_member() {
   select (event_at : (max(excluded_at - 70 * SECOND, 0)) .. (excluded_at + READ_HORIZON));
   if
   :: assert(get_deadline(held_at) <= excluded_at)
-  :: check_handover()
+  :: check_handover(3 * SECOND)
+  :: check_handover(15 * SECOND)
   /* A provider that a shorter outage delays does not count as connected. */
   :: select (timestamp : (event_at + (is_renewal -> MIN_STALL_DURATION : MAX_STALL_DURATION)) .. (event_at + MAX_STALL_DURATION + SECOND));
     check_outage()

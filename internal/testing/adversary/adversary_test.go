@@ -122,6 +122,31 @@ func TestWritesAndSamplesSurviveEachBehavior(t *testing.T) {
 	}
 }
 
+// The liars drop their own peers' requests, so only a batch that an attacker composed can extend their lanes.
+func TestLyingCoordinatorsCertifyTheirOwnBatches(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t)
+	n.coalition.SetBehaviors(adversary.HideBatches)
+	honest := n.Peers[6]
+	header, cohort, err := honest.Resolver().ResolveCohort(testnet.NewContext(t), n.topic)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lyingLane := slices.IndexFunc(cohort.Members, func(member epoch.Member) bool { return member.Address == n.Peers[0].Address() })
+	const minSequence = 8 // the registration of the providers takes fewer batches
+	testnet.WaitForSuccess(t, func() error {
+		request := &message.FetchRequest{Cohort: header.GetCohortID(cohort.Index), GetCertificate: true}
+		response, err := rpc.SeatFetch.Call(t.Context(), honest.Client(), n.Peers[5].Address(), request)
+		if err != nil || response.Certificate == nil {
+			return errors.Join(errors.New("no certificate"), err)
+		}
+		if sequence := response.Certificate.Checkpoint.Vector[lyingLane]; sequence < minSequence {
+			return fmt.Errorf("lane=%d has sequence=%d, expected at least %d", lyingLane, sequence, minSequence)
+		}
+		return nil
+	})
+}
+
 func TestRejoinCyclingSuspendsCheckInsOnlyWithoutSeat(t *testing.T) {
 	now, keys := time.UnixMilli(1<<40), fixture.NewPeers(1)[0]
 	genesis := &epoch.Genesis{Parameters: epoch.DefaultParameters()}

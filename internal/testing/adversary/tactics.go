@@ -3,7 +3,7 @@ package adversary
 import "example.com/cohortnet/internal/testing/adversary/attack"
 
 // buildTactics returns the messages that a lying coordinator composes in place of its own rounds.
-// Those of HideBatches, StarveMembers and ForceIncomplete come from the simulation's search.
+// HideBatches and ForceIncomplete follow the best results of the simulation's search.
 func buildTactics() map[Behavior][]attack.Tactic {
 	const (
 		request, manifest, escalate = attack.RequestVotes, attack.ProposeManifest, attack.EscalateWrites
@@ -27,16 +27,15 @@ func buildTactics() map[Behavior][]attack.Tactic {
 			{Trigger: attack.OnSlot, Action: escalate, Recipients: everybody, Content: attack.ManyRecords},
 		},
 		HideBatches: {
-			{Trigger: attack.OnSlot, Delay: 700, Action: request, Recipients: attack.LastQuorum, Content: attack.PostdatedRecord},
-			{Trigger: attack.OnSlot, Delay: 1_400, Action: request, Recipients: attack.BlockingSet},
+			{Trigger: attack.OnRequest, Delay: 200, Action: request, Recipients: attack.LastQuorum, Content: attack.ManyRecords, SlotOffset: 1, CertificateRecipients: attack.LastQuorum, CertificateDelay: 2_000},
 		},
 		StarveMembers: {
 			{Trigger: attack.OnSlot, Delay: 1_400, Action: request, Recipients: everybody, SlotOffset: 1, CertificateRecipients: attack.Coordinators},
 			{Trigger: attack.OnSlot, Delay: 700, Action: manifest, Recipients: everybody, CertificateRecipients: attack.Coordinators},
 		},
 		ForceIncomplete: {
-			{Trigger: attack.OnSlot, Action: request, Recipients: everybody, Age: 1_500, IsIncomplete: true, CertificateRecipients: everybody},
-			{Trigger: attack.OnSlot, Action: escalate, Recipients: attack.NonCoordinators},
+			{Trigger: attack.OnSlot, Delay: 50, Action: request, Recipients: attack.FirstQuorum, Age: 1_500, IsIncomplete: true, CertificateRecipients: everybody},
+			{Trigger: attack.OnSlot, Action: escalate, Recipients: attack.RandomHalf},
 		},
 	}
 }

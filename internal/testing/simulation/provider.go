@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/testing/fixture"
 )
@@ -177,11 +178,19 @@ func (p *provider) handleResponse(call registration.Call, response *message.Subm
 		callErr = errRefused
 	}
 	s, previous := p.simulation, p.registration.Status().Confirmation
-	if err := p.registration.HandleResponse(call, response, callErr); errors.Is(err, registration.ErrInvalidReceipt) {
+	err := p.registration.HandleResponse(call, response, callErr)
+	if err != nil && p.unsaved != nil {
+		s.recordEvent("submission failed", "provider=%d cohort=%s node=%v: %v", p.index, call.Request.Cohort, s.findNode(call.Recipient), err)
+	}
+	if errors.Is(err, registration.ErrInvalidReceipt) {
 		s.reportViolation("honest message rejected", "receipt from address=%s: %v", call.Recipient, err)
 	}
-	if confirmation := p.registration.Status().Confirmation; confirmation != previous {
-		p.recordConfirmation(confirmation)
+	status := p.registration.Status()
+	if status.Confirmation != previous {
+		p.recordConfirmation(status.Confirmation)
+	}
+	if errors.Is(err, snapshot.ErrProvisional) && status.IsConfirmed && status.RenewsAt > s.now+p.clockOffset {
+		p.unsaved = nil // a provisional listing is enough for a renewal
 	}
 	p.advance()
 }

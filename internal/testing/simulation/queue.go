@@ -25,7 +25,7 @@ func (q *eventQueue) schedule(delay int64, run func()) {
 func (q *eventQueue) runEvents() {
 	for ; ; q.now++ {
 		bucket := &q.buckets[q.now%bucketCount]
-		for index := 0; index < len(*bucket); index++ { // an event can append to its own bucket
+		for index := 0; index < len(*bucket); index++ { //nolint:intrange // an event can append to its own bucket
 			(*bucket)[index]()
 			if q.isStopped {
 				return
