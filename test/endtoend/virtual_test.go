@@ -65,18 +65,21 @@ func runVirtualTest(t *testing.T, parameters epoch.Parameters, cohortSize int, t
 	})
 }
 
-// observeListings lists the topic every second for duration, and returns the time from the start to
-// the last listing that was not complete. A complete listing that lacks a provider fails the test.
+// observeListings lists the topic every second for duration, and returns the time from the start
+// until listings last became complete. A complete listing that lacks a provider fails the test.
 func (n *virtualNetwork) observeListings(duration time.Duration) (recoveryTime time.Duration) {
 	n.t.Helper()
+	hasFailed := false
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second) {
-		calledAfter := time.Since(start)
 		result, err := n.observer.Seeker().List(n.t.Context(), topicID, seeker.ListOptions{})
-		if err != nil {
-			recoveryTime = calledAfter + time.Second
+		if err != nil || hasFailed {
+			recoveryTime = time.Since(start)
+		}
+		hasFailed = err != nil
+		if hasFailed {
 			n.logger.Debug("listing failed", "error", err)
 		} else if len(result.Providers) != len(n.providers) {
-			n.t.Fatalf("a complete listing after %v has %d of %d running providers", calledAfter, len(result.Providers), len(n.providers))
+			n.t.Fatalf("a complete listing after %v has %d of %d running providers", time.Since(start), len(result.Providers), len(n.providers))
 		}
 	}
 	return recoveryTime
