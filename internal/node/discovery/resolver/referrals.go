@@ -15,12 +15,23 @@ import (
 	"example.com/cohortnet/internal/network/request"
 )
 
-// referral holds some members of one cohort, unverified.
+// referral holds some members of one cohort, unverified. Its slices are immutable.
 type referral struct {
+	// trusted comes from an authority, and may be passed on. Liars refer only to liars, so their share
+	// of the lists that peers copied from each other would grow with each hop.
+	trusted []netip.AddrPort
+	// members holds trusted, followed by what other peers have reported.
 	members []netip.AddrPort
-	// isFromAuthority allows passing the members on. Liars refer only to liars, so their share of
-	// the lists that peers copied from each other would grow with each hop.
-	isFromAuthority bool
+}
+
+// mergeMembers returns r with added. An authority's list replaces all earlier ones.
+func (r referral) mergeMembers(added []netip.AddrPort, isFromAuthority bool) referral {
+	if isFromAuthority {
+		return referral{added, added}
+	}
+	const maxMemberCount = 3 * message.MaxReferralCount
+	members := slices.Concat(r.members, slices.DeleteFunc(added, func(member netip.AddrPort) bool { return slices.Contains(r.members, member) }))
+	return referral{r.trusted, members[:min(len(members), maxMemberCount)]}
 }
 
 // referralTable spares a client the descriptors: a few addresses per cohort are all that it needs of
@@ -36,17 +47,17 @@ func (t *referralTable) getReferral(id epoch.CohortID) referral {
 	return t.entries[id]
 }
 
-// setReferral lets only an authority replace an entry. It drops the entries for which isObsolete holds.
-func (t *referralTable) setReferral(id epoch.CohortID, added referral, isObsolete func(epoch.CohortID) bool) {
+// addMembers also drops the entries for which isObsolete holds.
+func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, isFromAuthority bool, isObsolete func(epoch.CohortID) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, isKnown := t.entries[id]; isKnown && !added.isFromAuthority || len(added.members) == 0 {
+	if len(added) == 0 {
 		return
 	}
 	if t.entries == nil {
 		t.entries = map[epoch.CohortID]referral{}
 	}
-	t.entries[id] = added
+	t.entries[id] = t.entries[id].mergeMembers(added, isFromAuthority)
 	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ referral) bool { return other.Index == id.Index && isObsolete(other) })
 }
 
@@ -58,7 +69,7 @@ func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referr
 	}
 	for i := range min(len(referrals.Cohorts), len(referrals.Members), message.MaxReferralCohortCount) {
 		members := FilterHints(sender, referrals.Members[i], message.MaxReferralCount)
-		r.referrals.setReferral(referrals.Cohorts[i], referral{members, r.isAuthority(sender)}, isObsolete)
+		r.referrals.addMembers(referrals.Cohorts[i], members, r.isAuthority(sender), isObsolete)
 	}
 }
 
@@ -76,16 +87,15 @@ func (r *Resolver) SampleKnownMembers(id epoch.CohortID, count int) []netip.Addr
 	return SampleAddresses(r.referrals.getReferral(id).members, count)
 }
 
-// HasTrustedMembers reports whether SampleKnownMembers draws from a descriptor or an authority's referrals.
-func (r *Resolver) HasTrustedMembers(id epoch.CohortID) bool {
-	return r.referrals.getReferral(id).isFromAuthority || r.FindCachedCohort(id) != nil
+func (r *Resolver) hasTrustedMembers(id epoch.CohortID) bool {
+	return len(r.referrals.getReferral(id).trusted) > 0 || r.FindCachedCohort(id) != nil
 }
 
 func (r *Resolver) sampleTrustedMembers(id epoch.CohortID, count int) []netip.AddrPort {
-	if !r.HasTrustedMembers(id) {
-		return nil
+	if cohort := r.FindCachedCohort(id); cohort != nil {
+		return SampleMembers(cohort, count)
 	}
-	return r.SampleKnownMembers(id, count)
+	return SampleAddresses(r.referrals.getReferral(id).trusted, count)
 }
 
 // AppendReferral adds members of the cohort with id to referrals, unless it is full or has them already.
@@ -110,14 +120,14 @@ func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoc
 
 // FetchReferrals asks the authorities for members of those of ids for which the resolver has no trusted ones.
 func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) error {
-	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), r.HasTrustedMembers), message.MaxReferralCohortCount) {
+	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), r.hasTrustedMembers), message.MaxReferralCohortCount) {
 		authorities := r.listAuthorities()
 		err := r.runQueryOnce(ctx, missing[0], &query{
 			request: message.ResolveRequest{Cohorts: missing},
 			policy:  request.Policy{MaxCallCount: min(len(authorities), hintQuota), RoundTripCount: 2},
 			hints:   authorities,
 			isSatisfied: func() bool {
-				return !slices.ContainsFunc(missing, func(id epoch.CohortID) bool { return !r.HasTrustedMembers(id) })
+				return !slices.ContainsFunc(missing, func(id epoch.CohortID) bool { return !r.hasTrustedMembers(id) })
 			},
 		})
 		if err != nil {

@@ -19,6 +19,8 @@ const (
 	replicaSampleLifetime = time.Minute
 	// maxRetainedCount replicas outlast their sample, so that a client keeps its near servers.
 	maxRetainedCount = 6
+	// After maxResampleCount lookups in a row have asked for nearer servers, there probably are none.
+	maxResampleCount = 2
 )
 
 // topicHints is what servers have said of one topic, unverified. Its slices are immutable.
@@ -29,6 +31,8 @@ type topicHints struct {
 	retained []netip.AddrPort
 	// isIdle is message.Capacity.IsIdle of the last server that supplied a snapshot.
 	isIdle bool
+	// resampleCount is the number of consecutive lookups that had too few near servers.
+	resampleCount int
 }
 
 func (h *topicHints) listReplicas() []netip.AddrPort {
@@ -63,7 +67,8 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 	}
 	hints := t.getHints(topic)
 	previous := newRankedTier(hints.listReplicas(), 0)
-	hints = topicHints{replicas: sample, sampledAt: time.Now(), isIdle: hints.isIdle}
+	hints.replicas, hints.sampledAt = sample, time.Now()
+	hints.retained = nil
 	isRetained := func(address netip.AddrPort) bool { return slices.Contains(hints.retained, address) }
 	for range maxRetainedCount {
 		if best, found := t.engine.SelectPeer(previous, isRetained); found {
@@ -73,12 +78,16 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 	t.topics.Add(topic, hints)
 }
 
-// recordLoad takes what the server of an accepted snapshot reported.
-func (t hintTable) recordLoad(topic record.TopicID, isIdle, hasReplicas bool) {
-	var hints topicHints
-	if hasReplicas {
-		hints = t.getHints(topic)
+// recordPin takes the hints of an accepted response, and whether its lookup lacked near servers.
+func (t hintTable) recordPin(topic record.TopicID, response *message.PinResponse, lacksNearServers bool) {
+	hints := t.getHints(topic)
+	if len(response.Proof.Summary.Manifest) == 0 && response.Referrals.ReplicaCount == 0 {
+		hints = topicHints{resampleCount: hints.resampleCount}
 	}
-	hints.isIdle = isIdle
+	hints.isIdle = response.IsIdle
+	hints.resampleCount++
+	if !lacksNearServers {
+		hints.resampleCount = 0
+	}
 	t.topics.Add(topic, hints)
 }

@@ -97,17 +97,22 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 // pinRequest is a request without padding, and the expected size of its response in bytes.
 type pinRequest struct {
 	message.PinRequest
-	responseLength int
+	responseLength   int
+	lacksNearServers bool
 }
 
 func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 	// A client without keys typically lacks those of an eighth of the seats.
 	const provedKeyLength, absentDivisor = 300, 8
+	lacksNearServers := c.prober.needsCandidates(r)
+	needsCandidates := lacksNearServers && r.hints.resampleCount < maxResampleCount
 	planned := &pinRequest{
+		lacksNearServers: lacksNearServers,
 		PinRequest: message.PinRequest{
 			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
-			NeedsMembers:  len(r.members) == 0,
-			NeedsReplicas: c.config.Options.Route == RouteReplica && r.hints.needsSample(), ReplicaCount: uint16(r.hints.replicas.Count),
+			NeedsMembers:  len(r.members) == 0 || needsCandidates && !r.isSplit,
+			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
+			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
 		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),
 	}

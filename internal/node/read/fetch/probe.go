@@ -18,8 +18,8 @@ const (
 	nearRoundTrip = 45 * time.Millisecond
 	// targetNearCount near servers allow two hedges.
 	targetNearCount = 3
-	// probeWaveSize servers are probed at once, and as many again if too few of them were near.
-	probeWaveSize = message.MaxReferralCount / 2
+	// probeWaveSize servers are probed at once, and the rest of a referral if too few of them were near.
+	probeWaveSize = 2 * message.MaxReferralCount / 3
 	// minPathCount round trips show whether some servers are nearer than others.
 	minPathCount = 8
 	probeTimeout = 600 * time.Millisecond
@@ -47,6 +47,11 @@ func computeNearLimit(paths request.Paths) time.Duration {
 	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
 }
 
+// isUniform reports whether any server is near enough.
+func isUniform(paths request.Paths) bool {
+	return paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths)
+}
+
 // computeProbeWait returns how long a lookup gains by waiting for its first near server.
 func computeProbeWait(paths request.Paths) time.Duration {
 	switch {
@@ -62,8 +67,8 @@ func computeProbeWait(paths request.Paths) time.Duration {
 // is, it waits briefly for the first.
 func (p *prober) findNearServers(ctx context.Context, r *route) {
 	paths := p.client.Engine().GetPaths()
-	if paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths) {
-		return // Any server is near enough.
+	if isUniform(paths) {
+		return
 	}
 	nearCount, unmeasured := p.classifyServers(r.listPinServers())
 	if nearCount >= targetNearCount || len(unmeasured) == 0 {
@@ -74,7 +79,7 @@ func (p *prober) findNearServers(ctx context.Context, r *route) {
 	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, stopWaiting) })
 	if len(unmeasured) > probeWaveSize {
 		p.tasks.startTask(probeTimeout, func(ctx context.Context) {
-			if request.Sleep(ctx, computeNearLimit(paths)) == nil {
+			if request.Sleep(ctx, paths.Nearest+nearRoundTrip/4) == nil {
 				p.sendWave(ctx, r, stopWaiting)
 			}
 		})
@@ -82,6 +87,15 @@ func (p *prober) findNearServers(ctx context.Context, r *route) {
 	if nearCount == 0 {
 		<-ctx.Done()
 	}
+}
+
+// needsCandidates reports whether the servers of r have been measured, and too few of them are near.
+func (p *prober) needsCandidates(r *route) bool {
+	if isUniform(p.client.Engine().GetPaths()) {
+		return false
+	}
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	return nearCount < targetNearCount && len(unmeasured) == 0
 }
 
 // classifyServers ignores the servers whose last response failed.

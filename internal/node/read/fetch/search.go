@@ -75,7 +75,8 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	}
 	switch {
 	case s.pin != nil:
-		if len(s.route.holders) == 0 && s.client.config.Options.Route == RouteReplica {
+		// The response may have named the first holders, or nearer ones.
+		if len(s.route.holders) == 0 || s.request.Load().lacksNearServers {
 			s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
 		}
 		return s.pin, nil
@@ -175,7 +176,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 	if !isSplit || slices.Contains(s.route.holders, server) {
 		recordCapacity(c.engine, server, &response.Capacity)
 	}
-	c.hints.recordLoad(s.topic, response.IsIdle, isSplit || response.Referrals.ReplicaCount > 0)
+	c.hints.recordPin(s.topic, response, s.request.Load().lacksNearServers)
 	c.config.Resolver.AddServer(server)
 	return nil
 }
