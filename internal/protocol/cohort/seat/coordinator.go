@@ -31,9 +31,10 @@ type coordinator struct {
 	builder  *batchBuilder
 
 	// held records when the store received each batch.
-	held  lane.Timeline
-	turn  turn
-	round *round
+	held       lane.Timeline
+	turn       turn
+	round      *round
+	congestion congestion
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
 	failedRoundCount int
 	// sealingSince is when the seat became able to sign seals, or 0.
@@ -82,7 +83,11 @@ func (c *coordinator) startRound(slot int64, batch *lane.Batch, isUrgent bool) {
 
 func (c *coordinator) advanceRound() {
 	r := c.round
+	isFirstResult := r.result == nil
 	if certificate := r.takeCertificate(); certificate != nil {
+		if isFirstResult {
+			c.congestion.observeRound(c.now, r.quorumDelay)
+		}
 		c.history.addCertificate(certificate)
 		c.send(c.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
 		if r.isUrgent {
@@ -95,6 +100,7 @@ func (c *coordinator) advanceRound() {
 		return
 	}
 	if r.result == nil {
+		c.congestion.observeRound(c.now, c.now-r.deliveredAt)
 		c.history.setAckCount(r.getTally().countVotes())
 	}
 	c.round = nil
@@ -160,13 +166,17 @@ func (c *coordinator) takeTurn() (delay int64) {
 		return 0 // the predecessor's seals are better snapshots, and there are no receipts yet
 	}
 	isCertified := c.hasAdequateCertificate(required)
-	if isCertified && (isSeal || !c.builder.hasWork(head.State, slot, false)) {
+	isBackingOff := c.turn.rank > 0 && c.congestion.isBackingOff(c.now)
+	hasWork := func(state snapshot.State, ignoresHandover bool) bool {
+		return !isSeal && !isBackingOff && c.builder.hasWork(state, slot, ignoresHandover)
+	}
+	if isCertified && !hasWork(head.State, false) {
 		return 0
 	}
 	rivals := c.summarizeRequests(head, required)
-	if c.turn.rank > 0 && !c.turn.isPostponed && rivals.isAdequate && (isSeal || !c.builder.hasWork(rivals.state, slot, rivals.hasImports)) {
-		if rivals.hasImports {
-			return 2 * repeatDelay // members download the records first
+	if c.turn.rank > 0 && !c.turn.isPostponed && rivals.isAdequate && !hasWork(rivals.state, rivals.hasImports) {
+		if rivals.hasImports || c.congestion.isCongested() {
+			return slowRoundDuration
 		}
 		return repeatDelay
 	}
@@ -229,7 +239,7 @@ func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Ve
 			continue
 		}
 		summary.isAdequate = summary.isAdequate || r.latest.vector.Covers(required)
-		summary.hasImports = summary.hasImports || r.hasImports
+		summary.hasImports = summary.hasImports || r.hasImports && len(head.Gaps) > 0
 		if batch := c.store.GetPendingBatch(r.seat); batch != nil && batch.ID == r.latest.batch {
 			entries = append(entries, batch.Content.Entries...)
 		}
@@ -238,7 +248,7 @@ func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Ve
 	return summary
 }
 
-// canAffordFollowUp reports whether a second round leaves the seat enough signatures to raise a vector.
+// canAffordFollowUp reports whether the members have time for a second round, and it leaves the seat enough signatures to raise a vector.
 func (c *coordinator) canAffordFollowUp() bool {
 	certificateCount := 0
 	for _, certified := range c.history.certified {
@@ -247,5 +257,5 @@ func (c *coordinator) canAffordFollowUp() bool {
 		}
 	}
 	balance := c.voter.openRequester(c.SeatIndex).signatureBudget.getBalance(c.now, c.getSignatureLimit())
-	return certificateCount < busySlotCount && balance > signatureBurstCount/2
+	return certificateCount < busySlotCount && !c.congestion.isCongested() && balance > signatureBurstCount/2
 }

@@ -47,8 +47,11 @@ type round struct {
 	raiseTimer        timer
 	repeatTimer       timer
 	contentTimer      timer
-	// result is the best certificate so far.
-	result *snapshot.Certificate
+	// deliveredAt is when the first request for the current vector should have left all uplinks.
+	deliveredAt int64
+	// result is the best certificate so far, and quorumDelay is how long after deliveredAt it had its votes.
+	result      *snapshot.Certificate
+	quorumDelay int64
 }
 
 func (r *round) getTally() *tally { return r.tallies[len(r.tallies)-1] }
@@ -76,6 +79,7 @@ func (r *round) propose() bool {
 		r.repeatRequest()
 	}
 	r.raiseTimer = r.repeatTimer
+	r.deliveredAt = r.repeatTimer.expiresAt - repeatDelay
 	return true
 }
 
@@ -165,6 +169,7 @@ func (r *round) takeCertificate() *snapshot.Certificate {
 		aggregated := t.aggregate()
 		if aggregated != nil && (aggregated.Incomplete == nil || r.result == nil && r.awaitTime(t.quorumAt+r.getLingerDuration(t))) {
 			r.result = aggregated
+			r.quorumDelay = t.quorumAt - r.deliveredAt
 			return aggregated
 		}
 	}
