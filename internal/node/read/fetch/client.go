@@ -21,7 +21,6 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
@@ -82,7 +81,7 @@ func New(config Config) (*Client, error) {
 	config.Options = config.Options.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
-	partialKeys, _ := lru.New[merkle.Hash, *certificate.KeySet](maxKeySetCount) // Both fail only for a size below 1.
+	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // Both fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
 	c.verifier = verifier{config.Resolver, partialKeys}
 	c.hints = hintTable{c.engine, topics}

@@ -13,7 +13,6 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -31,7 +30,7 @@ var errUnverifiable = errors.New("header or signers' keys are not cached")
 type verifier struct {
 	cache *resolver.Resolver
 	// partialKeys holds the keys that servers have proved for cohorts without a cached descriptor.
-	partialKeys *lru.Cache[merkle.Hash, *certificate.KeySet]
+	partialKeys *lru.Cache[epoch.CohortID, *certificate.KeySet]
 }
 
 // signers is what a client holds of one cohort. Unless descriptor is set, cohort has no members.
@@ -50,17 +49,23 @@ func (v verifier) findSigners(id epoch.CohortID) (signers, bool) {
 	cohort, descriptor := v.cache.GetCachedCohort(&signed.Header, id.Index)
 	if cohort == nil {
 		info := signed.Header.FindCohortInfo(id)
-		cohort = &epoch.Cohort{Descriptor: epoch.Descriptor{Index: id.Index}, Digest: info.Descriptor, Keys: v.getPartialKeys(info)}
+		cohort = &epoch.Cohort{Descriptor: epoch.Descriptor{Index: id.Index}, Digest: info.Descriptor, Keys: v.getPartialKeys(id, info)}
 	}
 	return signers{signed, cohort, descriptor}, true
 }
 
-func (v verifier) getPartialKeys(info *epoch.CohortInfo) *certificate.KeySet {
-	if keys, isCached := v.partialKeys.Get(info.Descriptor); isCached {
+// getPartialKeys also drops the keys of the cohorts that had ended before the one with id started.
+func (v verifier) getPartialKeys(id epoch.CohortID, info *epoch.CohortInfo) *certificate.KeySet {
+	if keys, isCached := v.partialKeys.Get(id); isCached {
 		return keys
 	}
+	for _, other := range v.partialKeys.Keys() {
+		if v.cache.HasEnded(other, info.ActivatesAt) {
+			v.partialKeys.Remove(other)
+		}
+	}
 	created := certificate.NewPartialKeySet(info.Size, info.AggregateKey)
-	concurrent, _, _ := v.partialKeys.PeekOrAdd(info.Descriptor, created)
+	concurrent, _, _ := v.partialKeys.PeekOrAdd(id, created)
 	return cmp.Or(concurrent, created)
 }
 

@@ -61,10 +61,13 @@ func (c *coordinator) advance(sealsAt int64) (deadline int64) {
 		}
 	}
 	c.plans = pending
+	for _, t := range c.turns {
+		t.publishDecision()
+	}
 	c.turns = slices.DeleteFunc(c.turns, (*turn).isFinished)
 	for _, t := range c.turns {
 		t.retransmitProposal()
-		deadline = min(deadline, t.retransmitAt)
+		deadline = min(deadline, t.retransmitAt, t.decidesAt)
 	}
 	return deadline
 }

@@ -14,6 +14,8 @@ const (
 	retransmitInterval = 700
 	// turnTimeout is how long a coordinator collects votes.
 	turnTimeout = 3_000
+	// lingerPercent of a slot is spent on votes beyond the quorum. Each absent signer costs every seeker a key.
+	lingerPercent = 13
 )
 
 // turn is one coordinator's attempt to certify one proposal.
@@ -23,6 +25,7 @@ type turn struct {
 	collector    *certificate.Collector
 	voters       certificate.Bitmap
 	retransmitAt int64
+	decidesAt    int64
 	endsAt       int64
 	isDecided    bool
 }
@@ -36,6 +39,7 @@ func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, 
 		collector:    certificate.NewCollector(seat.Cohort.Keys, digest[:]),
 		voters:       certificate.NewBitmap(len(seat.Cohort.Members)),
 		retransmitAt: seat.Peer.Now + retransmitInterval,
+		decidesAt:    local.NoDeadline,
 		endsAt:       seat.Peer.Now + turnTimeout,
 	}
 	// The coordinator's own copy tells its voter of the proposal whatever the relays do.
@@ -58,16 +62,28 @@ func (t *turn) handleVote(m *message.ManifestMessage) error {
 	}
 	t.voters.Add(m.Sender)
 	t.collector.Add(m.Sender, *m.Vote)
-	if t.countMissingVotes() > 0 {
-		return nil
+	switch now := t.seat.Peer.Now; {
+	case t.countMissingVotes() > 0:
+	case t.voters.Count() == len(t.seat.Cohort.Members):
+		t.decidesAt = now
+	default:
+		t.decidesAt = min(t.decidesAt, now+t.seat.Parameters.RoundInterval*lingerPercent/100)
 	}
+	return nil
+}
+
+// publishDecision sends the certificate, if that is due and enough votes were valid.
+func (t *turn) publishDecision() {
+	if t.seat.Peer.Now < min(t.decidesAt, t.endsAt) || t.countMissingVotes() > 0 {
+		return
+	}
+	t.decidesAt = local.NoDeadline
 	decision, _ := t.collector.Aggregate()
 	if t.countMissingVotes() <= 0 {
 		t.isDecided = true
 		request := signMessage(t.seat, message.ManifestMessage{Timestamp: t.getTimestamp(), Decision: &decision})
 		t.seat.Peer.Send(t.seat.Cohort, local.ListOtherSeats(t.seat.Cohort, nil), request)
 	}
-	return nil
 }
 
 func (t *turn) countMissingVotes() int { return t.seat.Cohort.Keys.QuorumSize() - t.collector.Count() }
