@@ -16,7 +16,7 @@ func newNoticeBatch(members []epoch.Member) (batch Batch) {
 
 // newDepartureChain returns a chain with one active cohort whose f is 4.
 func newDepartureChain(t *testing.T) (*chain, []epoch.Member) {
-	c := newChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.EpochDuration = 13, 1, 1_000_000 })
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.EpochDuration = 13, 1, 1_000_000 })
 	header := c.startNetwork(100)
 	c.commitFor(2 * minGenerationDuration)
 	return c, c.getCohort(header, 0).Members

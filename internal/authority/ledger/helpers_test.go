@@ -41,6 +41,15 @@ func newTestAuthority(number int) (*Signer, epoch.Authority) {
 }
 
 func newChain(t testing.TB, configure func(*epoch.Parameters)) *chain {
+	return newChainOfSize(t, testAuthorityCount, configure)
+}
+
+// newSingleAuthorityChain suits tests with many draws, because its seeds cost an eighth of the pairings.
+func newSingleAuthorityChain(t testing.TB, configure func(*epoch.Parameters)) *chain {
+	return newChainOfSize(t, 1, configure)
+}
+
+func newChainOfSize(t testing.TB, authorityCount int, configure func(*epoch.Parameters)) *chain {
 	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Parameters: epoch.DefaultParameters()}
 	p := &genesis.Parameters
 	p.CohortSize, p.CohortCount, p.MinRosterSize, p.EpochDuration, p.SplitThreshold = 4, 2, 4, 60_000, 100
@@ -48,7 +57,7 @@ func newChain(t testing.TB, configure func(*epoch.Parameters)) *chain {
 		configure(p)
 	}
 	c := &chain{t: t, now: 1_800_000_000_000}
-	for index := range testAuthorityCount {
+	for index := range authorityCount {
 		signer, authority := newTestAuthority(index)
 		c.signers, genesis.Authorities = append(c.signers, signer), append(genesis.Authorities, authority)
 	}
@@ -148,7 +157,9 @@ func newDepartureBatch(firstIndex, peerCount int) (batch Batch) {
 	return batch
 }
 
-func (c *chain) commitUnanimously(batch Batch) { c.commitBlock(batch, 0, 1, 2, 3) }
+func (c *chain) commitUnanimously(batch Batch) {
+	c.commitBlock(batch, listIndexes(0, len(c.signers))...)
+}
 
 // submitClaim commits f+1 votes for claim and returns its outcome afterwards.
 func (c *chain) submitClaim(claim Claim) message.Outcome {

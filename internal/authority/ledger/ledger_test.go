@@ -28,7 +28,7 @@ func TestReplicaRestoredBeforeEveryBlockStaysIdentical(t *testing.T) {
 	c.commitUnanimously(newDepartureBatch(0, 10))
 	c.replaceAuthority(0, 1, 2, 3)
 	c.commitUntilHeader()
-	expectEqual(t, "Epoch", c.commitUntilHeader().Epoch, 2)
+	expectEqual(t, "Epoch", c.commitUntilEpoch().Epoch, 2)
 }
 
 func TestReplayedAndAlteredTransactionsAreRejected(t *testing.T) {

@@ -31,7 +31,7 @@ func newTicketClaims(start, end int, topic record.TopicID, unitCount uint8) (cla
 	return claims
 }
 
-// commitClaims commits one block with f+1 votes for one batch of claims, and returns the claims that are not granted.
+// commitClaims commits one block with one batch of claims, and returns the claims that are not granted.
 func (c *chain) commitClaims(claims []Claim) []Claim {
 	var batch Batch
 	for i := range claims {
@@ -39,7 +39,7 @@ func (c *chain) commitClaims(claims []Claim) []Claim {
 			batch.Claims = append(batch.Claims, claims[i])
 		}
 	}
-	c.commitBlock(batch, 1, 2)
+	c.commitUnanimously(batch)
 	return slices.DeleteFunc(claims, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomeGranted })
 }
 
@@ -99,7 +99,7 @@ func (c *chain) checkHandovers(claims []Claim) {
 }
 
 func TestTopicSplitsAtOnceAndMergesWithHysteresis(t *testing.T) {
-	c := newChain(t, func(p *epoch.Parameters) { p.EpochDuration = 300_000 }) // split_threshold=100
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.EpochDuration = 300_000 }) // split_threshold=100
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 100, getTestTopic(), 1))
 	c.expectLeafCount(c.commitUntilEpoch(), 2, 1)
@@ -120,7 +120,7 @@ func TestTopicSplitsAtOnceAndMergesWithHysteresis(t *testing.T) {
 }
 
 func TestNearlyFullLeavesSplitInTheSameGeneration(t *testing.T) {
-	c := newChain(t, nil)
+	c := newSingleAuthorityChain(t, nil)
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 401, getTestTopic(), 1)) // at least one of four leaves exceeds 100
 	c.expectLeafCount(c.commitUntilHeader(), 1, 16)
@@ -128,7 +128,7 @@ func TestNearlyFullLeavesSplitInTheSameGeneration(t *testing.T) {
 
 // An outage lets all leases expire. A layout that followed live records would merge and then split again.
 func TestLayoutOutlastsAnOutage(t *testing.T) {
-	c := newChain(t, nil)
+	c := newSingleAuthorityChain(t, nil)
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 500, getTestTopic(), 1))
 	before := c.commitUntilHeader()
@@ -164,7 +164,7 @@ func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
 		"topics with a chosen 2-byte prefix": {400, 16, 16_000, 16_000, listTestTopics(16_000, 2), 4, 10_000, 45_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newChain(t, func(p *epoch.Parameters) {
+			c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {
 				*p = epoch.DefaultParameters()
 				p.CohortSize, p.CohortCount, p.MinRosterSize, p.ReplicaPoolSize = 4, test.cohortCount, test.peerCount, 0
 				p.TicketLifetime = 1_200_000
@@ -212,7 +212,7 @@ func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, pea
 }
 
 func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {
-	c := newChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 16, 300_000 })
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 16, 300_000 })
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 101, getTestTopic(), 1))
 	expectEqual(t, "recreated cohorts", fmt.Sprint(listCreatedCohorts(c.commitUntilHeader())), "[0 1 2 3]")

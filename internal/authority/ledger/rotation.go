@@ -9,7 +9,7 @@ import (
 // Durations are in milliseconds.
 const (
 	// maxRotationStepCount is the number of headers over which an epoch's rotation is spread.
-	maxRotationStepCount = 1
+	maxRotationStepCount = 16
 	// minRotationStep exceeds minGenerationDuration, so that a late step does not delay the following ones.
 	minRotationStep = 10_000
 	// A lead is the time from a header's publication to its activation, in which members prefetch.

@@ -67,13 +67,15 @@ func TestLyingAuthorityChangesNoHeader(t *testing.T) {
 }
 
 func TestHeadersKeepTheirScheduleAndOldOnesAreDropped(t *testing.T) {
-	c := newChain(t, func(p *epoch.Parameters) { p.HeaderLifetime, p.MaxLease, p.DefaultLease = 120_000, 60_000, 60_000 })
+	c := newChain(t, func(p *epoch.Parameters) {
+		p.CohortCount, p.HeaderLifetime, p.MaxLease, p.DefaultLease = 1, 120_000, 60_000, 60_000
+	})
 	c.commitUnanimously(newJoinBatch(0, 8))
 	previous := c.commitUntilHeader()
 	for range 8 {
 		header := c.commitUntilHeader()
 		duration, lead := header.ActivatesAt-previous.ActivatesAt, header.ActivatesAt-c.now
-		if header.Epoch != previous.Epoch+1 || header.Seed == previous.Seed || duration < 60_000 || duration > 62_000 || lead < 15_000 {
+		if header.Epoch != previous.Epoch+1 || header.Seed == previous.Seed || duration < 60_000 || duration > 62_000 || lead < minRotationLead {
 			t.Errorf("header=%+v follows %+v with duration=%d and lead=%d", header, previous, duration, lead)
 		}
 		previous = header
@@ -93,7 +95,7 @@ func TestCollapsedRosterDelaysReshuffleUntilHeaderIsExpiring(t *testing.T) {
 
 	epochDuration := c.genesis.Parameters.EpochDuration
 	expectEqual(t, "epochs until the halved roster", (halved.ActivatesAt-first.ActivatesAt)/epochDuration, 1)
-	if remaining := halved.ExpiresAt - collapsed.ActivatesAt; remaining <= 0 || remaining > epochDuration {
+	if remaining := getEarliestExpiry(halved) - collapsed.ActivatesAt; remaining <= 0 || remaining > epochDuration {
 		t.Errorf("the collapsed roster activates %d ms before expiry, expected 1 to %d", remaining, epochDuration)
 	}
 	expectEqual(t, "seat count", len(c.getCohort(collapsed, 0).Members), 3)
