@@ -201,14 +201,20 @@ func (p *placement) balanceCohorts(maxCohortCount int) {
 		p.placePartition(part, maxCohortCount)
 	}
 	for index, plan := range p.cohorts {
-		if plan.unitCount <= p.capacity {
-			continue
+		if plan.unitCount > p.capacity {
+			p.relieveCohort(index, maxCohortCount)
 		}
-		parts := p.listPartitions(index)
-		for _, part := range parts[:len(parts)-1] { // the largest one stays
-			if part.unitCount > 0 && plan.unitCount > p.convertLoad(targetLoad) {
-				p.placePartition(part, maxCohortCount)
-			}
+	}
+}
+
+// relieveCohort moves partitions away, smallest first, until the cohort has the target load or only its largest one.
+func (p *placement) relieveCohort(index, maxCohortCount int) {
+	parts := p.listPartitions(index)
+	// A cohort that stays overloaded could defer the first tickets of its empty partitions.
+	staysOverloaded := parts[len(parts)-1].unitCount > p.capacity
+	for _, part := range parts[:len(parts)-1] {
+		if (part.unitCount > 0 || staysOverloaded) && p.cohorts[index].unitCount > p.convertLoad(targetLoad) {
+			p.placePartition(part, maxCohortCount)
 		}
 	}
 }

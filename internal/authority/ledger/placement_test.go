@@ -221,3 +221,25 @@ func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {
 func listCreatedCohorts(header *epoch.Header) []int {
 	return slices.DeleteFunc(listIndexes(0, len(header.Cohorts)), func(index int) bool { return !header.IsCreatorOf(index) })
 }
+
+func TestKeysChosenForOneLeafDeferNoOtherShard(t *testing.T) {
+	const capacity = 16
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCapacity, p.CohortCount = capacity, 1 })
+	c.startNetwork(8)
+	var flood, others []Claim
+	for _, claim := range newTicketClaims(0, 4000, getTestTopic(), 4) {
+		if epoch.ComputePosition(getTestTopic(), claim.Key)[0] == 0 {
+			flood = append(flood, claim)
+		} else {
+			others = append(others, claim)
+		}
+	}
+	for _, topic := range listTestTopics(100, 0) {
+		others = append(others, newTicketClaim(-1, topic, 4))
+	}
+	waiting := c.commitClaims(flood)
+	c.commitFor(3 * minGenerationDuration)
+	expectEqual(t, "outcome in the flooded leaf", c.EvaluateClaim(&waiting[0]), message.OutcomeDeferred)
+	deferred := slices.DeleteFunc(others, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomePending })
+	expectEqual(t, "deferred claims of other shards", len(deferred), 0)
+}

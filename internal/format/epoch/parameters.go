@@ -38,17 +38,17 @@ type Parameters struct {
 	CohortSize int `json:"cohort_size"`
 	// CohortCount is the initial and minimum number of cohorts.
 	CohortCount int `json:"cohort_count"`
-	// CohortCapacity is the mean number of live records per cohort above which their count grows.
+	// CohortCapacity is the number of units (see CountUnits) above which a cohort gives up shards.
 	CohortCapacity int `json:"cohort_capacity"`
 	// MinRosterSize is the number of reachable peers at which the directory forms the first cohorts.
 	MinRosterSize int `json:"min_roster_size"`
-	// SplitThreshold is the live record count above which a shard splits four ways.
+	// SplitThreshold is the number of tickets above which a shard splits four ways.
 	SplitThreshold int `json:"split_threshold"`
 	// ReplicaPoolSize is the number of peers per cohort that can serve its topics as replicas.
 	ReplicaPoolSize int `json:"replica_pool_size"`
 	// RoundInterval is the time between a cohort's checkpoints.
 	RoundInterval int64 `json:"round_interval_ms"`
-	// EpochDuration is the time between reshuffles.
+	// EpochDuration is the time between two draws of a cohort.
 	EpochDuration int64 `json:"epoch_duration_ms"`
 	// HeaderLifetime is how long a generation continues if the directory issues no successor.
 	HeaderLifetime int64 `json:"header_lifetime_ms"`
