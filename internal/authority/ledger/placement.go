@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -32,7 +34,7 @@ const unassigned = -1
 // the root shards of a range of topics.
 type partition struct {
 	leaf       *epoch.ShardID // nil for a range
-	rangeStart uint32
+	rangeStart []byte
 	unitCount  int
 	cohort     int
 }
@@ -78,24 +80,30 @@ func (p *placement) addCohort() (index int) {
 }
 
 func (p *placement) addRanges(d *demand, current, next *epoch.Layout) {
-	unitCounts := make(map[uint32]int, len(d.topics))
-	for topic, unitCount := range d.topics {
-		if !next.IsSplit(epoch.GetRootShard(topic)) {
-			unitCounts[epoch.GetRangeKey(topic)] += unitCount
-		}
-	}
-	keys, ranges := slices.Sorted(maps.Keys(unitCounts)), current.ListRanges()
+	topics := slices.SortedFunc(maps.Keys(d.topics), func(a, b record.TopicID) int { return bytes.Compare(a[:], b[:]) })
+	topics = slices.DeleteFunc(topics, func(topic record.TopicID) bool { return next.IsSplit(epoch.GetRootShard(topic)) })
+	ranges, position := current.ListRanges(), 0
 	for i, topicRange := range ranges {
 		part := &partition{rangeStart: topicRange.Start, cohort: int(topicRange.Cohort)}
 		p.partitions = append(p.partitions, part)
-		for ; len(keys) > 0 && (i+1 == len(ranges) || keys[0] < ranges[i+1].Start); keys = keys[1:] {
-			if part.unitCount > 0 && part.unitCount+unitCounts[keys[0]] > p.convertLoad(partitionLoad) {
-				part = &partition{rangeStart: keys[0], cohort: part.cohort}
+		for ; position < len(topics) && (i+1 == len(ranges) || ranges[i+1].StartsAfter(topics[position])); position++ {
+			unitCount := d.topics[topics[position]]
+			if part.unitCount > 0 && part.unitCount+unitCount > p.convertLoad(partitionLoad) {
+				part = &partition{rangeStart: findSeparator(topics[position-1], topics[position]), cohort: part.cohort}
 				p.partitions = append(p.partitions, part)
 			}
-			part.unitCount += unitCounts[keys[0]]
+			part.unitCount += unitCount
 		}
 	}
+}
+
+// findSeparator returns the shortest prefix of higher that is above lower.
+func findSeparator(lower, higher record.TopicID) []byte {
+	length := 1
+	for lower[length-1] == higher[length-1] {
+		length++
+	}
+	return higher[:length]
 }
 
 func (p *placement) addLeaves(d *demand, current, next *epoch.Layout) {
@@ -264,7 +272,7 @@ func (p *placement) buildLayout() epoch.Layout {
 		}
 	}
 	ranges = slices.CompactFunc(ranges, func(a, b epoch.TopicRange) bool { return a.Cohort == b.Cohort })
-	if !slices.Equal(ranges, layout.ListRanges()) {
+	if !reflect.DeepEqual(ranges, layout.ListRanges()) {
 		layout.Ranges = ranges
 	}
 	return layout

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -24,16 +25,25 @@ type Layout struct {
 	Ranges []TopicRange `cbor:"4,keyasint,omitempty"`
 }
 
-// TopicRange gives Cohort the root shards of the topics whose GetRangeKey is at least Start and
-// below the next range's Start.
+// TopicRange gives Cohort the root shards of the topics from GetFirstTopic up to the next range.
 type TopicRange struct {
-	_      struct{} `cbor:",toarray"`
-	Start  uint32
+	_ struct{} `cbor:",toarray"`
+	// Start holds the leading bytes of the first topic; the others are zero. It can be a whole topic ID,
+	// because a key can claim tickets for IDs that differ from another topic's only in the last byte.
+	Start  []byte
 	Cohort uint8
 }
 
-// GetRangeKey returns the leading bits of topic, which select its TopicRange.
-func GetRangeKey(topic record.TopicID) uint32 { return binary.BigEndian.Uint32(topic[:]) }
+// GetFirstTopic returns the lowest topic ID of r.
+func (r TopicRange) GetFirstTopic() (topic record.TopicID) {
+	copy(topic[:], r.Start)
+	return topic
+}
+
+// StartsAfter reports whether topic precedes r.
+func (r TopicRange) StartsAfter(topic record.TopicID) bool {
+	return bytes.Compare(r.Start, topic[:]) > 0
+}
 
 // ListRanges returns Ranges, or the equal ranges that an empty Ranges stands for.
 func (l *Layout) ListRanges() []TopicRange {
@@ -43,16 +53,16 @@ func (l *Layout) ListRanges() []TopicRange {
 	count := uint64(l.CohortCount)
 	ranges := make([]TopicRange, count)
 	for index := range count {
-		ranges[index] = TopicRange{Start: uint32((index<<32 + count - 1) / count), Cohort: uint8(index)}
+		ranges[index] = TopicRange{Start: binary.BigEndian.AppendUint32(nil, uint32((index<<32+count-1)/count)), Cohort: uint8(index)}
 	}
 	return ranges
 }
 
-func (l *Layout) findRangeOwner(key uint32) int {
+func (l *Layout) findRangeOwner(topic record.TopicID) int {
 	if len(l.Ranges) == 0 {
-		return int(uint64(key) * uint64(l.CohortCount) >> 32)
+		return int(uint64(binary.BigEndian.Uint32(topic[:])) * uint64(l.CohortCount) >> 32)
 	}
-	next := sort.Search(len(l.Ranges), func(i int) bool { return l.Ranges[i].Start > key })
+	next := sort.Search(len(l.Ranges), func(i int) bool { return l.Ranges[i].StartsAfter(topic) })
 	return int(l.Ranges[next-1].Cohort)
 }
 
@@ -85,7 +95,7 @@ func (l *Layout) FindCohort(shard ShardID) int {
 	}
 	levelWidth := 1 << (2 * shard.Prefix.Depth())
 	ordinal := (levelWidth-1)/3 + int(shard.Prefix)%levelWidth
-	return (l.findRangeOwner(GetRangeKey(shard.Topic)) + ordinal) % l.CohortCount
+	return (l.findRangeOwner(shard.Topic) + ordinal) % l.CohortCount
 }
 
 // ListLeaves returns the leaf shards of topic in position order.
@@ -131,7 +141,8 @@ type overlap struct {
 // listOverlaps covers every root shard and every leaf of both layouts.
 func (l *Layout) listOverlaps(other *Layout) (overlaps []overlap) {
 	for _, topicRange := range slices.Concat(l.ListRanges(), other.ListRanges()) {
-		overlaps = append(overlaps, overlap{l.findRangeOwner(topicRange.Start), other.findRangeOwner(topicRange.Start), true})
+		topic := topicRange.GetFirstTopic()
+		overlaps = append(overlaps, overlap{l.findRangeOwner(topic), other.findRangeOwner(topic), true})
 	}
 	for _, split := range slices.Concat(l.Splits, other.Splits) {
 		for _, child := range split.Children() {

@@ -25,6 +25,10 @@ type scriptedAuthority struct {
 	client  *rpc.Client
 	cache   *resolver.Resolver
 	isDown  atomic.Bool
+
+	// descriptors and previousSeats belong to the latest announced header.
+	descriptors   []*epoch.Descriptor
+	previousSeats map[netip.AddrPort][]int
 }
 
 func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAuthority {

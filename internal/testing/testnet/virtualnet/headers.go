@@ -1,6 +1,7 @@
 package virtualnet
 
 import (
+	"net/netip"
 	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -14,29 +15,60 @@ import (
 // each element of peerIndexes.
 func (n *Network) StartEpoch(lead time.Duration, splits []epoch.ShardID, peerIndexes ...[]int) *epoch.Header {
 	n.t.Helper()
+	header := n.newHeader(lead, epoch.Layout{CohortCount: len(peerIndexes), Splits: splits})
+	n.authorities[0].descriptors = make([]*epoch.Descriptor, len(peerIndexes))
+	for cohortIndex, members := range peerIndexes {
+		n.createCohort(header, cohortIndex, members)
+	}
+	n.announceHeader(header)
+	return header
+}
+
+// RotateCohort publishes the next header, which activates after lead. It gives the cohort at
+// cohortIndex new members and a new term, and the other cohorts continue.
+func (n *Network) RotateCohort(lead time.Duration, cohortIndex int, peerIndexes []int) *epoch.Header {
+	n.t.Helper()
+	latest := n.authorities[0].cache.GetLatestHeader()
+	header := n.newHeader(lead, latest.Layout)
+	copy(header.Cohorts, latest.Cohorts)
+	n.createCohort(header, cohortIndex, peerIndexes)
+	n.announceHeader(header)
+	return header
+}
+
+func (n *Network) newHeader(lead time.Duration, layout epoch.Layout) *epoch.Header {
 	parameters := n.Genesis.Parameters
 	generation, activatesAt := n.authorities[0].cache.GetLatestGeneration()+1, time.Now().Add(lead).UnixMilli()
-	header := &epoch.Header{
+	return &epoch.Header{
 		ProtocolVersion: epoch.ProtocolVersion, Network: n.Genesis.NetworkID(), Generation: generation, Epoch: generation,
 		ActivatesAt: activatesAt, ExpiresAt: activatesAt + parameters.HeaderLifetime, Parameters: parameters,
-		Layout: epoch.Layout{CohortCount: len(peerIndexes), Splits: splits}, TicketSigners: n.Genesis.ListTicketSigners(nil),
+		Layout: layout, Cohorts: make([]epoch.CohortInfo, layout.CohortCount), TicketSigners: n.Genesis.ListTicketSigners(nil),
 	}
-	term := epoch.Term{Generation: generation, EndsAt: activatesAt + parameters.EpochDuration}
+}
+
+func (n *Network) createCohort(header *epoch.Header, cohortIndex int, peerIndexes []int) {
+	term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
+	n.authorities[0].descriptors[cohortIndex] = n.buildDescriptor(header.Generation, cohortIndex, peerIndexes)
+	header.Cohorts[cohortIndex] = epoch.NewCohortInfo(header, term, n.authorities[0].descriptors[cohortIndex])
+}
+
+// announceHeader serves header, and tells its seats and those of the previous one. Other peers learn only of a new cohort 0.
+func (n *Network) announceHeader(header *epoch.Header) {
 	var descriptors [][]byte
-	seats := make([][]int, len(n.Peers))
-	for cohortIndex, members := range peerIndexes {
-		descriptor := n.buildDescriptor(generation, cohortIndex, members)
-		header.Cohorts = append(header.Cohorts, epoch.NewCohortInfo(header, term, descriptor))
+	seats := make(map[netip.AddrPort][]int)
+	for cohortIndex, descriptor := range n.authorities[0].descriptors {
 		descriptors = append(descriptors, codec.Encode(descriptor))
-		for _, peerIndex := range members {
-			seats[peerIndex] = append(seats[peerIndex], cohortIndex)
+		for _, member := range descriptor.Members {
+			seats[member.Address] = append(seats[member.Address], cohortIndex)
 		}
 	}
 	signed := n.ServeHeader(header, descriptors)
-	for peerIndex, address := range n.addresses {
-		rpc.Announce.Send(n.authorities[0].client, &message.Announcement{Header: *signed, Seats: seats[peerIndex]}, address)
+	for _, address := range n.addresses {
+		if header.IsCreatorOf(0) || len(seats[address])+len(n.authorities[0].previousSeats[address]) > 0 {
+			rpc.Announce.Send(n.authorities[0].client, &message.Announcement{Header: *signed, Seats: seats[address]}, address)
+		}
 	}
-	return header
+	n.authorities[0].previousSeats = seats
 }
 
 // ServeHeader makes the authorities sign header, and answer requests for it and its encoded descriptors.
