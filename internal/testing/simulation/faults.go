@@ -39,7 +39,13 @@ func (s *simulation) scheduleFaults() {
 		i.scheduleFault(i.destroyNodes)
 	}
 	if s.plan.FloodKeyCount > 0 {
-		i.scheduleFault(func(int64) { s.startFlood() })
+		flood := s.addFloodKeys()
+		i.scheduleFault(func(int64) {
+			s.recordEvent("fault: flood", "keyCount=%d", len(flood))
+			for _, p := range flood {
+				p.advertise()
+			}
+		})
 	}
 }
 
@@ -143,11 +149,14 @@ func (i *injector) isolateNodes(nodes []*node, direction int, duration int64) {
 	for _, n := range nodes {
 		p.isIsolated[n.endpoint] = true
 	}
+	canCertify := len(nodes)+i.plan.LiarCount >= certificate.ComputeQuorumSize(i.plan.CohortSize)
 	for _, provider := range i.providers {
 		p.isIsolated[provider.endpoint] = i.random.IntN(2) == 0
+		if canCertify || p.isIsolated[provider.endpoint] {
+			provider.history.disconnectUntil(i.now + duration)
+		}
 	}
 	i.recordEvent("fault: partition", "nodes=%v inbound=%t outbound=%t duration=%d", nodes, p.blocksInbound, p.blocksOutbound, duration)
-	i.monitor.observeDisconnection(i.now + duration)
 	i.network.partitions = append(i.network.partitions, p)
 	i.schedule(duration, func() {
 		i.network.partitions = slices.DeleteFunc(i.network.partitions, func(other *partition) bool { return other == p })
@@ -156,7 +165,9 @@ func (i *injector) isolateNodes(nodes []*node, direction int, duration int64) {
 
 func (i *injector) congestNetwork(duration int64) {
 	i.recordEvent("fault: congestion", "duration=%d", duration)
-	i.monitor.observeDisconnection(i.now + duration)
+	for _, provider := range i.providers {
+		provider.history.disconnectUntil(i.now + duration)
+	}
 	i.holdFault(&i.network.congestionCount, duration)
 }
 

@@ -31,6 +31,8 @@ type writeHistory struct {
 
 	// tryingSince is since when the provider has held a ticket and tried to be listed, or 0 if it does not.
 	tryingSince int64
+	// connectedFrom is the end of the latest fault that separated the provider from a possible quorum.
+	connectedFrom int64
 	// confirmed holds the records for which the provider has received a receipt since tryingSince.
 	confirmed []confirmedWrite
 }
@@ -47,6 +49,8 @@ func (h *writeHistory) stopTrying() {
 	h.confirmed = nil
 }
 
+func (h *writeHistory) disconnectUntil(until int64) { h.connectedFrom = max(h.connectedFrom, until) }
+
 // findLatestSaved returns the latest record that was saved before the given time, or nil.
 func (h *writeHistory) findLatestSaved(before int64) (latest *write) {
 	for _, w := range h.saved {
@@ -59,9 +63,9 @@ func (h *writeHistory) findLatestSaved(before int64) (latest *write) {
 
 // isOwedListing reports whether a complete snapshot with timestamp must list the provider: it has been
 // connected and trying for registrationBound, or since a receipt that left it time to renew.
-func (h *writeHistory) isOwedListing(timestamp, connectedFrom int64) bool {
+func (h *writeHistory) isOwedListing(timestamp int64) bool {
 	const registrationBound = 60_000
-	since := max(h.tryingSince, connectedFrom)
+	since := max(h.tryingSince, h.connectedFrom)
 	if h.tryingSince == 0 || timestamp-since >= registrationBound {
 		return h.tryingSince != 0
 	}

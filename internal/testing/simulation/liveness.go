@@ -63,12 +63,20 @@ func (p *prober) probeNetwork() {
 	}
 }
 
-// getRecoveryDeadline allows for a cohort that is lost for good: its header and then its leases must expire.
+// getRecoveryDeadline allows for a cohort that never seals. If it is lost, its header and then its leases
+// must expire. If its header expired without a successor, the directory first waits for absent peers.
 func (p *prober) getRecoveryDeadline() int64 {
-	if p.plan.DestroysPeers {
-		return p.getHealTime() + p.plan.HeaderLifetime + p.plan.MaxLease + recoveryTimeout
+	deadline := p.getHealTime() + recoveryTimeout
+	isValidAtHealTime := func(header *epoch.Header) bool {
+		return header.ActivatesAt <= p.getHealTime() && p.getHealTime() < header.ExpiresAt
 	}
-	return p.getHealTime() + recoveryTimeout
+	switch {
+	case p.plan.DestroysPeers:
+		return deadline + p.plan.HeaderLifetime + p.plan.MaxLease
+	case !slices.ContainsFunc(p.directory.headers, isValidAtHealTime):
+		return deadline + p.plan.MaxLease
+	}
+	return deadline
 }
 
 func (p *prober) checkLookups() error {

@@ -25,8 +25,6 @@ type monitor struct {
 	cohorts map[epoch.CohortID]*cohortMonitor
 	// receipts holds the certified checkpoints that save records.
 	receipts []*candidate
-	// connectedFrom is the end of the latest network fault, during which no provider counts as connected.
-	connectedFrom int64
 }
 
 // cohortMonitor follows the lanes of one cohort.
@@ -98,8 +96,6 @@ func (m *monitor) addHistory(name string, key ed25519.PrivateKey, topic record.T
 	m.histories = append(m.histories, history)
 	return history
 }
-
-func (m *monitor) observeDisconnection(until int64) { m.connectedFrom = max(m.connectedFrom, until) }
 
 func (m *monitor) observeIssue(history *writeHistory, signed record.Record) *write {
 	if m.writes[string(signed.Bytes())] == nil {

@@ -47,18 +47,18 @@ func (s *simulation) startProviders() {
 	}
 }
 
-// startFlood makes the plan's flood keys advertise records of nearly the maximum length.
-func (s *simulation) startFlood() {
+// addFloodKeys returns idle providers whose records have nearly the maximum length.
+func (s *simulation) addFloodKeys() (flood []*provider) {
 	var tags []string
 	for index := range record.MaxTagCount {
 		tags = append(tags, fmt.Sprintf("%0*d", record.MaxTagLength, index))
 	}
-	s.recordEvent("fault: flood", "keyCount=%d", s.plan.FloodKeyCount)
 	for range s.plan.FloodKeyCount {
 		p := s.addProvider(s.topics[0])
 		p.content.Tags = tags
-		p.advertise()
+		flood = append(flood, p)
 	}
+	return flood
 }
 
 func (s *simulation) addProvider(topic record.TopicID) *provider {

@@ -81,7 +81,7 @@ func (m *monitor) checkSnapshot(c *candidate) {
 				m.reportViolation("completeness", "%v lacks %v", c, saved)
 			}
 		}
-		if (held == nil || !held.IsLive(c.Timestamp+epoch.MaxSnapshotAge)) && history.isOwedListing(c.Timestamp, m.connectedFrom) {
+		if (held == nil || !held.IsLive(c.Timestamp+epoch.MaxSnapshotAge)) && history.isOwedListing(c.Timestamp) {
 			m.reportViolation("exclusion", "%v is complete without %s, isLive=%t", c, history.name, held != nil && held.IsLive(c.Timestamp))
 		}
 	}
