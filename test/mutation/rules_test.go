@@ -131,7 +131,7 @@ func expectViolation(t *testing.T, r rule, controlPath string) {
 
 // buildSimulation returns the path of the simulation's test binary, compiled with edits.
 func buildSimulation(t *testing.T, edits ...overlay.Edit) string {
-	return runBuild(t, append(overlay.ReplaceSignatures(), edits...), "../../internal/testing/simulation", "test", "-c", "-vet=off")
+	return runBuild(t, append(overlay.ListSweepEdits(), edits...), "../../internal/testing/simulation", "test", "-c", "-vet=off")
 }
 
 // runSimulation stops at the first violation. It uses one core, so the same seed ends every run.

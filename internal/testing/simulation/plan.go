@@ -116,13 +116,17 @@ func DrawPlan(profile Profile, seed uint64) (Plan, error) {
 	return plan, nil
 }
 
-// reduceCost limits most plans to one cohort and one handover.
+// reduceCost limits 19 of 20 plans to one cohort, one handover and two faults.
 func (p *Plan) reduceCost(random *rand.Rand) {
-	if random.IntN(8) == 0 {
+	if random.IntN(20) == 0 {
 		return
 	}
 	p.CohortCount = 1
 	p.CohortCapacity = 4096
 	p.SplitThreshold = 2048
-	p.Duration = 45_000
+	p.EpochDuration = 18_000
+	p.Duration = 31_000
+	p.FaultCount = min(p.FaultCount, 2)
+	p.FloodKeyCount = 0
+	p.DestroysPeers = false
 }

@@ -25,7 +25,7 @@ func runTests(ctx context.Context, testArguments []string) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(overlayDirectory) }()
-	overlayPath, err := overlay.Write(ctx, overlayDirectory, overlay.ReplaceSignatures())
+	overlayPath, err := overlay.Write(ctx, overlayDirectory, overlay.ListSweepEdits())
 	if err != nil {
 		return err
 	}
