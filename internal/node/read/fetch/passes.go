@@ -32,6 +32,7 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 		s.request.Store(c.buildPinRequest(r, true))
 		return &request.Pass{Tiers: []request.Tier{newRankedTier(otherServers, 1), newRankedTier(r.members, 1)}, InitialCount: 2, MaxCallCount: hintedCallCount}
 	}
+	c.prober.findNearServers(ctx, r)
 	s.request.Store(c.buildPinRequest(r, false))
 	pass := &request.Pass{Tiers: r.listPinTiers(otherServers), InitialCount: maxPinWidth, MaxCallCount: hintedCallCount}
 	switch best := c.findBestServer(pass.Tiers[0]); {

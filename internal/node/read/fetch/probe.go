@@ -94,8 +94,8 @@ func (p *prober) needsCandidates(r *route) bool {
 	if isUniform(p.client.Engine().GetPaths()) {
 		return false
 	}
-	nearCount, _ := p.classifyServers(r.listPinServers())
-	return nearCount < targetNearCount
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	return nearCount < targetNearCount && len(unmeasured) == 0
 }
 
 // classifyServers ignores the servers whose last response failed.

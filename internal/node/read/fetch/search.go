@@ -75,6 +75,10 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	}
 	switch {
 	case s.pin != nil:
+		// The response may have named the first holders, or nearer ones.
+		if len(s.route.holders) == 0 || s.request.Load().lacksNearServers {
+			s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
+		}
 		return s.pin, nil
 	case s.clockErr != nil:
 		return nil, s.clockErr
@@ -138,14 +142,6 @@ func (s *pinSearch) handleResponse(ctx context.Context, server netip.AddrPort, r
 		return request.MarkInvalid(err)
 	}
 	c.hints.setReplicas(s.topic, resolver.ParseReplicas(server, &response.Referrals))
-	for _, referred := range append(response.Referrals.Members, response.Referrals.Replicas) {
-		for _, neighbor := range referred {
-			// A short list holds the server's neighbors, which are about as near as the server.
-			if len(referred) <= holderQuota && c.engine.GetPeer(neighbor).RoundTrip == 0 {
-				c.config.Client.Peers().RecordRoundTrip(neighbor, c.engine.GetPeer(server).RoundTrip)
-			}
-		}
-	}
 	err := s.handleProof(ctx, server, response)
 	if err == nil || errors.Is(err, request.ErrInvalid) {
 		return err

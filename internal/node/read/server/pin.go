@@ -42,7 +42,6 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	s.attachHeaders(request, response)
 	s.attachKeys(request, response)
 	s.attachReferrals(&view, request, response)
-	s.preferNeighbors(&view, request.Topic, &response.Referrals)
 	s.servedAt.Store(s.fetcher.Now())
 	s.startPrefetch()
 	return response, nil

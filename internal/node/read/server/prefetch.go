@@ -36,7 +36,6 @@ func (s *Service) updateReferrals(ctx context.Context) bool {
 	if cache.IsOverdue(2 * prefetchInterval) {
 		cache.PollHeaders(ctx)
 	}
-	s.measureNeighbors(ctx)
 	var ids []epoch.CohortID
 	for _, header := range s.listCurrentHeaders() {
 		for index := range header.Cohorts {
