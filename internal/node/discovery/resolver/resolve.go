@@ -207,10 +207,13 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 	return nil
 }
 
+// GetRotationTime returns when a working directory replaces the cohort of info.
+func GetRotationTime(info *epoch.CohortInfo) int64 { return info.Term.EndsAt - epoch.ExtensionLead }
+
 // IsOverdue reports whether a working directory replaces a cohort of the latest header within lead.
 func (r *Resolver) IsOverdue(lead time.Duration) bool {
 	latest := r.GetLatestHeader()
-	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > info.Term.EndsAt })
+	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > GetRotationTime(&info) })
 }
 
 // listEntryPoints returns the peers that a client without any header asks first.

@@ -127,8 +127,9 @@ func (p *prober) claimWave(r *route) (wave []netip.AddrPort) {
 	return wave
 }
 
-// sendWave records the outcome of one wave, and calls onNear for each near server with capacity.
-func (p *prober) sendWave(ctx context.Context, r *route, onNear func()) {
+// sendWave records the outcome of one wave, and calls stopWaiting once a server has capacity or the nearest ones have none.
+func (p *prober) sendWave(ctx context.Context, r *route, stopWaiting func()) {
+	replyCount := 0
 	wave, engine, sentAt := p.claimWave(r), p.client.Engine(), time.Now()
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
 	probe := &message.ServerProbe{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
@@ -143,8 +144,9 @@ func (p *prober) sendWave(ctx context.Context, r *route, onNear func()) {
 		if len(r.holders) > 0 {
 			recordCapacity(engine, server, capacity)
 		}
-		if capacity.ServesRecords || len(r.holders) == 0 {
-			onNear()
+		replyCount++
+		if capacity.ServesRecords || len(r.holders) == 0 || replyCount == targetNearCount {
+			stopWaiting()
 		}
 	})
 }

@@ -86,9 +86,9 @@ func (r *route) listPinServers() []netip.AddrPort {
 	return r.holders
 }
 
-// isProbablyReplaced reports whether the route leads only to members whose term ended before now.
+// isProbablyReplaced reports whether the route leads only to members whose successors should serve the reads at now.
 func (r *route) isProbablyReplaced(now int64) bool {
-	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > r.header.FindCohortInfo(r.cohort).Term.EndsAt+epoch.MaxSnapshotAge
+	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > resolver.GetRotationTime(r.header.FindCohortInfo(r.cohort))+epoch.MaxSnapshotAge/2
 }
 
 // listPinTiers orders the servers for a snapshot. Those of other topics come last: they hold newer

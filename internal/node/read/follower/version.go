@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,7 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 // loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
 func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {
 	pin := bundle.Pin
-	client.LocateShards(ctx, pin)
+	locateShards := sync.OnceFunc(func() { client.LocateShards(ctx, pin) })
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
@@ -76,6 +77,7 @@ func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, 
 			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
 			continue
 		}
+		locateShards()
 		group.Go(func() error {
 			shard, err := client.FetchShard(ctx, pin, i, v.bases[i], source)
 			if err != nil {

@@ -52,8 +52,7 @@ func (s *Service) handleFetchBundle(ctx context.Context, client netip.AddrPort, 
 		response.Poll.Proof = version.Pin.Proof
 		response.Pages = s.computePages(replica, version, request.BaseRoots)
 	}
-	s.attachHeaders(&request.Poll, &response.Poll)
-	s.attachKeys(&request.Poll, &response.Poll)
+	s.completePoll(&request.Poll, &response.Poll)
 	return response, nil
 }
 

@@ -55,9 +55,19 @@ func (s *Service) handlePoll(ctx context.Context, client netip.AddrPort, request
 	if proof, isHeld := s.config.Member.GetIndexProof(request.Topic); isHeld && !request.IsKnown(proof) {
 		response.Proof = proof
 	}
+	s.completePoll(request, response)
+	return response, nil
+}
+
+// completePoll adds what verifies the proof of response, and the latest header, which names the
+// cohorts that a follower will need next.
+func (s *Service) completePoll(request *message.PinRequest, response *message.PinResponse) {
 	s.attachHeaders(request, response)
 	s.attachKeys(request, response)
-	return response, nil
+	latest := s.config.Resolver.GetSignedHeader(s.config.Resolver.GetLatestGeneration())
+	if len(response.Headers) == 0 && latest != nil && latest.Header.Generation > request.KnownGeneration {
+		response.Headers = append(response.Headers, *latest)
+	}
 }
 
 // findBestProof returns the best snapshot of the peer's replica or seat, or nil.

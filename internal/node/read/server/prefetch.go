@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	prefetchInterval = 4 * time.Second
+	prefetchInterval = 2 * time.Second
 	// maxPrefetchInterval spaces the attempts while the authorities are down.
 	maxPrefetchInterval = time.Minute
 	// referrerLifetime is how long a seeker's last servers are asked for referrals, in milliseconds.
@@ -33,7 +33,7 @@ func (s *Service) runPrefetch(ctx context.Context) {
 // updateReferrals reports whether the header and the referrals are current.
 func (s *Service) updateReferrals(ctx context.Context) bool {
 	cache := s.config.Resolver
-	if cache.IsOverdue(2 * prefetchInterval) {
+	if cache.IsOverdue(prefetchInterval) {
 		cache.PollHeaders(ctx)
 	}
 	var ids []epoch.CohortID
