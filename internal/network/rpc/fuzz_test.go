@@ -9,13 +9,14 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
 // populateValue sets every exported field below value to a nonzero value.
 func populateValue(value reflect.Value) {
 	switch kind := value.Kind(); {
-	case !value.CanSet():
+	case !value.CanSet(), value.Type() == reflect.TypeFor[snapshot.EntryList](): // An entry decodes only with a well-formed record.
 	case value.Type() == reflect.TypeFor[netip.AddrPort]():
 		value.Set(reflect.ValueOf(netip.MustParseAddrPort("127.0.0.1:1")))
 	case kind == reflect.Pointer:

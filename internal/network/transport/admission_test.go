@@ -15,36 +15,14 @@ import (
 	"example.com/cohortnet/internal/testing/netem"
 )
 
-// virtualCore runs one computation at a time, in order of arrival.
-type virtualCore chan struct{}
-
-func (c virtualCore) spendTime(duration time.Duration) {
-	c <- struct{}{}
-	time.Sleep(duration)
-	<-c
-}
-
-// meteredSocket makes the read loop compete for a virtualCore.
-type meteredSocket struct {
-	transport.BatchConn
-	core virtualCore
-}
-
-func (s meteredSocket) ReadBatch(deliver transport.DatagramHandler) error {
-	return s.BatchConn.ReadBatch(func(datagram []byte, from transport.Route, arrivedAt time.Time) {
-		s.core.spendTime(20 * time.Microsecond)
-		deliver(datagram, from, arrivedAt)
-	})
-}
-
 func TestOverloadedCPUKeepsGoodputAndRounds(t *testing.T) {
 	const duration, capacity = 10 * time.Second, 200
 	for _, loadFactor := range []float64{2, 4, 10} {
 		runVirtualTest(t, fmt.Sprint(loadFactor), func(t *testing.T) {
-			network, core, config := newVirtualNetwork(t, 0), make(virtualCore, 1), configureServer()
-			config.Conn = meteredSocket{network.emulator.Wrap(network.memory.Listen(getLoopbackAddress(serverPort))), core}
+			network, core, config := newVirtualNetwork(t, 0), netem.NewVirtualCore(), configureServer()
+			config.Conn = core.WrapConn(network.emulator.Wrap(network.memory.Listen(getLoopbackAddress(serverPort))), 20*time.Microsecond)
 			config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
-				core.spendTime(time.Second / capacity)
+				core.SpendTime(time.Second / capacity)
 				return []byte{}
 			}
 			server, clients := startEndpoint(t, config), network.startClients(100, 100, transport.Config{})

@@ -76,7 +76,7 @@ func (w *receiveWindow) addBurst(burst *burstArrival) {
 		}
 	case burst.receivedCount >= minBurstLength && burst.getMeanGap() < fastFragmentGap:
 		length += fastWindowGain * receivedCount
-	case burst.minGap > slowFragmentGap:
+	case burst.minGap > slowFragmentGap || burst.receivedCount < minBurstLength:
 		length += slowWindowGain * receivedCount / length
 	default:
 		length += receivedCount / length

@@ -22,6 +22,8 @@ type Network struct {
 	Genesis *epoch.Genesis
 	// Peers holds every peer that was added, by index.
 	Peers []*node.Peer
+	// Configure, if not nil, adjusts each peer that starts from now on. It may wrap the socket.
+	Configure func(*node.Config)
 
 	t           *testing.T
 	sockets     *netem.MemoryNetwork
@@ -96,6 +98,9 @@ func (n *Network) RestartPeer(index int) {
 	n.StopPeer(index)
 	config := n.configs[index]
 	config.Conn = n.sockets.Listen(n.addresses[index])
+	if n.Configure != nil {
+		n.Configure(&config)
+	}
 	started, err := node.New(config)
 	n.requireNoError(err)
 	n.Peers[index] = started
