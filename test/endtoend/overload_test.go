@@ -27,7 +27,7 @@ const (
 	saveTimeout         = 10 * time.Second
 )
 
-// loadedNetwork is one cohort without replicas, and providers with short leases. Every round trip takes 80 ms.
+// loadedNetwork has a few members, no replicas, and providers with short leases. Every round trip takes 80 ms.
 type loadedNetwork struct {
 	*virtualnet.Network
 	t             *testing.T
@@ -36,11 +36,11 @@ type loadedNetwork struct {
 	completeCount atomic.Int64
 }
 
-func startLoadedNetwork(t *testing.T, serverLink netem.AccessLink, adjustServer func(*node.Config)) *loadedNetwork {
+func startLoadedNetwork(t *testing.T, cohortCount int, serverLink netem.AccessLink, adjustServer func(*node.Config)) *loadedNetwork {
 	t.Helper()
 	parameters := epoch.LocalParameters()
 	parameters.CohortSize = loadedCohortSize
-	parameters.CohortCount = 1
+	parameters.CohortCount = cohortCount
 	parameters.DefaultLease = (30 * time.Second).Milliseconds()
 	emulator, err := netem.New(netem.Config{Seed: 1, Links: [][]netem.Link{{{Delay: 40 * time.Millisecond}}}})
 	requireNoError(t, err)
@@ -48,7 +48,7 @@ func startLoadedNetwork(t *testing.T, serverLink netem.AccessLink, adjustServer 
 	for range loadedCohortSize {
 		n.addLinkedPeer(node.ModeServe, serverLink, adjustServer)
 	}
-	n.StartEpoch(headerLead, nil, listIndexes(0, loadedCohortSize))
+	n.StartEpoch(headerLead, nil, slices.Repeat([][]int{listIndexes(0, loadedCohortSize)}, cohortCount)...)
 	time.Sleep(headerLead + visibilityBound)
 	var registrations sync.WaitGroup
 	n.startProviders(&registrations, loadedProviderCount, 0)
@@ -145,12 +145,12 @@ func TestOverloadKeepsGoodputRoundsAndLeases(t *testing.T) {
 	loadFactors := []int{1, 2, 4, 10}
 	for name, start := range map[string]func(*testing.T) *loadedNetwork{
 		"links": func(t *testing.T) *loadedNetwork {
-			return startLoadedNetwork(t, netem.AccessLink{UplinkBitsPerSecond: 1e6}, nil)
+			return startLoadedNetwork(t, 1, netem.AccessLink{UplinkBitsPerSecond: 1e6}, nil)
 		},
 		"budget": func(t *testing.T) *loadedNetwork {
-			return startLoadedNetwork(t, netem.AccessLink{}, func(config *node.Config) { config.BandwidthBudget = 1e6 })
+			return startLoadedNetwork(t, 1, netem.AccessLink{}, func(config *node.Config) { config.BandwidthBudget = 1e6 })
 		},
-		"CPU": func(t *testing.T) *loadedNetwork { return startLoadedNetwork(t, netem.AccessLink{}, shareCore()) },
+		"CPU": func(t *testing.T) *loadedNetwork { return startLoadedNetwork(t, 1, netem.AccessLink{}, shareCore()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -221,14 +221,14 @@ func (n *loadedNetwork) measureSampleBytes(link netem.AccessLink) (byteCounts [4
 func TestSampleCompletesOverSlowLinks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := startLoadedNetwork(t, netem.AccessLink{UplinkBitsPerSecond: 50e6}, nil)
+		n := startLoadedNetwork(t, 4, netem.AccessLink{UplinkBitsPerSecond: 50e6}, nil)
 		fastBytes := n.measureSampleBytes(netem.AccessLink{})
 		for _, bitsPerSecond := range []int64{256e3, 512e3} {
 			for _, queueDelay := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 2 * time.Second} {
 				slowBytes := n.measureSampleBytes(netem.AccessLink{UplinkBitsPerSecond: bitsPerSecond, DownlinkBitsPerSecond: bitsPerSecond, QueueDelay: queueDelay})
 				t.Logf("bitsPerSecond=%d queueDelay=%v: bytes=%v, on a fast link %v", bitsPerSecond, queueDelay, slowBytes, fastBytes)
 				for index := range slowBytes {
-					if 2*slowBytes[index] > 3*fastBytes[index] {
+					if 2*slowBytes[index] > 3*min(fastBytes[0], fastBytes[index]) { // Later samples on a fast link ask two servers.
 						t.Errorf("sample %d: expected at most 1.5 times the bytes of a fast link", index)
 					}
 				}

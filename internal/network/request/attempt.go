@@ -10,7 +10,7 @@ const (
 	// handlerAllowance is the time that a hedge delay leaves for the remote handler and both schedulers.
 	handlerAllowance = 15 * time.Millisecond
 	// minTimedLength is the least number of bytes from which a transfer rate is derived. Shapers pass smaller bursts at once.
-	minTimedLength = 8_000
+	minTimedLength = 4_000
 	// minCreditedLength bytes of any response defer a hedge, or 1.5 times the expected length.
 	minCreditedLength = 40_000
 )

@@ -81,7 +81,7 @@ func (w *receiveWindow) addBurst(burst *burstArrival) {
 	default:
 		length += receivedCount / length
 	}
-	if burst.minGap > slowFragmentGap && burst.receivedCount > minBurstLength {
+	if burst.minGap > slowFragmentGap {
 		length = min(length, float64(maxWindowDuration/burst.minGap))
 	}
 	w.length = max(length, minBurstLength)
