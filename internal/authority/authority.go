@@ -183,6 +183,7 @@ func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, mu
 	config := transport.Config{Conn: conn}
 	if mux != nil {
 		config = transport.Config{Conn: conn, Handler: mux.Serve, GetProfile: mux.GetProfile, Secret: a.config.Secret.DeriveSigningKey()}
+		config.HandlerCount = runtime.GOMAXPROCS(0)
 		if a.config.WrapHandler != nil {
 			config.Handler = a.config.WrapHandler(mux.Serve)
 		}

@@ -18,6 +18,8 @@ const (
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
 	// Validated and unvalidated sources each have this allowance for replies without data.
 	noticeShare, noticeBurst = 0.05, 0.1
+	// idleNoticeFactor enlarges it while the egress is idle. A client without a refusal retransmits, which costs CPU time.
+	idleNoticeFactor = 5
 
 	maxHostCount = 4096
 	// minRetryAfter keeps refused clients from returning within the same overload.
@@ -133,7 +135,11 @@ func (a *admission) chargeEgress(payer source, class Class, size int) {
 // sendNotice sends a reply without data, unless too many were sent recently. Its loss costs the client a timeout.
 func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) {
 	entry := outgoing{transmission: notice, to: to, class: ClassControl, isUnvalidated: true}
-	if a.notices.Allow(isValidated, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds()) {
+	cost := a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds()
+	if a.scheduler.getAdmissionDelay(ClassBackground) == 0 {
+		cost /= idleNoticeFactor
+	}
+	if a.notices.Allow(isValidated, cost) {
 		_ = a.scheduler.sendEntry(&entry)
 	}
 }

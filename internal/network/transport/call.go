@@ -52,9 +52,10 @@ type call struct {
 	missing  fragmentSet
 	hasReply bool
 
-	// sequence numbers the requested bursts. The current one has at most burstLength fragments, or any number if that is zero.
-	sequence, burstLength uint8
-	burst                 burstArrival
+	// sequence numbers the requested bursts.
+	sequence uint8
+	share    windowShare
+	burst    burstArrival
 	// heldAtBurstStart is response.received when the current burst was requested.
 	heldAtBurstStart fragmentSet
 	response         assembly
@@ -64,10 +65,10 @@ type call struct {
 func (c *call) isFinished() bool { return c.err != nil || c.response.isComplete() }
 
 // startCall returns the first transmission.
-func (c *call) startCall(burstLength uint8, now time.Duration) transmission {
+func (c *call) startCall(share windowShare, now time.Duration) transmission {
 	c.startedAt = now
 	c.lastReplyAt = now
-	c.burstLength = burstLength
+	c.share = share
 	c.timeout = c.path.roundTrip.getRetransmissionTimeout()
 	if c.options.IsRedundant {
 		c.timeout = max(c.timeout, redundantCallTimeout)
@@ -87,6 +88,9 @@ func (c *call) handleTimeout(now time.Duration) callAction {
 	limit := maxRetransmissionTimeout
 	if c.hasReply {
 		limit = max(maxPollInterval, c.path.roundTrip.getRetransmissionTimeout())
+	}
+	if c.burst.minGap > slowFragmentGap { // A slow link has dropped the end of the burst.
+		return actionNextBurst
 	}
 	c.timeout = min(2*c.timeout, limit)
 	c.deadline = now + c.timeout
@@ -153,10 +157,9 @@ func (c *call) limitReaction(action callAction) callAction {
 }
 
 // startBurst returns the poll for the next burst.
-func (c *call) startBurst(burstLength uint8, now time.Duration) transmission {
-	c.timeout += c.burst.lastAt.Sub(c.burst.firstAt) // Other calls' bursts can be ahead on the downlink.
+func (c *call) startBurst(share windowShare, now time.Duration) transmission {
 	c.sequence++
-	c.burstLength = burstLength
+	c.share = share
 	c.burst = burstArrival{}
 	c.heldAtBurstStart = c.response.received
 	return c.makeRepetition(now)
@@ -178,9 +181,9 @@ func (c *call) makeRequest(now time.Duration, fragments fragmentSet) transmissio
 
 // beginTransmission restarts the timeout and returns a request envelope.
 func (c *call) beginTransmission(now time.Duration) envelope {
-	c.deadline = now + c.timeout
+	c.deadline = now + c.timeout + c.share.delay
 	return envelope{
 		kind: kindRequest, callID: c.id, token: c.path.token,
-		timestamp: uint32(now.Microseconds()), sequence: c.sequence, burstLength: c.burstLength,
+		timestamp: uint32(now.Microseconds()), sequence: c.sequence, burstLength: c.share.burstLength,
 	}
 }

@@ -97,7 +97,7 @@ func (c *datagramClient) startCall(ctx context.Context, pending *pendingCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil {
-		err = c.sendTransmission(pending, pending.startCall(c.computeBurstLength(pending), endpoint.getUptime()))
+		err = c.sendTransmission(pending, pending.startCall(c.computeShare(pending), endpoint.getUptime()))
 	}
 	if err != nil {
 		pending.err = err
@@ -108,21 +108,21 @@ func (c *datagramClient) startCall(ctx context.Context, pending *pendingCall) {
 	pending.group.scheduleWake(pending.deadline, pending.startedAt)
 }
 
-// computeBurstLength returns the part of the window that other calls than pending do not use. It requires c.mutex.
-func (c *datagramClient) computeBurstLength(pending *pendingCall) uint8 {
+// computeShare returns the part of the window that other calls than pending do not use. It requires c.mutex.
+func (c *datagramClient) computeShare(pending *pendingCall) windowShare {
 	if !c.window.isBounded() || pending.options.SmallResponse && pending.response.received == 0 {
-		return 0
+		return windowShare{}
 	}
 	length := int(c.window.length)
 	for _, other := range c.calls {
 		if other != pending {
-			length -= max(0, int(other.burstLength)-other.burst.receivedCount)
+			length -= max(0, int(other.share.burstLength)-other.burst.receivedCount)
 		}
 		if length <= 1 {
-			return 1
+			break
 		}
 	}
-	return uint8(length)
+	return windowShare{uint8(max(length, 1)), c.window.getDuration()}
 }
 
 // sendTransmission requires c.mutex.
@@ -197,7 +197,7 @@ func (c *datagramClient) performAction(pending *pendingCall, action callAction, 
 	switch {
 	case action == actionNextBurst:
 		c.window.addBurst(&pending.burst)
-		_ = c.sendTransmission(pending, pending.startBurst(c.computeBurstLength(pending), now))
+		_ = c.sendTransmission(pending, pending.startBurst(c.computeShare(pending), now))
 	case action == actionNone || pending.isQueued.Load():
 	case action == actionRepeat:
 		c.endpoint.counters.retransmissions.Add(1)

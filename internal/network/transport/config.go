@@ -19,9 +19,12 @@ const (
 type Config struct {
 	// Conn is the UDP socket. The endpoint owns it once NewEndpoint has succeeded.
 	Conn net.PacketConn
-	// Handler answers requests, concurrently. It may block, and must return once its context
-	// is canceled. An endpoint without a handler ignores all requests.
+	// Handler answers requests, concurrently. Any long wait must select on its context.
+	// An endpoint without a handler ignores all requests.
 	Handler Handler
+	// HandlerCount bounds the handlers of each class that run at once, apart from those that have
+	// waited on their context. The default suits a peer with a budget.
+	HandlerCount int
 	// GetProfile classifies a request by its first ProfilePrefixSize bytes, or fewer if it is
 	// shorter. It must not block. By default all requests are ClassLookup and cost nothing.
 	GetProfile func(prefix []byte) RequestProfile
@@ -59,6 +62,7 @@ func (c *Config) applyDefaults() {
 	if c.BudgetBitsPerSecond == 0 || c.BudgetBitsPerSecond > MaxBitsPerSecond {
 		c.BudgetBitsPerSecond = MaxBitsPerSecond
 	}
+	c.HandlerCount = max(c.HandlerCount, defaultHandlerCount)
 	if len(c.Secret) == 0 {
 		c.Secret = []byte(rand.Text())
 	}

@@ -6,16 +6,26 @@ import (
 	"example.com/cohortnet/internal/network/stack"
 )
 
-// dispatcher runs admitted exchanges in order of class. At most one of its goroutines waits for the
-// CPU, so a backlog stays here, where rounds overtake it, and not in the runtime's queue, where it
-// would delay the read loop. A goroutine serves further exchanges until none is left.
-type dispatcher struct {
-	serveExchange func(*exchange)
-	goroutines    *sync.WaitGroup
+// defaultHandlerCount is the default and the minimum of Config.HandlerCount.
+const defaultHandlerCount = 2
 
-	mutex       sync.Mutex
-	queues      [classCount]fifo[*exchange]
-	queuedCount int
+// handlerQueue holds the admitted exchanges of one class.
+type handlerQueue struct {
+	waiting fifo[*exchange]
+	// activeCount is the number of handlers that run and have not started to wait for their context.
+	activeCount int
+}
+
+// dispatcher runs admitted exchanges in order of class, a few of each class at a time. A backlog
+// therefore stays here, where it is measured and rounds overtake it, and not in the runtime's queue
+// or at a lock. A goroutine serves further exchanges until none is left.
+type dispatcher struct {
+	serveExchange  func(*exchange)
+	goroutines     *sync.WaitGroup
+	maxActiveCount int
+
+	mutex  sync.Mutex
+	queues [classCount]handlerQueue
 	// isStarting is set while a new goroutine has not taken its first exchange.
 	isStarting bool
 }
@@ -23,39 +33,70 @@ type dispatcher struct {
 func (d *dispatcher) addExchange(x *exchange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.queues[x.context.class.getIndex()].pushItem(x)
-	d.queuedCount++
+	x.context.dispatcher = d
+	d.queues[x.context.class.getIndex()].waiting.pushItem(x)
 	d.startWorker()
+}
+
+// findReadyQueue returns the queue from which the next handler starts, or nil. It requires d.mutex.
+func (d *dispatcher) findReadyQueue() *handlerQueue {
+	for index := classCount - 1; index >= 0; index-- {
+		if queue := &d.queues[index]; !queue.waiting.isEmpty() && queue.activeCount < d.maxActiveCount {
+			return queue
+		}
+	}
+	return nil
 }
 
 // startWorker requires d.mutex.
 func (d *dispatcher) startWorker() {
-	if !d.isStarting && d.queuedCount > 0 {
+	if !d.isStarting && d.findReadyQueue() != nil {
 		d.isStarting = true
 		d.goroutines.Go(d.runWorker)
 	}
 }
 
 func (d *dispatcher) runWorker() {
-	for x := d.takeExchange(true); x != nil; x = d.takeExchange(false) {
+	for x := d.takeExchange(nil); x != nil; x = d.takeExchange(x) {
 		stack.Reserve()
 		d.serveExchange(x)
 	}
 }
 
-// takeExchange returns the next exchange, or nil. Its handler may block, so another worker starts for the rest.
-func (d *dispatcher) takeExchange(isNewWorker bool) *exchange {
+// takeExchange returns the exchange for a worker that has served previous, or is new. It returns nil if there is none.
+func (d *dispatcher) takeExchange(previous *exchange) *exchange {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if isNewWorker {
+	if previous == nil {
 		d.isStarting = false
+	} else {
+		previous.context.leaveQueue()
 	}
-	for index := classCount - 1; index >= 0; index-- {
-		if queue := &d.queues[index]; !queue.isEmpty() {
-			d.queuedCount--
-			d.startWorker()
-			return queue.popItem()
-		}
+	queue := d.findReadyQueue()
+	if queue == nil {
+		return nil
 	}
-	return nil
+	x := queue.waiting.popItem()
+	x.context.activeQueue = queue
+	queue.activeCount++
+	d.startWorker()
+	return x
+}
+
+// suspendHandler lets another handler start while that of request waits.
+func (d *dispatcher) suspendHandler(request *requestContext) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if request.activeQueue != nil {
+		request.leaveQueue()
+		d.startWorker()
+	}
+}
+
+// leaveQueue requires the dispatcher's mutex.
+func (c *requestContext) leaveQueue() {
+	if c.activeQueue != nil {
+		c.activeQueue.activeCount--
+		c.activeQueue = nil
+	}
 }

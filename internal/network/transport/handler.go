@@ -21,6 +21,18 @@ type requestContext struct {
 	class     Class
 	isOneWay  bool
 	arrivedAt time.Time
+
+	dispatcher *dispatcher // Nil for a stream.
+	// activeQueue is the queue in which the handler counts as active, if any.
+	activeQueue *handlerQueue
+}
+
+// Done implements context.Context. A handler calls it when it starts to wait.
+func (c *requestContext) Done() <-chan struct{} {
+	if c.dispatcher != nil {
+		c.dispatcher.suspendHandler(c)
+	}
+	return c.Context.Done()
 }
 
 type requestKey struct{}

@@ -40,7 +40,10 @@ func answerRequest(_ context.Context, _ netip.AddrPort, request []byte) []byte {
 func countRequests(count *atomic.Int64, delay time.Duration) transport.Handler {
 	return func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 		count.Add(1)
-		time.Sleep(delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
 		return answerRequest(ctx, from, request)
 	}
 }

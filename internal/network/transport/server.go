@@ -29,7 +29,7 @@ type datagramServer struct {
 
 func newDatagramServer(endpoint *Endpoint) *datagramServer {
 	s := &datagramServer{endpoint: endpoint, memory: limit.NewSemaphore[account](maxRequestMemory), exchanges: newExchangeTable()}
-	s.dispatcher = dispatcher{serveExchange: s.serveExchange, goroutines: &endpoint.goroutines}
+	s.dispatcher = dispatcher{serveExchange: s.serveExchange, goroutines: &endpoint.goroutines, maxActiveCount: endpoint.config.HandlerCount}
 	return s
 }
 

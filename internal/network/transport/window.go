@@ -55,7 +55,22 @@ func (b *burstArrival) getMeanGap() time.Duration {
 
 // receiveWindow bounds the response fragments that a client requests at a time, over all its
 // calls, so that they fit the queue of a slow downlink. The zero value has no bound.
-type receiveWindow struct{ length float64 }
+type receiveWindow struct {
+	length float64
+	// fragmentGap is the least spacing of the last burst that had several fragments.
+	fragmentGap time.Duration
+}
+
+// windowShare is the part of the window for one burst. The zero value has no bound.
+type windowShare struct {
+	burstLength uint8
+	// delay is the time for which the burst may wait on the downlink.
+	delay time.Duration
+}
+
+func (w *receiveWindow) getDuration() time.Duration {
+	return min(time.Duration(w.length)*w.fragmentGap, maxWindowDuration)
+}
 
 func (w *receiveWindow) isBounded() bool { return w.length != 0 }
 
@@ -82,7 +97,14 @@ func (w *receiveWindow) addBurst(burst *burstArrival) {
 		length += receivedCount / length
 	}
 	if burst.minGap > slowFragmentGap {
-		length = min(length, float64(maxWindowDuration/burst.minGap))
+		duration := maxWindowDuration
+		if !w.isBounded() {
+			duration /= 2 // The queue is unknown.
+		}
+		length = min(length, float64(duration/burst.minGap))
+	}
+	if burst.receivedCount >= minBurstLength {
+		w.fragmentGap = burst.minGap
 	}
 	w.length = max(length, minBurstLength)
 	if length >= maxFragmentCount {

@@ -21,20 +21,27 @@ func (c VirtualCore) SpendTime(duration time.Duration) {
 	<-c
 }
 
-// WrapConn returns a socket whose reader spends datagramCost on each datagram.
+// WrapConn returns a socket whose reader spends datagramCost on each datagram. Like a goroutine, it
+// reads all datagrams that have arrived once it has the core.
 func (c VirtualCore) WrapConn(conn net.PacketConn, datagramCost time.Duration) transport.BatchConn {
-	return meteredConn{transport.NewBatchConn(conn), c, datagramCost}
+	return &meteredConn{BatchConn: transport.NewBatchConn(conn), core: c, datagramCost: datagramCost}
 }
 
 type meteredConn struct {
 	transport.BatchConn
-	core         VirtualCore
-	datagramCost time.Duration
+	core                     VirtualCore
+	datagramCost, unpaidCost time.Duration
+	scheduledAt              time.Time
 }
 
-func (c meteredConn) ReadBatch(deliver transport.DatagramHandler) error {
+func (c *meteredConn) ReadBatch(deliver transport.DatagramHandler) error {
 	return c.BatchConn.ReadBatch(func(datagram []byte, from transport.Route, arrivedAt time.Time) {
-		c.core.SpendTime(c.datagramCost)
+		c.unpaidCost += c.datagramCost
+		if arrivedAt.After(c.scheduledAt) {
+			c.core.SpendTime(c.unpaidCost)
+			c.unpaidCost = 0
+			c.scheduledAt = time.Now()
+		}
 		deliver(datagram, from, arrivedAt)
 	})
 }
