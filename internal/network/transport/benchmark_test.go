@@ -101,3 +101,21 @@ func BenchmarkDecodingHandler(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkCallEach measures both ends of one small call to each member of a cohort.
+func BenchmarkCallEach(b *testing.B) {
+	client, request := startEndpoint(b, transport.Config{}), makePayload(200)
+	var recipients []netip.AddrPort
+	for range 160 {
+		config := transport.Config{Handler: func(_ context.Context, _ netip.AddrPort, request []byte) []byte { return request }}
+		recipients = append(recipients, startEndpoint(b, config).Address())
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		transport.CallEach(b.Context(), client, recipients, request, func(_ int, _ []byte, err error) {
+			if err != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+}

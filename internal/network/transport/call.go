@@ -10,8 +10,6 @@ const (
 	silenceTimeout = 5 * time.Second
 	// datagramCallTimeout ends a call whose server keeps reporting progress.
 	datagramCallTimeout = 30 * time.Second
-	// maxPollInterval bounds the delay that losing the response of a slow handler adds.
-	maxPollInterval = 400 * time.Millisecond
 	// redundantCallTimeout exceeds the time after which servers shed a request.
 	redundantCallTimeout = 700 * time.Millisecond
 	// The end of a burst counts as lost after gapTimeoutFactor mean gaps, but not before minGapTimeout.
@@ -85,14 +83,10 @@ func (c *call) handleTimeout(now time.Duration) callAction {
 		c.err = ErrTimeout
 		return actionNone
 	}
-	limit := maxRetransmissionTimeout
-	if c.hasReply {
-		limit = max(maxPollInterval, c.path.roundTrip.getRetransmissionTimeout())
-	}
 	if c.burst.minGap > slowFragmentGap { // A slow link has dropped the end of the burst.
 		return actionNextBurst
 	}
-	c.timeout = min(2*c.timeout, limit)
+	c.timeout = min(2*c.timeout, maxRetransmissionTimeout)
 	c.deadline = now + c.timeout
 	return actionRepeat
 }
@@ -110,6 +104,8 @@ func (c *call) handleReply(p *packet, arrivedAt time.Time, now time.Duration) ca
 		if c.missing != 0 {
 			return c.limitReaction(actionCompleteRequest)
 		}
+		c.timeout = maxRetransmissionTimeout // The server is busy, and will send the response unasked.
+		c.deadline = now + c.timeout
 	case kindValidate:
 		return c.limitReaction(actionRepeat)
 	case kindUseStream:

@@ -66,6 +66,9 @@ func TestSlowHandlerRunsOnceAndIsExcludedFromRoundTripTime(t *testing.T) {
 		var requestCount atomic.Int64
 		client, server := newVirtualNetwork(t, 0).startPair(countRequests(&requestCount, handlerDelay))
 		duration := checkCall(t, client.Call, server, 500, 30000)
+		if pollCount := client.Statistics().Retransmissions; pollCount > 8 {
+			t.Errorf("pollCount=%d, expected at most one per second", pollCount)
+		}
 		measured := client.Peers().Get(server.Address()).RoundTrip
 		if duration != handlerDelay+roundTripTime || requestCount.Load() != 1 || measured != roundTripTime {
 			t.Errorf("duration=%v, requestCount=%d, roundTripTime=%v", duration, requestCount.Load(), measured)

@@ -139,7 +139,7 @@ func TestSamplesShareALinkWithTCP(t *testing.T) {
 				}()
 			}
 			linkBytes := float64(test.bitsPerSecond) / 8 * duration.Seconds()
-			tcpShare := float64(measureDownload(t, topology, deadline)) / linkBytes
+			tcpShare := float64(measureDownload(t, topology, test.algorithm, deadline)) / linkBytes
 			sampleShare := float64(sampleBytes.Load()) / linkBytes
 			t.Logf("tcpShare=%.2f sampleShare=%.2f", tcpShare, sampleShare)
 			if min(tcpShare, sampleShare) < minShare {
