@@ -1,10 +1,15 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -63,5 +68,30 @@ func TestRegionWithFewReplicasSpillsOver(t *testing.T) {
 		if outcomes.ComputeQuantile(0.95) > time.Second {
 			t.Errorf("err=%v, expected p95 within 1 s", err)
 		}
+	})
+}
+
+// The servers' budgets cannot supply all seekers within one lookup timeout. Each program repeats a refused lookup after a second.
+func TestSeekersThatStartAtOnceAreAllServed(t *testing.T) {
+	const seekerCount, capacity = 500, 24
+	runWithReplicas(t, readnet.Options{ProviderCount: 300, Depth: 1, PoolSize: 8, Links: newLimitedLinks()}, func(t *testing.T, network *readnet.Network) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*seekerCount/capacity*time.Second)
+		defer cancel()
+		var programs errgroup.Group
+		startedAt := time.Now()
+		for _, client := range network.NewLinkedSeekers(seekerCount, 4) {
+			programs.Go(func() error {
+				for {
+					_, err := client.Sample(ctx, network.Topic, seeker.SampleOptions{Count: 50})
+					if err == nil || request.Sleep(ctx, time.Second) != nil {
+						return err
+					}
+				}
+			})
+		}
+		if err := programs.Wait(); err != nil {
+			t.Error(err)
+		}
+		t.Logf("duration=%s of virtual time", time.Since(startedAt))
 	})
 }
