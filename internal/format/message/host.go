@@ -52,11 +52,18 @@ type ManifestMessage struct {
 	Sender    int
 	Timestamp int64
 	Proposal  *ManifestProposal
-	// Vote signs the checkpoint that follows from the recipient's proposal.
-	Vote *certificate.Signature
+	Vote      *ManifestVote
 	// Decision certifies the checkpoint that follows from the sender's proposal.
 	Decision  *certificate.Multisignature
 	Signature []byte
+}
+
+// ManifestVote signs the checkpoint that follows from a proposal. It names that checkpoint's digest,
+// so that a copy sent to another coordinator cannot displace the sender's vote there.
+type ManifestVote struct {
+	_          struct{} `cbor:",toarray"`
+	Checkpoint merkle.Hash
+	Signature  certificate.Signature
 }
 
 // ManifestProposal holds the proofs of the leaf shards from which each member derives the manifests.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/local"
@@ -22,6 +23,7 @@ const (
 type turn struct {
 	seat         local.Seat
 	proposal     *message.HostRequest
+	digest       merkle.Hash // of the proposed checkpoint
 	collector    *certificate.Collector
 	voters       certificate.Bitmap
 	retransmitAt int64
@@ -36,6 +38,7 @@ func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, 
 	t := &turn{
 		seat:         seat,
 		proposal:     signMessage(seat, message.ManifestMessage{Timestamp: timestamp, Proposal: &message.ManifestProposal{Reports: reports}}),
+		digest:       digest,
 		collector:    certificate.NewCollector(seat.Cohort.Keys, digest[:]),
 		voters:       certificate.NewBitmap(len(seat.Cohort.Members)),
 		retransmitAt: seat.Peer.Now + retransmitInterval,
@@ -54,14 +57,14 @@ func (t *turn) getTimestamp() int64 { return t.proposal.Manifest.Timestamp }
 func (t *turn) isFinished() bool { return t.isDecided || t.seat.Peer.Now >= t.endsAt }
 
 func (t *turn) handleVote(m *message.ManifestMessage) error {
-	if t.isFinished() || t.voters.Contains(m.Sender) {
+	if t.isFinished() || m.Vote.Checkpoint != t.digest || t.voters.Contains(m.Sender) {
 		return nil
 	}
 	if err := verifySender(t.seat, m); err != nil {
 		return err
 	}
 	t.voters.Add(m.Sender)
-	t.collector.Add(m.Sender, *m.Vote)
+	t.collector.Add(m.Sender, m.Vote.Signature)
 	switch now := t.seat.Peer.Now; {
 	case t.countMissingVotes() > 0:
 	case t.voters.Count() == len(t.seat.Cohort.Members):

@@ -75,7 +75,8 @@ func (v *voter) signProposal(b *ballot, m *message.ManifestMessage) {
 	peer.Send(v.seat.Cohort, planRelays(v.seat.Cohort, m).listTargets(v.seat.SeatIndex), &message.HostRequest{Manifest: m})
 	checkpoint := buildCheckpoint(v.seat, m.Timestamp, b.index)
 	digest := checkpoint.ComputeVoteDigest(peer.Network, false)
-	b.vote = signMessage(v.seat, message.ManifestMessage{Timestamp: m.Timestamp, Vote: new(peer.SeatKey.Sign(digest[:]))})
+	vote := &message.ManifestVote{Checkpoint: digest, Signature: peer.SeatKey.Sign(digest[:])}
+	b.vote = signMessage(v.seat, message.ManifestMessage{Timestamp: m.Timestamp, Vote: vote})
 	v.acceptDecision(b, m.Timestamp)
 }
 

@@ -68,7 +68,7 @@ func (a *manifestAttacker) addVote(vote *message.ManifestMessage) {
 		if t.checkpoint.Timestamp != vote.Timestamp {
 			continue
 		}
-		if certified := t.addVote(vote.Sender, *vote.Vote, false); certified != nil {
+		if certified := t.addVote(vote.Sender, vote.Vote.Signature, false); certified != nil {
 			decision := &message.ManifestMessage{Sender: t.sender, Timestamp: vote.Timestamp, Decision: &certified.Multisignature}
 			a.Schedule(t.tactic.CertificateDelay, func() { a.sendMessage(t.tactic.CertificateRecipients, decision) })
 		}
