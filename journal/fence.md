@@ -50,3 +50,6 @@ the peers killed, epochs of 90 s, leases of 60 s. One of the two cohorts lost it
 
 In virtual time (`TestFenceResumesWritesAfterACohortLosesItsQuorumForGood`), with the next epoch activating only at the
 term's end, the first write is saved 9 s after that end.
+
+`scenarios/authority-outage.json` ran for about ten minutes on extensions, with 100% complete lookups and no unsaved write
+(one run, same machine). Its liars did not withhold extensions.

@@ -27,6 +27,9 @@ a split and a change of the root cohort, and an age of at most two slots.
 **Start on the last report.** A fixed start 600 ms into the slot either waits needlessly or misses a shard, and one
 missed shard makes the whole manifest a slot older. The first coordinator starts when it has them all, or after half a slot.
 
+**Votes name their checkpoint.** At first they did not, to save 32 bytes. An audit showed that one coordinator could replay
+the votes for its own proposal to the others, which then ignored the genuine ones and never certified a manifest.
+
 ## Measurements
 
 `TestManifestStaysFreshWhileAFifthOfAFullCohortWithholds`, in discrete time without bandwidth limits: 160 seats, 16

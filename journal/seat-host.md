@@ -18,6 +18,10 @@ repair only its last frame.
 **Requests cannot start unlimited fetches.** Any request can name a generation that the peer lacks. Such fetches could
 fill all 64 slots and keep a new seat from getting its descriptor, so they have their own rate limit.
 
+**Only related members fetch with priority.** Batch fetches were anonymous and had the class of rounds. An audit used 20
+hosts to spend every member's budget on them. Escalated writes were then refused before any seat saw them, and complete
+certificates lost all 20 honest providers. Fetches from other hosts than the cohort's and its successors' now get only spare capacity.
+
 **Status counts from activation.** The old certificate age ignored seats without any certificate, so a cohort that never
 recovered from a restart looked healthy.
 

@@ -17,9 +17,9 @@ var (
 	Witness = Method[message.HostRequest, message.HostResponse]{
 		Kind: 31, Name: "witness", MaxRequestLength: 64, MaxResponseLength: 512, Class: transport.ClassRound,
 	}
-	// Migration seals the cohorts of protocol version 1.
+	// Migration seals the cohorts of protocol version 1. No lookup competes with it until they have sealed.
 	Migration = Method[message.HostRequest, message.HostResponse]{
-		Kind: 32, Name: "migration", MaxRequestLength: 4 << 20, MaxResponseLength: 64 << 10, Class: transport.ClassControl, Cost: time.Millisecond,
+		Kind: 32, Name: "migration", MaxRequestLength: 4 << 20, MaxResponseLength: 64 << 10, Class: transport.ClassRecords, Cost: time.Millisecond,
 	}
 )
 

@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/cohort/host"
@@ -20,38 +21,73 @@ import (
 const forgeryPenalty = 100 * time.Millisecond
 
 func (s *Service) registerHandlers() {
-	registerHandler(s, rpc.SeatMessage, func(now int64, envelope *message.Envelope) (*rpc.Empty, error) {
-		return &rpc.Empty{}, s.host.HandleEnvelope(now, envelope)
-	})
-	registerHandler(s, rpc.SeatFetch, s.host.HandleFetch)
-	registerHandler(s, rpc.SeatTransfer, s.host.HandleFetch)
-	registerHandler(s, rpc.Manifest, s.host.HandleRequest)
-	registerHandler(s, rpc.Witness, s.host.HandleRequest)
-	registerHandler(s, rpc.Migration, s.host.HandleRequest)
+	rpc.SeatMessage.Handle(s.config.Mux, s.handleEnvelope)
+	rpc.Manifest.Handle(s.config.Mux, s.handleHostRequest)
+	rpc.Witness.Handle(s.config.Mux, s.handleHostRequest)
+	rpc.Migration.Handle(s.config.Mux, s.handleHostRequest)
+	rpc.SeatFetch.Handle(s.config.Mux, s.handleFetch)
+	rpc.SeatTransfer.Handle(s.config.Mux, s.handleFetch)
 	rpc.Submit.Handle(s.config.Mux, s.handleSubmit)
 }
 
-// registerHandler serves method with handle, a method of the host.
-func registerHandler[Request, Response any](s *Service, method rpc.Method[Request, Response], handle func(int64, *Request) (*Response, error)) {
-	method.Handle(s.config.Mux, func(ctx context.Context, from netip.AddrPort, request *Request) (response *Response, err error) {
-		if fetch, isFetch := any(request).(*message.FetchRequest); isFetch && fetch.IsBulk() {
-			if err := transport.LowerClass(ctx, rpc.SeatTransfer.Class); err != nil {
-				return nil, err
-			}
-		}
-		err = errClosed
-		s.applyRequest(func(now int64) { response, err = handle(now, request) })
-		return response, s.reportRefusal(ctx, from, err)
+// serveRequest runs handle, which calls the host, for a request that was sent by from.
+func (s *Service) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) error {
+	err := errClosed
+	s.applyInput(func(now int64) {
+		s.directory.isServingRequest = true
+		err = handle(now)
+		s.directory.isServingRequest = false
 	})
+	return s.reportRefusal(ctx, from, err)
+}
+
+func (s *Service) handleEnvelope(ctx context.Context, from netip.AddrPort, envelope *message.Envelope) (*rpc.Empty, error) {
+	return &rpc.Empty{}, s.serveRequest(ctx, from, func(now int64) error { return s.host.HandleEnvelope(now, envelope) })
+}
+
+func (s *Service) handleHostRequest(ctx context.Context, from netip.AddrPort, request *message.HostRequest) (response *message.HostResponse, err error) {
+	if err := transport.LowerClass(ctx, rpc.SelectHostMethod(request).Class); err != nil {
+		return nil, err
+	}
+	err = s.serveRequest(ctx, from, func(now int64) (err error) {
+		response, err = s.host.HandleRequest(now, request)
+		return err
+	})
+	return response, err
+}
+
+func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request *message.FetchRequest) (response *message.FetchResponse, err error) {
+	sender := limit.GetHost(from)
+	isSender := func(address netip.AddrPort) bool { return limit.GetHost(address) == sender }
+	err = s.serveRequest(ctx, from, func(now int64) (err error) {
+		if err = transport.LowerClass(ctx, selectFetchClass(request, s.host.IsNeededBy(request, isSender))); err == nil {
+			response, err = s.host.HandleFetch(now, request)
+		}
+		return err
+	})
+	return response, err
+}
+
+// selectFetchClass keeps peers that do not need the response from using up the egress of writes and lookups.
+func selectFetchClass(request *message.FetchRequest, isNeeded bool) transport.Class {
+	switch {
+	case isNeeded && request.IsBulk():
+		return rpc.SeatTransfer.Class
+	case isNeeded:
+		return rpc.SeatFetch.Class
+	case request.GetCertificate && !request.IsBulk(): // a predecessor waits for this small response before it retires
+		return transport.ClassRecords
+	}
+	return transport.ClassBackground
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
-	responses, err := make(chan *message.SubmitResponse, 1), errClosed
-	s.applyRequest(func(now int64) {
-		err = s.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
+	responses := make(chan *message.SubmitResponse, 1)
+	err := s.serveRequest(ctx, from, func(now int64) error {
+		return s.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
 	})
 	if err != nil {
-		return nil, s.reportRefusal(ctx, from, err)
+		return nil, err
 	}
 	select {
 	case response := <-responses:

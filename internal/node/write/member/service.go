@@ -120,15 +120,6 @@ func (s *Service) applyInput(input func(now int64)) {
 	s.sendMessages(&output)
 }
 
-// applyRequest is applyInput for a request from another peer.
-func (s *Service) applyRequest(input func(now int64)) {
-	s.applyInput(func(now int64) {
-		s.directory.isServingRequest = true
-		input(now)
-		s.directory.isServingRequest = false
-	})
-}
-
 func (s *Service) advanceHost(input func(now int64)) host.Output {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -206,7 +206,7 @@ func (h *Host) findSeat(id epoch.CohortID) *hostedSeat {
 
 func (h *Host) findSealer(id epoch.CohortID) *migration.Sealer {
 	for _, sealer := range h.sealers {
-		if sealer.ID() == id {
+		if sealer.Seat().ID == id {
 			return sealer
 		}
 	}
@@ -221,11 +221,11 @@ func (h *Host) retireSeats() {
 	}
 	for _, sealer := range h.sealers {
 		if sealer.IsRetired() {
-			h.retireSeat(sealer.ID(), newSeatLog(&h.config, sealer.ID()))
+			h.retireSeat(sealer.Seat().ID, newSeatLog(&h.config, sealer.Seat().ID))
 		}
 	}
 	h.seats = slices.DeleteFunc(h.seats, func(s *hostedSeat) bool { return !h.assignments.isAssigned[s.id] })
-	h.sealers = slices.DeleteFunc(h.sealers, func(s *migration.Sealer) bool { return !h.assignments.isAssigned[s.ID()] })
+	h.sealers = slices.DeleteFunc(h.sealers, func(s *migration.Sealer) bool { return !h.assignments.isAssigned[s.Seat().ID] })
 }
 
 func (h *Host) retireSeat(id epoch.CohortID, log *seatLog) {

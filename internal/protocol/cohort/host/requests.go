@@ -2,10 +2,13 @@ package host
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/protocol/cohort/local"
 	"example.com/cohortnet/internal/protocol/cohort/manifest"
 )
 
@@ -28,6 +31,28 @@ func (h *Host) HandleEnvelope(now int64, envelope *message.Envelope) error {
 	}
 	s.markDue()
 	return s.core.HandleEnvelope(now, envelope)
+}
+
+// IsNeededBy reports whether a member that needs the answer to request has an address for which
+// isSender holds. Members of the cohort need its batches, and those of its successors its state too.
+func (h *Host) IsNeededBy(request *message.FetchRequest, isSender func(netip.AddrPort) bool) bool {
+	var served local.Seat
+	if s := h.findSeat(request.Cohort); s != nil {
+		served = s.description
+	} else if sealer := h.findSealer(request.Cohort); sealer != nil {
+		served = sealer.Seat()
+	} else {
+		return false
+	}
+	hasSender := func(cohort *epoch.Cohort) bool {
+		return cohort != nil && slices.ContainsFunc(cohort.Members, func(m epoch.Member) bool { return isSender(m.Address) })
+	}
+	hasSuccessorSender := func(header *epoch.Header) bool {
+		return slices.ContainsFunc(header.ListSuccessors(served.ID.Index, served.Header), func(id epoch.CohortID) bool {
+			return hasSender(h.peer.Directory.FindCohort(id))
+		})
+	}
+	return hasSender(served.Cohort) || request.Lanes == nil && slices.ContainsFunc(h.peer.ListCurrentHeaders(), hasSuccessorSender)
 }
 
 // HandleFetch answers a request for a seat's certificates, batches or pages.

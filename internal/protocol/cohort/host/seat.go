@@ -12,11 +12,12 @@ import (
 
 // hostedSeat connects a seat to its log, its waiting providers, the witnesses and the manifests.
 type hostedSeat struct {
-	peer      *local.Peer
-	witnesses *fence.Agent
-	id        epoch.CohortID
-	info      *epoch.CohortInfo
-	startedAt int64
+	description local.Seat
+	peer        *local.Peer
+	witnesses   *fence.Agent
+	id          epoch.CohortID
+	info        *epoch.CohortInfo
+	startedAt   int64
 
 	core        *seat.Seat
 	writer      logWriter

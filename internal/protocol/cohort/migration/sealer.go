@@ -62,8 +62,8 @@ func NewSealer(seat local.Seat, previous *epoch.Header, frames [][]byte) (*Seale
 	return s, nil
 }
 
-// ID returns the sealer's cohort.
-func (s *Sealer) ID() epoch.CohortID { return s.seat.ID }
+// Seat returns the seat that the sealer serves.
+func (s *Sealer) Seat() local.Seat { return s.seat }
 
 // IsRetired reports whether a header shows that no successor can still have a gap for the cohort.
 func (s *Sealer) IsRetired() bool {
