@@ -17,6 +17,8 @@ const (
 	// discoveryPeriod lets every waiting provider learn of an announced cohort and escalate to it.
 	// It is shorter than the shortest epoch, so handovers alone cannot prolong the flag.
 	discoveryPeriod = 6_000
+	// escalationRetryPeriod lets a provider that knows the cohort repeat a failed escalation.
+	escalationRetryPeriod = 4_500
 	// inheritedHoldTime is the part of a hold time that a successor can use. Its predecessor's seal is
 	// incomplete if less remains.
 	inheritedHoldTime = maxHoldTime / 2
@@ -51,7 +53,13 @@ func (p *Pool) ObserveSuccessors(now int64) { p.announcedAt = min(p.announcedAt,
 
 // InheritIncomplete records that the cohort imported a seal that more than f members flagged. The
 // flag is then incomplete until the providers that were waiting are saved. Repeated calls have no effect.
-func (p *Pool) InheritIncomplete() { p.extendRecovery(p.getDiscoveryTime()) }
+func (p *Pool) InheritIncomplete() {
+	if !p.hasInheritedFlag {
+		p.hasInheritedFlag = true
+		// The cause of the flag can have kept providers from this seat too, until the import.
+		p.extendRecovery(max(p.getDiscoveryTime(), p.certifiedAt+escalationRetryPeriod))
+	}
+}
 
 func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }
 
@@ -60,18 +68,28 @@ func (p *Pool) getDiscoveryTime() int64 {
 	return max(p.config.StartedAt+discoveryPeriod, p.config.ActivatesAt)
 }
 
-// hasStalled reports whether providers may have lost their listing, unknown to the seat, between
-// the latest certified checkpoint and the one with this state and timestamp.
-func (p *Pool) hasStalled(state State, timestamp int64) bool {
+// stall is the period between two certified timestamps.
+type stall struct{ startedAt, endedAt int64 }
+
+// findStall returns the latest stall, which a checkpoint with timestamp can end.
+func (p *Pool) findStall(timestamp int64) stall {
 	since := p.certifiedAt
 	if p.config.IsRestart {
 		since = max(since, p.config.StartedAt) // the recovery after the restart covers the time before it
 	}
-	if duration := timestamp - since; duration < minStallDuration || duration >= maxStallDuration {
-		return duration >= maxStallDuration
+	if timestamp-since < minStallDuration {
+		return p.lastStall
 	}
-	until := timestamp + stallRecoveryPeriod
-	return p.hasLapse(p.state, since, until) || p.hasLapse(state, since, until)
+	return stall{since, timestamp}
+}
+
+// hasStalled reports whether providers may have lost their listing, unknown to the seat, in a stall
+// shortly before the checkpoint with this state and timestamp. The checkpoint that ends a stall need
+// not show that: a successor's first one has no records yet.
+func (p *Pool) hasStalled(state State, timestamp int64) bool {
+	s := p.findStall(timestamp)
+	until := s.endedAt + stallRecoveryPeriod
+	return timestamp < until && (s.endedAt-s.startedAt >= maxStallDuration || p.hasLapse(p.state, s.startedAt, until) || p.hasLapse(state, s.startedAt, until))
 }
 
 // hasLapse reports whether state has a lease that was live at since and lapses before until.

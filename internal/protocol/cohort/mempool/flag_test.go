@@ -235,3 +235,47 @@ func TestLateSaveOfChangeRestartsNoTimer(t *testing.T) {
 		p.ObserveCheckpoint(now, changed, now)
 	}
 }
+
+// newSuccessorPool returns the pool of a member whose cohort was announced long before it activates at startTime.
+func newSuccessorPool() *Pool {
+	config := newConfig(epoch.CoordinatorCount)
+	config.StartedAt = startTime - 15_000
+	config.ActivatesAt = startTime
+	return New(config)
+}
+
+func TestStallBeforeImportFlagsInheritedLapse(t *testing.T) {
+	const resumedAt = startTime + 15_000
+	p := newSuccessorPool()
+	p.ObserveCheckpoint(resumedAt, newState(), resumedAt)
+	if !p.IsIncomplete(newState(newEntry(1, startTime-5_000, 30_000, 0)), resumedAt+slotDuration) {
+		t.Error("a state whose imported lease lapsed during the stall is complete")
+	}
+	if p.IsIncomplete(newState(newEntry(1, startTime-5_000, 300_000, 0)), resumedAt+slotDuration) {
+		t.Error("a state without a lapsed lease is incomplete")
+	}
+}
+
+func TestInheritedFlagOutlastsLateImport(t *testing.T) {
+	const importedAt = startTime + 6_000
+	p := newSuccessorPool()
+	for now := int64(importedAt); now <= importedAt+escalationRetryPeriod; now += slotDuration {
+		p.ObserveCheckpoint(now, newState(), now)
+		p.InheritIncomplete()
+		if actual := p.IsIncomplete(newState(), now); actual != (now < importedAt+escalationRetryPeriod) {
+			t.Errorf("isIncomplete=%t at %d ms after the import", actual, now-importedAt)
+		}
+	}
+}
+
+func TestRenewalSurvivesChangeBeforeImport(t *testing.T) {
+	p := newSuccessorPool()
+	addEntry(t, p, startTime-12_000, newEntry(1, startTime-12_000, 60_000, 0), Escalated)
+	addEntry(t, p, startTime-12_000, newEntry(1, startTime-11_999, 60_000, 1), Escalated)
+	imported := newState(newEntry(1, startTime-55_000, 60_000, 0))
+	p.ObserveCheckpoint(startTime, newState(), startTime)
+	p.ObserveCheckpoint(startTime, imported, startTime)
+	if !p.IsIncomplete(imported, startTime+slotDuration) {
+		t.Error("a state without the overdue renewal is complete")
+	}
+}

@@ -90,6 +90,9 @@ type Pool struct {
 	served []servedWrite
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
+	// lastStall is the latest period of minStallDuration or more without a certificate.
+	lastStall        stall
+	hasInheritedFlag bool
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
 	announcedAt int64
 	forwarder   forwarder
@@ -130,7 +133,7 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	key := getRegistrationKey(entry.Record)
 	r := p.registrations[key]
 	if r == nil {
-		r = &registration{stored: findEntry(p.state, entry.Record)}
+		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod}
 	}
 	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
 		return nil
@@ -192,8 +195,9 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 		return
 	}
 	if p.hasStalled(state, timestamp) {
-		p.extendRecovery(timestamp + stallRecoveryPeriod)
+		p.extendRecovery(p.findStall(timestamp).endedAt + stallRecoveryPeriod)
 	}
+	p.lastStall = p.findStall(timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
 	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })

@@ -124,9 +124,25 @@ type registration struct {
 	// stored is the latest record seen in a certified checkpoint, or nil.
 	stored *snapshot.Entry
 	writes [kindCount]*write
+	// mayBeInherited is set if a nil stored can mean that the seat has yet to import the record.
+	mayBeInherited bool
+}
+
+// preserveOtherContent keeps the pooled change beside w if either can turn out to be the renewal of
+// an inherited record. It occupies the renewal's element until then, and w takes over its timers.
+func (r *registration) preserveOtherContent(w *write) {
+	change := r.writes[kindChange]
+	if !r.mayBeInherited || r.stored != nil || w.kind != kindChange || change == nil || change.Record.HasSameContent(w.Record) {
+		return
+	}
+	r.writes[kindRenewal], r.writes[kindChange] = change, r.writes[kindRenewal]
+	for _, t := range change.timers {
+		w.addTimer(t)
+	}
 }
 
 func (r *registration) putWrite(w *write) {
+	r.preserveOtherContent(w)
 	if existing := r.writes[w.kind]; existing != nil {
 		existing.mergeWrite(w)
 	} else {
