@@ -52,4 +52,4 @@ In virtual time (`TestFenceResumesWritesAfterACohortLosesItsQuorumForGood`), wit
 term's end, the first write is saved 9 s after that end.
 
 `scenarios/authority-outage.json` ran for about ten minutes on extensions, with 100% complete lookups and no unsaved write
-(one run, same machine). Its liars did not withhold extensions.
+(one run, same machine). Its liars use the default mix of behaviors; a run in which all stay silent was not made.
