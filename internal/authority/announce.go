@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
@@ -24,15 +25,20 @@ const (
 	announcementBurst      = 64
 	announceAttemptCount   = 3
 	announceRetryDelay     = 500 * time.Millisecond
+	// After announcementBatchCount announcements, the replies to seekers have their turn. They may
+	// take maxReplyShareFactor times as long.
+	announcementBatchCount = 8
+	maxReplyShareFactor    = 2
 	// maxAnnouncementAge is the time since activation after which only check-ins spread a header.
 	maxAnnouncementAge = time.Minute
 )
 
 // listRecipients returns the peers that the authority at index tells of the last of generations:
-// the seats of that generation, then those of the one before, then by slot the replicas of the
-// cohorts that it changes. Every authority tells every seat, and f+1 authorities tell each replica.
+// the seats that it creates, then those that it seals, then the other seats, then by slot the replicas
+// of the cohorts that it changes. Every authority tells the first two groups, and f+1 tell the rest.
 func listRecipients(generations []*generation, authorities epoch.AuthoritySet, index int) []netip.AddrPort {
 	latest := &generations[len(generations)-1].signed.Header
+	isChanged := func(cohort int) bool { return cohort >= len(latest.Cohorts) || latest.IsCreatorOf(cohort) }
 	ranks := make(map[netip.AddrPort]int)
 	lowerRank := func(address netip.AddrPort, rank int) {
 		if previous, ok := ranks[address]; !ok || rank < previous {
@@ -41,12 +47,15 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 	}
 	for i, g := range generations[max(len(generations)-2, 0):] {
 		for address, assigned := range g.assignments {
-			if len(assigned.seats) > 0 {
+			if slices.ContainsFunc(assigned.seats, isChanged) {
 				lowerRank(address, -1-i)
 			}
 			if isPrimary(authorities, index, address.AppendTo(nil)) {
+				if len(assigned.seats) > 0 {
+					lowerRank(address, 0)
+				}
 				for _, replica := range assigned.replicas {
-					if replica.Cohort >= len(latest.Cohorts) || latest.IsCreatorOf(replica.Cohort) {
+					if isChanged(replica.Cohort) {
 						lowerRank(address, replica.Slot)
 					}
 				}
@@ -63,7 +72,11 @@ func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipi
 	limiter := rate.NewLimiter(announcementsPerSecond, announcementBurst)
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, recipient := range recipients {
+	headerLength := len(codec.Encode(&g.signed))
+	for index, recipient := range recipients {
+		if index%announcementBatchCount == 0 && index > 0 {
+			p.waitForEgress(ctx, announcementBatchCount*headerLength)
+		}
 		if limiter.Wait(ctx) != nil {
 			return
 		}
@@ -75,5 +88,17 @@ func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipi
 				}
 			}
 		})
+	}
+}
+
+// waitForEgress lets the queue drain after a batch of batchLength bytes. Announcements have priority,
+// so a backlog of them would shed every first lookup.
+func (p *publisher) waitForEgress(ctx context.Context, batchLength int) {
+	batchTime := time.Duration(8*batchLength) * time.Second / time.Duration(p.client.GetEgress().BitsPerSecond)
+	const pollsPerBatch = 2
+	for range pollsPerBatch * (1 + maxReplyShareFactor) {
+		if request.Sleep(ctx, batchTime/pollsPerBatch) != nil || p.client.GetEgress().QueuedSize == 0 {
+			return
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -17,14 +18,15 @@ func (p *Peer) newClock() *clock.Clock {
 	})
 }
 
-// resolveAnyCohort returns a cohort of the latest header, a cached one if possible. It does not read the clock.
+// resolveAnyCohort returns a cohort of a recent header, a cached one if possible. A wrong clock only affects which.
 func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 	if p.resolver.GetLatestHeader() == nil {
 		if err := p.resolver.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	header := p.resolver.GetLatestHeader()
+	// The download of an announced cohort would be deferred.
+	header := cmp.Or(p.resolver.GetActiveHeader(p.Now().UnixMilli()), p.resolver.GetLatestHeader())
 	indexes := rand.Perm(len(header.Cohorts))
 	for _, index := range indexes {
 		if cohort, _ := p.resolver.GetCachedCohort(header, index); cohort != nil {

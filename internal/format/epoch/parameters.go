@@ -16,6 +16,13 @@ const (
 	// MaxSnapshotAge is the oldest snapshot that yields a complete result: the promised 10 s of
 	// visibility, less the clock errors of a member and of the seeker.
 	MaxSnapshotAge = 10_000 - 2*ClockAllowance
+	// ReadHorizon is how long after its timestamp a snapshot yields results: its maximum age, the
+	// seeker's clock uncertainty and one second for the lookup. A complete snapshot holds no lease of
+	// a renewing provider that ends earlier.
+	ReadHorizon = MaxSnapshotAge + ClockAllowance + 1_000
+	// HandoverSlotCount is the length of a handover. Until its end the predecessor's seals serve as
+	// snapshots, and the successors issue no receipts.
+	HandoverSlotCount = 2
 	// CoordinatorCount is the number of leading seats that take turns proposing checkpoints.
 	// All of them lie with probability 0.2^12 = 4e-9.
 	CoordinatorCount = 12

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net/netip"
+	"time"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/transport"
@@ -10,7 +11,7 @@ import (
 // Methods that every serving peer answers.
 var (
 	Resolve      = Method[message.ResolveRequest, message.ResolveResponse]{Kind: 40, Name: "resolve", MaxRequestLength: 16 << 10, Class: transport.ClassReplication}
-	GetTimestamp = Method[message.TimestampRequest, message.TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32}
+	GetTimestamp = Method[message.TimestampRequest, message.TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond}
 	// ObserveAddress returns the source address of the request, unverified.
 	ObserveAddress = Method[Empty, netip.AddrPort]{Kind: 42, Name: "observe-address", MaxRequestLength: 8}
 )

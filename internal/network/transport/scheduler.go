@@ -26,6 +26,8 @@ type Egress struct {
 	IsLinkLimited bool `json:"is_link_limited"`
 	// Utilization is the recently used share of the capacity, from 0 to 1.
 	Utilization float64 `json:"utilization"`
+	// QueuedSize is the number of bytes that wait to be sent.
+	QueuedSize int `json:"-"`
 }
 
 type egressQueue struct {
@@ -232,6 +234,7 @@ func (s *scheduler) getEgress() Egress {
 	return Egress{
 		BitsPerSecond: int(8 * capacity),
 		IsLinkLimited: s.uplink.rate < min(s.shaper.getBudgetRate(), initialLinkRate),
+		QueuedSize:    s.countBytesAhead(ClassBackground),
 		Utilization:   min(1, s.shaper.getMeanRate(time.Now())/min(capacity, s.loss.rate)),
 	}
 }

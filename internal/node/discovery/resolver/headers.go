@@ -17,8 +17,6 @@ const (
 	// handoverLag is how long reads stay with a cohort after it has sealed, in milliseconds. Its
 	// successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
 	handoverLag = epoch.MaxSnapshotAge / 2
-	// sealWindow is the time from a cohort's activation until its first receipts, in milliseconds.
-	sealWindow = 3 * epoch.ClockAllowance
 )
 
 // headerCache holds verified headers. It can have gaps. It is safe for concurrent use.
@@ -124,8 +122,10 @@ func (c *headerCache) FindListingHeader(id epoch.CohortID, now int64) *epoch.Sig
 // HasEnded reports whether a cached header shows that the successors of the cohort with id could
 // issue receipts at timestamp. A certificate of that time can lack saved writes.
 func (c *headerCache) HasEnded(id epoch.CohortID, timestamp int64) bool {
+	slotDuration := c.genesis.Parameters.RoundInterval
 	return c.findNewest(func(h *epoch.Header) bool {
-		return h.Generation > id.Generation && !h.HasCohort(id) && timestamp > h.ActivatesAt+sealWindow
+		firstSlot := (h.ActivatesAt + slotDuration - 1) / slotDuration
+		return h.Generation > id.Generation && !h.HasCohort(id) && timestamp > (firstSlot+epoch.HandoverSlotCount)*slotDuration
 	}) != nil
 }
 

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
 	"slices"
 
@@ -32,10 +33,11 @@ func CountBaseReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.
 }
 
 // ListReplicas returns the first count peers of the pool of topic's root cohort. Each topic starts
-// at its own slot, so that hot topics of one cohort use different peers.
+// at its own slot, so that hot topics of one cohort use different peers. That slot moves only when the
+// size of the pool crosses a power of two.
 func ListReplicas(cohort *epoch.Cohort, topic record.TopicID, count int) []netip.AddrPort {
 	pool := cohort.Replicas
-	start := int(binary.BigEndian.Uint16(topic[len(topic)-2:])) * len(pool) >> 16
+	start := int(binary.BigEndian.Uint16(topic[len(topic)-2:])) << bits.Len(uint(len(pool))) >> 17
 	end := start + min(count, len(pool))
 	if end <= len(pool) {
 		return pool[start:end:end]

@@ -62,7 +62,7 @@ func TestLargerReplicaSetExtendsSmallerOne(t *testing.T) {
 	for index := range 10 {
 		cohort.Replicas = append(cohort.Replicas, memnet.GetAddress(index))
 	}
-	expected := slices.Concat(cohort.Replicas[7:], cohort.Replicas[:7])
+	expected := slices.Concat(cohort.Replicas[6:], cohort.Replicas[:6])
 	for count := range 12 {
 		if actual := ListReplicas(&cohort, record.TopicID{30: 0xc0}, count); !slices.Equal(actual, expected[:min(count, 10)]) {
 			t.Errorf("count=%d: replicas=%v, expected a prefix of %v", count, actual, expected)

@@ -28,6 +28,8 @@ const (
 	referralCallCount = 3
 )
 
+func newBackoff() request.Backoff { return request.Backoff{Initial: retryDelay, Max: DefaultTimeout} }
+
 // callServer sends request over the configured transport.
 func callServer[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], server netip.AddrPort, request *Request) (*Response, error) {
 	if c.config.Options.Transport == TransportStream {
@@ -89,7 +91,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		}
 		return response, err
 	}
-	backoff, hasLocated := request.Backoff{Initial: retryDelay, Max: DefaultTimeout}, false
+	backoff, hasLocated := newBackoff(), false
 	e.policy.MaxCallCount = hintedCallCount
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		if overloadCount.Load() < minOverloadCount {
@@ -132,7 +134,7 @@ func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry b
 		e.policy.MaxCallCount = referralCallCount
 	}
 	listMembers := func() request.Tier { return newRankedTier(cache.SampleKnownMembers(id, epoch.MaxCohortSize), 0) }
-	backoff := request.Backoff{Initial: retryDelay, Max: DefaultTimeout}
+	backoff := newBackoff()
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		wasCached := cache.FindCachedCohort(id) != nil
 		_, err := e.client.resolveCohort(ctx, id)

@@ -59,7 +59,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if !c.hasCheckedClock.Load() {
 		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
 	}
-	pin, err := (&pinSearch{client: c, topic: topic}).findPin(ctx)
+	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -89,22 +89,23 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 }
 
 // locateServers sets s.route, and asks the entry points first if it would lead nowhere.
-func (s *pinSearch) locateServers(ctx context.Context) error {
-	c := s.client
-	s.backoff = request.Backoff{Initial: retryDelay, Max: DefaultTimeout}
+func (s *pinSearch) locateServers(ctx context.Context) (err error) {
+	c, backoff := s.client, s.backoff
 	s.route = c.planRoute(s.topic)
-	if s.route != nil && c.Now() < s.route.header.ExpiresAt && len(s.route.listPinServers())+len(c.config.Resolver.ListServers()) > 0 {
-		return nil
-	}
-	err := c.locateTopic(ctx, s.topic, 0)
-	for backoff := s.backoff; rpc.IsOverload(err) && backoff.Wait(ctx) == nil; {
+	for canRetry := true; canRetry && !s.hasUsableRoute(); {
 		err = c.locateTopic(ctx, s.topic, 0)
+		s.route = c.planRoute(s.topic)
+		canRetry = rpc.IsOverload(err) && !s.hasUsableRoute() && backoff.Wait(ctx) == nil
 	}
-	s.route = c.planRoute(s.topic)
 	if s.route == nil {
 		return err
 	}
 	return nil
+}
+
+func (s *pinSearch) hasUsableRoute() bool {
+	c, r := s.client, s.route
+	return r != nil && c.Now() < r.header.ExpiresAt && (len(r.listPinServers()) > 0 || len(c.config.Resolver.ListServers()) > 0)
 }
 
 // askServers runs passes until s.pin is set. With an offer, it ends by settleAt, which leaves time to fetch its records.

@@ -137,15 +137,11 @@ func (r *Result) addFault(fault Fault) {
 	}
 }
 
-// renewalMargin is the least time, in milliseconds, by which the lease of a provider that renews on
-// time outlasts a complete snapshot.
-const renewalMargin = epoch.MaxSnapshotAge + 3*epoch.ClockAllowance
-
 // addLapse counts a record of Pin.Shards[shard] whose lease ended before CheckedAt. If it ended long after
 // the snapshot, its provider has probably renewed it, and skipping it would favor long leases.
 func (r *Result) addLapse(shard int, lapsed record.Record) {
 	r.LapsedCount++
-	if entry := &r.Pin.Shards[shard]; lapsed.IsLive(entry.Timestamp + renewalMargin) {
+	if entry := &r.Pin.Shards[shard]; lapsed.IsLive(entry.Timestamp + epoch.ReadHorizon) {
 		r.addFault(Fault{entry.Prefix, ReasonStale, fmt.Sprintf("a lease in the snapshot of age=%d ms has ended and may have been renewed", r.CheckedAt-entry.Timestamp)})
 	}
 }

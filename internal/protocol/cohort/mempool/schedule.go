@@ -11,10 +11,8 @@ const (
 	// deliveryAllowance covers the clock errors of a provider and a member, and the trip between them.
 	deliveryAllowance = 2*epoch.ClockAllowance + 750
 	// maxHoldTime is how long a member holds any due write before its flag is incomplete.
-	maxHoldTime = registrationBound - EscalationDelay - deliveryAllowance
-	// maxReadHorizon is how long after its timestamp a snapshot yields results: its maximum age, the
-	// seeker's clock uncertainty and one second for the lookup.
-	maxReadHorizon = epoch.MaxSnapshotAge + epoch.ClockAllowance + 1_000
+	maxHoldTime    = registrationBound - EscalationDelay - deliveryAllowance
+	maxReadHorizon = epoch.ReadHorizon
 	// maxRenewalTimeout is how long a provider submits a renewal before it may escalate.
 	maxRenewalTimeout = 3_750
 	// maxSigningInterval is the time between the escalations of a write that stays unsaved.

@@ -3,6 +3,7 @@ package seat
 import (
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
@@ -208,7 +209,7 @@ func (c *coordinator) selectBatch(head *lane.Version, proposed snapshot.State) (
 
 // isStalled reports whether the cohort has had no certificate for longer than the voting window.
 func (c *coordinator) isStalled() bool {
-	certifiedAt := max(c.startsAt+handoverSlotCount*c.slotDuration(), c.sealingSince)
+	certifiedAt := max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince)
 	if count := len(c.history.certified); count > 0 {
 		certifiedAt = max(certifiedAt, c.history.certified[count-1].Checkpoint.Timestamp)
 	}

@@ -4,14 +4,11 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
-
-// handoverSlotCount is the length of a handover. Until its end the predecessor's seals serve as
-// snapshots, so the successor issues no receipts.
-const handoverSlotCount = 2
 
 // lifetime decides which kind of checkpoint the seat may sign at each time.
 type lifetime struct {
@@ -84,12 +81,12 @@ func (l *lifetime) hasExtensions(timestamp int64) bool {
 
 // isLateSeal reports whether successors can issue receipts that a seal with timestamp would have to hold.
 func (l *lifetime) isLateSeal(timestamp int64) bool {
-	return timestamp-l.sealsAt > handoverSlotCount*l.slotDuration() || timestamp >= l.info.ExpiresAt
+	return timestamp-l.sealsAt > epoch.HandoverSlotCount*l.slotDuration() || timestamp >= l.info.ExpiresAt
 }
 
 // isInHandover reports whether a predecessor can still certify a readable seal later than timestamp.
 func (l *lifetime) isInHandover(timestamp int64) bool {
-	return len(l.ancestry.InitialGaps()) > 0 && timestamp < l.startsAt+handoverSlotCount*l.slotDuration()
+	return len(l.ancestry.InitialGaps()) > 0 && timestamp < l.startsAt+epoch.HandoverSlotCount*l.slotDuration()
 }
 
 // hasUnfencedGap reports whether a cohort whose records version lacks can still issue receipts.
