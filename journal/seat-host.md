@@ -21,6 +21,8 @@ fill all 64 slots and keep a new seat from getting its descriptor, so they have 
 **Only related members fetch with priority.** Batch fetches were anonymous and had the class of rounds. An audit used 20
 hosts to spend every member's budget on them. Escalated writes were then refused before any seat saw them, and complete
 certificates lost all 20 honest providers. Fetches from other hosts than the cohort's and its successors' now get only spare capacity.
+That was not enough: eleven lying members had the same effect. Fetches with priority now share a fifth of the uplink, and
+each host keeps a small reserve beyond that.
 
 **Status counts from activation.** The old certificate age ignored seats without any certificate, so a cohort that never
 recovered from a restart looked healthy.

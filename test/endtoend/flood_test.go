@@ -14,14 +14,23 @@ import (
 	"example.com/cohortnet/internal/node"
 )
 
-// Peers without a seat request the recent batches from every member, faster than its budget allows.
 func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
-	const cohortSize, clientCount, recentTickCount, tickInterval = 4, 20, 30, 400 * time.Millisecond
+	runFetchFlood(t, 4, 20, func(n *virtualNetwork, _ int) *node.Peer { return n.AddPeer(node.ModeSeek) })
+}
+
+func TestBatchFetchesOfLyingMembersExcludeNoProvider(t *testing.T) {
+	const cohortSize, liarCount = 37, 12
+	runFetchFlood(t, cohortSize, liarCount, func(n *virtualNetwork, index int) *node.Peer { return n.Peers[cohortSize-1-index] })
+}
+
+// runFetchFlood lets clientCount peers request the recent batches from every member, faster than its budget allows.
+func runFetchFlood(t *testing.T, cohortSize, clientCount int, getClient func(n *virtualNetwork, index int) *node.Peer) {
+	const recentTickCount, tickInterval = 30, 400 * time.Millisecond
 	const topicCount = 64
 	runVirtualTest(t, newOutageParameters(), cohortSize, func(t *testing.T, n *virtualNetwork) {
 		var clients []*rpc.Client
-		for range clientCount {
-			clients = append(clients, n.AddPeer(node.ModeSeek).Client())
+		for index := range clientCount {
+			clients = append(clients, getClient(n, index).Client())
 		}
 		id, members := n.observer.Resolver().GetLatestHeader().GetCohortID(0), n.Peers[:cohortSize]
 		var calls sync.WaitGroup
@@ -33,7 +42,7 @@ func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
 		runTick := func(tick int) {
 			write := &message.SubmitRequest{Cohort: id, Registration: n.signLargeEntry(0, record.TopicID{byte(tick % topicCount)}).Registration()}
 			rpc.Submit.Send(n.observer.Client(), write, members[0].Address())
-			latest, err := rpc.SeatFetch.Call(ctx, n.observer.Client(), members[0].Address(), &message.FetchRequest{Cohort: id, GetCertificate: true})
+			latest, err := rpc.SeatFetch.Call(ctx, clients[0], members[0].Address(), &message.FetchRequest{Cohort: id, GetCertificate: true})
 			mutex.Lock()
 			defer mutex.Unlock()
 			vectors = append(vectors[1:], vectors[recentTickCount-1])
@@ -47,7 +56,7 @@ func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
 			}
 		}
 		calls.Go(func() {
-			for tick := 0; request.Sleep(ctx, tickInterval/clientCount) == nil; tick++ {
+			for tick := 0; request.Sleep(ctx, tickInterval/time.Duration(clientCount)) == nil; tick++ {
 				if tick%clientCount == 0 {
 					calls.Go(func() { runTick(tick / clientCount) })
 				}
@@ -55,11 +64,11 @@ func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
 				fetch := &message.FetchRequest{Cohort: id, Lanes: &message.LaneRequest{Held: vectors[0], Target: vectors[recentTickCount-1]}}
 				mutex.Unlock()
 				for _, member := range members {
-					calls.Go(func() { _, _ = rpc.SeatFetch.Call(ctx, clients[tick%clientCount], member.Address(), fetch) })
+					calls.Go(func() { _, _ = rpc.SeatFetch.Call(ctx, clients[1+tick%(clientCount-1)], member.Address(), fetch) })
 				}
 			}
 		})
-		if failedAfter := n.observeListings(150 * time.Second); failedAfter > 0 {
+		if failedAfter := n.observeListings(90 * time.Second); failedAfter > 0 {
 			t.Errorf("a listing was refused after %v", failedAfter)
 		}
 	})

@@ -59,26 +59,18 @@ func (s *Service) handleHostRequest(ctx context.Context, from netip.AddrPort, re
 func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request *message.FetchRequest) (response *message.FetchResponse, err error) {
 	sender := limit.GetHost(from)
 	isSender := func(address netip.AddrPort) bool { return limit.GetHost(address) == sender }
+	var class transport.Class
 	err = s.serveRequest(ctx, from, func(now int64) (err error) {
-		if err = transport.LowerClass(ctx, selectFetchClass(request, s.host.IsNeededBy(request, isSender))); err == nil {
+		class = s.fetchQuota.selectClass(sender, request, s.host.IsNeededBy(request, isSender))
+		if err = transport.LowerClass(ctx, class); err == nil {
 			response, err = s.host.HandleFetch(now, request)
 		}
 		return err
 	})
-	return response, err
-}
-
-// selectFetchClass keeps peers that do not need the response from using up the egress of writes and lookups.
-func selectFetchClass(request *message.FetchRequest, isNeeded bool) transport.Class {
-	switch {
-	case isNeeded && request.IsBulk():
-		return rpc.SeatTransfer.Class
-	case isNeeded:
-		return rpc.SeatFetch.Class
-	case request.GetCertificate && !request.IsBulk(): // a predecessor waits for this small response before it retires
-		return transport.ClassRecords
+	if err == nil {
+		s.fetchQuota.chargeResponse(sender, class, response)
 	}
-	return transport.ClassBackground
+	return response, err
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {

@@ -51,8 +51,9 @@ type Service struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// tasks gains goroutines only under mutex and before ctx ends.
-	tasks sync.WaitGroup
-	view  atomic.Pointer[host.View]
+	tasks      sync.WaitGroup
+	view       atomic.Pointer[host.View]
+	fetchQuota *fetchQuota
 
 	mutex     sync.Mutex
 	host      *host.Host
@@ -64,7 +65,7 @@ type Service struct {
 
 // New registers the service's handlers and resumes the seats that have a log in config.Directory.
 func New(config Config) (_ *Service, err error) {
-	s := &Service{config: config}
+	s := &Service{config: config, fetchQuota: newFetchQuota(config.Client)}
 	s.directory = newDirectoryCache(s)
 	startedAt := time.Now()
 	hostConfig := host.Config{
