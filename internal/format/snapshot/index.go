@@ -24,6 +24,8 @@ type ManifestEntry struct {
 	Timestamp int64
 	// Incomplete is set unless the shard's checkpoint was complete.
 	Incomplete bool
+	// TagRoot is the root of the shard's TagIndex. The enclosing Summary encodes it.
+	TagRoot merkle.Hash `cbor:"-"`
 }
 
 // CountBucket returns Count rounded down to three significant bits, which is at most 20% lower.
@@ -41,6 +43,8 @@ type Summary struct {
 	Root     merkle.Hash
 	Count    uint32
 	Manifest []ManifestEntry
+	// TagRoot is the root of a leaf shard's TagIndex. MarshalCBOR encodes it.
+	TagRoot merkle.Hash `cbor:"-"`
 }
 
 func computeIndexKey(shard epoch.ShardID) merkle.Key {
@@ -54,7 +58,7 @@ func (s *Summary) commit() merkle.Commitment {
 
 // isEmpty reports whether the index omits s.
 func (s *Summary) isEmpty() bool {
-	return s.Root == merkle.Hash{} && s.Count == 0 && len(s.Manifest) == 0
+	return s.Root == merkle.Hash{} && s.TagRoot == merkle.Hash{} && s.Count == 0 && len(s.Manifest) == 0
 }
 
 // IndexProof proves one shard's summary under a certificate. A shard without records has a summary
@@ -122,6 +126,7 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 		Prefix:     p.Summary.Shard.Prefix,
 		Cohort:     checkpoint.Cohort,
 		Root:       p.Summary.Root,
+		TagRoot:    p.Summary.TagRoot,
 		Count:      p.Summary.Count,
 		Timestamp:  checkpoint.Timestamp,
 		Incomplete: !p.Certificate.IsComplete(),

@@ -129,7 +129,7 @@ func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 	}
 	indexChanges := merkle.Changes[indexItem]{}
 	for id, changes := range changesByShard {
-		putShard(indexChanges, id, Shard{s.GetShard(id).Update(changes)})
+		putItem(indexChanges, s.getItem(id).applyChanges(changes))
 	}
 	return State{s.index.Update(indexChanges)}
 }
@@ -146,7 +146,7 @@ func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
 				changes.Put(entry.newLeaf(parameters, entry.Record.IsLive(timestamp)))
 			}
 		}
-		putShard(indexChanges, item.Value.summary.Shard, Shard{item.Value.shard.Update(changes)})
+		putItem(indexChanges, item.Value.applyChanges(changes))
 	}
 	return State{s.index.Update(indexChanges)}
 }
@@ -158,8 +158,10 @@ func (s State) SetManifest(topic record.TopicID, manifest []ManifestEntry) State
 	return State{s.index.Update(changes)}
 }
 
-func putShard(changes merkle.Changes[indexItem], id epoch.ShardID, shard Shard) {
-	putItem(changes, indexItem{Summary{Shard: id, Root: shard.Root(), Count: shard.Weight()}, shard})
+func (i indexItem) applyChanges(changes merkle.Changes[Entry]) indexItem {
+	shard := Shard{i.shard.Update(changes)}
+	tagRoot := shard.updateTagRoot(i.shard, i.summary.TagRoot)
+	return indexItem{Summary{Shard: i.summary.Shard, Root: shard.Root(), Count: shard.Weight(), TagRoot: tagRoot}, shard}
 }
 
 func putItem(changes merkle.Changes[indexItem], item indexItem) {

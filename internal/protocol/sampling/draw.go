@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 // Filter restricts a sample to some providers. The zero value matches all of them.
@@ -41,11 +42,28 @@ func (f *Filter) acceptsTags(candidate record.Record) bool {
 		!slices.ContainsFunc(f.ExcludedTags, func(tag string) bool { return slices.Contains(tags, tag) })
 }
 
+// Excludes reports whether the verified tagRanks show that f rejects the record at position.
+func (f *Filter) Excludes(tagRanks []snapshot.TagRanks, position Position) bool {
+	for i := range tagRanks {
+		hasTag, isProven := tagRanks[i].HasTag(position.Shard, int(position.Rank))
+		conflictingTags := f.RequiredTags
+		if hasTag {
+			conflictingTags = f.ExcludedTags
+		}
+		if isProven && slices.Contains(conflictingTags, tagRanks[i].Tag) {
+			return true
+		}
+	}
+	return false
+}
+
 // Query holds every input of a draw that the seeker chooses.
 type Query struct {
 	Seed   Seed
 	Count  int
 	Filter Filter
+	// TagRanks, which the caller has verified, spares the draw some records. It never changes the selections.
+	TagRanks []snapshot.TagRanks
 }
 
 // Selection is one member of a sample.
@@ -80,6 +98,9 @@ func DrawAhead(query Query, shardCounts []uint64, timestamp int64, getRecord Rec
 		position, ok := sequence.Next()
 		if !ok {
 			break
+		}
+		if query.Filter.Excludes(query.TagRanks, position) {
+			continue
 		}
 		if candidate, isHeld := getRecord(position); !isHeld {
 			missing = append(missing, position)

@@ -21,12 +21,13 @@ func (c *lookupCheck) run(previous previousSamples) {
 	c.tally.RecordCount += int64(len(c.records))
 	c.checkStatus()
 	returnedKeys := c.checkRecords()
+	c.checkTags()
 	c.tallyOutcome()
 	if c.Status != history.StatusComplete {
 		return
 	}
 	c.checkFreshness()
-	if !c.Filtered && (c.Count == 0 || len(c.records) < c.Count) {
+	if !c.Filtered && c.Count == 0 || (!c.Filtered || c.Tag != "") && len(c.records) < c.Count {
 		c.checkExhaustive(returnedKeys)
 	}
 	interval := Interval{c.truth.getSecond(c.Start), c.truth.getSecond(c.End)}
@@ -111,7 +112,7 @@ func (c *lookupCheck) checkExhaustive(returnedKeys map[publicKey]bool) {
 	for _, provider := range c.topic.providers {
 		requested := c.TargetKey == nil || bytes.Equal(c.TargetKey, provider.key[:])
 		switch {
-		case !requested || returnedKeys[provider.key]:
+		case !requested || !c.alwaysMatchesTag(provider) || returnedKeys[provider.key]:
 		case provider.getLiveness(visibleAt, returnedAt).required:
 			c.failf(CheckMissingProvider, "provider=%.8x is saved and live, but absent", provider.key)
 		case provider.isRunning(visibleAt, returnedAt):

@@ -17,6 +17,7 @@ type write struct {
 	provider   *provider
 	sequence   int64
 	withdrawal bool
+	tags       []string
 	expiresAt  history.Time
 	issuedAt   history.Time
 	savedAt    history.Time // infiniteTime if it was not saved

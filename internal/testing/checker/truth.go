@@ -124,7 +124,7 @@ func (t *Truth) addWrite(issued *history.Issued) error {
 	}
 	owner := t.addProvider(topic, header.Provider, issued.Faulty)
 	t.writes[fingerprint] = &write{
-		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(),
+		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(), tags: parseTags(&issued.Record),
 		expiresAt: header.getExpiry(), issuedAt: issued.Time, savedAt: infiniteTime,
 	}
 	owner.writes = append(owner.writes, t.writes[fingerprint])

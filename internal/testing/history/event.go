@@ -161,6 +161,8 @@ type Lookup struct {
 	// Filtered marks a lookup that asked for a subset of the topic.
 	Filtered     bool `json:"filtered,omitempty"`
 	AllowPartial bool `json:"allow_partial,omitempty"`
+	// Tag is set if the only condition of a filtered lookup is this tag.
+	Tag string `json:"tag,omitempty"`
 
 	// Scheduled is the open-loop arrival time, from which latency counts.
 	// Start is read before the call and End immediately after it.

@@ -46,7 +46,7 @@ type peerInstance struct {
 func newHostedPeer(e *environment, plan *scenario.Peer, port uint16, directory string) *hostedPeer {
 	return &hostedPeer{
 		environment: e, plan: plan, publicKey: record.GetPublicKey(e.Scenario.DeriveKey(plan)), port: port, directory: directory,
-		writers: newTopicWriters(plan.Registrations), suspensionCount: 1,
+		writers: newTopicWriters(plan.Registrations, e.Scenario.DrawTags(plan.Index)), suspensionCount: 1,
 	}
 }
 

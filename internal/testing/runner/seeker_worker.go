@@ -122,6 +122,7 @@ func (w *seekerWorker) runLookup(ctx context.Context, hosted *hostedSeeker, stre
 	stream := &w.Scenario.Streams[streamIndex]
 	event := &history.Lookup{
 		Stream: stream.Name, Seeker: lookup.Seeker*len(w.Scenario.Streams) + streamIndex, Topic: lookup.Topic,
+		Tag: stream.Tag, Filtered: stream.Tag != "",
 		Count: lookup.Count, AllowPartial: stream.AllowPartial, Scheduled: w.history.ConvertTime(w.origin.Add(lookup.At)),
 	}
 	topic, _ := record.NewTopicID(lookup.Topic) // The scenario has been validated.
@@ -138,7 +139,11 @@ func (w *seekerWorker) runLookup(ctx context.Context, hosted *hostedSeeker, stre
 		event.TargetKey = target[:]
 		result, err = client.FindProvider(ctx, topic, target)
 	default:
-		result, err = client.Sample(ctx, topic, seeker.SampleOptions{Count: lookup.Count, AllowPartial: stream.AllowPartial})
+		options := seeker.SampleOptions{Count: lookup.Count, AllowPartial: stream.AllowPartial}
+		if stream.Tag != "" {
+			options.Filter.RequiredTags = []string{stream.Tag}
+		}
+		result, err = client.Sample(ctx, topic, options)
 	}
 	event.End = w.history.Now()
 	event.ByteCount = hosted.takeTraffic()

@@ -20,6 +20,7 @@ const writeTimeout = 10 * time.Second
 // repeat a finished call after a restart, because the peer must continue from its own disk.
 type topicWriter struct {
 	topic     string
+	tags      []string
 	writes    []scheduledWrite
 	nextIndex int
 }
@@ -27,12 +28,12 @@ type topicWriter struct {
 // scheduledWrite is a withdrawal if lease is zero.
 type scheduledWrite struct{ at, lease time.Duration }
 
-func newTopicWriters(registrations []scenario.Registration) []*topicWriter {
+func newTopicWriters(registrations []scenario.Registration, tags []string) []*topicWriter {
 	var writers []*topicWriter
 	for _, registration := range registrations {
 		index := slices.IndexFunc(writers, func(writer *topicWriter) bool { return writer.topic == registration.Topic })
 		if index < 0 {
-			index, writers = len(writers), append(writers, &topicWriter{topic: registration.Topic})
+			index, writers = len(writers), append(writers, &topicWriter{topic: registration.Topic, tags: tags})
 		}
 		writer := writers[index]
 		writer.writes = append(writer.writes, scheduledWrite{at: registration.Advertise, lease: registration.Lease})
@@ -77,7 +78,9 @@ func (w *topicWriter) sendWrite(ctx context.Context, node *node.Peer, write sche
 	if write.lease == 0 {
 		_, err = node.Withdraw(ctx, w.topic)
 	} else {
-		_, err = node.Advertise(ctx, w.topic, cluster.BuildAdvertisement(node, write.lease))
+		advertisement := cluster.BuildAdvertisement(node, write.lease)
+		advertisement.Tags = w.tags
+		_, err = node.Advertise(ctx, w.topic, advertisement)
 	}
 	return err
 }

@@ -42,6 +42,7 @@ type Scenario struct {
 	Timing  Timing       `json:"timing"`
 	Topics  []TopicGroup `json:"topics"`
 	Leases  []Lease      `json:"leases"`
+	Tags    []Tag        `json:"tags"`
 	Streams []Stream     `json:"streams"`
 	// RateScale multiplies the lookup rate of every stream.
 	RateScale float64 `json:"rate_scale"`
@@ -115,6 +116,22 @@ type KeySkew struct {
 type Lease struct {
 	Duration Duration `json:"duration"`
 	Weight   float64  `json:"weight"`
+}
+
+// Tag makes each peer advertise Name with probability Fraction.
+type Tag struct {
+	Name     string  `json:"name"`
+	Fraction float64 `json:"fraction"`
+}
+
+// DrawTags returns the tags that the peer with peerIndex advertises.
+func (s *Scenario) DrawTags(peerIndex int) (names []string) {
+	for index, tag := range s.Tags {
+		if s.NewRandom("tag", index, peerIndex).Float64() < tag.Fraction {
+			names = append(names, tag.Name)
+		}
+	}
+	return names
 }
 
 // Churn describes silent departures. A new peer with the same role replaces each one at once.

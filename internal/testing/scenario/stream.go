@@ -44,7 +44,9 @@ type Stream struct {
 	Rate         []RatePoint  `json:"rate"`
 	SampleSizes  []SampleSize `json:"sample_sizes"`
 	AllowPartial bool         `json:"allow_partial"`
-	Seekers      SeekerKind   `json:"seekers"`
+	// Tag restricts samples to the providers that have it.
+	Tag     string     `json:"tag"`
+	Seekers SeekerKind `json:"seekers"`
 	// SeekerInterval is the time between two lookups of a returning seeker at the peak rate.
 	SeekerInterval Duration `json:"seeker_interval"`
 }

@@ -76,6 +76,11 @@ func (s *Scenario) validate() error {
 		requireRange(v, "fraction", entry.Fraction, 0, remaining)
 		remaining -= entry.Fraction
 	})
+	requireRange(v, "len(tags)", len(s.Tags), 0, record.MaxTagCount)
+	validateEach(v, "tags", s.Tags, func(tag *Tag) {
+		requireRange(v, "len(name)", len(tag.Name), 1, record.MaxTagLength)
+		requireRange(v, "fraction", tag.Fraction, 0, 1)
+	})
 	validateEach(v, "topics", s.Topics, v.validateTopicGroup)
 	validateEach(v, "streams", s.Streams, v.validateStream)
 	validateEach(v, "faults", s.Faults, v.validateFault)
@@ -156,6 +161,7 @@ func (v *validator) validateTopicGroup(group *TopicGroup) {
 func (v *validator) validateStream(stream *Stream) {
 	v.require(v.FindTopicGroup(stream.Topic) != nil, "topic", stream.Topic, "the name of an entry of topics")
 	requireOneOf(v, "operation", stream.Operation, OperationSample, OperationList, OperationFind)
+	v.require(stream.Tag == "" || stream.Operation == OperationSample, "tag", stream.Tag, "a tag only with operation=sample")
 	requireOneOf(v, "seekers", stream.Seekers, SeekersReturning, SeekersFirstTime)
 	requireRange(v, "zipf_exponent", stream.ZipfExponent, 0, maxExponent)
 	requireRange(v, "seeker_interval", stream.SeekerInterval, Duration(time.Millisecond), Duration(time.Hour))

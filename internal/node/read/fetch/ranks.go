@@ -83,25 +83,32 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
 	}
-	err := e.askHolders(ctx, r)
-	if err == nil {
-		return
+	errs := c.sweepShards(ctx, pin, e.askHolders(ctx, r), len(batch), func(i int) error {
+		return c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
+	})
+	for i, err := range errs {
+		batch[i].Err = err
 	}
+}
+
+// sweepShards asks the members of shardCount shards concurrently if the holders failed with holderErr.
+// It returns the error for each shard, or nil if the holders succeeded.
+func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, shardCount int, askMembers func(index int) error) []error {
+	if holderErr == nil {
+		return nil
+	}
+	errs := slices.Repeat([]error{holderErr}, shardCount)
 	// A sweep replaces absent replicas, but it would turn their overload into one of the cohorts.
-	if errors.Is(err, errHoldersOverloaded) {
-		for i := range batch {
-			batch[i].Err = err
-		}
-		return
+	if errors.Is(holderErr, errHoldersOverloaded) {
+		return errs
 	}
 	c.LocateShards(ctx, pin)
 	var sweep sync.WaitGroup
-	for i := range batch {
-		sweep.Go(func() {
-			batch[i].Err = c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
-		})
+	for i := range errs {
+		sweep.Go(func() { errs[i] = askMembers(i) })
 	}
 	sweep.Wait()
+	return errs
 }
 
 // isRaceWorthwhile reports whether to ask two holders at once: a hedge would be slow, and the bytes hurt nobody.

@@ -42,7 +42,11 @@ func NewSample(topic string, sample *seeker.Result) *Document {
 	for i, provider := range sample.Providers {
 		providerIDs[i] = provider.Record.Provider().String()
 	}
-	return buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, providerIDs)
+	document := buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, providerIDs)
+	if tagRanks := transcript.Query.TagRanks; len(tagRanks) > 0 {
+		document.TagEvidence = codec.Encode(tagRanks)
+	}
+	return document
 }
 
 // NewSnapshot returns the document of a downloaded topic, committed to valid rules.

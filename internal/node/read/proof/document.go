@@ -66,6 +66,8 @@ type Document struct {
 	// Providers holds the selected provider IDs in the order of selection, or the one of a receipt.
 	Providers []string `json:"providers,omitempty"`
 	Evidence  []byte   `json:"evidence,omitempty"`
+	// TagEvidence shows that the filter rejects the ranks which a sample skipped.
+	TagEvidence []byte `json:"tag_evidence,omitempty"`
 }
 
 // CheckDigest returns an error unless d is a snapshot or a draw with the expected digest. A sample

@@ -164,8 +164,12 @@ func (v *verifier) verifySelection() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	query := v.document.Rules.buildQuery(seed)
+	if query.TagRanks, err = verifyTagEvidence(&report.chain.Index, v.document.TagEvidence); err != nil {
+		return nil, err
+	}
 	shardCounts, _ := report.chain.countProviders()
-	selections, missing := sampling.Draw(v.document.Rules.buildQuery(seed), shardCounts, checkedAt.UnixMilli(), getRecord)
+	selections, missing := sampling.Draw(query, shardCounts, checkedAt.UnixMilli(), getRecord)
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("the seed and the rules select %d records that the evidence lacks", len(missing))
 	}
@@ -191,6 +195,27 @@ func (v *verifier) resolveInputs(claims *Document) (seed sampling.Seed, checkedA
 		return seed, checkedAt, fmt.Errorf("seed=%.80q, expected %d bytes in hexadecimal", claims.Seed, len(seed))
 	}
 	return sampling.Seed(decoded), claims.CheckedAt, nil
+}
+
+func verifyTagEvidence(index *snapshot.IndexProof, encoded []byte) (tagRanks []snapshot.TagRanks, _ error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	if index.Certificate.Checkpoint.Version1 != nil {
+		return nil, errors.New("tag_evidence is set, but a version 1 snapshot certifies no tags")
+	}
+	if err := codec.Decode(encoded, &tagRanks); err != nil {
+		return nil, err
+	}
+	if len(tagRanks) > record.MaxTagCount {
+		return nil, fmt.Errorf("tag_evidence has %d tags, limit is %d", len(tagRanks), record.MaxTagCount)
+	}
+	for i := range tagRanks {
+		if err := tagRanks[i].Verify(index.ListEntries()); err != nil {
+			return nil, err
+		}
+	}
+	return tagRanks, nil
 }
 
 func verifyOpenings(entries []snapshot.ManifestEntry, openings []rankOpening) (sampling.RecordSource, error) {

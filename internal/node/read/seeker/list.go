@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
@@ -62,6 +63,7 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 		start.Rank = uint64(located.NextRank)
 	}
 	page, isLastPage := selectPage(result.Shards, start, cmp.Or(options.Limit, DefaultListLimit))
+	removeExcludedRanks(page, &options.Filter, s.fetchTagRanks(ctx, result, &options.Filter))
 	selections := s.fetchPage(ctx, result, page)
 	if !isLastPage {
 		if len(selections) == 0 {
@@ -138,6 +140,22 @@ func selectPage(shards []Shard, start sampling.Position, limit int) (page []fetc
 		}
 	}
 	return page, true
+}
+
+// removeExcludedRanks removes the ranks that filter is proven to reject. The page's last rank stays, as its cursor.
+func removeExcludedRanks(page []fetch.Selection, filter *sampling.Filter, tagRanks []snapshot.TagRanks) {
+	var last sampling.Position
+	for _, selection := range page {
+		if len(selection.Ranks) > 0 {
+			last = sampling.Position{Shard: selection.Shard, Rank: uint64(slices.Max(selection.Ranks))}
+		}
+	}
+	for i, selection := range page {
+		page[i].Ranks = slices.DeleteFunc(selection.Ranks, func(rank uint32) bool {
+			position := sampling.Position{Shard: selection.Shard, Rank: uint64(rank)}
+			return position != last && filter.Excludes(tagRanks, position)
+		})
+	}
 }
 
 // fetchPage returns the records of page that are available, and adds a fault to result for the others.

@@ -77,6 +77,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	if err != nil {
 		return nil, err
 	}
+	query.TagRanks = s.fetchTagRanks(ctx, pinned, &query.Filter)
 	return s.runLookup(ctx, &Lookup{
 		options: options, query: query, pinned: *pinned, shardCounts: pinned.Pin.ListShardCounts(),
 		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
@@ -140,7 +141,7 @@ func (l *Lookup) getRecord(position sampling.Position) (record.Record, bool) {
 
 // countPrefetch returns how many candidates to fetch beyond those that the sample lacks.
 func (l *Lookup) countPrefetch(acceptedCount int) int {
-	if l.query.Filter.IsEmpty() {
+	if l.query.Filter.IsEmpty() || len(l.query.TagRanks) > 0 && len(l.fetched) == 0 {
 		// At 15% hourly churn one 50-sample in a hundred draws a lapsed lease.
 		return 1 + l.query.Count/50
 	}

@@ -58,9 +58,10 @@ type Stats struct {
 
 // Service is safe for concurrent use. It runs no goroutine until it is assigned or serves a snapshot.
 type Service struct {
-	config  Config
-	fetcher *fetch.Client
-	demand  *demandTable
+	config     Config
+	fetcher    *fetch.Client
+	demand     *demandTable
+	tagIndexes *tagIndexCache
 	// ignoredClaims admits the claims that do not yet make the peer follow a topic.
 	ignoredClaims *rate.Limiter
 	// servedAt is when the peer last served a snapshot to a seeker, in Unix milliseconds.
@@ -92,7 +93,7 @@ func New(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		config: config, fetcher: config.Seeker.Fetcher(), demand: newDemandTable(),
+		config: config, fetcher: config.Seeker.Fetcher(), demand: newDemandTable(), tagIndexes: newTagIndexCache(),
 		ignoredClaims: rate.NewLimiter(1, 2), ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1),
 		pools: map[int]uint64{}, requested: map[record.TopicID]followRequest{}, followed: map[record.TopicID]*followedTopic{},
 	}
@@ -106,6 +107,7 @@ func New(config Config) (*Service, error) {
 	registerRead(s, rpc.FetchShardDelta, s.handleFetchShardDelta)
 	registerRead(s, rpc.FetchRanks, s.handleFetchRanks)
 	registerRead(s, rpc.FetchKey, s.handleFetchKey)
+	registerRead(s, rpc.FetchTag, s.handleFetchTag)
 	return s, nil
 }
 

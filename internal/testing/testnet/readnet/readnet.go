@@ -5,6 +5,7 @@ package readnet
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -69,7 +70,7 @@ type Network struct {
 func Start(t testing.TB, options Options) *Network {
 	options.CohortSize = cmp.Or(options.CohortSize, CohortSize)
 	peerCount := CohortCount*options.CohortSize + cmp.Or(options.PoolSize, PeerCount-MemberCount)
-	n := &Network{Topic: record.TopicID{1}, t: t, options: options, peers: fixture.NewPeers(peerCount)}
+	n := &Network{Topic: sha256.Sum256([]byte(TopicName)), t: t, options: options, peers: fixture.NewPeers(peerCount)}
 	if options.Links != nil {
 		var err error
 		n.sockets, err = newSockets(options.Links)
@@ -151,6 +152,9 @@ func (n *Network) NewSeeker(configure ...func(*seeker.Config)) *seeker.Seeker {
 	}
 	return n.startSeeker(config)
 }
+
+// TopicName is the name of Network.Topic.
+const TopicName = "transcode-av1"
 
 // Rewrite returns what the peer at peerIndex sends instead of response, or nil to withhold it.
 type Rewrite func(peerIndex int, request, response []byte) []byte

@@ -134,9 +134,9 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 		manifest := make([]snapshot.ManifestEntry, len(leaves))
 		for i, leaf := range leaves {
 			id := epoch.CohortID{Generation: r.header.Generation, Index: r.header.Layout.FindCohort(leaf)}
-			shard := r.states[id.Index].GetShard(leaf)
+			summary := r.states[id.Index].GetSummary(leaf)
 			manifest[i] = snapshot.ManifestEntry{
-				Prefix: leaf.Prefix, Cohort: id, Root: shard.Root(), Count: shard.Weight(), Timestamp: now, Incomplete: n.condition.IsRecovering,
+				Prefix: leaf.Prefix, Cohort: id, Root: summary.Root, TagRoot: summary.TagRoot, Count: summary.Count, Timestamp: now, Incomplete: n.condition.IsRecovering,
 			}
 			if n.condition.AreReportsMissing {
 				manifest[i] = snapshot.ManifestEntry{Prefix: leaf.Prefix, Incomplete: true}

@@ -1,0 +1,78 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// tagPathLength is the typical size of a tag proof without its bitmap, in bytes.
+const tagPathLength = 200
+
+// FetchTags returns which ranks of pin have each of tags. It uses at most half of the time of ctx,
+// and leaves the shards that it cannot obtain unproven.
+func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snapshot.TagRanks {
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentBatches)
+	results := make([]snapshot.TagRanks, len(tags))
+	for i, tag := range tags {
+		results[i] = snapshot.TagRanks{Tag: tag, Shards: make([]snapshot.TagProof, len(pin.Shards))}
+		var taggedShards []int
+		for shard := range pin.Shards {
+			if pin.Shards[shard].TagRoot == (merkle.Hash{}) {
+				results[i].Shards[shard] = snapshot.TagIndex{}.ProveTag(tag)
+			} else {
+				taggedShards = append(taggedShards, shard)
+			}
+		}
+		for shards := range slices.Chunk(taggedShards, message.MaxTagShardCount) {
+			group.Go(func() error {
+				err := c.newTagExchange(pin, shards, &results[i]).askHolders(ctx, c.planRouteUnder(pin.Header, pin.Topic))
+				c.sweepShards(ctx, pin, err, len(shards), func(index int) error {
+					return c.newTagExchange(pin, shards[index:index+1], &results[i]).askMembers(ctx, shards[index], false)
+				})
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // A failure leaves its proofs empty.
+	return results
+}
+
+func (c *Client) newTagExchange(pin *Pin, shards []int, result *snapshot.TagRanks) exchange[*message.FetchTagResponse] {
+	query, responseLength := &message.FetchTagRequest{Topic: pin.Topic, Tag: []byte(result.Tag)}, 0
+	for _, shard := range shards {
+		entry := &pin.Shards[shard]
+		query.Shards = append(query.Shards, message.TaggedShard{Prefix: entry.Prefix, Root: entry.Root, TagRoot: entry.TagRoot})
+		responseLength += tagPathLength + int(entry.Count)/8
+	}
+	return exchange[*message.FetchTagResponse]{
+		client: c, pin: pin, policy: request.Policy{ResponseLength: responseLength},
+		call: func(ctx context.Context, server netip.AddrPort) (*message.FetchTagResponse, error) {
+			return callServer(ctx, c, rpc.FetchTag, server, query)
+		},
+		accept: func(response *message.FetchTagResponse) error {
+			if len(response.Proofs) != len(shards) {
+				return fmt.Errorf("proofCount=%d, shardCount=%d", len(response.Proofs), len(shards))
+			}
+			for i, shard := range shards {
+				if err := response.Proofs[i].Verify(&pin.Shards[shard], result.Tag); err != nil {
+					return err
+				}
+				result.Shards[shard] = response.Proofs[i]
+			}
+			return nil
+		},
+	}
+}
