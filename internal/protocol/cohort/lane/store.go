@@ -184,6 +184,17 @@ func (s *Store) FindImportedImage(inventory merkle.Hash) *transfer.Image {
 	return nil
 }
 
+// IsSettled reports whether the base needs no import of source. Members then refuse one, because they
+// no longer cache its records and a late download would stall their rounds.
+func (s *Store) IsSettled(source epoch.CohortID) bool {
+	return s.baseCertificate != nil && len(s.base.Gaps) == 0 || s.base.Inheritance.HasImportSince(source, handover.KindSeal, 0)
+}
+
+// HasLateImport reports whether batch imports a settled source.
+func (s *Store) HasLateImport(batch *Batch) bool {
+	return slices.ContainsFunc(batch.Content.Handover.Imports, func(imported message.Import) bool { return s.IsSettled(imported.Source) })
+}
+
 // Compact makes version, the state that certificate certifies, the base, and drops the batches in it.
 // It does nothing unless version extends the current base.
 func (s *Store) Compact(version *Version, certificate *snapshot.Certificate) {

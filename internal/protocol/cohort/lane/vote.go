@@ -90,3 +90,9 @@ func (s *Store) HasContent(id snapshot.BatchID) bool {
 func (s *Store) IsOpen(lane int) bool {
 	return s.held[lane] == s.known[lane] && len(s.lanes[lane].vote.ids) == 0
 }
+
+// IsClosed reports whether the pending batch of lane can get no further vote.
+func (s *Store) IsClosed(lane int) bool {
+	pending := s.GetPendingBatch(lane)
+	return pending != nil && s.HasLateImport(pending)
+}

@@ -24,9 +24,17 @@ type batchBuilder struct {
 	budget   tokenBucket
 }
 
+// findPendingBatch returns the lane's batch that still needs a certificate and can get one, or nil.
+func (b *batchBuilder) findPendingBatch() *lane.Batch {
+	if b.store.IsClosed(b.SeatIndex) {
+		return nil
+	}
+	return b.store.GetPendingBatch(b.SeatIndex)
+}
+
 // hasHandover reports whether the lane's next batch has imports or fences.
 func (b *batchBuilder) hasHandover() bool {
-	if pending := b.store.GetPendingBatch(b.SeatIndex); pending != nil {
+	if pending := b.findPendingBatch(); pending != nil {
 		return !pending.Content.Handover.IsEmpty()
 	}
 	entries, _ := b.importer.listReadyEntries()
@@ -35,7 +43,7 @@ func (b *batchBuilder) hasHandover() bool {
 
 // hasWork reports whether the lane has something to add to state in slot.
 func (b *batchBuilder) hasWork(state snapshot.State, slot int64, ignoresHandover bool) bool {
-	if b.store.GetPendingBatch(b.SeatIndex) != nil || !ignoresHandover && b.hasHandover() {
+	if b.findPendingBatch() != nil || !ignoresHandover && b.hasHandover() {
 		return true
 	}
 	return b.store.IsOpen(b.SeatIndex) && b.writes.pool.HasUncovered(b.writes.adaptState(state), slot, slot-forwardingDelay)

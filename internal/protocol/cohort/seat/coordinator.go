@@ -192,7 +192,7 @@ func (c *coordinator) selectBatch(head *lane.Version, proposed snapshot.State) (
 	if c.lifetime.isSealed {
 		return nil, false
 	}
-	if pending := c.store.GetPendingBatch(c.SeatIndex); pending != nil {
+	if pending := c.builder.findPendingBatch(); pending != nil {
 		// A batch that members keep refusing must not stop the coordinator's checkpoints.
 		c.failedRoundCount++
 		if c.failedRoundCount%3 == 0 {

@@ -15,8 +15,6 @@ import (
 const (
 	// downloadTimeout, in milliseconds without progress, ends a download. A finished one is kept as long.
 	downloadTimeout = 6_000
-	// cacheRetention is how long, in milliseconds, downloaded entries outlive their last download.
-	cacheRetention = 60_000
 	// A download that a round waits for has urgentConcurrency queries in flight.
 	urgentConcurrency = 4
 )
@@ -56,20 +54,15 @@ type imageJob struct {
 	owners    []imageOwner
 }
 
-type entryCache struct {
-	*transfer.Cache
-	usedAt int64
-}
-
 // imageFetcher runs the seat's downloads, one per image.
 type imageFetcher struct {
 	*environment
 	jobs   []*imageJob
-	caches map[epoch.CohortID]*entryCache
+	caches map[epoch.CohortID]*transfer.Cache
 }
 
 func newImageFetcher(env *environment) *imageFetcher {
-	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*entryCache{}}
+	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*transfer.Cache{}}
 }
 
 // requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
@@ -118,7 +111,8 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 		Concurrency: urgentConcurrency,
 		Random:      f.random,
 	}
-	if cohort := f.Directory.FindCohort(checkpoint.Cohort); cohort != nil {
+	// The signers of a certified batch hold its images, whereas their source may have retired.
+	if cohort := f.Directory.FindCohort(checkpoint.Cohort); cohort != nil && request.purpose != forCertifiedBatch {
 		config.Servers = listSigners(cohort, request.certificate)
 	}
 	if request.purpose == forPrefetch {
@@ -131,16 +125,13 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 
 func (f *imageFetcher) openCache(source epoch.CohortID) *transfer.Cache {
 	if f.caches[source] == nil {
-		f.caches[source] = &entryCache{Cache: &transfer.Cache{}}
-		if source == f.id {
-			f.caches[source].Cache = transfer.NewCache(f.computeHead().State)
-		}
+		f.caches[source] = transfer.NewCache(f.computeHead().State)
 	}
-	return f.caches[source].Cache
+	return f.caches[source]
 }
 
 func (f *imageFetcher) advance() {
-	if len(f.caches) == 0 {
+	if len(f.jobs)+len(f.caches) == 0 {
 		return
 	}
 	f.jobs = slices.DeleteFunc(f.jobs, func(job *imageJob) bool {
@@ -151,10 +142,14 @@ func (f *imageFetcher) advance() {
 		return hasEnded || len(job.owners) == 0
 	})
 	for _, job := range f.jobs {
-		f.caches[job.source].usedAt = f.now
 		f.sendQueries(job)
 	}
-	maps.DeleteFunc(f.caches, func(_ epoch.CohortID, cache *entryCache) bool { return f.now-cache.usedAt > cacheRetention })
+	maps.DeleteFunc(f.caches, func(source epoch.CohortID, _ *transfer.Cache) bool {
+		if source == f.id {
+			return f.store.Held() == f.store.Known()
+		}
+		return f.store.IsSettled(source)
+	})
 }
 
 func (f *imageFetcher) sendQueries(job *imageJob) {

@@ -69,7 +69,6 @@ func (s *syncer) advance() {
 		s.startTimer(&s.retryTimer, s.getInitialDelay())
 	}
 	if s.awaitTimer(&s.retryTimer) {
-		s.startTimer(&s.retryTimer, s.computeRetryDelay(s.behindSince, minFetchDelay, maxFetchDelay))
 		s.fetchFromSigners()
 	}
 }
@@ -82,7 +81,9 @@ func (s *syncer) getInitialDelay() int64 {
 }
 
 // fetchFromSigners asks two signers of a missing batch, because half of a certificate's signers can be liars.
+// The store must lack a known batch.
 func (s *syncer) fetchFromSigners() {
+	s.startTimer(&s.retryTimer, s.computeRetryDelay(s.behindSince, minFetchDelay, maxFetchDelay))
 	proofs := s.store.ListProofs(s.store.Held())
 	signers := selectSeats(s.seatCount(), proofs[s.random.IntN(len(proofs))].HasSigner)
 	for range 2 {

@@ -33,6 +33,7 @@ type proposedBatch struct {
 
 // validator judges proposed batches. Its verdict on a valid batch can depend on the time and on missing
 // inputs, but only so that a later request succeeds: a coordinator cannot replace a batch that it has sent.
+// The exception is a late import, which closes the lane of a coordinator that was cut off during a handover.
 type validator struct {
 	*environment
 	images *imageFetcher
@@ -66,6 +67,9 @@ func (v validator) checkLimits(batch *lane.Batch, version *lane.Version) error {
 	entries := &batch.Content.Handover
 	if length := batch.ComputeLength(); length > lane.MaxBatchLength || max(len(entries.Imports), len(entries.Fences)) > maxHandoverEntryCount {
 		return fmt.Errorf("%w: batch has length=%d, importCount=%d, fenceCount=%d", snapshot.ErrInvalid, length, len(entries.Imports), len(entries.Fences))
+	}
+	if v.store.HasLateImport(batch) {
+		return errRefused
 	}
 	return v.ancestry.CheckLimits(version.Inheritance, batch.ID.Lane, entries)
 }

@@ -117,10 +117,7 @@ func (v *voter) processRequest(r *requester) (isFinished bool) {
 		return true
 	}
 	if !v.store.Held().Covers(request.Vector) {
-		if v.awaitTimer(&r.fetchTimer) {
-			v.startTimer(&r.fetchTimer, repeatDelay)
-			v.syncer.fetchFrom(r.seat, request.Vector)
-		}
+		v.fetchBatches(r)
 		return false
 	}
 	err := v.storeBatch(r)
@@ -128,6 +125,21 @@ func (v *voter) processRequest(r *requester) (isFinished bool) {
 		v.sendVote(r)
 	}
 	return !errors.Is(err, errWaiting)
+}
+
+// fetchBatches asks for the batches that r's pending request needs. It spares the requester at first if it
+// knows their signers, or liars could make a third of the cohort download from each honest coordinator.
+func (v *voter) fetchBatches(r *requester) {
+	if !v.awaitTimer(&r.fetchTimer) {
+		return
+	}
+	isRepeated := r.fetchTimer.startedAt >= r.pending.Timestamp
+	v.startTimer(&r.fetchTimer, repeatDelay)
+	if isRepeated || !v.store.Known().Covers(r.pending.Vector) {
+		v.syncer.fetchFrom(r.seat, r.pending.Vector)
+	} else {
+		v.syncer.fetchFromSigners()
+	}
 }
 
 func (v *voter) hasWindowStarted(timestamp int64) bool { return v.now >= timestamp }
@@ -174,6 +186,8 @@ func (v *voter) storeBatch(r *requester) (err error) {
 		return nil
 	case !v.store.MayVote(request.Batch.ID):
 		v.sendRefusal(r, false)
+		return errRefused
+	case v.store.IsClosed(r.seat):
 		return errRefused
 	case v.store.HasContent(request.Batch.ID):
 		return nil
