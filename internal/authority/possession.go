@@ -16,8 +16,13 @@ const (
 	maxRetryAfter = 20_000
 )
 
-// estimateDelay returns the milliseconds until a new proof of possession is verified, at 1 ms each.
-func (q *claimQueue) estimateDelay() uint16 { return uint16(min(len(q.primary), maxRetryAfter)) }
+// estimateDelay returns the milliseconds for which a peer with a new seat key should wait: one for
+// each queued claim. Early retries would cost more than the proofs themselves.
+func (q *claimQueue) estimateDelay() uint16 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return uint16(min(len(q.isQueued), maxRetryAfter))
+}
 
 // verifySeatKeys checks proofs of possession, the main cost of admission, until ctx ends. Several
 // goroutines may run it. Secondary claims wait for primary ones, so during a burst other
