@@ -28,7 +28,7 @@ import (
 // ErrNoSeat reports a request for a seat that the peer does not hold, has retired or is still starting.
 var ErrNoSeat = errors.New("no running seat")
 
-// Config holds a host's dependencies. The two functions are optional.
+// Config holds a host's dependencies. The functions are optional.
 type Config struct {
 	Network record.NetworkID
 	// Parameters are those of the genesis.
@@ -46,6 +46,8 @@ type Config struct {
 	GetUptime func() int64
 	// GetUplinkRate is seat.Config.GetUplinkRate.
 	GetUplinkRate func() int64
+	// GetShedWriteCount returns the number of writes that the driver has discarded under overload.
+	GetShedWriteCount func() uint64
 }
 
 // Output is the work that Advance hands to the driver.
@@ -75,14 +77,15 @@ type Write struct {
 
 // Host is not safe for concurrent use.
 type Host struct {
-	config      Config
-	peer        *local.Peer
-	witnesses   *fence.Agent
-	assignments *assignments
-	seats       []*hostedSeat       // in the order of their start
-	sealers     []*migration.Sealer // the seats of protocol version 1
-	output      Output
-	view        *View
+	config         Config
+	peer           *local.Peer
+	witnesses      *fence.Agent
+	assignments    *assignments
+	seats          []*hostedSeat       // in the order of their start
+	sealers        []*migration.Sealer // the seats of protocol version 1
+	output         Output
+	view           *View
+	shedWriteCount uint64
 	// storageError is the result of the latest disk operation.
 	storageError error
 }
@@ -152,6 +155,7 @@ func (h *Host) CompleteWrite(now int64, write Write, err error) {
 // Advance performs the work that is due at now.
 func (h *Host) Advance(now int64) Output {
 	h.setTime(now)
+	h.reportShedWrites()
 	for isPending := true; isPending; isPending = h.routeCalls() {
 		h.output.Deadline = h.assignments.startSeats(h.startSeat)
 		for _, s := range h.seats {
@@ -177,6 +181,19 @@ func (h *Host) setTime(now int64) {
 	h.peer.Now = now
 	if h.config.GetUptime != nil {
 		h.peer.StartedAt = now - h.config.GetUptime()
+	}
+}
+
+// reportShedWrites tells every seat, because the cohort of an unread write is unknown.
+func (h *Host) reportShedWrites() {
+	if h.config.GetShedWriteCount == nil {
+		return
+	}
+	if count := h.config.GetShedWriteCount(); count != h.shedWriteCount {
+		h.shedWriteCount = count
+		for _, s := range h.seats {
+			s.core.ObserveShedWrite(h.peer.Now)
+		}
 	}
 }
 

@@ -61,6 +61,10 @@ func (p *Pool) InheritIncomplete() {
 	}
 }
 
+// ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add.
+// The flag is then incomplete until its provider has escalated again.
+func (p *Pool) ObserveShedWrite(now int64) { p.extendRecovery(now + maxSigningInterval) }
+
 func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }
 
 // getDiscoveryTime returns when the seat holds every write that was waiting in a predecessor.

@@ -158,6 +158,9 @@ func (s *Seat) ObserveHeaders(now int64) {
 // ReportLogFailure tells the seat that a write failed. Its next Output with a Log is a rewrite.
 func (s *Seat) ReportLogFailure() { s.journal.Invalidate() }
 
+// ObserveShedWrite tells the seat that its peer discarded a write unread.
+func (s *Seat) ObserveShedWrite(now int64) { s.writes.pool.ObserveShedWrite(now) }
+
 // Submit queues a provider's write. View.FindReceipt reports when it is saved. A sealed seat ignores it.
 func (s *Seat) Submit(now int64, registration snapshot.Registration, isEscalated bool) error {
 	s.setTime(now)
