@@ -39,3 +39,11 @@ func (c *Client) GetEgress() transport.Egress {
 	}
 	return c.endpoint.GetEgress()
 }
+
+// GetShedWriteCount returns transport.Statistics.ShedWrites of the peer's endpoint.
+func (c *Client) GetShedWriteCount() uint64 {
+	if c.endpoint == nil {
+		return 0
+	}
+	return c.endpoint.Statistics().ShedWrites
+}

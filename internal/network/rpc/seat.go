@@ -19,6 +19,6 @@ var (
 	}
 	// SeatTransfer carries the requests for which IsBulk is true.
 	SeatTransfer = Method[message.FetchRequest, message.FetchResponse]{
-		Kind: 21, Name: "seat-transfer", MaxRequestLength: message.MaxFetchRequestLength, Class: transport.ClassControl, Cost: time.Millisecond,
+		Kind: 21, Name: "seat-transfer", MaxRequestLength: message.MaxFetchRequestLength, Class: transport.ClassTransfer, Cost: time.Millisecond,
 	}
 )

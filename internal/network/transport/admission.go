@@ -10,10 +10,15 @@ import (
 
 // Shares are seconds of CPU or link time per second, and bursts are in seconds.
 const (
-	// A host above its share of the CPU is refused.
+	// A host above its share of the CPU is refused. During an overload the share shrinks by overloadFactor, except in ClassRound.
 	hostCPUShare, hostCPUBurst = 0.5, 1.0
-	// A host above its share of the egress is served as ClassBackground.
-	hostEgressShare, hostEgressBurst = 0.2, 0.5
+	overloadFactor             = 16
+	// Above contendedUtilization, a host beyond its share of the egress is served as ClassBackground. With
+	// both accounts, the 32 liars of a default cohort have 80% of a member's capacity.
+	hostEgressShare, hostEgressBurst = 0.0125, 0.07
+	contendedUtilization             = 0.5
+	// So is ClassTransfer beyond this share, because the members of a cohort can spend their bursts together.
+	transferShare, transferBurst = 0.5, 0.1
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
 	// Validated and unvalidated sources each have this allowance for replies without data.
@@ -21,7 +26,9 @@ const (
 	// idleNoticeFactor enlarges it while the egress is idle. A client without a refusal retransmits, which costs CPU time.
 	idleNoticeFactor = 5
 
-	maxHostCount = 4096
+	// maxUrgentSize is the size of the largest response that keeps ClassControl or ClassRound.
+	maxUrgentSize = 3 * maxFragmentSize
+	maxHostCount  = 4096
 	// minRetryAfter keeps refused clients from returning within the same overload.
 	minRetryAfter = 250 * time.Millisecond
 )
@@ -43,13 +50,13 @@ func getSource(address netip.AddrPort, isValidated bool) source {
 	return source{limit.GetHost(address), true}
 }
 
-// account separates a host's rounds from its other requests, so that a download cannot cost it a vote.
+// account separates a host's writes and rounds from its other requests, so that a download cannot cost it a vote.
 type account struct {
 	source
-	isRound bool
+	isUrgent bool
 }
 
-func (s source) getAccount(class Class) account { return account{s, class == ClassRound} }
+func (s source) getAccount(class Class) account { return account{s, class >= ClassControl} }
 
 // admission decides which requests an endpoint serves. It is safe for concurrent use.
 type admission struct {
@@ -57,9 +64,9 @@ type admission struct {
 	counters  *counters
 	waits     waitMonitor
 
-	hostCPU, hostEgress *limit.Keyed[account]
-	unvalidated         *limit.Keyed[Class]
-	notices             *limit.Keyed[bool]
+	hostCPU, hostEgress      *limit.Keyed[account]
+	unvalidated, classEgress *limit.Keyed[Class]
+	notices                  *limit.Keyed[bool]
 }
 
 func newAdmission(scheduler *scheduler, counters *counters) *admission {
@@ -69,6 +76,7 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 		hostCPU:     limit.NewKeyed[account](hostCPUShare, hostCPUBurst, maxHostCount),
 		hostEgress:  limit.NewKeyed[account](hostEgressShare, hostEgressBurst, maxHostCount),
 		unvalidated: limit.NewKeyed[Class](unvalidatedShare, unvalidatedBurst, classCount),
+		classEgress: limit.NewKeyed[Class](transferShare, transferBurst, classCount),
 		notices:     limit.NewKeyed[bool](noticeShare, noticeBurst, 2),
 	}
 }
@@ -76,11 +84,11 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 // admitRequest bills request to its source and may lower its class. It fails with an OverloadError or errNeedsToken.
 func (a *admission) admitRequest(request *requestContext, cost time.Duration) error {
 	payer := request.source.getAccount(request.class)
-	if payer.isValidated && !request.isOneWay && a.hostEgress.GetDelay(payer) > 0 {
-		request.class = ClassBackground
-	}
-	if err := a.checkCapacity(request, request.class); err != nil {
+	if err := a.assignClass(request, request.class); err != nil {
 		return err
+	}
+	if request.class != ClassRound && a.waits.isOverloaded(time.Now()) && payer.isValidated {
+		cost *= overloadFactor
 	}
 	switch {
 	case !payer.isValidated && !a.unvalidated.Allow(request.class, cost.Seconds()):
@@ -93,20 +101,49 @@ func (a *admission) admitRequest(request *requestContext, cost time.Duration) er
 	}
 }
 
-// checkCapacity returns an OverloadError unless the CPU and the egress can serve request in class.
-func (a *admission) checkCapacity(request *requestContext, class Class) error {
+// assignClass gives request class or a lower one, unless the CPU or the egress cannot serve it in time.
+// A write or a round takes effect even without its response, so it never depends on the egress.
+func (a *admission) assignClass(request *requestContext, class Class) (err error) {
 	now := time.Now()
 	if wait := now.Sub(request.arrivedAt); wait > a.waits.getMaxWait(class, now) {
 		a.waits.addSample(wait, class, now)
-		return a.refuseRequest(overloadHoldTime)
+		return a.shedRequest(class)
 	}
-	if request.isOneWay {
-		return nil
+	if !request.isOneWay && class < ClassControl {
+		class, err = a.admitResponse(request.source, class)
+	}
+	if err == nil {
+		request.class = class
+	}
+	return err
+}
+
+// admitResponse returns the class in which a response of class can be sent to recipient, or an OverloadError.
+func (a *admission) admitResponse(recipient source, class Class) (Class, error) {
+	isAboveShare := a.hostEgress.GetDelay(recipient.getAccount(class)) > 0 || class == ClassTransfer && a.classEgress.GetDelay(class) > 0
+	if isAboveShare && a.scheduler.getEgress().Utilization > contendedUtilization {
+		class = ClassBackground
 	}
 	if delay := a.scheduler.getAdmissionDelay(class); delay > 0 {
-		return a.refuseRequest(delay)
+		return class, a.refuseRequest(delay)
 	}
-	return nil
+	return class, nil
+}
+
+// selectResponseClass keeps whoever asks for large responses from outranking writes.
+func selectResponseClass(requestClass Class, response []byte) Class {
+	if len(response) > maxUrgentSize {
+		return min(requestClass, ClassTransfer)
+	}
+	return requestClass
+}
+
+// shedRequest refuses a request of class for lack of CPU time or memory.
+func (a *admission) shedRequest(class Class) error {
+	if class == ClassControl {
+		a.counters.shedWrites.Add(1)
+	}
+	return a.refuseRequest(overloadHoldTime)
 }
 
 func (a *admission) refuseRequest(delay time.Duration) error {
@@ -122,12 +159,16 @@ func (a *admission) chargeCPU(request *requestContext, cost time.Duration) {
 	}
 }
 
-// chargeEgress bills size bytes of a response. Capacity that was left over is free.
+// chargeEgress bills size bytes of a response that has entered the scheduler. A host in debt gets only leftover capacity, which is free.
 func (a *admission) chargeEgress(payer source, class Class, size int) {
 	cost := a.scheduler.computeLinkTime(size).Seconds()
-	if !payer.isValidated {
+	if class == ClassTransfer {
+		a.classEgress.Charge(class, cost)
+	}
+	switch {
+	case !payer.isValidated:
 		a.unvalidated.Charge(class, cost)
-	} else if class != ClassBackground {
+	case a.hostEgress.GetDelay(payer.getAccount(class)) == 0:
 		a.hostEgress.Charge(payer.getAccount(class), cost)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -133,6 +134,50 @@ func TestOversizedStreamRequestIsNotRead(t *testing.T) {
 		_, err := client.Call(t.Context(), server.Address(), make([]byte, 8<<20))
 		if receivedBytes := server.Statistics().ReceivedBytes; !errors.Is(err, transport.ErrMessageTooLarge) || receivedBytes > 200_000 {
 			t.Errorf("error=%v after %d bytes, expected ErrMessageTooLarge within 200000", err, receivedBytes)
+		}
+	})
+}
+
+func TestLyingFifthOfACohortCannotStarveWritesOrLookups(t *testing.T) {
+	for _, responseSize := range []int{3000, 56_000} {
+		runVirtualTest(t, fmt.Sprint(responseSize), func(t *testing.T) {
+			const duration = 20 * time.Second
+			network := newVirtualNetwork(t, 0)
+			server, clients := network.startServer(netem.AccessLink{}), network.startClients(100, 50, transport.Config{})
+			floodRate := 4 * budgetBitsPerSecond / 8 / float64(responseSize)
+			defer workload{network.startClients(1000, 32, transport.Config{}), server, transport.ClassRound, responseSize, floodRate, duration}.startCalls(t)()
+			time.Sleep(duration / 4)
+			waitForWrites := workload{clients, server, transport.ClassControl, 1500, 10, duration / 2}.startCalls(t)
+			lookups := workload{clients, server, transport.ClassRecords, sampleSize, 2, duration / 2}.startCalls(t)()
+			if writes := waitForWrites(); writes.countFailures() > 0 || lookups.countFailures() > lookups.callCount/4 {
+				t.Errorf("%d writes and %d of %d lookups failed, expected none and at most a quarter", writes.countFailures(), lookups.countFailures(), lookups.callCount)
+			}
+		})
+	}
+}
+
+func TestWriteIsHandledWithoutEgressAndCountedIfShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 20
+		var handledCount atomic.Uint64
+		network, config := newVirtualNetwork(t, 0), configureServer()
+		config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
+			handledCount.Add(1)
+			time.Sleep(time.Second)
+			return []byte{}
+		}
+		client, server := network.startEndpoint(clientPort, transport.Config{}), network.startEndpoint(serverPort, config)
+		for range 100 {
+			server.Send(client.Address(), make([]byte, transport.MaxDatagramMessageSize), transport.ClassRound)
+		}
+		time.Sleep(time.Second)
+		var calls sync.WaitGroup
+		for range writeCount {
+			calls.Go(func() { _, _ = client.Call(t.Context(), server.Address(), makeClassRequest(transport.ClassControl, 0)) })
+		}
+		calls.Wait()
+		if shedCount := server.Statistics().ShedWrites; handledCount.Load() == 0 || shedCount == 0 || handledCount.Load()+shedCount != writeCount {
+			t.Errorf("handledCount=%d, shedCount=%d, expected some of each and %d in total", handledCount.Load(), shedCount, writeCount)
 		}
 	})
 }

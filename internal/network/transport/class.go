@@ -15,7 +15,9 @@ const (
 	ClassRecords
 	// ClassReplication keeps replicas current.
 	ClassReplication
-	// ClassControl carries writes, handovers and the directory's traffic.
+	// ClassTransfer carries state between seats, and every large response of a higher class.
+	ClassTransfer
+	// ClassControl carries writes and the directory's traffic.
 	ClassControl
 	// ClassRound carries a cohort's rounds.
 	ClassRound
@@ -25,7 +27,7 @@ const (
 
 // egressQueueCount is less than classCount because the classes of lookups share a queue:
 // once admitted, a response should not starve behind those of other lookups.
-const egressQueueCount = 4
+const egressQueueCount = 5
 
 // classPolicy holds the thresholds beyond which the requests of a class are shed.
 type classPolicy struct {
@@ -40,10 +42,11 @@ type classPolicy struct {
 }
 
 var classPolicies = [classCount]classPolicy{
-	{100 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 0.85, 3}, // ClassBackground
-	{500 * time.Millisecond, targetWait, 100 * time.Millisecond, 0.6, 3},            // ClassLookup
-	{500 * time.Millisecond, 4 * targetWait, 200 * time.Millisecond, 0.5, 3},        // ClassRecords
-	{time.Second, time.Second, 500 * time.Millisecond, 0.35, 2},                     // ClassReplication
+	{100 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 0.85, 4}, // ClassBackground
+	{500 * time.Millisecond, targetWait, 100 * time.Millisecond, 0.6, 4},            // ClassLookup
+	{500 * time.Millisecond, 4 * targetWait, 200 * time.Millisecond, 0.5, 4},        // ClassRecords
+	{time.Second, time.Second, 500 * time.Millisecond, 0.42, 3},                     // ClassReplication
+	{time.Second, time.Second, 500 * time.Millisecond, 0.35, 2},                     // ClassTransfer
 	{2 * time.Second, time.Second, time.Second, 0.05, 1},                            // ClassControl
 	{silenceTimeout, silenceTimeout, maxQueueDelay, 0, 0},                           // ClassRound
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestOverloadedUplinkKeepsGoodputAndRounds(t *testing.T) {
-	const duration = 20 * time.Second
+	const duration, recoveryTime = 20 * time.Second, 2 * time.Second
 	for name, test := range map[string]struct {
 		link            netem.AccessLink
 		minGoodputShare float64
@@ -35,6 +35,7 @@ func TestOverloadedUplinkKeepsGoodputAndRounds(t *testing.T) {
 				waitForVotes := workload{network.startClients(10, 4, transport.Config{}), server, transport.ClassRound, 200, 10, duration}.startCalls(t)
 				peak, egress := measurePeakEgress(server, duration), server.GetEgress()
 				lookups, votes := waitForLookups(), waitForVotes()
+				time.Sleep(recoveryTime)
 				later := workload{clients, server, transport.ClassRecords, sampleSize, capacity / 8, duration / 4}.startCalls(t)()
 
 				goodputShare := float64(len(lookups.latencies)) / duration.Seconds() / capacity

@@ -83,8 +83,15 @@ func (e *Endpoint) Address() netip.AddrPort { return ConvertAddress(e.conn.Local
 // Peers returns the table of the servers that the endpoint has called.
 func (e *Endpoint) Peers() *PeerTable { return e.peers }
 
-// GetEgress returns the current capacity to send.
-func (e *Endpoint) GetEgress() Egress { return e.scheduler.getEgress() }
+// GetEgress returns the current capacity to send. A peer that is short of CPU time never appears idle.
+func (e *Endpoint) GetEgress() Egress {
+	const overloadedUtilization = 0.5
+	egress := e.scheduler.getEgress()
+	if e.admission.waits.isOverloaded(time.Now()) {
+		egress.Utilization = max(egress.Utilization, overloadedUtilization)
+	}
+	return egress
+}
 
 // CheckReceiveBuffer returns an error with the remedy if the system granted a smaller socket buffer than requested.
 func (e *Endpoint) CheckReceiveBuffer() error {

@@ -58,11 +58,7 @@ func LowerClass(ctx context.Context, class Class) error {
 	if !ok || class >= request.class {
 		return nil
 	}
-	if err := request.admission.checkCapacity(request, class); err != nil {
-		return err
-	}
-	request.class = class
-	return nil
+	return request.admission.assignClass(request, class)
 }
 
 // Charge bills the sender of the request of a handler's context for CPU time beyond the request's

@@ -53,7 +53,7 @@ func (s *datagramServer) handlePacket(p *packet, datagramSize int, from Route, a
 		s.admitExchange(x, arrivedAt)
 	}
 	if x.state == stateAnswered && x.sentCount == 0 && x.isValidated && !wasValidated {
-		s.readmitResponse(x, arrivedAt)
+		s.admitResponse(x)
 	}
 	if !isKnown && needsState(x, p) {
 		s.storeExchange(x)
@@ -97,25 +97,27 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	case s.memory.TryAcquire(x.context.payer, handlerMemory+len(x.request)):
 		x.state = stateRunning
 		s.dispatcher.addExchange(x)
-	case x.isValidated:
+	case !x.isValidated:
+	case s.memory.GetHeldAmount(x.context.payer) > 0:
 		x.rejectRequest(s.endpoint.admission.refuseRequest(0))
+	default:
+		x.rejectRequest(s.endpoint.admission.shedRequest(profile.Class))
 	}
 }
 
-// readmitResponse applies the host's share to a response that has waited for validation. It requires s.mutex.
-func (s *datagramServer) readmitResponse(x *exchange, arrivedAt time.Time) {
-	request := s.endpoint.makeRequestContext(getSource(x.route.Remote, true), x.responseClass, false, arrivedAt)
-	if err := s.endpoint.admission.admitRequest(&request, 0); err != nil {
+// admitResponse applies the egress limits to a response whose request was exempt from them, or anonymous. It requires s.mutex.
+func (s *datagramServer) admitResponse(x *exchange) {
+	var err error
+	if x.responseClass, err = s.endpoint.admission.admitResponse(getSource(x.route.Remote, x.isValidated), x.responseClass); err != nil {
 		x.rejectRequest(err)
 	}
-	x.responseClass = request.class
 }
 
 // serveExchange runs the handler, unless the capacity has gone while x waited.
 func (s *datagramServer) serveExchange(x *exchange) {
 	var response []byte
 	admission := s.endpoint.admission
-	err := admission.checkCapacity(&x.context, x.context.class)
+	err := admission.assignClass(&x.context, x.context.class)
 	if err == nil {
 		now := time.Now()
 		admission.waits.addSample(now.Sub(x.context.arrivedAt), x.context.class, now)
@@ -135,7 +137,10 @@ func (s *datagramServer) serveExchange(x *exchange) {
 	default:
 		x.state = stateAnswered
 		x.response = response
-		x.responseClass = x.context.class
+		x.responseClass = selectResponseClass(x.context.class, response)
+		if x.context.class >= ClassControl {
+			s.admitResponse(x)
+		}
 		s.storeExchange(x)
 	}
 	s.sendReply(x)
@@ -159,14 +164,16 @@ func (s *datagramServer) sendReply(x *exchange) {
 		return
 	}
 	entry := outgoing{transmission: reply, to: x.route, class: x.responseClass, isUnvalidated: !x.isValidated, isQueued: &x.isQueued}
-	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), entry.class, entry.getTotalCost())
+	size := entry.getTotalCost()
 	if x.held != 0 { // A response waits its turn among the lookups once, not for each burst.
 		entry.class = max(entry.class, ClassReplication)
 	}
 	if err := endpoint.scheduler.sendEntry(&entry); errors.Is(err, ErrOverloaded) {
 		x.rejectRequest(err)
 		s.sendReply(x)
+		return
 	}
+	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), x.responseClass, size)
 }
 
 // takeResponse removes and returns the response that a client was told to fetch over QUIC, or nil.

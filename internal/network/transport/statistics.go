@@ -15,13 +15,15 @@ type Statistics struct {
 	Retransmissions uint64 `json:"retransmissions"`
 	// Overloads counts the requests, connections and transmissions that a local limit rejected.
 	Overloads uint64 `json:"overloads"`
+	// ShedWrites counts the requests of ClassControl that were not handled for lack of CPU time or memory, through no fault of their sender.
+	ShedWrites uint64 `json:"shed_writes"`
 	// Dials counts outbound QUIC handshakes.
 	Dials uint64 `json:"dials"`
 }
 
 type counters struct {
-	sentBytes, receivedBytes, sentDatagrams, receivedDatagrams atomic.Uint64
-	malformedDatagrams, retransmissions, overloads, dials      atomic.Uint64
+	sentBytes, receivedBytes, sentDatagrams, receivedDatagrams        atomic.Uint64
+	malformedDatagrams, retransmissions, overloads, shedWrites, dials atomic.Uint64
 }
 
 // Statistics returns the current counter values.
@@ -34,6 +36,7 @@ func (e *Endpoint) Statistics() Statistics {
 		MalformedDatagrams: e.counters.malformedDatagrams.Load(),
 		Retransmissions:    e.counters.retransmissions.Load(),
 		Overloads:          e.counters.overloads.Load(),
+		ShedWrites:         e.counters.shedWrites.Load(),
 		Dials:              e.counters.dials.Load(),
 	}
 }

@@ -52,9 +52,9 @@ func startStreamServer(endpoint *Endpoint, stack *quicStack) error {
 	return err
 }
 
-// admitHandshake assumes ClassControl, because only the streams reveal the class.
+// admitHandshake bills only CPU time. It assumes ClassTransfer, because only the streams reveal the class.
 func (s *streamServer) admitHandshake(from source) error {
-	request := s.endpoint.makeRequestContext(from, ClassControl, false, time.Now())
+	request := s.endpoint.makeRequestContext(from, ClassTransfer, true, time.Now())
 	return s.endpoint.admission.admitRequest(&request, handshakeCost)
 }
 
@@ -176,7 +176,11 @@ func (s *inboundStream) computeResponse(request streamMessage, bodySize int) ([]
 	}
 	ctx.arrivedAt = time.Now()
 	response := endpoint.config.Handler(&ctx, s.address, body)
-	return response, ctx.class, nil
+	class := selectResponseClass(ctx.class, response)
+	if ctx.class >= ClassControl && !ctx.isOneWay {
+		class, err = endpoint.admission.admitResponse(s.source, class)
+	}
+	return response, class, err
 }
 
 func getStreamErrorCode(err error) quic.StreamErrorCode {

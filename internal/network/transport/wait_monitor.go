@@ -46,11 +46,15 @@ func (m *waitMonitor) addSample(wait time.Duration, class Class, now time.Time) 
 	}
 }
 
-// getMaxWait returns the wait beyond which a request of class is shed.
-func (m *waitMonitor) getMaxWait(class Class, now time.Time) time.Duration {
+func (m *waitMonitor) isOverloaded(now time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if now.Before(m.overloadedUntil) {
+	return now.Before(m.overloadedUntil)
+}
+
+// getMaxWait returns the wait beyond which a request of class is shed.
+func (m *waitMonitor) getMaxWait(class Class, now time.Time) time.Duration {
+	if m.isOverloaded(now) {
 		return class.getPolicy().maxOverloadWait
 	}
 	return class.getPolicy().maxWait
