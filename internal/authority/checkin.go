@@ -18,7 +18,7 @@ import (
 )
 
 // handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
-func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
 	now := time.Now()
 	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
 	response := &message.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
