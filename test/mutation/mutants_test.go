@@ -30,7 +30,7 @@ func listMutants() []mutant {
 	return []mutant{{
 		name: "seeker redraws after a timeout",
 		edits: []overlay.Edit{overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
-			attemptCtx, cancel := context.WithTimeout(ctx, 80_000_000) // 80 ms
+			attemptCtx, cancel := context.WithTimeout(ctx, 20_000_000) // 20 ms, before the first hedge
 			l.fetchRecords(attemptCtx, s.fetcher, missing, failures)
 			cancel()
 			if len(failures) > 0 && ctx.Err() == nil {
@@ -45,12 +45,23 @@ func listMutants() []mutant {
 		overrides: stalledCohort,
 		expected:  checker.CheckStaleSnapshot,
 	}, {
+		name: "stale snapshot is complete and reports a fresh time",
+		edits: []overlay.Edit{
+			ignoreSnapshotAge,
+			overlay.ReplaceText(seekerPath, "min(result.SnapshotTime, entry.Timestamp)", "now"),
+			overlay.PrependStatements(cohortPath+"seat", "View.GetIndexProof", `
+				if v.ownsLeaf(shard) && len(v.certified) > 0 { return v.certified[0].version.State.Prove(v.certified[0].Certificate, shard) }`),
+		},
+		overrides: []string{withTurnover, "parameters.split_threshold=2048"},
+		expected:  checker.CheckMissingProvider,
+	}, {
 		name: "member signs before fsync",
 		edits: []overlay.Edit{overlay.PrependStatements(memberPath, "Service.performWrite", `
 			s.applyInput(func(now int64) { s.host.CompleteWrite(now, write, nil) })
 			import0.AfterFunc(5*import0.Second, func() { s.applyInput(func(int64) { _ = write.Run() }) })
 			return`, "time")},
-		overrides: []string{withTurnover, `faults=[{"kind": "power_loss", "fraction": 1, "at": "10s", "duration": "1s"}]`},
+		// Most providers keep running, so that they do not repeat their withdrawals.
+		overrides: []string{withTurnover, "parameters.split_threshold=2048", `faults=[{"kind": "power_loss", "target": "members", "topic": "transcode-av1", "fraction": 1, "at": "10s", "duration": "1s"}]`},
 		expected:  checker.CheckSupersededRecord,
 	}, {
 		name:  "replay revives a withdrawn provider",

@@ -245,3 +245,15 @@ func TestUnusableTicketIsReplacedBeforeAnySubmission(t *testing.T) {
 	h.runUntil(h.now)
 	h.saveLatestRecord()
 }
+
+func TestOneAnsweringCoordinatorIsAskedAgainPerRetry(t *testing.T) {
+	h := newHarness(t, 16)
+	h.requestContent(record.Content{ExpiresAt: 30_000})
+	for _, call := range h.calls[:changeFanOut] {
+		_ = h.HandleResponse(call.Call, &message.SubmitResponse{}, nil)
+		h.runUntil(h.now)
+	}
+	if repeated := h.calls[changeFanOut:]; len(repeated) != 1 || repeated[0].Recipient != h.calls[0].Recipient {
+		t.Errorf("%d repeated calls, expected one to the first coordinator that answered", len(repeated))
+	}
+}

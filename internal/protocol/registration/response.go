@@ -59,8 +59,12 @@ func (w *write) recordOutcome(call Call, isAnswered bool, err error) {
 		}
 	}
 	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)
-	if hasFailed && w.submission != nil && w.submission.request == call.Request {
-		w.submission.replaceCall()
+	switch s := w.submission; {
+	case s == nil || s.request != call.Request:
+	case hasFailed:
+		s.replaceCall()
+	case errors.Is(err, errNoReceipt) && s.responder == nil:
+		s.responder = &call.seatIndex
 	}
 }
 

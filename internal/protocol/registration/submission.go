@@ -22,6 +22,10 @@ type submission struct {
 	// dueCount calls are to be made at once.
 	dueCount int
 	retryAt  int64
+	// responder is the first coordinator that has answered without a receipt since the last retry, or nil.
+	// It is asked again at once, because the retry can have reached only silent ones.
+	responder        *int
+	isResponderAsked bool
 }
 
 func (r *Registration) submitWrite(now int64, w *write, active *owner, isRenewal bool, out *Output) {
@@ -42,7 +46,13 @@ func (r *Registration) submitWrite(now int64, w *write, active *owner, isRenewal
 		}
 		w.submission = s
 	}
+	if s.responder != nil && !s.isResponderAsked {
+		s.isResponderAsked = true
+		s.addCall(*s.responder, out)
+	}
 	if now >= s.retryAt {
+		s.responder = nil
+		s.isResponderAsked = false
 		s.dueCount = retryFanOut
 		s.retryAt = now + retryDelay
 	}
