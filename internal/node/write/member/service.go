@@ -73,8 +73,9 @@ func New(config Config) (_ *Service, err error) {
 		IdentityKey: config.IdentityKey, SeatKey: config.SeatKey,
 		Directory: s.directory,
 		FS:        config.FS, Path: config.Directory, Logger: config.Logger,
-		GetUptime:     func() int64 { return time.Since(startedAt).Milliseconds() },
-		GetUplinkRate: func() int64 { return int64(config.Client.GetEgress().BitsPerSecond / 8) },
+		GetUptime:         func() int64 { return time.Since(startedAt).Milliseconds() },
+		GetUplinkRate:     func() int64 { return int64(config.Client.GetEgress().BitsPerSecond / 8) },
+		GetShedWriteCount: config.Client.GetShedWriteCount,
 	}
 	_, _ = rand.Read(hostConfig.RandomSeed[:]) // never fails
 	if s.host, err = host.New(s.getTime(), hostConfig); err != nil {
