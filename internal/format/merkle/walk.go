@@ -29,12 +29,18 @@ func walk[V any](n *node[V], shouldEnter func(*node[V]) bool, yield func(*Leaf[V
 // Diff iterates in key order over the (base, t) leaf pairs that differ; a missing leaf is nil.
 // It skips subtrees with equal hashes, so it takes O(log n) per result.
 func (t Tree[V]) Diff(base Tree[V]) iter.Seq2[*Leaf[V], *Leaf[V]] {
-	return func(yield func(before, after *Leaf[V]) bool) { diff(base.root, t.root, 0, yield) }
+	return func(yield func(before, after *Leaf[V]) bool) { diff(base.root, t.root, 0, true, yield) }
 }
 
-func diff[V any](before, after *node[V], depth int, yield func(before, after *Leaf[V]) bool) bool {
+// DiffValues is Diff, but skips only the subtrees that the two versions share in memory. It therefore
+// finds every leaf whose unhashed Value differs, and can also yield equal ones.
+func (t Tree[V]) DiffValues(base Tree[V]) iter.Seq2[*Leaf[V], *Leaf[V]] {
+	return func(yield func(before, after *Leaf[V]) bool) { diff(base.root, t.root, 0, false, yield) }
+}
+
+func diff[V any](before, after *node[V], depth int, comparesHashes bool, yield func(before, after *Leaf[V]) bool) bool {
 	switch {
-	case before == after || before.getSubtree() == after.getSubtree():
+	case before == after || comparesHashes && before.getSubtree() == after.getSubtree():
 		return true
 	case before == nil && after.leaf != nil:
 		return yield(nil, after.leaf)
@@ -44,8 +50,8 @@ func diff[V any](before, after *node[V], depth int, yield func(before, after *Le
 		return yield(before.leaf, after.leaf)
 	}
 	beforeChildren, afterChildren := before.expand(depth), after.expand(depth)
-	return diff(beforeChildren[0], afterChildren[0], depth+1, yield) &&
-		diff(beforeChildren[1], afterChildren[1], depth+1, yield)
+	return diff(beforeChildren[0], afterChildren[0], depth+1, comparesHashes, yield) &&
+		diff(beforeChildren[1], afterChildren[1], depth+1, comparesHashes, yield)
 }
 
 // expand returns the children that n would have if it were a branch at depth.

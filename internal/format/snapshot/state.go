@@ -68,10 +68,18 @@ func (s State) Summaries() iter.Seq[*Summary] {
 	}
 }
 
-// Shards iterates over the shards, in no particular but a fixed order.
-func (s State) Shards() iter.Seq2[epoch.ShardID, Shard] {
-	return func(yield func(epoch.ShardID, Shard) bool) {
-		s.index.All()(func(leaf *merkle.Leaf[indexItem]) bool { return yield(leaf.Value.summary.Shard, leaf.Value.shard) })
+// DiffLeaves iterates over the (base, s) leaf pairs whose record, weight or grant can differ. A missing
+// leaf is nil. Its cost follows the number of changes since the two states' common ancestor.
+func (s State) DiffLeaves(base State) iter.Seq2[*merkle.Leaf[Entry], *merkle.Leaf[Entry]] {
+	return func(yield func(before, after *merkle.Leaf[Entry]) bool) {
+		absent := &merkle.Leaf[indexItem]{}
+		for baseItem, item := range s.index.DiffValues(base.index) {
+			for before, after := range cmp.Or(item, absent).Value.shard.DiffValues(cmp.Or(baseItem, absent).Value.shard.Tree) {
+				if !yield(before, after) {
+					return
+				}
+			}
+		}
 	}
 }
 

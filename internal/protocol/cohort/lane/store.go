@@ -36,6 +36,7 @@ type Store struct {
 	lanes           [epoch.CoordinatorCount]laneState
 	held, known     snapshot.Vector
 	versions        []*Version
+	listing         transfer.Listing
 }
 
 // NewStore returns the empty store of the cohort with scope and ancestry.

@@ -37,7 +37,7 @@ func (v *Version) BuildImage() *transfer.Image { return transfer.NewImage(v.Stat
 // BuildCheckpoint returns the checkpoint of version that has this kind and names batch.
 func (s *Store) BuildCheckpoint(version *Version, kind snapshot.Kind, batch snapshot.BatchID) snapshot.Checkpoint {
 	if version.inventory == (merkle.Hash{}) {
-		version.inventory = version.BuildImage().Digest()
+		version.inventory = s.listing.ComputeDigest(version.State, version.Metadata)
 	}
 	return snapshot.Checkpoint{
 		Cohort:      s.scope.Header.GetCohortID(s.scope.Index),

@@ -14,7 +14,7 @@ import (
 // Seat 0 certifies renewals of long records with a bare quorum. They cost it 81 bytes each, and the
 // other members fetch them uncompressed.
 func TestBatchesWithheldFromMembersDoNotSaturateHonestCoordinators(t *testing.T) {
-	const seatCount, quorumSize, providerCount, slotCount, uplinkRate = 160, 107, 32, 6, 600
+	const seatCount, quorumSize, providerCount, slotCount, uplinkRate = 160, 107, 32, 24, 600
 	c, nodes := newRunningCluster(t, seatCount)
 	var providers []*provider
 	for index := range providerCount {

@@ -11,9 +11,11 @@ const (
 	// forwardingDelay is how long, in milliseconds, before a slot a coordinator must have held a write to
 	// insist on it in that slot. An earlier rank may not have received a later one.
 	forwardingDelay = 300
-	// minProposedLength, in bytes, fits the longest entry in each share of a batch. A coordinator also
-	// repeats up to this much of what other lanes have proposed, because they may never certify it.
+	// minProposedLength, in bytes, fits the longest entry in each share of a batch.
 	minProposedLength = 4_500
+	// A batch above backlogLength bytes indicates a backlog, in which coordinators rely on each other's
+	// rounds. Otherwise they do not, because a liar may never finish its round.
+	backlogLength = 2_000
 )
 
 // batchBuilder creates the batches of the seat's own lane.
@@ -79,7 +81,7 @@ func (b *batchBuilder) selectWrites(head *lane.Version, proposed snapshot.State,
 	maxLength := max(maxProposalDuration*b.getUplinkRate()/b.countFirstCopies(), minProposedLength)
 	maxLength = min(maxLength, int(b.budget.getBalance(b.now, b.getProposalLimit())))
 	selected := b.writes.pool.SelectBatch(b.writes.adaptState(head.State), head.Timestamp, maxLength)
-	if proposed.Root() != head.State.Root() && b.measureEntries(head.State, selected.Entries) > minProposedLength/2 {
+	if proposed.Root() != head.State.Root() && b.measureEntries(head.State, selected.Entries) > backlogLength {
 		selected = b.writes.pool.SelectBatch(b.writes.adaptState(proposed), head.Timestamp, maxLength)
 	}
 	for index, entry := range selected.Entries {

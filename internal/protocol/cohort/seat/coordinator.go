@@ -14,14 +14,14 @@ const (
 	// propagationDelay is how long before a slot a coordinator must have held a certificate to insist on
 	// it in that slot. An earlier rank may not have received a later one.
 	propagationDelay = 150
+	// postponement lets an earlier rank finish its round. It is no multiple of the time between two ranks,
+	// so a postponed turn coincides with no other.
+	postponement = 500
 	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
 	// maxSealingDuration, which keeps a cohort without a quorum cheap.
 	volunteerDelay     = 10_000
 	maxSealingDuration = 30_000
 )
-
-// busySlotCount is the number of certificates in a slot from which later turns replace follow-up rounds.
-const busySlotCount = 4
 
 // coordinator decides when the seat runs a round. A seat without a lane runs only rounds for a seal.
 type coordinator struct {
@@ -91,7 +91,7 @@ func (c *coordinator) advanceRound() {
 		}
 		c.history.addCertificate(certificate)
 		c.send(c.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
-		if r.isUrgent {
+		if r.isUrgent && !c.canLeaveFollowUp(r) {
 			c.startRound(c.getCurrentSlot(), nil, false)
 			return
 		}
@@ -174,14 +174,15 @@ func (c *coordinator) takeTurn() (delay int64) {
 	if isCertified && !hasWork(head.State, false) {
 		return 0
 	}
-	rivals := c.summarizeRequests(head, required)
-	if c.turn.rank > 0 && !c.turn.isPostponed && rivals.isAdequate && !hasWork(rivals.state, rivals.hasImports) {
-		if rivals.hasImports || c.congestion.isCongested() {
+	others := c.summarizeRequests(head, required)
+	awaitsBatch := others.hasUnseenBatch && c.now+postponement < slot+c.slotDuration()
+	if c.turn.rank > 0 && !c.turn.isPostponed && others.isAdequate && (awaitsBatch || !hasWork(others.state, others.hasImports)) {
+		if others.hasImports || c.congestion.isCongested() {
 			return slowRoundDuration
 		}
-		return repeatDelay
+		return postponement
 	}
-	batch, isUrgent := c.selectBatch(head, rivals.state)
+	batch, isUrgent := c.selectBatch(head, others.state)
 	if batch != nil || !isCertified {
 		c.startRound(slot, batch, isUrgent && c.canAffordFollowUp())
 	}
@@ -224,39 +225,15 @@ func (c *coordinator) hasAdequateCertificate(required snapshot.Vector) bool {
 	})
 }
 
-// requestSummary describes the rounds that other coordinators have started in a slot.
-type requestSummary struct {
-	// isAdequate is set if one of them covers the required vector.
-	isAdequate bool
-	hasImports bool
-	// state is the head with the entries of their batches.
-	state snapshot.State
-}
-
-func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Vector) (summary requestSummary) {
-	var entries []snapshot.Entry
-	for _, r := range c.voter.requesters {
-		if r.seat == c.SeatIndex || r.latest.timestamp != c.turn.slot || !c.isCoordinator(r.seat) {
-			continue
-		}
-		summary.isAdequate = summary.isAdequate || r.latest.vector.Covers(required)
-		summary.hasImports = summary.hasImports || r.hasImports && len(head.Gaps) > 0
-		if batch := c.store.GetPendingBatch(r.seat); batch != nil && batch.ID == r.latest.batch {
-			entries = append(entries, batch.Content.Entries...)
-		}
-	}
-	summary.state = head.State.Merge(c.scope, entries, head.Timestamp)
-	return summary
-}
-
 // canAffordFollowUp reports whether the members have time for a second round, and it leaves the seat enough signatures to raise a vector.
 func (c *coordinator) canAffordFollowUp() bool {
-	certificateCount := 0
-	for _, certified := range c.history.certified {
-		if certified.Checkpoint.Timestamp == c.turn.slot {
-			certificateCount++
-		}
-	}
 	balance := c.voter.openRequester(c.SeatIndex).signatureBudget.getBalance(c.now, c.getSignatureLimit())
-	return certificateCount < busySlotCount && !c.congestion.isCongested() && balance > signatureBurstCount/2
+	return !c.congestion.isCongested() && balance > signatureBurstCount/2
+}
+
+// canLeaveFollowUp reports whether, in a backlog, another coordinator's follow-up will hold the batch of r.
+// If that coordinator lies, the next slot does.
+func (c *coordinator) canLeaveFollowUp(r *round) bool {
+	return r.batch != nil && r.batch.Content.Entries.GetStoredLength() > backlogLength &&
+		c.summarizeRequests(c.computeHead(), snapshot.Vector{}).hasLaterBatch
 }

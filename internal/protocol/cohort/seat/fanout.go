@@ -47,25 +47,38 @@ func (e *environment) countFirstCopies() int {
 // sendRequest sends request to seats, or through relays to all members if direct copies would take longer
 // than maxDuration. It returns the time that the bytes take on the uplinks.
 func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDuration int) (duration int64) {
+	length, rate := len(codec.Encode(&request))+datagramOverhead, f.getUplinkRate()
+	if len(seats) <= f.countFirstCopies()+epoch.CoordinatorCount || len(seats)*length <= maxDuration*rate {
+		f.sendAttempt(request, seats)
+		return int64(len(seats) * length / rate)
+	}
+	// The other coordinators repeat the same writes unless they learn of this request soon.
+	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex })
+	if 2*len(coordinators)*length > maxDirectDuration*rate {
+		notice := request
+		notice.Content = nil
+		f.sendAttempt(notice, coordinators)
+		coordinators = nil
+	}
+	request.IsRelayed = true
+	f.sendAttempt(request, append(coordinators, f.SeatIndex))
+	groupSize := f.seatCount() / countRelayGroups(f.seatCount())
+	return int64((len(coordinators)+f.countFirstCopies())*length/rate + groupSize*length/memberUplinkRate)
+}
+
+// sendAttempt numbers request, and sends it to seats and to its relays, if it has any.
+func (f *fanOut) sendAttempt(request message.VoteRequest, seats []int) {
 	if request.Timestamp != f.timestamp {
 		f.timestamp = request.Timestamp
 		f.attemptCount = 0
 	}
 	if len(seats) == 0 || f.attemptCount == maxAttemptCount {
-		return 0
+		return
 	}
 	request.Attempt = uint8(f.attemptCount)
 	f.attemptCount++
-
-	length, rate := len(codec.Encode(&request))+datagramOverhead, f.getUplinkRate()
-	request.IsRelayed = len(seats) > f.countFirstCopies()+epoch.CoordinatorCount && len(seats)*length > maxDuration*rate
 	if request.IsRelayed {
-		// Coordinators take a turn of their own unless they see this one soon.
-		plan, includesCoordinators := newRelayPlan(f.seatCount(), f.SeatIndex, &request), 2*epoch.CoordinatorCount*length <= maxDirectDuration*rate
-		seats = selectSeats(f.seatCount(), func(seat int) bool {
-			return plan.isRelay(seat) || seat == f.SeatIndex || includesCoordinators && f.isCoordinator(seat)
-		})
-		duration = int64(length * f.seatCount() / plan.groupCount / memberUplinkRate)
+		seats = append(seats, selectSeats(f.seatCount(), newRelayPlan(f.seatCount(), f.SeatIndex, &request).isRelay)...)
 	}
 	envelope := f.signEnvelope(&message.SeatMessage{Request: &request})
 	if request.Batch == nil {
@@ -73,5 +86,4 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 	} else {
 		f.sendAfterSync(envelope, seats...) // after a crash, the coordinator must send the same batch
 	}
-	return duration + int64(length*len(seats)/rate)
 }

@@ -14,7 +14,11 @@ type Cache struct {
 }
 
 // NewCache returns a cache with the entries of state.
-func NewCache(state snapshot.State) *Cache { return &Cache{listLeaves(state)} }
+func NewCache(state snapshot.State) *Cache {
+	var listing Listing
+	listing.moveTo(state)
+	return &Cache{extractLeaves(listing.leaves)}
+}
 
 func (c *Cache) findRange(info *pageInfo) (start, end int) {
 	start = sort.Search(len(c.leaves), func(i int) bool { return locateLeaf(c.leaves[i]).compare(info.First) >= 0 })

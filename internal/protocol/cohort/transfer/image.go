@@ -7,14 +7,10 @@
 package transfer
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -45,36 +41,15 @@ type Image struct {
 
 // NewImage returns the image of state. It takes time linear in the number of entries.
 func NewImage(state snapshot.State, metadata Metadata) *Image {
-	image := &Image{inventory: inventory{Metadata: metadata}, pages: splitIntoPages(listLeaves(state))}
-	for _, p := range image.pages {
-		image.inventory.Pages = append(image.inventory.Pages, pageInfo{First: locateLeaf(p[0]), Last: locateLeaf(p[len(p)-1]), Digest: p.computeDigest()})
+	var listing Listing
+	listing.moveTo(state)
+	image := &Image{inventory: *listing.buildInventory(metadata)}
+	for listed := range listing.iteratePages {
+		image.pages = append(image.pages, extractLeaves(listed))
 	}
 	image.encoded = codec.Encode(&image.inventory)
 	image.digest = sha256.Sum256(image.encoded)
 	return image
-}
-
-// listLeaves returns the leaves of state in location order.
-func listLeaves(state snapshot.State) []*leaf {
-	type namedShard struct {
-		id epoch.ShardID
-		snapshot.Shard
-	}
-	var shards []namedShard
-	leafCount := 0
-	for id, shard := range state.Shards() {
-		id.Prefix <<= 2 * (epoch.MaxDepth - id.Prefix.Depth())
-		shards = append(shards, namedShard{id, shard})
-		leafCount += shard.Len()
-	}
-	slices.SortFunc(shards, func(a, b namedShard) int {
-		return cmp.Or(bytes.Compare(a.id.Topic[:], b.id.Topic[:]), cmp.Compare(a.id.Prefix, b.id.Prefix))
-	})
-	leaves := make([]*leaf, 0, leafCount)
-	for _, shard := range shards {
-		leaves = slices.AppendSeq(leaves, shard.All())
-	}
-	return leaves
 }
 
 // OpenImage returns the image of an encoded inventory, without pages. The caller compares its Digest

@@ -20,6 +20,7 @@ const (
 	maxPageLength      = 48_000
 	maxPagesPerRequest = 8
 	fingerprintLength  = 4
+	identityLength     = sha256.Size + snapshot.GrantLength
 	// maxFingerprintCount per page is twice the number of the shortest records that fit a page.
 	maxFingerprintCount = 450
 )
@@ -38,6 +39,8 @@ func locateLeaf(l *leaf) location { return location{Topic: l.Value.Record.Topic(
 func (l location) compare(other location) int {
 	return cmp.Or(bytes.Compare(l.Topic[:], other.Topic[:]), l.Position.Compare(other.Position))
 }
+
+func compareLeaves(a, b *leaf) int { return locateLeaf(a).compare(locateLeaf(b)) }
 
 // pageInfo is an inventory's description of one page.
 type pageInfo struct {
@@ -62,21 +65,6 @@ func (p *pageInfo) mayOverlap(scope snapshot.Scope) bool {
 // page is a run of leaves in location order.
 type page []*leaf
 
-func splitIntoPages(leaves []*leaf) (pages []page) {
-	start, length := 0, 0
-	for index, l := range leaves {
-		if length+l.Value.GetStoredLength() > maxPageLength {
-			pages = append(pages, leaves[start:index])
-			start, length = index, 0
-		}
-		length += l.Value.GetStoredLength()
-	}
-	if start < len(leaves) {
-		pages = append(pages, leaves[start:])
-	}
-	return pages
-}
-
 func appendLeaves(p page, entries []snapshot.Entry) page {
 	for _, entry := range entries {
 		p = append(p, &leaf{Commitment: merkle.Commitment{Key: entry.ComputePosition(), Digest: entry.Record.ComputeDigest()}, Value: entry})
@@ -90,7 +78,7 @@ func appendIdentity(buffer []byte, l *leaf) []byte {
 }
 
 func (p page) computeDigest() merkle.Hash {
-	buffer := make([]byte, 0, maxFingerprintCount/2*(sha256.Size+snapshot.GrantLength))
+	buffer := make([]byte, 0, len(p)*identityLength)
 	for _, l := range p {
 		buffer = appendIdentity(buffer, l)
 	}
@@ -138,6 +126,6 @@ func (p page) applyDelta(delta *message.PageDelta) page {
 			result = append(result, l)
 		}
 	}
-	slices.SortFunc(result, func(a, b *leaf) int { return locateLeaf(a).compare(locateLeaf(b)) })
+	slices.SortFunc(result, compareLeaves)
 	return result
 }
