@@ -83,11 +83,18 @@ func (s State) DiffLeaves(base State) iter.Seq2[*merkle.Leaf[Entry], *merkle.Lea
 	}
 }
 
+// Shards iterates over the shards in the order of the index.
+func (s State) Shards() iter.Seq2[epoch.ShardID, Shard] {
+	return func(yield func(epoch.ShardID, Shard) bool) {
+		s.index.All()(func(leaf *merkle.Leaf[indexItem]) bool { return yield(leaf.Value.summary.Shard, leaf.Value.shard) })
+	}
+}
+
 // Entries iterates over the entries of all shards.
 func (s State) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for item := range s.index.All() {
-			for leaf := range item.Value.shard.All() {
+		for _, shard := range s.Shards() {
+			for leaf := range shard.All() {
 				if !yield(leaf.Value) {
 					return
 				}

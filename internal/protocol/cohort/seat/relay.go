@@ -47,8 +47,12 @@ func (p relayPlan) getOrdinal(seat int) int {
 
 func (p relayPlan) isRelay(seat int) bool { return p.getOrdinal(seat) < relaysPerGroup*p.groupCount }
 
-// listGroup returns the seats to which relay passes the request.
+// listGroup returns the seats to which relay passes the request. The seats form a grid, of which the first
+// relays take the columns and the others the diagonals. Two lying relays then cut off two seats, not a group.
 func (p relayPlan) listGroup(relay int) []int {
-	group := p.getOrdinal(relay) % p.groupCount
-	return selectSeats(p.seatCount, func(seat int) bool { return !p.isRelay(seat) && p.getOrdinal(seat)%p.groupCount == group })
+	slope, group := p.getOrdinal(relay)/p.groupCount, p.getOrdinal(relay)%p.groupCount
+	return selectSeats(p.seatCount, func(seat int) bool {
+		ordinal := p.getOrdinal(seat)
+		return !p.isRelay(seat) && (ordinal+slope*(ordinal/p.groupCount))%p.groupCount == group
+	})
 }
