@@ -4,7 +4,20 @@ A seeker whose clock is 30 s slow would call a 35 s old snapshot fresh and retur
 certificate can reveal that. It needs the time from the network, where 20% of the peers lie, without
 adding a round trip to its first lookup.
 
-## The rule
+## Authorities first
+
+The first version asked only a cohort. With half of all clocks 1.5 s off there is no majority, and 29% of the
+lookups of the `clock-skew` scenario were refused. Now the authorities are the source, and members, whose clocks
+they corrected, are the fallback.
+
+A reading proves an interval, and the (f+1)th tightest bounds hold whoever lies, so a seeker waits for two of
+four authorities. Two that jump together would then move every peer, so a large or later correction needs 2f+1.
+
+Two runs of that scenario on a shared, busy machine were 100% complete without violations. First lookups had a p99
+of 543 ms, and of 361 ms on a later commit with other changes to the transport. In the second run, temporary tracing
+showed that 45% of first lookups waited for the clock, for at most 157 ms, and none of the 30 slowest did.
+
+## The rule for members
 
 I rejected the median of the answers on paper: liars can answer first, and in an old cohort they may be
 the only members left. The estimate instead bounds the median of all *queried* seats, whatever the silent

@@ -54,13 +54,17 @@ before compression, three of the renewal floods failed.
 | Change | Effect |
 |---|---|
 | Order renewals by the time of escalation, not by expiry | before: an honest lease lapsed in 3 floods; after: in none |
-| Forward budget from 1.4 to 2.8 kB/s per coordinator, alone | 2,048 keys renewing late to 22 members: age 25.5 s, unchanged |
+| Forward budget from 1.4 to 2.8 kB/s per coordinator (burst 16 kB), alone | 2,048 keys renewing late to 22 members: age 25.5 s, unchanged |
 | Forward the latest renewal first, alone | 25.5 s, unchanged |
 | Both | 3 s |
 
 Oldest-first forwarding spent the budget on writes that were already in a batch, so every write left late.
 Between the first row and the last two I also corrected the model, in which no lane had seen another's proposal.
 That did not change the 25.5 s.
+
+My model had only 400-byte records. On real seats, 630 late renewals of 1.5 kB still held the flag
+(`TestLateLongRenewalsDoNotForceIncompleteFlag`). Only the ticket has to travel, not the content, so a forwarded
+renewal now takes about 300 bytes whatever its length. The ages below were measured before that change.
 
 | Flood | Age |
 |---|---|

@@ -54,9 +54,9 @@ type SeatMessage struct {
 	// Certificate announces the result of a request.
 	Certificate *snapshot.Certificate `cbor:"4,keyasint,omitempty"`
 	// Writes forwards registrations to a coordinator.
-	Writes     []snapshot.Registration `cbor:"5,keyasint,omitempty"`
-	LaneQuery  *LaneQuery              `cbor:"6,keyasint,omitempty"`
-	LaneStatus *LaneStatus             `cbor:"7,keyasint,omitempty"`
+	Writes     *ForwardedWrites `cbor:"5,keyasint,omitempty"`
+	LaneQuery  *LaneQuery       `cbor:"6,keyasint,omitempty"`
+	LaneStatus *LaneStatus      `cbor:"7,keyasint,omitempty"`
 }
 
 // VoteRequest asks for a signature of the checkpoint that each member computes from Timestamp and Vector.

@@ -57,10 +57,10 @@ func denyVotes(_ *Liar, c *seatCall) verdict {
 }
 
 func (l *Liar) forgeForward(c *seatCall) verdict {
-	if len(c.body.Writes) == 0 {
+	if c.body.Writes == nil || len(c.body.Writes.Registrations) == 0 {
 		return unchanged
 	}
-	c.body.Writes[0].Record = l.forgeRecord(c.body.Writes[0].Record)
+	c.body.Writes.Registrations[0].Record = l.forgeRecord(c.body.Writes.Registrations[0].Record)
 	return altered
 }
 
@@ -102,7 +102,9 @@ func censorWrites(isCensored censor) []rule {
 			return altered
 		}),
 		newSeatRule(IncomingRequest, func(l *Liar, c *seatCall) verdict {
-			return dropIf(slices.ContainsFunc(c.body.Writes, func(write snapshot.Registration) bool { return isCensored(l, write.Record) }))
+			writes := c.body.Writes
+			return dropIf(writes != nil && (len(writes.Renewals) > 0 ||
+				slices.ContainsFunc(writes.Registrations, func(write snapshot.Registration) bool { return isCensored(l, write.Record) })))
 		}))
 }
 

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
@@ -72,7 +74,12 @@ func (m *cohortModel) exchangeForwards(now int64) {
 	for _, forward := range m.inFlight {
 		length := 0
 		for _, entry := range forward.Entries {
-			length += m.state.MeasureEntry(entry)
+			length += entry.GetFullLength()
+		}
+		for _, entry := range forward.Renewals {
+			length += len(codec.Encode(message.NewForwardedRenewal(entry)))
+		}
+		for _, entry := range slices.Concat(forward.Entries, forward.Renewals) {
 			if forward.SeatIndex < honestCoordinatorCount {
 				m.sendEntry(m.coordinators[forward.SeatIndex:][:1], now, entry, Forwarded)
 			}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -24,8 +25,7 @@ const (
 	// At that rate the writes of all coordinators fill one batch per slot.
 	minSubmissionSpacing    = 125
 	submissionBurstDuration = 2_000
-	// MaxForwardLength bounds the entries of one Forward, in bytes. They travel with their tickets,
-	// which a coordinator needs if the state changes while its batch is pending.
+	// MaxForwardLength bounds the entries of one Forward, in bytes as sent.
 	MaxForwardLength = heldBurstLength + 2*record.MaxLength + maxSubmissionLength
 
 	// resendSlotCount is how many slots after its last copy a held write is forwarded anew.
@@ -38,7 +38,8 @@ const (
 // Forward is a message for one coordinator, which passes each entry to Add as Forwarded.
 type Forward struct {
 	SeatIndex int
-	Entries   []snapshot.Entry
+	// Renewals have the content of the stored records, and travel without it. Entries travel in full.
+	Entries, Renewals []snapshot.Entry
 }
 
 // forwardingState records where a held write was sent.
@@ -48,6 +49,8 @@ type forwardingState struct {
 	// copyCount includes the copies of replaced entries, so replacing a write gains no turn.
 	copyCount int
 	sentAt    int64
+	// isCompressible is set if the state holds the content of the write.
+	isCompressible bool
 }
 
 // forwarder divides a seat's bandwidth to the coordinators among its writes.
@@ -64,9 +67,19 @@ type forwarder struct {
 // link is a token bucket with the entries of the next message. The last entry can overdraw it, or
 // short entries would starve long ones.
 type link struct {
-	seatIndex    int
-	budgetLength int
-	entries      []snapshot.Entry
+	seatIndex         int
+	budgetLength      int
+	entries, renewals []snapshot.Entry
+}
+
+func (l *link) addWrite(w *write) {
+	if w.forwarding.isCompressible {
+		l.budgetLength -= message.ForwardedRenewalOverhead + len(w.Ticket)
+		l.renewals = append(l.renewals, w.Entry)
+		return
+	}
+	l.budgetLength -= w.GetFullLength()
+	l.entries = append(l.entries, w.Entry)
 }
 
 func newForwarder(config Config) (f forwarder) {
@@ -112,10 +125,11 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 	for i := range f.links {
 		l := &f.links[i]
 		l.entries = append(l.entries, submissions...)
-		if len(l.entries) > 0 {
-			forwards = append(forwards, Forward{SeatIndex: l.seatIndex, Entries: l.entries})
+		if len(l.entries)+len(l.renewals) > 0 {
+			forwards = append(forwards, Forward{SeatIndex: l.seatIndex, Entries: l.entries, Renewals: l.renewals})
 		}
 		l.entries = nil
+		l.renewals = nil
 	}
 	p.scheduleResends(now, append(renewals, changes...))
 	return forwards
@@ -129,6 +143,7 @@ func (p *Pool) listHeldWrites(now int64) (renewals, changes []candidate) {
 		}
 		c := p.newCandidate(w, stored)
 		c.round = w.forwarding.copyCount
+		w.forwarding.isCompressible = w.kind == kindRenewal && now < stored.Record.IssuedAt()+p.config.Parameters.MaxLease
 		if w.kind == kindRenewal {
 			c.priority = p.getForwardingPriority(now, w)
 			renewals = append(renewals, c)
@@ -190,8 +205,7 @@ func (f *forwarder) assignCopy(w *write) {
 	for offset := range f.links {
 		index := (int(w.tiebreak%uint64(len(f.links))) + w.forwarding.copyCount + offset) % len(f.links)
 		if l := &f.links[index]; w.forwarding.recipients&(1<<index) == 0 && l.budgetLength > 0 {
-			l.budgetLength -= w.GetFullLength()
-			l.entries = append(l.entries, w.Entry)
+			l.addWrite(w)
 			w.forwarding.recipients |= 1 << index
 			w.forwarding.copyCount++
 			w.forwarding.sentAt = f.forwardedAt

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -115,27 +116,55 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 	return q.pool.Add(q.now, entry, mempool.Submitted)
 }
 
-func (q *writeQueue) handleForward(sender int, registrations []snapshot.Registration) error {
-	entries, err := snapshot.ParseRegistrations(registrations)
+func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
+	if count := len(writes.Registrations) + len(writes.Renewals); count > forwardBurstCount {
+		return fmt.Errorf("%w: forward has %d writes, limit is %d", codec.ErrMalformed, count, forwardBurstCount)
+	}
+	entries, err := snapshot.ParseRegistrations(writes.Registrations)
 	if err != nil || !q.isCoordinator(q.SeatIndex) {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry snapshot.Entry) bool {
-		return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
-	})
-	if len(entries) == 0 || !q.spendForwardBudget(sender, len(entries)) {
+	entries = slices.DeleteFunc(entries, q.isRedundant)
+	renewals := slices.DeleteFunc(q.expandRenewals(writes.Renewals), q.isRedundant)
+	if count := len(entries) + len(renewals); count == 0 || !q.spendForwardBudget(sender, count) {
 		return nil
 	}
-	// Other failures can come from a sender that knows other ticket signers.
-	if err := q.verifyEntries(entries...); errors.Is(err, record.ErrInvalidSignature) {
+	// Only a forged registration proves a lie. An honest sender can have another state or other ticket signers.
+	_ = q.addForwarded(renewals)
+	if err := q.addForwarded(entries); errors.Is(err, record.ErrInvalidSignature) {
 		return err
-	} else if err != nil {
-		entries = slices.DeleteFunc(entries, func(entry snapshot.Entry) bool { return q.verifyEntries(entry) != nil })
-	}
-	for _, entry := range entries {
-		_ = q.pool.Add(q.now, entry, mempool.Forwarded) // the sender repeats a write that it holds
 	}
 	return nil
+}
+
+func (q *writeQueue) isRedundant(entry snapshot.Entry) bool {
+	return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
+}
+
+// expandRenewals omits the renewals whose previous record the certified state lacks.
+func (q *writeQueue) expandRenewals(renewals []message.ForwardedRenewal) (entries []snapshot.Entry) {
+	for _, renewal := range renewals {
+		position := epoch.ComputePosition(renewal.Topic, renewal.Provider)
+		stored := q.certified.GetShard(q.layout().FindShard(renewal.Topic, position)).Get(position)
+		if stored == nil {
+			continue
+		}
+		if entry, err := renewal.Expand(stored.Value.Record); err == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// addForwarded pools the valid entries, and returns an error if there are others.
+func (q *writeQueue) addForwarded(entries []snapshot.Entry) error {
+	err := q.verifyEntries(entries...)
+	for _, entry := range entries {
+		if err == nil || q.verifyEntries(entry) == nil {
+			_ = q.pool.Add(q.now, entry, mempool.Forwarded) // the sender repeats a write that it holds
+		}
+	}
+	return err
 }
 
 func (q *writeQueue) spendForwardBudget(sender, entryCount int) bool {
@@ -152,14 +181,14 @@ func (q *writeQueue) spendForwardBudget(sender, entryCount int) bool {
 // advance forwards writes to the coordinators.
 func (q *writeQueue) advance() {
 	for _, forward := range q.pool.Forward(q.now) {
-		body := &message.SeatMessage{}
+		writes := &message.ForwardedWrites{}
 		for _, entry := range forward.Entries {
-			body.Writes = append(body.Writes, entry.Registration())
+			writes.Registrations = append(writes.Registrations, entry.Registration())
 		}
-		// A chunk of the longest records and tickets still fits an envelope.
-		for chunk := range slices.Chunk(body.Writes, message.MaxEnvelopeLength/(2*record.MaxLength)) {
-			q.sendDeferrable(q.signEnvelope(&message.SeatMessage{Writes: chunk}), forward.SeatIndex)
+		for _, entry := range forward.Renewals {
+			writes.Renewals = append(writes.Renewals, message.NewForwardedRenewal(entry))
 		}
+		q.sendDeferrable(q.signEnvelope(&message.SeatMessage{Writes: writes}), forward.SeatIndex)
 	}
 	if forwardAt, ok := q.pool.GetForwardTime(); ok {
 		q.wakeAt(forwardAt)
