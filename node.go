@@ -49,7 +49,7 @@ type Config struct {
 	BootstrapAddresses []string
 	// Invitation admits the node to a network that requires one.
 	Invitation string
-	// BandwidthBudget limits responses to other peers' lookups, in bit/s. Zero selects the default.
+	// BandwidthBudget limits all that a node in ModeServe sends, in bit/s. Zero selects the default.
 	BandwidthBudget int
 	// MaxFlowCount bounds the distinct peers contacted per minute, and thus the entries in a
 	// NAT router's table. Zero means no bound, which suits servers. See journal/transport.md.
@@ -107,12 +107,25 @@ func (n *Node) Close() error { return n.Shutdown(context.Background()) }
 // Shutdown is Close, except that the end of ctx also ends the wait for the directory and for other peers.
 func (n *Node) Shutdown(ctx context.Context) error { return n.peer.Shutdown(ctx) }
 
-// WaitReady blocks until the node knows the current cohorts and, outside ModeSeek, is admitted.
+// WaitReady blocks until the node knows the current cohorts and, outside ModeSeek, is admitted
+// or has found the authorities unreachable.
 // Calling it is optional; it separates a network that is still starting from a failed lookup.
 func (n *Node) WaitReady(ctx context.Context) error { return n.peer.WaitReady(ctx) }
 
 // ID returns the node's provider ID, a libp2p peer ID in base58. It is empty in ModeSeek.
 func (n *Node) ID() string { return n.peer.FormatID() }
 
-// Status returns the node's current health and counters.
+// Status returns the node's state and counters without using the network. See CheckHealth.
 func (n *Node) Status() Status { return n.peer.Status() }
+
+// CheckHealth is Status, with Ready decided by lookups of the last 10 s. It makes those lookups if
+// necessary, at most once in 5 s for all callers. If ctx ends before they do, Ready is false.
+func (n *Node) CheckHealth(ctx context.Context) Status { return n.peer.CheckHealth(ctx) }
+
+// Parameters are a network's settings. Durations are in milliseconds.
+type Parameters = epoch.Parameters
+
+// Parameters returns the settings in force. The authorities can have changed those of the genesis.
+func (n *Node) Parameters() Parameters {
+	return *n.peer.Genesis().GetParameters(n.peer.Resolver().GetLatestHeader())
+}

@@ -70,6 +70,7 @@ type Authority struct {
 	engine      *consensus.Engine
 	claims      *claimQueue
 	presence    *presenceTable
+	runs        *runTable
 	publisher   *publisher
 	description epoch.Authority
 	hostnames   *hostname.Table
@@ -149,6 +150,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 		return err
 	}
 	a.presence = newPresenceTable(config.Genesis, probeClient)
+	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
 	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
 	a.engine, err = consensus.Start(consensus.Config{
 		Genesis:            config.Genesis,

@@ -44,6 +44,9 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
 		}
 	})
+	if response.ExpiresAt > 0 {
+		response.IsKeyShared = a.runs.recordRun(request.Key, request.RunID, now)
+	}
 	if request.Ticket == nil {
 		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration, now)
 	}

@@ -45,6 +45,17 @@ func (p *Peer) WaitAdmitted(ctx context.Context) error {
 	return p.admission.WaitAdmitted(ctx)
 }
 
+// findAdmissionProblem returns nil if the peer is admitted, needs no admission, or cannot ask for it.
+func (p *Peer) findAdmissionProblem() error {
+	if p.admission == nil {
+		return nil
+	}
+	if state := p.admission.Status(); !state.Admitted && !state.IsDirectoryUnreachable {
+		return state.Err
+	}
+	return nil
+}
+
 func (p *Peer) getPublicAddress() netip.AddrPort {
 	if p.config.PublicAddress.IsValid() {
 		return p.config.PublicAddress

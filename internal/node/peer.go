@@ -24,6 +24,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
 	"example.com/cohortnet/internal/node/write/member"
@@ -52,6 +53,10 @@ type Peer struct {
 	resolver  *resolver.Resolver
 	clock     *clock.Clock
 	seeker    *seeker.Seeker
+
+	probeSeeker    *seeker.Seeker
+	monitor        *health.Monitor
+	diskProbeMutex sync.Mutex
 
 	// Set outside ModeSeek.
 	admission      *enrollment.Client
@@ -94,19 +99,20 @@ func (p *Peer) stopParts() (err error) {
 // Done returns a channel that is closed when Close begins.
 func (p *Peer) Done() <-chan struct{} { return p.ctx.Done() }
 
-// WaitReady blocks until the peer knows an active header and, outside ModeSeek, is admitted.
+// WaitReady blocks until the peer knows an active header and, outside ModeSeek, is admitted or has
+// found the authorities unreachable. Stored tickets work without them.
 func (p *Peer) WaitReady(ctx context.Context) error {
-	if err := p.WaitAdmitted(ctx); err != nil {
-		return err
-	}
-	backoff := request.Backoff{Initial: 250 * time.Millisecond, Max: 2 * time.Second}
+	backoff := request.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
 	for {
-		_, err := p.resolver.ResolveActiveHeader(ctx)
+		err := p.findAdmissionProblem()
+		if err == nil {
+			_, err = p.resolver.ResolveActiveHeader(ctx)
+		}
 		if err == nil {
 			return nil
 		}
 		if stopErr := errors.Join(p.ctx.Err(), backoff.Wait(ctx)); stopErr != nil {
-			return fmt.Errorf("wait for an active header: %w; last attempt: %w", stopErr, err)
+			return fmt.Errorf("wait for admission and an active header: %w; last attempt: %w", stopErr, err)
 		}
 	}
 }
@@ -157,6 +163,9 @@ func (p *Peer) Now() time.Time { return p.clock.Now() }
 
 // Seeker returns the part that answers lookups.
 func (p *Peer) Seeker() *seeker.Seeker { return p.seeker }
+
+// ProbeSeeker returns the seeker for diagnostic lookups, which count in no statistics.
+func (p *Peer) ProbeSeeker() *seeker.Seeker { return p.probeSeeker }
 
 // Resolver returns the peer's cache of headers and descriptors.
 func (p *Peer) Resolver() *resolver.Resolver { return p.resolver }

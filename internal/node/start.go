@@ -6,6 +6,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
 	"example.com/cohortnet/internal/node/write/member"
@@ -27,7 +28,7 @@ const (
 // startParts starts the parts that the peer's mode needs, each after those that it uses.
 func (p *Peer) startParts() error {
 	for _, start := range []func() error{
-		p.config.validate, p.openDirectory, p.startTransport, p.startSeeker, p.startServices, p.startAdmission, p.startProvider,
+		p.config.validate, p.openDirectory, p.startTransport, p.startSeeker, p.startMonitor, p.startServices, p.startAdmission, p.startProvider,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -83,6 +84,18 @@ func (p *Peer) startSeeker() (err error) {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	p.addCloser(p.seeker.Close)
+	return nil
+}
+
+func (p *Peer) startMonitor() (err error) {
+	if p.probeSeeker, err = seeker.New(*p.seeker.Fetcher().Config()); err != nil {
+		return err
+	}
+	// A closed seeker still looks up, but sends no probes to find near servers.
+	p.probeSeeker.Close()
+	prober := &health.Prober{Resolver: p.resolver, Seeker: p.probeSeeker, TakeFailedTopic: p.seeker.TakeFailedTopic}
+	p.monitor = health.NewMonitor(prober.RunProbe)
+	p.addCloser(p.monitor.Close)
 	return nil
 }
 

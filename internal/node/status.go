@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
@@ -20,9 +22,11 @@ type Status struct {
 	ListenAddress netip.AddrPort `json:"listen_address"`
 	PublicAddress netip.AddrPort `json:"public_address"`
 
-	// Ready is set if the peer knows an active header and, outside ModeSeek, is admitted.
-	Ready    bool `json:"ready"`
-	Admitted bool `json:"admitted"`
+	// Ready is set if the peer knows an active header, no recent health probe has failed, and the
+	// authorities are not known to withhold its admission. Otherwise Problem says why not.
+	Ready    bool   `json:"ready"`
+	Problem  string `json:"problem,omitempty"`
+	Admitted bool   `json:"admitted"`
 	// Reachable is set if the authorities can reach the peer, which a seat requires.
 	Reachable       bool      `json:"reachable"`
 	AdmissionError  string    `json:"admission_error,omitempty"`
@@ -34,6 +38,10 @@ type Status struct {
 	HeaderExpiresAt time.Time `json:"header_expires_at,omitzero"`
 	KnownPeerCount  int       `json:"known_peer_count"`
 	SeatCount       int       `json:"seat_count"`
+	// RosterSize is the number of reachable hosts. While it is below TargetCohortSize, so is CohortSize.
+	RosterSize       int `json:"roster_size"`
+	CohortSize       int `json:"cohort_size"`
+	TargetCohortSize int `json:"target_cohort_size"`
 
 	// ClockOffset is network time minus local time. The peer corrects for it.
 	ClockOffset       time.Duration `json:"clock_offset_ns"`
@@ -50,8 +58,14 @@ type Status struct {
 	MalformedRequests uint64               `json:"malformed_requests"`
 }
 
-// Status returns the peer's current state. It uses no network.
-func (p *Peer) Status() Status {
+// Status returns the peer's current state. It uses no network, so it shows an outage of the
+// network only after CheckHealth has found it.
+func (p *Peer) Status() Status { return p.buildStatus(p.monitor.GetFailure()) }
+
+// CheckHealth is Status after a recent health probe, for which it can wait as long as a lookup takes.
+func (p *Peer) CheckHealth(ctx context.Context) Status { return p.buildStatus(p.monitor.Check(ctx)) }
+
+func (p *Peer) buildStatus(probeErr error) Status {
 	status := Status{
 		ID:                p.FormatID(),
 		Mode:              p.config.Mode,
@@ -75,37 +89,31 @@ func (p *Peer) Status() Status {
 
 	now := p.Now()
 	header := p.resolver.GetActiveHeader(now.UnixMilli())
-	status.Ready = header != nil && (status.Admitted || p.config.Mode == ModeSeek)
+	status.Problem = p.findProblem(header, probeErr)
+	status.Ready = status.Problem == ""
 	if header == nil {
 		header = p.resolver.GetLatestHeader()
 	}
 	if header != nil {
 		status.Generation, status.Epoch, status.HeaderExpiresAt = header.Generation, header.Epoch, time.UnixMilli(header.ExpiresAt)
+		status.RosterSize, status.CohortSize, status.TargetCohortSize = header.RosterSize, header.GetMinCohortSize(), header.Parameters.CohortSize
 	}
-	status.Warnings = status.listWarnings(now)
+	status.Warnings = p.listWarnings(&status, now)
 	return status
+}
+
+func (p *Peer) findProblem(activeHeader *epoch.Header, probeErr error) string {
+	switch admissionErr := p.findAdmissionProblem(); {
+	case admissionErr != nil:
+		return fmt.Sprintf("the node is not admitted: %v", admissionErr)
+	case activeHeader == nil:
+		return "no active header is known"
+	case probeErr != nil:
+		return fmt.Sprintf("lookups fail: %v", probeErr)
+	default:
+		return ""
+	}
 }
 
 // Traffic returns Status().Traffic at a fraction of the cost.
 func (p *Peer) Traffic() transport.Statistics { return p.endpoint.Statistics() }
-
-func (s *Status) listWarnings(now time.Time) []string {
-	warnings := []string{}
-	warn := func(format string, values ...any) { warnings = append(warnings, fmt.Sprintf(format, values...)) }
-	if s.Generation > 0 && now.After(s.HeaderExpiresAt) {
-		warn("the header of generation=%d has expired, and no successor is known", s.Generation)
-	}
-	if s.AdmissionError != "" {
-		warn("admission failed: %s", s.AdmissionError)
-	}
-	if s.ClockOffset != 0 {
-		warn("the local clock is wrong and is corrected by offset=%v", s.ClockOffset.Round(time.Millisecond))
-	}
-	for _, registration := range s.Registrations {
-		if registration.Lagging {
-			warn("the renewal of topic=%q is %v late; its lease ends at %s", registration.Topic,
-				registration.RenewalLag.Round(time.Second), registration.ExpiresAt.UTC().Format(time.RFC3339))
-		}
-	}
-	return warnings
-}

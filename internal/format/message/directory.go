@@ -92,8 +92,10 @@ type CheckInRequest struct {
 	// KnownReplacementCount is the length of the peer's chain of authority replacements.
 	KnownReplacementCount int
 	// Nonce is random. It binds the response to this request.
-	Nonce     [16]byte
-	Versions  epoch.VersionRange
+	Nonce    [16]byte
+	Versions epoch.VersionRange
+	// RunID is random, and constant until the peer restarts.
+	RunID     uint32
 	Signature [ed25519.SignatureSize]byte
 }
 
@@ -142,6 +144,8 @@ type CheckInResponse struct {
 	Reachable bool
 	// IsSeatNeeded tells a peer without a seat offer that a depleted cohort may need it to seal.
 	IsSeatNeeded bool
+	// IsKeyShared reports that requests of the key have recently alternated between two values of RunID.
+	IsKeyShared bool
 	// Ticket holds this authority's signature only.
 	Ticket *epoch.Ticket
 	// Announcements covers the recent generations after KnownGeneration that concern the peer, in ascending order.

@@ -2,12 +2,11 @@ package api
 
 import (
 	"context"
-	"encoding/binary"
 	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/health"
 )
 
 // probeTimeout bounds each network request of a diagnostic operation.
@@ -54,12 +53,8 @@ func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
 	return header, nil
 }
 
-// probeCohort looks up the topic ID in the middle of the cohort's range. The proof that the topic
-// is empty carries the cohort's certificate.
 func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort {
-	var topic record.TopicID
-	binary.BigEndian.PutUint32(topic[:], uint32(uint64(2*index+1)<<31/uint64(cohortCount)))
-	result, err := l.peer.Seeker().DescribeTopic(ctx, topic)
+	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, health.GetProbeTopic(index, cohortCount))
 	if err != nil {
 		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error()}
 	}

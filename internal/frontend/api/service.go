@@ -37,7 +37,7 @@ type Service interface {
 	Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[Event, error]
 	// ListCohorts fetches the latest certificate of every cohort.
 	ListCohorts(ctx context.Context) (*CohortList, error)
-	// GetStatus returns the node's state without network requests.
+	// GetStatus returns the node's state. It can wait a few seconds for the lookups that decide Ready.
 	GetStatus(ctx context.Context) (*NodeStatus, error)
 	// RunChecks tests the node's connection to the network.
 	RunChecks(ctx context.Context) (*CheckReport, error)

@@ -23,6 +23,11 @@ type NodeStatus struct {
 	Generation    uint64         `json:"generation"`
 	RosterSize    int            `json:"roster_size"`
 	SeatCount     int            `json:"seat_count"`
+	// Problem is empty if and only if Ready is set.
+	Problem string `json:"problem,omitempty"`
+	// CohortSize is that of the smallest cohort. It is below TargetCohortSize while the roster is.
+	CohortSize       int `json:"cohort_size"`
+	TargetCohortSize int `json:"target_cohort_size"`
 	// ClockOffsetMilliseconds is network time minus system time.
 	ClockOffsetMilliseconds int64 `json:"clock_offset_ms"`
 	// SplitTopics names topics by ID, because the network does not know their names.
@@ -51,14 +56,18 @@ type Registration struct {
 }
 
 // GetStatus implements Service.
-func (l *Local) GetStatus(context.Context) (*NodeStatus, error) {
-	current := l.peer.Status()
+func (l *Local) GetStatus(ctx context.Context) (*NodeStatus, error) {
+	current := l.peer.CheckHealth(ctx)
 	status := &NodeStatus{
 		NetworkID:               current.Network,
 		NetworkName:             l.peer.Genesis().Name,
 		ProviderID:              current.ID,
 		Mode:                    current.Mode,
 		Ready:                   current.Ready,
+		Problem:                 current.Problem,
+		RosterSize:              current.RosterSize,
+		CohortSize:              current.CohortSize,
+		TargetCohortSize:        current.TargetCohortSize,
 		ListenAddress:           current.ListenAddress,
 		PublicAddress:           current.PublicAddress,
 		Epoch:                   current.Epoch,
@@ -70,7 +79,6 @@ func (l *Local) GetStatus(context.Context) (*NodeStatus, error) {
 		Warnings:                current.Warnings,
 	}
 	if header := l.peer.Resolver().GetLatestHeader(); header != nil {
-		status.RosterSize = header.RosterSize
 		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), cidtopic.FormatID)
 	}
 	return status, nil

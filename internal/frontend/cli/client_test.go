@@ -32,7 +32,7 @@ func TestRegistrationLifecycleThroughANode(t *testing.T) {
 	startCommand(t, "status", apiFlag).requireExit(exitSuccess, id, "workers")
 	testnet.WaitUntil(t, testnet.Timeout, "all checks pass", func() bool {
 		doctor := startCommand(t, "doctor", apiFlag)
-		return doctor.waitForExit() == exitSuccess && strings.Count(doctor.stdout.String(), "passed") == 6
+		return doctor.waitForExit() == exitSuccess && strings.Count(doctor.stdout.String(), "passed") == 11
 	})
 
 	startCommand(t, "withdraw", "workers", apiFlag, "--receipt", receiptPath).requireExit(exitSuccess, "saved")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/frontend/api"
 )
 
@@ -13,7 +14,7 @@ func newStatusCommand() *cobra.Command {
 	var f clientFlags
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show a running node's state; exit with code 1 unless it is ready",
+		Short: "Show a running node's state; exit with code 1 unless its lookups work",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return assignExitCode(f.runRemote(command, f.printStatus))
@@ -41,6 +42,9 @@ func formatStatus(text *textBuilder, status *api.NodeStatus) {
 	text.addRow("Network:", fmt.Sprintf("%s (%.16s)", status.NetworkName, status.NetworkID))
 	text.addRow("Mode:", status.Mode)
 	text.addRow("Ready:", status.Ready)
+	if !status.Ready {
+		text.addRow("Problem:", status.Problem)
+	}
 	if status.ProviderID != "" {
 		text.addRow("Provider ID:", status.ProviderID)
 	}
@@ -48,7 +52,10 @@ func formatStatus(text *textBuilder, status *api.NodeStatus) {
 	if status.PublicAddress.IsValid() {
 		text.addRow("Public address:", status.PublicAddress)
 	}
-	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "serving peer")))
+	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "reachable host")))
+	if status.CohortSize > 0 {
+		text.addRow("Cohort size:", formatCohortSize(status.CohortSize))
+	}
 	text.addRow("Cohort seats:", status.SeatCount)
 	text.addRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
 	for _, warning := range status.Warnings {
@@ -61,4 +68,8 @@ func formatStatus(text *textBuilder, status *api.NodeStatus) {
 	for _, registration := range status.Registrations {
 		text.addRow(registration.Topic, registration.State, formatTime(registration.ExpiresAt), registration.LastError)
 	}
+}
+
+func formatCohortSize(size int) string {
+	return fmt.Sprintf("%s, of which %d may fail or lie", formatCount(size, "seat"), size-certificate.ComputeQuorumSize(size))
 }

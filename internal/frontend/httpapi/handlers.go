@@ -62,10 +62,11 @@ func (h *handlers) downloadSnapshot(request *http.Request) (any, error) {
 	return h.service.DownloadSnapshot(request.Context(), request.PathValue("topic"), rules)
 }
 
+// checkHealth needs no token, so it omits the problem, which can name peers and paths.
 func (h *handlers) checkHealth(request *http.Request) (any, error) {
 	status, err := h.service.GetStatus(request.Context())
 	if err == nil && !status.Ready {
-		err = api.NewError(api.StatusRefused, "the node has not joined the network; run cohortnet doctor")
+		err = api.NewError(api.StatusRefused, "lookups fail, or the node is not admitted; run cohortnet status or cohortnet doctor")
 	}
 	return map[string]string{"status": "ok"}, err
 }

@@ -13,12 +13,14 @@ import (
 
 // metrics is the registry of one server. No label holds a topic or a peer ID, which are unbounded.
 type metrics struct {
+	peer            *node.Peer
 	registry        *prometheus.Registry
 	requestDuration *prometheus.HistogramVec
 }
 
 func newMetrics(p *node.Peer) *metrics {
 	m := &metrics{
+		peer:     p,
 		registry: prometheus.NewRegistry(),
 		requestDuration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "cohortnet_http_request_duration_seconds",
@@ -26,11 +28,6 @@ func newMetrics(p *node.Peer) *metrics {
 		}, []string{"route", "code"}),
 	}
 	m.registry.MustRegister(m.requestDuration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-		status := p.Status()
-		metricWriter(output).writeHealth(&status)
-		metricWriter(output).writeCounters(&status)
-	}))
 	return m
 }
 
@@ -39,7 +36,12 @@ func (m *metrics) instrumentRoute(pattern string, next http.Handler) http.Handle
 }
 
 func (m *metrics) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	status, statusRegistry := m.peer.CheckHealth(request.Context()), prometheus.NewRegistry()
+	statusRegistry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		metricWriter(output).writeHealth(&status)
+		metricWriter(output).writeCounters(&status)
+	}))
+	promhttp.HandlerFor(prometheus.Gatherers{m.registry, statusRegistry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 }
 
 // metricWriter emits the values of one scrape. Names that end in _total are counters, others gauges.
@@ -47,7 +49,7 @@ type metricWriter chan<- prometheus.Metric
 
 func (w metricWriter) writeHealth(status *node.Status) {
 	asNumber := map[bool]float64{true: 1}
-	w.writeValue("ready", "1 if the node has joined the network.", asNumber[status.Ready])
+	w.writeValue("ready", "1 if the node has joined the network and its lookups are complete.", asNumber[status.Ready])
 	w.writeValue("reachable", "1 if the authorities can reach the node.", asNumber[status.Reachable])
 	w.writeValue("generation", "Generation of the active header.", float64(status.Generation))
 	w.writeValue("header_expiry_timestamp_seconds", "End of the active header.", float64(max(0, status.HeaderExpiresAt.Unix())))
@@ -56,8 +58,12 @@ func (w metricWriter) writeHealth(status *node.Status) {
 	w.writeValue("registrations", "Topics that the node advertises or is withdrawing from.", float64(len(status.Registrations)))
 	w.writeValue("renewal_lag_seconds", "Time since the oldest unsaved renewal was due.", status.Writes.RenewalLag.Seconds())
 	w.writeValue("seats", "Cohort seats that the node holds.", float64(status.SeatCount))
+	w.writeValue("stalled_seats", "Seats without a certificate that is fresh enough for a complete lookup.", float64(status.Cohorts.StalledSeatCount))
+	w.writeValue("storage_failed", "1 if the node's seats cannot write to the disk.", asNumber[status.Cohorts.StorageError != ""])
+	w.writeValue("cohort_size", "Seats of the smallest cohort.", float64(status.CohortSize))
+	w.writeValue("warnings", "Warnings in the node's status.", float64(len(status.Warnings)))
 	w.writeValue("seat_records", "Live records in the node's seats.", float64(status.Cohorts.RecordCount))
-	w.writeValue("seat_certificate_age_seconds", "Largest age of a seat's latest certificate.", status.Cohorts.CertificateAge.Seconds())
+	w.writeValue("seat_certificate_age_seconds", "Longest time for which one of the node's seats has had no new certificate.", status.Cohorts.CertificateAge.Seconds())
 	w.writeValue("replicated_topics", "Topics that the node serves as a replica.", float64(status.Reads.FollowedTopics))
 }
 

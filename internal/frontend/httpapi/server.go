@@ -66,7 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		logHandler = config.Logger.Handler()
 	}
 	server := &http.Server{
-		Handler:        newHandler(ctx, config),
+		Handler:        NewHandler(ctx, config),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
@@ -88,8 +88,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	return nil
 }
 
-// newHandler returns the routes. Event streams end when lifetime does.
-func newHandler(lifetime context.Context, config Config) http.Handler {
+// NewHandler returns the routes. Event streams end when lifetime does.
+func NewHandler(lifetime context.Context, config Config) http.Handler {
 	h := &handlers{service: api.NewLocal(config.Peer), lifetime: lifetime}
 	mux := http.NewServeMux()
 	metrics := newMetrics(config.Peer)

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ func New(config Config) (*Client, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{config: config, endConfiguration: func() {}, changed: make(chan struct{})}
 	c.template.Key = record.GetPublicKey(config.IdentityKey)
+	c.template.RunID = rand.Uint32()
 	c.template.Versions = epoch.GetSupportedVersions()
 	if err := c.attachInvitation(); err != nil {
 		return nil, err

@@ -3,12 +3,14 @@ package enrollment
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 // Status is what f+1 authorities last reported. It is retained while they are unreachable.
@@ -23,6 +25,10 @@ type Status struct {
 	ExpiresAt int64
 	// Err is the reason why Admitted is false, or a refusal to renew the admission.
 	Err error
+	// IsKeyShared reports that another running peer checks in with the same key.
+	IsKeyShared bool
+	// IsDirectoryUnreachable reports that fewer than f+1 authorities can have answered their latest check-in.
+	IsDirectoryUnreachable bool
 }
 
 // Status returns the current status.
@@ -74,10 +80,14 @@ func (c *Client) computeStatus() (status Status) {
 	var responses []*message.CheckInResponse
 	var expiryTimes []int64
 	var cause error
+	unansweredCount := 0
 	for _, s := range c.sessions {
 		responses, expiryTimes = append(responses, &s.response), append(expiryTimes, s.response.ExpiresAt)
 		if s.err != nil {
 			cause = s.err
+		}
+		if s.err != nil && !errors.Is(s.err, rpc.ErrRejected) && !rpc.IsOverload(s.err) {
+			unansweredCount++
 		}
 	}
 	quorumSize := c.authorities.WeakQuorumSize()
@@ -86,6 +96,8 @@ func (c *Client) computeStatus() (status Status) {
 	status.Admitted = status.ExpiresAt > 0
 	status.Reachable = findAgreedValue(responses, quorumSize, func(r *message.CheckInResponse) bool { return r.Reachable })
 	status.ObservedAddress = findAgreedAddress(responses, quorumSize)
+	status.IsKeyShared = isKeyShared(responses, quorumSize)
+	status.IsDirectoryUnreachable = len(c.sessions)-unansweredCount < quorumSize
 	status.Err = c.findRefusal(responses, quorumSize)
 	if status.Err == nil && !status.Admitted {
 		status.Err = newQuorumError(responses, quorumSize, cause)

@@ -45,6 +45,8 @@ type Seeker struct {
 
 	completeCount, partialCount, refusedCount atomic.Uint64
 
+	failedTopic atomic.Pointer[record.TopicID]
+
 	mutex    sync.RWMutex
 	followed map[record.TopicID]*followedTopic
 	isClosed bool
@@ -66,6 +68,9 @@ func (s *Seeker) Fetcher() *fetch.Client { return s.fetcher }
 func (s *Seeker) Stats() Stats {
 	return Stats{s.completeCount.Load(), s.partialCount.Load(), s.refusedCount.Load(), s.fetcher.Stats()}
 }
+
+// TakeFailedTopic returns the topic of the latest partial or refused lookup since the previous call, or nil.
+func (s *Seeker) TakeFailedTopic() *record.TopicID { return s.failedTopic.Swap(nil) }
 
 // Close stops following all topics, which ends every Watch.
 func (s *Seeker) Close() {
@@ -124,11 +129,15 @@ func (s *Seeker) attachDescriptor(ctx context.Context, result *Result) error {
 
 func (s *Seeker) refuseTopic(topic record.TopicID, fault Fault) *RefusedError {
 	s.refusedCount.Add(1)
+	s.failedTopic.Store(&topic)
 	return &RefusedError{Topic: topic, Faults: []Fault{fault}}
 }
 
 // finishLookup sets the status of result from its faults, or converts it to a refusal.
 func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error) {
+	if len(result.Faults) > 0 {
+		s.failedTopic.Store(new(result.Pin.Topic))
+	}
 	switch {
 	case len(result.Faults) == 0:
 		s.completeCount.Add(1)
