@@ -37,7 +37,7 @@ func listMutants() []mutant {
 				l.query.Seed = sampling.NewSeed()
 				clear(failures)
 			}`)},
-		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "rate_scale=4"},
+		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "streams.0.rate.0.per_second=600", "parameters.split_threshold=2048"},
 		expected:  checker.CheckAttackerShare,
 	}, {
 		name:      "stale snapshot is complete",
@@ -60,9 +60,9 @@ func listMutants() []mutant {
 			s.applyInput(func(now int64) { s.host.CompleteWrite(now, write, nil) })
 			import0.AfterFunc(5*import0.Second, func() { s.applyInput(func(int64) { _ = write.Run() }) })
 			return`, "time")},
-		// Most providers keep running, so that they do not repeat their withdrawals.
+		// Most providers keep running, so that they do not repeat their lost writes.
 		overrides: []string{withTurnover, "parameters.split_threshold=2048", `faults=[{"kind": "power_loss", "target": "members", "topic": "transcode-av1", "fraction": 1, "at": "10s", "duration": "1s"}]`},
-		expected:  checker.CheckSupersededRecord,
+		expected:  checker.CheckMissingProvider,
 	}, {
 		name:  "replay revives a withdrawn provider",
 		edits: []overlay.Edit{overlay.PrependStatements(snapshotPath, "Entry.getDeletionTime", "if e.Record.IsWithdrawal() { return e.Record.IssuedAt() + 6_000 }")},
