@@ -100,7 +100,7 @@ func (s *Service) reportRefusal(ctx context.Context, from netip.AddrPort, err er
 	switch {
 	case errors.Is(err, host.ErrNoSeat):
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
-	case errors.Is(err, mempool.ErrFull):
+	case errors.Is(err, mempool.ErrFull), errors.Is(err, mempool.ErrStalled):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
 	case errors.Is(err, record.ErrInvalidSignature), errors.Is(err, certificate.ErrInvalidSignature):
 		transport.Charge(ctx, forgeryPenalty)

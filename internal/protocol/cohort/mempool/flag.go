@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/cohortnet/internal/format/snapshot"
@@ -14,6 +15,8 @@ const (
 	maxStallDuration = 20_000
 	// stallRecoveryPeriod lets every waiting provider reach the members after a stall.
 	stallRecoveryPeriod = 10_000
+	// drainPeriod lets the coordinators save the writes that they received during a stall.
+	drainPeriod = stallRecoveryPeriod - discoveryPeriod
 	// discoveryPeriod lets every waiting provider learn of an announced cohort and escalate to it.
 	// It is shorter than the shortest epoch, so handovers alone cannot prolong the flag.
 	discoveryPeriod = 6_000
@@ -28,6 +31,9 @@ const (
 	// importPeriod is how long a seat may take to obtain the records that its cohort inherited or stores.
 	importPeriod = 30_000
 )
+
+// ErrStalled reports an escalation to a cohort that cannot save it now. The provider repeats it.
+var ErrStalled = errors.New("the cohort is recovering from a stall")
 
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
@@ -64,6 +70,18 @@ func (p *Pool) InheritIncomplete() {
 // ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add.
 // The flag is then incomplete until its provider has escalated again.
 func (p *Pool) ObserveShedWrite(now int64) { p.extendRecovery(now + maxSigningInterval) }
+
+// AdmitEscalation returns ErrStalled during a stall and its drainPeriod. Every waiting provider then
+// escalates, and verifying all those writes on every member would prolong the overload that caused
+// the stall. The flag stays incomplete until a refused provider has tried again.
+func (p *Pool) AdmitEscalation(now int64) error {
+	s := p.findStall(now)
+	if s == (stall{}) || now >= s.endedAt+drainPeriod {
+		return nil
+	}
+	p.extendRecovery(now + discoveryPeriod)
+	return ErrStalled
+}
 
 func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }
 

@@ -105,15 +105,19 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 	if err := q.checkScope(entry); err != nil || q.certified.Covers(q.layout(), entry) {
 		return err
 	}
+	source := mempool.Submitted
+	if isEscalated {
+		source = mempool.Escalated
+		if err := q.pool.AdmitEscalation(q.now); err != nil {
+			return err
+		}
+	}
 	if !q.pool.Contains(entry) {
 		if err := q.verifyEntries(entry); err != nil {
 			return err
 		}
 	}
-	if isEscalated {
-		return q.pool.Add(q.now, entry, mempool.Escalated)
-	}
-	return q.pool.Add(q.now, entry, mempool.Submitted)
+	return q.pool.Add(q.now, entry, source)
 }
 
 func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
