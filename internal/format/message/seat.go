@@ -75,6 +75,9 @@ type VoteRequest struct {
 	Batch *SignedBatchID
 	// Content is the content of Batch. It is nil in a repeated request.
 	Content *ProposedContent
+	// Claims precedes a relayed Content, and keeps other coordinators from repeating its records. It has
+	// the first four bytes of each record's signature.
+	Claims []byte
 }
 
 // SignedBatchID is a batch ID with the signature of its lane's coordinator.

@@ -16,17 +16,8 @@ const (
 	// All members of a full cohort together then use 3.6 Mbit/s of a coordinator's downlink.
 	heldBytesPerSecond = 2_800
 	heldBurstLength    = 8_000
-	// maxSubmissionLength bounds the submissions that a coordinator passes on per forwardInterval,
-	// which uses 0.7 Mbit/s of its uplink. It saves the rest in its own lane.
-	maxSubmissionLength = 2_000
-	// maxSubmissionCount of the shortest entries exceed maxSubmissionLength.
-	maxSubmissionCount = 8
-	// A coordinator passes on no submissions while their mean spacing, in ms, is below minSubmissionSpacing.
-	// At that rate the writes of all coordinators fill one batch per slot.
-	minSubmissionSpacing    = 125
-	submissionBurstDuration = 2_000
 	// MaxForwardLength bounds the entries of one Forward, in bytes as sent.
-	MaxForwardLength = heldBurstLength + 2*record.MaxLength + maxSubmissionLength
+	MaxForwardLength = heldBurstLength + 2*record.MaxLength
 
 	// resendSlotCount is how many slots after its last copy a held write is forwarded anew.
 	resendSlotCount = 2
@@ -57,11 +48,8 @@ type forwardingState struct {
 type forwarder struct {
 	// links has an element for each coordinator but the seat itself.
 	links         []link
-	submissions   []snapshot.Entry
 	hasHeldWrites bool
 	forwardedAt   int64
-	// busyUntil is when the submissions so far would have ended, had they been minSubmissionSpacing apart.
-	busyUntil int64
 }
 
 // link is a token bucket with the entries of the next message. The last entry can overdraw it, or
@@ -91,22 +79,13 @@ func newForwarder(config Config) (f forwarder) {
 	return f
 }
 
-// queueSubmission shares w with the other coordinators, so that one batch per slot saves all writes. At a
-// higher rate each lane has a batch in each slot anyway, and shared writes would be in several of them.
-func (f *forwarder) queueSubmission(now int64, w *write) {
-	f.busyUntil = min(max(f.busyUntil, now)+minSubmissionSpacing, now+2*submissionBurstDuration)
-	if f.busyUntil <= now+submissionBurstDuration && len(f.submissions) < maxSubmissionCount {
-		f.submissions = append(f.submissions, w.Entry)
-	}
-}
-
 // GetForwardTime returns when Forward should next be called. ok is false if it has nothing to send.
 func (p *Pool) GetForwardTime() (forwardAt int64, ok bool) {
 	f := &p.forwarder
-	return f.forwardedAt + forwardInterval, len(f.links) > 0 && (f.hasHeldWrites || len(f.submissions) > 0)
+	return f.forwardedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites
 }
 
-// Forward returns the messages to send now. A coordinator passes each submission to the others once.
+// Forward returns the messages to send now.
 // Every seat sends each held write to one coordinator after another until it is saved, so in a
 // backlog the lanes receive different writes.
 func (p *Pool) Forward(now int64) (forwards []Forward) {
@@ -121,10 +100,8 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 	f.assignCopies(changes, 1)
 	f.assignCopies(append(renewals, changes...), len(f.links))
 
-	submissions := f.takeSubmissions()
 	for i := range f.links {
 		l := &f.links[i]
-		l.entries = append(l.entries, submissions...)
 		if len(l.entries)+len(l.renewals) > 0 {
 			forwards = append(forwards, Forward{SeatIndex: l.seatIndex, Entries: l.entries, Renewals: l.renewals})
 		}
@@ -212,17 +189,4 @@ func (f *forwarder) assignCopy(w *write) {
 			return
 		}
 	}
-}
-
-func (f *forwarder) takeSubmissions() []snapshot.Entry {
-	submissions := f.submissions
-	f.submissions = nil
-	length := 0
-	for i, entry := range submissions {
-		length += entry.GetFullLength()
-		if length > maxSubmissionLength {
-			return submissions[:i]
-		}
-	}
-	return submissions
 }

@@ -148,9 +148,6 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
-	if source == Submitted && !p.Contains(w.Entry) {
-		p.forwarder.queueSubmission(now, w)
-	}
 	p.length -= r.getLength()
 	r.putWrite(w)
 	p.length += r.getLength()

@@ -43,17 +43,22 @@ func (l *loadedCohort) scheduleRotation() {
 	l.schedule(activatesAt, func() { l.coordinators = members[:10] })
 }
 
-// submitUntilSaved acts as a provider that tries another coordinator after each 3.5 s, or after a seal.
+// submitUntilSaved acts as a provider that tries other coordinators after each 3.5 s, or after a seal.
 func (l *loadedCohort) submitUntilSaved(entry snapshot.Entry, onSaved func(latency int64)) {
-	coordinator, deadline := l.coordinators[l.random.IntN(len(l.coordinators))], l.now+3_500
-	coordinator.submitEntry(entry, false)
+	const fanOut = 3
+	var coordinator *node
+	for _, index := range l.random.Perm(len(l.coordinators))[:fanOut] {
+		coordinator = l.coordinators[index]
+		coordinator.submitEntry(entry, false)
+	}
+	deadline := l.now + 3_500
 	var poll func()
 	poll = func() {
 		latest, state := coordinator.seat.View().GetLatest()
 		switch {
 		case latest != nil && latest.Checkpoint.Kind == snapshot.KindState && state.Covers(&coordinator.config.Header.Layout, entry):
 			const receiptLength = 1_100
-			coordinator.transmit(receiptLength, func() { onSaved(l.now + linkDelay - entry.Record.IssuedAt()) })
+			coordinator.transmit(fanOut*receiptLength, func() { onSaved(l.now + linkDelay - entry.Record.IssuedAt()) })
 		case l.now >= deadline || coordinator.seat.View().IsSealed:
 			l.submitUntilSaved(entry, onSaved)
 		default:

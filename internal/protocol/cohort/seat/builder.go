@@ -2,15 +2,20 @@ package seat
 
 import (
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 const (
-	// forwardingDelay is how long, in milliseconds, before a slot a coordinator must have held a write to
-	// insist on it in that slot. An earlier rank may not have received a later one.
-	forwardingDelay = 300
+	// A coordinator shares up to maxSharedLength bytes of writes with sharingRankCount ranks, at most
+	// maxSharingLead milliseconds before their slot. With 20% liars, all of those lie in 0.8% of the slots.
+	maxSharedLength  = 12_000
+	sharingRankCount = 3
+	maxSharingLead   = 200
+	// After crowdedBatchCount batches in one slot, a few remaining writes wait for the next one.
+	crowdedBatchCount = 3
 	// minProposedLength, in bytes, fits the longest entry in each share of a batch.
 	minProposedLength = 4_500
 	// A batch above backlogLength bytes indicates a backlog, in which coordinators rely on each other's
@@ -43,29 +48,49 @@ func (b *batchBuilder) hasHandover() bool {
 	return b.store.IsOpen(b.SeatIndex) && !entries.IsEmpty()
 }
 
-// hasWork reports whether the lane has something to add to state in slot.
-func (b *batchBuilder) hasWork(state snapshot.State, slot int64, ignoresHandover bool) bool {
-	if b.findPendingBatch() != nil || !ignoresHandover && b.hasHandover() {
-		return true
+func (e *environment) getSharingLead() int64 { return min(maxSharingLead, e.slotDuration()/2) }
+
+// shareWrites sends the most urgent writes that state lacks to the first ranks of slot.
+func (b *batchBuilder) shareWrites(state mempool.State, slot int64) {
+	writes := &message.ForwardedWrites{}
+	for _, entry := range truncateEntries(b.writes.pool.SelectBatch(state, slot, maxSharedLength).Entries, maxSharedLength) {
+		writes.Registrations = append(writes.Registrations, entry.Registration())
 	}
-	return b.store.IsOpen(b.SeatIndex) && b.writes.pool.HasUncovered(b.writes.adaptState(state), slot, slot-forwardingDelay)
+	seats := selectSeats(b.laneCount(), func(seat int) bool { return seat != b.SeatIndex && b.planTurn(seat, slot).rank < sharingRankCount })
+	if len(writes.Registrations) > 0 && len(seats) > 0 {
+		b.sendDeferrable(b.signEnvelope(&message.SeatMessage{Writes: writes}), seats...)
+	}
 }
 
-// buildBatch stores and returns the next batch after head, or nil. In a backlog it omits the writes
-// that proposed holds. isUrgent is set if a checkpoint that holds the batch should follow at once.
-func (b *batchBuilder) buildBatch(head *lane.Version, proposed snapshot.State) (batch *lane.Batch, isUrgent bool) {
+// hasWrites reports whether the lane should add writes to state in slot, which has batchCount batches so far.
+// A write that arrived too late to be shared waits for the next slot.
+func (b *batchBuilder) hasWrites(state mempool.State, slot int64, batchCount int) bool {
+	pool, receivedBy := b.writes.pool, slot-b.getSharingLead()-1
+	switch {
+	case !b.store.IsOpen(b.SeatIndex):
+		return b.findPendingBatch() != nil
+	case batchCount < crowdedBatchCount:
+		return pool.HasUncovered(state, slot, receivedBy)
+	}
+	return pool.HasUncovered(state, slot, receivedBy-b.slotDuration()) ||
+		measureEntries(state, pool.SelectBatch(state, slot, 2*minProposedLength).Entries) > backlogLength
+}
+
+// buildBatch stores and returns the next batch after head, or nil. In a backlog it omits the writes that
+// other lanes have claimed. isUrgent is set if a checkpoint that holds the batch should follow at once.
+func (b *batchBuilder) buildBatch(head *lane.Version, claimed claimedState) (batch *lane.Batch, isUrgent bool) {
 	if !b.store.IsOpen(b.SeatIndex) {
 		return nil, false
 	}
 	handoverEntries, images := b.importer.listReadyEntries()
 	var selected mempool.Batch
 	if len(images) == 0 { // writes would delay the import, and cannot be compressed before it
-		selected = b.selectWrites(head, proposed, lane.MaxBatchLength-len(codec.Encode(&handoverEntries)))
+		selected = b.selectWrites(claimed, head.Timestamp, lane.MaxBatchLength-len(codec.Encode(&handoverEntries)))
 	}
 	if len(selected.Entries) == 0 && handoverEntries.IsEmpty() {
 		return nil, false
 	}
-	b.budget.spend(b.now, b.getProposalLimit(), b.measureEntries(head.State, selected.Entries))
+	b.budget.spend(b.now, b.getProposalLimit(), measureEntries(claimed, selected.Entries))
 	batch = lane.NewBatch(b.SeatIndex, head.Vector[b.SeatIndex]+1, selected.Entries, handoverEntries)
 	batch.Images = images
 	for _, entry := range selected.Entries {
@@ -77,26 +102,31 @@ func (b *batchBuilder) buildBatch(head *lane.Version, proposed snapshot.State) (
 
 // selectWrites returns the writes that the lane's budget and the uplink allow, of at most maxFullLength
 // bytes without compression.
-func (b *batchBuilder) selectWrites(head *lane.Version, proposed snapshot.State, maxFullLength int) mempool.Batch {
+func (b *batchBuilder) selectWrites(claimed claimedState, slot int64, maxFullLength int) mempool.Batch {
 	maxLength := max(maxProposalDuration*b.getUplinkRate()/b.countFirstCopies(), minProposedLength)
 	maxLength = min(maxLength, int(b.budget.getBalance(b.now, b.getProposalLimit())))
-	selected := b.writes.pool.SelectBatch(b.writes.adaptState(head.State), head.Timestamp, maxLength)
-	if proposed.Root() != head.State.Root() && b.measureEntries(head.State, selected.Entries) > backlogLength {
-		selected = b.writes.pool.SelectBatch(b.writes.adaptState(proposed), head.Timestamp, maxLength)
+	selected := b.writes.pool.SelectBatch(claimed.poolState, slot, maxLength)
+	if len(claimed.claims) > 0 && measureEntries(claimed, selected.Entries) > backlogLength {
+		selected = b.writes.pool.SelectBatch(claimed, slot, maxLength)
 	}
-	for index, entry := range selected.Entries {
-		maxFullLength -= entry.GetFullLength()
-		if maxFullLength < 0 {
-			selected.Entries = selected.Entries[:index]
-			break
-		}
-	}
+	selected.Entries = truncateEntries(selected.Entries, maxFullLength)
 	return selected
 }
 
-func (b *batchBuilder) measureEntries(state snapshot.State, entries []snapshot.Entry) (length int) {
+// truncateEntries returns the leading entries that fit maxFullLength bytes without compression.
+func truncateEntries(entries []snapshot.Entry, maxFullLength int) []snapshot.Entry {
+	for index, entry := range entries {
+		maxFullLength -= entry.GetFullLength()
+		if maxFullLength < 0 {
+			return entries[:index]
+		}
+	}
+	return entries
+}
+
+func measureEntries(state mempool.State, entries []snapshot.Entry) (length int) {
 	for _, entry := range entries {
-		length += state.MeasureEntry(b.layout(), entry)
+		length += state.MeasureEntry(entry)
 	}
 	return length
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 // Durations in milliseconds.
@@ -36,6 +37,8 @@ type coordinator struct {
 	turn       turn
 	round      *round
 	congestion congestion
+	// sharedSlot is the latest slot for which the seat has shared its writes.
+	sharedSlot int64
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
 	failedRoundCount int
 	// sealingSince is when the seat became able to sign seals, or 0.
@@ -72,6 +75,9 @@ func (c *coordinator) advance() {
 	if c.takesTurns() {
 		c.held.Raise(c.now, c.store.Held())
 		c.advanceTurn()
+	}
+	if c.takesTurns() && !c.lifetime.isSealed {
+		c.shareWrites()
 	}
 }
 
@@ -168,31 +174,35 @@ func (c *coordinator) takeTurn() (delay int64) {
 	}
 	isCertified := c.hasAdequateCertificate(required)
 	isBackingOff := c.turn.rank > 0 && c.congestion.isBackingOff(c.now)
-	hasWork := func(state snapshot.State, ignoresHandover bool) bool {
-		return !isSeal && !isBackingOff && c.builder.hasWork(state, slot, ignoresHandover)
+	others := c.summarizeRequests(head, required)
+	if c.turn.rank == 0 {
+		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
-	if isCertified && !hasWork(head.State, false) {
+	hasWork := func(state mempool.State, ignoresHandover bool) bool {
+		return !isSeal && (!ignoresHandover && c.builder.hasHandover() || !isBackingOff && c.builder.hasWrites(state, slot, others.batchCount))
+	}
+	if isCertified && !hasWork(others.state.poolState, false) {
 		return 0
 	}
-	others := c.summarizeRequests(head, required)
-	awaitsBatch := others.hasUnseenBatch && c.now+postponement < slot+c.slotDuration()
-	if c.turn.rank > 0 && !c.turn.isPostponed && others.isAdequate && (awaitsBatch || !hasWork(others.state, others.hasImports)) {
+	if c.turn.rank > 0 && !c.turn.isPostponed && others.isAdequate && !hasWork(others.state, others.hasImports) {
 		if others.hasImports || c.congestion.isCongested() {
 			return slowRoundDuration
 		}
 		return postponement
 	}
-	batch, isUrgent := c.selectBatch(head, others.state)
+	// Requests without a batch are equal, so overloaded members sign once for all of them.
+	var batch *lane.Batch
+	var isUrgent bool
+	if !isSeal && (!isBackingOff && !c.isStalled() || c.builder.hasHandover()) {
+		batch, isUrgent = c.selectBatch(head, others.state)
+	}
 	if batch != nil || !isCertified {
 		c.startRound(slot, batch, isUrgent && c.canAffordFollowUp())
 	}
 	return 0
 }
 
-func (c *coordinator) selectBatch(head *lane.Version, proposed snapshot.State) (batch *lane.Batch, isUrgent bool) {
-	if c.lifetime.isSealed {
-		return nil, false
-	}
+func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (batch *lane.Batch, isUrgent bool) {
 	if pending := c.builder.findPendingBatch(); pending != nil {
 		// A batch that members keep refusing must not stop the coordinator's checkpoints.
 		c.failedRoundCount++
@@ -202,10 +212,22 @@ func (c *coordinator) selectBatch(head *lane.Version, proposed snapshot.State) (
 		return pending, true
 	}
 	c.failedRoundCount = 0
-	if c.turn.rank == 0 {
-		proposed = head.State // liars must not be able to reserve a write against every honest turn
+	return c.builder.buildBatch(head, claimed)
+}
+
+// shareWrites sends unsaved writes to the first ranks of the next slot, so that few batches save them all.
+func (c *coordinator) shareWrites() {
+	nextSlot := c.roundDownToSlot(c.now) + c.slotDuration()
+	if c.sharedSlot == nextSlot {
+		nextSlot += c.slotDuration()
 	}
-	return c.builder.buildBatch(head, proposed)
+	if c.builder.writes.pool.Len() == 0 || !c.awaitTime(max(nextSlot, c.startsAt+c.slotDuration())-c.getSharingLead()) {
+		return
+	}
+	c.sharedSlot = nextSlot
+	if !c.isStalled() {
+		c.builder.shareWrites(c.summarizeRequests(c.computeHead(), snapshot.Vector{}).state, nextSlot)
+	}
 }
 
 // isStalled reports whether the cohort has had no certificate for longer than the voting window.

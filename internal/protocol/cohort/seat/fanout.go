@@ -54,9 +54,10 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 	}
 	// The other coordinators repeat the same writes unless they learn of this request soon.
 	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex })
-	if 2*len(coordinators)*length > maxDirectDuration*rate {
+	if request.Content != nil && 2*len(coordinators)*length > maxDirectDuration*rate {
 		notice := request
 		notice.Content = nil
+		notice.Claims = listClaims(request.Content)
 		f.sendAttempt(notice, coordinators)
 		coordinators = nil
 	}

@@ -54,8 +54,10 @@ type requester struct {
 	// latest is the latest request, and attempts has a bit for each attempt received with its timestamp.
 	latest   ballotKey
 	attempts uint32
-	// hasImports is set if the batch of the latest request is known to hold an import.
-	hasImports bool
+	// batchTimestamp is that of the latest request with a batch. hasImports and claims describe that batch.
+	batchTimestamp int64
+	hasImports     bool
+	claims         []byte
 	// lastSignature identifies the last received request, whose second relayed copy needs no verification.
 	lastSignature message.IdentitySignature
 	pending       *pendingRequest
@@ -87,13 +89,30 @@ func (r *requester) enqueue(request *message.VoteRequest, length int) {
 			r.pending.batch = previous.batch
 		}
 	}
-	r.hasImports = r.hasImports && key.batch == r.latest.batch
 	if request.Content != nil {
 		r.pending.Content = request.Content
 		r.pending.contentLength = length
-		r.hasImports = len(request.Content.Handover.Imports) > 0
 	}
 	r.latest = key
+}
+
+// describeBatch records what a coordinator needs to know of another coordinator's batch.
+func (r *requester) describeBatch(request *message.VoteRequest) {
+	if request.Timestamp != r.batchTimestamp {
+		r.hasImports = false
+		r.claims = nil
+	}
+	claims := request.Claims
+	if request.Content != nil {
+		r.hasImports = len(request.Content.Handover.Imports) > 0
+		claims = listClaims(request.Content)
+	}
+	if len(claims) > 0 {
+		r.claims = claims[:min(len(claims), maxClaimCount*len(claim{}))]
+	}
+	if request.Batch != nil {
+		r.batchTimestamp = request.Timestamp
+	}
 }
 
 // checkRequest rejects a request that no honest seat sends, whatever its state and its clock.

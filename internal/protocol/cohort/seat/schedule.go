@@ -6,8 +6,12 @@ import (
 )
 
 const (
-	// maxDelayedRank is the last rank with a start time of its own. Later ranks start with it.
-	maxDelayedRank = 7
+	// The ranks up to maxEarlyRank start 200 ms apart in a default slot. Later ones, which rarely have
+	// a turn except in a backlog, start 85 ms apart.
+	maxEarlyRank        = 4
+	earlyRankSpacing    = 200
+	lateRankSpacing     = 85
+	defaultSlotDuration = 1_500
 	// maxStalledRank is the last rank that takes turns while the cohort certifies nothing. More turns
 	// would only deepen an overload.
 	maxStalledRank = 3
@@ -32,6 +36,6 @@ func (e *environment) planTurn(seat int, slot int64) turn {
 		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(e.Header.Seed[:]), uint64(slotIndex)))
 		rank = 1 + random.Perm(e.laneCount() - 1)[rank-1]
 	}
-	// With the default slot, ranks start 200 ms apart.
-	return turn{slot: slot, rank: rank, startsAt: slot + int64(min(rank, maxDelayedRank))*2*e.slotDuration()/(2*maxDelayedRank+1)}
+	offset := int64(min(rank, maxEarlyRank)*earlyRankSpacing + max(rank-maxEarlyRank, 0)*lateRankSpacing)
+	return turn{slot: slot, rank: rank, startsAt: slot + offset*e.slotDuration()/defaultSlotDuration}
 }

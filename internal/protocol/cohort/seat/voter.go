@@ -71,6 +71,9 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	if err := v.history.acceptCertificates(request.Certificates); err != nil {
 		return err
 	}
+	if v.isCoordinator(v.SeatIndex) {
+		r.describeBatch(request)
+	}
 	r.enqueue(request, len(envelope.Body))
 	return nil
 }
@@ -192,6 +195,8 @@ func (v *voter) storeBatch(r *requester) (err error) {
 	case v.store.HasContent(request.Batch.ID):
 		return nil
 	case request.batch != nil:
+	case request.Content == nil && len(request.Claims) > 0:
+		return errRefused // the relays are about to deliver it
 	case request.Content == nil:
 		v.sendRefusal(r, true)
 		return errRefused

@@ -18,12 +18,11 @@ import (
 // ErrBanned reports a write by a key that the authorities have banned.
 var ErrBanned = errors.New("provider is banned")
 
-// A coordinator verifies this many new forwarded entries per second from one member or one coordinator,
-// in bursts of forwardBurstCount. Each exceeds what the mempool sends.
+// A coordinator verifies forwardsPerSecond new entries from one seat, in bursts of forwardBurstCount.
+// An honest seat forwards and shares fewer.
 const (
-	memberForwardsPerSecond      = 25
-	coordinatorForwardsPerSecond = 150
-	forwardBurstCount            = 150
+	forwardsPerSecond = 40
+	forwardBurstCount = 150
 )
 
 // poolState implements mempool.State.
@@ -172,10 +171,7 @@ func (q *writeQueue) addForwarded(entries []snapshot.Entry) error {
 }
 
 func (q *writeQueue) spendForwardBudget(sender, entryCount int) bool {
-	limit := rateLimit{rate: memberForwardsPerSecond / 1_000.0, burst: forwardBurstCount}
-	if q.isCoordinator(sender) {
-		limit.rate = coordinatorForwardsPerSecond / 1_000.0
-	}
+	limit := rateLimit{rate: forwardsPerSecond / 1_000.0, burst: forwardBurstCount}
 	if q.forwardBudgets[sender] == nil {
 		q.forwardBudgets[sender] = &tokenBucket{}
 	}
