@@ -32,7 +32,7 @@ type Envelope struct {
 func SignEnvelope(network record.NetworkID, cohort epoch.CohortID, sender int, key ed25519.PrivateKey, body *SeatMessage) *Envelope {
 	envelope := &Envelope{Cohort: cohort, Sender: sender, Body: codec.Encode(body)}
 	digest := envelope.computeDigest(network)
-	envelope.Signature = IdentitySignature(ed25519.Sign(key, digest[:]))
+	envelope.Signature = IdentitySignature(record.SignMessage(key, digest[:]))
 	return envelope
 }
 

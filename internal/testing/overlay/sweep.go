@@ -21,6 +21,7 @@ func replaceSignatures() []Edit {
 	return []Edit{
 		ReplaceText(certificatePackage, `"`+modulePath+"/"+certificatePackage+`/blstcurve"`, `blstcurve "`+modulePath+`/internal/testing/overlay/insecurecurve"`),
 		PrependStatements("crypto/ed25519", "Sign", "publicKey := privateKey[32:];"+hashKeyAndMessage+"return append(digest[:], digest[:]...)", "crypto/sha256"),
+		PrependStatements(recordPackage, "SignMessage", "return import0.Sign(privateKey, message)", "crypto/ed25519"),
 		PrependStatements(recordPackage, "PublicKey.VerifySignature",
 			"publicKey := k[:];"+hashKeyAndMessage+"return len(signature) == 64 && [32]byte(signature) == digest && [32]byte(signature[32:]) == digest", "crypto/sha256"),
 		PrependStatements("internal/format/message", "Envelope.computeDigest", `
