@@ -92,6 +92,7 @@ func (a *admission) admitRequest(request *requestContext, cost time.Duration) er
 	}
 	switch {
 	case !payer.isValidated && !a.unvalidated.Allow(request.class, cost.Seconds()):
+		a.scheduler.recordDemand()
 		return errNeedsToken
 	case payer.isValidated && !a.hostCPU.Allow(payer, cost.Seconds()):
 		return a.refuseRequest(a.hostCPU.GetDelay(payer))
@@ -182,5 +183,7 @@ func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) 
 	}
 	if a.notices.Allow(isValidated, cost) {
 		_ = a.scheduler.sendEntry(&entry)
+	} else {
+		a.scheduler.recordDemand()
 	}
 }

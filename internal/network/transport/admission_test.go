@@ -181,3 +181,19 @@ func TestWriteIsHandledWithoutEgressAndCountedIfShed(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfFewHostsShedsNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hostCount, requestCount = 6, 6_000
+		network, core, config := newVirtualNetwork(t, 0), netem.NewVirtualCore(), configureServer()
+		config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
+			core.SpendTime(handlerCost)
+			return []byte{}
+		}
+		server := network.startEndpoint(serverPort, config)
+		workload{network.startClients(100, hostCount, transport.Config{}), server, transport.ClassControl, 0, requestCount, time.Second}.startCalls(t)()
+		if count := server.Statistics().ShedWrites; count > 0 {
+			t.Errorf("ShedWrites=%d, expected 0", count)
+		}
+	})
+}

@@ -162,3 +162,25 @@ func TestWindowReopensAfterBurstLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestRateRecoversFromDelayThatWasNotItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const phaseDuration = 10 * time.Second
+		network, config := newVirtualNetwork(t, 0), configureServer()
+		config.BudgetBitsPerSecond = 0
+		server := network.startEndpoint(serverPort, config)
+		runPhase := func(firstPort uint16, perSecond float64) *workloadResult {
+			clients := network.startClients(firstPort, uint16(perSecond*phaseDuration.Seconds()), transport.Config{})
+			return workload{clients, server, transport.ClassLookup, 3000, perSecond, phaseDuration}.startCalls(t)()
+		}
+		for index, jitter := range []time.Duration{0, 800 * time.Millisecond, 0} {
+			if err := network.emulator.SetLinks([][]netem.Link{{{Delay: roundTripTime / 2, Jitter: jitter}}}); err != nil {
+				t.Fatal(err)
+			}
+			runPhase(uint16(1000*(index+1)), 10)
+		}
+		if result := runPhase(10_000, 100); result.countFailures() > result.callCount/10 {
+			t.Errorf("%d of %d first calls failed, expected at most a tenth; egress=%+v", result.countFailures(), result.callCount, server.GetEgress())
+		}
+	})
+}

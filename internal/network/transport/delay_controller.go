@@ -18,8 +18,11 @@ const (
 	emptyQueueDelay = 5 * time.Millisecond
 	increaseStep    = 0.01
 	maxStepCount    = 25
-	// staleRateAge is the time without a change after which a low rate doubles.
-	staleRateAge = 5 * time.Minute
+	// Few uplinks are slower than lowLinkRate, 1.5 Mbit/s. Below it the rate at most halves at a time, and only while it is used up.
+	lowLinkRate = 187_500
+	// A rate doubles after staleRateAge without a change, or after staleLowRateAge if it is below lowLinkRate.
+	staleRateAge    = 5 * time.Minute
+	staleLowRateAge = 5 * time.Second
 	// maxSpacingExponent bounds the doubling of the probe spacing on a link with spare capacity.
 	maxSpacingExponent = 4
 )
@@ -57,7 +60,11 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	if c.congestedCount < referenceCount {
 		return false
 	}
-	c.setRate(min(c.rate, decreaseFactor*c.drainRate), now)
+	floor := min(c.rate, lowLinkRate)
+	if c.isLimiting {
+		floor = min(c.rate/2, lowLinkRate)
+	}
+	c.setRate(min(c.rate, max(decreaseFactor*c.drainRate, floor)), now)
 	c.resetCongestion()
 	c.decreasedAt = now
 	c.stepCount = 0
@@ -82,7 +89,11 @@ func (c *delayController) considerIncrease(sample delaySample, now time.Time) {
 // relaxStaleRate reports whether it changed the rate. Otherwise a peer that sends little
 // because its link seems slow would never learn that the link has recovered.
 func (c *delayController) relaxStaleRate(now time.Time) bool {
-	if c.rate >= initialLinkRate || now.Sub(c.changedAt) < staleRateAge {
+	maxAge := staleRateAge
+	if c.rate < lowLinkRate {
+		maxAge = staleLowRateAge
+	}
+	if c.rate >= initialLinkRate || now.Sub(c.changedAt) < maxAge {
 		return false
 	}
 	c.setRate(min(2*c.rate, initialLinkRate), now)

@@ -38,6 +38,7 @@ type exchange struct {
 	// request and context belong to the handler during stateRunning.
 	request       []byte
 	context       requestContext
+	backlogCost   int
 	response      []byte
 	responseClass Class
 	retryAfter    time.Duration

@@ -57,6 +57,13 @@ type delaySample struct {
 	laterSize int64
 }
 
+// discountStalls reduces the delay by a multiple of the time for which the probe and its echo waited
+// for a CPU. A starved host also delays datagrams where no timestamp shows it, as in a tunnel's process.
+func (s *delaySample) discountStalls(stallTime time.Duration) {
+	const stallFactor = 16
+	s.queueDelay -= min(stallFactor*stallTime, max(s.queueDelay, 0))
+}
+
 // estimateDrainTime returns when the queue will be empty if nothing more is sent.
 func (s *delaySample) estimateDrainTime() time.Time {
 	return s.sentAt.Add(s.queueDelay + computeTransferTime(float64(s.laterSize), s.drainRate))

@@ -197,11 +197,19 @@ func (s *scheduler) handleEcho(echo *packet, arrivedAt time.Time) {
 	holdTime := time.Duration(echo.timestamp) * time.Microsecond
 	if sample, ok := s.prober.finishProbe(echo.callID, arrivedAt.Add(-holdTime)); ok {
 		now := time.Now()
+		sample.discountStalls(holdTime + now.Sub(arrivedAt))
 		if s.uplink.addSample(sample, now) {
 			s.shaper.pausedUntil = now.Add(min(sample.estimateDrainTime().Sub(now), maxPause))
 		}
 		setPacingRate(s.shaper.pacer, s.uplink.rate, now)
 	}
+}
+
+// recordDemand notes that an allowance, which shrinks with the rate of the uplink, has refused something.
+func (s *scheduler) recordDemand() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.uplink.isLimiting = s.uplink.isLimiting || s.uplink.rate < initialLinkRate
 }
 
 // recordLoss notes that the client at address missed much of a response.

@@ -14,13 +14,17 @@ const (
 	maxRequestMemory = 128 << 20
 	// handlerMemory estimates the stack of a handler.
 	handlerMemory = 16 << 10
+	// maxWriteBacklog bounds the CPU time of the waiting requests of ClassControl, per handler. A few hosts
+	// then cannot make the writes of others wait until they are shed.
+	maxWriteBacklog = 500 * time.Millisecond
 )
 
 // datagramServer connects exchange state machines to the socket and to the handler.
 type datagramServer struct {
 	endpoint   *Endpoint
 	dispatcher dispatcher
-	memory     *limit.Semaphore[account]
+	// memory is in bytes, and writeBacklog in microseconds.
+	memory, writeBacklog *limit.Semaphore[account]
 
 	mutex             sync.Mutex // Also guards each exchange.
 	exchanges         exchangeTable
@@ -29,6 +33,7 @@ type datagramServer struct {
 
 func newDatagramServer(endpoint *Endpoint) *datagramServer {
 	s := &datagramServer{endpoint: endpoint, memory: limit.NewSemaphore[account](maxRequestMemory), exchanges: newExchangeTable()}
+	s.writeBacklog = limit.NewSemaphore[account](endpoint.config.HandlerCount * int(maxWriteBacklog.Microseconds()))
 	s.dispatcher = dispatcher{serveExchange: s.serveExchange, goroutines: &endpoint.goroutines, maxActiveCount: endpoint.config.HandlerCount}
 	return s
 }
@@ -94,7 +99,7 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	case errors.Is(err, errNeedsToken):
 	case err != nil:
 		x.rejectRequest(err)
-	case s.memory.TryAcquire(x.context.payer, handlerMemory+len(x.request)):
+	case s.reserveResources(x, &profile):
 		x.state = stateRunning
 		s.dispatcher.addExchange(x)
 	case !x.isValidated:
@@ -103,6 +108,21 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	default:
 		x.rejectRequest(s.endpoint.admission.shedRequest(profile.Class))
 	}
+}
+
+// reserveResources reports whether x fits its payer's share of the memory and of the backlog.
+func (s *datagramServer) reserveResources(x *exchange, profile *RequestProfile) bool {
+	if !s.memory.TryAcquire(x.context.payer, handlerMemory+len(x.request)) {
+		return false
+	}
+	if profile.Class == ClassControl {
+		x.backlogCost = int(profile.Cost.Microseconds())
+	}
+	if x.backlogCost > 0 && !s.writeBacklog.TryAcquire(x.context.payer, x.backlogCost) {
+		s.memory.Release(x.context.payer, handlerMemory+len(x.request))
+		return false
+	}
+	return true
 }
 
 // admitResponse applies the egress limits to a response whose request was exempt from them, or anonymous. It requires s.mutex.
@@ -115,6 +135,7 @@ func (s *datagramServer) admitResponse(x *exchange) {
 
 // serveExchange runs the handler, unless the capacity has gone while x waited.
 func (s *datagramServer) serveExchange(x *exchange) {
+	s.writeBacklog.Release(x.context.payer, x.backlogCost)
 	var response []byte
 	admission := s.endpoint.admission
 	err := admission.assignClass(&x.context, x.context.class)

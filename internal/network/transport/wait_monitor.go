@@ -6,42 +6,37 @@ import (
 )
 
 const (
-	// The CPU is overloaded once at least minLongWaitCount requests in a row, over overloadInterval,
-	// have waited longer than targetWait. A round's burst of cryptography is shorter.
-	targetWait       = 50 * time.Millisecond
-	minLongWaitCount = 4
-	overloadInterval = 300 * time.Millisecond
-	// overloadHoldTime without a long wait ends the overload.
+	// The CPU is overloaded while the mean wait of about meanWaitSampleCount requests exceeds targetWait.
+	targetWait          = 50 * time.Millisecond
+	meanWaitSampleCount = 8
+	// maxWaitSample keeps one stall from passing for an overload.
+	maxWaitSample = 3 * targetWait
+	// overloadHoldTime without a long mean wait ends the overload.
 	overloadHoldTime = time.Second
 )
 
-// waitMonitor tells a standing queue for the CPU from a burst, as CoDel (RFC 8289) does for
-// packets. The zero value is ready for use, also concurrently.
+// waitMonitor tells a standing queue for the CPU from a burst. It uses the mean wait and not the
+// least, as CoDel would, because under a CPU quota some requests never wait. The zero value is
+// ready for use, also concurrently.
 type waitMonitor struct {
-	mutex                           sync.Mutex
-	longWaitCount                   int
-	firstLongWaitAt, lastLongWaitAt time.Time
-	overloadedUntil                 time.Time
+	mutex                      sync.Mutex
+	meanWait                   time.Duration
+	sampledAt, overloadedUntil time.Time
 }
 
 // addSample records the whole wait of a request, from its arrival until it was started or shed.
 func (m *waitMonitor) addSample(wait time.Duration, class Class, now time.Time) {
+	if class > ClassRecords && wait <= targetWait {
+		return // It has overtaken the lookups.
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if wait <= targetWait {
-		if class <= ClassRecords { // A higher class overtakes the queue.
-			m.longWaitCount = 0
-		}
-		return
+	if now.Sub(m.sampledAt) > overloadHoldTime {
+		m.meanWait = 0
 	}
-	if m.longWaitCount == 0 || now.Sub(m.lastLongWaitAt) > overloadHoldTime {
-		m.longWaitCount = 0
-		m.firstLongWaitAt = now
-	}
-	m.longWaitCount++
-	m.lastLongWaitAt = now
-	isStanding := m.longWaitCount >= minLongWaitCount && now.Sub(m.firstLongWaitAt) >= overloadInterval
-	if isStanding || now.Before(m.overloadedUntil) {
+	m.sampledAt = now
+	m.meanWait += (min(wait, maxWaitSample) - m.meanWait) / meanWaitSampleCount
+	if m.meanWait > targetWait {
 		m.overloadedUntil = now.Add(overloadHoldTime)
 	}
 }
