@@ -24,6 +24,8 @@ const (
 	// saveTimeout bounds a write, because go-libp2p passes contexts without a deadline.
 	saveTimeout         = 30 * time.Second
 	maintenanceInterval = time.Second
+	// startTimeout lets a write start. The node completes it in the background.
+	startTimeout = 20 * time.Millisecond
 	// addressBudget is the part of a record, in bytes, that its other fields leave for addresses.
 	addressBudget = record.MaxLength - 256
 )
@@ -45,7 +47,7 @@ func (r *Router) Advertise(ctx context.Context, namespace string, options ...dis
 	if settings.Ttl < 0 {
 		return 0, fmt.Errorf("%w: ttl=%s is negative", cohortnet.ErrInvalidArgument, settings.Ttl)
 	}
-	lifetime := cmp.Or(settings.Ttl, time.Duration(r.genesis.Parameters.DefaultLease)*time.Millisecond)
+	lifetime := cmp.Or(settings.Ttl, time.Duration(r.node.Parameters().DefaultLease)*time.Millisecond)
 	if err := r.advertiseTopic(ctx, cidtopic.HashNamespace(namespace), lifetime); err != nil {
 		return 0, err
 	}
@@ -75,6 +77,9 @@ func (r *Router) StopProviding(ctx context.Context, key cid.Cid) error {
 }
 
 func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time.Duration) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	addresses := r.listAddresses()
@@ -92,6 +97,9 @@ func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time
 }
 
 func (r *Router) withdrawTopic(ctx context.Context, topic string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	r.mutex.Lock()
@@ -132,7 +140,7 @@ func (r *Router) maintainAdvertisements(ctx context.Context) {
 			if registration.Withdrawing {
 				continue
 			}
-			if err := r.reconcileTopic(ctx, registration.Topic); err != nil && !errors.Is(err, context.Canceled) {
+			if err := r.reconcileTopic(ctx, registration.Topic); err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
 				r.logger.Warn("cannot update a registration", "topic", registration.Topic, "error", err)
 			}
 		}
@@ -142,18 +150,19 @@ func (r *Router) maintainAdvertisements(ctx context.Context) {
 // reconcileTopic withdraws a registration that has ended or is left from an earlier run, and
 // replaces one whose addresses are outdated.
 func (r *Router) reconcileTopic(ctx context.Context, topic string) (err error) {
-	// With a canceled context, a write returns at once and the node completes it in the background.
-	ctx, cancel := context.WithCancel(ctx)
-	cancel()
 	addresses := r.listAddresses()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	switch current := r.advertisements[topic]; {
 	case current == nil:
 		_, err = r.node.Withdraw(ctx, topic)
 	case !slices.Equal(current.addresses, addresses):
-		current.addresses = addresses
 		_, err = r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+		if err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
+			current.addresses = addresses
+		}
 	}
 	return err
 }

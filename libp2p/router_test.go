@@ -1,6 +1,7 @@
 package cohortp2p
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -70,6 +71,7 @@ func TestRouter(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, provider, seeker *Router){
 		"GossipSubExchangesAMessage":    testGossipSub,
 		"NamespacesMatchTheirCIDs":      testNamespacesMatchCIDs,
+		"CanceledWriteChangesNothing":   testCanceledWrite,
 		"OtherHashFunctions":            testOtherHashFunctions,
 		"UnrepeatedAdvertisementEnds":   testAdvertisementEnds,
 		"AddressChangeIsPublished":      testAddressChange,
@@ -113,6 +115,20 @@ func testOtherHashFunctions(t *testing.T, provider, seeker *Router) {
 	testnet.WaitUntil(t, lease, "the provider is found", isFound)
 	requireNoError(t, provider.StopProviding(t.Context(), key))
 	testnet.WaitUntil(t, lease, "the provider is absent", func() bool { return !isFound() })
+}
+
+func testCanceledWrite(t *testing.T, provider, _ *Router) {
+	must(provider.Advertise(t.Context(), "kept", discovery.TTL(time.Hour)))
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	key := cid.NewCidV1(cid.Raw, must(multihash.Sum([]byte("canceled"), multihash.SHA2_256, -1)))
+	if provider.Provide(canceled, key, true) == nil || provider.Withdraw(canceled, "kept") == nil {
+		t.Error("a write with a canceled context succeeded")
+	}
+	time.Sleep(2 * maintenanceInterval)
+	if registrations := provider.Status().Registrations; len(registrations) != 1 || !registrations[0].Saved {
+		t.Errorf("registrations=%+v, expected the first one only", registrations)
+	}
 }
 
 func testAdvertisementEnds(t *testing.T, provider, seeker *Router) {
