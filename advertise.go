@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node/write/provider"
 )
 
@@ -21,6 +22,8 @@ type Receipt struct {
 	CohortSize int
 	// ExpiresAt is the end of the saved lease, which the node renews halfway.
 	ExpiresAt time.Time
+	// Warnings name doubtful spellings of the topic and the tags, such as a trailing space.
+	Warnings []string
 }
 
 // Advertise registers the node as a provider of topic, replacing its earlier advertisement,
@@ -28,7 +31,8 @@ type Receipt struct {
 //
 // If ctx ends first, the error is a *NotSavedError and the node keeps trying in the background.
 func (n *Node) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Receipt, error) {
-	return convertReceipt(n.peer.Advertise(ctx, topic, advertisement))
+	saved, err := n.peer.Advertise(ctx, topic, advertisement)
+	return convertReceipt(topic, saved, err)
 }
 
 // Withdraw ends the node's registration under topic and returns once the withdrawal is saved.
@@ -36,14 +40,18 @@ func (n *Node) Advertise(ctx context.Context, topic string, advertisement Advert
 // If ctx ends first, the error is a *NotSavedError and the node keeps trying in the
 // background. Renewal stops in either case.
 func (n *Node) Withdraw(ctx context.Context, topic string) (*Receipt, error) {
-	return convertReceipt(n.peer.Withdraw(ctx, topic))
+	saved, err := n.peer.Withdraw(ctx, topic)
+	return convertReceipt(topic, saved, err)
 }
 
-func convertReceipt(saved *provider.Confirmation, err error) (*Receipt, error) {
+func convertReceipt(topic string, saved *provider.Confirmation, err error) (*Receipt, error) {
 	if errors.Is(err, provider.ErrInvalidArgument) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return &Receipt{AckCount: saved.AckCount, QuorumSize: saved.QuorumSize, CohortSize: saved.CohortSize, ExpiresAt: saved.ExpiresAt}, nil
+	return &Receipt{
+		AckCount: saved.AckCount, QuorumSize: saved.QuorumSize, CohortSize: saved.CohortSize, ExpiresAt: saved.ExpiresAt,
+		Warnings: spelling.ListWarnings(topic, saved.Record.Tags()),
+	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
@@ -48,8 +49,9 @@ func parseProviderID(id string) (record.PublicKey, error) {
 
 // scope is the validated topic and filter of a lookup.
 type scope struct {
-	topic  record.TopicID
-	filter sampling.Filter
+	topic    record.TopicID
+	filter   sampling.Filter
+	warnings []string
 }
 
 func parseScope(topic string, filter Filter) (scope, error) {
@@ -71,5 +73,5 @@ func parseScope(topic string, filter Filter) (scope, error) {
 		}
 		parsed.Issuers = append(parsed.Issuers, record.PublicKey(issuer))
 	}
-	return scope{topicID, parsed}, nil
+	return scope{topicID, parsed, spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)}, nil
 }

@@ -23,14 +23,14 @@ func (n *Node) Sample(ctx context.Context, topic string, options SampleOptions) 
 	if err != nil {
 		return nil, err
 	}
-	return convertResult(n.peer.Seeker().Sample(ctx, parsed.topic,
+	return parsed.convertResult(n.peer.Seeker().Sample(ctx, parsed.topic,
 		seeker.SampleOptions{Count: options.Count, AllowPartial: options.AllowPartial, Filter: parsed.filter}))
 }
 
 // Resume continues a refused or partial sample with the same snapshot and ranks, so that the
 // failure has no influence on the outcome. Peers serve a snapshot for a limited time; resume promptly.
 func (n *Node) Resume(ctx context.Context, lookup *Lookup) (*Result, error) {
-	return convertResult(n.peer.Seeker().Resume(ctx, lookup))
+	return scope{}.convertResult(n.peer.Seeker().Resume(ctx, lookup))
 }
 
 // ListOptions parameterizes Node.List.
@@ -50,7 +50,7 @@ func (n *Node) List(ctx context.Context, topic string, options ListOptions) (*Re
 	if err != nil {
 		return nil, err
 	}
-	return convertResult(n.peer.Seeker().List(ctx, parsed.topic,
+	return parsed.convertResult(n.peer.Seeker().List(ctx, parsed.topic,
 		seeker.ListOptions{Cursor: options.Cursor, Limit: options.Limit, AllowPartial: options.AllowPartial, Filter: parsed.filter}))
 }
 
@@ -81,5 +81,5 @@ func (n *Node) DescribeTopic(ctx context.Context, topic string) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
-	return convertResult(n.peer.Seeker().DescribeTopic(ctx, parsed.topic))
+	return parsed.convertResult(n.peer.Seeker().DescribeTopic(ctx, parsed.topic))
 }

@@ -47,9 +47,11 @@ type Result struct {
 	NextCursor string
 	// Lookup is set if Node.Resume may complete a partial sample.
 	Lookup *Lookup
+	// Warnings name doubtful spellings of the topic and the tags, such as a trailing space.
+	Warnings []string
 }
 
-func convertResult(source *seeker.Result, err error) (*Result, error) {
+func (s scope) convertResult(source *seeker.Result, err error) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +64,7 @@ func convertResult(source *seeker.Result, err error) (*Result, error) {
 		Faults:       source.Faults,
 		NextCursor:   source.NextCursor,
 		Lookup:       source.Lookup,
+		Warnings:     s.warnings,
 	}
 	for i, verified := range source.Providers {
 		result.Providers[i] = Provider{verified}

@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -9,6 +10,10 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
+	"example.com/cohortnet/internal/format/identity"
+	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -21,34 +26,56 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 	specification := must(openapi3.NewLoader().LoadFromURI(must(url.Parse(baseURL + "/v1/openapi.yaml"))))
 	requireNoError(t, specification.Validate(t.Context()))
 
+	client := must(httpapi.NewClient(baseURL, ""))
+	snapshot := must(client.DownloadSnapshot(t.Context(), "workers", proof.Rules{Count: 2}))
 	values := map[string]string{
 		"count": "2", "limit": "2", "allow_partial": "true", "proof": "true", "min_capacity": "0",
-		"tag": "even", "exclude_tag": "odd", "exclude_id": providerID, "issuer": providerID,
+		"tag": "even", "exclude_tag": "odd", "exclude_id": providerID, "issuer": providerID, "seed": "beacon", "digest": snapshot.Digest,
+	}
+	statement := identity.Statement{Challenge: make([]byte, 16), Binding: "tls:00"}
+	bodies := map[string][]byte{
+		"updateRegistration": []byte(`{"capacity": 1}`),
+		"createDraw":         must(json.Marshal(snapshot)),
+		"verifyDocument":     must(json.Marshal(must(proof.Draw(network.Genesis, snapshot, values["seed"])))),
+		"proveIdentity":      must(json.Marshal(statement)),
+		"verifyIdentity":     must(json.Marshal(api.IdentityClaim{Statement: statement, IdentityProof: *must(api.NewLocal(network.Peers[1]).ProveIdentity(statement))})),
 	}
 	for pattern, item := range specification.Paths.Map() {
 		target := baseURL + strings.NewReplacer("{topic}", "workers", "{provider_id}", providerID).Replace(pattern)
 		for method, operation := range item.Operations() {
 			t.Run(operation.OperationID, func(t *testing.T) {
-				query := url.Values{}
-				for _, parameter := range operation.Parameters {
-					if parameter.Value.In == openapi3.ParameterInQuery {
-						query.Set(parameter.Value.Name, values[parameter.Value.Name])
-					}
+				if strings.HasSuffix(operation.OperationID, "Registration") {
+					must(client.Advertise(t.Context(), "workers", api.Advertisement{Tags: []string{"even"}}))
 				}
-				validateResponse(t, method, target, http.StatusOK, operation.Responses.Status(http.StatusOK))
-				validateResponse(t, method, target+"?"+query.Encode(), http.StatusOK, operation.Responses.Status(http.StatusOK))
+				body, success := bodies[operation.OperationID], operation.Responses.Status(http.StatusOK)
+				requiredQuery, fullQuery := buildQueries(operation, values)
+				validateResponse(t, method, target+"?"+requiredQuery, body, http.StatusOK, success)
+				validateResponse(t, method, target+"?"+fullQuery, body, http.StatusOK, success)
 				if strings.Contains(pattern, "{topic}") {
-					validateResponse(t, method, strings.Replace(target, "workers", "%00", 1), http.StatusBadRequest, operation.Responses.Default())
+					validateResponse(t, method, strings.Replace(target, "workers", "%00", 1), body, http.StatusBadRequest, operation.Responses.Default())
 				}
 			})
 		}
 	}
 }
 
+func buildQueries(operation *openapi3.Operation, values map[string]string) (requiredQuery, fullQuery string) {
+	required, full := url.Values{}, url.Values{}
+	for _, reference := range operation.Parameters {
+		if parameter := reference.Value; parameter.In == openapi3.ParameterInQuery {
+			full.Set(parameter.Name, values[parameter.Name])
+			if parameter.Required {
+				required.Set(parameter.Name, values[parameter.Name])
+			}
+		}
+	}
+	return required.Encode(), full.Encode()
+}
+
 // validateResponse checks the first JSON value of the response.
-func validateResponse(t *testing.T, method, target string, expectedCode int, documented *openapi3.ResponseRef) {
+func validateResponse(t *testing.T, method, target string, requestBody []byte, expectedCode int, documented *openapi3.ResponseRef) {
 	t.Helper()
-	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(testnet.NewContext(t), method, target, nil)))
+	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(testnet.NewContext(t), method, target, bytes.NewReader(requestBody))))
 	requireNoError(t, err)
 	defer func() { _ = response.Body.Close() }()
 	var body any

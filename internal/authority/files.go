@@ -3,9 +3,7 @@ package authority
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -84,15 +82,7 @@ func LoadCurrentGenesis(directory string) (*epoch.Genesis, error) {
 
 func readFile(path string) ([]byte, error) {
 	const maxFileLength = 16 << 20
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(io.LimitReader(file, maxFileLength+1))
-	if len(data) > maxFileLength {
-		err = fmt.Errorf("%w: path=%q has more than %d bytes", codec.ErrMalformed, path, maxFileLength)
-	}
-	return data, errors.Join(err, file.Close())
+	return storage.ReadLimitedFile(path, maxFileLength)
 }
 
 func loadJSON(path string, target interface{ checkVersion() error }) error {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"example.com/cohortnet/internal/authority/ledger"
@@ -51,7 +50,7 @@ func SaveSecret(directory string, secret Secret) error {
 // LoadSecret reads the secret that SaveSecret wrote to directory.
 func LoadSecret(directory string) (Secret, error) {
 	path := filepath.Join(directory, SecretFileName)
-	data, err := os.ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return Secret{}, fmt.Errorf("load authority secret: %w", err)
 	}

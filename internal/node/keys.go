@@ -99,9 +99,8 @@ func (c *Config) loadSeed(path string) ([]byte, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("%w: key file %q has mode=%04o and is open to other users; run chmod 600 on it",
-			ErrInvalidConfig, path, info.Mode().Perm())
+	if err := c.checkKeyMode(path); err != nil {
+		return nil, err
 	}
 	block, _ := pem.Decode(bytes.TrimPrefix(data, []byte("\ufeff")))
 	if block == nil || block.Type != keyBlockType || len(block.Bytes) != ed25519.SeedSize {
@@ -122,6 +121,18 @@ func (c *Config) loadSeed(path string) ([]byte, error) {
 		}
 	}
 	return block.Bytes, nil
+}
+
+// checkKeyMode allows access by the file's group, which container platforms grant on every start.
+func (c *Config) checkKeyMode(path string) error {
+	switch info, err := os.Stat(path); {
+	case err != nil || runtime.GOOS == "windows":
+	case info.Mode().Perm()&0o007 != 0:
+		return fmt.Errorf("%w: key file %q has mode=%04o and is open to other users; run chmod 600 on it", ErrInvalidConfig, path, info.Mode().Perm())
+	case info.Mode().Perm()&0o070 != 0:
+		c.Logger.Warn("a key file is open to its group", "path", path)
+	}
+	return nil
 }
 
 func (c *Config) createSeed(path string) ([]byte, error) {

@@ -125,6 +125,22 @@ func (p *Peer) Advertise(ctx context.Context, topic string, advertisement provid
 	return p.provider.Advertise(ctx, topic, advertisement)
 }
 
+// GetRegistration is provider.Provider.GetRegistration.
+func (p *Peer) GetRegistration(topic string) (provider.Advertisement, provider.RegistrationStatus, error) {
+	if p.provider == nil {
+		return provider.Advertisement{}, provider.RegistrationStatus{}, ErrSeekOnly
+	}
+	return p.provider.GetRegistration(topic)
+}
+
+// UpdateRegistration is provider.Provider.UpdateRegistration.
+func (p *Peer) UpdateRegistration(ctx context.Context, topic string, applyChange func(*provider.Advertisement)) (*provider.Confirmation, error) {
+	if p.provider == nil {
+		return nil, ErrSeekOnly
+	}
+	return p.provider.UpdateRegistration(ctx, topic, applyChange)
+}
+
 // Withdraw is provider.Provider.Withdraw.
 func (p *Peer) Withdraw(ctx context.Context, topic string) (*provider.Confirmation, error) {
 	if p.provider == nil {

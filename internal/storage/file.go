@@ -1,13 +1,40 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
+
+	"example.com/cohortnet/internal/format/codec"
 )
 
 // TemporaryExtension marks files that hold an unfinished write. FS.List omits them.
 const TemporaryExtension = ".tmp"
+
+// ReadLimitedFile is os.ReadFile, except that it fails once it has read more than maxSize bytes.
+func ReadLimitedFile(path string, maxSize int64) ([]byte, error) {
+	file, err := os.Open(filepath.Clean(path))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // cannot affect what was read
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var contents bytes.Buffer
+	if info.Size() <= maxSize { // 0 for a pipe or a device
+		contents.Grow(int(info.Size()) + bytes.MinRead)
+		_, err = contents.ReadFrom(io.LimitReader(file, maxSize+1))
+	}
+	if max(info.Size(), int64(contents.Len())) > maxSize {
+		return nil, fmt.Errorf("%w: path=%q has more than %d bytes", codec.ErrMalformed, path, maxSize)
+	}
+	return contents.Bytes(), err
+}
 
 // WriteFile atomically and durably replaces path with data, in mode 0600. The
 // directory must exist. Callers serialize writes to the same path.

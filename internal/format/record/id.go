@@ -10,6 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/ipfs/go-cid"
 	"github.com/mr-tron/base58"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -56,16 +57,27 @@ const peerIDPrefix = "\x00\x24\x08\x01\x12\x20"
 // GetPublicKey returns the public half of key.
 func GetPublicKey(key ed25519.PrivateKey) PublicKey { return PublicKey(key[ed25519.SeedSize:]) }
 
-// ParsePublicKey extracts the key from a base58 libp2p peer ID.
+// ParsePublicKey extracts the key from a libp2p peer ID: a multihash in base58, or a libp2p-key CID
+// in any multibase. It ignores surrounding whitespace and a leading "/p2p/".
 func ParsePublicKey(peerID string) (PublicKey, error) {
-	const peerIDLength = 52
-	if len(peerID) == peerIDLength {
-		decoded, err := base58.Decode(peerID)
-		if key, ok := bytes.CutPrefix(decoded, []byte(peerIDPrefix)); err == nil && ok && len(key) == len(PublicKey{}) {
-			return PublicKey(key), nil
-		}
+	hash := decodePeerID(strings.TrimPrefix(strings.TrimSpace(peerID), "/p2p/"))
+	if key, ok := bytes.CutPrefix(hash, []byte(peerIDPrefix)); ok && len(key) == len(PublicKey{}) {
+		return PublicKey(key), nil
 	}
-	return PublicKey{}, fmt.Errorf("%w: peer ID %.64q is not a base58 Ed25519 peer ID (12D3KooW...)", codec.ErrMalformed, peerID)
+	return PublicKey{}, fmt.Errorf("%w: peer ID %.80q is not an Ed25519 peer ID in base58 (12D3KooW...) or as a CID (bafzaa..., k51...)", codec.ErrMalformed, peerID)
+}
+
+// decodePeerID returns the multihash in text, or nil.
+func decodePeerID(text string) []byte {
+	const maxLength = 512 // decoding takes quadratic time
+	if len(text) > maxLength {
+		return nil
+	}
+	if parsed, err := cid.Decode(text); err == nil && parsed.Type() == cid.Libp2pKey {
+		return parsed.Hash()
+	}
+	hash, _ := base58.Decode(text) // nil on failure
+	return hash
 }
 
 // String returns the key's libp2p peer ID in base58.

@@ -13,11 +13,13 @@ var (
 	ErrWrongScope       = errors.New("record belongs to another network or topic")
 )
 
+// getVerifyOptions returns the rules of ZIP-215, under which batch and single verification agree,
+// except that they reject keys of small order. Anyone can sign for those.
 func getVerifyOptions() *ed25519.Options {
-	return &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	return &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalA: true, AllowNonCanonicalR: true}}
 }
 
-// VerifySignature reports whether signature is k's signature of message under ZIP-215.
+// VerifySignature reports whether signature is k's signature of message.
 func (k PublicKey) VerifySignature(message, signature []byte) bool {
 	return ed25519.VerifyWithOptions(k[:], message, signature, getVerifyOptions())
 }

@@ -30,6 +30,8 @@ const (
 	StatusInvalid Status = "invalid"
 	// StatusConflict means that the node's mode or its topic limit rules out the write.
 	StatusConflict Status = "conflict"
+	// StatusNotFound means that the node has no such registration.
+	StatusNotFound Status = "not_found"
 	// StatusDenied means that the request failed access control.
 	StatusDenied Status = "denied"
 	// StatusFailed covers all other errors, such as a full disk.
@@ -67,6 +69,8 @@ func ClassifyError(err error) *Error {
 	switch notSaved, isNotSaved := errors.AsType[*provider.NotSavedError](err); {
 	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit):
 		return &Error{Status: StatusConflict, Reason: err.Error()}
+	case errors.Is(err, provider.ErrNotAdvertised):
+		return &Error{Status: StatusNotFound, Reason: err.Error()}
 	case isNotSaved:
 		return &Error{Status: StatusNotSaved, Reason: err.Error(), AckCount: &notSaved.AckCount, QuorumSize: &notSaved.QuorumSize}
 	case errors.Is(err, codec.ErrMalformed), errors.Is(err, seeker.ErrInvalidArgument), errors.Is(err, provider.ErrInvalidArgument):

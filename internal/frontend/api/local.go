@@ -5,7 +5,10 @@ import (
 	"errors"
 	"iter"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -14,12 +17,16 @@ import (
 
 // Local is the Service of a peer in this process.
 type Local struct {
-	peer      *node.Peer
-	resumable resumableLookups
+	peer       *node.Peer
+	resumable  resumableLookups
+	topicNames *lru.Cache[string, struct{}]
 }
 
 // NewLocal returns the service of p, which the caller closes.
-func NewLocal(p *node.Peer) *Local { return &Local{peer: p} }
+func NewLocal(p *node.Peer) *Local {
+	topicNames, _ := lru.New[string, struct{}](maxTopicNameCount) // fails only for a size below 1
+	return &Local{peer: p, topicNames: topicNames}
+}
 
 // List implements Service.
 func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Result, error) {
@@ -27,7 +34,11 @@ func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Resul
 	if err != nil {
 		return nil, err
 	}
-	return l.convertResult(l.peer.Seeker().List(ctx, id, query))
+	page, err := l.peer.Seeker().List(ctx, id, query)
+	if err != nil {
+		return nil, err
+	}
+	return l.completeLookup(topic, query.Filter, page), nil
 }
 
 // FindProvider implements Service.
@@ -37,7 +48,11 @@ func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*Re
 	if err := errors.Join(topicErr, keyErr); err != nil {
 		return nil, err
 	}
-	return l.convertResult(l.peer.Seeker().FindProvider(ctx, id, key))
+	found, err := l.peer.Seeker().FindProvider(ctx, id, key)
+	if err != nil {
+		return nil, err
+	}
+	return l.completeLookup(topic, sampling.Filter{}, found), nil
 }
 
 // DescribeTopic implements Service.
@@ -46,11 +61,11 @@ func (l *Local) DescribeTopic(ctx context.Context, topic string) (*Topic, error)
 	if err != nil {
 		return nil, err
 	}
-	result, err := l.convertResult(l.peer.Seeker().DescribeTopic(ctx, id))
+	described, err := l.peer.Seeker().DescribeTopic(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return &result.Topic, nil
+	return &l.completeLookup(topic, sampling.Filter{}, described).Topic, nil
 }
 
 // DownloadSnapshot implements Service.
@@ -76,8 +91,12 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		warnings := spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 		for event := range l.peer.Seeker().Watch(ctx, id, filter) {
-			if !yield(newEvent(event), nil) {
+			converted := newEvent(event)
+			converted.Warnings = warnings
+			warnings = nil
+			if !yield(converted, nil) {
 				return
 			}
 		}
@@ -85,9 +104,12 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 	}
 }
 
-func (l *Local) convertResult(result *seeker.Result, err error) (*Result, error) {
-	if err != nil {
-		return nil, err
+// completeLookup converts the result of a lookup, and remembers the name of a topic that has providers.
+func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *Result {
+	if source.Population > 0 {
+		l.AddTopicName(topic)
 	}
-	return newResult(result, l.peer.Now()), nil
+	result := newResult(source, l.peer.Now())
+	result.Warnings = spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
+	return result
 }

@@ -16,6 +16,8 @@ type Topic struct {
 	Generation   uint64    `json:"generation"`
 	Shards       []Shard   `json:"shards"`
 	Faults       []Fault   `json:"faults,omitempty"`
+	// Warnings name doubtful spellings in the request.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Result is a sample, a page of a listing or a single provider.
@@ -64,6 +66,8 @@ type Event struct {
 	// Population is the number of matching providers after the event.
 	Population int    `json:"population"`
 	Reason     string `json:"reason,omitempty"`
+	// Warnings name doubtful spellings in the request. Only the first event has them.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func newProvider(provider seeker.Provider) Provider {

@@ -26,10 +26,10 @@ func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*R
 		failure.ResumeToken = l.resumable.addLookup(topic, refused.Lookup)
 		return nil, failure
 	}
-	result, err := l.convertResult(sample, err)
 	if err != nil {
 		return nil, err
 	}
+	result := l.completeLookup(topic, query.Filter, sample)
 	result.ResumeToken = l.resumable.addLookup(topic, sample.Lookup)
 	if sample.Transcript != nil && sample.Status == seeker.StatusComplete {
 		result.Proof = proof.NewSample(topic, sample)

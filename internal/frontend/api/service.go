@@ -62,6 +62,7 @@ type Confirmation struct {
 	CohortSize int             `json:"cohort_size"`
 	ExpiresAt  time.Time       `json:"expires_at,omitzero"`
 	Receipt    *proof.Document `json:"receipt"`
+	Warnings   []string        `json:"warnings,omitempty"`
 }
 
 // SampleQuery holds the parameters of Service.Sample.

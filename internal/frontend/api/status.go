@@ -34,6 +34,8 @@ type NodeStatus struct {
 	SplitTopics   []string       `json:"split_topics"`
 	Registrations []Registration `json:"registrations"`
 	Warnings      []string       `json:"warnings"`
+	// Topics lists the split topics and those that the node advertises, replicates or has found providers of.
+	Topics []string `json:"topics"`
 }
 
 // RegistrationState is the progress of a Registration.
@@ -81,6 +83,7 @@ func (l *Local) GetStatus(ctx context.Context) (*NodeStatus, error) {
 	if header := l.peer.Resolver().GetLatestHeader(); header != nil {
 		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), cidtopic.FormatID)
 	}
+	status.Topics = l.listTopics(status)
 	return status, nil
 }
 

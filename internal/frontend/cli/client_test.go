@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,12 +59,13 @@ func TestQuorumSelection(t *testing.T) {
 		return len(found) == 1 && found[0].ProviderID == endorsed
 	})
 
+	startCommand(t, "sample", "voters ", genesis, "--tag=even,odd").requireExit(exitSuccess, "trailing whitespace", "contains a comma")
 	startCommand(t, "topic", "voters", genesis).requireExit(exitSuccess, "11 providers in 1 shard")
 	startCommand(t, "list", "voters", genesis, "--exclude-tag=odd").requireExit(exitSuccess, "complete: 6 of 11")
 	startCommand(t, "list", "voters", genesis, "--id", endorsed).requireExit(exitSuccess, "complete: 1 of 11", endorsed)
 	startCommand(t, "sample", "voters", genesis, "--tag=even", "--min-capacity=6", "--exclude-id", providers[8].FormatID(), "--proof", getPath("sample")).
 		requireExit(exitSuccess, "complete: 1 of 11", providers[6].FormatID(), "smaller than --count=50")
-	sample := runForJSON[verification](t, "verify", getPath("sample"), genesis)
+	sample := runForJSON[api.Verification](t, "verify", getPath("sample"), genesis)
 	if sample.Committed || !strings.Contains(sample.Meaning, "the seeker chose the seed") {
 		t.Errorf("a live sample verifies as %+v", sample)
 	}
@@ -72,8 +74,8 @@ func TestQuorumSelection(t *testing.T) {
 	startCommand(t, "verify", getPath("altered"), genesis).requireExit(exitFailure, "providers[0]")
 
 	digest := runForJSON[proof.Document](t, "snapshot", "voters", genesis, "--count=4", "--output", getPath("snapshot")).Digest
-	draw := runForJSON[verification](t, "draw", getPath("snapshot"), genesis, "--seed=beacon", "--proof", getPath("draw"))
-	verified := runForJSON[verification](t, "verify", getPath("draw"), genesis, "--digest", digest, "--seed=beacon")
+	draw := runForJSON[api.Verification](t, "draw", getPath("snapshot"), genesis, "--seed=beacon", "--proof", getPath("draw"))
+	verified := runForJSON[api.Verification](t, "verify", getPath("draw"), genesis, "--digest", digest, "--seed=beacon")
 	if !verified.Committed || len(draw.Providers) != 4 || !slices.Equal(verified.Providers, draw.Providers) {
 		t.Errorf("draw=%+v verifies as %+v", draw, verified)
 	}
@@ -118,10 +120,12 @@ func TestUsageErrorsNameTheValue(t *testing.T) {
 		"sample a --exclude-id nobody":   "peer ID",
 		"advertise a --renew":            "requires --genesis",
 		"advertise a --endorsement x":    "base64",
-		"risk":                           "subcommand",
-		"risk quorum --size 0":           "size=0",
-		"risk quorum --max-risk 20":      "20%",
-		"node":                           "genesis",
+		"node --listen :1 --listen :2":   "given twice",
+		"authority keygen --address 127.0.0.1:1 --address 127.0.0.1:2": "given twice",
+		"risk":                      "subcommand",
+		"risk quorum --size 0":      "size=0",
+		"risk quorum --max-risk 20": "20%",
+		"node":                      "genesis",
 	} {
 		startCommand(t, strings.Fields(commandLine)...).requireExit(exitUsage, expected)
 	}
@@ -131,6 +135,20 @@ func TestRiskAcceptsEveryFractionSyntax(t *testing.T) {
 	for _, share := range []string{"0.2", "1/5", "20%", "2e-1"} {
 		startCommand(t, "risk", "quorum", "--size=50", "--attacker-share", share).requireExit(exitSuccess, "17 or more", "0.0144")
 	}
+}
+
+func TestRiskFollowsTheReachableHosts(t *testing.T) {
+	// 10 liars and 45 of the 90 honest hosts are reachable.
+	small := runForJSON[rosterRisk](t, "risk", "cohort", "--size=160", "--host-count=100", "--liar-share=10%", "--reachable-share=50%")
+	if small.Size != 55 || math.Abs(small.SeatLiarShare-10.0/55) > 1e-9 {
+		t.Errorf("risk=%+v, expected 10 liars in 55 seats", small)
+	}
+	initialized := runForJSON[initResult](t, "init", "--dir", t.TempDir(), "--liar-share=10%", "--reachable-share=4/9")
+	if initialized.Cohort.Size != 160 {
+		t.Errorf("cohort=%+v, expected the size for 20%% liars", initialized.Cohort)
+	}
+	startCommand(t, "init", "--dir", t.TempDir(), "--reachable-share=30%").requireExit(exitUsage, "45.5% of the seats")
+	startCommand(t, "init", "--dir", t.TempDir(), "--name=net ").requireExit(exitUsage, "trailing whitespace")
 }
 
 func TestAPartialPageMakesTheListingPartial(t *testing.T) {

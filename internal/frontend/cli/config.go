@@ -11,9 +11,17 @@ import (
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"example.com/cohortnet/internal/storage"
 )
 
-const configFlagName = "config"
+const (
+	configFlagName = "config"
+	// maxSettingsSize bounds a config, token or key file, in bytes.
+	maxSettingsSize = 64 << 10
+	// maxNestingCount bounds the characters that can nest TOML values. The parser's memory is quadratic in the depth.
+	maxNestingCount = 1024
+)
 
 // addConfigFlag lets command read its flags from a TOML file whose keys are the flag names.
 // A flag on the command line overrides the file.
@@ -31,9 +39,22 @@ func addConfigFlag(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+func readSettings(path string) (settings map[string]any, _ error) {
+	data, err := storage.ReadLimitedFile(path, maxSettingsSize)
+	if err != nil {
+		return nil, err
+	}
+	text := string(data)
+	if count := strings.Count(text, "[") + strings.Count(text, "{") + strings.Count(text, "."); count > maxNestingCount {
+		return nil, fmt.Errorf("too much nesting: %d brackets, braces and dots, limit is %d", count, maxNestingCount)
+	}
+	_, err = toml.Decode(text, &settings)
+	return settings, err
+}
+
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	var settings map[string]any
-	if _, err := toml.DecodeFile(path, &settings); err != nil {
+	settings, err := readSettings(path)
+	if err != nil {
 		return err
 	}
 	keysByFlag := map[*pflag.Flag]string{}

@@ -12,7 +12,9 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/storage"
 )
 
 // Environment variables that supply the defaults of --api and --api-token-file.
@@ -69,7 +71,11 @@ func (f *clientFlags) bindTopicCommand(command *cobra.Command, run func(*cobra.C
 		return err
 	}
 	return f.bindCommand(command, func(command *cobra.Command, service api.Service) error {
-		return run(command, service, command.Flags().Arg(0))
+		topic := command.Flags().Arg(0)
+		for _, warning := range spelling.ListWarnings(topic, listFlagValues(command, "tag"), listFlagValues(command, "exclude-tag")) {
+			printWarning(command, warning)
+		}
+		return run(command, service, topic)
 	})
 }
 
@@ -101,7 +107,7 @@ func (f *clientFlags) runRemote(command *cobra.Command, run serviceFunc) error {
 }
 
 func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) error {
-	if err := loadPeerConfig(f.genesisPath, &f.standalone); err != nil {
+	if err := loadPeerConfig(command, f.genesisPath, &f.standalone); err != nil {
 		return err
 	}
 	standalone, err := startPeer(f.standalone)
@@ -116,7 +122,7 @@ func readToken(path string) (string, error) {
 	if path == "" {
 		return os.Getenv(tokenVariable), nil
 	}
-	contents, err := os.ReadFile(path)
+	contents, err := storage.ReadLimitedFile(path, maxSettingsSize)
 	if err != nil {
 		return "", newUsageError("read api-token-file: %w", err)
 	}

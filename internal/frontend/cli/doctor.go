@@ -13,7 +13,7 @@ func newDoctorCommand() *cobra.Command {
 	var f clientFlags
 	return f.bindCommand(&cobra.Command{
 		Use:   "doctor",
-		Short: "Check bootstrap, clock, lookups, admission, reachability and renewals, and suggest fixes",
+		Short: "Check the network, the admission and this host, and suggest a fix for each failure",
 		Args:  cobra.NoArgs,
 	}, func(command *cobra.Command, service api.Service) error {
 		stopProgress := startProgress(command, func() string { return "waiting for peers to answer" })

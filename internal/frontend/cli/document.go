@@ -4,10 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/storage"
 )
 
 // writeDocument stores document at path. An empty path means that none was requested.
@@ -31,13 +32,11 @@ func encodeDocument(document *proof.Document) ([]byte, error) {
 }
 
 func readDocument(path string) (*proof.Document, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	data, err := io.ReadAll(io.LimitReader(file, proof.MaxLength+1))
-	if err := errors.Join(err, file.Close()); err != nil {
+	data, err := storage.ReadLimitedFile(path, proof.MaxLength)
+	if errors.Is(err, codec.ErrMalformed) {
 		return nil, err
+	} else if err != nil {
+		return nil, newUsageError("%w", err)
 	}
 	document, err := proof.Parse(data)
 	if err != nil {

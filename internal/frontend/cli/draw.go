@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/node/read/proof"
 )
 
@@ -46,13 +47,12 @@ func (f *drawFlags) run(command *cobra.Command, snapshotPath string) error {
 	if err != nil {
 		return assignExitCode(err)
 	}
-	report, err := proof.Verify(genesis, draw)
+	verification, err := api.VerifyDocument(genesis, draw, api.Commitment{})
 	if err != nil {
 		return err
 	}
 	if err := writeDocument(f.proofPath, draw); err != nil {
 		return err
 	}
-	result := newVerification(draw, report, false)
-	return f.writeResult(command, result, result.format)
+	return f.writeVerification(command, verification)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/sampling"
@@ -37,6 +38,39 @@ func (l listValue[Item]) Set(text string) error {
 	item, err := l.parse(text)
 	*l.items = append(*l.items, item)
 	return err
+}
+
+// listFlagValues returns the values of a repeatable text flag, or nil if command has none with name.
+func listFlagValues(command *cobra.Command, name string) []string {
+	if flag := command.Flags().Lookup(name); flag != nil {
+		return flag.Value.(pflag.SliceValue).GetSlice()
+	}
+	return nil
+}
+
+// singleValue is a flag that refuses a second value instead of dropping the first.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (s singleValue) Set(text string) error {
+	if s.flag.Changed && text != s.String() {
+		return errors.New("the flag is given twice, but takes one value")
+	}
+	return s.Value.Set(text)
+}
+
+// refuseRepetitions applies singleValue, in the tree of command, to the flags whose values users expect to add up.
+func refuseRepetitions(command *cobra.Command) {
+	for _, name := range []string{"address", "consensus-address", "listen", "public-address", "api-listen", "listen-host", "predecessor", "successor", "cosign", "id"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Value.Type() != "stringArray" {
+			flag.Value = singleValue{flag.Value, flag}
+		}
+	}
+	for _, child := range command.Commands() {
+		refuseRepetitions(child)
+	}
 }
 
 // choiceValue is a flag that accepts one of choices, in any letter case.

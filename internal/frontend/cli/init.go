@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/risk"
 	"example.com/cohortnet/internal/storage"
 )
@@ -24,17 +24,18 @@ type initFlags struct {
 	descriptionPaths []string
 	authorityCount   int
 	liarShare        float64
+	reachableShare   float64
 	assignments      []string
 }
 
 type initResult struct {
-	GenesisPath          string          `json:"genesis"`
-	Network              string          `json:"network"`
-	AuthorityCount       int             `json:"authority_count"`
-	FaultyAuthorityLimit int             `json:"faulty_authority_limit"`
-	MinRosterSize        int             `json:"min_roster_size"`
-	Cohort               risk.CohortRisk `json:"cohort"`
-	AuthorityDirectories []string        `json:"authority_directories,omitempty"`
+	GenesisPath          string     `json:"genesis"`
+	Network              string     `json:"network"`
+	AuthorityCount       int        `json:"authority_count"`
+	FaultyAuthorityLimit int        `json:"faulty_authority_limit"`
+	MinRosterSize        int        `json:"min_roster_size"`
+	Cohort               rosterRisk `json:"cohort"`
+	AuthorityDirectories []string   `json:"authority_directories,omitempty"`
 }
 
 func newInitCommand() *cobra.Command {
@@ -56,7 +57,8 @@ Without it, the network is for this machine only, and init also creates the auth
 	flags.StringVar(&f.name, "name", "cohortnet", "network name")
 	flags.StringArrayVar(&f.descriptionPaths, "authority", nil, "an authority's public authority.json `file` (repeatable)")
 	flags.IntVar(&f.authorityCount, "authority-count", 4, "number of loopback authorities to create")
-	flags.Var((*fractionValue)(&f.liarShare), "liar-share", "share of lying peers to survive, which determines cohort_size")
+	flags.Var((*fractionValue)(&f.liarShare), "liar-share", "share of lying hosts to survive, which determines cohort_size")
+	registerReachableShare(command, &f.reachableShare)
 	flags.StringArrayVar(&f.assignments, "set", nil, "genesis parameter as `name=value`, such as cohort_size=16 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("authority", "authority-count")
 	f.register(command)
@@ -75,7 +77,9 @@ func (f *initFlags) run(command *cobra.Command) error {
 	authorities := epoch.AuthoritySet(genesis.Authorities)
 	result.Network, result.MinRosterSize = genesis.NetworkID().String(), genesis.Parameters.MinRosterSize
 	result.AuthorityCount, result.FaultyAuthorityLimit = len(authorities), authorities.WeakQuorumSize()-1
-	if result.Cohort, err = f.getRiskModel(&genesis.Parameters).ComputeRisk(genesis.Parameters.CohortSize); err != nil {
+	model := f.getRiskModel(&genesis.Parameters)
+	result.Cohort.SeatLiarShare = model.LiarShare
+	if result.Cohort.CohortRisk, err = model.ComputeRisk(genesis.Parameters.CohortSize); err != nil {
 		return newUsageError("%w", err)
 	}
 	if err := (storage.OS{}).MkdirAll(f.outputDirectory); err != nil {
@@ -96,6 +100,9 @@ func (f *initFlags) run(command *cobra.Command) error {
 
 // buildGenesis returns secrets only for a network on this machine.
 func (f *initFlags) buildGenesis() (*epoch.Genesis, []authority.Secret, error) {
+	if err := record.CheckSpelling("name", f.name); err != nil {
+		return nil, nil, err
+	}
 	if len(f.descriptionPaths) == 0 {
 		return f.buildLoopbackGenesis()
 	}
@@ -147,9 +154,10 @@ func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
 		return err
 	}
 	if !isSet["cohort_size"] {
-		cohort, err := f.getRiskModel(parameters).FindSize(risk.DefaultMaxStallProbability)
+		model := f.getRiskModel(parameters)
+		cohort, err := model.FindSize(risk.DefaultMaxStallProbability)
 		if err != nil {
-			return err
+			return fmt.Errorf("liars would hold %s of the seats; use --set require_seat_invitation=true with the liar share of the invited hosts: %w", formatShare(model.LiarShare), err)
 		}
 		parameters.CohortSize = cohort.Size
 	}
@@ -162,18 +170,17 @@ func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
 func (f *initFlags) getRiskModel(parameters *epoch.Parameters) risk.Cohorts {
 	model := risk.DefaultCohorts()
 	model.LiarShare, model.Count = f.liarShare, parameters.CohortCount
-	return model
+	return model.ApplyReachability(f.reachableShare)
 }
 
 func (r *initResult) formatText(text *textBuilder) {
 	text.addRow("Genesis:", r.GenesisPath)
 	text.addRow("Network:", r.Network)
 	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
-	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d peers are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
-	text.addRow("Stall risk:", formatProbability(r.Cohort.AnyStallProbability, "epochs"))
+	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
+	text.addRow("Stall risk:", fmt.Sprintf("%s if %s of the reachable hosts lie", formatProbability(r.Cohort.AnyStallProbability, "epochs"), formatShare(r.Cohort.SeatLiarShare)))
 	if r.MinRosterSize < r.Cohort.Size {
-		text.addRow("At launch:", fmt.Sprintf("%s, of which %d may fail or lie; the risk above applies from %d peers",
-			formatCount(r.MinRosterSize, "seat"), r.MinRosterSize-certificate.ComputeQuorumSize(r.MinRosterSize), r.Cohort.Size))
+		text.addRow("At launch:", fmt.Sprintf("%s; the risk above applies from %d hosts", formatCohortSize(r.MinRosterSize), r.Cohort.Size))
 	}
 	if len(r.AuthorityDirectories) > 0 {
 		text.addLine("")

@@ -7,12 +7,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/storage"
 )
 
 func newIssuerCommand() *cobra.Command {
@@ -81,7 +81,7 @@ func createIssuerKey(path string) (ed25519.PrivateKey, error) {
 }
 
 func readIssuerKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := storage.ReadLimitedFile(path, maxSettingsSize)
 	if err != nil {
 		return nil, err
 	}

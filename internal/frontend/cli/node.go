@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/storage"
@@ -29,13 +31,12 @@ const (
 
 type nodeFlags struct {
 	logFlags
-	peer             node.Config
-	server           httpapi.Config
-	genesisPath      string
-	apiAddress       string
-	tokenPath        string
-	replicatedTopics []record.TopicID
-	checksOnly       bool
+	peer        node.Config
+	server      httpapi.Config
+	genesisPath string
+	apiAddress  string
+	tokenPath   string
+	checksOnly  bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -56,14 +57,14 @@ func newNodeCommand() *cobra.Command {
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
 	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
-	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on answers to other peers' lookups, in `bit/s` (default 5000000)")
+	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on all that a serving node sends, in `bit/s` (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
-	flags.Var(newListValue(&f.replicatedTopics, record.NewTopicID), "replicate", "keep a local replica of this `topic`, which samples without a round trip (repeatable)")
+	flags.Var(newListValue(&f.server.TopicNames, validateTopicName), "replicate", "keep a local replica of this `topic`, which samples without a round trip (repeatable)")
 	flags.StringVar(&f.apiAddress, "api-listen", httpapi.DefaultAddress, "TCP `host:port` of the HTTP API; empty disables it")
 	flags.StringVar(&f.tokenPath, "api-token-file", "", "`file` with the API's bearer token, required off loopback (default $"+tokenVariable+")")
 	flags.StringArrayVar(&f.server.AllowedHosts, "api-allowed-host", nil, "DNS `name` under which the API is reached (repeatable)")
 	flags.BoolVar(&f.server.EnableProfiling, "profiling", false, "serve /debug/pprof/ to loopback clients")
-	flags.BoolVar(&f.checksOnly, "check", false, "read the config, genesis and token files, print the settings and exit")
+	flags.BoolVar(&f.checksOnly, "check", false, "check the settings and the data directory, print the settings and exit")
 	f.register(command)
 	return addConfigFlag(command)
 }
@@ -73,6 +74,9 @@ func (f *nodeFlags) run(command *cobra.Command) error {
 		return err
 	}
 	if f.checksOnly {
+		if err := node.CheckConfig(f.peer); err != nil {
+			return newUsageError("%w", err)
+		}
 		return printSettings(command, f.peer.Genesis.NetworkID())
 	}
 	node, err := startPeer(f.peer)
@@ -94,20 +98,29 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 	}
 	if f.apiAddress != "" {
 		address, err := net.ResolveTCPAddr("tcp", f.apiAddress)
-		if err != nil {
+		if err := cmp.Or(err, node.CheckListenAddress(f.apiAddress)); err != nil {
 			return newUsageError("api-listen=%q: %w", f.apiAddress, err)
 		}
 		if err := f.server.Validate(address); err != nil {
 			return newUsageError("%w; see --api-token-file", err)
 		}
 	}
-	return loadPeerConfig(f.genesisPath, &f.peer)
+	return loadPeerConfig(command, f.genesisPath, &f.peer)
+}
+
+func validateTopicName(name string) (string, error) {
+	_, err := record.NewTopicID(name)
+	return name, err
 }
 
 // serve runs the services around node until ctx ends.
 func (f *nodeFlags) serve(ctx context.Context, node *node.Peer) error {
-	for _, topic := range f.replicatedTopics {
-		node.Seeker().Follow(topic) // until node is closed
+	for _, name := range f.server.TopicNames {
+		for _, warning := range spelling.ListWarnings(name) {
+			f.peer.Logger.Warn("a replicated topic may be misspelled", "warning", warning)
+		}
+		topic, _ := record.NewTopicID(name) // the flag has validated it
+		node.Seeker().Follow(topic)         // until node is closed
 	}
 	services, ctx := errgroup.WithContext(ctx)
 	services.Go(func() error {

@@ -76,3 +76,7 @@ func escapeLines(text string) string {
 	}
 	return strings.Join(lines, "\n")
 }
+
+func printWarning(command *cobra.Command, warning string) {
+	command.PrintErrln("warning:", escapeText(warning))
+}

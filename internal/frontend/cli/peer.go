@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/storage"
 )
@@ -27,9 +28,15 @@ func loadGenesis(path string) (*epoch.Genesis, error) {
 }
 
 // loadPeerConfig completes config with the genesis file and the default data directory.
-func loadPeerConfig(genesisPath string, config *node.Config) (err error) {
-	if config.Genesis, err = loadGenesis(genesisPath); err != nil || config.Directory != "" || config.Mode == node.ModeSeek {
+func loadPeerConfig(command *cobra.Command, genesisPath string, config *node.Config) (err error) {
+	if config.Genesis, err = loadGenesis(genesisPath); err != nil {
 		return err
+	}
+	if err := record.CheckSpelling("network", config.Genesis.Name); err != nil {
+		printWarning(command, "the genesis file's "+err.Error())
+	}
+	if config.Directory != "" || config.Mode == node.ModeSeek {
+		return nil
 	}
 	userDirectory, err := os.UserConfigDir()
 	if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"strconv"
 	"strings"
@@ -47,19 +48,29 @@ func newQuorumRiskCommand() *cobra.Command {
 
 func newCohortRiskCommand() *cobra.Command {
 	model := risk.DefaultCohorts()
+	var reachableShare float64
+	var hostCount int
 	var flags riskFlags
 	command := &cobra.Command{
 		Use:   "cohort",
 		Short: "Compute the failure probabilities of a cohort size, or the size for a risk limit",
 		Example: `  cohortnet risk cohort --size 160
-  cohortnet risk cohort --max-risk 0.003 --liar-share 10%`,
+  cohortnet risk cohort --max-risk 0.003 --liar-share 10%
+  cohortnet risk cohort --size 160 --host-count 200 --reachable-share 60%`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := evaluateRisk(command, &flags, model.ComputeRisk, model.FindSize)
-			if err != nil {
-				return err
+			if command.Flags().Changed("host-count") {
+				rosterShare := model.LiarShare + (1-model.LiarShare)*reachableShare
+				flags.size = min(flags.size, int(math.Round(rosterShare*float64(hostCount))))
 			}
+			roster := model.ApplyReachability(reachableShare)
+			cohort, err := evaluateRisk(command, &flags, roster.ComputeRisk, roster.FindSize)
+			if err != nil {
+				return fmt.Errorf("with liars on %s of the reachable hosts: %w", formatShare(roster.LiarShare), err)
+			}
+			result := rosterRisk{cohort, roster.LiarShare}
 			return flags.writeResult(command, result, func(text *textBuilder) {
+				text.addRow("Liars' share of the seats:", formatShare(result.SeatLiarShare))
 				text.addRow("Cohort size:", result.Size)
 				text.addRow("Quorum size:", result.QuorumSize)
 				text.addRow("A third or more lie:", formatProbability(result.OverLimitProbability, "cohorts"))
@@ -70,11 +81,27 @@ func newCohortRiskCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	command.Flags().Var((*fractionValue)(&model.LiarShare), "liar-share", "share of the peers that lie")
+	command.Flags().Var((*fractionValue)(&model.LiarShare), "liar-share", "share of the hosts that lie")
+	registerReachableShare(command, &reachableShare)
+	command.Flags().IntVar(&hostCount, "host-count", 0, "number of hosts; a cohort has no more seats than are reachable (default unbounded)")
+	command.MarkFlagsMutuallyExclusive("host-count", "max-risk")
 	command.Flags().Var((*fractionValue)(&model.OfflineShare), "offline-share", "share of the honest members that are offline")
 	command.Flags().IntVar(&model.Count, "cohort-count", model.Count, "number of cohorts")
 	return command
 }
+
+// rosterRisk is the risk of cohorts that are drawn from the reachable hosts.
+type rosterRisk struct {
+	risk.CohortRisk
+	SeatLiarShare float64 `json:"seat_liar_share"`
+}
+
+func registerReachableShare(command *cobra.Command, share *float64) {
+	*share = 1
+	command.Flags().Var((*fractionValue)(share), "reachable-share", "share of the honest hosts that peers can reach; the others hold no seat, and liars are always reachable")
+}
+
+func formatShare(share float64) string { return fmt.Sprintf("%.3g%%", 100*share) }
 
 // riskFlags selects the direction of a calculation: from size to risk, or from risk to size.
 type riskFlags struct {

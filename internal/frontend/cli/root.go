@@ -31,6 +31,7 @@ func NewRootCommand() *cobra.Command {
 		newInitCommand(),
 		newAuthorityCommand(),
 	)
+	refuseRepetitions(root)
 	return root
 }
 

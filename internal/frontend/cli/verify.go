@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/node/read/proof"
 )
 
@@ -16,18 +16,6 @@ type verifyFlags struct {
 	genesisPath string
 	digest      string
 	seed        string
-}
-
-// verification is the output for a valid document: its claims and what they mean.
-type verification struct {
-	Valid bool `json:"valid"`
-	proof.Document
-	Population  uint64    `json:"population,omitzero"`
-	SignerCount int       `json:"signer_count"`
-	ExpiresAt   time.Time `json:"expires_at,omitzero"`
-	// Committed is set for a draw that matches both an expected digest and an expected seed.
-	Committed bool   `json:"committed"`
-	Meaning   string `json:"meaning"`
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -43,7 +31,7 @@ func newVerifyCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, f.writeResult(command, map[string]any{"valid": false, "reason": err.Error()}, func(*textBuilder) {}))
 			}
-			return f.writeResult(command, result, result.format)
+			return f.writeVerification(command, result)
 		},
 	}
 	f.register(command)
@@ -53,7 +41,7 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*verification, error) {
+func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*api.Verification, error) {
 	genesis, err := loadGenesis(f.genesisPath)
 	if err != nil {
 		return nil, err
@@ -62,44 +50,21 @@ func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*verifica
 	if err != nil {
 		return nil, err
 	}
-	report, err := proof.Verify(genesis, document)
-	hasDigest, hasSeed := command.Flags().Changed("digest"), command.Flags().Changed("seed")
-	if err == nil && hasDigest {
-		err = document.CheckDigest(f.digest)
+	var expected api.Commitment
+	if command.Flags().Changed("digest") {
+		expected.Digest = &f.digest
 	}
-	if err == nil && hasSeed {
-		err = document.CheckSeed(f.seed)
+	if command.Flags().Changed("seed") {
+		expected.Seed = &f.seed
 	}
-	if err != nil {
-		return nil, err
-	}
-	return newVerification(document, report, hasDigest && hasSeed), nil
+	return api.VerifyDocument(genesis, document, expected)
 }
 
-func newVerification(document *proof.Document, report *proof.Report, isCommitted bool) *verification {
-	v := &verification{Valid: true, Document: *document, Population: report.Population, SignerCount: report.SignerCount, Committed: isCommitted}
-	v.Evidence = nil
-	const drawLabel = "This is a draw on a past snapshot, not a live lookup: leases were judged at the snapshot time. "
-	switch {
-	case document.Kind == proof.KindSample:
-		v.Meaning = "The members are genuine providers, but the seeker chose the seed and could have tried many. " +
-			"This does not show that the sample is fair; a draw with a public seed does (see 'cohortnet snapshot')."
-	case document.Kind == proof.KindDraw && isCommitted:
-		v.Meaning = drawLabel + "The organizer could not influence it, provided that the digest was published before the seed was known."
-	case document.Kind == proof.KindDraw:
-		v.Meaning = drawLabel + "The organizer could have chosen the snapshot and the seed; verify with --digest and --seed to rule that out."
-	case document.Kind == proof.KindSnapshot:
-		v.Meaning = "The file holds every record of the topic at the snapshot time."
-	case report.Records[0].IsWithdrawal():
-		v.Population, v.Meaning = 0, "A quorum of the cohort saved the withdrawal. A later registration can have replaced it."
-	default:
-		v.Population, v.Meaning = 0, "A quorum of the cohort saved the registration. It can have been withdrawn or replaced since."
-		v.ExpiresAt = time.UnixMilli(report.Records[0].ExpiresAt()).UTC()
-	}
-	return v
+func (f *outputFlags) writeVerification(command *cobra.Command, verification *api.Verification) error {
+	return f.writeResult(command, verification, func(text *textBuilder) { formatVerification(text, verification) })
 }
 
-func (v *verification) format(text *textBuilder) {
+func formatVerification(text *textBuilder, v *api.Verification) {
 	for _, id := range v.Providers {
 		text.addLine("%s", id)
 	}

@@ -94,7 +94,16 @@ func TestMalformedRequestsNameTheParameter(t *testing.T) {
 		{put + `{} {}`, "", 400, "after its JSON"},
 		{put + `{"tags": [`, "", 400, "truncated"},
 		{put + strings.Repeat(" ", maxBodyLength+1), "", 400, "too large"},
-		{"GET /routing/v1/providers/x", "", 400, "cid"},
+		{"GET /v1/topics/a/registration", "", 404, "not_found"},
+		{`PATCH /v1/topics/a/registration {"capacity": 1}`, "", 404, "not_found"},
+		{`PATCH /v1/topics/a/registration {"lease": 1}`, "", 400, "unknown field"},
+		{`PATCH /v1/topics/a/registration {"capacity": "x"}`, "", 400, "capacity"},
+		{"POST /v1/draws?seed=1 {}", "", 400, "invalid"},
+		{"POST /v1/verifications?sed=1 {}", "", 400, "unknown query parameter"},
+		{`POST /v1/identity/proofs {"challenge": "AAAA", "binding": "a"}`, "", 400, "challenge has 3 bytes"},
+		{`POST /v1/identity/proofs {"challenge": "AAAAAAAAAAAAAAAAAAAAAAAA"}`, "", 400, "binding has 0 bytes"},
+		{"GET /routing/v1/unknown", "", 400, "providers"},
+		{"GET /routing/v1/providers/x", "", 422, "cid"},
 		{"GET /routing/v1/ipns/x", "", 501, "providers"},
 	})
 	if registrations := network.Peers[0].Status().Registrations; len(registrations) > 0 {

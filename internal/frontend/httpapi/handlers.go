@@ -6,24 +6,32 @@ import (
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/node/read/proof"
-	"example.com/cohortnet/internal/protocol/sampling"
 )
 
-// handlers decodes /v1 requests into calls of the api.Service method with the same name.
+// handlers decodes /v1 requests into calls of the api.Local method with the same name.
 type handlers struct {
-	service  api.Service
+	service  *api.Local
 	lifetime context.Context
 }
 
 func (h *handlers) advertise(request *http.Request) (any, error) {
-	if request.URL.RawQuery != "" {
-		return nil, api.NewError(api.StatusInvalid, "query=%.64q, expected the registration in a JSON body", request.URL.RawQuery)
-	}
 	var advertisement api.Advertisement
 	if err := decodeBody(request, &advertisement); err != nil {
 		return nil, err
 	}
 	return h.service.Advertise(request.Context(), request.PathValue("topic"), advertisement)
+}
+
+func (h *handlers) getRegistration(request *http.Request) (any, error) {
+	return h.service.GetRegistration(request.PathValue("topic"))
+}
+
+func (h *handlers) updateRegistration(request *http.Request) (any, error) {
+	var patch api.AdvertisementPatch
+	if err := decodeBody(request, &patch); err != nil {
+		return nil, err
+	}
+	return h.service.UpdateRegistration(request.Context(), request.PathValue("topic"), patch)
 }
 
 func (h *handlers) withdraw(request *http.Request) (any, error) {
@@ -69,28 +77,4 @@ func (h *handlers) checkHealth(request *http.Request) (any, error) {
 		err = api.NewError(api.StatusRefused, "lookups fail, or the node is not admitted; run cohortnet status or cohortnet doctor")
 	}
 	return map[string]string{"status": "ok"}, err
-}
-
-// streamEvents writes one line of JSON per event until the client disconnects or the server stops.
-func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Request) {
-	var filter sampling.Filter
-	if err := (parameters{}).addFilter(&filter).decode(request.URL.RawQuery); err != nil {
-		writeError(writer, err)
-		return
-	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	defer context.AfterFunc(h.lifetime, cancel)()
-
-	writer.Header().Set("Content-Type", mediaTypeNDJSON)
-	hasStarted := false
-	for event, err := range h.service.Watch(ctx, request.PathValue("topic"), filter) {
-		if err != nil && !hasStarted {
-			writeError(writer, err)
-		}
-		if err != nil || writeLine(writer, event) != nil || http.NewResponseController(writer).Flush() != nil {
-			return
-		}
-		hasStarted = true
-	}
 }

@@ -21,7 +21,6 @@ const (
 type jsonHandler func(*http.Request) (any, error)
 
 func (h jsonHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyLength)
 	if result, err := h(request); err != nil {
 		writeError(writer, err)
 	} else {
@@ -42,10 +41,14 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 
 // writeLine writes value as one line of JSON. It fails if the client stalls for writeTimeout.
 func writeLine(writer http.ResponseWriter, value any) error {
-	if err := http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := extendWriteDeadline(writer); err != nil {
 		return err
 	}
 	return json.NewEncoder(writer).Encode(value)
+}
+
+func extendWriteDeadline(writer http.ResponseWriter) error {
+	return http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
 func writeError(writer http.ResponseWriter, err error) {
@@ -59,6 +62,8 @@ func getStatusCode(status api.Status) int {
 		return http.StatusBadRequest
 	case api.StatusDenied:
 		return http.StatusForbidden
+	case api.StatusNotFound:
+		return http.StatusNotFound
 	case api.StatusConflict:
 		return http.StatusConflict
 	case api.StatusRefused, api.StatusNotSaved:
@@ -68,11 +73,22 @@ func getStatusCode(status api.Status) int {
 	}
 }
 
-// decodeBody parses an optional JSON body into target. Unknown fields are errors.
-func decodeBody(request *http.Request, target any) error {
-	body, err := io.ReadAll(request.Body)
+func readBody(request *http.Request, maxLength int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, maxLength))
 	if err != nil {
-		return api.NewError(api.StatusInvalid, "read request body of at most %d bytes: %v", maxBodyLength, err)
+		return nil, api.NewError(api.StatusInvalid, "read request body of at most %d bytes: %v", maxLength, err)
+	}
+	return body, nil
+}
+
+// decodeBody parses an optional JSON body into target. Unknown fields and query parameters are errors.
+func decodeBody(request *http.Request, target any) error {
+	if request.URL.RawQuery != "" {
+		return api.NewError(api.StatusInvalid, "query=%.64q, expected all values in a JSON body", request.URL.RawQuery)
+	}
+	body, err := readBody(request, maxBodyLength)
+	if err != nil {
+		return err
 	}
 	if len(bytes.TrimSpace(body)) == 0 {
 		return nil

@@ -27,6 +27,22 @@ paths:
   /v1/topics/{topic}/registration:
     parameters:
       - $ref: "#/components/parameters/topic"
+    get:
+      operationId: getRegistration
+      summary: Get what this node advertises under a topic
+      responses:
+        "200":
+          description: The latest requested content, and whether it is saved.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RegistrationDetails" } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateRegistration
+      summary: Change some fields of this node's registration
+      requestBody:
+        content: { application/merge-patch+json: { schema: { $ref: "#/components/schemas/AdvertisementPatch" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: advertise
       summary: Register this node as a provider, or replace its record
@@ -133,8 +149,70 @@ paths:
         - $ref: "#/components/parameters/issuer"
       responses:
         "200":
-          description: One event per line, until the client disconnects.
+          description: One event per line, until the client disconnects. Spaces before a line are heartbeats.
           content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Event" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/draws:
+    post:
+      operationId: createDraw
+      summary: Select providers from a snapshot with a public seed
+      parameters:
+        - { name: seed, in: query, required: true, description: Used exactly as written., schema: { type: string, minLength: 1 } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Document" } } }
+      responses:
+        "200":
+          description: The proof of the draw. Its `providers` are the selected ones.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Document" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/verifications:
+    post:
+      operationId: verifyDocument
+      summary: Check a draw, snapshot, sample proof or receipt
+      description: A document that fails a check is a 400 error.
+      parameters:
+        - { name: digest, in: query, description: Require the digest that the organizer published., schema: { type: string } }
+        - { name: seed, in: query, description: Require this exact seed., schema: { type: string } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Document" } } }
+      responses:
+        "200":
+          description: The document is valid.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Verification" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/identity/proofs:
+    post:
+      operationId: proveIdentity
+      summary: Answer a seeker's challenge with this node's identity key
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/IdentityStatement" } } }
+      responses:
+        "200":
+          description: A signature that is valid for no other purpose.
+          content: { application/json: { schema: { $ref: "#/components/schemas/IdentityProof" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/identity/verifications:
+    post:
+      operationId: verifyIdentity
+      summary: Check a provider's answer to a challenge
+      description: A wrong signature is a 400 error.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/IdentityStatement" }, { $ref: "#/components/schemas/IdentityProof" }]
+      responses:
+        "200":
+          description: The provider signed the statement.
+          content: { application/json: { schema: { type: object, required: [valid], properties: { valid: { type: boolean, enum: [true] } } } } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/cohorts:
@@ -159,7 +237,7 @@ paths:
       summary: Get this node's state
       responses:
         "200":
-          description: The state, read without network requests.
+          description: The state. Lookups of the last 10 s decide `ready`, so the response can take as long as a lookup.
           content: { application/json: { schema: { $ref: "#/components/schemas/NodeStatus" } } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -223,14 +301,15 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
     Error:
       description: >-
-        400 `invalid`; 401 or 403 `denied`; 409 `conflict`; 500 `failed`; 503 `refused` for a lookup,
+        400 `invalid`; 401 or 403 `denied`; 404 `not_found`; 409 `conflict`; 500 `failed`; 503 `refused` for a lookup,
         or `not_saved` for a write, which the node keeps trying.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
   schemas:
     Strings: { type: array, items: { type: string } }
     Time: { type: string, format: date-time }
-    PeerID: { type: string, description: The base58 libp2p peer ID of an Ed25519 key., pattern: "^12D3KooW[1-9A-HJ-NP-Za-km-z]{44}$" }
+    PeerID: { type: string, description: "The libp2p peer ID of an Ed25519 key: base58 in responses, and in requests also a libp2p-key CID." }
+    Warnings: { type: array, items: { type: string }, description: "Doubtful spellings of the topic or the tags, such as a trailing space." }
     PeerIDs: { type: array, items: { $ref: "#/components/schemas/PeerID" } }
     Prefix: { type: string, description: A path in the four-way shard tree. The root is empty., pattern: "^[0-3]*$" }
 
@@ -245,6 +324,71 @@ components:
         payload: { type: string, format: byte, description: Up to 256 bytes of application data. }
         endorsements: { type: array, items: { type: string }, description: Output of `cohortnet issuer endorse`. }
 
+    AdvertisementPatch:
+      type: object
+      description: The fields of an Advertisement. An absent one is kept, and null selects the default.
+      additionalProperties: false
+      properties:
+        addresses: { type: array, nullable: true, items: { type: string } }
+        lease_seconds: { type: integer, nullable: true, minimum: 1 }
+        tags: { type: array, nullable: true, items: { type: string } }
+        capacity: { type: integer, nullable: true, minimum: 0 }
+        payload: { type: string, nullable: true, format: byte }
+        endorsements: { type: array, nullable: true, items: { type: string } }
+
+    Registration:
+      type: object
+      required: [topic, state]
+      properties:
+        topic: { type: string }
+        state: { type: string, enum: [pending, saved, lagging, withdrawing] }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        last_error: { type: string }
+
+    RegistrationDetails:
+      allOf:
+        - $ref: "#/components/schemas/Registration"
+        - type: object
+          description: Empty fields are omitted. Without `addresses`, the record carries the node's public address.
+          required: [provider_id, lease_seconds]
+          properties:
+            provider_id: { $ref: "#/components/schemas/PeerID" }
+            addresses: { $ref: "#/components/schemas/Strings" }
+            lease_seconds: { type: integer }
+            tags: { $ref: "#/components/schemas/Strings" }
+            capacity: { type: integer }
+            payload: { type: string, format: byte }
+            endorsements: { $ref: "#/components/schemas/Strings" }
+
+    IdentityStatement:
+      type: object
+      required: [challenge, binding]
+      properties:
+        challenge: { type: string, format: byte, description: 16 to 64 random bytes that the seeker uses once. }
+        binding: { type: string, minLength: 1, maxLength: 512, description: "Names the connection. Each side derives it by itself, so that nobody can relay the proof." }
+
+    IdentityProof:
+      type: object
+      required: [provider_id, signature]
+      properties:
+        provider_id: { $ref: "#/components/schemas/PeerID" }
+        signature: { type: string, format: byte }
+
+    Verification:
+      type: object
+      description: Also has the fields of the Document, without its evidence.
+      required: [valid, kind, topic, signer_count, committed, meaning]
+      properties:
+        valid: { type: boolean, enum: [true] }
+        kind: { type: string, enum: [receipt, sample, snapshot, draw] }
+        topic: { type: string }
+        providers: { $ref: "#/components/schemas/PeerIDs" }
+        population: { type: integer }
+        signer_count: { type: integer }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        committed: { type: boolean, description: The draw matches both a given digest and a given seed. }
+        meaning: { type: string }
+
     Confirmation:
       type: object
       required: [status, provider_id, ack_count, quorum_size, cohort_size, receipt]
@@ -256,6 +400,7 @@ components:
         cohort_size: { type: integer }
         expires_at: { $ref: "#/components/schemas/Time" }
         receipt: { $ref: "#/components/schemas/Document" }
+        warnings: { $ref: "#/components/schemas/Warnings" }
 
     Topic:
       type: object
@@ -267,6 +412,7 @@ components:
         generation: { type: integer }
         shards: { type: array, items: { $ref: "#/components/schemas/Shard" } }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
+        warnings: { $ref: "#/components/schemas/Warnings" }
 
     Result:
       allOf:
@@ -321,6 +467,7 @@ components:
         provider: { $ref: "#/components/schemas/Provider" }
         population: { type: integer, description: The number of matching providers after the event. }
         reason: { type: string }
+        warnings: { $ref: "#/components/schemas/Warnings" }
 
     Document:
       type: object
@@ -360,25 +507,20 @@ components:
         provider_id: { $ref: "#/components/schemas/PeerID" }
         mode: { type: string, enum: [seek, provide, serve] }
         ready: { type: boolean }
+        problem: { type: string, description: Why the node is not ready. }
         listen_address: { type: string }
         public_address: { type: string }
         epoch: { type: integer }
         generation: { type: integer }
-        roster_size: { type: integer }
+        roster_size: { type: integer, description: The number of reachable hosts. }
+        cohort_size: { type: integer, description: The seats of the smallest cohort. }
+        target_cohort_size: { type: integer, description: The parameter `cohort_size` in force. }
         seat_count: { type: integer }
         clock_offset_ms: { type: integer, description: Network time minus system time. }
         split_topics: { $ref: "#/components/schemas/Strings" }
+        topics: { type: array, items: { type: string }, description: "The split topics, and those that the node advertises, replicates or has found providers of." }
         warnings: { $ref: "#/components/schemas/Strings" }
-        registrations:
-          type: array
-          items:
-            type: object
-            required: [topic, state]
-            properties:
-              topic: { type: string }
-              state: { type: string, enum: [pending, saved, lagging, withdrawing] }
-              expires_at: { $ref: "#/components/schemas/Time" }
-              last_error: { type: string }
+        registrations: { type: array, items: { $ref: "#/components/schemas/Registration" } }
 
     Check:
       type: object
@@ -393,7 +535,7 @@ components:
       type: object
       required: [status, reason]
       properties:
-        status: { type: string, enum: [refused, not_saved, invalid, conflict, denied, failed] }
+        status: { type: string, enum: [refused, not_saved, invalid, not_found, conflict, denied, failed] }
         reason: { type: string }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
         resume_token: { type: string }

@@ -88,6 +88,8 @@ func decodeScalar(field any, value string) (err error) {
 	switch field := field.(type) {
 	case *string:
 		*field = value
+	case **string:
+		*field = &value
 	case *bool:
 		expected = "true or false"
 		*field, err = strconv.ParseBool(value)

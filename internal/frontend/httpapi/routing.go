@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -8,16 +9,18 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+	"github.com/munnerz/goautoneg"
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 )
 
 const (
-	// maxRoutingRecordCount is the response size that the specification recommends.
-	maxRoutingRecordCount = 100
-	// filteredSampleCount is the sample size when a filter is likely to remove providers.
-	filteredSampleCount = 500
+	// maxJSONRecordCount is the size that the specification recommends for a response that is not streamed.
+	maxJSONRecordCount = 100
+	// largeSampleCount is the sample size for a stream, or when a filter is likely to remove providers.
+	largeSampleCount = 500
 
 	// protocolTagPrefix marks the tags that are reported as transfer protocols. Other tags are not,
 	// because boxo's client drops records that list only protocols unknown to it.
@@ -37,47 +40,66 @@ type peerRecord struct {
 // newRoutingHandler implements the provider lookup of Delegated Routing V1
 // (https://specs.ipfs.tech/routing/http-routing-v1/). That API cannot mark a result as partial, so
 // each response is a complete uniform sample or an error.
-func newRoutingHandler(service api.Service) http.Handler {
+func newRoutingHandler(service api.Service, allowsPrivateAddresses bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /routing/v1/providers/{cid}", func(writer http.ResponseWriter, request *http.Request) {
-		if records, err := findPeerRecords(service, request); err != nil {
+		key, err := cid.Decode(request.PathValue("cid"))
+		if err != nil {
+			writeJSON(writer, http.StatusUnprocessableEntity, api.NewError(api.StatusInvalid, "cid=%.128q: %v", request.PathValue("cid"), err))
+			return
+		}
+		filter, isStreamed := parseRoutingFilter(request), prefersStream(request)
+		filter.requiresPublicAddress = !allowsPrivateAddresses
+		if records, err := findPeerRecords(request.Context(), service, key, filter, isStreamed); err != nil {
 			writeError(writer, err)
 		} else {
-			writePeerRecords(writer, request, records)
+			writePeerRecords(writer, records, isStreamed)
 		}
 	})
-	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, http.StatusNotImplemented, api.NewError(api.StatusInvalid, "only GET /routing/v1/providers/{cid} is implemented"))
-	})
+	for _, path := range []string{"providers", "providers/{cid}", "peers", "peers/{id}", "ipns/{name}", "dht/closest/peers/{key}"} {
+		mux.Handle("/routing/v1/"+path, newRoutingRefusal(http.StatusNotImplemented))
+	}
+	mux.Handle("PUT /routing/v1/providers/{$}", newRoutingRefusal(http.StatusNotImplemented))
+	mux.Handle("/", newRoutingRefusal(http.StatusBadRequest))
 	return mux
 }
 
-func findPeerRecords(service api.Service, request *http.Request) ([]peerRecord, error) {
-	key, err := cid.Decode(request.PathValue("cid"))
-	if err != nil {
-		return nil, api.NewError(api.StatusInvalid, "cid=%.128q: %v", request.PathValue("cid"), err)
+func newRoutingRefusal(statusCode int) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, statusCode, api.NewError(api.StatusInvalid, "only GET /routing/v1/providers/{cid} is implemented"))
 	}
-	filter := parseRoutingFilter(request)
-	query := api.SampleQuery{Count: maxRoutingRecordCount}
-	if len(filter.addresses) > 0 || !filter.acceptsProtocols(nil) {
-		query.Count = filteredSampleCount
+}
+
+// prefersStream reports whether request accepts NDJSON by name, and no less than JSON.
+func prefersStream(request *http.Request) bool {
+	qualities := map[string]float64{}
+	for _, accepted := range goautoneg.ParseAccept(strings.ToLower(strings.Join(request.Header.Values("Accept"), ","))) {
+		qualities[accepted.Type+"/"+accepted.SubType] = accepted.Q
 	}
-	result, err := service.Sample(request.Context(), cidtopic.GetName(key), query)
+	return qualities[mediaTypeNDJSON] > 0 && qualities[mediaTypeNDJSON] >= qualities[mediaTypeJSON]
+}
+
+func findPeerRecords(ctx context.Context, service api.Service, key cid.Cid, filter routingFilter, isStreamed bool) ([]peerRecord, error) {
+	query := api.SampleQuery{Count: maxJSONRecordCount}
+	if isStreamed || len(filter.addresses) > 0 || !filter.acceptsProtocols(nil) {
+		query.Count = largeSampleCount
+	}
+	result, err := service.Sample(ctx, cidtopic.GetName(key), query)
 	if err != nil {
 		return nil, err
 	}
 	records := []peerRecord{}
 	for _, index := range rand.Perm(len(result.Providers)) { // clients often read only the first records
-		if record, ok := filter.apply(result.Providers[index]); ok && len(records) < maxRoutingRecordCount {
+		if record, ok := filter.apply(result.Providers[index]); ok && (isStreamed || len(records) < maxJSONRecordCount) {
 			records = append(records, record)
 		}
 	}
 	return records, nil
 }
 
-func writePeerRecords(writer http.ResponseWriter, request *http.Request, records []peerRecord) {
+func writePeerRecords(writer http.ResponseWriter, records []peerRecord, isStreamed bool) {
 	writer.Header().Set("Vary", "Accept")
-	if !strings.Contains(request.Header.Get("Accept"), mediaTypeNDJSON) {
+	if !isStreamed {
 		writeJSON(writer, http.StatusOK, map[string]any{"Providers": records})
 		return
 	}
@@ -94,7 +116,11 @@ func parseList(request *http.Request, name string) []string {
 }
 
 // routingFilter holds the lower-case items of filter-addrs and filter-protocols.
-type routingFilter struct{ addresses, protocols []string }
+type routingFilter struct {
+	addresses, protocols []string
+	// requiresPublicAddress keeps providers from directing a client into its local network.
+	requiresPublicAddress bool
+}
 
 func parseRoutingFilter(request *http.Request) routingFilter {
 	return routingFilter{addresses: parseList(request, "filter-addrs"), protocols: parseList(request, "filter-protocols")}
@@ -122,6 +148,9 @@ func (f routingFilter) apply(provider api.Provider) (peerRecord, bool) {
 // acceptsAddress reports whether address has none of the protocols that are negated with "!",
 // and one of the others if there are any.
 func (f routingFilter) acceptsAddress(address multiaddr.Multiaddr) bool {
+	if f.requiresPublicAddress && !manet.IsPublicAddr(address) {
+		return false
+	}
 	isAccepted := !slices.ContainsFunc(f.addresses, func(item string) bool { return !strings.HasPrefix(item, "!") })
 	for _, protocol := range address.Protocols() {
 		if slices.Contains(f.addresses, "!"+protocol.Name) {

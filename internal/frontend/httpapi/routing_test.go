@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -40,6 +42,41 @@ func TestRoutingFilter(t *testing.T) {
 		record, isAccepted := parseRoutingFilter(httptest.NewRequest(http.MethodGet, "/?"+test.query, nil)).apply(test.provider)
 		if isAccepted != (test.expectedAddressCount != rejected) || isAccepted && len(record.Addrs) != test.expectedAddressCount {
 			t.Errorf("%+v: record=%+v, isAccepted=%t", test, record, isAccepted)
+		}
+	}
+}
+
+func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
+	const public = "/dns4/worker.example.org/tcp/1"
+	provider := api.Provider{Addresses: []string{"/ip4/10.0.0.1/tcp/1", "/ip6/::1/tcp/1", "/dns4/localhost/tcp/1", public}}
+	if record, _ := (routingFilter{requiresPublicAddress: true}).apply(provider); len(record.Addrs) != 1 || record.Addrs[0].String() != public {
+		t.Errorf("addresses=%v, expected only %s", record.Addrs, public)
+	}
+}
+
+// unboundedTopic is a service whose samples always have the requested size.
+type unboundedTopic struct{ api.Service }
+
+func (unboundedTopic) Sample(_ context.Context, _ string, query api.SampleQuery) (*api.Result, error) {
+	return &api.Result{Providers: make([]api.Provider, query.Count)}, nil
+}
+
+func TestAcceptHeaderSelectsFormatAndSize(t *testing.T) {
+	server := httptest.NewServer(newRoutingHandler(unboundedTopic{}, true))
+	defer server.Close()
+	for accept, isStreamed := range map[string]bool{
+		"*/*":                      false,
+		"application/x-ndjson;q=0": false,
+		"application/x-ndjson; q=0.5, application/json": false,
+		"application/json, Application/X-NDJSON":        true,
+	} {
+		expectedType, expectedCount := mediaTypeJSON, maxJSONRecordCount
+		if isStreamed {
+			expectedType, expectedCount = mediaTypeNDJSON, largeSampleCount
+		}
+		header, text := (&testServer{url: server.URL}).send(t, exchange{"GET /routing/v1/providers/" + computeCID("a"), "Accept: " + accept, 200, ""})
+		if count := strings.Count(text, `"Schema"`); header.Get("Content-Type") != expectedType || count != expectedCount {
+			t.Errorf("accept=%q: %d records as %s", accept, count, header.Get("Content-Type"))
 		}
 	}
 }

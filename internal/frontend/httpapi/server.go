@@ -33,6 +33,8 @@ const (
 	maxWatchCount      = 64 // each follows a whole topic
 	maxDownloadCount   = 4  // each holds a whole topic in memory
 	maxHeaderLength    = 64 << 10
+	maxDocumentCount   = 2 // each takes several times its length in memory
+	maxDocumentLength  = 64 << 20
 	maxBodyLength      = 16 << 10
 
 	readTimeout     = 10 * time.Second
@@ -51,6 +53,8 @@ type Config struct {
 	// EnableProfiling serves net/http/pprof to loopback clients, for finding a node's bottleneck.
 	// It is off because profiles cost CPU and expose the command line. See journal/http-api.md.
 	EnableProfiling bool
+	// TopicNames are offered on the dashboard.
+	TopicNames []string
 	// Logger receives connection errors. Nil discards them.
 	Logger *slog.Logger
 }
@@ -91,11 +95,16 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 // NewHandler returns the routes. Event streams end when lifetime does.
 func NewHandler(lifetime context.Context, config Config) http.Handler {
 	h := &handlers{service: api.NewLocal(config.Peer), lifetime: lifetime}
+	for _, name := range config.TopicNames {
+		h.service.AddTopicName(name)
+	}
 	mux := http.NewServeMux()
 	metrics := newMetrics(config.Peer)
-	requests := make(limiter, maxRequestCount)
+	requests, documents := make(limiter, maxRequestCount), make(limiter, maxDocumentCount)
 	for pattern, handler := range map[string]http.Handler{
 		"PUT /v1/topics/{topic}/registration":            requests.wrap(jsonHandler(h.advertise)),
+		"GET /v1/topics/{topic}/registration":            requests.wrap(jsonHandler(h.getRegistration)),
+		"PATCH /v1/topics/{topic}/registration":          requests.wrap(jsonHandler(h.updateRegistration)),
 		"DELETE /v1/topics/{topic}/registration":         requests.wrap(jsonHandler(h.withdraw)),
 		"GET /v1/topics/{topic}":                         requests.wrap(jsonHandler(h.describeTopic)),
 		"GET /v1/topics/{topic}/sample":                  requests.wrap(jsonHandler(h.sample)),
@@ -103,6 +112,10 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		"GET /v1/topics/{topic}/providers/{provider_id}": requests.wrap(jsonHandler(h.findProvider)),
 		"GET /v1/topics/{topic}/snapshot":                make(limiter, maxDownloadCount).wrap(jsonHandler(h.downloadSnapshot)),
 		"GET /v1/topics/{topic}/events":                  make(limiter, maxWatchCount).wrap(http.HandlerFunc(h.streamEvents)),
+		"POST /v1/draws":                                 documents.wrap(jsonHandler(h.createDraw)),
+		"POST /v1/verifications":                         documents.wrap(jsonHandler(h.verifyDocument)),
+		"POST /v1/identity/proofs":                       requests.wrap(jsonHandler(h.proveIdentity)),
+		"POST /v1/identity/verifications":                requests.wrap(jsonHandler(h.verifyIdentity)),
 		"GET /v1/cohorts":                                requests.wrap(adaptGetter(h.service.ListCohorts)),
 		"GET /v1/checks":                                 requests.wrap(adaptGetter(h.service.RunChecks)),
 		"GET /v1/status":                                 adaptGetter(h.service.GetStatus),
@@ -110,7 +123,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 	} {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(handler)))
 	}
-	routing := config.requireToken(requests.wrap(newRoutingHandler(h.service)))
+	routing := config.requireToken(requests.wrap(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
 	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
 	if config.EnableProfiling {
 		mux.Handle("GET /debug/pprof/", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Index))))

@@ -109,3 +109,21 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 		t.Errorf("resumed sample=%+v, err=%v", resumed, err)
 	}
 }
+
+func TestPatchChangesOnlyTheNamedFields(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Peer: testnet.Start(t, testnet.Options{}).Peers[0]})
+	const path = " /v1/topics/workers/registration "
+	server.sendAll(t, []exchange{
+		{"PUT" + path + `{"tags": ["gpu,cpu"], "capacity": 1, "payload": "AAAA", "lease_seconds": 120}`, "", 200, "contains a comma"},
+		{"PATCH" + path + `{"capacity": 2, "payload": null}`, "", 200, `"saved"`},
+		{"PATCH" + path + `{"capacity": 3, "lease_seconds": 86400}`, "", 400, "lease"},
+		{"GET" + path, "", 200, `"lease_seconds":120,"tags":["gpu,cpu"],"capacity":2}`},
+		{"GET /v1/topics/workers%20/sample", "", 200, "trailing whitespace"},
+	})
+	testnet.WaitUntil(t, testnet.Timeout, "seekers see the change", func() bool {
+		result, err := server.Sample(t.Context(), "workers", api.SampleQuery{Count: 1, Filter: sampling.Filter{MinCapacity: 2, RequiredTags: []string{"gpu,cpu"}}})
+		return err == nil && len(result.Providers) == 1 && len(result.Providers[0].Payload) == 0
+	})
+	server.sendAll(t, []exchange{{"DELETE" + path, "", 200, `"saved"`}, {"PATCH" + path + "{}", "", 404, "not_found"}})
+}

@@ -69,3 +69,12 @@ func (c Cohorts) ComputeRisk(size int) (CohortRisk, error) {
 func (c Cohorts) FindSize(maxProbability float64) (CohortRisk, error) {
 	return findSize(epoch.MaxCohortSize, maxProbability, c.ComputeRisk, func(risk CohortRisk) float64 { return risk.AnyStallProbability })
 }
+
+// ApplyReachability returns c for a network in which LiarShare of all hosts lie, but only reachableShare
+// of the honest ones can be reached and thus join the roster. Liars are always reachable.
+func (c Cohorts) ApplyReachability(reachableShare float64) Cohorts {
+	if c.LiarShare > 0 {
+		c.LiarShare /= c.LiarShare + (1-c.LiarShare)*reachableShare
+	}
+	return c
+}

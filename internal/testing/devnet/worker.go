@@ -87,7 +87,11 @@ func (w *worker) runAPINode(ctx context.Context, index int) (err error) {
 	}
 	go process.TuneNodeRuntime(ctx)
 	w.reportEvent(eventListening + "http://" + listener.Addr().String())
-	return httpapi.Serve(ctx, listener, httpapi.Config{Peer: node})
+	server := httpapi.Config{Peer: node}
+	for _, topic := range w.Scenario.Topics {
+		server.TopicNames = append(server.TopicNames, topic.Name)
+	}
+	return httpapi.Serve(ctx, listener, server)
 }
 
 func (w *worker) runPeers(ctx context.Context, processIndex int) error {

@@ -5,12 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/storage"
 )
 
 // ErrInvalid reports a scenario that cannot be decoded or has an invalid value.
@@ -18,7 +17,8 @@ var ErrInvalid = errors.New("invalid scenario")
 
 // Load reads the file at path and passes it to Parse.
 func Load(path string, overrides ...string) (*Scenario, error) {
-	data, err := os.ReadFile(filepath.Clean(path))
+	const maxFileSize = 1 << 20
+	data, err := storage.ReadLimitedFile(path, maxFileSize)
 	if err != nil {
 		return nil, fmt.Errorf("load scenario: %w", err)
 	}

@@ -119,6 +119,11 @@ func Parse(data []byte) (*Document, error) {
 	if len(data) > MaxLength {
 		return nil, fmt.Errorf("%w: proof has more than %d bytes", codec.ErrMalformed, MaxLength)
 	}
+	// An array element takes many times its encoded length in memory. Evidence is base64, which has no comma.
+	const maxCommaCount = 4 * MaxCount
+	if bytes.Count(data, []byte(",")) > maxCommaCount {
+		return nil, fmt.Errorf("%w: proof has more than %d values", codec.ErrMalformed, maxCommaCount)
+	}
 	var document Document
 	if err := codec.DecodeJSON("proof", data, &document); err != nil {
 		return nil, err

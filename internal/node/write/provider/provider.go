@@ -143,6 +143,13 @@ func New(config Config) (*Provider, error) {
 	return p, nil
 }
 
+// CheckStore returns the error that New would for the stored registrations. It uses only the Genesis,
+// FS, Directory and Logger of config.
+func CheckStore(config Config) error {
+	_, err := store{config.FS, config.Directory, config.Logger}.loadIntents(&config.Genesis.Parameters)
+	return err
+}
+
 // Close stops renewing and waits for the provider's goroutines. It withdraws nothing.
 func (p *Provider) Close() {
 	p.storeMutex.Lock()
@@ -156,26 +163,20 @@ func (p *Provider) Close() {
 // first, the error is a *NotSavedError and the provider keeps trying. If ctx has
 // ended already, nothing changes.
 func (p *Provider) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error) {
-	return p.applyIntent(ctx, intent{Topic: topic, Advertisement: &advertisement})
+	return p.applyIntent(ctx, topic, func() (*Advertisement, error) { return &advertisement, nil })
 }
 
 // Withdraw ends the registration under topic and returns once the withdrawal is
 // saved. The topic need not be known locally. Errors are as for Advertise.
 func (p *Provider) Withdraw(ctx context.Context, topic string) (*Confirmation, error) {
-	return p.applyIntent(ctx, intent{Topic: topic})
+	return p.applyIntent(ctx, topic, func() (*Advertisement, error) { return nil, nil })
 }
 
-func (p *Provider) applyIntent(ctx context.Context, requested intent) (*Confirmation, error) {
-	validated, err := requested.validate(p.getParameters())
+// applyIntent calls buildAdvertisement with storeMutex held. A nil advertisement withdraws.
+func (p *Provider) applyIntent(ctx context.Context, topic string, buildAdvertisement func() (*Advertisement, error)) (*Confirmation, error) {
+	started, err := p.startIntent(ctx, topic, buildAdvertisement)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, err)
-	}
-	started, err := p.replaceOperation(validated)
-	if err != nil {
-		return nil, fmt.Errorf("store registration: topic=%q: %w", requested.Topic, err)
+		return nil, err
 	}
 	select {
 	case <-started.done:
@@ -187,10 +188,30 @@ func (p *Provider) applyIntent(ctx context.Context, requested intent) (*Confirma
 	}
 }
 
-// replaceOperation stores next and starts working on it. Concurrent calls with equal intents share one record.
-func (p *Provider) replaceOperation(next *intent) (*operation, error) {
+func (p *Provider) startIntent(ctx context.Context, topic string, buildAdvertisement func() (*Advertisement, error)) (*operation, error) {
 	p.storeMutex.Lock()
 	defer p.storeMutex.Unlock()
+	advertisement, err := buildAdvertisement()
+	if err != nil {
+		return nil, err
+	}
+	validated, err := (&intent{Topic: topic, Advertisement: advertisement}).validate(p.getParameters())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("registration is unchanged: topic=%q: %w", topic, err)
+	}
+	started, err := p.replaceOperation(validated)
+	if err != nil {
+		return nil, fmt.Errorf("store registration: topic=%q: %w", topic, err)
+	}
+	return started, nil
+}
+
+// replaceOperation stores next and starts working on it. Concurrent calls with equal intents share one record.
+// It requires storeMutex.
+func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	p.mutex.Lock()
 	current, count := p.operations[next.topicID], len(p.operations)
 	p.mutex.Unlock()
