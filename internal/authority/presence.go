@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
@@ -35,7 +36,7 @@ type presence struct {
 	isReachable bool
 	seenAt      time.Time
 	nextProbeAt time.Time
-	retryDelay  time.Duration
+	backoff     request.Backoff
 
 	// Another address is accepted changeDelay after createdAt. The delay doubles with each change,
 	// so that a peer cannot fill the probe queue by alternating between ports.
@@ -43,7 +44,7 @@ type presence struct {
 	changeDelay time.Duration
 }
 
-func increaseProbeDelay(delay time.Duration) time.Duration {
+func increaseChangeDelay(delay time.Duration) time.Duration {
 	return min(max(2*delay, minProbeDelay), maxProbeDelay)
 }
 
@@ -85,8 +86,9 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	}
 	if previous := p; previous == nil || previous.address != address {
 		p = &presence{key: key, address: address, isReachable: address == committedVote, createdAt: now}
+		p.backoff = request.Backoff{Initial: minProbeDelay, Max: maxProbeDelay}
 		if previous != nil {
-			p.changeDelay = increaseProbeDelay(previous.changeDelay)
+			p.changeDelay = increaseChangeDelay(previous.changeDelay)
 		}
 		t.peers[key] = p
 	}
@@ -144,10 +146,9 @@ func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
 		p.isReachable, t.outdatedKeys[p.key] = isAnswered, true
 	}
 	if isAnswered {
-		p.retryDelay = 0
+		p.backoff.Reset()
 	} else {
-		p.retryDelay = increaseProbeDelay(p.retryDelay)
-		p.nextProbeAt = time.Now().Add(p.retryDelay)
+		p.nextProbeAt = time.Now().Add(p.backoff.NextDelay())
 	}
 }
 

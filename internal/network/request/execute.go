@@ -66,7 +66,7 @@ func Execute[Response any](ctx context.Context, engine *Engine, policy Policy, t
 	e := &execution[Response]{
 		engine: engine, policy: policy, call: call, verify: verify,
 		outcomes:        make(chan outcome[Response], 1),
-		overloadBackoff: Backoff{Initial: 400 * time.Millisecond, Max: 4 * time.Second},
+		overloadBackoff: Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second},
 	}
 	defer e.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -258,7 +258,7 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 	if !errors.Is(err, ErrInsufficient) || len(e.pending) == 0 {
 		e.dueCount++
 	}
-	e.recordFailure(address, err)
+	e.recordFailure(result.attempt, err)
 	return false
 }
 
@@ -274,24 +274,32 @@ func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Durat
 	}
 }
 
-func (e *execution[Response]) recordFailure(address netip.AddrPort, err error) {
-	e.engine.RecordFailure(address, err)
+func (e *execution[Response]) recordFailure(failed *attempt, err error) {
+	e.engine.RecordFailure(failed.address, err)
 	e.lastErr = err
 	switch {
 	case errors.Is(err, ErrInvalid):
-		e.lastErr = fmt.Errorf("address=%s: %w", address, err)
+		e.lastErr = fmt.Errorf("address=%s: %w", failed.address, err)
 	case errors.Is(err, ErrInsufficient):
 		e.engine.budget.addTokens(1)
 		e.isPassObsolete = errors.Is(err, ErrNewCandidates)
 	case errors.Is(err, transport.ErrOverloaded):
-		e.overloadCount++
-		if e.overloadCount > 1 {
-			e.engine.link.addBusyRegion(e.engine.GetPeer(address).RoundTrip)
-		}
-		if e.overloadCount > immediateOverloadCount {
-			e.pauseCalls(max(e.overloadBackoff.NextDelay(), transport.GetRetryAfter(err)))
-			e.isPassObsolete = e.policy.PlanPass != nil
-		}
+		e.handleOverload(failed, transport.GetRetryAfter(err))
+	}
+}
+
+func (e *execution[Response]) handleOverload(refused *attempt, retryAfter time.Duration) {
+	e.overloadCount++
+	if e.overloadCount > 1 {
+		e.engine.link.addBusyRegion(e.engine.GetPeer(refused.address).RoundTrip)
+	}
+	switch {
+	case e.overloadCount <= immediateOverloadCount:
+	case refused.startedAt.Before(e.pausedUntil):
+		e.dueCount = min(e.dueCount, 1) // Calls that were in flight together count as one failure.
+	default:
+		e.pauseCalls(max(e.overloadBackoff.NextDelay(), retryAfter))
+		e.isPassObsolete = e.policy.PlanPass != nil
 	}
 }
 

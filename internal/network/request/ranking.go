@@ -52,7 +52,8 @@ func (e *Engine) RecordFailure(address netip.AddrPort, err error) {
 
 func (e *Engine) avoidPeer(address netip.AddrPort, duration time.Duration, hasFailed bool) {
 	e.peers.UpdateReputation(address, func(r *transport.Reputation) {
-		r.AvoidedUntil = max(r.AvoidedUntil, time.Now().Add(duration).UnixNano())
+		r.FailedAt = time.Now().UnixNano()
+		r.AvoidedUntil = max(r.AvoidedUntil, r.FailedAt+int64(duration))
 		r.SuccessCount = 0 // The client stays with the peer that takes over.
 		r.HasFailed = r.HasFailed || hasFailed
 	})
@@ -93,10 +94,12 @@ type costModel struct {
 
 // computeCost returns the expected time to obtain m.length bytes by asking peer first.
 func (m costModel) computeCost(peer transport.PeerState) time.Duration {
-	if m.now < peer.AvoidedUntil {
-		return time.Hour + time.Duration(peer.AvoidedUntil-m.now)
-	}
-	if m.length == 0 {
+	switch remaining := time.Duration(peer.AvoidedUntil - m.now); {
+	case remaining > failureDuration:
+		return time.Hour + remaining
+	case remaining > 0:
+		return time.Hour - time.Duration(m.now-peer.FailedAt) // When all have failed, they take turns.
+	case m.length == 0:
 		return 0
 	}
 	// Failures decide the tail latency, so one weighs more than the round trip that it wastes.

@@ -30,8 +30,8 @@ type Reputation struct {
 	ReplyTime time.Duration
 	// ByteTime is the transfer time per byte of the last large response, or zero.
 	ByteTime time.Duration
-	// AvoidedUntil ends the period in which the server is asked last, in Unix nanoseconds.
-	AvoidedUntil int64
+	// From FailedAt until AvoidedUntil, in Unix nanoseconds, the server is asked last.
+	FailedAt, AvoidedUntil int64
 	// SuccessCount counts the valid responses with data since the last failure.
 	SuccessCount uint8
 	HasFailed    bool

@@ -32,7 +32,7 @@ func (c *Clock) StartReading() (finishReading func(authority record.PublicKey, t
 // queryAuthorities asks all authorities at once, and returns nil as soon as the clock is synchronized.
 func (c *Clock) queryAuthorities(ctx context.Context) error {
 	authorities := c.config.GetAuthorities()
-	q := c.newQuery(ctx, len(authorities), transport.CallOptions{})
+	q := c.newQuery(ctx, len(authorities), transport.CallOptions{IsRedundant: len(authorities) > authorities.WeakQuorumSize()})
 	defer q.close()
 	for _, authority := range authorities {
 		q.startCall(authority.Address, authority.Key)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -14,6 +15,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
@@ -62,10 +64,16 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 	q.request.KnownGeneration = r.GetLatestGeneration()
 	q.policy.CallTimeout = callTimeout
 	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
+	var callCount atomic.Int32
 	call := func(ctx context.Context, address netip.AddrPort) (*message.ResolveResponse, error) {
+		// After a failure the peers may be overloaded, so padding is no longer worth its round trip.
+		isRetry := int(callCount.Add(1)) > max(q.policy.InitialCount, 1)
 		padded := q.request
-		padded.Padding = client.MakePadding(address, q.responseLength)
-		return rpc.Resolve.Call(ctx, client, address, &padded)
+		if !isRetry {
+			padded.Padding = client.MakePadding(address, q.responseLength)
+		}
+		options := transport.CallOptions{IsRedundant: true, SmallResponse: isRetry || q.responseLength == 0}
+		return rpc.Resolve.Call(transport.WithCallOptions(ctx, options), client, address, &padded)
 	}
 	err := request.Execute(ctx, client.Engine(), q.policy, r.listTiers(q), call, func(address netip.AddrPort, response *message.ResolveResponse) error {
 		return r.handleResponse(q, address, response)

@@ -36,7 +36,7 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < maxHeaderAge {
 		err = r.runQueryOnce(ctx, generation, &query{
 			request:     message.ResolveRequest{Generation: generation},
-			policy:      request.Policy{InitialCount: 2, HedgeCount: 2},
+			policy:      request.Policy{InitialCount: 2, HedgeCount: 2, RoundTripCount: 2},
 			isSatisfied: func() bool { return r.getCachedHeader(generation) != nil },
 		})
 	}

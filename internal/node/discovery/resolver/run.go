@@ -6,7 +6,6 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
@@ -67,7 +66,7 @@ func (r *Resolver) Run(ctx context.Context) {
 // time, whereas all peers would write at once if a new header triggered it.
 func (r *Resolver) PollHeaders(ctx context.Context) {
 	defer r.SaveCache()
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if err := r.refreshHeaders(ctx, request.Policy{HedgeDelay: backgroundHedgeDelay}); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)

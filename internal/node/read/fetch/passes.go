@@ -38,7 +38,7 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	switch best := c.findBestServer(pass.Tiers[0]); {
 	case isNear(best):
 		pass.InitialCount = 1
-	case best.SuccessCount > 0 && !r.hints.isIdle:
+	case !r.hints.isIdle:
 		pass.InitialCount = 2
 	}
 	return pass
@@ -86,7 +86,11 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	s.route = c.planRoute(s.topic)
 	s.request.Store(c.buildPinRequest(s.route, false))
 	pass.Tiers = []request.Tier{
-		newRankedTier(s.route.holders, 1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
+		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
+	}
+	// An overload reply ends a pass, so the passes start with each kind of server in turn.
+	if s.failedPassCount%2 == 0 {
+		slices.Reverse(pass.Tiers)
 	}
 	if len(s.route.listPinServers()) == 0 {
 		pass.Delay = s.backoff.NextDelay()

@@ -20,7 +20,7 @@ const (
 	typicalSampleLength = 20_000
 	// holderQuota holders are asked before any other server, and again after one of each other kind.
 	holderQuota = 4
-	// maxPinWidth servers are asked for a snapshot at once where a hedge would be slow. With 20% liars,
+	// maxPinWidth idle servers are asked for a snapshot at once where a hedge would be slow. With 20% liars,
 	// all of them withhold in at most 0.8% of lookups.
 	maxPinWidth = 3
 )

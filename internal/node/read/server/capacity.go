@@ -37,7 +37,9 @@ type topicView struct {
 	proof        *snapshot.IndexProof
 	isFromSeat   bool
 	replicaCount int
-	egress       transport.Egress
+	// hasExtraReplicas is set if the load has raised replicaCount.
+	hasExtraReplicas bool
+	egress           transport.Egress
 }
 
 // inspectTopic accounts for a request that stands for weight lookups and expects claimedCount replicas.
@@ -57,18 +59,28 @@ func (s *Service) inspectTopic(topic record.TopicID, weight, claimedCount int) (
 		view.replicaCount = resolver.CountBaseReplicas(view.header, view.cohort, topic)
 	default:
 		view.replicaCount = s.scaleReplicas(topic, &view, weight, claimedCount)
+		view.hasExtraReplicas = max(view.replicaCount, claimedCount) > resolver.CountBaseReplicas(view.header, view.cohort, topic)
 	}
 	return view
 }
 
 func (v *topicView) describeCapacity() message.Capacity {
 	holdsRecords := v.proof != nil && (!v.isFromSeat || len(v.proof.Summary.Manifest) == 0)
-	spillProbability := (v.egress.Utilization - busyUtilization) / (fullUtilization - busyUtilization)
-	capacity := message.Capacity{ServesRecords: holdsRecords && rand.Float64() >= spillProbability, IsIdle: v.egress.Utilization < idleUtilization}
+	capacity := message.Capacity{ServesRecords: holdsRecords && rand.Float64() >= v.computeSpillProbability()}
+	capacity.IsIdle = capacity.ServesRecords && v.egress.Utilization < idleUtilization && !v.hasExtraReplicas
 	if v.egress.IsLinkLimited {
 		capacity.BitsPerSecond = uint32(v.egress.BitsPerSecond)
 	}
 	return capacity
+}
+
+// computeSpillProbability can be outside [0, 1]. A member passes seekers on to replicas early, because
+// those depend on its bandwidth for their records.
+func (v *topicView) computeSpillProbability() float64 {
+	if v.isFromSeat && v.replicaCount > 0 {
+		return (v.egress.Utilization - idleUtilization) / (fullUtilization - idleUtilization)
+	}
+	return (v.egress.Utilization - busyUtilization) / (fullUtilization - busyUtilization)
 }
 
 // isOverloaded reports whether the server's last bandwidth is better spent on referrals to replicas.

@@ -47,8 +47,8 @@ const (
 // demand is one server's view of the load on one topic. Servers do not coordinate: each scales
 // its own share of the requests up to the whole network and so reaches about the same replica count.
 type demand struct {
-	usedAt           time.Time
-	lookupsPerSecond float64
+	createdAt, usedAt time.Time
+	lookupsPerSecond  float64
 	// recentWeight and recentCount are sums over requests that decay with surgeWindow.
 	recentWeight, recentCount float64
 	updatedAt, surgeEndsAt    time.Time
@@ -102,7 +102,7 @@ func (t *demandTable) getDemand(topic record.TopicID, now time.Time) *demand {
 	}
 	d, isKnown := t.topics.Get(topic)
 	if !isKnown {
-		d = &demand{}
+		d = &demand{createdAt: now}
 		t.topics.Add(topic, d)
 	}
 	d.usedAt = now
@@ -133,6 +133,9 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	targetCount, knownCount := observed.countReplicas(d.lookupsPerSecond), max(latest.replicaCount, observed.baseCount, observed.claimedCount)
 	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= activationInterval {
 		activatedCount, d.starting = targetCount, append(d.starting, activation{targetCount, now})
+	}
+	if now.Sub(d.createdAt) < 2*demandWindow {
+		targetCount = max(targetCount, min(observed.claimedCount, observed.poolSize)) // A new server has no estimate yet.
 	}
 	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), activatedCount
 }
