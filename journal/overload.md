@@ -1,5 +1,7 @@
 # Overload
 
+The client side of this design has been replaced; see [request-engine.md](request-engine.md).
+
 ## Problem
 
 Beyond its capacity the read path collapsed. `compare-saturation.json` was 44% complete at 3,005/s on 32 cores, and

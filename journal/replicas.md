@@ -161,3 +161,20 @@ fingerprint request discarded the renewals. The first fix for that let one busy 
   and 40 descriptor requests each, and the links never drained. Replicas now keep the last records as
   their base, and seekers do not sweep widely past replicas that report overload. A second change
   limited catch-up to three shards at a time and a fallback sweep to four; the [retry budget](overload.md) has replaced it.
+
+## One bundle per round
+
+Each replica of a 16-shard topic made 17 requests per round. Now every fifth one, a feeder, does that, and the others leave
+one request with a near feeder, which answers as soon as it has the next version. Unlike the earlier attempt with random delays, no request comes too
+early. There is only one level, because each level would add a timeout when a feeder lies. A replica asks a feeder only while its own
+version would outlast that timeout.
+
+200 replicas in four regions, 300 renewals per round, the real transport in virtual time. Three runs each, side by side on a busy machine,
+without system calls:
+
+| | Requests per replica and round | CPU ms per replica and round, all peers | Mean age of the offered snapshot |
+|---|---|---|---|
+| All replicas ask the members | 17.1 | 7.1, 6.1, 5.8 | 1.84 s |
+| Feeders | 6.4 | 5.6, 5.4, 5.5 | 1.92 s |
+
+The gain is small: a replica's time goes into the pairing and the tree. The bytes also move from idle members to feeders that serve seekers.
