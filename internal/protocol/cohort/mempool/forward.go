@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -79,10 +80,11 @@ func newForwarder(config Config) (f forwarder) {
 	return f
 }
 
-// GetForwardTime returns when Forward should next be called. ok is false if it has nothing to send.
+// GetForwardTime returns when Forward should next be called. ok is false if it has nothing to send,
+// and while no certificates arrive, since the coordinators can then save nothing.
 func (p *Pool) GetForwardTime() (forwardAt int64, ok bool) {
 	f := &p.forwarder
-	return f.forwardedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites
+	return f.forwardedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites && f.forwardedAt-p.certifiedAt <= epoch.MaxSnapshotAge
 }
 
 // Forward returns the messages to send now.
