@@ -15,9 +15,9 @@ const (
 	// propagationDelay is how long before a slot a coordinator must have held a certificate to insist on
 	// it in that slot. An earlier rank may not have received a later one.
 	propagationDelay = 150
-	// postponement lets an earlier rank finish its round. It is no multiple of the time between two ranks,
-	// so a postponed turn coincides with no other.
-	postponement = 500
+	// postponement lets an earlier rank finish its round. urgentPostponement applies while a user waits.
+	postponement       = 500
+	urgentPostponement = 300
 	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
 	// maxSealingDuration, which keeps a cohort without a quorum cheap.
 	volunteerDelay     = 10_000
@@ -88,6 +88,14 @@ func (c *coordinator) startRound(slot int64, batch *lane.Batch, isUrgent bool) {
 	}
 }
 
+// startFollowUp starts a round whose checkpoint is the receipt for urgent writes in certified batches.
+func (c *coordinator) startFollowUp() {
+	c.startRound(c.getCurrentSlot(), nil, false)
+	if c.round != nil {
+		c.round.isFollowUp = true
+	}
+}
+
 func (c *coordinator) advanceRound() {
 	r := c.round
 	isFirstResult := r.result == nil
@@ -98,7 +106,7 @@ func (c *coordinator) advanceRound() {
 		c.history.addCertificate(certificate)
 		c.send(c.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
 		if r.isUrgent && !c.canLeaveFollowUp(r) {
-			c.startRound(c.getCurrentSlot(), nil, false)
+			c.startFollowUp()
 			return
 		}
 	}
@@ -182,13 +190,13 @@ func (c *coordinator) takeTurn() (delay int64) {
 		return !isSeal && (!ignoresHandover && c.builder.hasHandover() || !isBackingOff && c.builder.hasWrites(state, slot, others.batchCount))
 	}
 	if isCertified && !hasWork(others.state.poolState, false) {
+		if !isSeal && others.batchCount == 1 && !others.coversHead && c.canAffordFollowUp() && c.builder.writes.awaitsFollowUp(head) {
+			c.startFollowUp()
+		}
 		return 0
 	}
 	if c.turn.rank > 0 && !c.turn.isPostponed && others.isAdequate && !hasWork(others.state, others.hasImports) {
-		if others.hasImports || c.congestion.isCongested() {
-			return slowRoundDuration
-		}
-		return postponement
+		return c.computePostponement(others, slot)
 	}
 	// Requests without a batch are equal, so overloaded members sign once for all of them.
 	var batch *lane.Batch
@@ -200,6 +208,18 @@ func (c *coordinator) takeTurn() (delay int64) {
 		c.startRound(slot, batch, isUrgent && c.canAffordFollowUp())
 	}
 	return 0
+}
+
+func (c *coordinator) computePostponement(others requestSummary, slot int64) int64 {
+	if others.hasImports || c.congestion.isCongested() {
+		return slowRoundDuration
+	}
+	// A short batch needs no time on the uplinks.
+	state := others.state.poolState
+	if waiting := c.builder.writes.pool.SelectBatch(state, slot, 2*minProposedLength); waiting.IsUrgent && measureEntries(state, waiting.Entries) < minProposedLength {
+		return urgentPostponement
+	}
+	return postponement
 }
 
 func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (batch *lane.Batch, isUrgent bool) {

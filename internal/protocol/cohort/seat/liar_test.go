@@ -298,3 +298,14 @@ func TestDecodingAllocatesInProportionToInput(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterRankFollowsUpBatchOfLyingLeader(t *testing.T) {
+	c, nodes := newRunningCluster(t, 7)
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
+		return from != nodes[0] || body.Request == nil || body.Request.Batch != nil
+	}
+	for index := range nodes {
+		c.runUntil(startTime + int64(index+1)*slotDuration + 1_000)
+		nodes[1].saveEntry(c.newEntry(index), slotDuration)
+	}
+}

@@ -15,7 +15,8 @@ const (
 	repeatDelay = 400
 	// lingerDuration is how long a round collects votes beyond the quorum. Each absent signer costs
 	// every seeker a key.
-	lingerDuration = 100
+	lingerDuration         = 100
+	followUpLingerDuration = 40
 	// contentDelay lets one attempt answer all members that ask for a batch.
 	contentDelay = 50
 )
@@ -34,7 +35,8 @@ type round struct {
 	isSeal bool
 	batch  *lane.Batch // can be nil
 	// isUrgent is set if a checkpoint that holds the batch should follow at once.
-	isUrgent bool
+	isUrgent   bool
+	isFollowUp bool
 
 	// tallies has one element per requested vector. request asks for the last one.
 	tallies []*tally
@@ -184,6 +186,8 @@ func (r *round) getLingerDuration(t *tally) int64 {
 		return 0
 	case !t.hasCompleteQuorum() && t.canBecomeComplete():
 		return repeatDelay
+	case r.isFollowUp:
+		return followUpLingerDuration
 	}
 	return lingerDuration
 }

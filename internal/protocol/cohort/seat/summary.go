@@ -52,6 +52,8 @@ func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
 type requestSummary struct {
 	// isAdequate is set if one of them covers the required vector.
 	isAdequate bool
+	// coversHead is set if one of them covers all held batches.
+	coversHead bool
 	batchCount int
 	hasImports bool
 	// hasLaterBatch is set if the batch of a later rank has no certificate yet.
@@ -78,6 +80,7 @@ func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Ve
 		}
 		isUncertified := r.latest.batch.Sequence > c.store.Known()[r.seat]
 		summary.isAdequate = summary.isAdequate || r.latest.vector.Covers(required)
+		summary.coversHead = summary.coversHead || r.latest.vector.Covers(head.Vector)
 		summary.hasImports = summary.hasImports || r.hasImports && len(head.Gaps) > 0
 		summary.hasLaterBatch = summary.hasLaterBatch || isUncertified && c.planTurn(r.seat, slot).rank > c.planTurn(c.SeatIndex, slot).rank
 	}

@@ -70,6 +70,24 @@ func (q *writeQueue) observeCheckpoint(version *lane.Version) {
 	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
 }
 
+// batchedState lacks exactly the records that are in a certified batch, but not yet in a checkpoint.
+type batchedState struct {
+	poolState
+	head snapshot.State
+}
+
+func (s batchedState) Find(r record.Record) (snapshot.Entry, bool) {
+	if entry := (snapshot.Entry{Record: r}); !s.head.Covers(s.layout, entry) {
+		return entry, true
+	}
+	return s.poolState.Find(r)
+}
+
+// awaitsFollowUp reports whether a checkpoint of head would be the receipt of an urgent pooled write.
+func (q *writeQueue) awaitsFollowUp(head *lane.Version) bool {
+	return q.pool.SelectBatch(batchedState{q.adaptState(q.certified), head.State}, head.Timestamp, maxProposedLength).IsUrgent
+}
+
 // computeFlag returns whether the seat marks version as incomplete.
 func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
 	if version.Inheritance.HasIncompleteSeal() {
