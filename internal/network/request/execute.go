@@ -252,14 +252,27 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 			return true
 		}
 	}
-	if result.err != nil && result.attempt.getLength() < bytesPerToken && !errors.Is(err, transport.ErrOverloaded) {
-		e.engine.budget.addTokens(computeCost(e.policy.ResponseLength) - 1) // The peer sent almost nothing.
+	if result.err != nil {
+		e.engine.budget.addTokens(e.computeRefund(result))
 	}
 	if !errors.Is(err, ErrInsufficient) || len(e.pending) == 0 {
 		e.dueCount++
 	}
 	e.recordFailure(result.attempt, err)
 	return false
+}
+
+// computeRefund returns the tokens of a failed call that wasted no bandwidth: the peer sent almost
+// nothing, or a whole part of a download before it had to stop.
+func (e *execution[Response]) computeRefund(failed outcome[Response]) int {
+	cost, receivedLength := computeCost(e.policy.ResponseLength), failed.attempt.getLength()
+	switch isOverload := errors.Is(failed.err, transport.ErrOverloaded); {
+	case isOverload && receivedLength >= minCreditedLength:
+		return cost
+	case !isOverload && receivedLength < bytesPerToken:
+		return cost - 1
+	}
+	return 0
 }
 
 func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Duration) {
