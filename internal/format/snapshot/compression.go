@@ -33,8 +33,8 @@ func (e Entry) GetFullLength() int {
 
 // MeasureEntry returns the bytes that Compress spends on entry, without its topic.
 func (s State) MeasureEntry(layout *epoch.Layout, entry Entry) int {
-	if _, isCompressible := s.compressEntry(layout, entry); isCompressible {
-		return renewalLength
+	if renewal, isCompressible := s.compressEntry(layout, entry); isCompressible {
+		return renewal.getLength()
 	}
 	return entry.GetFullLength()
 }
@@ -63,8 +63,8 @@ func (s State) Compress(layout *epoch.Layout, entries []Entry) (compressed Compr
 }
 
 func (s State) compressEntry(layout *epoch.Layout, entry Entry) (Renewal, bool) {
-	r := entry.Record
-	renewal := newRenewal(entry.ComputePosition(), r)
+	r, position := entry.Record, entry.ComputePosition()
+	renewal := newRenewal(s.GetShard(layout.FindShard(r.Topic(), position)).findPositionPrefix(position), r)
 	expanded, ok := s.expandEntry(layout, r.Topic(), renewal, r.IsWithdrawal())
 	return renewal, ok && expanded.Grant == entry.Grant && bytes.Equal(expanded.Record.Bytes(), r.Bytes())
 }

@@ -55,7 +55,10 @@ type DeltaPage struct {
 
 // ComputeLength returns the approximate size of the encoded page, in bytes.
 func (p *DeltaPage) ComputeLength() int {
-	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{}) + len(p.Renewals)*renewalLength
+	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{})
+	for _, renewal := range p.Renewals {
+		length += renewal.getLength()
+	}
 	for _, put := range p.Delta.Puts {
 		length += putOverhead + len(put.Registration.Record) + len(put.Registration.Ticket)
 	}
@@ -114,7 +117,7 @@ func (s Shard) selectInsertions(isSelected func(*merkle.Leaf[Entry]) bool) chang
 
 // isRenewedBy reports whether a holder of s can derive leaf from a Renewal.
 func (s Shard) isRenewedBy(leaf *merkle.Leaf[Entry]) bool {
-	expanded, ok := s.expandRenewal(newRenewal(leaf.Key, leaf.Value.Record))
+	expanded, ok := s.expandRenewal(newRenewal(leaf.Key[:minPrefixLength], leaf.Value.Record))
 	return ok && leaf.Weight > 0 && bytes.Equal(expanded.Record.Bytes(), leaf.Value.Record.Bytes())
 }
 
@@ -134,7 +137,7 @@ func buildPage(changes changeSequence, isRenewal func(*merkle.Leaf[Entry]) bool,
 			page.Delta.Deletes = append(page.Delta.Deletes, changed.Key)
 			length += len(changed.Key)
 		case isRenewal(after):
-			page.Renewals = append(page.Renewals, newRenewal(after.Key, after.Value.Record))
+			page.Renewals = append(page.Renewals, newRenewal(after.Key[:minPrefixLength], after.Value.Record))
 			length += renewalLength
 		default:
 			encoded := after.Value.Record.Bytes()

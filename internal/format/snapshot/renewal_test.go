@@ -82,3 +82,26 @@ func TestDeltaPageCarriesRenewalsWithoutTheirRecords(t *testing.T) {
 		t.Errorf("encoded page exceeds ComputeLength by %d bytes", excess)
 	}
 }
+
+// Uncompressed renewals of one cohort's ticket units would exceed the bandwidth of its lanes.
+func TestRenewalsWithCollidingPositionPrefixesAreCompressed(t *testing.T) {
+	const lease = 300_000
+	directory, parameters, topic := fixture.NewDirectory(), epoch.DefaultParameters(), record.TopicID{1}
+	header := directory.AddGeneration(0, lease, nil, fixture.NewPeers(1))
+	var stored, renewals []snapshot.Entry
+	for _, providerIndex := range []int{70801, 105882} {
+		stored = append(stored, directory.NewEntry(providerIndex, topic, 0, lease))
+		renewals = append(renewals, directory.NewEntry(providerIndex, topic, 1, lease))
+	}
+	if first, second := stored[0].ComputePosition(), stored[1].ComputePosition(); [4]byte(first[:]) != [4]byte(second[:]) {
+		t.Fatalf("positions=%x and %x, expected a common prefix of 4 bytes", first, second)
+	}
+	base := snapshot.State{}.Merge(snapshot.Scope{Parameters: &parameters, Header: header}, stored, 0)
+	compressed := base.Compress(&header.Layout, renewals)
+	for index := range renewals {
+		renewals[index].Ticket = nil
+	}
+	if expanded, err := base.Expand(&header.Layout, &compressed); err != nil || !reflect.DeepEqual(expanded, renewals) {
+		t.Errorf("registrationCount=%d, err=%v; expected two renewals", len(compressed.Registrations), err)
+	}
+}
