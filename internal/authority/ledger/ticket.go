@@ -159,9 +159,14 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 	if index == len(m.Slots) {
 		m.Slots = append(m.Slots, topicSlot{})
 	}
+	// Members cannot compress a renewal with a later ticket, so a key must not obtain one for each renewal.
+	if now >= slot.RenewsAt {
+		slot.ExpiresAt = max(slot.ExpiresAt, now+lifetime)
+		slot.RenewsAt = now + lifetime/4
+	}
 	// The previous ticket stays valid, so the units of a slot never decrease.
 	unitCount := max(slot.UnitCount, l.getRequestedUnitCount(claim))
-	l.setSlot(claim.Key, m, index, topicSlot{Topic: *claim.Topic, ExpiresAt: max(slot.ExpiresAt, now+lifetime), RenewsAt: now + lifetime/4, UnitCount: unitCount})
+	l.setSlot(claim.Key, m, index, topicSlot{Topic: *claim.Topic, ExpiresAt: slot.ExpiresAt, RenewsAt: slot.RenewsAt, UnitCount: unitCount})
 }
 
 // setSlot replaces a slot of key's member m and updates the derived counts.

@@ -62,3 +62,15 @@ func TestReservedUnitsRemainAfterSharedUnitsAreExhausted(t *testing.T) {
 		expectEqual(t, "unit count of a key", takeUnits(providerIndex), expected)
 	}
 }
+
+// A renewal with a later ticket is due but cannot be compressed, so frequent ones would saturate a cohort.
+func TestRebindingReleasedSlotDoesNotExtendTicket(t *testing.T) {
+	c := newChain(t, nil)
+	claim := newTicketClaim(0, getTestTopic(), 1)
+	expectEqual(t, "outcome of a request", c.submitClaim(claim), message.OutcomeGranted)
+	expiresAt := c.GetTicket(&claim).ExpiresAt
+	c.advanceTime(c.Parameters().MinLease)
+	expectEqual(t, "outcome of a release", c.submitClaim(newTicketClaim(0, getTestTopic(), 0)), message.OutcomeGranted)
+	expectEqual(t, "outcome of a second request", c.submitClaim(claim), message.OutcomeGranted)
+	expectEqual(t, "ExpiresAt", c.GetTicket(&claim).ExpiresAt, expiresAt)
+}
