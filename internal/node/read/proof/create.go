@@ -23,7 +23,7 @@ func NewReceipt(topic string, receipt *snapshot.Receipt, cache *resolver.Resolve
 		return nil, err
 	}
 	issuer := receipt.Index.Certificate.Checkpoint.Cohort
-	if signed := cache.GetSignedHeader(issuer.Generation); signed != nil {
+	if signed := cache.FindListingHeader(issuer, receipt.Index.Certificate.Checkpoint.Timestamp); signed != nil {
 		if cohort, descriptor := cache.GetCachedCohort(&signed.Header, issuer.Index); cohort != nil {
 			return buildReceipt(topic, &trustChain{Header: *signed, Descriptor: descriptor, Index: receipt.Index}, receipt.Key, saved.Provider()), nil
 		}
