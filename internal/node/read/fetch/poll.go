@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -65,10 +66,20 @@ func (c *Client) buildPoll(topic record.TopicID, id epoch.CohortID, current *Pin
 	return poll
 }
 
+// isWorthVerifying reports whether proof claims to be better than current, which can be nil, and names a
+// cohort whose descriptor is available without delay: one that has started and did not end long ago.
+func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool {
+	checkpoint, now := &proof.Certificate.Checkpoint, c.Now()
+	if checkpoint.Timestamp > now+maxTimestampLead || c.config.Resolver.HasEnded(checkpoint.Cohort, now-baseRetention) {
+		return false
+	}
+	return current == nil || proof.CompareQuality(current.Proof, now) > 0
+}
+
 // verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.
 func (c *Client) verifyPolled(ctx context.Context, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
 	err := c.cacheResponse(server, response)
-	if err == nil && response.Proof != nil && (current == nil || response.Proof.CompareQuality(current.Proof, c.Now()) > 0) {
+	if err == nil && response.Proof != nil && c.isWorthVerifying(response.Proof, current) {
 		pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
 	}
 	if errors.Is(err, errUnverifiable) {

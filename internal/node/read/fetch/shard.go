@@ -88,6 +88,7 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 		return snapshot.Shard{}, nil
 	}
 	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
+	transfer.isBaseUnusable = base.Len() == 0 || entry.Timestamp-base.Timestamp >= baseRetention
 	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
 	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
 	e.accept = func(downloaded snapshot.Shard) error {
@@ -129,13 +130,21 @@ type shardTransfer struct {
 	// partial is the base with the unverified changes that a server sent before it stopped. The next
 	// server continues from there by fingerprints, which also undo any false change.
 	partial atomic.Pointer[snapshot.Shard]
+	// isBaseUnusable is set if base is empty, or older than any version that servers retain.
+	isBaseUnusable bool
+	// missingBaseCount is the number of answers from servers that lacked base.
+	missingBaseCount atomic.Int32
 }
+
+// mayResume reports whether to continue from partial. False changes in it can cost a download of the whole
+// shard, so one server's claim that it lacks a recent base does not suffice.
+func (t *shardTransfer) mayResume() bool { return t.isBaseUnusable || t.missingBaseCount.Load() > 1 }
 
 var errPartialMismatch = errors.New("the changes from two servers do not lead to the root")
 
 // downloadShard returns the base with the changes that server sends. The result is unverified.
 func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort) (snapshot.Shard, error) {
-	if partial := t.partial.Load(); partial != nil {
+	if partial := t.partial.Load(); partial != nil && t.mayResume() {
 		shard, err := t.repairShard(ctx, server, *partial)
 		if err == nil && shard.Root() != t.request.Root {
 			t.partial.Store(nil)
@@ -144,6 +153,9 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 		return shard, err
 	}
 	shard, lacksBase, err := t.applyPages(ctx, server, t.base, t.request)
+	if lacksBase {
+		t.missingBaseCount.Add(1)
+	}
 	if err != nil || !lacksBase || shard.Root() == t.request.Root {
 		return shard, err
 	}

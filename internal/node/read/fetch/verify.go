@@ -125,7 +125,10 @@ func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof)
 // checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.
 func (v verifier) checkLifetimes(proof *snapshot.IndexProof) error {
 	checkpoint := &proof.Certificate.Checkpoint
-	hasEnded := func(entry snapshot.ManifestEntry) bool { return v.cache.HasEnded(entry.Cohort, entry.Timestamp) }
+	hasEnded := func(entry snapshot.ManifestEntry) bool {
+		// Members sign a manifest within epoch.MaxSnapshotAge of its timestamp, so no entry is later than that.
+		return v.cache.HasEnded(entry.Cohort, entry.Timestamp) || v.cache.HasEnded(checkpoint.Cohort, entry.Timestamp-epoch.MaxSnapshotAge)
+	}
 	if v.cache.HasEnded(checkpoint.Cohort, checkpoint.Timestamp) || slices.ContainsFunc(proof.Summary.Manifest, hasEnded) {
 		return fmt.Errorf("%w: cohort=%s or one in its manifest had ended at timestamp=%d", snapshot.ErrInvalid, checkpoint.Cohort, checkpoint.Timestamp)
 	}
@@ -133,7 +136,11 @@ func (v verifier) checkLifetimes(proof *snapshot.IndexProof) error {
 }
 
 // verifyWithDescriptor is VerifyCached after it has fetched the header and the descriptor, from holder if possible.
+// It fetches nothing for a proof that is invalid under any keys, because no peer may have the descriptor that it names.
 func (v verifier) verifyWithDescriptor(ctx context.Context, topic record.TopicID, proof *snapshot.IndexProof, holder netip.AddrPort) (*Pin, error) {
+	if _, err := v.VerifyCached(topic, proof); errors.Is(err, snapshot.ErrInvalid) {
+		return nil, err
+	}
 	if _, err := v.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort, holder); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnverifiable, err)
 	}
