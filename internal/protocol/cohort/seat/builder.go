@@ -14,7 +14,7 @@ const (
 	maxSharedLength  = 12_000
 	sharingRankCount = 3
 	maxSharingLead   = 200
-	// After crowdedBatchCount batches in one slot, a few remaining writes wait for the next one.
+	// After crowdedBatchCount batches in one slot, follow-ups and a few remaining writes wait for the next one.
 	crowdedBatchCount = 3
 	// minProposedLength, in bytes, fits the longest entry in each share of a batch.
 	minProposedLength = 4_500

@@ -205,7 +205,7 @@ func (c *coordinator) takeTurn() (delay int64) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
-		c.startRound(slot, batch, isUrgent && c.canAffordFollowUp())
+		c.startRound(slot, batch, isUrgent && others.batchCount < crowdedBatchCount && c.canAffordFollowUp())
 	}
 	return 0
 }
