@@ -1,5 +1,7 @@
 # Checkpoint rounds
 
+This entry describes protocol version 1, which [certified lanes](certified-lanes.md) replaced.
+
 ## Problem
 
 A cohort of 160 must certify a fresh state every 1.5 s, while a fifth of its members and coordinators

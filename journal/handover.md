@@ -1,5 +1,7 @@
 # Handover
 
+This entry describes protocol version 1, which [certified lanes](certified-lanes.md) replaced.
+
 ## Problem
 
 Splits, merges and reshuffles move records between cohorts. Only one cohort may issue receipts for a

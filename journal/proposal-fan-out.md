@@ -1,5 +1,7 @@
 # Proposal fan-out and transfer size
 
+This entry describes protocol version 1, which [certified lanes](certified-lanes.md) replaced.
+
 ## Problem
 
 No peer may send more than 5 Mbit/s in any 10 s. The busiest honest peer sent 23 Mbit/s under the full
