@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -142,6 +143,29 @@ func TestCheckLimits(t *testing.T) {
 	} {
 		if err := c.CheckLimits(buildInheritance(seal, c.newFence(4)), test.lane, test.batch); (err == nil) != test.isValid {
 			t.Errorf("%s: err=%v", name, err)
+		}
+	}
+}
+
+func TestFlagIsInheritedOnlyWithoutCompleteSealOfSameSource(t *testing.T) {
+	c := newChain()
+	newMixedSeal := func(isIncomplete bool) *message.Handover {
+		seal := c.newImport(4, handover.KindSeal)
+		seal.Imports[0].Certificate.Incomplete = &certificate.Multisignature{}
+		seal.Imports[0].IsIncomplete = isIncomplete
+		return seal
+	}
+	for name, test := range map[string]struct {
+		otherImport *message.Handover
+		expected    bool
+	}{
+		"complete seal":                     {c.newImport(4, handover.KindSeal), false},
+		"complete seal of another source":   {c.newImport(3, handover.KindSeal), true},
+		"complete checkpoint":               {c.newImport(4, handover.KindCheckpoint), true},
+		"seal that at most f seats flagged": {newMixedSeal(false), true},
+	} {
+		if actual := buildInheritance(test.otherImport, newMixedSeal(true)).HasIncompleteSeal(); actual != test.expected {
+			t.Errorf("%s: HasIncompleteSeal=%t, expected %t", name, actual, test.expected)
 		}
 	}
 }

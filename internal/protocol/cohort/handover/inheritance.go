@@ -48,9 +48,10 @@ type ImportSummary struct {
 	_   struct{} `cbor:",toarray"`
 	Key ImportKey
 	// Timestamp is that of the imported checkpoint, or 0.
-	Timestamp    int64
-	IsIncomplete bool
-	Gaps         []message.Gap
+	Timestamp int64
+	// IsIncomplete is set if more than f members flagged a seal, and IsComplete if it is a complete one.
+	IsIncomplete, IsComplete bool
+	Gaps                     []message.Gap
 }
 
 func summarizeImport(lane uint8, imported *message.Import) ImportSummary {
@@ -64,6 +65,7 @@ func summarizeImport(lane uint8, imported *message.Import) ImportSummary {
 		summary.Key.Kind = KindCheckpoint
 		if imported.Certificate.Checkpoint.IsSealed() {
 			summary.Key.Kind = KindSeal
+			summary.IsComplete = imported.Certificate.IsComplete()
 		}
 	}
 	return summary
@@ -116,9 +118,17 @@ func (h Inheritance) HasFence(term epoch.Term, lane uint8) bool {
 	return slices.ContainsFunc(h.Fences, func(fence FenceSummary) bool { return fence.Term == term && fence.Lane == lane })
 }
 
-// HasIncompleteSeal reports whether an honest member flagged one of the imported seals.
+// HasIncompleteSeal reports whether an honest member flagged an imported seal whose source has no complete
+// one among the imports. A complete seal leaves the successor's timers enough time, whereas any provider can
+// have the last seals flagged, by escalating a renewal just before the handover.
 func (h Inheritance) HasIncompleteSeal() bool {
-	return slices.ContainsFunc(h.Imports, func(summary ImportSummary) bool { return summary.IsIncomplete })
+	return slices.ContainsFunc(h.Imports, func(summary ImportSummary) bool {
+		return summary.IsIncomplete && !h.hasCompleteSeal(summary.Key.Source)
+	})
+}
+
+func (h Inheritance) hasCompleteSeal(source epoch.CohortID) bool {
+	return slices.ContainsFunc(h.Imports, func(summary ImportSummary) bool { return summary.Key.Source == source && summary.IsComplete })
 }
 
 // applyFences returns gap with the earliest fence of its term. A fence says nothing about the ancestors
