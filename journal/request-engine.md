@@ -37,3 +37,6 @@ All were complete from 5 s after the load fell. 500 first lookups at once were s
 - Allowing 64 kbit/s before any measurement also fixes the slow link, but one liar that trickles could then hold a first lookup for most of its timeout.
 
 The process-wide admission check was removed without a replacement. Servers now shed by themselves.
+
+Interrupted downloads first continued by fingerprints alone. Pages are in position order and buckets are not, so every bucket
+differed and each server started again. Downloads now continue at the next page.

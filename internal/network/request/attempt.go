@@ -44,10 +44,11 @@ func (a *attempt) addProgress(receivedLength, _ int) {
 	a.length += byteCount
 }
 
-func (a *attempt) getLength() int {
+// getProgress returns the received bytes, and when the call is overdue if no more arrive.
+func (a *attempt) getProgress() (length int, stalledAt time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.length
+	return a.length, a.lastDataAt.Add(a.dueAt.Sub(a.startedAt) + lossRecoveryTime)
 }
 
 // computeTiming returns the time until the first data of a call that ended at endedAt, and the time

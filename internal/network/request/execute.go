@@ -222,20 +222,27 @@ func (e *execution[Response]) runCall(ctx context.Context, started *attempt) {
 }
 
 // computeWakeTime returns the end of a pause, or else the time at which the calls in flight are overdue.
-// Each received byte defers that, so a slow link is not mistaken for silence, but a trickle is.
-func (e *execution[Response]) computeWakeTime() (wakeAt time.Time) {
+// Each received byte defers that, so a slow link is not mistaken for silence, but a trickle or a stall is.
+func (e *execution[Response]) computeWakeTime() time.Time {
 	if e.dueCount > 0 {
 		return e.pausedUntil
 	}
-	receivedLength := 0
+	var dueAt, stalledAt time.Time
+	var transferTime time.Duration
 	for _, pending := range e.pending {
-		receivedLength += min(pending.getLength(), max(e.policy.ResponseLength*3/2, minCreditedLength))
-		if pending.dueAt.After(wakeAt) {
-			wakeAt = pending.dueAt
-		}
+		length, callStalledAt := pending.getProgress()
+		transferTime += time.Duration(min(length, max(e.policy.ResponseLength*3/2, minCreditedLength))) * e.engine.link.getByteAllowance()
+		dueAt = selectLater(dueAt, pending.dueAt)
+		stalledAt = selectLater(stalledAt, callStalledAt)
 	}
-	transferTime := time.Duration(receivedLength) * e.engine.link.getByteAllowance()
-	return wakeAt.Add(transferTime + min(transferTime, lossRecoveryTime))
+	return dueAt.Add(min(transferTime+min(transferTime, lossRecoveryTime), max(stalledAt.Sub(dueAt), 0)))
+}
+
+func selectLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
 }
 
 // handleOutcome reports whether result ends the request, and otherwise schedules its replacement.
@@ -265,7 +272,8 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 // computeRefund returns the tokens of a failed call that wasted no bandwidth: the peer sent almost
 // nothing, or a whole part of a download before it had to stop.
 func (e *execution[Response]) computeRefund(failed outcome[Response]) int {
-	cost, receivedLength := computeCost(e.policy.ResponseLength), failed.attempt.getLength()
+	cost := computeCost(e.policy.ResponseLength)
+	receivedLength, _ := failed.attempt.getProgress()
 	switch isOverload := errors.Is(failed.err, transport.ErrOverloaded); {
 	case isOverload && receivedLength >= minCreditedLength:
 		return cost

@@ -1,12 +1,9 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
-	"sync/atomic"
 
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
@@ -119,86 +116,4 @@ func planDownload(entry *snapshot.ManifestEntry, base Base) request.Policy {
 
 func estimateDeltaLength(recordCount int) int {
 	return snapshot.EstimateRankProofLength(recordCount, recordCount)
-}
-
-// shardTransfer downloads one delta, possibly from several servers at once.
-type shardTransfer struct {
-	client    *Client
-	base      snapshot.Shard
-	request   message.FetchShardDeltaRequest
-	pageLimit int
-	// partial is the base with the unverified changes that a server sent before it stopped. The next
-	// server continues from there by fingerprints, which also undo any false change.
-	partial atomic.Pointer[snapshot.Shard]
-	// isBaseUnusable is set if base is empty, or older than any version that servers retain.
-	isBaseUnusable bool
-	// missingBaseCount is the number of answers from servers that lacked base.
-	missingBaseCount atomic.Int32
-}
-
-// mayResume reports whether to continue from partial. False changes in it can cost a download of the whole
-// shard, so one server's claim that it lacks a recent base does not suffice.
-func (t *shardTransfer) mayResume() bool { return t.isBaseUnusable || t.missingBaseCount.Load() > 1 }
-
-var errPartialMismatch = errors.New("the changes from two servers do not lead to the root")
-
-// downloadShard returns the base with the changes that server sends. The result is unverified.
-func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort) (snapshot.Shard, error) {
-	if partial := t.partial.Load(); partial != nil && t.mayResume() {
-		shard, err := t.repairShard(ctx, server, *partial)
-		if err == nil && shard.Root() != t.request.Root {
-			t.partial.Store(nil)
-			return shard, errPartialMismatch
-		}
-		return shard, err
-	}
-	shard, lacksBase, err := t.applyPages(ctx, server, t.base, t.request)
-	if lacksBase {
-		t.missingBaseCount.Add(1)
-	}
-	if err != nil || !lacksBase || shard.Root() == t.request.Root {
-		return shard, err
-	}
-	t.partial.Store(&shard)
-	return t.repairShard(ctx, server, shard)
-}
-
-func (t *shardTransfer) repairShard(ctx context.Context, server netip.AddrPort, base snapshot.Shard) (snapshot.Shard, error) {
-	query := t.request
-	query.Fingerprints = base.ComputeFingerprints(query.Root)
-	shard, _, err := t.applyPages(ctx, server, base, query)
-	return shard, err
-}
-
-// applyPages returns base with the answer to query, and whether server lacked the base for any page.
-func (t *shardTransfer) applyPages(ctx context.Context, server netip.AddrPort, base snapshot.Shard, query message.FetchShardDeltaRequest) (snapshot.Shard, bool, error) {
-	pages, lacksBase, fetchErr := t.fetchPages(ctx, server, query)
-	if len(pages) == 0 {
-		return base, false, fetchErr
-	}
-	shard, err := base.ApplyDelta(&t.client.config.Genesis.Parameters, base.JoinPages(pages))
-	if err == nil && fetchErr != nil {
-		t.partial.Store(&shard)
-	}
-	return shard, lacksBase, cmp.Or(request.MarkInvalid(err), fetchErr)
-}
-
-// fetchPages returns the pages of the answer to query. If a call fails, it returns those before it.
-func (t *shardTransfer) fetchPages(ctx context.Context, server netip.AddrPort, query message.FetchShardDeltaRequest) (pages []*snapshot.DeltaPage, lacksBase bool, _ error) {
-	for len(pages) < t.pageLimit {
-		response, err := callServer(ctx, t.client, rpc.FetchShardDelta, server, &query)
-		if err != nil {
-			return pages, lacksBase, err
-		}
-		if response.Page == nil || response.Page.IsOversized() {
-			return nil, false, fmt.Errorf("%w: delta page is missing or oversized", request.ErrInvalid)
-		}
-		pages = append(pages, response.Page)
-		lacksBase = lacksBase || response.LacksBase
-		if response.Page.Next == nil {
-			return pages, lacksBase, nil
-		}
-		query.Start = *response.Page.Next
-	}
-	return nil, false, fmt.Errorf("%w: delta exceeds pageLimit=%d", request.ErrInvalid, t.pageLimit)
 }

@@ -70,3 +70,18 @@ func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
 		}
 	})
 }
+
+func TestInterruptedDownloadContinuesAtNextServer(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 800}, func(t *testing.T, network *readnet.Network) {
+		var hasServed [readnet.PeerCount]atomic.Bool
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if rpc.FetchShardDelta.Matches(request) && hasServed[peerIndex].Swap(true) {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			}
+			return response
+		})
+		if _, err := network.NewSeeker().Download(t.Context(), network.Topic); err != nil {
+			t.Errorf("with one page from each member: %v", err)
+		}
+	})
+}
