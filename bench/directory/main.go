@@ -1,6 +1,6 @@
 // Command directory measures four authorities under the check-ins, probes and tickets of many peers.
 //
-//	go run ./bench/directory [-peer-count 200000] [-join 60s] [-duration 3m] [-output DIRECTORY]
+//	go run ./bench/directory [-peer-count 200000] [-join 190s] [-duration 3m] [-output DIRECTORY]
 //
 // Each authority is a process with -core-count scheduler threads. Each peer has its own keys, loopback
 // address and UDP socket and runs the real enrollment client, but serves no seat. Peers leave without
@@ -108,7 +108,7 @@ func parsePlan(arguments []string) (p plan, err error) {
 	flags.IntVar(&p.PeerCount, "peer-count", 200_000, "peers that are online at any time")
 	flags.IntVar(&p.CoreCount, "core-count", 4, "GOMAXPROCS of each authority")
 	flags.Float64Var(&p.HourlyChurn, "hourly-churn", 0.15, "fraction of the peers that is replaced per hour")
-	joinDuration := flags.Duration("join", time.Minute, "time in which all peers start")
+	joinDuration := flags.Duration("join", 190*time.Second, "time in which all peers start")
 	duration := flags.Duration("duration", 3*time.Minute, "time of the measurement")
 	if err := flags.Parse(arguments); err != nil {
 		return p, err
