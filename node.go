@@ -45,6 +45,11 @@ type Config struct {
 	ListenAddress string
 	// PublicAddress, an ip:port, is the external end of a port forwarding. By default it is observed.
 	PublicAddress string
+	// DisablePortMapping keeps a node in ModeServe behind NAT from asking its router for a port with NAT-PMP or UPnP.
+	DisablePortMapping bool
+	// RelayURLs are the HTTP ports of nodes that a node in ModeSeek uses instead of UDP. It still verifies
+	// everything itself. Name several of different operators: a sole relay can make the samples of its choice fail.
+	RelayURLs []string
 	// BootstrapAddresses are the ip:port of peers to ask before the authorities.
 	BootstrapAddresses []string
 	// Invitation admits the node to a network that requires one.
@@ -74,6 +79,8 @@ func New(config Config) (*Node, error) {
 		Keys:               node.Keys{Identity: config.IdentityKey},
 		ListenAddress:      config.ListenAddress,
 		BootstrapAddresses: make([]netip.AddrPort, len(config.BootstrapAddresses)),
+		DisablePortMapping: config.DisablePortMapping,
+		RelayURLs:          config.RelayURLs,
 		Invitation:         config.Invitation,
 		BandwidthBudget:    config.BandwidthBudget,
 		MaxFlowCount:       config.MaxFlowCount,

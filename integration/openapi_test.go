@@ -17,7 +17,7 @@ import (
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
-// TestResponsesMatchTheOpenAPIFile calls every operation with all of its documented parameters.
+// TestResponsesMatchTheOpenAPIFile calls every JSON operation with all of its documented parameters.
 func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
@@ -40,6 +40,7 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 		"proveIdentity":      must(json.Marshal(statement)),
 		"verifyIdentity":     must(json.Marshal(api.IdentityClaim{Statement: statement, IdentityProof: *must(api.NewLocal(network.Peers[1]).ProveIdentity(statement))})),
 	}
+	specification.Paths.Delete("/v1/relay/{destination}") // carries binary frames; see test/relay
 	for pattern, item := range specification.Paths.Map() {
 		target := baseURL + strings.NewReplacer("{topic}", "workers", "{provider_id}", providerID).Replace(pattern)
 		for method, operation := range item.Operations() {

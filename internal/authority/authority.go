@@ -139,7 +139,7 @@ func (a *Authority) openResources(ctx context.Context) error {
 
 func (a *Authority) startServices(ctx context.Context) error {
 	config, self := &a.config, a.description
-	listenAddress := a.resolveListenAddress(ctx, self.Host, self.Address)
+	listenAddress := a.resolvePeerListenAddress(ctx)
 	mux := rpc.NewMux(config.Genesis.NetworkID())
 	client, err := a.openEndpoint(config.Conn, listenAddress, mux)
 	if err != nil {
@@ -170,6 +170,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	a.serveRelay(client, mux)
 	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil

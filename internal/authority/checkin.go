@@ -64,6 +64,9 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 	if !request.Key.VerifySignature(request.ComputeDigest(genesis.NetworkID(), a.key), request.Signature[:]) {
 		return nil, fmt.Errorf("%w: check-in of key=%s", record.ErrInvalidSignature, request.Key)
 	}
+	if source.Is4() != a.description.Address.Addr().Is4() {
+		request.Seat = nil // hosts with only the network's IP version could not reach this seat
+	}
 	claim := &ledger.Claim{Key: request.Key, Address: source, Versions: request.Versions}
 	if request.Ticket != nil {
 		claim.Topic = &request.Ticket.Topic

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -60,7 +61,8 @@ func (p *Peer) getPublicAddress() netip.AddrPort {
 	if p.config.PublicAddress.IsValid() {
 		return p.config.PublicAddress
 	}
-	return p.addressTracker.GetAddress()
+	observed := p.addressTracker.GetAddress()
+	return netip.AddrPortFrom(observed.Addr(), cmp.Or(p.admission.GetPublicPort(), observed.Port()))
 }
 
 // maintainAdmission makes the peer check in early after a suspension or an address change, until ctx ends.
@@ -71,7 +73,7 @@ func (p *Peer) maintainAdmission(ctx context.Context) {
 		if wallTime.Sub(previous) > suspensionThreshold {
 			p.admission.TriggerCheckIn()
 		}
-		if p.config.PublicAddress.IsValid() || !p.provider.UsesPublicAddress() {
+		if p.config.PublicAddress.IsValid() || !p.provider.UsesPublicAddress() || p.countRelays() > 0 {
 			continue
 		}
 		if err := p.addressTracker.CheckAddress(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/node/relay"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/storage"
 )
@@ -20,6 +21,9 @@ func CheckConfig(config Config) error {
 	config.FS = storage.DiscardWrites(config.FS)
 	if err := CheckListenAddress(config.ListenAddress); err != nil {
 		return fmt.Errorf("%w: listenAddress=%q: %w", ErrInvalidConfig, config.ListenAddress, err)
+	}
+	if _, err := relay.NewHTTPNetwork(config.RelayURLs, nil); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	if config.Mode == ModeSeek {
 		return nil

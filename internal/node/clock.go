@@ -14,7 +14,7 @@ func (p *Peer) newClock() *clock.Clock {
 	config := &p.config
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ResolveCohort: p.resolveAnyCohort, Logger: config.Logger,
-		GetAuthorities: func() epoch.AuthoritySet { return config.Genesis.ListAuthorities(p.resolver.GetLatestHeader()) },
+		GetAuthorities: p.listAuthorities,
 	})
 }
 

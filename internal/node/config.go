@@ -51,6 +51,10 @@ type Config struct {
 	// PublicAddress is the external end of a port forwarding. Records carry it by default.
 	// Seats use its port with the IP address that the authorities observe.
 	PublicAddress netip.AddrPort
+	// DisablePortMapping keeps a serving peer behind NAT from asking its router for a port.
+	DisablePortMapping bool
+	// RelayURLs are HTTP ports of nodes, through which a peer in ModeSeek sends all its requests.
+	RelayURLs []string
 	// BootstrapAddresses are peers to ask for headers before the authorities.
 	BootstrapAddresses []netip.AddrPort
 	// Invitation admits the peer to a network that requires one.
@@ -76,6 +80,9 @@ type Config struct {
 	WrapNetwork func(transport.Network) transport.Network
 	// OnWrite is provider.Config.OnWrite.
 	OnWrite func(provider.Event)
+
+	// hasOwnSocket is set if the peer has opened Conn itself, so that the system's routes apply to it.
+	hasOwnSocket bool
 }
 
 func (c *Config) validate() error {
@@ -90,6 +97,8 @@ func (c *Config) validate() error {
 		problem = fmt.Sprintf("mode=%q, expected %q, %q or %q", c.Mode, ModeSeek, ModeProvide, ModeServe)
 	case c.Mode != ModeSeek && c.Directory == "":
 		problem = fmt.Sprintf("a data directory is required unless mode=%q", ModeSeek)
+	case len(c.RelayURLs) > 0 && c.Mode != ModeSeek:
+		problem = fmt.Sprintf("HTTP relays carry only lookups, so they require mode=%q", ModeSeek)
 	case c.PublicAddress.IsValid() && isUndialable(c.PublicAddress):
 		problem = fmt.Sprintf("publicAddress=%s needs a unicast IP address and a port", c.PublicAddress)
 	case slices.ContainsFunc(c.BootstrapAddresses, isUndialable):

@@ -27,6 +27,7 @@ import (
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
+	"example.com/cohortnet/internal/node/relay"
 	"example.com/cohortnet/internal/node/write/member"
 	"example.com/cohortnet/internal/node/write/provider"
 )
@@ -58,15 +59,20 @@ type Peer struct {
 	monitor        *health.Monitor
 	diskProbeMutex sync.Mutex
 
+	forwarder     *relay.Forwarder
+	relaySelector relay.Selector
+	bridge        *relay.Bridge // nil with Config.Conn or Config.RelayURLs
+
 	// Set outside ModeSeek.
 	admission      *enrollment.Client
 	addressTracker *address.Tracker
 	provider       *provider.Provider
 
 	// Set in ModeServe.
-	member       *member.Service
-	replica      *server.Service
-	seatAssigned chan struct{}
+	member        *member.Service
+	replica       *server.Service
+	seatAssigned  chan struct{}
+	evidenceMutex sync.Mutex
 }
 
 // New starts a peer. It returns at once: the peer joins in the background and retries until Close.

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"strconv"
 
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/storage"
 )
 
 // openSocket binds c.ListenAddress.
@@ -23,9 +21,8 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 	address := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
 	remembersPort := address.Port() == 0 && c.Mode == ModeServe
 	if remembersPort {
-		stored, _ := c.FS.ReadFile(c.getPath(portFile)) // without the file, any port will do
-		if port, err := strconv.ParseUint(string(stored), 10, 16); err == nil {
-			if conn, err := transport.ListenUDP(netip.AddrPortFrom(address.Addr(), uint16(port))); err == nil {
+		if port := c.loadPort(portFile); port != 0 {
+			if conn, err := transport.ListenUDP(netip.AddrPortFrom(address.Addr(), port)); err == nil {
 				return conn, nil
 			}
 		}
@@ -36,10 +33,7 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 		return nil, err
 	}
 	if remembersPort {
-		port := transport.ConvertAddress(conn.LocalAddr()).Port()
-		if err := storage.WriteFile(c.FS, c.getPath(portFile), fmt.Append(nil, port)); err != nil {
-			c.Logger.Warn("cannot store the listen port", "error", err)
-		}
+		c.savePort(portFile, transport.ConvertAddress(conn.LocalAddr()).Port())
 	}
 	return conn, nil
 }
@@ -47,6 +41,7 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 func (p *Peer) startTransport() (err error) {
 	config := &p.config
 	if config.Conn == nil {
+		config.hasOwnSocket = true
 		if config.Conn, err = config.openSocket(); err != nil {
 			return err
 		}
@@ -67,7 +62,11 @@ func (p *Peer) startTransport() (err error) {
 		network = config.WrapNetwork(network)
 	}
 	p.hostnames = hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil))
-	p.client = rpc.NewEndpointClient(p.endpoint, p.hostnames.WrapNetwork(network), config.Genesis.NetworkID())
+	if network, err = p.addRelays(p.hostnames.WrapNetwork(network)); err != nil {
+		return err
+	}
+	p.client = rpc.NewEndpointClient(p.endpoint, network, config.Genesis.NetworkID())
+	p.client.Engine().OnInvalid = p.reportInvalidResponse
 	return nil
 }
 

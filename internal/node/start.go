@@ -19,6 +19,8 @@ import (
 const (
 	identityKeyFile       = "identity.key"
 	portFile              = "port"
+	externalPortFile      = "external-port"
+	evidenceDirectory     = "evidence"
 	resolverDirectory     = "resolver"
 	registrationDirectory = "registrations"
 	cohortDirectory       = "cohort"
@@ -29,6 +31,7 @@ const (
 func (p *Peer) startParts() error {
 	for _, start := range []func() error{
 		p.config.validate, p.openDirectory, p.startTransport, p.startSeeker, p.startMonitor, p.startServices, p.startAdmission, p.startProvider,
+		p.startRelay, p.startPortMapping,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -110,7 +113,7 @@ func (p *Peer) startServices() (err error) {
 	p.member, err = member.New(member.Config{
 		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		Client: p.client, Mux: p.mux, Resolver: p.resolver, Now: p.Now,
-		FS: config.FS, Directory: config.getPath(cohortDirectory), Logger: config.Logger,
+		FS: config.FS, Directory: config.getPath(cohortDirectory), OnOffense: p.reportOffense, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

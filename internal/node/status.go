@@ -21,6 +21,8 @@ type Status struct {
 	Network       string         `json:"network"`
 	ListenAddress netip.AddrPort `json:"listen_address"`
 	PublicAddress netip.AddrPort `json:"public_address"`
+	// RelayCount is the number of relays through which the peer calls, or 0 if it calls directly.
+	RelayCount int `json:"relay_count"`
 
 	// Ready is set if the peer knows an active header, no recent health probe has failed, and the
 	// authorities are not known to withhold its admission. Otherwise Problem says why not.
@@ -71,6 +73,7 @@ func (p *Peer) buildStatus(probeErr error) Status {
 		Mode:              p.config.Mode,
 		Network:           p.config.Genesis.NetworkID().String(),
 		ListenAddress:     p.Address(),
+		RelayCount:        p.countRelays(),
 		KnownPeerCount:    len(p.resolver.ListContacts()),
 		ClockOffset:       p.clock.Offset(),
 		ClockSynchronized: p.clock.IsSynchronized(),

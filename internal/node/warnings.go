@@ -44,6 +44,9 @@ func (w *warningList) addNetworkWarnings(status *Status, now time.Time) {
 		w.addWarning("cohorts have %d seats instead of cohort_size=%d, so they survive fewer liars; the network needs more reachable hosts",
 			status.CohortSize, status.TargetCohortSize)
 	}
+	if status.RelayCount == 1 {
+		w.addWarning("all requests pass through one relay, which can make the lookups and writes of its choice fail")
+	}
 	if status.ClockOffset != 0 {
 		w.addWarning("the local clock is wrong and is corrected by offset=%v", status.ClockOffset.Round(time.Millisecond))
 	}

@@ -71,8 +71,11 @@ func (l *Local) checkReachability(status *node.Status, directory directoryProbe)
 		return check.markSkipped("mode %s accepts no requests", status.Mode)
 	case !status.Admitted || !directory.hasQuorum():
 		return check.markSkipped("only running authorities probe a node, after admitting it")
+	case status.RelayCount > 0:
+		return check.markSkipped("the host lacks the network's IP version, so it uses %d relays and gets no seat", status.RelayCount)
 	case !status.Reachable:
-		fix := fmt.Sprintf("Open or forward UDP port %d, and set --public-address if the forwarded port differs. Or use --mode provide, which advertises without serving.",
+		fix := fmt.Sprintf("Open or forward UDP port %d, and set --public-address if the forwarded port differs. Or enable NAT-PMP or UPnP on the router. "+
+			"Or use --mode provide, which advertises without serving.",
 			status.ListenAddress.Port())
 		return check.markFailed(fix, "the authorities have not reached %s, so the node gets no seat", status.PublicAddress)
 	default:

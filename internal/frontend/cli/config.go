@@ -108,7 +108,7 @@ func printSettings(command *cobra.Command, network fmt.Stringer) error {
 	var text textBuilder
 	text.addRow("network", network)
 	command.Flags().Visit(func(flag *pflag.Flag) {
-		if flag.Name == "invitation" {
+		if flag.Name == "invitation" || flag.Name == "relay" {
 			text.addRow(flag.Name, "(redacted)")
 		} else {
 			text.addRow(flag.Name, flag.Value)

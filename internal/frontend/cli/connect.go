@@ -50,6 +50,7 @@ func (f *clientFlags) bindCommand(command *cobra.Command, run serviceFunc) *cobr
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "", "run without a node, on the network of this genesis `file`")
 	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
+	flags.StringArrayVar(&f.standalone.RelayURLs, "relay", nil, "with --genesis: `URL` of an untrusted node that carries lookups instead of UDP (repeatable)")
 	command.MarkFlagsMutuallyExclusive("api", "genesis")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("genesis") {
@@ -87,7 +88,7 @@ func (f *clientFlags) registerIdentity(command *cobra.Command) {
 }
 
 func (f *clientFlags) runRemote(command *cobra.Command, run serviceFunc) error {
-	for _, name := range []string{"bootstrap", "dir", "invitation", "renew"} {
+	for _, name := range []string{"bootstrap", "dir", "invitation", "relay", "renew"} {
 		if command.Flags().Changed(name) {
 			return newUsageError("--%s requires --genesis", name)
 		}

@@ -55,6 +55,8 @@ func newNodeCommand() *cobra.Command {
 	addChoiceFlag(command, (*string)(&f.peer.Mode), "mode", "whether the node holds seats, only advertises, or only looks up", "serve", "provide", "seek")
 	flags.StringVar(&f.peer.ListenAddress, "listen", ":0", "UDP `host:port` for other peers")
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
+	flags.BoolVar(&f.peer.DisablePortMapping, "no-port-mapping", false, "do not ask the router for a port with NAT-PMP or UPnP")
+	flags.StringArrayVar(&f.peer.RelayURLs, "relay", nil, "with --mode seek: `URL` of an untrusted node to use instead of UDP (repeatable)")
 	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
 	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on all that a serving node sends, in `bit/s` (default 5000000)")

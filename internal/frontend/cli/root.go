@@ -30,6 +30,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Operations:",
 		newInitCommand(),
 		newAuthorityCommand(),
+		newEvidenceCommand(),
 	)
 	refuseRepetitions(root)
 	return root

@@ -241,6 +241,25 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/NodeStatus" } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/relay/{destination}:
+    post:
+      operationId: relayRead
+      summary: Pass a read request of the peer protocol to an authority, a member or a replica
+      description: For seekers without UDP. It needs a token only in a network that allows private addresses.
+      parameters:
+        - { name: destination, in: path, required: true, description: "ip:port", schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: { type: string, format: binary }
+      responses:
+        "200":
+          description: The destination's response frame, unverified, or an error frame of the relay.
+          content:
+            application/octet-stream:
+              schema: { type: string, format: binary }
+        default: { $ref: "#/components/responses/Error" }
   /v1/checks:
     get:
       operationId: runChecks

@@ -125,6 +125,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 	}
 	routing := config.requireToken(requests.wrap(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
 	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
+	mux.Handle(relayPattern, metrics.instrumentRoute(relayPattern, newRelayHandler(config)))
 	if config.EnableProfiling {
 		mux.Handle("GET /debug/pprof/", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Index))))
 		mux.Handle("GET /debug/pprof/profile", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Profile))))

@@ -25,6 +25,9 @@ const (
 
 // Engine holds what the requests of one peer share. It is safe for concurrent use.
 type Engine struct {
+	// OnInvalid, if not nil, is told of each invalid response. Set it before the first request.
+	OnInvalid func(address netip.AddrPort, cause error)
+
 	peers  *transport.PeerTable
 	link   linkEstimate
 	budget retryBudget

@@ -40,6 +40,9 @@ func (e *Engine) RecordFailure(address netip.AddrPort, err error) {
 	case errors.Is(err, ErrInvalid):
 		e.banCount.Add(1)
 		e.avoidPeer(address, banDuration, true)
+		if e.OnInvalid != nil {
+			e.OnInvalid(address, err)
+		}
 	case errors.Is(err, transport.ErrOverloaded):
 		e.overloadCount.Add(1)
 		e.RecordBusy(address)

@@ -32,6 +32,11 @@ func (s *Service) startTasks(output *host.Output) {
 	for _, write := range output.Writes {
 		s.tasks.Go(func() { s.performWrite(write) })
 	}
+	for _, offense := range output.Offenses {
+		if s.config.OnOffense != nil {
+			s.tasks.Go(func() { s.config.OnOffense(offense) })
+		}
+	}
 	for _, fetch := range output.Fetches {
 		s.tasks.Go(func() { s.performFetch(fetch) })
 	}

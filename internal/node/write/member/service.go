@@ -21,6 +21,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/protocol/cohort/host"
 	"example.com/cohortnet/internal/protocol/cohort/local"
+	"example.com/cohortnet/internal/protocol/cohort/seat"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	FS          storage.FS
 	// Directory holds one log per seat.
 	Directory string
+	// OnOffense, if not nil, is told of each member that a seat bans. It may block.
+	OnOffense func(seat.Offense)
 	Logger    *slog.Logger
 }
 

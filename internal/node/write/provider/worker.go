@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/registration"
@@ -166,6 +167,7 @@ func (w *worker) startCall(call registration.Call) {
 			switch failure := core.HandleResponse(call, response, err); {
 			case errors.Is(failure, registration.ErrInvalidReceipt):
 				counters.invalidReceipts.Add(1)
+				w.provider.config.Client.Engine().RecordFailure(call.Recipient, request.MarkInvalid(failure))
 			case errors.Is(failure, snapshot.ErrProvisional):
 				counters.provisional.Add(1)
 			}

@@ -59,6 +59,7 @@ type Output struct {
 	Calls   []local.Call
 	// Writes can run concurrently with each other and with inputs. CompleteWrite takes each result.
 	Writes   []Write
+	Offenses []seat.Offense
 	Deadline int64
 }
 

@@ -73,6 +73,7 @@ func (s *hostedSeat) advanceCore(output *Output) (deadline int64) {
 		for _, call := range result.Calls {
 			output.Fetches = append(output.Fetches, Fetch{call, s.id})
 		}
+		output.Offenses = append(output.Offenses, result.Offenses...)
 		s.writer.enqueue(&result)
 		for _, m := range append(s.writer.takeReleased(), result.Messages...) {
 			if len(m.Recipients) > 0 {

@@ -50,9 +50,9 @@ func newCoordinator(env *environment, lifetime *lifetime, history *history, vote
 	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder}
 }
 
-func (c *coordinator) handleVote(seat int, vote *message.Vote) {
+func (c *coordinator) handleVote(envelope *message.Envelope, vote *message.Vote) {
 	if c.round != nil {
-		c.round.handleVote(seat, vote)
+		c.round.handleVote(envelope, vote)
 	}
 }
 

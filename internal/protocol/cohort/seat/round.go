@@ -94,9 +94,9 @@ func (r *round) listNewCertificates() []snapshot.Certificate {
 	return r.store.ListProofs(covered)
 }
 
-func (r *round) handleVote(seat int, vote *message.Vote) {
+func (r *round) handleVote(envelope *message.Envelope, vote *message.Vote) {
 	if index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.digest == vote.Checkpoint }); index >= 0 {
-		r.tallies[index].addVote(seat, vote)
+		r.tallies[index].addVote(envelope, vote)
 	}
 }
 

@@ -87,6 +87,7 @@ type Call struct {
 type Output struct {
 	Messages []Message
 	Calls    []Call
+	Offenses []Offense
 	// Log holds entries to append to the seat's log or, if IsRewrite is set, to replace it with atomically.
 	Log       [][]byte
 	IsRewrite bool
@@ -225,7 +226,7 @@ func (s *Seat) HandleEnvelope(now int64, envelope *message.Envelope) error {
 		return fmt.Errorf("%w: envelope from seat=%d", record.ErrInvalidSignature, sender)
 	}
 	if err := s.dispatchEnvelope(envelope); err != nil {
-		s.banned.Add(sender)
+		s.banSender(envelope, err)
 		return fmt.Errorf("ban seat=%d of cohort=%s: %w", sender, s.id, err)
 	}
 	return nil
@@ -240,7 +241,7 @@ func (s *Seat) dispatchEnvelope(envelope *message.Envelope) error {
 	case body.Request != nil:
 		return s.voter.handleRequest(envelope, body.Request)
 	case body.Vote != nil:
-		s.coordinator.handleVote(sender, body.Vote)
+		s.coordinator.handleVote(envelope, body.Vote)
 	case body.Refusal != nil:
 		if err := s.syncer.acceptCertificates(sender, body.Refusal.Certificates); err != nil {
 			return err

@@ -16,6 +16,8 @@ type tally struct {
 	digest               merkle.Hash
 	voters               certificate.Bitmap
 	complete, incomplete *certificate.Collector
+	// envelopes holds each seat's vote as it arrived, which is the evidence if it is invalid.
+	envelopes []*message.Envelope
 	// quorumAt is when the unverified votes first made a quorum, or 0.
 	quorumAt int64
 }
@@ -30,16 +32,19 @@ func newTally(env *environment, checkpoint snapshot.Checkpoint) *tally {
 		checkpoint:  checkpoint,
 		digest:      checkpoint.ComputeDigest(env.Header.Network),
 		voters:      certificate.NewBitmap(env.seatCount()),
+		envelopes:   make([]*message.Envelope, env.seatCount()),
 		complete:    newCollector(false),
 		incomplete:  newCollector(true),
 	}
 }
 
-func (t *tally) addVote(seat int, vote *message.Vote) {
+func (t *tally) addVote(envelope *message.Envelope, vote *message.Vote) {
+	seat := envelope.Sender
 	if t.voters.Contains(seat) {
 		return
 	}
 	t.voters.Add(seat)
+	t.envelopes[seat] = envelope
 	if vote.IsIncomplete {
 		t.incomplete.Add(seat, vote.Signature)
 	} else {
@@ -89,7 +94,7 @@ func (t *tally) aggregate() *snapshot.Certificate {
 func (t *tally) verifyVotes(collector *certificate.Collector) certificate.Multisignature {
 	multisignature, invalidSeats := collector.Aggregate()
 	for _, seat := range invalidSeats {
-		t.banned.Add(seat)
+		t.banSender(t.envelopes[seat], certificate.ErrInvalidSignature)
 	}
 	return multisignature
 }

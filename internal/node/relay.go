@@ -1,0 +1,69 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/relay"
+)
+
+// addRelays returns the network through which the peer calls: direct, or a wrapper that uses relays.
+func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
+	config := &p.config
+	if len(config.RelayURLs) > 0 {
+		network, err := relay.NewHTTPNetwork(config.RelayURLs, &p.relaySelector)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+		}
+		p.addCloser(network.Close)
+		return network, nil
+	}
+	if !config.hasOwnSocket {
+		return direct, nil
+	}
+	p.bridge = relay.NewBridge(relay.BridgeConfig{
+		NetworkID: config.Genesis.NetworkID(), Network: direct, ResolveCohort: p.resolveAnyCohort,
+		FindCohort: func(id epoch.CohortID) *epoch.Cohort { return p.resolver.FindCachedCohort(id) },
+		EntryConfig: relay.EntryConfig{
+			HasRoute:       func(to netip.AddrPort) bool { return relay.HasRoute(p.Address().Addr(), to) },
+			GetAuthorities: p.listAuthorities, Names: net.DefaultResolver, BootstrapAddresses: config.BootstrapAddresses,
+		},
+	}, &p.relaySelector)
+	return p.bridge, nil
+}
+
+func (p *Peer) listAuthorities() epoch.AuthoritySet {
+	return p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
+}
+
+func (p *Peer) startRelay() error {
+	config := &p.config
+	// A relay calls directly, so relays cannot form a loop.
+	directClient := rpc.NewEndpointClient(p.endpoint, p.hostnames.WrapNetwork(p.endpoint), config.Genesis.NetworkID())
+	p.forwarder = relay.NewForwarder(relay.ForwarderConfig{
+		Client: directClient, Resolver: p.resolver, BandwidthBudget: cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget),
+	})
+	if config.Mode == ModeServe {
+		p.forwarder.ServeBridges(p.mux)
+		relay.ServeMember(p.mux, config.Genesis, config.Keys.Identity, p.Address().Port())
+	}
+	if p.bridge != nil {
+		p.tasks.Go(func() { p.bridge.Run(p.ctx) })
+	}
+	return nil
+}
+
+// Forwarder returns the part that relays other hosts' requests.
+func (p *Peer) Forwarder() *relay.Forwarder { return p.forwarder }
+
+func (p *Peer) countRelays() int {
+	if p.bridge != nil {
+		return p.bridge.CountRelays()
+	}
+	return len(p.config.RelayURLs)
+}
