@@ -31,9 +31,9 @@ type mixedNetwork struct {
 
 type connectivityStatus struct {
 	nodeStatus
-	Admitted, Reachable bool
-	PublicAddress       netip.AddrPort `json:"public_address"`
-	RelayCount          int            `json:"relay_count"`
+	RosterSize    int            `json:"roster_size"`
+	PublicAddress netip.AddrPort `json:"public_address"`
+	RelayCount    int            `json:"relay_count"`
 }
 
 func formatIPv4Prefix(index int) string { return fmt.Sprintf(ipv4Format+"/24", index) }
@@ -117,6 +117,11 @@ func (n *mixedNetwork) getStatus(host string) (status connectivityStatus) {
 	return status
 }
 
+func (n *mixedNetwork) runDoctor(host string) string {
+	report, _ := newHostCommand(host, n.binaryPath, "doctor", "--api-token-file", n.getPath("token")).Output() // fails if a check does
+	return string(report)
+}
+
 func (n *mixedNetwork) advertiseTopic(t *testing.T, host string) {
 	waitUntil(t, recoveryTimeout, host+" has a receipt", func() bool {
 		var result response
@@ -167,14 +172,13 @@ func (n *mixedNetwork) testRestart(t *testing.T, host string) {
 	}
 	n.startNode(host)
 	waitUntil(t, recoveryTimeout, fmt.Sprintf("%s is reachable at %s again", host, expected), func() bool {
-		status := n.getStatus(host)
-		return status.Reachable && status.PublicAddress == expected && n.hasMapping(t, host)
+		return n.hasMapping(t, host) && strings.Contains(n.runDoctor(host), "the authorities reach "+expected.String())
 	})
 }
 
 func (n *mixedNetwork) testDisabledMapping(t *testing.T) {
-	if status := n.getStatus("closed"); !status.Admitted || status.Reachable || n.hasMapping(t, "closed") {
-		t.Errorf("status=%+v, expected an admitted, unreachable node without a mapping", status)
+	if report := n.runDoctor("closed"); !strings.Contains(report, "the authorities have not reached") || n.hasMapping(t, "closed") {
+		t.Errorf("expected an admitted, unreachable node without a mapping:\n%s", report)
 	}
 }
 
@@ -185,7 +189,7 @@ func (n *mixedNetwork) testIPv6OnlyHost(t *testing.T) {
 	if addresses := n.waitForProvider(t, "ipv4b", "ipv6").Addresses; !slices.Contains(addresses, expected) {
 		t.Errorf("addresses=%v, expected %s", addresses, expected)
 	}
-	if status := n.getStatus("ipv6"); status.Reachable || status.SeatCount > 0 {
+	if status := n.getStatus("ipv6"); status.RosterSize != 5 || status.SeatCount > 0 {
 		t.Errorf("status=%+v, expected no seat that IPv4-only hosts cannot reach", status)
 	}
 	waitUntil(t, recoveryTimeout, "the dual-stack member is a relay", func() bool { return n.getStatus("ipv6").RelayCount == authorityCount+1 })

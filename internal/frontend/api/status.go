@@ -19,6 +19,7 @@ type NodeStatus struct {
 	Ready         bool           `json:"ready"`
 	ListenAddress netip.AddrPort `json:"listen_address"`
 	PublicAddress netip.AddrPort `json:"public_address,omitzero"`
+	RelayCount    int            `json:"relay_count"`
 	Epoch         uint64         `json:"epoch"`
 	Generation    uint64         `json:"generation"`
 	RosterSize    int            `json:"roster_size"`
@@ -72,6 +73,7 @@ func (l *Local) GetStatus(ctx context.Context) (*NodeStatus, error) {
 		TargetCohortSize:        current.TargetCohortSize,
 		ListenAddress:           current.ListenAddress,
 		PublicAddress:           current.PublicAddress,
+		RelayCount:              current.RelayCount,
 		Epoch:                   current.Epoch,
 		Generation:              current.Generation,
 		SeatCount:               current.SeatCount,

@@ -529,6 +529,7 @@ components:
         problem: { type: string, description: Why the node is not ready. }
         listen_address: { type: string }
         public_address: { type: string }
+        relay_count: { type: integer, description: "Relays in use, or 0 if the node calls directly." }
         epoch: { type: integer }
         generation: { type: integer }
         roster_size: { type: integer, description: The number of reachable hosts. }

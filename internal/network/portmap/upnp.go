@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -76,12 +75,12 @@ func (g *upnpGateway) DeleteMapping(ctx context.Context, granted Mapping) error 
 
 // discoverService searches only on the router's link, and ignores all other devices.
 func (g *upnpGateway) discoverService(ctx context.Context) (connectionService, error) {
-	responses, err := g.searchDevices(ctx)
+	locations, err := g.searchDevices(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, response := range responses {
-		if location, err := response.Location(); err == nil && g.isOnRouter(location) {
+	for _, location := range locations {
+		if g.isOnRouter(location) {
 			root, err := goupnp.DeviceByURLCtx(ctx, location)
 			if err != nil {
 				return nil, err
@@ -92,15 +91,20 @@ func (g *upnpGateway) discoverService(ctx context.Context) (connectionService, e
 	return nil, errors.New("the router did not answer the search")
 }
 
-func (g *upnpGateway) searchDevices(ctx context.Context) ([]*http.Response, error) {
+func (g *upnpGateway) searchDevices(ctx context.Context) (locations []*url.URL, _ error) {
 	client, err := httpu.NewHTTPUClientAddr(g.localIP.String())
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount)
-	return responses, errors.Join(err, client.Close())
+	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount) //nolint:bodyclose // The responses are parsed from datagrams.
+	for _, response := range responses {
+		if location, err := response.Location(); err == nil {
+			locations = append(locations, location)
+		}
+	}
+	return locations, errors.Join(err, client.Close())
 }
 
 func (g *upnpGateway) isOnRouter(location *url.URL) bool {
