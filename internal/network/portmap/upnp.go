@@ -98,7 +98,7 @@ func (g *upnpGateway) searchDevices(ctx context.Context) (locations []*url.URL, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount) //nolint:bodyclose // The responses are parsed from datagrams.
+	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount)
 	for _, response := range responses {
 		if location, err := response.Location(); err == nil {
 			locations = append(locations, location)
