@@ -59,12 +59,13 @@ type Stats struct {
 // Client is safe for concurrent use. Between calls it only finishes its probes.
 type Client struct {
 	verifier
-	config Config
-	engine *request.Engine
-	pins   pinCache
-	hints  hintTable
-	prober prober
-	tasks  *taskGroup
+	config  Config
+	engine  *request.Engine
+	pins    pinCache
+	hints   hintTable
+	prober  prober
+	breaker circuitBreaker
+	tasks   *taskGroup
 
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
@@ -81,8 +82,9 @@ func New(config Config) (*Client, error) {
 	config.Options = config.Options.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
-	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // Both fail only for a size below 1.
+	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // These fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
+	c.breaker.outages, _ = lru.New[record.TopicID, *topicOutage](maxTopicCount)
 	c.verifier = verifier{config.Resolver, partialKeys}
 	c.hints = hintTable{c.engine, topics}
 	c.prober = prober{client: config.Client, tasks: c.tasks}
