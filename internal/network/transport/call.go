@@ -10,6 +10,8 @@ const (
 	silenceTimeout = 5 * time.Second
 	// datagramCallTimeout ends a call whose server keeps reporting progress.
 	datagramCallTimeout = 30 * time.Second
+	// maxBackoff bounds the timeout for a server that has not replied.
+	maxBackoff = 4 * time.Second
 	// redundantCallTimeout exceeds the time after which servers shed a request.
 	redundantCallTimeout = 700 * time.Millisecond
 	// The end of a burst counts as lost after gapTimeoutFactor mean gaps, but not before minGapTimeout.
@@ -67,7 +69,7 @@ func (c *call) startCall(share windowShare, now time.Duration) transmission {
 	c.startedAt = now
 	c.lastReplyAt = now
 	c.share = share
-	c.timeout = c.path.roundTrip.getRetransmissionTimeout()
+	c.timeout = max(c.path.roundTrip.getRetransmissionTimeout(), c.path.backoff)
 	if c.options.IsRedundant {
 		c.timeout = max(c.timeout, redundantCallTimeout)
 	}
@@ -86,8 +88,11 @@ func (c *call) handleTimeout(now time.Duration) callAction {
 	if c.burst.minGap > slowFragmentGap { // A slow link has dropped the end of the burst.
 		return actionNextBurst
 	}
-	c.timeout = min(2*c.timeout, maxRetransmissionTimeout)
-	c.deadline = now + c.timeout
+	c.timeout = min(2*c.timeout, maxBackoff)
+	if c.hasReply {
+		c.timeout = min(c.timeout, maxRetransmissionTimeout)
+	}
+	c.restartTimeout(now)
 	return actionRepeat
 }
 
@@ -96,6 +101,7 @@ func (c *call) handleReply(p *packet, arrivedAt time.Time, now time.Duration) ca
 	c.lastReplyAt = now
 	c.path.token = p.token
 	c.hasReply = true
+	c.timeout = min(c.timeout, maxRetransmissionTimeout)
 	switch p.kind {
 	case kindResponse:
 		return c.addResponseFragment(p, arrivedAt, now)
@@ -175,9 +181,13 @@ func (c *call) makeRequest(now time.Duration, fragments fragmentSet) transmissio
 	return transmission{envelope: c.beginTransmission(now), message: c.request, fragments: fragments, isPadded: isPadded}
 }
 
+func (c *call) restartTimeout(now time.Duration) {
+	c.deadline = min(now+c.timeout+c.share.delay, c.lastReplyAt+silenceTimeout)
+}
+
 // beginTransmission restarts the timeout and returns a request envelope.
 func (c *call) beginTransmission(now time.Duration) envelope {
-	c.deadline = now + c.timeout + c.share.delay
+	c.restartTimeout(now)
 	return envelope{
 		kind: kindRequest, callID: c.id, token: c.path.token,
 		timestamp: uint32(now.Microseconds()), sequence: c.sequence, burstLength: c.share.burstLength,

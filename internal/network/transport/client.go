@@ -200,6 +200,9 @@ func (c *datagramClient) performAction(pending *pendingCall, action callAction, 
 		_ = c.sendTransmission(pending, pending.startBurst(c.computeShare(pending), now))
 	case action == actionNone || pending.isQueued.Load():
 	case action == actionRepeat:
+		if !pending.hasReply {
+			c.endpoint.peers.recordTimeout(pending.to, pending.timeout)
+		}
 		c.endpoint.counters.retransmissions.Add(1)
 		_ = c.sendTransmission(pending, pending.makeRepetition(now))
 	case action == actionCompleteRequest:

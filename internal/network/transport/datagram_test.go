@@ -307,3 +307,25 @@ func TestProgressCoversDatagramsAndStreams(t *testing.T) {
 		}
 	})
 }
+
+func TestBackoffOutlastsACallAndEndsWithAReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 10
+		network := newVirtualNetwork(t, 0)
+		client := network.startEndpoint(clientPort, transport.Config{})
+		for range callCount {
+			if _, err := client.Call(t.Context(), getLoopbackAddress(serverPort), nil); !errors.Is(err, transport.ErrTimeout) {
+				t.Errorf("error=%v, expected ErrTimeout", err)
+			}
+		}
+		if sentCount := client.Statistics().SentDatagrams; sentCount > 2*callCount+3 {
+			t.Errorf("sentCount=%d, expected 2 for each call but the first", sentCount)
+		}
+		server := network.startEndpoint(serverPort, transport.Config{Handler: answerRequest})
+		checkCall(t, client.Call, server, 4, 0)
+		network.dropNextDatagrams(clientPort, 1)
+		if duration := checkCall(t, client.Call, server, 4, 0); duration > 3*roundTripTime {
+			t.Errorf("duration=%v, expected at most %v", duration, 3*roundTripTime)
+		}
+	})
+}

@@ -4,7 +4,7 @@ import "net/netip"
 
 const (
 	// exchangeRetention is how long, at least, an unused exchange suppresses duplicates and keeps
-	// its response, memory permitting. It exceeds the longest gap between a client's datagrams.
+	// its response, memory permitting. It exceeds the longest gap between the datagrams of a client that gets replies.
 	exchangeRetention = 2 * maxRetransmissionTimeout
 	// Memory limits of one cache generation in bytes.
 	validatedGenerationSize   = 16 << 20

@@ -89,6 +89,7 @@ func (w workload) startCalls(t *testing.T) func() *workloadResult {
 		startedAt := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
+		ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: w.class == transport.ClassLookup}) // As for a pin.
 		if _, err := client.Call(ctx, w.server.Address(), makeClassRequest(w.class, w.responseSize)); err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

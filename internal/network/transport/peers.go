@@ -47,7 +47,9 @@ type peerEntry struct {
 	roundTrip                roundTripEstimator
 	token                    uint64
 	tokenReceivedAt, retryAt time.Duration
-	reputation               Reputation
+	// backoff is the retransmission timeout that calls have reached since the last reply.
+	backoff    time.Duration
+	reputation Reputation
 }
 
 func (p *peerEntry) hasToken(now time.Duration) bool {
@@ -58,6 +60,7 @@ func (p *peerEntry) hasToken(now time.Duration) bool {
 type path struct {
 	roundTrip roundTripEstimator
 	token     uint64 // Zero if the client holds none.
+	backoff   time.Duration
 }
 
 // PeerTable holds the state of recently called servers. It is bounded and safe for concurrent use.
@@ -122,10 +125,11 @@ func (t *PeerTable) RecordRoundTrip(address netip.AddrPort, sample time.Duration
 // recordReply stores the token and the round-trip time of a reply from address, and returns the new path.
 func (t *PeerTable) recordReply(address netip.AddrPort, token uint64, roundTrip time.Duration) (updated path) {
 	t.updateEntry(address, func(entry *peerEntry, now time.Duration) {
+		entry.backoff = 0
 		entry.token = token
 		entry.tokenReceivedAt = now
 		t.addSample(entry, roundTrip)
-		updated = path{entry.roundTrip, token}
+		updated = path{roundTrip: entry.roundTrip, token: token}
 	})
 	return updated
 }
@@ -137,6 +141,11 @@ func (t *PeerTable) hasRepliedWithin(address netip.AddrPort, age time.Duration) 
 	return found && entry.token != 0 && time.Since(t.origin)-entry.tokenReceivedAt <= age
 }
 
+// recordTimeout makes later calls start at backoff, so that retries do not multiply the datagrams to a silent server (RFC 6298, section 5).
+func (t *PeerTable) recordTimeout(address netip.AddrPort, backoff time.Duration) {
+	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { entry.backoff = max(entry.backoff, backoff) })
+}
+
 func (t *PeerTable) recordOverload(address netip.AddrPort, retryAfter time.Duration) {
 	t.updateEntry(address, func(entry *peerEntry, now time.Duration) { entry.retryAt = now + retryAfter })
 }
@@ -144,10 +153,14 @@ func (t *PeerTable) recordOverload(address netip.AddrPort, retryAfter time.Durat
 func (t *PeerTable) getPath(address netip.AddrPort) path {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry, found := t.entries.getValue(address); found && entry.hasToken(time.Since(t.origin)) {
-		return path{entry.roundTrip, entry.token}
+	switch entry, found := t.entries.getValue(address); {
+	case !found:
+		return path{roundTrip: t.overall}
+	case entry.hasToken(time.Since(t.origin)):
+		return path{entry.roundTrip, entry.token, entry.backoff}
+	default:
+		return path{roundTrip: t.overall, backoff: entry.backoff}
 	}
-	return path{roundTrip: t.overall}
 }
 
 func (t *PeerTable) updateEntry(address netip.AddrPort, update func(entry *peerEntry, now time.Duration)) {
