@@ -105,6 +105,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	index, err := buildIndex(c.reports.topics, reports)
 	switch {
 	case err != nil || len(reports) == 0 || now > plan.timestamp+maxAge:
+	case plan.rank > 0 && len(c.turns) > 0: // a second turn would only queue behind the first
 	case plan.rank > 0 && c.hasAdequateCertificate(plan.timestamp, index):
 	case plan.rank > 0 && !plan.hasWaited && c.hasAdequateProposal(plan.timestamp, index):
 		plan.hasWaited = true

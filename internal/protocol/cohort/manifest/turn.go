@@ -13,6 +13,8 @@ import (
 const (
 	// retransmitInterval exceeds the three hops from a coordinator through a relay and back.
 	retransmitInterval = 700
+	// reportSendDuration is the time for which one report occupies an uplink of 2 Mbit/s.
+	reportSendDuration = 2
 	// turnTimeout is how long a coordinator collects votes.
 	turnTimeout = 3_000
 	// lingerPercent of a slot is spent on votes beyond the quorum. Each absent signer costs every seeker a key.
@@ -91,16 +93,17 @@ func (t *turn) publishDecision() {
 
 func (t *turn) countMissingVotes() int { return t.seat.Cohort.Keys.QuorumSize() - t.collector.Count() }
 
-// retransmitProposal sends direct copies to some silent members, if that is due. It sends no more
-// than the first transmission did, because silence often means that the uplink is congested.
+// retransmitProposal sends direct copies to some silent members, if that is due. The next ones wait
+// until a slow uplink has sent these, because silence often means that the uplink is congested.
 func (t *turn) retransmitProposal() {
 	peer, cohort := t.seat.Peer, t.seat.Cohort
 	if peer.Now < t.retransmitAt {
 		return
 	}
-	t.retransmitAt = peer.Now + retransmitInterval
 	silent := local.ListOtherSeats(cohort, t.voters)
 	peer.Random.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
 	copyCount := max(relaysPerGroup*len(cohort.Members)/groupSize, maxDirectReportCount/len(t.proposal.Manifest.Proposal.Reports), 1)
-	peer.Send(cohort, silent[:min(copyCount, len(silent))], t.proposal)
+	recipients := silent[:min(copyCount, len(silent))]
+	peer.Send(cohort, recipients, t.proposal)
+	t.retransmitAt = peer.Now + retransmitInterval + reportSendDuration*int64(len(recipients)*len(t.proposal.Manifest.Proposal.Reports))
 }
