@@ -25,6 +25,9 @@ const (
 	// A renewal is sent to priorityCopyCount coordinators before any change is sent. With 20% liars,
 	// all of them lie for 0.16% of renewals.
 	priorityCopyCount = 4
+	// Between two copies of a write, a seat waits for one part in copySpacingDivisor of the time that it can
+	// spare. A third of the cohort is honest and holds it too, so their first copies reach every coordinator.
+	copySpacingDivisor = 6
 )
 
 // Forward is a message for one coordinator, which passes each entry to Add as Forwarded.
@@ -98,9 +101,12 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 	f.refillBudgets(now)
 	renewals, changes := p.listHeldWrites(now)
 	f.hasHeldWrites = len(renewals)+len(changes) > 0
-	f.assignCopies(renewals, priorityCopyCount)
-	f.assignCopies(changes, 1)
-	f.assignCopies(append(renewals, changes...), len(f.links))
+	isEarly := func(c candidate) bool { return now < p.getCopyTime(c.write) }
+	renewals = slices.DeleteFunc(renewals, isEarly)
+	changes = slices.DeleteFunc(changes, isEarly)
+	f.assignCopies(renewals, priorityCopyCount, isEarly)
+	f.assignCopies(changes, 1, isEarly)
+	f.assignCopies(append(renewals, changes...), len(f.links), isEarly)
 
 	for i := range f.links {
 		l := &f.links[i]
@@ -112,6 +118,22 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 	}
 	p.scheduleResends(now, append(renewals, changes...))
 	return forwards
+}
+
+// getCopyTime returns the earliest time for the next copy of w. Copies are densest just before its deadline.
+func (p *Pool) getCopyTime(w *write) int64 {
+	schedule := p.getSchedule(w.Record)
+	holdTime := int64(maxHoldTime)
+	if w.kind == kindRenewal {
+		holdTime = schedule.getHoldTime()
+	}
+	spareTime := holdTime - schedule.getSaveDuration()
+	remainingTime := w.queuedAt + spareTime - w.forwarding.sentAt
+	spacing := min(max(remainingTime, -remainingTime), spareTime) / copySpacingDivisor
+	if w.forwarding.copyCount == 0 || spacing < forwardInterval {
+		return 0
+	}
+	return w.forwarding.sentAt + spacing
 }
 
 // listHeldWrites returns the live held writes, those with the fewest copies first.
@@ -166,13 +188,13 @@ func (f *forwarder) refillBudgets(now int64) {
 
 // assignCopies adds one copy of each candidate per pass, until each has maxRecipientCount recipients
 // or the budgets are spent.
-func (f *forwarder) assignCopies(candidates []candidate, maxRecipientCount int) {
+func (f *forwarder) assignCopies(candidates []candidate, maxRecipientCount int, isEarly func(candidate) bool) {
 	for range maxRecipientCount {
 		for _, c := range candidates {
 			if !slices.ContainsFunc(f.links, func(l link) bool { return l.budgetLength > 0 }) {
 				return
 			}
-			if bits.OnesCount64(c.forwarding.recipients) < maxRecipientCount {
+			if bits.OnesCount64(c.forwarding.recipients) < maxRecipientCount && !isEarly(c) {
 				f.assignCopy(c.write)
 			}
 		}

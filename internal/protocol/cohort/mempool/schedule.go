@@ -63,11 +63,12 @@ func (s Schedule) getMaxArrivalAge() int64 { return s.GetSigningInterval() + del
 func (s Schedule) getReadHorizon() int64 { return min(s.Lease/3, maxReadHorizon) }
 
 // getHoldTime returns how long a member holds a renewal before it can make the flag incomplete.
-// Honest coordinators need saveDuration for a renewal that they first learn of from that member.
 func (s Schedule) getHoldTime() int64 {
 	if s.getReadHorizon() == maxReadHorizon {
 		return s.Lease - s.GetEscalationAge() - deliveryAllowance - maxReadHorizon
 	}
-	saveDuration := 2*s.SlotDuration + 2*forwardInterval
-	return min(saveDuration, s.Lease/2)
+	return min(s.getSaveDuration(), s.Lease/2)
 }
+
+// getSaveDuration returns how long honest coordinators need for a write that they first learn of from a member.
+func (s Schedule) getSaveDuration() int64 { return 2*s.SlotDuration + 2*forwardInterval }
