@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
 import { startDevnet, startProcess, writeRegistration } from "./devnet.js";
@@ -17,7 +18,7 @@ test("dashboard", async (context) => {
     args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
   });
   context.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"] });
   page.setDefaultTimeout(90_000);
   /** @type {string[]} */
   const problems = [];
@@ -30,14 +31,19 @@ test("dashboard", async (context) => {
     await page.getByRole("button", { name: "Open" }).click();
   }
 
+  /** @param {string} state */
+  async function waitForNodeState(state) {
+    await page.locator(`#node-state[data-state="${state}"]`).waitFor();
+  }
+
   async function drawSamples() {
     await page.getByRole("button", { name: "Draw" }).click();
     await page.getByText("20 samples,").waitFor();
   }
 
-  await context.test("shows the shard tree, cohort health and the sample mix", async () => {
+  await context.test("lists the topic, and shows its shard tree, cohort health and the sample mix", async () => {
     await page.goto(apiURL);
-    await openTopic("workers");
+    await page.locator("#topic-list").getByRole("link", { name: "workers" }).click();
     await page.locator('.leaf[data-state="complete"]').nth(3).waitFor();
     await page.locator('.cohort[data-state="complete"]').nth(1).waitFor();
     const counts = (await page.locator(".leaf strong").allTextContents()).map(Number);
@@ -55,6 +61,34 @@ test("dashboard", async (context) => {
     assert.match(await page.locator("#mix-summary").innerText(), /640 verified records, largest deviation 0\.00/);
   });
 
+  await context.test("discards the mix after a split", async () => {
+    await page.route("**/v1/topics/workers", async (route) => {
+      const topic = await (await route.fetch()).json();
+      const [parent, ...others] = topic.shards;
+      const children = [..."0123"].map((digit) => ({ ...parent, prefix: parent.prefix + digit }));
+      await route.fulfill({ json: { ...topic, shards: [...children, ...others] } });
+    });
+    await page.getByText("Draw samples to compare").waitFor();
+    assert.equal(await page.locator(".column").count(), 0);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
+  await context.test("draws the chosen sample size, copies the sample and marks it when it is old", async () => {
+    await page.reload();
+    await page.getByLabel("Sample size").fill("3");
+    await drawSamples();
+    await page.getByRole("button", { name: "Copy" }).click();
+    await page.getByRole("button", { name: "Copied" }).waitFor();
+    /** @type {{provider_id: string}[]} */
+    const copied = JSON.parse(await page.evaluate(() => navigator.clipboard.readText()));
+    assert.equal(copied.length, 3);
+    assert.deepEqual(
+      await page.locator("#sample-table td:first-child").allTextContents(),
+      copied.map((provider) => provider.provider_id),
+    );
+    await page.locator('#sample-state[data-state="outdated"]').waitFor();
+  });
+
   await context.test("shows markup in topic names and tags as text", async () => {
     await writeRegistration(apiURL, "PUT", MARKUP_TOPIC, { tags: MARKUP_TAGS });
     await page.getByRole("link", { name: MARKUP_TOPIC }).click();
@@ -65,7 +99,18 @@ test("dashboard", async (context) => {
     assert.equal(await page.locator("main :is(img, svg, script)").count(), 0);
   });
 
+  await context.test("keeps the focus and a click in progress across refreshes", async () => {
+    const link = page.getByRole("link", { name: MARKUP_TOPIC });
+    await link.hover();
+    await page.mouse.down();
+    await page.waitForResponse("**/v1/status");
+    await page.waitForResponse("**/v1/status");
+    assert.ok(await link.evaluate((element) => element === document.activeElement));
+    await Promise.all([page.waitForEvent("load"), page.mouse.up()]);
+  });
+
   await context.test("fits a phone", async () => {
+    await drawSamples();
     await page.setViewportSize({ width: 375, height: 700 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
   });
@@ -73,6 +118,41 @@ test("dashboard", async (context) => {
   await context.test("explains an invalid topic", async () => {
     await openTopic("x".repeat(256));
     await page.locator("#topic-alerts").getByText("256 bytes").waitFor();
+  });
+
+  await context.test("marks a topic without providers, and names a doubtful spelling", async () => {
+    await openTopic("workers ");
+    await page.locator('#topic-state[data-state="empty"]').waitFor();
+    assert.match(await page.locator("#topic-alerts").innerText(), /Nobody provides.*trailing whitespace/s);
+  });
+
+  await context.test("opens topics whose names are path segments", async () => {
+    const topics = ["/", ".", ".."];
+    await Promise.all(
+      topics.map((topic) =>
+        writeRegistration(apiURL, "PUT", `sha256:${createHash("sha256").update(topic).digest("hex")}`),
+      ),
+    );
+    for (const topic of topics) {
+      await page.goto(`${apiURL}/?topic=${encodeURIComponent(topic)}`);
+      await page.locator('#topic-state[data-state="complete"]').waitFor();
+    }
+  });
+
+  await context.test("marks a hung node before the request times out", async () => {
+    await waitForNodeState("ready");
+    await page.route("**/v1/status", () => {});
+    await waitForNodeState("not responding");
+    await waitForNodeState("unreachable");
+    await page.getByText("The node does not answer").waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await waitForNodeState("ready");
+  });
+
+  await context.test("explains the error page of a proxy", async () => {
+    await page.route("**/v1/status", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
+    await page.getByText("HTTP status 502").waitFor();
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   await context.test("asks for the API token", async (subtest) => {
@@ -86,9 +166,27 @@ test("dashboard", async (context) => {
       "--api-listen=127.0.0.1:0",
     ];
     await page.goto(await startProcess(subtest, commandLine, "api.url", { COHORTNET_API_TOKEN: token }));
-    await page.getByLabel("API token").fill(token);
-    await page.getByRole("button", { name: "Sign in" }).click();
-    await page.locator('#node-state[data-state="ready"]').waitFor();
+    for (const [text, expected] of [
+      ["tökén", "only ASCII"],
+      ["wrong", "does not accept"],
+      [` “${token}” `, "reachable hosts"],
+    ]) {
+      await page.getByLabel("API token").fill(text);
+      await page.getByRole("button", { name: "Sign in" }).click();
+      await page.getByText(expected).first().waitFor();
+    }
+    await waitForNodeState("ready");
+  });
+
+  await context.test("shows an outage", async () => {
+    await page.goto(`${apiURL}/?topic=workers`);
+    await waitForNodeState("ready");
+    for (const { pid } of devnet.processes.filter(({ role }) => role === "peer")) {
+      process.kill(pid, "SIGKILL");
+    }
+    await waitForNodeState("not ready");
+    await page.locator("#node-alerts").getByText("lookups fail").waitFor();
+    await page.locator("#topic-alerts").getByText("No member of the cohort answers.").waitFor();
   });
 
   assert.deepEqual(problems, []);

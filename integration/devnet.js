@@ -10,7 +10,10 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** @import { TestContext } from "node:test" */
-/** @typedef {{genesis: string, api_urls: string[], topics: Record<string, {provider_id: string}[]>}} Devnet */
+/**
+ * @typedef {{genesis: string, api_urls: string[], processes: {pid: number, role: string}[],
+ *   topics: Record<string, {provider_id: string}[]>}} Devnet
+ */
 
 const STARTUP_TIMEOUT_MS = 180_000;
 

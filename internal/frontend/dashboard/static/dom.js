@@ -24,6 +24,36 @@ export function createElement(selector, ...children) {
 }
 
 /**
+ * Changes only what differs from children, so that a refresh keeps the focus, a selection and a click in progress.
+ * @param {string} id
+ * @param {Node[]} children
+ */
+export function renderChildren(id, ...children) {
+  updateChildren(getElement(id), children);
+}
+
+/**
+ * @param {Node} parent
+ * @param {Node[]} children
+ */
+function updateChildren(parent, children) {
+  const existing = Array.from(parent.childNodes);
+  for (const [index, child] of children.entries()) {
+    const current = existing[index];
+    if (!current) {
+      parent.appendChild(child);
+    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(current, Array.from(child.childNodes));
+    } else {
+      current.replaceWith(child);
+    }
+  }
+  for (const surplus of existing.slice(children.length)) {
+    surplus.remove();
+  }
+}
+
+/**
  * @param {string[]} headings
  * @param {Content[][]} rows
  */
@@ -52,7 +82,7 @@ export function renderBadge(id, state) {
  * @param {string[]} messages
  */
 export function renderAlerts(id, messages) {
-  getElement(id).replaceChildren(...messages.map((message) => createElement("li", message)));
+  renderChildren(id, ...messages.map((message) => createElement("li", message)));
 }
 
 /** @param {number} milliseconds */

@@ -1,7 +1,7 @@
 // The observed shard mix of drawn samples beside the mix that the certified counts predict.
 
-/** @import { Provider, Sample } from "./api.js" */
-import { createElement, createTable, formatTime, getElement } from "./dom.js";
+/** @import { Sample, Shard } from "./api.js" */
+import { createElement, getElement, renderChildren } from "./dom.js";
 
 /** @typedef {{prefix: string, observedShare: number, certifiedShare: number}} ShardMix */
 
@@ -12,8 +12,25 @@ export class MixTally {
   /** @type {Map<string, {observed: number, expected: number}>} */
   #countsByPrefix = new Map();
 
+  #layout = "";
+
+  /**
+   * Discards the samples so far if their shards have split or merged since.
+   * @param {Shard[]} shards
+   */
+  setShards(shards) {
+    const layout = shards.map((shard) => shard.prefix).join();
+    if (layout !== this.#layout) {
+      this.#layout = layout;
+      this.#countsByPrefix.clear();
+      this.sampleCount = 0;
+      this.providerCount = 0;
+    }
+  }
+
   /** @param {Sample} sample */
   addSample({ providers, shards, population }) {
+    this.setShards(shards);
     this.sampleCount += 1;
     this.providerCount += providers.length;
     for (const { prefix, count } of providers.length > 0 ? shards : []) {
@@ -39,10 +56,12 @@ export function renderMix(tally) {
   const shares = tally.computeShares();
   const maxShare = Math.max(...shares.flatMap((mix) => [mix.observedShare, mix.certifiedShare]));
   const maxDeviation = Math.max(0, ...shares.map((mix) => Math.abs(mix.observedShare - mix.certifiedShare)));
-  getElement("mix-chart").replaceChildren(...shares.map((mix) => createColumn(mix, maxShare)));
+  renderChildren("mix-chart", ...shares.map((mix) => createColumn(mix, maxShare)));
   getElement("mix-summary").textContent =
-    `${tally.sampleCount} samples, ${tally.providerCount.toLocaleString()} verified records, ` +
-    `largest deviation ${(100 * maxDeviation).toFixed(2)} percentage points`;
+    tally.sampleCount === 0
+      ? "Draw samples to compare their mix with the certified counts."
+      : `${tally.sampleCount} samples, ${tally.providerCount.toLocaleString()} verified records, ` +
+        `largest deviation ${(100 * maxDeviation).toFixed(2)} percentage points`;
 }
 
 /**
@@ -67,18 +86,4 @@ function createColumn({ prefix, observedShare, certifiedShare }, maxShare) {
 /** @param {number} fraction */
 function formatPercentage(fraction) {
   return `${(100 * fraction).toFixed(1)}%`;
-}
-
-/** @param {Provider[]} providers */
-export function renderProviders(providers) {
-  const rows = providers.map((provider) => [
-    createElement("code", provider.provider_id),
-    createElement("code", `${provider.shard}*`),
-    createElement("code", provider.addresses.join(" ")),
-    createElement("span", ...provider.tags.map((tag) => createElement("span.tag", tag))),
-    provider.capacity.toLocaleString(),
-    formatTime(provider.expires_at),
-  ]);
-  const headings = ["Provider in the latest sample", "Shard", "Addresses", "Tags", "Capacity", "Lease ends"];
-  getElement("sample-table").replaceChildren(createTable(headings, rows));
 }

@@ -2,47 +2,76 @@
 
 /** @import { Cohort, NodeStatus, Registration } from "./api.js" */
 import { UnauthorizedError } from "./api.js";
-import { createElement, createTable, formatAge, formatTime, getElement, renderAlerts, renderBadge } from "./dom.js";
+import {
+  createElement,
+  createTable,
+  formatAge,
+  formatTime,
+  getElement,
+  renderAlerts,
+  renderBadge,
+  renderChildren,
+} from "./dom.js";
 
 /** @param {NodeStatus} status */
 export function renderStatus(status) {
   getElement("token-form").hidden = true;
-  getElement("node-summary").textContent =
-    `${status.network_name} · epoch ${status.epoch} · ${status.roster_size.toLocaleString()} serving peers`;
-  renderBadge("node-state", status.ready ? "ready" : "joining");
-  renderAlerts("node-alerts", status.warnings);
+  getElement("node-summary").textContent = [
+    status.network_name,
+    `epoch ${status.epoch}`,
+    `${status.roster_size.toLocaleString()} reachable hosts`,
+    `cohorts of ${status.cohort_size}`,
+  ].join(" · ");
+  const failedState = status.epoch === 0 ? "joining" : "not ready";
+  renderNodeState(status.ready ? "ready" : failedState, [
+    ...(status.problem ? [status.problem] : []),
+    ...status.warnings,
+  ]);
   renderRegistrations(status.registrations);
-  renderKnownTopics([...status.registrations.map(({ topic }) => topic), ...status.split_topics]);
+  renderChildren("known-topics", ...status.topics.map((topic) => new Option(topic, topic)));
+  renderChildren("topic-links", ...status.topics.map((topic) => createElement("li", createTopicLink(topic))));
 }
 
 /** @param {Error} error */
 export function renderStatusError(error) {
   const isUnauthorized = error instanceof UnauthorizedError;
   getElement("token-form").hidden = !isUnauthorized;
-  renderBadge("node-state", isUnauthorized ? "unauthorized" : "unreachable");
-  renderAlerts("node-alerts", [error.message]);
+  renderNodeState(isUnauthorized ? "unauthorized" : "unreachable", [error.message]);
+}
+
+export function renderStatusDelay() {
+  if (document.body.dataset.nodeState === "ready") {
+    renderNodeState("not responding", ["The node is slow to answer, so this page may be outdated."]);
+  }
 }
 
 /**
- * Updates the suggestions only when they differ, because an update closes the open list.
- * @param {string[]} topics
+ * @param {string} state
+ * @param {string[]} alerts
  */
-function renderKnownTopics(topics) {
-  const list = getElement("known-topics");
-  if (list.textContent !== topics.join("")) {
-    list.replaceChildren(...topics.map((topic) => new Option(topic, topic)));
-  }
+function renderNodeState(state, alerts) {
+  document.body.dataset.nodeState = state;
+  renderBadge("node-state", state);
+  renderAlerts("node-alerts", alerts);
+}
+
+/** @param {string} topic */
+function createTopicLink(topic) {
+  const link = createElement("a", topic);
+  link.setAttribute("href", `?topic=${encodeURIComponent(topic)}`);
+  return link;
 }
 
 /** @param {Registration[]} registrations */
 function renderRegistrations(registrations) {
-  const rows = registrations.map(({ topic, state, expires_at: expiresAt, last_error: lastError }) => {
-    const link = createElement("a", topic);
-    link.setAttribute("href", `?topic=${encodeURIComponent(topic)}`);
-    return [link, state, expiresAt ? formatTime(expiresAt) : "", lastError ?? ""];
-  });
+  const rows = registrations.map(({ topic, state, expires_at: expiresAt, last_error: lastError }) => [
+    createTopicLink(topic),
+    state,
+    expiresAt ? formatTime(expiresAt) : "",
+    lastError ?? "",
+  ]);
   getElement("registration-view").hidden = rows.length === 0;
-  getElement("registrations").replaceChildren(createTable(["Topic", "State", "Lease ends", "Last error"], rows));
+  renderChildren("registrations", createTable(["Topic", "State", "Lease ends", "Last error"], rows));
 }
 
 /**
@@ -51,7 +80,7 @@ function renderRegistrations(registrations) {
  */
 export function renderCohorts(cohorts, alerts = []) {
   renderAlerts("cohort-alerts", alerts);
-  getElement("cohorts").replaceChildren(...cohorts.map(createCohortTile));
+  renderChildren("cohorts", ...cohorts.map(createCohortTile));
 }
 
 /** @param {Cohort} cohort */

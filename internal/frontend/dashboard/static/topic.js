@@ -1,24 +1,28 @@
 // The topic's figures and shard tree.
 
 /** @import { Shard, Topic } from "./api.js" */
-import { createElement, formatAge, getElement, renderAlerts, renderBadge } from "./dom.js";
+import { explainFault } from "./api.js";
+import { createElement, formatAge, renderAlerts, renderBadge, renderChildren } from "./dom.js";
 
 /** @param {Topic} topic */
 export function renderTopic(topic) {
   const faults = topic.faults ?? [];
-  renderBadge("topic-state", topic.status);
-  renderAlerts(
-    "topic-alerts",
-    faults.map((fault) => `Shard ${fault.prefix}* is ${fault.reason}: ${fault.detail}`),
-  );
-  getElement("topic-figures").replaceChildren(
+  const isEmpty = topic.status === "complete" && topic.population === 0;
+  renderBadge("topic-state", isEmpty ? "empty" : topic.status);
+  renderAlerts("topic-alerts", [
+    ...(isEmpty ? ["Nobody provides this topic. Names are case-sensitive, so check the spelling."] : []),
+    ...(topic.warnings ?? []),
+    ...faults.map(explainFault),
+  ]);
+  renderChildren(
+    "topic-figures",
     createFigure("Live providers", topic.population.toLocaleString()),
     createFigure("Shards", topic.shards.length.toLocaleString()),
     createFigure("Oldest certificate", formatAge(Math.max(0, ...topic.shards.map((shard) => shard.age_ms)))),
     createFigure("Generation", topic.generation.toLocaleString()),
   );
   const faultyPrefixes = faults.map((fault) => fault.prefix);
-  getElement("shard-tree").replaceChildren(createSubtree("", topic.shards, faultyPrefixes));
+  renderChildren("shard-tree", createSubtree("", topic.shards, faultyPrefixes));
 }
 
 /**
@@ -28,8 +32,8 @@ export function renderTopic(topic) {
 export function renderTopicError(error) {
   renderBadge("topic-state", "unavailable");
   renderAlerts("topic-alerts", [error.message]);
-  getElement("topic-figures").replaceChildren();
-  getElement("shard-tree").replaceChildren();
+  renderChildren("topic-figures");
+  renderChildren("shard-tree");
 }
 
 /**
