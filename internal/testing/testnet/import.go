@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -16,11 +17,12 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
 // ImportProviders saves count records under topic with the longest lease, without running a peer
-// for each. It signs their tickets itself, so the network must have a single authority.
+// for each. It first obtains all their tickets, from which the directory decides the splits.
 func (n *Network) ImportProviders(topic string, count int) {
 	// Every seat verifies every record, and all of them share this process's cores. A round must not
 	// take them longer than the protocol's timeouts.
@@ -28,16 +30,20 @@ func (n *Network) ImportProviders(topic string, count int) {
 	concurrency := min(2_000, verificationsPerCore*runtime.GOMAXPROCS(0)/n.Genesis.Parameters.CohortSize)
 	topicID, err := record.NewTopicID(topic)
 	n.requireNoError(err)
-	issuer := &fixture.Directory{Key: n.secrets[0].DeriveSigningKey(), Network: n.Genesis.NetworkID()}
+	tickets := n.requestTickets(topicID, count)
 	submissions, ctx := errgroup.WithContext(n.t.Context())
 	submissions.SetLimit(concurrency)
-	for index := range count {
-		submissions.Go(func() (err error) {
-			now, lease := time.Now().UnixMilli(), n.Genesis.Parameters.MaxLease
-			entry := issuer.NewEntry(index, topicID, now, lease)
-			entry.Record, err = record.Sign(fixture.DeriveKey("provider", index), record.Content{
-				Network: issuer.Network, Topic: topicID, IssuedAt: now, ExpiresAt: now + lease, Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"},
+	for index, ticket := range tickets {
+		submissions.Go(func() error {
+			now := time.Now().UnixMilli()
+			signed, err := record.Sign(fixture.DeriveKey("provider", index), record.Content{
+				Network: n.Genesis.NetworkID(), Topic: topicID, IssuedAt: now, ExpiresAt: now + n.Genesis.Parameters.MaxLease,
+				Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"},
 			})
+			if err != nil {
+				return err
+			}
+			entry, err := snapshot.Registration{Record: signed.Bytes(), Ticket: codec.Encode(ticket)}.Parse()
 			if err != nil {
 				return err
 			}
@@ -45,6 +51,31 @@ func (n *Network) ImportProviders(topic string, count int) {
 		})
 	}
 	n.requireNoError(submissions.Wait())
+}
+
+// requestTickets admits count keys through the sockets of the network's peers.
+func (n *Network) requestTickets(topic record.TopicID, count int) []*epoch.Ticket {
+	const concurrency = 6_000
+	tickets := make([]*epoch.Ticket, count)
+	requests, ctx := errgroup.WithContext(n.t.Context())
+	requests.SetLimit(concurrency)
+	for index := range tickets {
+		requests.Go(func() error {
+			client, err := enrollment.New(enrollment.Config{
+				Genesis: n.Genesis, Client: n.Peers[index%len(n.Peers)].Client(), IdentityKey: fixture.DeriveKey("provider", index),
+			})
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, Timeout)
+			defer cancel()
+			go client.Run(ctx)
+			tickets[index], err = client.RequestTicket(ctx, topic, 1)
+			return err
+		})
+	}
+	n.requireNoError(requests.Wait())
+	return tickets
 }
 
 // SubmitUntilSaved sends entry from sender to random coordinators until one returns a receipt, or Timeout passes.
