@@ -146,6 +146,14 @@ func (s *Store) getBatches(lane int, after, last uint32) []certifiedBatch {
 	return s.lanes[lane].batches[after-s.base.Vector[lane] : last-s.base.Vector[lane]]
 }
 
+// FindBatch returns the certified batch at sequence in lane, or nil if it is compacted or not held.
+func (s *Store) FindBatch(lane int, sequence uint32) *Batch {
+	if sequence <= s.base.Vector[lane] || sequence > s.held[lane] {
+		return nil
+	}
+	return s.getBatches(lane, sequence-1, sequence)[0].Batch
+}
+
 // ServeBatches returns the requested batches that fit one message, oldest first in each lane.
 // isCompacted is set if the base has replaced one of the requested batches.
 func (s *Store) ServeBatches(request *message.LaneRequest) (batches []message.CertifiedBatch, isCompacted bool) {

@@ -6,6 +6,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
 // maxAttemptCount bounds the requests of one seat for one timestamp.
@@ -54,10 +55,10 @@ type requester struct {
 	// latest is the latest request, and attempts has a bit for each attempt received with its timestamp.
 	latest   ballotKey
 	attempts uint32
-	// batchTimestamp is that of the latest request with a batch. hasImports and claims describe that batch.
+	// batchTimestamp is that of the latest request with a batch. hasImports describes that batch.
 	batchTimestamp int64
 	hasImports     bool
-	claims         []byte
+	claimant
 	// lastSignature identifies the last received request, whose second relayed copy needs no verification.
 	lastSignature message.IdentitySignature
 	pending       *pendingRequest
@@ -96,23 +97,13 @@ func (r *requester) enqueue(request *message.VoteRequest, length int) {
 	r.latest = key
 }
 
-// describeBatch records what a coordinator needs to know of another coordinator's batch.
-func (r *requester) describeBatch(request *message.VoteRequest) {
-	if request.Timestamp != r.batchTimestamp {
-		r.hasImports = false
-		r.claims = nil
+// describeBatch records what a coordinator needs to know of the batch that request must have.
+func (r *requester) describeBatch(now int64, store *lane.Store, request *message.VoteRequest) {
+	if request.Content != nil || request.Timestamp != r.batchTimestamp {
+		r.hasImports = request.Content != nil && len(request.Content.Handover.Imports) > 0
 	}
-	claims := request.Claims
-	if request.Content != nil {
-		r.hasImports = len(request.Content.Handover.Imports) > 0
-		claims = listClaims(request.Content)
-	}
-	if len(claims) > 0 {
-		r.claims = claims[:min(len(claims), maxClaimCount*len(claim{}))]
-	}
-	if request.Batch != nil {
-		r.batchTimestamp = request.Timestamp
-	}
+	r.batchTimestamp = request.Timestamp
+	r.registerClaims(now, store, request)
 }
 
 // checkRequest rejects a request that no honest seat sends, whatever its state and its clock.

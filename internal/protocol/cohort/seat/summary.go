@@ -1,52 +1,9 @@
 package seat
 
 import (
-	"slices"
-
-	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
-
-const (
-	// maxClaimCount exceeds the entries of a batch.
-	maxClaimCount = 256
-	// maxClaimedAge is the age, in milliseconds, up to which coordinators leave a record to another lane's
-	// batch. A liar that claims records and never certifies them delays none for longer.
-	maxClaimedAge = 4_000
-)
-
-// claim is the start of a record's signature. It tells other coordinators that a batch holds the record.
-type claim [4]byte
-
-func listClaims(content *message.ProposedContent) (claims []byte) {
-	for _, registration := range content.Entries.Registrations {
-		if parsed, err := record.Parse(registration.Record); err == nil {
-			claims = append(claims, parsed.Signature()[:len(claim{})]...)
-		}
-	}
-	for _, group := range content.Entries.Groups {
-		for _, renewal := range slices.Concat(group.Renewals, group.Withdrawals) {
-			claims = append(claims, renewal.Signature[:len(claim{})]...)
-		}
-	}
-	return claims
-}
-
-// claimedState is a state that also appears to hold the young records which other lanes have claimed.
-type claimedState struct {
-	poolState
-	claims       map[claim]bool
-	minIssueTime int64
-}
-
-func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
-	if s.claims[claim(r.Signature())] && r.IssuedAt() >= s.minIssueTime {
-		return snapshot.Entry{Record: r}, true
-	}
-	return s.poolState.Find(r)
-}
 
 // requestSummary describes the rounds that other coordinators have started in a slot.
 type requestSummary struct {
@@ -58,19 +15,19 @@ type requestSummary struct {
 	hasImports bool
 	// hasLaterBatch is set if the batch of a later rank has no certificate yet.
 	hasLaterBatch bool
-	// state is the head with the claims of this slot and the previous one.
+	// state is the head with the records that they have claimed.
 	state claimedState
 }
 
 func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Vector) (summary requestSummary) {
 	slot := head.Timestamp
-	summary.state = claimedState{c.builder.writes.adaptState(head.State), map[claim]bool{}, c.now - maxClaimedAge}
+	summary.state = claimedState{c.builder.writes.adaptState(head.State), map[claim]bool{}}
 	for _, r := range c.voter.requesters {
 		if r.seat == c.SeatIndex || r.latest.timestamp < slot-c.slotDuration() || !c.isCoordinator(r.seat) {
 			continue
 		}
-		for claims := r.claims; len(claims) >= len(claim{}); claims = claims[len(claim{}):] {
-			summary.state.claims[claim(claims)] = true
+		for _, claimed := range r.listValidClaims(c.now) {
+			summary.state.claims[claimed] = true
 		}
 		if r.latest.timestamp != slot {
 			continue

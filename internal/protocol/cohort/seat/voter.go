@@ -71,8 +71,8 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	if err := v.history.acceptCertificates(request.Certificates); err != nil {
 		return err
 	}
-	if v.isCoordinator(v.SeatIndex) {
-		r.describeBatch(request)
+	if v.isCoordinator(v.SeatIndex) && request.Batch != nil {
+		r.describeBatch(v.now, v.store, request)
 	}
 	r.enqueue(request, len(envelope.Body))
 	return nil

@@ -1,0 +1,86 @@
+package seat
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// maxClaimCount exceeds the entries of a batch.
+const maxClaimCount = 256
+
+// claim is the start of a record's signature. It tells other coordinators that a batch holds the record.
+type claim [4]byte
+
+func listClaims(content *message.ProposedContent) (claims []byte) {
+	for _, registration := range content.Entries.Registrations {
+		if parsed, err := record.Parse(registration.Record); err == nil {
+			claims = append(claims, parsed.Signature()[:len(claim{})]...)
+		}
+	}
+	for _, group := range content.Entries.Groups {
+		for _, renewal := range slices.Concat(group.Renewals, group.Withdrawals) {
+			claims = append(claims, renewal.Signature[:len(claim{})]...)
+		}
+	}
+	return claims
+}
+
+// claimedState is a state that also appears to hold the records which other lanes have claimed.
+type claimedState struct {
+	poolState
+	claims map[claim]bool
+}
+
+func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
+	if s.claims[claim(r.Signature())] {
+		return snapshot.Entry{Record: r}, true
+	}
+	return s.poolState.Find(r)
+}
+
+// claimant holds the claims of one coordinator. They bind it: it gets one set per sequence, for one voting
+// window, and none again if the certified batch lacks one. So a liar can delay a record only once.
+type claimant struct {
+	sequence     uint32
+	claimedAt    int64
+	claims       []claim
+	isDistrusted bool
+}
+
+// registerClaims records the claims of request, if it is the first one for the next batch of its lane.
+func (c *claimant) registerClaims(now int64, store *lane.Store, request *message.VoteRequest) {
+	id := request.Batch.ID
+	if id.Sequence == c.sequence || !store.IsNext(id) {
+		return
+	}
+	if certified := store.FindBatch(int(id.Lane), c.sequence); certified != nil && !holdsClaims(certified, c.claims) {
+		c.isDistrusted = true
+	}
+	*c = claimant{sequence: id.Sequence, claimedAt: now, isDistrusted: c.isDistrusted}
+	encoded := request.Claims
+	if request.Content != nil {
+		encoded = listClaims(request.Content)
+	}
+	for ; len(encoded) >= len(claim{}) && len(c.claims) < maxClaimCount; encoded = encoded[len(claim{}):] {
+		c.claims = append(c.claims, claim(encoded))
+	}
+}
+
+func holdsClaims(batch *lane.Batch, claims []claim) bool {
+	isHeld := map[claim]bool{}
+	for _, entry := range batch.Content.Entries {
+		isHeld[claim(entry.Record.Signature())] = true
+	}
+	return !slices.ContainsFunc(claims, func(c claim) bool { return !isHeld[c] })
+}
+
+func (c *claimant) listValidClaims(now int64) []claim {
+	if c.isDistrusted || now >= c.claimedAt+votingWindow {
+		return nil
+	}
+	return c.claims
+}
