@@ -9,12 +9,11 @@ import (
 )
 
 const (
-	// A coordinator shares up to maxSharedLength bytes of writes with sharingRankCount ranks, at most
-	// maxSharingLead milliseconds before their slot. With 20% liars, all of those lie in 0.8% of the slots.
-	maxSharedLength  = 12_000
-	sharingRankCount = 3
-	maxSharingLead   = 200
-	// After crowdedBatchCount batches in one slot, follow-ups and a few remaining writes wait for the next one.
+	// A coordinator shares up to maxSharedLength bytes of writes with sharingRankCount ranks,
+	// sharingLead milliseconds before their slot. With 20% liars, all of those lie in 0.8% of the slots.
+	maxSharedLength   = 12_000
+	sharingRankCount  = 3
+	sharingLead       = 200
 	crowdedBatchCount = 3
 	// minProposedLength, in bytes, fits the longest entry in each share of a batch.
 	minProposedLength = 4_500
@@ -48,7 +47,18 @@ func (b *batchBuilder) hasHandover() bool {
 	return b.store.IsOpen(b.SeatIndex) && !entries.IsEmpty()
 }
 
-func (e *environment) getSharingLead() int64 { return min(maxSharingLead, e.slotDuration()/2) }
+func (e *environment) getSharingLead() int64 {
+	if e.pace.isSlow() {
+		return min(2*sharingLead, e.slotDuration()/2)
+	}
+	return min(sharingLead, e.slotDuration()/2)
+}
+
+// isCrowded reports whether, after batchCount batches in a slot, follow-ups and a few remaining writes
+// wait for the next one.
+func (e *environment) isCrowded(batchCount int) bool {
+	return batchCount >= crowdedBatchCount || batchCount > 0 && e.pace.isSlow()
+}
 
 // shareWrites sends the most urgent writes that state lacks to the first ranks of slot.
 func (b *batchBuilder) shareWrites(state mempool.State, slot int64) {
@@ -69,11 +79,11 @@ func (b *batchBuilder) hasWrites(state mempool.State, slot int64, batchCount int
 	switch {
 	case !b.store.IsOpen(b.SeatIndex):
 		return b.findPendingBatch() != nil
-	case batchCount < crowdedBatchCount:
+	case !b.isCrowded(batchCount):
 		return pool.HasUncovered(state, slot, receivedBy)
 	}
 	return pool.HasUncovered(state, slot, receivedBy-b.slotDuration()) ||
-		measureEntries(state, pool.SelectBatch(state, slot, 2*minProposedLength).Entries) > backlogLength
+		measureEntries(state, pool.SelectBatch(state, slot, 4*minProposedLength).Entries) > minProposedLength
 }
 
 // buildBatch stores and returns the next batch after head, or nil. In a backlog it omits the writes that

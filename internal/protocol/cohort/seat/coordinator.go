@@ -153,16 +153,15 @@ func (c *coordinator) advanceTurn() {
 		c.turn = c.planTurn(c.SeatIndex, slot)
 	}
 	nextSlot := c.turn.slot + c.slotDuration()
-	if c.now < c.turn.startsAt {
-		c.wakeAt(min(c.turn.startsAt, nextSlot))
+	if dueAt := max(c.turn.startsAt, c.turn.postponedUntil); c.now < dueAt {
+		c.wakeAt(min(dueAt, nextSlot))
 		return
 	}
 	if c.round != nil && c.round.result == nil {
 		return // the round has timers of its own
 	}
 	if delay := c.takeTurn(); delay > 0 {
-		c.turn.isPostponed = true
-		c.turn.startsAt = c.now + delay
+		c.turn.postponedUntil = c.now + delay
 	} else {
 		c.turn = c.planTurn(c.SeatIndex, nextSlot)
 	}
@@ -190,28 +189,46 @@ func (c *coordinator) takeTurn() (delay int64) {
 		return !isSeal && (!ignoresHandover && c.builder.hasHandover() || !isBackingOff && c.builder.hasWrites(state, slot, others.batchCount))
 	}
 	if isCertified && !hasWork(others.state.poolState, false) {
-		if !isSeal && others.batchCount == 1 && !others.coversHead && c.canAffordFollowUp() && c.builder.writes.awaitsFollowUp(head) {
+		if !isSeal && others.batchCount == 1 && !others.coversHead && !c.pace.isSlow() && c.canAffordFollowUp() && c.builder.writes.awaitsFollowUp(head) {
 			c.startFollowUp()
 		}
 		return 0
 	}
-	if c.turn.rank > 0 && !c.turn.isPostponed && others.isAdequate && !hasWork(others.state, others.hasImports) {
-		return c.computePostponement(others, slot)
+	isCovered := others.isAdequate && !hasWork(others.state, others.hasImports)
+	if delay := c.turn.startsAt + c.computePostponement(others, isCovered) - c.now; delay > 0 {
+		return delay
 	}
 	// Requests without a batch are equal, so overloaded members sign once for all of them.
+	isRedundant := c.turn.rank > 0 && isCovered && c.pace.isSlow()
 	var batch *lane.Batch
 	var isUrgent bool
-	if !isSeal && (!isBackingOff && !c.isStalled() || c.builder.hasHandover()) {
+	if !isSeal && (!isBackingOff && !c.isStalled() && !isRedundant || c.builder.hasHandover()) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
-		c.startRound(slot, batch, isUrgent && others.batchCount < crowdedBatchCount && c.canAffordFollowUp())
+		c.startRound(slot, batch, isUrgent && c.isWorthFollowUp(batch, others) && c.canAffordFollowUp())
 	}
 	return 0
 }
 
-func (c *coordinator) computePostponement(others requestSummary, slot int64) int64 {
-	if others.hasImports || c.congestion.isCongested() {
+func (c *coordinator) isWorthFollowUp(batch *lane.Batch, others requestSummary) bool {
+	return len(batch.Images) > 0 || !c.isCrowded(others.batchCount) && c.pace.getRoundDuration() <= maxFollowUpDuration
+}
+
+// computePostponement returns how long after its planned start a turn waits for the earlier ranks.
+// isCovered is set if their rounds would leave it nothing to do.
+func (c *coordinator) computePostponement(others requestSummary, isCovered bool) int64 {
+	slot := c.turn.slot
+	switch {
+	case c.turn.rank == 0:
+		return 0
+	case !others.isAdequate && c.pace.isSlow() && c.turn.rank <= maxEarlyRank:
+		return min(c.pace.getRoundDuration()/2, repeatDelay) // a request can be on its way
+	case !isCovered:
+		return 0
+	case c.pace.isSlow() && c.getCertifiedTimestamp() >= slot-c.slotDuration():
+		return 2 * c.pace.getRoundDuration()
+	case others.hasImports || c.congestion.isCongested():
 		return slowRoundDuration
 	}
 	// A short batch needs no time on the uplinks.
@@ -252,11 +269,16 @@ func (c *coordinator) shareWrites() {
 
 // isStalled reports whether the cohort has had no certificate for longer than the voting window.
 func (c *coordinator) isStalled() bool {
-	certifiedAt := max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince)
-	if count := len(c.history.certified); count > 0 {
-		certifiedAt = max(certifiedAt, c.history.certified[count-1].Checkpoint.Timestamp)
-	}
+	certifiedAt := max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince, c.getCertifiedTimestamp())
 	return c.turn.slot > certifiedAt+max(votingWindow, 2*c.slotDuration())
+}
+
+// getCertifiedTimestamp returns the timestamp of the latest certificate, or 0.
+func (c *coordinator) getCertifiedTimestamp() int64 {
+	if count := len(c.history.certified); count > 0 {
+		return c.history.certified[count-1].Checkpoint.Timestamp
+	}
+	return 0
 }
 
 func (c *coordinator) hasAdequateCertificate(required snapshot.Vector) bool {

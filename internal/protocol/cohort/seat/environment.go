@@ -37,6 +37,7 @@ type environment struct {
 	// isCatchingUp is set from a restart until the seat knows all that it may have signed.
 	isCatchingUp bool
 	banned       certificate.Bitmap
+	pace         pace
 
 	output Output
 	// needsFlush requests a log write that no message waits for.

@@ -120,6 +120,7 @@ func isSuperseded(certificate, latest *snapshot.Certificate) bool {
 // addCertificate adds a verified certificate.
 func (h *history) addCertificate(certificate *snapshot.Certificate) {
 	h.store.Observe(certificate)
+	h.pace.observeCertificate(h.now, &certificate.Checkpoint)
 	if h.isNewSnapshot(certificate) {
 		h.waiting = slices.DeleteFunc(h.waiting, func(waiting *snapshot.Certificate) bool { return isSuperseded(waiting, certificate) })
 		h.waiting = append(h.waiting, certificate)

@@ -76,12 +76,12 @@ func (r *round) propose() bool {
 	if len(r.tallies) == 1 {
 		r.lacksContent = certificate.NewBitmap(r.seatCount())
 		duration := r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
-		r.startTimer(&r.repeatTimer, repeatDelay+duration)
+		r.startTimer(&r.repeatTimer, r.pace.getRepeatDelay()+duration)
 	} else {
 		r.repeatRequest()
 	}
-	r.raiseTimer = r.repeatTimer
-	r.deliveredAt = r.repeatTimer.expiresAt - repeatDelay
+	r.deliveredAt = r.repeatTimer.expiresAt - r.pace.getRepeatDelay()
+	r.raiseTimer = timer{r.now, r.deliveredAt + repeatDelay}
 	return true
 }
 
@@ -151,7 +151,7 @@ func (r *round) repeatRequest() {
 	}
 	seats := selectSeats(r.seatCount(), func(seat int) bool { return r.getTally().isAwaited(seat) && !r.lacksContent.Contains(seat) })
 	duration := r.sendRequest(request, seats, maxDirectRepeatDuration)
-	r.startTimer(&r.repeatTimer, repeatDelay+duration+r.sendContent())
+	r.startTimer(&r.repeatTimer, r.pace.getRepeatDelay()+duration+r.sendContent())
 }
 
 // sendContent sends the whole request to the members that asked for it, and returns the time that takes.

@@ -22,8 +22,8 @@ type turn struct {
 	slot     int64
 	rank     int
 	startsAt int64
-	// isPostponed is set once the turn has waited for another coordinator's round.
-	isPostponed bool
+	// postponedUntil is 0 unless the turn waits for another coordinator.
+	postponedUntil int64
 }
 
 // planTurn returns the turn of the coordinator at seat in slot. Rank 0 rotates, so no coordinator is

@@ -74,6 +74,9 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	if v.isCoordinator(v.SeatIndex) && request.Batch != nil {
 		r.describeBatch(v.now, v.store, request)
 	}
+	if v.isCoordinator(v.SeatIndex) && v.isCoordinator(r.seat) {
+		v.pace.observeRequest(max(v.now, request.Timestamp), r.seat, newBallotKey(request))
+	}
 	r.enqueue(request, len(envelope.Body))
 	return nil
 }
