@@ -1,5 +1,7 @@
 # Transport: datagrams with parity for calls, QUIC for bulk
 
+[load-control.md](load-control.md) has since replaced the quotas and the pacing described here.
+
 ## Problem
 
 A lookup has a budget of two round trips and 2.4 to 4 ms of CPU time. The average seeker asks once in 40 s and
@@ -43,7 +45,7 @@ readable and starts QUIC only on first use.
 | Two parity fragments | 0.43% | 80 ms | 80 ms | 185 ms | 28,962 |
 | Parity and a duplicated request | 0.08% | 80 ms | 80 ms | 80 ms | 29,786 |
 
-Parity is the default; `Config.DisableParity` keeps the alternative. What remains with parity is the loss of the
+Parity is always on; commit d8e7626 has the alternative. What remains with parity is the loss of the
 one-datagram request. Duplicating it is an option per call, since a raced call or a vote gains nothing from it.
 The emulator's loss is independent, and we did not measure burst loss, against which parity does less.
 
@@ -77,5 +79,5 @@ The emulator's loss is independent, and we did not measure burst loss, against w
 - **Padding only without a token,** and not with `CallOptions.SmallResponse`. A coordinator's first round would
   otherwise send up to 160 times 1.2 kB of zeros.
 - **A constant stateless-reset key.** After a peer restarts, a cached connection recovers in three round trips instead
-  of a timeout. Forging a reset takes a position on the path.
+  of a timeout. Forging a reset takes a position on the path. The key now derives from the peer's own, which prevents that too.
 - **`MaxFlowCount` is off by default,** because a fixed bound would stop authorities and coordinators.

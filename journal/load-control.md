@@ -1,0 +1,80 @@
+# Load control: one admission stage and one egress scheduler
+
+## Problem
+
+Peers sent at up to 200 Mbit/s whatever their link, and only read responses counted against the budget. A seeker behind
+512 kbit/s completed no sample. Each service had its own limiter. A server sends most clients one response and gets no
+acknowledgment, so there is no flow on which to run a congestion window.
+
+## Gain of each heuristic
+
+Each row disables one mechanism in the tests of `internal/network/transport`: virtual time, an 80 ms round trip, one run.
+Goodput is a share of the link or the core. Links carry 2 Mbit/s and four times their capacity.
+
+| Disabled | Case | With | Without |
+|---|---|---|---|
+| Pacing by probed delay | 250 ms queue | goodput 0.93, median vote 102 ms | 0.46, 324 ms |
+| | 1 s queue | 0.93, 100 ms | 0.16, 1,040 ms |
+| Pacing of reads by loss | 25 ms queue | 0.67 | 0.09 |
+| Pause after a decrease | 250 ms queue | vote p90 162 ms | 245 ms |
+| Priority for a response's later bursts | 250 ms and 25 ms queues | 0.93 and 0.67 | 0.86 and 0.52 |
+| Receive window | 256 kbit/s downlink, 100 ms queue | 0.96 times the bytes of a fast link, 2.3 s | 3.08 times, 1.6 s |
+| Shares of the egress | one host floods from 1,024 ports | 0 of 91 other calls fail | 83 |
+| | 32 hosts flood with small requests of the round class | no write fails | 113 fail |
+| Bound on running handlers | 10 times the CPU's capacity | vote p90 106 ms | 903 ms |
+| Backoff that outlasts a call | 10 calls to a silent server | at most 23 datagrams | 50 |
+| Shorter waits during an overload | 10 times the CPU's capacity | goodput 0.89, vote p90 106 ms | 0.95, 105 ms |
+
+The last row shows no gain: in that model the bound on handlers protects the rounds. The detection stays because it also
+selects silent shedding. With `overload-first-time.json` on one core, shortened, on a quiet machine, the first 5 s of the burst
+completed 699, 719 and 740 lookups/s with silence, and 335 and 364 with refusals. The host disturbed a third run.
+
+The seekers' circuit breaker cut the bytes of a failing lookup from 2.4 to 0.4 kB at the end of an overload (one run, busy
+machine). It did not restore goodput. We did not measure the discount of CPU stalls or the floor for unused rates by themselves.
+
+## What still fails
+
+![Goodput against offered load](load-control.svg)
+
+The lower chart has real processes: `goodput-links.json` and `goodput-cpu.json`, medians of three runs on a quiet 32-core
+machine, before the backoff outlasted a call.
+
+- **Links:** goodput does not fall with the load and every renewal is saved, but it is under half of the estimated 130 lookups/s.
+  We did not find out why. Half of the lookups still fail in the first 5 s after the overload.
+- **CPU quota:** goodput falls to 0 and stays there. `overload-cpu.json` on 0.4 cores, of which rounds and replicas took 0.25, and
+  `overload-first-time.json` behave alike. With the lasting backoff, 800 lookups/s on 0.3 cores gave 485, 358 and 172 in successive
+  5 s in one run and 409, 93 and 1 in another, against 320, 48 and 0 before, and then 0 (shared machine). A target wait of 20 ms
+  instead of 50 gave 363, 52 and 1. In the earliest run, datagram counts showed the lookups
+  fading while escalated writes, whose providers share the quota, took over.
+- **`growth.json`** was complete for 30 s and 21% overall on a shared machine, with no honest peer above 3.98 Mbit/s. It ran out of CPU
+  at 18 cores, followed by the same escalation. The run predates several changes to that path.
+
+## Wrong guesses
+
+- **A delayed probe means a queue.** Starved processes delay emulated datagrams too. The rate fell to its floor, and the allowances
+  that shrink with it hid the demand that would have raised it. Samples are now discounted by the stalls that both ends report.
+- **References can be adopted one by one.** The second one's base round trip included the first response's queue, so it never
+  saw congestion. All three are now probed together, ahead of the burst.
+- **Both controllers may decrease.** Reacting twice to one overflow gave a goodput of 0.84 instead of 0.91.
+- **A fifth of the egress per host is a share.** Eleven lying members took all of it in the round class, writes were refused, and complete
+  snapshots lacked honest providers. The share is now 1.25% under contention, and large responses rank below writes.
+- **The least wait detects overload,** as in CoDel. Under a quota some requests never wait, so the monitor uses the mean.
+- **Silence is cheap.** An unanswered call was sent eight times, and each retry started anew. 20,000 peers that joined at once
+  flooded the authorities.
+- **A window is enough for 256 kbit/s.** The request engine hedged during the recovery of the first burst, at 2.5 times the bytes.
+  The header's fragments now reveal the link before the records are requested, and a lost tail costs no extra round trip. The test
+  has four cohorts; a header of one datagram gives no such warning, and took 1.54 times the bytes before the second change.
+
+## CPU per message
+
+Load control costs CPU time. On a busy machine, two runs each, one core for both ends:
+
+| Benchmark | Before | After |
+|---|---|---|
+| Call with a response of 100 bytes, including pacing delay | 24 and 32 µs, 14 allocations | 34 and 47 µs, 15 |
+| Call to each of 160 peers | 4.1 and 5.7 ms, 2,437 allocations | 5.0 and 5.4 ms, 1,327 |
+| Memory of an idle endpoint | 8.0 kB | 9.8 kB |
+
+In a profile at 300 lookups/s, system calls took 8% of all CPU time, the runtime's scheduler 6% and CBOR 5%, so we did not
+batch system calls further. Under a burst of writes, polls for held requests and their replies took an eighth; a busy server is
+now polled once per second instead of every 400 ms. A one-way message of one datagram keeps no state.
