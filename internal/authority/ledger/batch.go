@@ -27,8 +27,8 @@ type Batch struct {
 	_ struct{} `cbor:",toarray"`
 	// Claims holds the check-ins whose signature, source address, puzzle, invitation and proof of
 	// possession the authority verified.
-	Claims   codec.List[Claim]
-	Presence codec.List[PresenceVote]
+	Claims   []Claim
+	Presence []PresenceVote
 	Import   *History
 
 	Deal *beacon.Deal

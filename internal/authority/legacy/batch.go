@@ -30,9 +30,9 @@ type Batch struct {
 	_ struct{} `cbor:",toarray"`
 	// Claims holds the check-ins whose signature, source address, puzzle, invitation and proof of
 	// possession the authority verified.
-	Claims   codec.List[Claim]
-	Presence codec.List[PresenceVote]
-	Reports  codec.List[snapshotv1.IndexProof]
+	Claims   []Claim
+	Presence []PresenceVote
+	Reports  []snapshotv1.IndexProof
 
 	Deal *beacon.Deal
 	// AcknowledgedDeals has bit i set if the deal of authority i holds a valid share for the sender.

@@ -174,5 +174,5 @@ func (c *ReplacementChain) UnmarshalText(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: replacements: %w", codec.ErrMalformed, err)
 	}
-	return codec.Decode(encoded, (*codec.List[Replacement])(c))
+	return codec.Decode(encoded, (*[]Replacement)(c))
 }

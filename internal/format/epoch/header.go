@@ -30,18 +30,18 @@ type Header struct {
 	RosterSize int        `cbor:"8,keyasint"`
 	Parameters Parameters `cbor:"9,keyasint"`
 	// Cohorts is indexed like the cohorts of Layout.
-	Cohorts codec.List[CohortInfo] `cbor:"10,keyasint"`
-	Layout  Layout                 `cbor:"11,keyasint"`
+	Cohorts []CohortInfo `cbor:"10,keyasint"`
+	Layout  Layout       `cbor:"11,keyasint"`
 	// TicketSigners holds the keys that ticket signatures refer to by index: those of the genesis,
 	// then those of later authorities. A retired key becomes zero once its tickets have expired.
-	TicketSigners codec.List[record.PublicKey] `cbor:"12,keyasint"`
+	TicketSigners []record.PublicKey `cbor:"12,keyasint"`
 	// Replacements leads from the genesis authorities to those that sign this header.
-	Replacements codec.List[Replacement] `cbor:"13,keyasint"`
-	Extensions   codec.Extensions        `cbor:"14,keyasint,omitempty"`
+	Replacements []Replacement    `cbor:"13,keyasint"`
+	Extensions   codec.Extensions `cbor:"14,keyasint,omitempty"`
 	// TicketQuorumSize is f+1 of the smallest authority set whose tickets are still valid.
 	TicketQuorumSize int `cbor:"15,keyasint,omitempty"`
 	// BannedKeys holds ascending fingerprints; see IsBanned.
-	BannedKeys codec.List[uint64] `cbor:"16,keyasint,omitempty"`
+	BannedKeys []uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // headerFields is Header without its CBOR methods.

@@ -17,16 +17,16 @@ type headerVersion1 struct {
 	ExpiresAt     int64
 	Seed          [32]byte
 	RosterSize    int
-	Descriptors   codec.List[merkle.Hash]
+	Descriptors   []merkle.Hash
 	Layout        layoutVersion1
-	TicketSigners codec.List[record.PublicKey]
-	Replacements  codec.List[Replacement]
+	TicketSigners []record.PublicKey
+	Replacements  []Replacement
 }
 
 type layoutVersion1 struct {
 	_           struct{} `cbor:",toarray"`
 	CohortCount int
-	Splits      codec.List[ShardID]
+	Splits      []ShardID
 }
 
 // IsVersion1 reports whether h has protocol version 1. Such a header has no Parameters, and its

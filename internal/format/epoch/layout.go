@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -16,7 +15,7 @@ type Layout struct {
 	CohortCount int `cbor:"1,keyasint"`
 	// Splits lists the shards that are divided among their four children, sorted by
 	// ShardID.Compare. It contains the parent of each element that has one.
-	Splits codec.List[ShardID] `cbor:"2,keyasint"`
+	Splits []ShardID `cbor:"2,keyasint"`
 	// ChildOwners holds, for each element of Splits, the cohorts of those of its children that are
 	// leaves. If it is empty, a topic's shards follow its root shard round-robin in breadth-first order.
 	ChildOwners [][4]uint8 `cbor:"3,keyasint,omitempty"`

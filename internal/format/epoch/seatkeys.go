@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
 )
 
@@ -14,7 +13,7 @@ import (
 // the keys of a certificate's absent signers is the key that verifies the certificate.
 type SeatKeyProof struct {
 	_    struct{} `cbor:",toarray"`
-	Keys codec.List[certificate.PublicKey]
+	Keys []certificate.PublicKey
 	Path []byte
 }
 

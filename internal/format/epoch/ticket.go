@@ -52,7 +52,7 @@ type Ticket struct {
 	// version 1, which has neither limit.
 	UnitCount uint8 `cbor:"3,keyasint"`
 	// Signatures come from f+1 authorities, so at least one is honest.
-	Signatures codec.List[AuthoritySignature] `cbor:"4,keyasint"`
+	Signatures []AuthoritySignature `cbor:"4,keyasint"`
 }
 
 // ticketFields is Ticket without its CBOR methods.
@@ -62,7 +62,7 @@ type ticketVersion1 struct {
 	_          struct{} `cbor:",toarray"`
 	Slot       uint16
 	ExpiresAt  int64
-	Signatures codec.List[AuthoritySignature]
+	Signatures []AuthoritySignature
 }
 
 func (t *Ticket) isVersion1() bool { return t.UnitCount == 0 }

@@ -27,7 +27,7 @@ func (o *LedgerOffer) ComputeDigest(network record.NetworkID) merkle.Hash {
 // LedgerOfferResponse holds a signed offer, or none if the authority has no snapshot.
 type LedgerOfferResponse struct {
 	_            struct{} `cbor:",toarray"`
-	Replacements codec.List[epoch.Replacement]
+	Replacements []epoch.Replacement
 	Offer        *LedgerOffer
 	Signature    []byte
 }

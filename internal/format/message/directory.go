@@ -149,9 +149,9 @@ type CheckInResponse struct {
 	// Ticket holds this authority's signature only.
 	Ticket *epoch.Ticket
 	// Announcements covers the recent generations after KnownGeneration that concern the peer, in ascending order.
-	Announcements codec.List[Announcement]
+	Announcements []Announcement
 	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
-	Replacements codec.List[epoch.Replacement]
+	Replacements []epoch.Replacement
 	// Timestamp is the authority's time.
 	Timestamp int64
 	// Signature is absent with OutcomeRetry, so that a spoofed request costs the authority none.

@@ -2,7 +2,6 @@ package message
 
 import (
 	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
@@ -87,7 +86,7 @@ type PinResponse struct {
 	_         struct{} `cbor:",toarray"`
 	Proof     *snapshot.IndexProof
 	Keys      AbsentKeys
-	Headers   codec.List[epoch.SignedHeader]
+	Headers   []epoch.SignedHeader
 	Referrals Referrals
 	Capacity
 	// IsOverloaded is set if the server has omitted Proof for lack of bandwidth.

@@ -51,7 +51,7 @@ type ResolveRequest struct {
 // ResolveResponse holds what the server had cached. The server never waits for a third party.
 type ResolveResponse struct {
 	_          struct{} `cbor:",toarray"`
-	Headers    codec.List[epoch.SignedHeader]
+	Headers    []epoch.SignedHeader
 	Descriptor []byte
 	// Holders is an unverified hint: peers that should have the requested descriptor.
 	Holders []netip.AddrPort

@@ -38,12 +38,6 @@ func (c *rotatingCache[Key, Value]) setValue(key Key, value Value, cost int) {
 	c.current[key] = cacheEntry[Value]{value, cost}
 }
 
-func (c *rotatingCache[Key, Value]) deleteValue(key Key) {
-	c.cost -= c.current[key].cost
-	delete(c.current, key)
-	delete(c.previous, key)
-}
-
 // rotateGenerations evicts the entries that were not used since the last rotation.
 func (c *rotatingCache[Key, Value]) rotateGenerations() {
 	c.previous, c.current, c.cost = c.current, nil, 0

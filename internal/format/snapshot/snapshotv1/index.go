@@ -31,7 +31,7 @@ type Summary struct {
 	Shard    epoch.ShardID
 	Root     merkle.Hash
 	Count    uint32
-	Manifest codec.List[ManifestEntry]
+	Manifest []ManifestEntry
 }
 
 func computeIndexKey(shard epoch.ShardID) merkle.Key {
