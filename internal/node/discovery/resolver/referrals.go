@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 // referral holds some members of one cohort, unverified. Its slices are immutable.
@@ -139,6 +141,7 @@ func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) err
 
 // LocateTopic asks the entry points, in one round trip, for all that a lookup of topic starts with:
 // the headers in use, members of its root cohort, and at least minReplicaCount replicas to draw from.
+// Without an active header it retries until ctx ends, unless the peers answer that they have none.
 func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minReplicaCount int) (ReplicaSample, error) {
 	q := &query{
 		request:        message.ResolveRequest{Topic: &topic, ReplicaCount: uint16(minReplicaCount)},
@@ -147,7 +150,7 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 		responseLength: r.EstimateHeaderLength() + locationLength,
 	}
 	if r.GetActiveHeader(r.now()) == nil {
-		q.policy = request.Policy{InitialCount: refreshPeerCount, HedgeCount: 2}
+		q.policy = request.Policy{InitialCount: refreshPeerCount, HedgeCount: 2, PlanPass: r.planRetries(q)}
 	}
 	q.isSatisfied = func() bool {
 		// A peer without referrals is followed by an authority. If that has none either, the header has to do.
@@ -159,6 +162,18 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 		return ReplicaSample{}, fmt.Errorf("locate the topic's servers: %w", err)
 	}
 	return q.replicas, nil
+}
+
+// planRetries returns the PlanPass that repeats q while its peers are overloaded or silent. An
+// overloaded peer can be either.
+func (r *Resolver) planRetries(q *query) func(context.Context, error) *request.Pass {
+	backoff := request.Backoff{Initial: minRefreshInterval, Max: callTimeout}
+	return func(_ context.Context, cause error) *request.Pass {
+		if cause != nil && !rpc.IsOverload(cause) && !errors.Is(cause, context.DeadlineExceeded) {
+			return nil
+		}
+		return &request.Pass{Tiers: r.listTiers(q), Delay: backoff.NextDelay()}
+	}
 }
 
 // locationLength is the size in bytes of the referrals and hints that answer LocateTopic.

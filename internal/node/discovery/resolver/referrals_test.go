@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
@@ -68,4 +70,24 @@ func TestLargerReplicaSetExtendsSmallerOne(t *testing.T) {
 			t.Errorf("count=%d: replicas=%v, expected a prefix of %v", count, actual, expected)
 		}
 	}
+}
+
+func TestFirstLookupOutlastsOverloadOfEntryPoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publishEpoch()
+		f.network.SetHandler(authorityIndex, nil)
+		f.network.SetHandler(0, func(context.Context, netip.AddrPort, []byte) []byte { return rpc.EncodeError(rpc.ErrOverloaded) })
+		time.AfterFunc(500*time.Millisecond, func() {
+			recovered := f.startPeer(0, "")
+			f.seatPeer(recovered, 0)
+			f.seatPeer(recovered, cohortSize)
+		})
+		config := f.newConfig("")
+		config.BootstrapAddresses = []netip.AddrPort{memnet.GetAddress(0)}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := New(config).LocateTopic(ctx, record.TopicID{}, 0)
+		f.check(err)
+	})
 }

@@ -93,12 +93,10 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 
 // locateServers sets s.route, and asks the entry points first if it would lead nowhere.
 func (s *pinSearch) locateServers(ctx context.Context) (err error) {
-	c, backoff := s.client, s.backoff
-	s.route = c.planRoute(s.topic)
-	for canRetry := true; canRetry && !s.hasUsableRoute(); {
-		err = c.locateTopic(ctx, s.topic, 0)
-		s.route = c.planRoute(s.topic)
-		canRetry = rpc.IsOverload(err) && !s.hasUsableRoute() && backoff.Wait(ctx) == nil
+	s.route = s.client.planRoute(s.topic)
+	if !s.hasUsableRoute() {
+		err = s.client.locateTopic(ctx, s.topic, 0)
+		s.route = s.client.planRoute(s.topic)
 	}
 	if s.route == nil {
 		return err

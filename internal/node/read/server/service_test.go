@@ -209,8 +209,9 @@ func TestPeerCannotReplaceReferralsOfAuthority(t *testing.T) {
 		})
 		client := network.NewSeeker()
 		header := requireSample(t, client, network.Topic).Pin.Header
-		if actual := client.Fetcher().Config().Resolver.SampleKnownMembers(header.GetCohortID(1), 1); slices.Contains(actual, silent) {
-			t.Errorf("referrals=%v, expected those of the authority", actual)
+		actual := client.Fetcher().Config().Resolver.SampleKnownMembers(header.GetCohortID(1), readnet.PeerCount)
+		if len(slices.DeleteFunc(actual, func(member netip.AddrPort) bool { return member == silent })) != readnet.CohortSize {
+			t.Errorf("referrals=%v, expected all those of the authority", actual)
 		}
 	})
 }
