@@ -46,9 +46,11 @@ type round struct {
 	// lacksContent holds the members that asked for the batch after a request omitted it.
 	lacksContent      certificate.Bitmap
 	wasContentOmitted bool
-	raiseTimer        timer
-	repeatTimer       timer
-	contentTimer      timer
+	// wasContentResent holds the members that have received a second copy. Liars can ask without end.
+	wasContentResent certificate.Bitmap
+	raiseTimer       timer
+	repeatTimer      timer
+	contentTimer     timer
 	// deliveredAt is when the first request for the current vector should have left all uplinks.
 	deliveredAt int64
 	// result is the best certificate so far, and quorumDelay is how long after deliveredAt it had its votes.
@@ -75,6 +77,7 @@ func (r *round) propose() bool {
 	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
 	if len(r.tallies) == 1 {
 		r.lacksContent = certificate.NewBitmap(r.seatCount())
+		r.wasContentResent = certificate.NewBitmap(r.seatCount())
 		duration := r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
 		r.startTimer(&r.repeatTimer, r.pace.getRepeatDelay()+duration)
 	} else {
@@ -102,11 +105,12 @@ func (r *round) handleVote(envelope *message.Envelope, vote *message.Vote) {
 
 // handleRefusal requires that the history has accepted the certificates of refusal.
 func (r *round) handleRefusal(seat int, refusal *message.Refusal) {
-	if refusal.NeedsContent && r.getTally().isAwaited(seat) && r.wasContentOmitted {
+	if refusal.NeedsContent && r.getTally().isAwaited(seat) && r.wasContentOmitted && !r.wasContentResent.Contains(seat) {
 		if r.lacksContent.Count() == 0 {
 			r.contentTimer = timer{r.now, max(r.contentTimer.expiresAt, r.now+contentDelay)}
 		}
 		r.lacksContent.Add(seat)
+		r.wasContentResent.Add(seat)
 	}
 	for index := range refusal.Certificates {
 		r.required = r.required.Join(refusal.Certificates[index].Checkpoint.GetFrontier())
