@@ -184,7 +184,7 @@ func (n *operatedNetwork) requireAdmissionByInvitation(issuers []*service) {
 func TestBannedProviderLosesRecordAndSeats(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 8
-	n := launchNetwork(t, nodeCount, "cohort_size=8", "cohort_count=2")
+	n := launchNetwork(t, nodeCount, "cohort_size=8", "cohort_count=2", "default_lease_ms=60000", "max_lease_ms=60000")
 	defer n.startLoad(1)()
 	banned := n.getNodeStatus(0)
 	n.approve(2, "ban", banned.ProviderID)

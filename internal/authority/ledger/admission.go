@@ -162,7 +162,7 @@ func (l *Ledger) removeExpired() {
 		return
 	}
 	s.SweptAt = s.Time
-	l.removeExpiredExclusions()
+	l.removeEndedExclusions()
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
 		if m.ExpiresAt <= s.Time {

@@ -19,6 +19,8 @@ type exclusion struct {
 	Address    netip.Addr
 	Invitation *Invitation
 	ExpiresAt  int64
+	// Generation is that of the first header that lists the key.
+	Generation uint64
 }
 
 // ExclusionCount returns the number of banned keys that hold tickets. Headers list up to epoch.MaxBannedKeyCount.
@@ -29,24 +31,49 @@ func (l *Ledger) isBanned(claim *Claim) bool {
 	return isExcluded || l.Policy().isBanned(claim.Key, claim.Address, claim.Invitation)
 }
 
-// excludeBannedMembers ends the admission of the members that the policy bans, and lifts the other exclusions.
+// excludeBannedMembers ends the admission of the members that the policy bans.
 func (l *Ledger) excludeBannedMembers() {
 	policy, exclusions := l.Policy(), l.state.Governance.Exclusions
-	maps.DeleteFunc(exclusions, func(key record.PublicKey, e exclusion) bool { return !policy.isBanned(key, e.Address, e.Invitation) })
 	for key, m := range l.state.Members {
 		if !policy.isBanned(key, m.Address, m.Invitation) {
 			continue
 		}
 		delete(l.state.Members, key)
 		if len(m.Slots) > 0 {
-			exclusions[key] = exclusion{Address: m.Address, Invitation: m.Invitation, ExpiresAt: m.ExpiresAt + policy.Parameters.MaxLease}
+			exclusions[key] = exclusion{
+				Address: m.Address, Invitation: m.Invitation,
+				ExpiresAt: m.ExpiresAt + policy.Parameters.MaxLease, Generation: l.getPreviousHeader().Generation + 1,
+			}
 			l.state.Governance.HasUnpublishedBans = true
 		}
 	}
 }
 
-func (l *Ledger) removeExpiredExclusions() {
-	maps.DeleteFunc(l.state.Governance.Exclusions, func(_ record.PublicKey, e exclusion) bool { return e.ExpiresAt <= l.state.Time })
+// removeEndedExclusions applies an unban only once every record that a cohort saved for the key has expired.
+// A cohort that bans a key drops its withdrawals too, so an earlier unban would let a replay undo them.
+func (l *Ledger) removeEndedExclusions() {
+	exclusions := l.state.Governance.Exclusions
+	oldestGeneration := l.findOldestCohortGeneration(l.state.Time - l.Parameters().MaxLease - minGenerationDuration)
+	for key, e := range exclusions {
+		isLifted := !l.Policy().isBanned(key, e.Address, e.Invitation)
+		if e.ExpiresAt > l.state.Time && (!isLifted || oldestGeneration < e.Generation) {
+			continue
+		}
+		delete(exclusions, key)
+		if isLifted {
+			l.startEpochEarly()
+		}
+	}
+}
+
+// findOldestCohortGeneration returns the generation of the oldest cohort that was active at timestamp, or 0 if that is unknown.
+func (l *Ledger) findOldestCohortGeneration(timestamp int64) uint64 {
+	for i := range slices.Backward(l.state.Headers) {
+		if header := &l.state.Headers[i].Header; header.ActivatesAt <= timestamp {
+			return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.Generation, b.Generation) }).Generation
+		}
+	}
+	return 0
 }
 
 // listExcludedKeys returns the keys for a header. If they do not all fit, it prefers those that were

@@ -192,12 +192,12 @@ func (l *Ledger) publishDecisions(header *epoch.Header) {
 
 // enforcePolicy applies a changed policy to the members, and starts the epoch that applies it to the cohorts.
 func (l *Ledger) enforcePolicy() {
-	memberCount, exclusionCount, latest := l.MemberCount(), l.ExclusionCount(), l.GetLatestHeader()
+	memberCount, latest := l.MemberCount(), l.GetLatestHeader()
 	previousRosterSize := l.RosterSize()
 	l.excludeBannedMembers()
 	l.recountMembers()
 	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
-	affectsKeys := l.MemberCount() != memberCount || l.ExclusionCount() != exclusionCount
+	affectsKeys := l.MemberCount() != memberCount
 	if affectsKeys || latest != nil && (latest.Parameters != *l.Parameters() || latest.ProtocolVersion != l.Policy().ProtocolVersion) {
 		l.startEpochEarly()
 	}

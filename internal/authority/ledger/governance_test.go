@@ -162,10 +162,28 @@ func TestBanVoidsTicketAndSeatUntilUnban(t *testing.T) {
 		expectEqual(t, "hasSeat", c.hasSeat(header, 0), false)
 
 		ban.Action = ActionUnban
+		c.advanceTime(c.Parameters().MaxLease + 60_000)
 		c.enact(ban)
 		expectEqual(t, "IsBanned after the unban", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
 		expectEqual(t, "outcome after the unban", c.submitClaim(claim), message.OutcomeGranted)
 	}
+}
+
+// Cohorts that ban a key drop its withdrawals, so they would accept a replay of any record that is still live.
+func TestUnbanWaitsUntilWithdrawnRecordsHaveExpired(t *testing.T) {
+	c, claim := newGovernedChain(t), newProviderClaim(0)
+	c.submitClaim(claim)
+	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
+	lastExpiry := c.commitUntilNewCohorts().ActivatesAt + c.Parameters().MaxLease
+	c.enact(Proposal{Action: ActionUnban, Key: claim.Key})
+	for c.commitUntilHeader().IsBanned(claim.Key) && c.now < lastExpiry+60_000 {
+		expectEqual(t, "ban is in the policy", c.Policy().BannedKeys[claim.Key], false)
+	}
+	header := c.GetLatestHeader()
+	if delay := header.ActivatesAt - lastExpiry; delay <= 0 || delay > 60_000 {
+		t.Errorf("the ban ends %d ms after the last expiry, expected 1 to 60000", delay)
+	}
+	expectEqual(t, "created cohort count", len(listCreatedCohorts(header)), len(header.Cohorts))
 }
 
 func TestBanVoidsReleasedTicket(t *testing.T) {
