@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 )
 
@@ -24,6 +25,16 @@ func (d shardDemand) isOverHalfFull(parameters *epoch.Parameters) bool {
 	return d.exceeds(parameters, 2)
 }
 
+// shardOrigin names the tickets of one origin in one shard of epoch.MaxDepth.
+type shardOrigin struct {
+	shard  epoch.ShardID
+	origin origin
+}
+
+func getDeepestShard(topic record.TopicID, position merkle.Key) epoch.ShardID {
+	return epoch.ShardID{Topic: topic, Prefix: epoch.GetPrefix(position, epoch.MaxDepth)}
+}
+
 // layoutDemand holds the units of each cohort of one layout.
 type layoutDemand struct {
 	layout     epoch.Layout
@@ -37,6 +48,8 @@ type layoutDemand struct {
 type demand struct {
 	// shards has an entry for every depth, whether or not the layout splits that far.
 	shards map[epoch.ShardID]shardDemand
+	// origins holds units, except those of uncappedOrigin.
+	origins map[shardOrigin]int
 	// topics holds the units of each root shard.
 	topics map[record.TopicID]int
 	// layouts holds, by generation, the layouts that are active or will be.
@@ -49,6 +62,7 @@ type demand struct {
 func newDemand(parameters *epoch.Parameters) *demand {
 	return &demand{
 		shards:          make(map[epoch.ShardID]shardDemand),
+		origins:         make(map[shardOrigin]int),
 		topics:          make(map[record.TopicID]int),
 		layouts:         make(map[uint64]*layoutDemand),
 		oversizedTopics: make(map[record.TopicID]bool),
@@ -80,6 +94,10 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, delta int) {
 			sum.ticketCount += delta
 		}
 		storeUnlessZero(d.shards, shard, sum)
+	}
+	if slot.Origin != uncappedOrigin {
+		group := shardOrigin{getDeepestShard(slot.Topic, position), slot.Origin}
+		storeUnlessZero(d.origins, group, d.origins[group]+unitDelta)
 	}
 	root := d.shards[epoch.GetRootShard(slot.Topic)]
 	storeUnlessZero(d.topics, slot.Topic, root.unitCount)

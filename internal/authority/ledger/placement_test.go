@@ -222,6 +222,29 @@ func listCreatedCohorts(header *epoch.Header) []int {
 	return slices.DeleteFunc(listIndexes(0, len(header.Cohorts)), func(index int) bool { return !header.IsCreatorOf(index) })
 }
 
+func TestKeysChosenForOneLeafDeferNoOtherSubnet(t *testing.T) {
+	const capacity = 16
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCapacity, p.CohortCount = capacity, 1 })
+	c.startNetwork(8)
+	claims := slices.DeleteFunc(newTicketClaims(0, 4000, getTestTopic(), 4), func(claim Claim) bool {
+		return epoch.ComputePosition(getTestTopic(), claim.Key)[0] != 0
+	})
+	// Each key obtains its ticket from one address, and then moves to another subnet.
+	for _, moved := range claims[1:] {
+		claim := moved
+		claim.Address = claims[1].Address
+		if waiting := c.commitClaims([]Claim{claim}); len(waiting) == 0 {
+			c.commitClaims([]Claim{moved})
+		}
+	}
+	expectEqual(t, "units of the flood", c.demand.topics[getTestTopic()], capacity)
+	restored, err := Decode(c.genesis, c.Encode())
+	requireSuccess(t, err)
+	expectEqual(t, "outcome from another subnet", restored.EvaluateClaim(&claims[0]), message.OutcomePending)
+	claims[0].Address = claims[1].Address.Next()
+	expectEqual(t, "outcome from the flooding subnet", restored.EvaluateClaim(&claims[0]), message.OutcomeDeferred)
+}
+
 func TestKeysChosenForOneLeafDeferNoOtherShard(t *testing.T) {
 	const capacity = 16
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCapacity, p.CohortCount = capacity, 1 })

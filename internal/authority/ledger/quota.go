@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -33,7 +35,7 @@ func maskAddress(address netip.Addr, ipv4BitCount, ipv6BitCount int) netip.Prefi
 	return netip.PrefixFrom(address, ipv6BitCount).Masked()
 }
 
-// listQuotas returns the caps against which a key counts.
+// listQuotas returns the caps against which a key counts, the widest last.
 func (l *Ledger) listQuotas(address netip.Addr, invitation *Invitation) []quota {
 	if invitation != nil {
 		return []quota{{quotaScope{invitation: invitation.Key}, int(invitation.MaxKeyCount), message.OutcomeInvitationLimit}}
@@ -43,6 +45,22 @@ func (l *Ledger) listQuotas(address netip.Addr, invitation *Invitation) []quota 
 		{quotaScope{prefix: getHostPrefix(address)}, parameters.MaxKeysPerAddress, message.OutcomeAddressLimit},
 		{quotaScope{prefix: GetSubnet(address)}, parameters.MaxKeysPerSubnet, message.OutcomeSubnetLimit},
 	}, func(q quota) bool { return q.maxKeyCount == 0 })
+}
+
+// origin is the fingerprint of a key's widest quotaScope.
+type origin uint64
+
+// uncappedOrigin belongs to the keys that count against no cap.
+const uncappedOrigin origin = 0
+
+func (l *Ledger) computeOrigin(claim *Claim) origin {
+	quotas := l.listQuotas(claim.Address, claim.Invitation)
+	if len(quotas) == 0 {
+		return uncappedOrigin
+	}
+	scope := quotas[len(quotas)-1].scope
+	digest := codec.ComputeDigest("cohortnet/origin/1", scope.prefix.Addr().AsSlice(), scope.invitation)
+	return origin(binary.BigEndian.Uint64(digest[:]))
 }
 
 // evaluateQuotas returns OutcomePending unless claim would exceed a cap. m is nil for a new key.

@@ -33,6 +33,8 @@ type topicSlot struct {
 	UnitCount uint8
 	// IsReleased is set once the key has stated that it no longer advertises Topic.
 	IsReleased bool
+	// Origin is that of the latest claim that added units. It does not follow a key that moves.
+	Origin origin
 }
 
 func (s topicSlot) isVacant() bool { return s.UnitCount == 0 }
@@ -122,11 +124,22 @@ func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 		return message.OutcomePending
 	case m.countUnits()+addedCount > l.getKeyUnitLimit(m):
 		return message.OutcomeUnitLimit
-	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount):
+	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount),
+		l.exceedsOriginShare(claim, addedCount):
 		return message.OutcomeDeferred
 	default:
 		return message.OutcomePending
 	}
+}
+
+// exceedsOriginShare reports whether claim's origin has used its share of a full shard that cannot split.
+// Keys that are chosen for that shard could otherwise take all the units of its cohort.
+func (l *Ledger) exceedsOriginShare(claim *Claim, addedCount int) bool {
+	shard := getDeepestShard(*claim.Topic, epoch.ComputePosition(*claim.Topic, claim.Key))
+	if l.demand.shards[shard].unitCount+addedCount <= l.Parameters().CohortCapacity {
+		return false
+	}
+	return l.demand.origins[shardOrigin{shard, l.computeOrigin(claim)}]+addedCount > l.getReservedUnitCount()
 }
 
 // getKeyUnitLimit returns the units that m can have, given those that other keys have.
@@ -165,8 +178,13 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 		slot.RenewsAt = now + lifetime/4
 	}
 	// The previous ticket stays valid, so the units of a slot never decrease.
-	unitCount := max(slot.UnitCount, l.getRequestedUnitCount(claim))
-	l.setSlot(claim.Key, m, index, topicSlot{Topic: *claim.Topic, ExpiresAt: slot.ExpiresAt, RenewsAt: slot.RenewsAt, UnitCount: unitCount})
+	if unitCount := l.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
+		slot.UnitCount = unitCount
+		slot.Origin = l.computeOrigin(claim)
+	}
+	slot.Topic = *claim.Topic
+	slot.IsReleased = false
+	l.setSlot(claim.Key, m, index, slot)
 }
 
 // setSlot replaces a slot of key's member m and updates the derived counts.
