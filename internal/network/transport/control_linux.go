@@ -9,13 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxControlSize holds the control messages of one batch: segment size, timestamp, and packet information of both families.
-const maxControlSize = 128
+// maxControlSize holds the control messages of one batch: segment size, timestamp, drop count, and packet information of both families.
+const maxControlSize = 152
 
-// enableControlMessages requests arrival times and, on a wildcard socket, local addresses.
+// enableControlMessages requests arrival times, drop counts and, on a wildcard socket, local addresses.
 func enableControlMessages(descriptor int, boundAddress netip.Addr) {
 	// Without an option, batchMetadata keeps its default.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP_NEW, 1)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 	if boundAddress.IsUnspecified() { // A dual-stack socket needs both.
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
@@ -27,6 +28,7 @@ type batchMetadata struct {
 	datagramSize int
 	arrivedAt    time.Time
 	localAddress netip.Addr
+	dropCount    uint32
 }
 
 // decodeControl overwrites the fields for which control has a message. arrivedAt must hold the current time.
@@ -41,6 +43,8 @@ func (m *batchMetadata) decodeControl(control []byte) {
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMP_NEW && len(data) >= 16:
 			wallTime := time.Unix(int64(binary.NativeEndian.Uint64(data)), 1000*int64(binary.NativeEndian.Uint64(data[8:])))
 			m.arrivedAt = m.arrivedAt.Add(min(0, wallTime.Sub(m.arrivedAt))) // Keeps the monotonic reading.
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL && len(data) >= 4:
+			m.dropCount = binary.NativeEndian.Uint32(data)
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
 			m.localAddress = netip.AddrFrom4([4]byte(data[4:])) // ipi_spec_dst
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo:

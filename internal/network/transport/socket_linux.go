@@ -25,6 +25,7 @@ type offloadConn struct {
 	*net.UDPConn
 	rawConn        syscall.RawConn
 	gsoUnsupported atomic.Bool
+	overflows      overflowMonitor
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
@@ -94,8 +95,10 @@ func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	if batch.err != nil {
 		return batch.err
 	}
-	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: time.Now()}
+	now := time.Now()
+	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: now}
 	metadata.decodeControl(c.control[:batch.controlSize])
+	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount})
 	from := Route{Remote: convertSocketAddress(batch.from), Local: metadata.localAddress}
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
 		deliver(datagram, from, metadata.arrivedAt)
@@ -144,4 +147,12 @@ func getReceiveBufferSize(conn BatchConn) (size int) {
 		})
 	}
 	return size / 2 // Linux reports twice the requested size, to cover its bookkeeping.
+}
+
+// getOverflowCount returns a count that grows while the receive buffer of conn is full for most of the time.
+func getOverflowCount(conn BatchConn) uint64 {
+	if socket, ok := conn.(*offloadConn); ok {
+		return socket.overflows.overflowCount.Load()
+	}
+	return 0
 }

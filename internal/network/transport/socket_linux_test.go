@@ -12,9 +12,33 @@ import (
 )
 
 func TestArrivalTimeIncludesSocketBuffer(t *testing.T) {
-	const readDelay = 50 * time.Millisecond
 	socket := transport.NewBatchConn(openLoopbackSocket(t))
 	t.Cleanup(func() { _ = socket.Close() })
+	waitForArrivalTimes(t, socket)
+}
+
+func TestSustainedOverflowCountsAsShedWrite(t *testing.T) {
+	conn := openLoopbackSocket(t)
+	socket := transport.NewBatchConn(conn)
+	waitForArrivalTimes(t, socket)
+	err := conn.SetReadBuffer(10_000)
+	for range 200 {
+		err = errors.Join(err, socket.WriteBatch([]byte{0}, 1, transport.Route{Remote: transport.ConvertAddress(socket.LocalAddr())}))
+	}
+	time.Sleep(2_100 * time.Millisecond)
+	server := startEndpoint(t, transport.Config{Conn: socket, Handler: answerRequest})
+	_, callErr := startEndpoint(t, transport.Config{Conn: openLoopbackSocket(t)}).Call(t.Context(), server.Address(), makeRequest(4, 10))
+	if err := errors.Join(err, callErr); err != nil {
+		t.Fatal(err)
+	}
+	if server.Statistics().ShedWrites == 0 {
+		t.Error("ShedWrites=0, expected at least 1")
+	}
+}
+
+func waitForArrivalTimes(t *testing.T, socket transport.BatchConn) {
+	t.Helper()
+	const readDelay = 50 * time.Millisecond
 	var age time.Duration
 	for range 100 { // The kernel enables timestamps some time after the request.
 		writeErr := socket.WriteBatch([]byte{0}, 1, transport.Route{Remote: transport.ConvertAddress(socket.LocalAddr())})

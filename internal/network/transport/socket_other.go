@@ -9,3 +9,6 @@ func newOffloadConn(conn *net.UDPConn) BatchConn { return &portableConn{PacketCo
 
 // getReceiveBufferSize returns zero, for unknown. Only Linux reduces the requested size silently.
 func getReceiveBufferSize(BatchConn) int { return 0 }
+
+// getOverflowCount returns zero. Only Linux reports the drops of one socket.
+func getOverflowCount(BatchConn) uint64 { return 0 }

@@ -16,6 +16,7 @@ type Statistics struct {
 	// Overloads counts the requests, connections and transmissions that a local limit rejected.
 	Overloads uint64 `json:"overloads"`
 	// ShedWrites counts the requests of ClassControl that were not handled for lack of CPU time or memory, through no fault of their sender.
+	// During a sustained overflow of the receive buffer, each run of dropped datagrams counts as one.
 	ShedWrites uint64 `json:"shed_writes"`
 	// Dials counts outbound QUIC handshakes.
 	Dials uint64 `json:"dials"`
@@ -36,7 +37,7 @@ func (e *Endpoint) Statistics() Statistics {
 		MalformedDatagrams: e.counters.malformedDatagrams.Load(),
 		Retransmissions:    e.counters.retransmissions.Load(),
 		Overloads:          e.counters.overloads.Load(),
-		ShedWrites:         e.counters.shedWrites.Load(),
+		ShedWrites:         e.counters.shedWrites.Load() + getOverflowCount(e.conn),
 		Dials:              e.counters.dials.Load(),
 	}
 }
