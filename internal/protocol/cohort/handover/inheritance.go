@@ -127,6 +127,14 @@ func (h Inheritance) HasIncompleteSeal() bool {
 	})
 }
 
+// LacksCompleteSeal reports whether some source has imported seals, but no complete one. A single flag can
+// be true: a seal may have only one honest signer among the members that hold an overdue write.
+func (h Inheritance) LacksCompleteSeal() bool {
+	return slices.ContainsFunc(h.Imports, func(summary ImportSummary) bool {
+		return summary.Key.Kind == KindSeal && !h.hasCompleteSeal(summary.Key.Source)
+	})
+}
+
 func (h Inheritance) hasCompleteSeal(source epoch.CohortID) bool {
 	return slices.ContainsFunc(h.Imports, func(summary ImportSummary) bool { return summary.Key.Source == source && summary.IsComplete })
 }

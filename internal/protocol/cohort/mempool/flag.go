@@ -22,6 +22,8 @@ const (
 	discoveryPeriod = 6_000
 	// escalationRetryPeriod lets a provider that knows the cohort repeat a failed escalation.
 	escalationRetryPeriod = 4_500
+	// changeHoldTime applies to a change of a live record. Only its provider's second record may be due.
+	changeHoldTime = registrationBound - maxSigningInterval - deliveryAllowance
 	// inheritedHoldTime is the part of a hold time that a successor can use. Its predecessor's seal is
 	// incomplete if less remains.
 	inheritedHoldTime = maxHoldTime / 2
@@ -66,6 +68,10 @@ func (p *Pool) InheritIncomplete() {
 		p.extendRecovery(max(p.getDiscoveryTime(), p.certifiedAt+escalationRetryPeriod))
 	}
 }
+
+// InheritOverdueWrites records that the cohort imported a seal whose few flags may be true or lies. The writes
+// that were waiting at the handover are then overdue, so false flags have no effect once those are saved.
+func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
 
 // ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add.
 // The flag is then incomplete until its provider has escalated again.
@@ -184,6 +190,9 @@ func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, 
 	expiresAt := heldAt + maxHoldTime
 	if heldAt <= p.getDiscoveryTime() {
 		expiresAt = min(expiresAt, p.config.ActivatesAt+inheritedHoldTime)
+	}
+	if writeKind == kindChange && stored != nil && stored.Record.IsLive(w.timers[0].issuedAt-maxSigningInterval) {
+		return min(expiresAt, heldAt+changeHoldTime)
 	}
 	if writeKind != kindRenewal {
 		return expiresAt

@@ -55,6 +55,28 @@ func TestCensoredFirstRecordIsFlaggedWithinRegistrationBound(t *testing.T) {
 	}
 }
 
+// The provider does not know the stored record, so it sends only changes. The censor can save that record late.
+func TestCensoredChangeIsFlaggedByLapseOrRegistrationBound(t *testing.T) {
+	for _, storedLease := range []int64{30_000, 45_000, 60_000, 90_000, 120_000, 300_000} {
+		for _, lease := range []int64{30_000, 300_000} {
+			for _, delays := range []struct{ attempt, save int64 }{{250, 0}, {250, 19_000}, {4_000, 0}, {14_000, 0}, {29_000, 0}} {
+				p, stored := newMemberPool(newState()), newEntry(1, startTime, storedLease, 0)
+				interval, startedAt := Schedule{Lease: lease}.GetSigningInterval(), startTime+delays.attempt
+				escalateChange := func(now int64) {
+					if elapsed := now - deliveryAllowance - startedAt; elapsed >= EscalationDelay {
+						addEntry(t, p, now, newEntry(1, startedAt+elapsed/interval*interval, lease, 1), Escalated)
+					}
+				}
+				findFirstIncomplete(p, newState(), startTime, startTime+delays.save, escalateChange)
+				limit := max(startedAt+registrationBound, p.getLapseTime(&stored))
+				if findFirstIncomplete(p, newState(stored), startTime+delays.save, limit, escalateChange) == 0 {
+					t.Errorf("storedLease=%d, lease=%d, delays=%+v: still complete after %d ms", storedLease, lease, delays, limit-startedAt)
+				}
+			}
+		}
+	}
+}
+
 func TestProviderAheadOfStateCannotForceFlag(t *testing.T) {
 	for name, savedLease := range map[string]int64{"renewals are saved": 30_000, "withdrawals are saved": 0} {
 		p := newMemberPool(newState())

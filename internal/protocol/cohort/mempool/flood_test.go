@@ -222,6 +222,8 @@ func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
 		{flood{"simultaneous late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 1)}, allTargets},
 		{flood{"simultaneous late renewals of 60 s", 4_096, 60_000, 65_000, buildLateRenewals(60_000, 1)}, allTargets},
 		{flood{"alternating tickets", 2_048, 30_000, 45_000, buildAlternatingTickets}, largeFloodTargets},
+		{flood{"changes of 30 s leases", 1_024, 30_000, 90_000, buildBursts(30_000, 10_000, true)}, allTargets[1:]},
+		{flood{"changes of 60 s leases", 2_048, 60_000, 120_000, buildBursts(60_000, 15_000, true)}, allTargets[1:]},
 		{flood{"16000 late renewals", 16_000, 120_000, 125_000, buildLateRenewals(120_000, 1)}, allTargets[1:]},
 		{flood{"16000 early renewals", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, false)}, largeFloodTargets},
 		{flood{"16000 changes", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, true)}, largeFloodTargets},

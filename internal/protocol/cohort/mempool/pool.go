@@ -256,7 +256,7 @@ func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
 		w.timers = nil
 	case stored.Record.IsWithdrawal() || now < p.getLapseTime(stored):
 		// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
-		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt < getRenewalThreshold(stored) })
+		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt < w.getDueThreshold(stored) })
 	}
 }
 

@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
 const (
-	// changeDueAge is how much later than a live stored record a change must be issued to be due, in ms.
-	changeDueAge = 100_000
+	// A change is due if it is issued changeDueAge after the stored record, or within changeDueLead of that
+	// record's expiry. The lead lets its provider sign and escalate it, and its hold time pass. Both are in ms.
+	changeDueAge  = 100_000
+	changeDueLead = registrationBound + maxReadHorizon
+	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
+	fullChangeInterval = 30_000
 	// maxTimerCount exceeds the number of records that an honest provider escalates within a hold time.
 	maxTimerCount = 6
 )
@@ -40,7 +45,17 @@ func classifyWrite(entry snapshot.Entry, stored *snapshot.Entry) (_ kind, isDue 
 	case r.HasSameContent(stored.Record) && entry.Grant.Compare(stored.Grant) >= 0:
 		return kindRenewal, r.IssuedAt() >= getRenewalThreshold(stored)
 	}
-	return kindChange, r.Supersedes(stored.Record) && r.IssuedAt() >= min(stored.Record.IssuedAt()+changeDueAge, stored.Record.ExpiresAt())
+	return kindChange, r.Supersedes(stored.Record) && r.IssuedAt() >= getChangeThreshold(r, stored)
+}
+
+// getChangeThreshold returns the earliest issue time at which change is due. A provider that does not know
+// stored cannot renew it, so with a short stored lease the second record that it signs is due, if its units allow.
+func getChangeThreshold(change record.Record, stored *snapshot.Entry) int64 {
+	lease := stored.Record.Lease()
+	unitCount := max(epoch.CountRecordUnits(change), epoch.CountRecordUnits(stored.Record))
+	minAge := fullChangeInterval * int64(epoch.CountUnits(len(change.Bytes()), 0)) / int64(unitCount)
+	minAge = max(minAge, Schedule{Lease: change.Lease()}.GetSigningInterval())
+	return stored.Record.IssuedAt() + min(max(lease-changeDueLead, minAge), changeDueAge, lease)
 }
 
 // getRenewalThreshold returns the earliest issue time of a due renewal of stored.
@@ -76,6 +91,14 @@ type write struct {
 }
 
 func (w *write) isHeld() bool { return len(w.timers) > 0 }
+
+// getDueThreshold returns the earliest issue time of a due write of w's kind.
+func (w *write) getDueThreshold(stored *snapshot.Entry) int64 {
+	if w.kind == kindRenewal {
+		return getRenewalThreshold(stored)
+	}
+	return getChangeThreshold(w.Record, stored)
+}
 
 func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
 

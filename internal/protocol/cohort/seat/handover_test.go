@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -152,4 +153,52 @@ func TestRecoveryAfterExpiredHeaderIsNotProlongedByHandovers(t *testing.T) {
 		nodes[0].waitForTopic(0, 0, false)
 	}
 	nodes[0].waitForTopic(5_000, 0, true)
+}
+
+// The predecessor has no spare vote, so the flag of its one member that holds the write is in every certificate.
+func TestSealWithOneFlagKeepsOnlyWaitingProviderOverdue(t *testing.T) {
+	const seatCount, quorumSize = 19, 13
+	for _, isWaiting := range []bool{true, false} {
+		c, nodes := newRunningCluster(t, seatCount)
+		c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }
+		stopNodes(nodes[quorumSize:]...)
+		nodes[epoch.CoordinatorCount].submitEntry(c.newEntry(0), true)
+		nodes[0].waitForTopic(60_000, 0, false)
+		successors := c.addCohort(c.now+8_000, seatCount)
+		c.runFor(5_500)
+		for _, member := range successors[epoch.CoordinatorCount:] {
+			if isWaiting {
+				member.submitEntry(c.newEntry(0), true)
+			}
+		}
+		c.runFor(2_500 + 2*slotDuration)
+		successors[0].waitForTopic(0, 0, !isWaiting)
+		if isWaiting {
+			c.isDelivered = nil
+			successors[0].waitForTopic(6_000, 1, true)
+		}
+	}
+}
+
+// A lying authority can give its block a stale time, and so backdate the header that the block drafts.
+func TestBackdatedHeaderLosesNoSavedWrite(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	activatesAt := c.now
+	c.runFor(90_000)
+	nodes[0].saveEntry(c.newEntry(0), 3_000)
+	successor := c.addCohort(activatesAt, 4)[0]
+	c.waitUntil(30_000, "a complete snapshot", func() bool {
+		_, isComplete := successor.readTopic()
+		return isComplete
+	})
+	successor.waitForTopic(0, 1, true)
+}
+
+func TestBackdatedHeaderLeavesRecoveryPeriodAfterOutage(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	stopNodes(nodes...)
+	c.runFor(2 * headerLifetime)
+	if duration := c.addCohort(c.now-90_000, 4)[0].waitForTopic(60_000, 0, true); duration < 10_000 {
+		t.Errorf("complete after %d ms, expected at least 10000", duration)
+	}
 }

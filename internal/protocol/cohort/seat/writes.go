@@ -90,6 +90,9 @@ func (q *writeQueue) awaitsFollowUp(head *lane.Version) bool {
 
 // computeFlag returns whether the seat marks version as incomplete.
 func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
+	if version.Inheritance.LacksCompleteSeal() {
+		q.pool.InheritOverdueWrites()
+	}
 	if version.Inheritance.HasIncompleteSeal() {
 		q.pool.InheritIncomplete()
 	}
