@@ -241,6 +241,26 @@ func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
 	}
 }
 
+func TestFalseFlagInSealEndsBeforeSealIsStale(t *testing.T) {
+	m := newCohortModel(t, nil)
+	for _, p := range m.members {
+		p.config.ActivatesAt = startTime
+		p.InheritOverdueWrites()
+	}
+	for keyIndex := range 300 {
+		sendToOneMember(m, startTime, keyIndex, newEntry(keyIndex, startTime, 300_000, 0))
+	}
+	for now := int64(startTime + 250); now <= startTime+epoch.MaxSnapshotAge; now += 250 {
+		m.exchangeForwards(now)
+		if now%slotDuration == 0 {
+			m.runSlot(now)
+		}
+	}
+	if m.completeAt == startTime {
+		t.Errorf("no complete checkpoint within %d ms", epoch.MaxSnapshotAge)
+	}
+}
+
 // Nine lanes need over 50 s for 8,192 first records of the largest size, so the flag is then true.
 func TestBacklogBeyondRegistrationBoundIsFlaggedUntilItEnds(t *testing.T) {
 	age := flood{keyCount: 8_192, duration: 90_000, buildEntry: buildBursts(300_000, 90_000, false)}.run(t, sendToOneMember)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -39,6 +40,8 @@ type Forward struct {
 
 // forwardingState records where a held write was sent.
 type forwardingState struct {
+	// linkOrder is random. With one order for all writes, the coordinator after a liar would get its whole share too.
+	linkOrder []int
 	// recipients has a bit for each coordinator that was sent the current entry.
 	recipients uint64
 	// copyCount includes the copies of replaced entries, so replacing a write gains no turn.
@@ -123,14 +126,15 @@ func (p *Pool) Forward(now int64) (forwards []Forward) {
 // getCopyTime returns the earliest time for the next copy of w. Copies are densest just before its deadline.
 func (p *Pool) getCopyTime(w *write) int64 {
 	schedule := p.getSchedule(w.Record)
-	holdTime := int64(maxHoldTime)
+	holdTime := int64(changeHoldTime)
 	if w.kind == kindRenewal {
 		holdTime = schedule.getHoldTime()
 	}
 	spareTime := holdTime - schedule.getSaveDuration()
 	remainingTime := w.queuedAt + spareTime - w.forwarding.sentAt
 	spacing := min(max(remainingTime, -remainingTime), spareTime) / copySpacingDivisor
-	if w.forwarding.copyCount == 0 || spacing < forwardInterval {
+	isOverdueSinceHandover := w.timers[0].startedAt <= min(p.recoversAt, p.getDiscoveryTime())
+	if w.forwarding.copyCount == 0 || isOverdueSinceHandover || spacing < forwardInterval {
 		return 0
 	}
 	return w.forwarding.sentAt + spacing
@@ -203,8 +207,11 @@ func (f *forwarder) assignCopies(candidates []candidate, maxRecipientCount int, 
 
 // assignCopy adds w to the message of one more coordinator, if one has the budget.
 func (f *forwarder) assignCopy(w *write) {
+	if w.forwarding.linkOrder == nil {
+		w.forwarding.linkOrder = rand.New(rand.NewPCG(w.tiebreak, 0)).Perm(len(f.links))
+	}
 	for offset := range f.links {
-		index := (int(w.tiebreak%uint64(len(f.links))) + w.forwarding.copyCount + offset) % len(f.links)
+		index := w.forwarding.linkOrder[(w.forwarding.copyCount+offset)%len(f.links)]
 		if l := &f.links[index]; w.forwarding.recipients&(1<<index) == 0 && l.budgetLength > 0 {
 			l.addWrite(w)
 			w.forwarding.recipients |= 1 << index
