@@ -191,6 +191,9 @@ func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, 
 	if heldAt <= p.getDiscoveryTime() {
 		expiresAt = min(expiresAt, p.config.ActivatesAt+inheritedHoldTime)
 	}
+	if renewal := w.heldRenewal; renewal != nil && (stored == nil || renewal.issuedAt > stored.Record.IssuedAt()) {
+		expiresAt = min(expiresAt, renewal.expiresAt) // The flag of a withheld renewal outlasts its lease.
+	}
 	if writeKind == kindChange && stored != nil && stored.Record.IsLive(w.timers[0].issuedAt-maxSigningInterval) {
 		return min(expiresAt, heldAt+changeHoldTime)
 	}

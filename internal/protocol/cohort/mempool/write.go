@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -70,6 +71,13 @@ func isCovered(r record.Record, stored *snapshot.Entry) bool {
 // timer records that a due write with this issue time was escalated to the seat.
 type timer struct{ issuedAt, startedAt int64 }
 
+// heldRenewal has the latest issue time and the first timer of a held renewal.
+type heldRenewal struct {
+	timer
+	// expiresAt ends its lease. It is math.MaxInt64 until the write is known to be a renewal.
+	expiresAt int64
+}
+
 // write is the latest pooled entry of one topic, provider and kind.
 type write struct {
 	snapshot.Entry
@@ -85,8 +93,8 @@ type write struct {
 	timers []timer
 	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
 	reclassifiedAt int64
-	// heldRenewal is, for a change, the latest issue time and the first timer of its provider's held renewal.
-	heldRenewal *timer
+	// heldRenewal is set for a change whose provider also has a held renewal.
+	heldRenewal *heldRenewal
 	forwarding  forwardingState
 }
 
@@ -172,7 +180,10 @@ func (r *registration) putWrite(w *write) {
 		r.writes[w.kind] = w
 	}
 	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() {
-		change.heldRenewal = &timer{issuedAt: renewal.Record.IssuedAt(), startedAt: max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}
+		change.heldRenewal = &heldRenewal{timer{renewal.Record.IssuedAt(), max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}, math.MaxInt64}
+		if renewal.kind == kindRenewal {
+			change.heldRenewal.expiresAt = renewal.Record.ExpiresAt()
+		}
 	}
 }
 
