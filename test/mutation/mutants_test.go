@@ -25,8 +25,6 @@ const (
 
 func listMutants() []mutant {
 	ignoreSnapshotAge := overlay.ReplaceText(seekerPath, "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:")
-	// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
-	stalledCohort := []string{withTurnover, "parameters.split_threshold=2048", `faults=[{"kind": "full_disk", "fraction": 1, "at": "5s", "duration": "20s"}]`}
 	return []mutant{{
 		name: "seeker redraws after a timeout",
 		edits: []overlay.Edit{overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
@@ -40,9 +38,12 @@ func listMutants() []mutant {
 		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "streams.0.rate.0.per_second=600", "parameters.split_threshold=2048"},
 		expected:  checker.CheckAttackerShare,
 	}, {
-		name:      "stale snapshot is complete",
-		edits:     []overlay.Edit{ignoreSnapshotAge},
-		overrides: stalledCohort,
+		name:  "stale snapshot is complete",
+		edits: []overlay.Edit{ignoreSnapshotAge},
+		// The cohort stalls for 15 s of every 25 s.
+		stimulus: []overlay.Edit{overlay.PrependStatements(cohortPath+"seat", "fanOut.sendAttempt", "if f.now%25_000 < 15_000 { return }")},
+		// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
+		overrides: []string{"parameters.split_threshold=2048"},
 		expected:  checker.CheckStaleSnapshot,
 	}, {
 		name: "stale snapshot is complete and reports a fresh time",
