@@ -186,6 +186,10 @@ func (r *Registration) Advance(now int64) Output {
 	if active == nil {
 		r.status.Err = errNoOwner
 	}
+	if r.ticket == nil {
+		out.NeedsTicket = true // Polling for headers meanwhile would add to the load on the authorities.
+		return out
+	}
 	r.scheduleRefresh(now, &out)
 	if active == nil && successor == nil {
 		return out
@@ -252,10 +256,6 @@ func (r *Registration) getSigningTime(w *write) int64 {
 // signWrite reports whether w has a new record. It has none if the ticket does not admit it.
 func (r *Registration) signWrite(now int64, w *write, content record.Content, out *Output) bool {
 	w.discardRecord()
-	if r.ticket == nil {
-		out.NeedsTicket = true
-		return false
-	}
 	signed, err := signContent(r.config.Key, content, max(now, r.lastIssuedAt+1))
 	if err == nil {
 		err = r.checkTicket(signed)

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 var errCookieRefused = errors.New("the authority asked twice for a new cookie; the source address may change between datagrams")
@@ -29,6 +30,7 @@ func (c *Client) exchangeCheckIn(ctx context.Context, authority epoch.Authority,
 	if c.config.StartClockReading != nil {
 		finishClockReading = c.config.StartClockReading()
 	}
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true})
 	response, err := rpc.CheckIn.Call(ctx, c.config.Client, authority.Address, request)
 	if err != nil || response.Outcome == message.OutcomeRetry {
 		return response, err

@@ -65,7 +65,7 @@ func (c *Client) pollAuthority(ctx context.Context, authorityIndex int, s *sessi
 		case replies <- pollReply{authorityIndex, response, err}:
 		case <-ctx.Done():
 		}
-		if request.Sleep(ctx, max(backoff.NextDelay(), getRetryHint(response, err))) != nil {
+		if ctx.Err() != nil || request.Sleep(ctx, max(backoff.NextDelay(), c.recordOutcome(s, response, err))) != nil {
 			return
 		}
 	}

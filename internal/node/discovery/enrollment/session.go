@@ -15,6 +15,9 @@ const (
 	// The first retry follows about one directory block.
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// Retries to an authority that is silent or overloaded slow down to 1/failureDelayDivisor of the check-in
+	// interval, so that all peers together stay within a few times its regular load.
+	failureDelayDivisor = 3
 	// A check-in comes up to 1/intervalJitterDivisor of the interval early, which separates peers that started together.
 	intervalJitterDivisor = 5
 	// MaxAnnouncementCount is the number of recent generations that a check-in response covers.
@@ -30,13 +33,20 @@ type session struct {
 	knownGeneration uint64
 	response        message.CheckInResponse // the latest one, without announcements
 	err             error                   // of the latest check-in
+	// failureBackoff spans the check-ins and the polls, until the authority answers one.
+	failureBackoff request.Backoff
 }
 
-// getRetryHint returns the time for which the authority asked the peer to wait, or 0.
-func getRetryHint(response *message.CheckInResponse, err error) time.Duration {
+// recordOutcome returns the least time to wait after a call of the session's authority with this outcome.
+func (c *Client) recordOutcome(s *session, response *message.CheckInResponse, err error) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if err != nil {
-		return transport.GetRetryAfter(err)
+		s.failureBackoff.Initial = minRetryDelay
+		s.failureBackoff.Max = max(maxRetryDelay, c.config.Genesis.Parameters.GetCheckInInterval()/failureDelayDivisor)
+		return max(transport.GetRetryAfter(err), s.failureBackoff.NextDelay())
 	}
+	s.failureBackoff.Reset()
 	return time.Duration(response.RetryAfter) * time.Millisecond
 }
 
@@ -50,6 +60,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 			return
 		}
 		c.recordResponse(s, response, err)
+		minDelay := c.recordOutcome(s, response, err)
 
 		delay := interval - rand.N(interval/intervalJitterDivisor)
 		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil) {
@@ -59,7 +70,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 			if isRefused := err == nil && response.Outcome > message.OutcomeGranted; isRefused || c.Status().Admitted {
 				backoff.Max = interval
 			}
-			delay = min(delay, max(backoff.NextDelay(), getRetryHint(response, err)))
+			delay = min(delay, max(backoff.NextDelay(), minDelay))
 		}
 		select {
 		case <-ctx.Done():
