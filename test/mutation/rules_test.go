@@ -87,7 +87,8 @@ func listRules() []rule {
 		{"an overdue write is flagged", override("mempool", "Pool.IsIncomplete", "return false"), censorship},
 		{"providers escalate", overlay.PrependStatements("internal/protocol/registration", "Registration.escalateWrite", "return"), censorship},
 		{"a stall is flagged", override("mempool", "Pool.hasStalled", "return false"), ""},
-		{"a seal's flag is inherited", override("mempool", "Pool.InheritIncomplete", "return"), handovers + "," + censorship},
+		{"a seal's flag is inherited", override("mempool", "Pool.InheritIncomplete", "return"), ""},
+		{"overdue writes are inherited", override("handover", "Inheritance.hasCompleteSeal", "return true"), handovers + "," + censorship},
 	}
 }
 
