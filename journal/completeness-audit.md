@@ -32,7 +32,9 @@ after three liars received a third of all writes. Each write now has its own ord
 
 The third row is the cost: 115 kB/s exceeds nine lanes. It takes 8,192 units, with which long records always had that rate.
 
-## Not done
+## Renewals with new tickets
 
-Multiplying a record's units for length and for lease would charge for long renewals with new tickets. It would also raise
+1,024 long records, renewed late with a new ticket, left no complete snapshot for 5.5 s, because they travelled in full.
+They now travel as a renewal and a ticket, and no snapshot is missing.
+Multiplying a record's units for length and for lease would have charged for them instead. It would also raise
 each key's reserved units from 4 to 16, so a quarter as many keys and subnets could fill a shard.

@@ -172,7 +172,7 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 	if index == len(m.Slots) {
 		m.Slots = append(m.Slots, topicSlot{})
 	}
-	// Members cannot compress a renewal with a later ticket, so a key must not obtain one for each renewal.
+	// A later ticket triples the length of a compressed renewal, so a key must not obtain one for each renewal.
 	if now >= slot.RenewsAt {
 		slot.ExpiresAt = max(slot.ExpiresAt, now+lifetime)
 		slot.RenewsAt = now + lifetime/4

@@ -18,12 +18,21 @@ type CompressedEntries struct {
 	Groups        []CompressedGroup
 }
 
-// CompressedGroup holds the entries of one topic that derive from, and keep the grant of, an entry of the state.
+// CompressedGroup holds the entries of one topic that derive from an entry of the state.
 type CompressedGroup struct {
-	_           struct{} `cbor:",toarray"`
-	Topic       record.TopicID
-	Renewals    []Renewal
-	Withdrawals []Renewal
+	_     struct{} `cbor:",toarray"`
+	Topic record.TopicID
+	// Renewals and Withdrawals keep the grant of that entry.
+	Renewals       []Renewal
+	Withdrawals    []Renewal
+	TicketRenewals []TicketRenewal
+}
+
+// TicketRenewal is a renewal that replaces the stored grant.
+type TicketRenewal struct {
+	_       struct{} `cbor:",toarray"`
+	Renewal Renewal
+	Ticket  []byte
 }
 
 // GetFullLength returns the bytes that e takes as a Registration.
@@ -36,47 +45,79 @@ func (s State) MeasureEntry(layout *epoch.Layout, entry Entry) int {
 	if renewal, isCompressible := s.compressEntry(layout, entry); isCompressible {
 		return renewal.getLength()
 	}
+	if renewal, isCompressible := s.compressWithTicket(layout, entry); isCompressible {
+		return renewal.Renewal.getLength() + len(entry.Ticket) + registrationOverhead
+	}
 	return entry.GetFullLength()
 }
 
 // Compress encodes entries, which must have tickets, for a recipient that holds s.
 func (s State) Compress(layout *epoch.Layout, entries []Entry) (compressed CompressedEntries) {
 	groupIndexes := map[record.TopicID]int{}
-	for _, entry := range entries {
-		renewal, isCompressible := s.compressEntry(layout, entry)
-		if !isCompressible {
-			compressed.Registrations = append(compressed.Registrations, entry.Registration())
-			continue
-		}
-		topic := entry.Record.Topic()
+	openGroup := func(topic record.TopicID) *CompressedGroup {
 		if _, found := groupIndexes[topic]; !found {
 			groupIndexes[topic] = len(compressed.Groups)
 			compressed.Groups = append(compressed.Groups, CompressedGroup{Topic: topic})
 		}
-		if group := &compressed.Groups[groupIndexes[topic]]; entry.Record.IsWithdrawal() {
-			group.Withdrawals = append(group.Withdrawals, renewal)
+		return &compressed.Groups[groupIndexes[topic]]
+	}
+	for _, entry := range entries {
+		if renewal, isCompressible := s.compressEntry(layout, entry); isCompressible {
+			openGroup(entry.Record.Topic()).addRenewal(renewal, entry.Record.IsWithdrawal())
+		} else if renewal, isCompressible := s.compressWithTicket(layout, entry); isCompressible {
+			group := openGroup(entry.Record.Topic())
+			group.TicketRenewals = append(group.TicketRenewals, renewal)
 		} else {
-			group.Renewals = append(group.Renewals, renewal)
+			compressed.Registrations = append(compressed.Registrations, entry.Registration())
 		}
 	}
 	return compressed
 }
 
-func (s State) compressEntry(layout *epoch.Layout, entry Entry) (Renewal, bool) {
+func (g *CompressedGroup) addRenewal(renewal Renewal, isWithdrawal bool) {
+	if isWithdrawal {
+		g.Withdrawals = append(g.Withdrawals, renewal)
+	} else {
+		g.Renewals = append(g.Renewals, renewal)
+	}
+}
+
+func (s State) compressWithTicket(layout *epoch.Layout, entry Entry) (TicketRenewal, bool) {
+	renewal := s.buildRenewal(layout, entry)
+	expanded, ok := s.renewEntry(layout, entry.Record.Topic(), renewal)
+	return TicketRenewal{Renewal: renewal, Ticket: entry.Ticket}, ok && bytes.Equal(expanded.Record.Bytes(), entry.Record.Bytes())
+}
+
+func (s State) buildRenewal(layout *epoch.Layout, entry Entry) Renewal {
 	r, position := entry.Record, entry.ComputePosition()
-	renewal := newRenewal(s.GetShard(layout.FindShard(r.Topic(), position)).findPositionPrefix(position), r)
+	return newRenewal(s.GetShard(layout.FindShard(r.Topic(), position)).findPositionPrefix(position), r)
+}
+
+func (s State) renewEntry(layout *epoch.Layout, topic record.TopicID, renewal Renewal) (Entry, bool) {
+	return s.GetShard(layout.FindShard(topic, renewal.getPosition())).expandRenewal(renewal)
+}
+
+func (s State) compressEntry(layout *epoch.Layout, entry Entry) (Renewal, bool) {
+	r, renewal := entry.Record, s.buildRenewal(layout, entry)
 	expanded, ok := s.expandEntry(layout, r.Topic(), renewal, r.IsWithdrawal())
 	return renewal, ok && expanded.Grant == entry.Grant && bytes.Equal(expanded.Record.Bytes(), r.Bytes())
 }
 
-// Expand returns the unverified entries that compressed stands for in s. Those that derive from s have
-// its grant and no ticket. All others have a ticket.
+// Expand returns the unverified entries that compressed stands for in s. Those that keep a grant of s
+// have no ticket.
 func (s State) Expand(layout *epoch.Layout, compressed *CompressedEntries) ([]Entry, error) {
 	entries, err := ParseRegistrations(compressed.Registrations)
 	if err != nil {
 		return nil, err
 	}
 	for _, group := range compressed.Groups {
+		for _, renewal := range group.TicketRenewals {
+			entry, ok := s.renewEntry(layout, group.Topic, renewal.Renewal)
+			if !ok {
+				return nil, fmt.Errorf("%w: state has no lease at positionPrefix=%x", ErrInvalid, renewal.Renewal.PositionPrefix)
+			}
+			entries = append(entries, Entry{Record: entry.Record, Ticket: renewal.Ticket, Grant: ReadGrant(renewal.Ticket)})
+		}
 		for listIndex, renewals := range [][]Renewal{group.Renewals, group.Withdrawals} {
 			for _, renewal := range renewals {
 				entry, ok := s.expandEntry(layout, group.Topic, renewal, listIndex == 1)
@@ -91,7 +132,7 @@ func (s State) Expand(layout *epoch.Layout, compressed *CompressedEntries) ([]En
 }
 
 func (s State) expandEntry(layout *epoch.Layout, topic record.TopicID, renewal Renewal, isWithdrawal bool) (Entry, bool) {
-	entry, ok := s.GetShard(layout.FindShard(topic, renewal.getPosition())).expandRenewal(renewal)
+	entry, ok := s.renewEntry(layout, topic, renewal)
 	if ok && isWithdrawal {
 		entry.Record = entry.Record.ConvertToWithdrawal()
 	}

@@ -32,8 +32,17 @@ func TestRenewalsReuseOnlyUnchangedContentAndValidTickets(t *testing.T) {
 	renewed.Ticket = nil
 	withdrawal.Ticket = nil
 	expanded, err := base.Expand(&header.Layout, &compressed)
-	if len(compressed.Registrations) != 3 || err != nil || !reflect.DeepEqual(expanded[3:], []snapshot.Entry{renewed, withdrawal}) {
+	if len(compressed.Registrations) != 2 || err != nil || !reflect.DeepEqual(expanded[3:], []snapshot.Entry{renewed, withdrawal}) {
 		t.Fatalf("registrationCount=%d, err=%v; expected one renewal and one withdrawal", len(compressed.Registrations), err)
+	}
+	if err := snapshot.VerifyEntries(&parameters, header, expanded, base); err != nil || expanded[2].Grant == first.Grant {
+		t.Errorf("renewal with a new ticket: grant=%+v, err=%v", expanded[2].Grant, err)
+	}
+	for _, ticket := range [][]byte{nil, first.Ticket, directory.NewEntry(1, topic, afterTicketExpiry, lease).Ticket} {
+		compressed.Groups[0].TicketRenewals[0].Ticket = ticket
+		if entries, err := base.Expand(&header.Layout, &compressed); err != nil || snapshot.VerifyEntries(&parameters, header, entries, base) == nil {
+			t.Errorf("ticket=%x: err=%v, expected entries that fail verification", ticket, err)
+		}
 	}
 	if _, err := (snapshot.State{}).Expand(&header.Layout, &compressed); err == nil {
 		t.Error("renewal expanded without a previous entry")

@@ -49,7 +49,7 @@ func (p *Pool) newCandidate(w *write, stored *snapshot.Entry) candidate {
 	case w.isDue && w.kind == kindRenewal:
 		c.priority = p.getRenewalDeadline(w, stored) / p.config.Parameters.RoundInterval
 		if w.Grant != stored.Grant {
-			c.round = 1 // It travels in full, so a burst of new tickets would delay many other renewals.
+			c.round = 1 // It travels with its ticket, so a burst of new tickets would delay many other renewals.
 		}
 	case w.isDue || stored == nil || c.endsLease():
 		c.priority = w.queuedAt / arrivalBucketDuration

@@ -25,6 +25,9 @@ func listClaims(content *message.ProposedContent) (claims []byte) {
 		for _, renewal := range slices.Concat(group.Renewals, group.Withdrawals) {
 			claims = append(claims, renewal.Signature[:len(claim{})]...)
 		}
+		for _, renewal := range group.TicketRenewals {
+			claims = append(claims, renewal.Renewal.Signature[:len(claim{})]...)
+		}
 	}
 	return claims
 }
