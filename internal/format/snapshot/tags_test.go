@@ -16,7 +16,7 @@ func newTagScope() snapshot.Scope {
 	return snapshot.Scope{Parameters: new(epoch.DefaultParameters()), Header: directory.AddGeneration(0, 1<<40, nil, fixture.NewPeers(1))}
 }
 
-func signTagged(t testing.TB, scope snapshot.Scope, index int, issuedAt int64, tags []string) snapshot.Entry {
+func signTagged(t testing.TB, index int, issuedAt int64, tags []string) snapshot.Entry {
 	t.Helper()
 	signed, err := record.Sign(fixture.DeriveKey("provider", index), record.Content{IssuedAt: issuedAt, ExpiresAt: issuedAt + 30_000, Tags: tags})
 	if err != nil {
@@ -30,7 +30,7 @@ func TestTagRootFollowsWritesAndExpiries(t *testing.T) {
 	var state snapshot.State
 	for now := int64(1); now < 2_000_000; now += 2_000 {
 		tags := [][]string{nil, nil, nil, nil, nil, {"gpu"}, {"eu", "gpu"}}[random.IntN(7)]
-		state = state.Merge(scope, []snapshot.Entry{signTagged(t, scope, random.IntN(12), now, tags)}, now).Advance(scope.Parameters, now)
+		state = state.Merge(scope, []snapshot.Entry{signTagged(t, random.IntN(12), now, tags)}, now).Advance(scope.Parameters, now)
 		if actual, expected := state.GetSummary(id).TagRoot, state.GetShard(id).BuildTagIndex().Root(); actual != expected {
 			t.Fatalf("timestamp=%d: tagRoot=%x, expected %x", now, actual, expected)
 		}
@@ -46,7 +46,7 @@ func BenchmarkBuildTagIndex(b *testing.B) {
 			for i := range tags {
 				tags[i] = fmt.Sprint((index*shape.tagCount + i) % shape.distinctCount)
 			}
-			entries[index] = signTagged(b, scope, index, 1, tags)
+			entries[index] = signTagged(b, index, 1, tags)
 		}
 		shard := snapshot.State{}.Merge(scope, entries, 1).GetShard(epoch.GetRootShard(record.TopicID{}))
 		b.Run(fmt.Sprintf("distinct=%d", shape.distinctCount), func(b *testing.B) {
