@@ -24,6 +24,9 @@ type ManifestEntry struct {
 	Timestamp int64
 	// Incomplete is set unless the shard's checkpoint was complete.
 	Incomplete bool
+	// HasGap is Checkpoint.HasGap. Without a gap, even an incomplete shard holds every saved record.
+	// The enclosing Summary encodes it.
+	HasGap bool `cbor:"-"`
 	// TagRoot is the root of the shard's TagIndex. The enclosing Summary encodes it.
 	TagRoot merkle.Hash `cbor:"-"`
 }
@@ -130,6 +133,7 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 		Count:      p.Summary.Count,
 		Timestamp:  checkpoint.Timestamp,
 		Incomplete: !p.Certificate.IsComplete(),
+		HasGap:     checkpoint.HasGap,
 	}}
 }
 

@@ -8,49 +8,60 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 )
 
-// untaggedSummary encodes a Summary whose tag roots are all zero. It is also the format of version 1.
-type untaggedSummary Summary
+// basicSummary encodes a Summary without tag roots and gaps. It is also the format of version 1.
+type basicSummary Summary
 
-// taggedSummary adds the tag root of the summary, followed by that of each manifest entry.
-type taggedSummary struct {
-	_        struct{} `cbor:",toarray"`
-	Summary  untaggedSummary
-	TagRoots []merkle.Hash
+// extendedSummary adds the tag root of the summary, followed by that of each manifest entry, and the
+// indexes of the entries that have a gap.
+type extendedSummary struct {
+	_          struct{} `cbor:",toarray"`
+	Summary    basicSummary
+	TagRoots   []merkle.Hash
+	GapIndexes []uint16
 }
 
-// taggedSummaryHead starts a CBOR array of two elements.
-const taggedSummaryHead = 0x82
+// extendedSummaryHead starts a CBOR array of three elements.
+const extendedSummaryHead = 0x83
 
 // MarshalCBOR implements cbor.Marshaler.
 func (s Summary) MarshalCBOR() ([]byte, error) {
-	hasTags := func(entry ManifestEntry) bool { return entry.TagRoot != merkle.Hash{} }
-	if s.TagRoot == (merkle.Hash{}) && !slices.ContainsFunc(s.Manifest, hasTags) {
-		return codec.Encode(untaggedSummary(s)), nil
+	needsExtension := func(entry ManifestEntry) bool { return entry.HasGap || entry.TagRoot != merkle.Hash{} }
+	if s.TagRoot == (merkle.Hash{}) && !slices.ContainsFunc(s.Manifest, needsExtension) {
+		return codec.Encode(basicSummary(s)), nil
 	}
-	tagged := taggedSummary{Summary: untaggedSummary(s), TagRoots: []merkle.Hash{s.TagRoot}}
+	extended := extendedSummary{Summary: basicSummary(s), TagRoots: []merkle.Hash{s.TagRoot}}
 	for i := range s.Manifest {
-		tagged.TagRoots = append(tagged.TagRoots, s.Manifest[i].TagRoot)
+		extended.TagRoots = append(extended.TagRoots, s.Manifest[i].TagRoot)
+		if s.Manifest[i].HasGap {
+			extended.GapIndexes = append(extended.GapIndexes, uint16(i))
+		}
 	}
-	return codec.Encode(tagged), nil
+	return codec.Encode(extended), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (s *Summary) UnmarshalCBOR(data []byte) error {
 	*s = Summary{}
-	if len(data) == 0 || data[0] != taggedSummaryHead {
-		return codec.Decode(data, (*untaggedSummary)(s))
+	if len(data) == 0 || data[0] != extendedSummaryHead {
+		return codec.Decode(data, (*basicSummary)(s))
 	}
-	var tagged taggedSummary
-	if err := codec.Decode(data, &tagged); err != nil {
+	var extended extendedSummary
+	if err := codec.Decode(data, &extended); err != nil {
 		return err
 	}
-	if len(tagged.TagRoots) != 1+len(tagged.Summary.Manifest) {
-		return fmt.Errorf("%w: tagRootCount=%d, manifestLength=%d", codec.ErrMalformed, len(tagged.TagRoots), len(tagged.Summary.Manifest))
+	if len(extended.TagRoots) != 1+len(extended.Summary.Manifest) {
+		return fmt.Errorf("%w: tagRootCount=%d, manifestLength=%d", codec.ErrMalformed, len(extended.TagRoots), len(extended.Summary.Manifest))
 	}
-	*s = Summary(tagged.Summary)
-	s.TagRoot = tagged.TagRoots[0]
+	*s = Summary(extended.Summary)
+	s.TagRoot = extended.TagRoots[0]
 	for i := range s.Manifest {
-		s.Manifest[i].TagRoot = tagged.TagRoots[1+i]
+		s.Manifest[i].TagRoot = extended.TagRoots[1+i]
+	}
+	for _, index := range extended.GapIndexes {
+		if int(index) >= len(s.Manifest) {
+			return fmt.Errorf("%w: gapIndex=%d, manifestLength=%d", codec.ErrMalformed, index, len(s.Manifest))
+		}
+		s.Manifest[index].HasGap = true
 	}
 	return nil
 }

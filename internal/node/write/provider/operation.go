@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"time"
 
 	"example.com/cohortnet/internal/protocol/registration"
 )
@@ -15,6 +16,8 @@ type operation struct {
 	stored storedIntent
 	// isResumed is set if the intent comes from an earlier run, and isReplacement if it follows another one.
 	isResumed, isReplacement bool
+	// gapDeadline ends the wait of a resumed operation for a gap to close. Only the worker uses it.
+	gapDeadline time.Time
 	// done is closed after the first confirmation, or once there will be none.
 	done chan struct{}
 

@@ -22,6 +22,7 @@ import (
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
@@ -82,7 +83,7 @@ type Config struct {
 	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
 	// FindRecord is seeker.Seeker.FindRecord.
-	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey, minTimestamp int64) (*record.Record, error)
+	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
 	FS               storage.FS

@@ -7,7 +7,12 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 )
+
+// gapTimeout bounds the wait for a cohort to import its predecessor's records. They may be lost, and the
+// provider must then register before the gap ends, or the first complete snapshot would omit it.
+const gapTimeout = 30 * time.Second
 
 // needsReconciliation reports whether the current intent may be outdated: a data directory that was
 // restored from a backup lacks the later withdrawal or replacement. The cohort keeps that record for
@@ -18,21 +23,48 @@ func (w *worker) needsReconciliation() bool {
 
 func (w *worker) startReconciliation() {
 	config := &w.provider.config
-	// A snapshot holds every record that was saved one clock error before its timestamp.
-	minTimestamp := config.Clock.Now().Add(-time.Since(w.provider.startedAt)).UnixMilli() + epoch.ClockAllowance
 	var held *record.Record
+	var shard *snapshot.ManifestEntry
 	w.startTask(&w.reconcileTask, func(ctx context.Context) (err error) {
-		held, err = config.FindRecord(ctx, w.topic, record.GetPublicKey(config.Key), minTimestamp)
+		held, shard, err = config.FindRecord(ctx, w.topic, record.GetPublicKey(config.Key))
 		if err != nil {
 			return fmt.Errorf("read the provider's own record: %w", err)
 		}
 		return nil
 	}, func(err error) {
-		if held != nil && w.needsReconciliation() {
-			w.reconcileIntent(*held)
+		if err == nil && w.needsReconciliation() {
+			w.reconcileTask.err = w.applyOwnRecord(held, shard)
 		}
-		w.isReconciled = err == nil
 	})
+}
+
+// applyOwnRecord handles the provider's record in shard, or nil. An error means that it must be read again.
+func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEntry) error {
+	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
+	err := w.current.observeShard(shard, startedAt.UnixMilli())
+	// A withdrawal is the provider's own statement, so any shard suffices to show one.
+	if held != nil && (err == nil || held.IsWithdrawal()) {
+		w.reconcileIntent(*held)
+	}
+	w.isReconciled = err == nil
+	return err
+}
+
+// observeShard returns an error if shard can lack a record that was saved before startTimestamp.
+// It ignores gaps from gapTimeout after the first one.
+func (o *operation) observeShard(shard *snapshot.ManifestEntry, startTimestamp int64) error {
+	if shard.HasGap && o.gapDeadline.IsZero() {
+		o.gapDeadline = time.Now().Add(gapTimeout)
+	}
+	// A snapshot holds every record that was saved one clock error before its timestamp.
+	minTimestamp := startTimestamp + epoch.ClockAllowance
+	switch {
+	case shard.Timestamp < minTimestamp:
+		return fmt.Errorf("the snapshot with the provider's own record has timestamp=%d, minTimestamp=%d", shard.Timestamp, minTimestamp)
+	case shard.HasGap && time.Now().Before(o.gapDeadline):
+		return fmt.Errorf("cohort=%s lacks the records of a predecessor, which can include the provider's own", shard.Cohort)
+	}
+	return nil
 }
 
 // reconcileIntent drops or replaces the resumed intent if held, the cohort's record, shows a later one.

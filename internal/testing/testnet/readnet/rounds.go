@@ -136,7 +136,8 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 			id := epoch.CohortID{Generation: r.header.Generation, Index: r.header.Layout.FindCohort(leaf)}
 			summary := r.states[id.Index].GetSummary(leaf)
 			manifest[i] = snapshot.ManifestEntry{
-				Prefix: leaf.Prefix, Cohort: id, Root: summary.Root, TagRoot: summary.TagRoot, Count: summary.Count, Timestamp: now, Incomplete: n.condition.IsRecovering,
+				Prefix: leaf.Prefix, Cohort: id, Root: summary.Root, TagRoot: summary.TagRoot, Count: summary.Count, Timestamp: now,
+				Incomplete: n.condition.IsRecovering, HasGap: n.condition.IsRecovering,
 			}
 			if n.condition.AreReportsMissing {
 				manifest[i] = snapshot.ManifestEntry{Prefix: leaf.Prefix, Incomplete: true}
