@@ -32,10 +32,12 @@ type batchBuilder struct {
 
 // findPendingBatch returns the lane's batch that still needs a certificate and can get one, or nil.
 func (b *batchBuilder) findPendingBatch() *lane.Batch {
-	if b.store.IsClosed(b.SeatIndex) {
+	// A batch without tickets came from another process that has the seat's key.
+	pending := b.store.GetPendingBatch(b.SeatIndex)
+	if pending == nil || b.store.IsClosed(b.SeatIndex) || len(pending.Tickets) != len(pending.Content.Entries) {
 		return nil
 	}
-	return b.store.GetPendingBatch(b.SeatIndex)
+	return pending
 }
 
 // hasHandover reports whether the lane's next batch has imports or fences.

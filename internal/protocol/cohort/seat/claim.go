@@ -46,7 +46,8 @@ func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
 }
 
 // claimant holds the claims of one coordinator. They bind it: it gets one set per sequence, for one voting
-// window, and none again if the certified batch lacks one. So a liar can delay a record only once.
+// window, and none again if the certified batch lacks one. A compacted batch is not checked, so a liar
+// can delay a record by one window per stateRetention.
 type claimant struct {
 	sequence     uint32
 	claimedAt    int64

@@ -309,3 +309,11 @@ func TestLaterRankFollowsUpBatchOfLyingLeader(t *testing.T) {
 		nodes[1].saveEntry(c.newEntry(index), slotDuration)
 	}
 }
+
+func TestCoordinatorSurvivesBatchFromAnotherProcessWithItsKey(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	duplicate := &liar{node: nodes[0], attemptCount: 20}
+	duplicate.countVotes(duplicate.buildRequest(c.newEntry(0)), nodes[0])
+	c.runFor(4 * slotDuration)
+	nodes[0].saveEntry(c.newEntry(1), 3_000)
+}
