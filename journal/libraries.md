@@ -14,7 +14,7 @@ Two things differed from what we assumed:
 
 - blst's Go `Verify` functions start goroutines for each call. We use its pairing context directly, which
   also batches certificates of different cohorts.
-- The CBOR decoder limits the length of each array, but not the memory of its elements. See `codec.List`.
+- The CBOR decoder limits the length of each array, but not the memory of its elements. See `codec.Decode`.
 
 The Merkle trie is our own, because it needs rank proofs, persistent versions and an index of lease times.
 A trie's shape depends only on its keys, so members that merge the same records in any order get the same

@@ -41,7 +41,7 @@ type Vote struct {
 }
 
 // Ballot holds all votes of one authority. It supersedes that authority's previous ballot.
-type Ballot = codec.List[Vote]
+type Ballot = []Vote
 
 // Tally is a proposal with the indexes of the authorities that vote for it, in ascending order.
 type Tally struct {

@@ -8,7 +8,7 @@ import (
 func TestWarningsNameTheCause(t *testing.T) {
 	digits := strings.Repeat("ab", 32)
 	for topic, expected := range map[string]string{
-		" workers": "whitespace", "workers\u3000": "whitespace", "\ufeffworkers": "byte order mark", "work\u200bers": "zero-width",
+		" workers": "whitespace", "workers\u3000": "whitespace", "\ufeffworkers": "byte order mark", "work\u200bers": "zero-width", //nolint:gocritic // the whitespace is the input under test
 		"a\u00a0b": "no-break space", "cafe\u0301": "NFC", "SHA256:" + digits: "lower case", digits: "read as a name",
 	} {
 		if warnings := ListWarnings(topic); len(warnings) != 1 || !strings.Contains(warnings[0], expected) {
