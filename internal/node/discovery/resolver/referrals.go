@@ -150,7 +150,9 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 		responseLength: r.EstimateHeaderLength() + locationLength,
 	}
 	if r.GetActiveHeader(r.now()) == nil {
-		q.policy = request.Policy{InitialCount: refreshPeerCount, HedgeCount: 2, PlanPass: r.planRetries(q)}
+		// Every new seeker passes through the authorities, so it asks only one of them at first.
+		initialCount := min(len(r.config.BootstrapAddresses)+1, refreshPeerCount)
+		q.policy = request.Policy{InitialCount: initialCount, RoundTripCount: 2, PlanPass: r.planRetries(q)}
 	}
 	q.isSatisfied = func() bool {
 		// A peer without referrals is followed by an authority. If that has none either, the header has to do.
