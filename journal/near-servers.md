@@ -51,10 +51,27 @@ At 80 ms on every link, a p99 of 200 ms leaves no time for a hedge, and a server
 in about 5% of lookups, because liars change their behavior. So the seeker asks three servers for the snapshot and two for the records,
 but only while they call themselves idle, the response is small and its own link is fast. In virtual time that gave 162 ms and 38 to 40 kB.
 
+## On real sockets
+
+d8e7626 and 36a53b9 alternately on a quiet 32-core machine, three runs each, the two scenarios side by side on 16 cores each.
+`regions.json` was shortened to 45 s, which includes one rotation only for 36a53b9. The later commit also has the new cohort protocol and transport.
+
+| p99, ms | d8e7626 | 36a53b9 |
+|---|---|---|
+| Four regions: hot | 445, 482, 482 | 88, 122, 128 |
+| other | 482, 472, 482 | 155, 146, 149 |
+| first-time | 832, 919, 892 | 527, infinite, 268 |
+| `compare-wan`: hot | 257, 257, 257 | 197, 201, 199 |
+| hot, kB per lookup | 25 to 26 | 34 to 38 |
+
+Three of about 570 first lookups were refused for lack of a header. They now retry while the authorities are silent. They also
+ask one authority instead of three, because 5,000 new seekers per second exceeded an authority's packet rate. Neither change has been measured.
+
 ## What failed
 
 - The transport's round-trip time excludes the processing time that the server reports, so a liar could have looked near. Ranking uses the time until the first byte.
-- An authority's announcements filled its egress queue for 2 to 3 s per header, and 2% of first lookups were refused. They now yield to replies.
+- An authority's announcements filled its egress queue for 2 to 3 s per header, and 2% of first lookups were refused. They now yield to replies,
+  but only as far as the authority has measured its link: one that has not sends them as one burst.
 - A topic's offset into the pool was proportional to the pool's size, so a roster that grew by 5% replaced many of its replicas at once.
 - Seekers rejected certificates from 3 s after a handover, but members round that up to a slot. Seekers then banned honest members.
 - A member called itself idle while the replicas were overloaded, which doubled the fetches from them.
