@@ -15,12 +15,13 @@ Only the last was built; the others were rejected by reasoning.
 | Wait for a complete snapshot | After an outage that restarts all providers, the first complete snapshot lacks them all. |
 | Advertise, and read again later | The new record supersedes the withdrawal, so the evidence is gone. |
 | Wait for as long as the gap lasts | If the predecessor is lost, the first complete snapshot again lacks every restarted provider. |
-| Wait 30 s for the gap, and accept a withdrawal from any snapshot | Chosen. A gap without a seal lasts at least 60 s by default, which leaves time to register. |
+| Wait 30 s for the gap, and accept a later record from any snapshot | Chosen. A gap without a seal lasts at least 60 s by default, which leaves time to register. |
 
 A manifest entry only said "incomplete", so it now carries the gap too. The flag is in the extension of the summary,
 because released proofs share the basic encoding.
 
 ## What remains
 
-A backup still revives a withdrawn record if no older snapshot is served and the gap outlasts the wait. It revives a
-replaced one whenever the gap outlasts the wait. Every restart during a gap delays the first renewal by up to 30 s.
+A backup still revives a withdrawn or replaced record if no older snapshot is served and the gap outlasts the wait.
+A first version accepted only withdrawals from old snapshots, and revived a replaced record in an outage of two minutes.
+Every restart during a gap delays the first renewal by up to 30 s.

@@ -42,8 +42,8 @@ func (w *worker) startReconciliation() {
 func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEntry) error {
 	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
 	err := w.current.observeShard(shard, startedAt.UnixMilli())
-	// A withdrawal is the provider's own statement, so any shard suffices to show one.
-	if held != nil && (err == nil || held.IsWithdrawal()) {
+	// The provider signed held, so any shard suffices to show that the intent is outdated.
+	if held != nil {
 		w.reconcileIntent(*held)
 	}
 	w.isReconciled = err == nil
@@ -84,7 +84,10 @@ func (w *worker) reconcileIntent(held record.Record) {
 	}
 	p.changeOperation(resumed, func() {
 		p.config.Logger.Warn("replacing a stored registration with its later version", "topic", resumed.intent.Topic)
-		p.startOperation(newOperation(p.store.markSaved(later, held.IssuedAt())))
+		adopted := newOperation(p.store.markSaved(later, held.IssuedAt()))
+		adopted.isResumed = true // A fresher shard can hold a still later record.
+		adopted.gapDeadline = resumed.gapDeadline
+		p.startOperation(adopted)
 	})
 }
 
