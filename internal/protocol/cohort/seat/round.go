@@ -19,6 +19,8 @@ const (
 	followUpLingerDuration = 40
 	// contentDelay lets one attempt answer all members that ask for a batch.
 	contentDelay = 50
+	// After voteIdleTimeout without a vote, the missing ones are more likely lost than delayed.
+	voteIdleTimeout = 100
 )
 
 // maxRepeatedLength is the length, in bytes, up to which a repeated request includes its batch.
@@ -53,6 +55,7 @@ type round struct {
 	contentTimer     timer
 	// deliveredAt is when the first request for the current vector should have left all uplinks.
 	deliveredAt int64
+	lastVoteAt  int64
 	// result is the best certificate so far, and quorumDelay is how long after deliveredAt it had its votes.
 	result      *snapshot.Certificate
 	quorumDelay int64
@@ -99,7 +102,11 @@ func (r *round) listNewCertificates() []snapshot.Certificate {
 
 func (r *round) handleVote(envelope *message.Envelope, vote *message.Vote) {
 	if index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.digest == vote.Checkpoint }); index >= 0 {
+		previousCount := r.tallies[index].countVotes()
 		r.tallies[index].addVote(envelope, vote)
+		if r.tallies[index].countVotes() > previousCount {
+			r.lastVoteAt = r.now
+		}
 	}
 }
 
@@ -137,13 +144,20 @@ func (r *round) sendDueRequests() {
 	switch {
 	case r.getTally().hasCompleteQuorum():
 	case r.canRaise() && r.awaitTimer(&r.raiseTimer) && r.propose():
-	case r.awaitTimer(&r.repeatTimer):
+	case r.awaitTimer(&r.repeatTimer) || r.awaitIdleTimeout():
 		r.request.Certificates = nil // a member that lacks one fetches the batch with it
 		r.repeatRequest()
 	case r.lacksContent.Count() > 0 && r.awaitTimer(&r.contentTimer):
 		r.startTimer(&r.repeatTimer, r.repeatTimer.expiresAt-r.now+r.sendContent())
 		r.contentTimer = r.repeatTimer
 	}
+}
+
+// awaitIdleTimeout reports whether votes have stopped, and repeatDelay has passed since the last attempt.
+// Clock differences also make a cohort seem slow, and leave its members only 1 s in which all can vote.
+func (r *round) awaitIdleTimeout() bool {
+	earliestRepeatAt := r.repeatTimer.expiresAt - r.pace.getRepeatDelay() + repeatDelay
+	return 3*r.getTally().countVotes() > r.seatCount() && r.awaitTime(max(earliestRepeatAt, r.lastVoteAt+voteIdleTimeout))
 }
 
 // repeatRequest asks the members that have not voted. Most have stored the batch, even if they refused.
