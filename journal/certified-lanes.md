@@ -73,6 +73,38 @@ What failed:
 - **Backing off by the number of rounds in flight.** Not built: three liars with open rounds would silence all backups.
   A coordinator judges congestion by its own rounds. I did not measure that rule alone.
 
+## Long links
+
+All waits were first fixed, and tuned at 80 ms. On longer links the cohort then started more rounds the slower they
+became. Coordinators now take the median round time of the last five coordinators, and scale their waits to it. Virtual time,
+5 first records per second, votes per member and slot, repeats included:
+
+| One-way delay | Fixed waits | Paced | p99, fixed | p99, paced |
+|---|---|---|---|---|
+| 40 ms | 2.7 | 2.7 | 2.5 s | 2.5 s |
+| 40 to 200 ms | 5.2 | 2.2 | 3.2 s | 3.9 s |
+| 40 to 460 ms | 15.3 | 2.2 | 4.5 s | 6.5 s |
+
+The longer repeat delay hurt cohorts that need every honest vote under clock skew and loss: 27 of 90 simulated seeds had a
+late receipt or a partial lookup, instead of 6. Rounds now repeat early once votes stop arriving. The table predates that change.
+
+## Write latency and throughput
+
+On a busy shared machine, with 160 seats, 80 ms and 20% liars:
+
+- `scenarios/write-latency.json` gave a p99 of 3.4 s, then 2.7 s with follow-ups by later ranks, then 3.1 s with pacing.
+  Each is one run of about 430 writes. A run on the starved machine left 32 writes unsaved.
+- `scenarios/write-throughput.json` saved about 500 writes per second for 90 s, within 3.4 Mbit/s per peer and on 19
+  cores. It then stopped saving for its last seconds. I did not find the cause. An earlier version with twice the ramp rate collapsed at 290 per second.
+
+In virtual time, `BenchmarkCohort` saves 500 renewals per second within 3.9 Mbit/s, with a p99 of 4.3 s. With a handover
+it needs 4.6 Mbit/s and 11.8 s. Claims were at first honoured only for records under 4 s old, so that liars could not
+reserve a write. The backlog after a handover then filled the lanes with duplicates: 16.7 s. Claims now bind their coordinator instead.
+
+`scenarios/withdrawal-wave.json` was 100% complete right after the switch. Later runs gave 74% on the starved machine,
+and 92%. A build whose members ignore shed requests gave 98.9%, with no incomplete snapshot. Members flag checkpoints
+after shedding any control request, because it may have been an escalation. A separate method for escalations would let them tell the difference.
+
 ## Background cost
 
 `scenarios/background.json`, cores of all peer processes, alternating on an otherwise idle 32-core machine. The host
@@ -82,8 +114,10 @@ delayed the first three runs.
 |---|---|---|---|
 | d8e7626 | 1.46 | 1.17 | 0.85 |
 | lanes at 5e328cc, before the flat array | 1.59 | 1.22 | 1.18 |
+| d8e7626, second series, all runs delayed by the host | 1.44 | 1.03 | 1.33 |
+| lanes at 1a77d8f, second series | 1.29 | 1.42 | 1.21 |
 
-Lanes cost more than the old rounds here. Those verified a certificate only when they served it. Now every member needs
+The second series is too noisy to show the flat array's gain. In undisturbed runs, lanes cost more than the old rounds. Those verified a certificate only when they served it. Now every member needs
 each batch's certificate before its next vote. The profile had 18% in that pairing, 12% in the page list, 12% in batches,
 4% in votes, and about 35% in the runtime, the network and the disk. The busiest peer's egress fell from 0.9 to 0.4 Mbit/s.
 
