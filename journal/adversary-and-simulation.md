@@ -52,6 +52,7 @@ honest traffic grew up to 8 times. `hide_batches` and `force_incomplete` come fr
 | simulation | An inherited flag ends too early | fixed |
 | simulation | A change replaces a held renewal before the import | fixed |
 | simulation | The flag ends when a withheld renewal expires beside a change | fixed |
+| simulation | A cohort that misses its successor's header is complete without the providers that have it | open |
 | simulation | A provider's retries reach only silent liars | fixed |
 | simulation | Manifest retransmissions congest 2 Mbit/s uplinks | reduced: 2 to 1 of 24 targeted seeds |
 | simulation | Liars ask for each batch again and again | reduced: 15 to 9 of 60 targeted seeds |
@@ -62,7 +63,11 @@ The last figure is from `-profile limit -seeds 60` with this `-plan`:
 {"UplinkRate":250,"MaxLinkDelay":150,"MaxClockOffset":1000,"FaultCount":0,"LossRate":0.005,"Strategy":{"Vote":"content"}}
 ```
 
-All seven safety defects that the simulation found are in the flag. `flag.pml` models one write, so it misses the interaction
+Pacing repeats by the observed round time counted clock differences as slowness. With 53 silent liars, 2% loss, 5 Mbit/s and
+clocks 2 s apart, it raised the failures from 6 to 27 of 90 seeds. Repeating after 250 ms without a vote gave 15, and after 100 ms, 6.
+Giving late rounds the next slot's timestamp gave 17, and was not kept.
+
+All eight safety defects that the simulation found are in the flag. `flag.pml` models one write, so it misses the interaction
 of a renewal with a change. More such defects are likelier there than anywhere else.
 
 ## Sweeps
@@ -73,12 +78,20 @@ Each profile ran once through its seeds while the code kept changing, so no comm
 |---|---|---|---|---|
 | `fifth` | 233e618 | 3,600 | 0 | 0 |
 | `fifth` | d50da28 | 2,200 | 0 | 1 |
-| `fifth` | 345ff04 | 2,000 | 1 | 1 |
+| `fifth` | 345ff04 | 2,400 | 1 | 1 |
+| `fifth` | dc0081d | 1,000 | 0 | 0 |
+| `fifth` | 75229f3 | 800 | 1 | 0 |
+| `fifth` | c69b111 | 800 | 0 | 1 |
 | `limit` | 233e618 | 3,600 | 0 | 7 |
 | `limit` | d50da28 | 2,200 | 0 | 7 |
-| `limit` | 345ff04 | 1,200 | 0 | 5 |
+| `limit` | 345ff04 | 2,200 | 0 | 5 |
+| `limit` | dc0081d | 1,000 | 0 | 17 |
+| `limit` | 75229f3 | 1,000 | 0 | 12 |
+| `limit` | c69b111 | 600 | 0 | 2 |
 
-The safety violation is seed 6146, the expired renewal above. It passes at 345ff04 with the fix applied.
+Seed 6146 of `fifth` is the expired renewal above, and passes at 345ff04 with the fix applied. Seed 9432 at 75229f3 is the
+missed header. The simulation only models the header cache, so real members may learn a header in more ways. Providers could close
+the gap by also escalating to each earlier cohort whose term has not ended.
 
 ## Real sockets
 
