@@ -147,7 +147,15 @@ func TestMissingQuorumIsReportedWithCounts(t *testing.T) {
 }
 
 func TestClientJoinsLateAuthoritiesAndThenChecksInOncePerInterval(t *testing.T) {
+	for checkInInterval, retryDelay := range map[time.Duration]time.Duration{15 * time.Second: maxRetryDelay, time.Minute: 20 * time.Second} {
+		t.Run(checkInInterval.String(), func(t *testing.T) { checkLateJoin(t, checkInInterval, retryDelay) })
+	}
+}
+
+// checkLateJoin expects the client to call a silent authority at intervals of retryDelay/2 to retryDelay.
+func checkLateJoin(t *testing.T, checkInInterval, retryDelay time.Duration) {
 	d := newMockDirectory(t)
+	d.genesis.Parameters.CheckInInterval = checkInInterval.Milliseconds()
 	var isRunning atomic.Bool
 	d.rewrite = func(index int, response *message.CheckInResponse) bool {
 		response.ObservedAddress = getTestAddress(100 + index) // a symmetric NAT
@@ -155,8 +163,13 @@ func TestClientJoinsLateAuthoritiesAndThenChecksInOncePerInterval(t *testing.T) 
 	}
 	d.runClient(t, func(_ context.Context, client *Client) {
 		time.Sleep(10 * time.Minute)
+		d.callCount.Store(0)
+		time.Sleep(20 * retryDelay)
+		if count := d.callCount.Load() / 4; count < 20 || count > 40 {
+			t.Errorf("callCount=%d per silent authority in 20 times retryDelay=%v, expected 20 to 40", count, retryDelay)
+		}
 		isRunning.Store(true)
-		time.Sleep(maxRetryDelay + time.Second)
+		time.Sleep(retryDelay + time.Second)
 		if status := client.Status(); !status.Admitted || status.ObservedAddress != getTestAddress(0) {
 			t.Errorf("status=%+v, expected admission with port 0", status)
 		}
