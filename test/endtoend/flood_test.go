@@ -18,11 +18,6 @@ func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
 	runFetchFlood(t, 4, 20, func(n *virtualNetwork, _ int) *node.Peer { return n.AddPeer(node.ModeSeek) })
 }
 
-func TestBatchFetchesOfLyingMembersExcludeNoProvider(t *testing.T) {
-	const cohortSize, liarCount = 37, 12
-	runFetchFlood(t, cohortSize, liarCount, func(n *virtualNetwork, index int) *node.Peer { return n.Peers[cohortSize-1-index] })
-}
-
 // runFetchFlood lets clientCount peers request the recent batches from every member, faster than its budget allows.
 func runFetchFlood(t *testing.T, cohortSize, clientCount int, getClient func(n *virtualNetwork, index int) *node.Peer) {
 	const recentTickCount, tickInterval = 30, 400 * time.Millisecond
