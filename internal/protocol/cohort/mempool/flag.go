@@ -16,7 +16,8 @@ const (
 	// stallRecoveryPeriod lets every waiting provider reach the members after a stall.
 	stallRecoveryPeriod = 10_000
 	// drainPeriod lets the coordinators save the writes that they received during a stall.
-	drainPeriod = stallRecoveryPeriod - discoveryPeriod
+	drainPeriod    = stallRecoveryPeriod - discoveryPeriod
+	maxDrainPeriod = 45_000
 	// discoveryPeriod lets every waiting provider learn of an announced cohort and escalate to it.
 	// It is shorter than the shortest epoch, so handovers alone cannot prolong the flag.
 	discoveryPeriod = 6_000
@@ -82,11 +83,33 @@ func (p *Pool) ObserveShedWrite(now int64) { p.extendRecovery(now + maxSigningIn
 // the stall. The flag stays incomplete until a refused provider has tried again.
 func (p *Pool) AdmitEscalation(now int64) error {
 	s := p.findStall(now)
-	if s == (stall{}) || now >= s.endedAt+drainPeriod {
+	if s == (stall{}) || now >= max(s.endedAt, p.backloggedAt)+drainPeriod {
 		return nil
 	}
 	p.extendRecovery(now + discoveryPeriod)
 	return ErrStalled
+}
+
+// minBacklogCount late renewals cost a full cohort 40,000 calls to escalate.
+const minBacklogCount = 256
+
+// extendDrain restarts the drainPeriod and the recovery while state shows a large backlog of renewals from the last
+// stall. Providers that have left look the same, so it does so for no longer than the stall lasted, or maxDrainPeriod.
+func (p *Pool) extendDrain(state State, timestamp int64) {
+	s := p.lastStall
+	if timestamp >= s.endedAt+min(s.endedAt-s.startedAt, maxDrainPeriod) {
+		return
+	}
+	lateCount := 0
+	for entry := range state.Entries() {
+		if r := entry.Record; r.IsLive(s.startedAt) && timestamp >= r.IssuedAt()+p.getSchedule(r).GetEscalationAge() {
+			lateCount++
+		}
+	}
+	if lateCount >= minBacklogCount {
+		p.backloggedAt = timestamp
+		p.extendRecovery(timestamp + stallRecoveryPeriod)
+	}
 }
 
 func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }

@@ -91,7 +91,9 @@ type Pool struct {
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// lastStall is the latest period of minStallDuration or more without a certificate.
-	lastStall        stall
+	lastStall stall
+	// backloggedAt is the latest timestamp at which the backlog of lastStall was still large.
+	backloggedAt     int64
 	hasInheritedFlag bool
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
 	announcedAt int64
@@ -195,6 +197,7 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 		p.extendRecovery(p.findStall(timestamp).endedAt + stallRecoveryPeriod)
 	}
 	p.lastStall = p.findStall(timestamp)
+	p.extendDrain(state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
 	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })

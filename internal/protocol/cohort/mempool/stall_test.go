@@ -3,6 +3,8 @@ package mempool
 import (
 	"errors"
 	"testing"
+
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 func TestEscalationsAreRefusedOnlyWhileTheFlagCoversThem(t *testing.T) {
@@ -30,5 +32,29 @@ func TestEscalationsAreRefusedOnlyWhileTheFlagCoversThem(t *testing.T) {
 	addEntry(t, p, retriedAt, newEntry(1, retriedAt, 300_000, 0), Escalated)
 	if !p.IsIncomplete(state, resumedAt+stallRecoveryPeriod) {
 		t.Fatal("a state without the repeated escalation is complete")
+	}
+}
+
+func TestLargeBacklogProlongsRefusalsAndFlagForALimitedTime(t *testing.T) {
+	const resumedAt = startTime + 90_000
+	var entries []snapshot.Entry
+	for index := range minBacklogCount {
+		entries = append(entries, newEntry(index, startTime-200_000, 300_000, 0))
+	}
+	state := newState(entries...)
+	refusing, uncontacted := newMemberPool(state), newMemberPool(state)
+	var lastRefusedAt, lastFlaggedAt int64
+	for now := int64(resumedAt); now < resumedAt+2*maxDrainPeriod; now += slotDuration {
+		if uncontacted.IsIncomplete(state, now) {
+			lastFlaggedAt = now
+		}
+		uncontacted.ObserveCheckpoint(now, state, now)
+		refusing.ObserveCheckpoint(now, state, now)
+		if refusing.AdmitEscalation(now) != nil {
+			lastRefusedAt = now
+		}
+	}
+	if lastRefusedAt < resumedAt+maxDrainPeriod || lastFlaggedAt < lastRefusedAt+escalationRetryPeriod || lastFlaggedAt > resumedAt+maxDrainPeriod+stallRecoveryPeriod {
+		t.Fatalf("refusals ended %d ms and the flag %d ms after the stall", lastRefusedAt-resumedAt, lastFlaggedAt-resumedAt)
 	}
 }
