@@ -7,11 +7,12 @@ import (
 
 // SubmitRequest asks the cohort that owns a record to save it.
 type SubmitRequest struct {
-	_            struct{} `cbor:",toarray"`
+	_ struct{} `cbor:",toarray"`
+	// IsEscalated asks any member to hold the record, and to acknowledge that at once with an empty response.
+	// It comes first, so that a server can read it without decoding the request.
+	IsEscalated  bool
 	Cohort       epoch.CohortID
 	Registration snapshot.Registration
-	// IsEscalated asks any member to hold the record, and to acknowledge that at once with an empty response.
-	IsEscalated bool
 }
 
 // SubmitResponse is a seat's answer to a SubmitRequest.

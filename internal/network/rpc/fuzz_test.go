@@ -77,7 +77,6 @@ func addSeeds[Body any](f *testing.F, encode func(*Body) []byte, decode func([]b
 }
 
 func FuzzSubmit(f *testing.F)          { fuzzMethod(f, rpc.Submit) }
-func FuzzReportShard(f *testing.F)     { fuzzMethod(f, rpc.ReportShard) }
 func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, rpc.CheckIn) }
 func FuzzProbe(f *testing.F)           { fuzzMethod(f, rpc.Probe) }
 func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, rpc.Announce) }

@@ -47,6 +47,8 @@ type Method[Request, Response any] struct {
 	MaxRequestLength int
 	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
 	MaxResponseLength int
+	// ExpendablePrefix starts the bodies for which transport.RequestProfile.IsExpendable is set.
+	ExpendablePrefix string
 	// Class is the priority of the request and the response, on both sides.
 	Class transport.Class
 	// Cost is the handler's typical CPU time, which is billed to the sender's host. Zero selects defaultCost.
@@ -170,5 +172,5 @@ func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Con
 		return m.EncodeResponse(response), nil
 	}
 	profile := transport.RequestProfile{Class: m.Class, Cost: cmp.Or(m.Cost, defaultCost), MaxSize: headerLength + m.MaxRequestLength}
-	mux.routes[m.Kind].Store(&route{profile, serve})
+	mux.routes[m.Kind].Store(&route{profile, []byte(m.ExpendablePrefix), serve})
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,9 @@ import (
 const malformedCost = 10 * time.Millisecond
 
 type route struct {
-	profile transport.RequestProfile
-	serve   func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
+	profile          transport.RequestProfile
+	expendablePrefix []byte
+	serve            func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
 }
 
 // Mux dispatches the requests of one network by kind. It is safe for concurrent use.
@@ -37,7 +39,9 @@ func (m *Mux) MalformedCount() uint64 { return m.malformedCount.Load() }
 // GetProfile is a transport.Config.GetProfile. A request without a handler gets its error as a lookup.
 func (m *Mux) GetProfile(prefix []byte) transport.RequestProfile {
 	if found := m.findRoute(prefix); found != nil {
-		return found.profile
+		profile := found.profile
+		profile.IsExpendable = len(found.expendablePrefix) > 0 && bytes.HasPrefix(prefix[headerLength:], found.expendablePrefix)
+		return profile
 	}
 	return transport.RequestProfile{Cost: defaultCost, MaxSize: transport.MaxDatagramMessageSize}
 }

@@ -108,7 +108,7 @@ func (a *admission) assignClass(request *requestContext, class Class) (err error
 	now := time.Now()
 	if wait := now.Sub(request.arrivedAt); wait > a.waits.getMaxWait(class, now) {
 		a.waits.addSample(wait, class, now)
-		return a.shedRequest(class)
+		return a.shedRequest(request, class)
 	}
 	if !request.isOneWay && class < ClassControl {
 		class, err = a.admitResponse(request.source, class)
@@ -140,8 +140,8 @@ func selectResponseClass(requestClass Class, response []byte) Class {
 }
 
 // shedRequest refuses a request of class for lack of CPU time or memory.
-func (a *admission) shedRequest(class Class) error {
-	if class == ClassControl {
+func (a *admission) shedRequest(request *requestContext, class Class) error {
+	if class == ClassControl && !request.isExpendable {
 		a.counters.shedWrites.Add(1)
 	}
 	return a.refuseRequest(overloadHoldTime)

@@ -66,4 +66,6 @@ type RequestProfile struct {
 	Cost time.Duration
 	// MaxSize is the size of the largest valid request, in bytes. The body of a larger stream request is not read.
 	MaxSize int
+	// IsExpendable exempts a datagram request of ClassControl from Statistics.ShedWrites.
+	IsExpendable bool
 }

@@ -15,12 +15,13 @@ type Handler func(ctx context.Context, from netip.AddrPort, request []byte) []by
 // requestContext is the context of a handler.
 type requestContext struct {
 	context.Context
-	admission *admission
-	source    source
-	payer     account
-	class     Class
-	isOneWay  bool
-	arrivedAt time.Time
+	admission    *admission
+	source       source
+	payer        account
+	class        Class
+	isOneWay     bool
+	isExpendable bool
+	arrivedAt    time.Time
 
 	dispatcher *dispatcher // Nil for a stream.
 	// activeQueue is the queue in which the handler counts as active, if any.

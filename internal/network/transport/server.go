@@ -95,6 +95,7 @@ func (s *datagramServer) restoreRequest(x *exchange) {
 func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	profile := s.endpoint.config.GetProfile(x.request[:min(len(x.request), ProfilePrefixSize)])
 	x.context = s.endpoint.makeRequestContext(getSource(x.route.Remote, x.isValidated), profile.Class, x.isOneWay, arrivedAt)
+	x.context.isExpendable = profile.IsExpendable
 	switch err := s.endpoint.admission.admitRequest(&x.context, profile.Cost); {
 	case errors.Is(err, errNeedsToken):
 	case err != nil:
@@ -106,7 +107,7 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	case s.memory.GetHeldAmount(x.context.payer) > 0:
 		x.rejectRequest(s.endpoint.admission.refuseRequest(0))
 	default:
-		x.rejectRequest(s.endpoint.admission.shedRequest(profile.Class))
+		x.rejectRequest(s.endpoint.admission.shedRequest(&x.context, profile.Class))
 	}
 }
 
