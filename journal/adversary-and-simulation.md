@@ -90,8 +90,8 @@ Each profile ran once through its seeds while the code kept changing, so no comm
 | `limit` | c69b111 | 600 | 0 | 2 |
 
 Seed 6146 of `fifth` is the expired renewal above, and passes at 345ff04 with the fix applied. Seed 9432 at 75229f3 is the
-missed header. The simulation only models the header cache, so real members may learn a header in more ways. Providers could close
-the gap by also escalating to each earlier cohort whose term has not ended.
+missed header. The simulation only models the header cache, so real members may learn a header in more ways. Providers now also escalate
+to a replaced cohort that they have used, until a quorum of it names a later header. The seed passes at 75229f3 with that change.
 
 ## Real sockets
 

@@ -102,6 +102,7 @@ type Registration struct {
 
 	// requested carries content. renewal keeps listed alive while it has other content.
 	requested, renewal *write
+	owners             ownerHistory
 	refreshedAt        int64
 	hasHeaderHint      bool
 	status             Status
@@ -183,6 +184,7 @@ func (r *Registration) Advance(now int64) Output {
 		return out
 	}
 	active, successor := r.findOwners(now, &out)
+	r.owners.setActive(now, active)
 	if active == nil {
 		r.status.Err = errNoOwner
 	}
@@ -191,7 +193,7 @@ func (r *Registration) Advance(now int64) Output {
 		return out
 	}
 	r.scheduleRefresh(now, &out)
-	if active == nil && successor == nil {
+	if active == nil && successor == nil && len(r.owners.predecessors) == 0 {
 		return out
 	}
 	r.signWrites(now, &out)
@@ -294,7 +296,7 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 		out.addDeadline(escalatesAt)
 		return
 	}
-	r.escalateWrite(now, w, []*owner{active, successor}, out)
+	r.escalateWrite(now, w, append([]*owner{active, successor}, r.owners.listPredecessors()...), out)
 }
 
 func (r *Registration) getEscalationTime(w *write, isRenewal bool) int64 {

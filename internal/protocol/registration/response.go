@@ -36,6 +36,9 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 	if r.requested == nil {
 		return nil
 	}
+	if err == nil && response.ActiveGeneration > call.owner.id.Generation {
+		r.owners.recordInformedSeat(call)
+	}
 	if err == nil {
 		err = r.checkResponse(call, response)
 	}
@@ -115,6 +118,7 @@ func (r *Registration) overtakeRecord(saved record.Record) error {
 }
 
 func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt *snapshot.Receipt) {
+	r.owners.recordReceipt(signer)
 	r.status.Confirmation = &Confirmation{
 		Record:     saved,
 		Receipt:    receipt,
