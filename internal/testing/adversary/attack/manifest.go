@@ -20,7 +20,7 @@ func (a *manifestAttacker) observeRequest(request *message.HostRequest) {
 	if request.Report != nil {
 		a.reports.add(a.Now(), request.Report.Proof)
 	}
-	if m := request.Manifest; m != nil && m.Vote != nil {
+	if m := request.Manifest; m != nil && m.Vote != nil && m.Sender >= 0 && m.Sender < len(a.Cohort.Members) {
 		a.addVote(m)
 	}
 }
