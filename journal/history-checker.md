@@ -63,6 +63,8 @@ One run each, 100 peers, 40 s. Every control had zero violations.
 
 The redraw mutant first survived, because QUIC handshakes saturated the machine and 34 of 9,000 samples were
 complete. Zero violations mean little without `complete_fraction` and `checked`. The scenario now uses datagrams.
+It survived again with 20.26% once seekers avoided servers that had failed. With random server selection, which the
+control also gets, three runs had 20.90% to 21.51%.
 The fsync mutant shows as revived withdrawals; restarted providers advertise again, which repairs lost registrations.
 
 ## Defects found in the system

@@ -35,6 +35,8 @@ func listMutants() []mutant {
 				l.query.Seed = sampling.NewSeed()
 				clear(failures)
 			}`)},
+		// Seekers select servers at random. Otherwise they soon avoid the liars, and few samples are redrawn.
+		stimulus:  []overlay.Edit{overlay.PrependStatements("internal/network/request", "costModel.computeCost", "if m.length > 0 { return import0.N(time.Second) }", "math/rand/v2")},
 		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "streams.0.rate.0.per_second=600", "parameters.split_threshold=2048"},
 		expected:  checker.CheckAttackerShare,
 	}, {
