@@ -38,6 +38,7 @@ type delayController struct {
 	drainRate       float64
 	stepCount       int
 	spacingExponent int
+	latestSample    delaySample
 }
 
 func (s *delaySample) isCongested() bool {
@@ -49,6 +50,7 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	if sample.sentAt.Before(c.decreasedAt) {
 		return false
 	}
+	c.latestSample = sample
 	if !sample.isCongested() {
 		c.resetCongestion()
 		c.considerIncrease(sample, now)
@@ -110,6 +112,14 @@ func (c *delayController) setRate(rate float64, now time.Time) {
 func (c *delayController) resetCongestion() {
 	c.congestedCount = 0
 	c.drainRate = 0
+}
+
+// estimateBacklogDelay returns the time in which the endpoint's own bytes leave a queue that is not congested.
+func (c *delayController) estimateBacklogDelay(now time.Time) time.Duration {
+	if now.Sub(c.latestSample.sentAt) > probeTimeout {
+		return 0
+	}
+	return min(max(c.latestSample.queueDelay, 0), computeTransferTime(congestedBacklog, c.rate), maxPause)
 }
 
 // getProbeSpacing returns the number of bytes between two probes.

@@ -164,6 +164,8 @@ func (s *scheduler) writeAllowed(entry *outgoing, now time.Time) error {
 	s.prober.addCandidate(entry)
 	for _, reference := range s.prober.renewReferences(size, now) {
 		s.writeProbe(reference, now)
+		// A base round trip that includes the endpoint's own backlog can hide a full queue. Later probes lower it.
+		s.shaper.pauseUntil(now.Add(s.uplink.estimateBacklogDelay(now)))
 	}
 	err := s.writeDatagrams(entry, count, now)
 	if reference := s.prober.recordSent(size, s.uplink.getProbeSpacing(), now); reference != nil {
@@ -199,7 +201,7 @@ func (s *scheduler) handleEcho(echo *packet, arrivedAt time.Time) {
 		now := time.Now()
 		sample.discountStalls(holdTime + now.Sub(arrivedAt))
 		if s.uplink.addSample(sample, now) {
-			s.shaper.pausedUntil = now.Add(min(sample.estimateDrainTime().Sub(now), maxPause))
+			s.shaper.pauseUntil(now.Add(min(sample.estimateDrainTime().Sub(now), maxPause)))
 		}
 		setPacingRate(s.shaper.pacer, s.uplink.rate, now)
 	}

@@ -63,6 +63,13 @@ func (s *shaper) getPacingRate(class Class) float64 {
 	return s.getLinkRate()
 }
 
+// pauseUntil never shortens a pause.
+func (s *shaper) pauseUntil(deadline time.Time) {
+	if deadline.After(s.pausedUntil) {
+		s.pausedUntil = deadline
+	}
+}
+
 func setPacingRate(pacer *rate.Limiter, linkRate float64, now time.Time) {
 	pacer.SetLimitAt(now, rate.Limit(linkRate))
 	pacer.SetBurstAt(now, computePacingBurstSize(linkRate))
