@@ -32,6 +32,21 @@ completed 699, 719 and 740 lookups/s with silence, and 335 and 364 with refusals
 The seekers' circuit breaker cut the bytes of a failing lookup from 2.4 to 0.4 kB at the end of an overload (one run, busy
 machine). It did not restore goodput. We did not measure the discount of CPU stalls or the floor for unused rates by themselves.
 
+## Renewing the base round trip
+
+Goodput on 1 Mbit/s uplinks sometimes fell in the last step of `test/overload`, and one member's certificates
+became late from second 31 on. The prober renews its base round trips after 30 s. A new base included up to 130 ms of
+the endpoint's own backlog, so a full queue of 250 ms could stay below the congestion threshold. The scheduler now lets
+that backlog drain at a renewal. Complete lookups per second at 250 offered, in virtual time:
+
+| | Runs | Worst | Median |
+|---|---|---|---|
+| Before | 48 | 19.5 | 28.4 |
+| With the pause | 64 | 26.8 | 29.4 |
+
+One of those 64 runs still had a failure after the overload: a search of the circuit breaker asked one server, which
+was momentarily busy. Such a search now asks a second server if the first fails.
+
 ## What still fails
 
 ![Goodput against offered load](load-control.svg)

@@ -18,6 +18,8 @@ const (
 	maxOutageDelay = 4 * time.Second
 	// Every fullSearchInterval-th search of an outage is a full one, because hints may lead only to liars.
 	fullSearchInterval = 8
+	// The other searches ask up to narrowCallCount servers in turn, because one can be busy without an overload.
+	narrowCallCount = 2
 )
 
 // searchScope is how much a search may ask.
@@ -25,7 +27,7 @@ type searchScope uint8
 
 const (
 	scopeFull searchScope = iota
-	scopeOneServer
+	scopeNarrow
 	scopeNone
 )
 
@@ -59,7 +61,7 @@ func (b *circuitBreaker) admitSearch(topic record.TopicID) (searchScope, error) 
 	if outage.searchCount%fullSearchInterval == 0 {
 		return scopeFull, nil
 	}
-	return scopeOneServer, nil
+	return scopeNarrow, nil
 }
 
 func (b *circuitBreaker) recordFailure(topic record.TopicID, cause error) {

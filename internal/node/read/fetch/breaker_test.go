@@ -27,7 +27,7 @@ func TestCircuitBreakerThrottlesOnlyTheFailingTopic(t *testing.T) {
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		if full, narrow := countByScope[scopeFull], countByScope[scopeOneServer]; full < 3 || full > 6 || narrow < 13 || narrow > 28 {
+		if full, narrow := countByScope[scopeFull], countByScope[scopeNarrow]; full < 3 || full > 6 || narrow < 13 || narrow > 28 {
 			t.Errorf("countByScope=%v in one minute, expected a search every 2 to 4 s and few full ones", countByScope)
 		}
 		otherScope, _ := breaker.admitSearch(other)

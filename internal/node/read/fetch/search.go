@@ -120,8 +120,8 @@ func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
 		InitialCount: first.InitialCount, MaxCallCount: first.MaxCallCount, HedgeCount: maxPinWidth - 1,
 		ResponseLength: snapshot.EstimateIndexProofLength(1), CallTimeout: pinTimeout, PlanPass: s.planPass,
 	}
-	if s.scope == scopeOneServer {
-		policy = request.Policy{MaxCallCount: 1, ResponseLength: policy.ResponseLength, CallTimeout: pinTimeout}
+	if s.scope == scopeNarrow {
+		policy = request.Policy{MaxCallCount: narrowCallCount, ResponseLength: policy.ResponseLength, CallTimeout: pinTimeout}
 	}
 	return request.Execute(ctx, s.client.engine, policy, first.Tiers, s.callServer, func(server netip.AddrPort, response *message.PinResponse) error {
 		err := s.handleResponse(ctx, server, response)
