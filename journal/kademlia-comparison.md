@@ -97,3 +97,48 @@ two more cores. So although we went from 8.5 to 6.7 ms and doubled our sustained
 
 Verification, rounds and authorities are 3.4 ms before a datagram is sent. Five times needs cheaper cryptography;
 [read-path.md](read-path.md) lists what we rejected.
+
+## CPU time: 1820a8e against d8e7626 and Kademlia
+
+`compare-saturation.json` with `--set saturate=false`, and `rate_scale` 3 for cohortnet (3,005/s) or 1.4 for Kademlia (1,403/s,
+through the `bench/compare` of d8e7626). The three ran in turn, three times.
+
+| | Kademlia | d8e7626 | 1820a8e |
+|---|---|---|---|
+| CPU ms per lookup | 22.1, 19.1, 18.8 | 6.47, 5.97, 6.10 | crashed, 6.48, 6.84 |
+| Complete | 97.4, 100, 100% | 100% | 100% |
+| p99, ms | infinite, 766, 96 | 357, 31, 106 | 48, 96 |
+| p99.9, ms | infinite, 1,745, 165 | 717, 114, 155 | 776, 761 |
+| kB per lookup, hot topic | | 25.2 to 26.4 | 18.3 |
+| kB per lookup, smaller topics | | 36.0 to 36.9 | 16.9, 18.6 |
+| Peer cores | | 5.8 to 6.2 | 6.2, 6.8 |
+| Seeker cores | | 11.9 to 13.0 | 12.9, 13.3 |
+| Seeker memory, GiB | | 8.2 to 8.3 | 3.1, 3.2 |
+| Attackers in samples | 26.1 to 26.3% | 20.0% | 20.0% |
+| Busiest peer, Mbit/s | 71, 48, 40 | 2.7 to 2.9 | 3.0, 3.1 |
+
+Bytes and memory fell, but CPU time did not. The ratio of the medians to Kademlia is **2.9**, against 3.1 for d8e7626 and a revised
+target of 4. No finished run had a violation. The crash was an index out of range in a peer process. We kept no stack trace; the
+likely cause is an unchecked sender index in the liars' code, which 4c6eed3 fixes. The baseline 13ee1cb was not rerun.
+
+## Four regions on a host short of CPU: e3c9073
+
+The host was contended, so these runs of `regions.json` do not test the latency targets. Kademlia ran alone, alternating with
+d8e7626 and e3c9073, which ran simultaneously and unpinned on the same 32 cores. Each run took 150 to 160 s.
+
+| | Kademlia | d8e7626 | e3c9073 |
+|---|---|---|---|
+| Wait for the host's CPUs, core-seconds | 2,895, 1,907, 1,215 | 2,414, 1,910, 311 | the same runs |
+| Complete | 47.1, 99.98, 100% | 96.0, 100, 100% | **0, 27.9, 98.35%** |
+| Peer cores | | 4.2, 3.7, 4.8 | 9.2, 11.5, 6.6 |
+| Third run: hot topic, p50 and p99 | 102, 350 ms | 80, 482 ms | 65 ms, infinite |
+| Third run: smaller topics | 962, 10,004 ms | 98, 482 ms | 76, 1,369 ms |
+| Third run: first-time seekers | 597, 1,121 ms | 449, 884 ms | 245 ms, infinite |
+| Third run: kB per lookup on these streams | | 32.7, 38.4, 121.0 | 18.2, 13.8, 31.7 |
+| Third run: CPU ms per lookup | 205 | 65 | 88 |
+| Third run: attackers in samples | 31.3% | 20.05% | 20.1% |
+| Third run: busiest peer, Mbit/s | 3.6 | 1.1 | 0.6 |
+
+No run had a violation, but e3c9073 collapsed under starvation that d8e7626 survived. Most failed lookups were stale or incomplete;
+we did not find the cause. In its third run the hot p99 was infinite in the first 10 s, and 85 to 169 ms in each later 10 s,
+against 445 to 486 ms for d8e7626.
