@@ -142,3 +142,7 @@ d8e7626 and e3c9073, which ran simultaneously and unpinned on the same 32 cores.
 No run had a violation, but e3c9073 collapsed under starvation that d8e7626 survived. Most failed lookups were stale or incomplete;
 we did not find the cause. In its third run the hot p99 was infinite in the first 10 s, and 85 to 169 ms in each later 10 s,
 against 445 to 486 ms for d8e7626.
+
+One later run of 8e269fb, alone on a quiet host (2 core-seconds of wait), was 100% complete without a violation. The p99 was 113 ms on the
+hot topic, 152 ms on smaller topics and 919 ms for first-time seekers, whose target is 430. Lookups took 18.3, 13.7 and 28.6 kB,
+and the peers 3.9 cores.
