@@ -14,3 +14,5 @@ every write to 12 coordinators every few seconds. The remedy for censorship thus
 
 The stall itself had two other causes, which were fixed at the same time: duplicate batches in a ramp of first records, and a
 rate controller that took CPU delay for a slow uplink. The gain of this change alone was not measured.
+
+Shedding must apply to escalations only. With that restriction, `withdrawal-wave` rose from 82% complete to 99.5 and 98.2%.

@@ -15,3 +15,21 @@ changed both code and hardware, so neither shows what the code gained alone.
 
 Pacing the copies failed once: delaying a member's first copy by up to 11 s cut the backlog that a cohort clears in
 time below 6,000 records. The first copy now leaves at once.
+
+## Under load
+
+Two runs on 126 machines reached 5,000 lookups/s. Neither had a violation, and both missed the completeness target.
+
+| Build | Event | Result |
+|---|---|---|
+| about e7d933c | one-way partition for 20 s | no hot lookup was complete for 40 s; recovery took 48 s |
+| about e7d933c | one region cut off for 90 s | no lookup was complete in the 140 s after the heal |
+| 5538118, which lets a replaced cohort drain for longer | the same cut | no recovery in 95 s on the host that we watched, so the drain was not the cause, or not the only one |
+| 5538118 | headers with a 17th cohort at 569 s, and with 64 instead of 16 hot shards at 659 s | 100% complete until 650 s, then 38 to 100% per 10 s; 94.6% overall |
+
+The refusals began in the 10 s after the split header, which split all 16 shards at once. Bytes per lookup tripled, and the
+machines ran out of CPU time. Our first guess was a leak, because the peers' heap had grown from 400 to 700 MiB per machine.
+The provider count was constant, so we suspect that the split was unnecessary: tickets of departed providers count for 4 hours.
+
+Not tried: splitting by live records, splitting one shard per header, and a longer `assignmentLifetime`, whose 4 generations
+are now only a quarter of an epoch. [cpu-throttle.patch](cpu-throttle.patch) is an unfinished prototype against CPU overload.
