@@ -42,11 +42,6 @@ type Cohort struct {
 	getSeatKeyTree func() merkle.Tree[struct{}]
 }
 
-// EstimateDescriptorLength returns the size in bytes of an encoded descriptor with IPv4 addresses.
-func EstimateDescriptorLength(memberCount, replicaCount int) int {
-	return (memberCount+1)*packedMemberLength + replicaCount*packedAddressLength
-}
-
 // HashDescriptor returns CohortInfo.Descriptor for the codec encoding of a descriptor.
 func HashDescriptor(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) }
 

@@ -42,8 +42,3 @@ func (c *Client) MakePadding(server netip.AddrPort, responseLength int) []byte {
 	}
 	return make([]byte, responseLength/amplificationFactor)
 }
-
-// ComputeResponseLimit returns the largest response that a first request with padding obtains in one round trip.
-func ComputeResponseLimit(padding []byte) int {
-	return max(unpaddedResponseLength, amplificationFactor*len(padding))
-}

@@ -98,13 +98,6 @@ func (t *PeerTable) Get(address netip.AddrPort) PeerState {
 	}
 }
 
-// GetLongRoundTrip returns a time that few servers' round trips exceed, or zero before the first reply.
-func (t *PeerTable) GetLongRoundTrip() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.overall.smoothed + 2*t.overall.variation
-}
-
 // GetPaths returns the summary of all round trips.
 func (t *PeerTable) GetPaths() Paths {
 	t.mutex.Lock()
