@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"example.com/cohortnet/internal/authority/ledger"
@@ -102,8 +101,5 @@ func saveJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := storage.WriteFile(storage.OS{}, path, append(data, '\n')); err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
+	return storage.WritePublicFile(path, append(data, '\n'))
 }

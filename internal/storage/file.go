@@ -49,6 +49,24 @@ func WriteFile(fileSystem FS, path string, data []byte) error {
 	return nil
 }
 
+// WritePublicFile is WriteFile for a file that any user may read. The file has its mode before it
+// appears at path, so another process may read or remove it at once.
+func WritePublicFile(path string, data []byte) error { return WriteFile(publicOS{}, path, data) }
+
+// publicOS is an OS whose files have mode 0644, whatever the umask.
+type publicOS struct{ OS }
+
+func (o publicOS) OpenFile(path string) (File, error) {
+	file, err := o.OS.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o644); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 // replaceFile renames a synced temporary file over path, without syncing the
 // directory. After an error, path is unchanged.
 func replaceFile(fileSystem FS, path string, data []byte) error {
