@@ -1,13 +1,9 @@
 package authority
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/netip"
-	"slices"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
@@ -59,34 +55,4 @@ func GenerateNetwork(random io.Reader, name string, parameters epoch.Parameters,
 	}
 	genesis, err := NewGenesis(name, parameters, authorities)
 	return genesis, secrets, err
-}
-
-// FindLoopbackAddresses returns addresses for authorityCount authorities on 127.0.0.1 that are free now.
-// The ports lie below the usual ephemeral ranges, so that no other socket takes one during a restart.
-func FindLoopbackAddresses(authorityCount int) ([]Addresses, error) {
-	const firstPort, portCount, maxFailureCount = 10_000, 22_000, 1000
-	var found []Addresses
-	for failureCount := 0; len(found) < authorityCount; {
-		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), firstPort+rand.N[uint16](portCount))
-		pair := Addresses{Peer: address, Consensus: address}
-		err := checkPortIsFree(address)
-		if err == nil && !slices.Contains(found, pair) {
-			found = append(found, pair)
-		} else if failureCount++; failureCount == maxFailureCount {
-			return nil, errors.Join(fmt.Errorf("found %d free loopback ports for authorityCount=%d", len(found), authorityCount), err)
-		}
-	}
-	return found, nil
-}
-
-func checkPortIsFree(address netip.AddrPort) error {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
-	if err != nil {
-		return err
-	}
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-	if err == nil {
-		err = socket.Close()
-	}
-	return errors.Join(err, listener.Close())
 }

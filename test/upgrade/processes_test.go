@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/cohortnet/internal/authority"
 )
 
 const (
@@ -48,11 +49,10 @@ func newProcessNetwork(t *testing.T, binaryPath string) *processNetwork {
 	n := &processNetwork{t: t, directory: t.ArtifactDir(), binaryPath: binaryPath}
 	n.run("init", "--dir", n.directory, "--authority-count", fmt.Sprint(authorityCount), "--set", fmt.Sprint("cohort_size=", nodeCount),
 		"--set", "cohort_count=2", "--set", "split_threshold=4", "--set", "puzzle_bits=8")
-	for range nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
-		defer func() { requireNoError(t, listener.Close()) }()
-		n.apiAddresses = append(n.apiAddresses, listener.Addr().String())
+	addresses, err := authority.FindLoopbackAddresses(nodeCount)
+	requireNoError(t, err)
+	for _, address := range addresses {
+		n.apiAddresses = append(n.apiAddresses, address.Peer.String())
 	}
 	t.Cleanup(n.stopProcesses)
 	return n
