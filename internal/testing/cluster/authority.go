@@ -26,7 +26,8 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 }
 
 // RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds
-// its sockets to listenHost, and passes the UDP ones through wrapConn.
+// its sockets to listenHost, and passes the UDP ones through wrapConn. The process must exit when it
+// returns: it omits the clean shutdown, which waits for the disk.
 func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
 	wrapConn func(net.PacketConn) net.PacketConn,
 ) error {
@@ -46,10 +47,9 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())
 		config.WrapHandler, config.WrapNetwork, config.RewriteBatch = liar.WrapHandler, liar.WrapNetwork, liar.RewriteBatch
 	}
-	authority, err := authority.Start(config)
-	if err != nil {
+	if _, err := authority.Start(config); err != nil {
 		return err
 	}
 	process.TuneAuthorityRuntime(ctx)
-	return authority.Close()
+	return nil
 }

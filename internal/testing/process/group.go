@@ -98,21 +98,28 @@ func (g *Group) Start(logPath string, output *os.File, arguments ...string) (*Ch
 }
 
 // Close stops all children and waits for them. Its only error is ErrShutdownTimeout.
-func (g *Group) Close() error {
+func (g *Group) Close() (err error) {
 	_ = errors.Join(g.pipeWriter.Close(), g.pipeReader.Close())
-	timeout := time.AfterFunc(shutdownTimeout, func() {
-		for _, child := range g.children {
-			child.Kill()
-		}
-	})
 	for _, child := range g.children {
 		_ = child.Resume() // It fails only for a child that has exited or cannot be paused.
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
 	for _, child := range g.children {
-		<-child.exited
+		err = errors.Join(err, child.waitOrKill(ctx))
 	}
-	if !timeout.Stop() {
-		return ErrShutdownTimeout
+	return err
+}
+
+func (c *Child) waitOrKill(ctx context.Context) error {
+	select {
+	case <-c.exited:
+	case <-ctx.Done():
+	}
+	// A child that has called exit keeps its exit code, even if a thread is still waiting for the disk.
+	wasRunning := c.process.Kill() == nil
+	if err := c.Wait(); wasRunning && err != nil {
+		return fmt.Errorf("%w: %w", ErrShutdownTimeout, err)
 	}
 	return nil
 }

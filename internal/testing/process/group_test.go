@@ -49,6 +49,20 @@ func TestCloseStopsPausedChildWithoutKillingIt(t *testing.T) {
 	}
 }
 
+func TestShutdownTimeoutNamesOnlyTheKilledChild(t *testing.T) {
+	_, failed := startChild(t, "fail")
+	_, running := startChild(t, "wait-for-parent")
+	<-failed.exited
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if err := failed.waitOrKill(expired); err != nil {
+		t.Errorf("err=%v, expected none for a child that exited earlier", err)
+	}
+	if err := running.waitOrKill(expired); !errors.Is(err, ErrShutdownTimeout) || !strings.Contains(err.Error(), "child.log") {
+		t.Errorf("err=%v, expected ErrShutdownTimeout with the path of the log", err)
+	}
+}
+
 func TestWaitReportsKill(t *testing.T) {
 	_, child := startChild(t, "wait-for-parent")
 	child.Kill()

@@ -17,7 +17,11 @@ func (c *Config) getLiarCountsPath(worker WorkerID) string {
 
 // writeLiarCounts stores how many messages each behavior has affected in this process.
 func (e *environment) writeLiarCounts(worker WorkerID) error {
-	return cluster.WriteJSON(e.getLiarCountsPath(worker), e.testbed.Coalition.GetFaultCounts())
+	data, err := json.Marshal(e.testbed.Coalition.GetFaultCounts())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(e.getLiarCountsPath(worker), data, 0o600) // On a busy disk, a sync can outlast the shutdown timeout.
 }
 
 // sumLiarCounts writes the totals of all workers to liars.json.

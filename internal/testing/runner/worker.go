@@ -20,7 +20,7 @@ type workerArgument struct {
 }
 
 // RunWorker runs one worker until ctx ends or, for seekers, until all lookups have ended. It does
-// not stop the peers that it started: the process must exit when it returns.
+// not stop the peers or the authority that it started: the process must exit when it returns.
 func RunWorker(ctx context.Context, encodedArgument string, logOutput io.Writer) error {
 	var argument workerArgument
 	if err := json.Unmarshal([]byte(encodedArgument), &argument); err != nil || argument.Config == nil {
