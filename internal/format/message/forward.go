@@ -2,7 +2,11 @@ package message
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -10,11 +14,48 @@ import (
 // ForwardedRenewalOverhead is the encoded length of a ForwardedRenewal without its ticket, in bytes.
 const ForwardedRenewalOverhead = 147
 
-// ForwardedWrites holds the writes that a seat passes to a coordinator.
+// FingerprintLength makes a collision between two records of an attacker cost 2^48 signatures.
+const FingerprintLength = 12
+
+// Fingerprint identifies a record together with its ticket.
+type Fingerprint [FingerprintLength]byte
+
+// ComputeFingerprint returns the fingerprint of entry.
+func ComputeFingerprint(entry snapshot.Entry) Fingerprint {
+	digest := sha256.Sum256(slices.Concat(entry.Record.Bytes(), entry.Ticket))
+	return Fingerprint(digest[:])
+}
+
+// Fingerprints is encoded as one byte string.
+type Fingerprints []Fingerprint
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (f Fingerprints) MarshalBinary() (data []byte, _ error) {
+	for _, fingerprint := range f {
+		data = append(data, fingerprint[:]...)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (f *Fingerprints) UnmarshalBinary(data []byte) error {
+	if len(data)%FingerprintLength != 0 {
+		return fmt.Errorf("%w: fingerprints have length=%d, expected a multiple of %d", codec.ErrMalformed, len(data), FingerprintLength)
+	}
+	*f = nil
+	for chunk := range slices.Chunk(data, FingerprintLength) {
+		*f = append(*f, Fingerprint(chunk))
+	}
+	return nil
+}
+
+// ForwardedWrites is one step in passing writes from a seat to a coordinator.
 type ForwardedWrites struct {
 	_             struct{} `cbor:",toarray"`
 	Registrations []snapshot.Registration
 	Renewals      []ForwardedRenewal
+	// Offered lists writes that the sender holds. The coordinator replies with those that it lacks in Requested.
+	Offered, Requested Fingerprints
 }
 
 // ForwardedRenewal is a registration without the content that it shares with the stored record, so its

@@ -198,10 +198,15 @@ func (p *Pool) findObligation(w *write, lastStored *snapshot.Entry, state State,
 	writeKind, isDue := classifyWrite(w.Entry, stored)
 	return obligation{
 		heldAt:    heldAt,
-		deadline:  max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored)),
+		deadline:  p.getDeadline(w, writeKind, stored, timestamp),
 		isRenewal: writeKind == kindRenewal,
 		holdTime:  min(p.getSchedule(w.Record).getHoldTime(), inheritedHoldTime),
 	}, isDue
+}
+
+// getDeadline returns the first timestamp at which a checkpoint without w, which is held, is incomplete.
+func (p *Pool) getDeadline(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
+	return max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored))
 }
 
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.

@@ -30,9 +30,10 @@ type cohortModel struct {
 	laneBudgets           [honestCoordinatorCount]int
 	state                 mapState
 	batched               []snapshot.Entry
-	inFlight              []Forward
+	inFlight              []func(now int64)
 
 	completeAt, maxCompleteAge int64
+	offerCount, forwardedCount int
 }
 
 func newCohortModel(t *testing.T, stored []snapshot.Entry) *cohortModel {
@@ -70,27 +71,40 @@ func (m *cohortModel) renewHonestLeases(now int64) {
 	}
 }
 
+// exchangeForwards delivers the messages of the previous step. An offer and its request take one step, and the writes another.
 func (m *cohortModel) exchangeForwards(now int64) {
-	for _, forward := range m.inFlight {
-		length := 0
-		for _, entry := range forward.Entries {
-			length += entry.GetFullLength()
+	deliveries := m.inFlight
+	m.inFlight = nil
+	for _, deliver := range deliveries {
+		deliver(now)
+	}
+	for _, p := range slices.Concat(m.members, m.coordinators) {
+		offer, ok := p.OfferWrites(now)
+		if ok {
+			m.offerCount++
 		}
-		for _, entry := range forward.Renewals {
-			length += len(codec.Encode(message.NewForwardedRenewal(entry)))
-		}
-		for _, entry := range slices.Concat(forward.Entries, forward.Renewals) {
-			if forward.SeatIndex < honestCoordinatorCount {
-				m.sendEntry(m.coordinators[forward.SeatIndex:][:1], now, entry, Forwarded)
-			}
-		}
-		if length > MaxForwardLength {
-			m.t.Fatalf("forward has %d bytes, limit is %d", length, MaxForwardLength)
+		if ok && offer.SeatIndex < honestCoordinatorCount {
+			m.inFlight = append(m.inFlight, func(now int64) { m.requestWrites(now, p, offer) })
 		}
 	}
-	m.inFlight = nil
-	for _, p := range append(m.members, m.coordinators...) {
-		m.inFlight = append(m.inFlight, p.Forward(now)...)
+}
+
+func (m *cohortModel) requestWrites(now int64, holder *Pool, offer Offer) {
+	recipients := m.coordinators[offer.SeatIndex:][:1]
+	forward := holder.ForwardWrites(now, offer.SeatIndex, recipients[0].SelectMissing(offer.Fingerprints))
+	length := 0
+	for _, entry := range forward.Entries {
+		length += entry.GetFullLength()
+	}
+	for _, entry := range forward.Renewals {
+		length += len(codec.Encode(message.NewForwardedRenewal(entry)))
+	}
+	if length > MaxForwardLength {
+		m.t.Fatalf("forward has %d bytes, limit is %d", length, MaxForwardLength)
+	}
+	for _, entry := range slices.Concat(forward.Entries, forward.Renewals) {
+		m.forwardedCount++
+		m.inFlight = append(m.inFlight, func(now int64) { m.sendEntry(recipients, now, entry, Forwarded) })
 	}
 }
 
@@ -122,6 +136,15 @@ func (m *cohortModel) runSlot(now int64) {
 		}
 		if m.laneBudgets[i] < 0 {
 			m.t.Fatalf("batch exceeds its limit by %d bytes", -m.laneBudgets[i])
+		}
+	}
+}
+
+func (m *cohortModel) runUntil(until int64) {
+	for now := int64(startTime + 250); now <= until; now += 250 {
+		m.exchangeForwards(now)
+		if now%slotDuration == 0 {
+			m.runSlot(now)
 		}
 	}
 }
@@ -209,6 +232,14 @@ func sendToCoordinatorsAndOneMember(m *cohortModel, now int64, keyIndex int, ent
 	sendToOneMember(m, now, keyIndex, entry)
 }
 
+// sendWithDecoys hides a few writes that the coordinators lack among many that they have.
+func sendWithDecoys(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry) {
+	if keyIndex%50 != 0 {
+		m.sendEntry(m.coordinators, now, entry, Submitted)
+	}
+	m.sendEntry(m.members[:1], now, entry, Escalated)
+}
+
 // The directory splits a cohort above 4,096 ticket units, and defers tickets above 8,192.
 func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
 	largeFloodTargets := []sendFunc{sendToCoordinatorsAndOneMember}
@@ -219,6 +250,7 @@ func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
 	}{
 		{flood{"few late renewals", 66, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
 		{flood{"steady late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
+		{flood{"steady late renewals with decoys", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, []sendFunc{sendWithDecoys}},
 		{flood{"simultaneous late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 1)}, allTargets},
 		{flood{"simultaneous late renewals of 60 s", 4_096, 60_000, 65_000, buildLateRenewals(60_000, 1)}, allTargets},
 		{flood{"alternating tickets", 2_048, 30_000, 45_000, buildAlternatingTickets}, largeFloodTargets},
@@ -250,12 +282,7 @@ func TestFalseFlagInSealEndsBeforeSealIsStale(t *testing.T) {
 	for keyIndex := range 300 {
 		sendToOneMember(m, startTime, keyIndex, newEntry(keyIndex, startTime, 300_000, 0))
 	}
-	for now := int64(startTime + 250); now <= startTime+epoch.MaxSnapshotAge; now += 250 {
-		m.exchangeForwards(now)
-		if now%slotDuration == 0 {
-			m.runSlot(now)
-		}
-	}
+	m.runUntil(startTime + epoch.MaxSnapshotAge)
 	if m.completeAt == startTime {
 		t.Errorf("no complete checkpoint within %d ms", epoch.MaxSnapshotAge)
 	}
@@ -279,5 +306,29 @@ func TestWithdrawalsGetShareOfBacklog(t *testing.T) {
 	addEntry(t, p, startTime, withdrawal, Submitted)
 	if !slices.ContainsFunc(p.SelectBatch(state, startTime, laneBytesPerSlot).Entries, withdrawal.Equals) {
 		t.Error("the batch lacks the withdrawal")
+	}
+}
+
+func TestBacklogThatCoordinatorsHoldCostsOneOfferPerSlot(t *testing.T) {
+	const keyCount, slotCount = 2_000, 20
+	m := newCohortModel(t, nil)
+	seats := slices.Concat(m.members, m.coordinators)
+	for keyIndex := range keyCount {
+		m.sendEntry(seats, startTime, newEntry(keyIndex, startTime, 300_000, 0), Escalated)
+	}
+	m.runUntil(startTime + slotCount*slotDuration)
+	if savedCount := len(m.state) - honestProviderCount; savedCount != keyCount || m.forwardedCount > 0 || m.offerCount > slotCount*len(seats) {
+		t.Errorf("savedCount=%d, forwardedCount=%d, offerCount=%d", savedCount, m.forwardedCount, m.offerCount)
+	}
+}
+
+func TestCoordinatorCanRequestEachOfferOnce(t *testing.T) {
+	p := newMemberPool(newState(newEntry(1, startTime-17_000, 30_000, 0)))
+	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
+	offer, _ := p.OfferWrites(startTime)
+	for _, test := range []struct{ seatIndex, expected int }{{offer.SeatIndex + 1, 0}, {offer.SeatIndex, 1}, {offer.SeatIndex, 0}} {
+		if actual := len(p.ForwardWrites(startTime, test.seatIndex, offer.Fingerprints).Renewals); actual != test.expected {
+			t.Errorf("%+v: forwarded %d renewals", test, actual)
+		}
 	}
 }

@@ -1,223 +1,185 @@
 package mempool
 
 import (
-	"math/bits"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
 const (
-	// forwardInterval is the least time, in ms, between two messages to one coordinator.
+	// forwardInterval is the least time, in ms, between two offers of a seat.
 	forwardInterval = 250
-	// A seat sends each coordinator heldBytesPerSecond of held writes, in bursts of heldBurstLength.
-	// All members of a full cohort together then use 3.6 Mbit/s of a coordinator's downlink.
-	heldBytesPerSecond = 2_800
-	heldBurstLength    = 8_000
+	// MaxOfferCount fingerprints fit one datagram together with their envelope.
+	MaxOfferCount = 88
 	// MaxForwardLength bounds the entries of one Forward, in bytes as sent.
-	MaxForwardLength = heldBurstLength + 2*record.MaxLength
-
-	// resendSlotCount is how many slots after its last copy a held write is forwarded anew.
-	resendSlotCount = 2
-	// A renewal is sent to priorityCopyCount coordinators before any change is sent. With 20% liars,
-	// all of them lie for 0.16% of renewals.
-	priorityCopyCount = 4
-	// Between two copies of a write, a seat waits for one part in copySpacingDivisor of the time that it can
-	// spare. A third of the cohort is honest and holds it too, so their first copies reach every coordinator.
-	copySpacingDivisor = 6
+	MaxForwardLength = 28_000
+	// An overdue write gets overdueWeight times the offers of one that is about to be. An attacker can fill
+	// the offers with writes that the coordinators have, but those are saved before they are overdue.
+	overdueWeight = 4
 )
 
-// Forward is a message for one coordinator, which passes each entry to Add as Forwarded.
+// Offer lists held writes for one coordinator, which passes them to SelectMissing.
+type Offer struct {
+	SeatIndex    int
+	Fingerprints []message.Fingerprint
+}
+
+// Forward holds the writes that a coordinator has requested. It passes each entry to Add as Forwarded.
 type Forward struct {
-	SeatIndex int
 	// Renewals have the content of the stored records, and travel without it. Entries travel in full.
 	Entries, Renewals []snapshot.Entry
 }
 
-// forwardingState records where a held write was sent.
-type forwardingState struct {
-	// linkOrder is random. With one order for all writes, the coordinator after a liar would get its whole share too.
-	linkOrder []int
-	// recipients has a bit for each coordinator that was sent the current entry.
-	recipients uint64
-	// copyCount includes the copies of replaced entries, so replacing a write gains no turn.
-	copyCount int
-	sentAt    int64
-	// isCompressible is set if the state holds the content of the write.
-	isCompressible bool
-}
-
-// forwarder divides a seat's bandwidth to the coordinators among its writes.
+// forwarder schedules the offers of a seat. Usually every member holds the same writes and the coordinators
+// have them too, so a seat sends one datagram at a time, and a write only on request.
 type forwarder struct {
-	// links has an element for each coordinator but the seat itself.
-	links         []link
+	// links has an element for each coordinator but the seat itself. The first one gets the next offer.
+	links         []*link
 	hasHeldWrites bool
-	forwardedAt   int64
+	// checkedAt is the time of the last scan. Unless a deadline is near, the next offer waits for regularOfferAt.
+	checkedAt, regularOfferAt int64
 }
 
-// link is a token bucket with the entries of the next message. The last entry can overdraw it, or
-// short entries would starve long ones.
+// link holds the writes that a coordinator can request, once.
 type link struct {
-	seatIndex         int
-	budgetLength      int
-	entries, renewals []snapshot.Entry
+	seatIndex int
+	offered   []*write
 }
 
-func (l *link) addWrite(w *write) {
-	if w.forwarding.isCompressible {
-		l.budgetLength -= message.ForwardedRenewalOverhead + len(w.Ticket)
-		l.renewals = append(l.renewals, w.Entry)
-		return
-	}
-	l.budgetLength -= w.GetFullLength()
-	l.entries = append(l.entries, w.Entry)
-}
-
-func newForwarder(config Config) (f forwarder) {
-	for seatIndex := range config.CoordinatorCount {
+func newForwarder(config Config, random *rand.Rand) (f forwarder) {
+	for _, seatIndex := range random.Perm(config.CoordinatorCount) {
 		if seatIndex != config.SeatIndex {
-			f.links = append(f.links, link{seatIndex: seatIndex, budgetLength: heldBurstLength})
+			f.links = append(f.links, &link{seatIndex: seatIndex})
 		}
 	}
 	return f
 }
 
-// GetForwardTime returns when Forward should next be called. ok is false if it has nothing to send,
+// GetOfferTime returns when OfferWrites should next be called. ok is false if the seat holds no write,
 // and while no certificates arrive, since the coordinators can then save nothing.
-func (p *Pool) GetForwardTime() (forwardAt int64, ok bool) {
+func (p *Pool) GetOfferTime() (offerAt int64, ok bool) {
 	f := &p.forwarder
-	return f.forwardedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites && f.forwardedAt-p.certifiedAt <= epoch.MaxSnapshotAge
+	return f.checkedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites && f.checkedAt-p.certifiedAt <= epoch.MaxSnapshotAge
 }
 
-// Forward returns the messages to send now.
-// Every seat sends each held write to one coordinator after another until it is saved, so in a
-// backlog the lanes receive different writes.
-func (p *Pool) Forward(now int64) (forwards []Forward) {
-	if forwardAt, ok := p.GetForwardTime(); !ok || now < forwardAt {
-		return nil
+// OfferWrites returns the offer to send now, if there is one. Coordinators take turns: one per slot,
+// or one per forwardInterval while a write is close to its deadline.
+func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
+	if offerAt, ok := p.GetOfferTime(); !ok || now < offerAt {
+		return Offer{}, false
 	}
 	f := &p.forwarder
-	f.refillBudgets(now)
-	renewals, changes := p.listHeldWrites(now)
-	f.hasHeldWrites = len(renewals)+len(changes) > 0
-	isEarly := func(c candidate) bool { return now < p.getCopyTime(c.write) }
-	renewals = slices.DeleteFunc(renewals, isEarly)
-	changes = slices.DeleteFunc(changes, isEarly)
-	f.assignCopies(renewals, priorityCopyCount, isEarly)
-	f.assignCopies(changes, 1, isEarly)
-	f.assignCopies(append(renewals, changes...), len(f.links), isEarly)
-
-	for i := range f.links {
-		l := &f.links[i]
-		if len(l.entries)+len(l.renewals) > 0 {
-			forwards = append(forwards, Forward{SeatIndex: l.seatIndex, Entries: l.entries, Renewals: l.renewals})
-		}
-		l.entries = nil
-		l.renewals = nil
+	f.checkedAt = now
+	if !p.scanDeadlines(now) && now < f.regularOfferAt {
+		return Offer{}, false
 	}
-	p.scheduleResends(now, append(renewals, changes...))
-	return forwards
+	offered := p.selectOffered(now)
+	if len(offered) == 0 {
+		return Offer{}, false
+	}
+	f.regularOfferAt = now + p.config.Parameters.RoundInterval
+	return f.buildOffer(offered), true
 }
 
-// getCopyTime returns the earliest time for the next copy of w. Copies are densest just before its deadline.
-func (p *Pool) getCopyTime(w *write) int64 {
-	schedule := p.getSchedule(w.Record)
-	holdTime := int64(changeHoldTime)
-	if w.kind == kindRenewal {
-		holdTime = schedule.getHoldTime()
-	}
-	spareTime := holdTime - schedule.getSaveDuration()
-	remainingTime := w.queuedAt + spareTime - w.forwarding.sentAt
-	spacing := min(max(remainingTime, -remainingTime), spareTime) / copySpacingDivisor
-	isOverdueSinceHandover := w.timers[0].startedAt <= min(p.recoversAt, p.getDiscoveryTime())
-	if w.forwarding.copyCount == 0 || isOverdueSinceHandover || spacing < forwardInterval {
-		return 0
-	}
-	return w.forwarding.sentAt + spacing
-}
-
-// listHeldWrites returns the live held writes, those with the fewest copies first.
-func (p *Pool) listHeldWrites(now int64) (renewals, changes []candidate) {
-	for w, stored := range p.iterateWrites {
-		if !w.isHeld() || p.isObsolete(w.Record, now) {
-			continue
-		}
-		c := p.newCandidate(w, stored)
-		c.round = w.forwarding.copyCount
-		w.forwarding.isCompressible = w.kind == kindRenewal && now < stored.Record.IssuedAt()+p.config.Parameters.MaxLease
-		if w.kind == kindRenewal {
-			c.priority = p.getForwardingPriority(now, w)
-			renewals = append(renewals, c)
-		} else {
-			changes = append(changes, c)
-		}
-	}
-	sortCandidates(renewals)
-	sortCandidates(changes)
-	return renewals, changes
-}
-
-// getForwardingPriority orders renewals by hold time, and then the latest first. In a backlog, other
-// members have probably sent an earlier one, and oldest-first order would make every renewal late.
-// One that has outlasted its hold time precedes them all.
-func (p *Pool) getForwardingPriority(now int64, w *write) int64 {
-	holdTime, age := p.getSchedule(w.Record).getHoldTime(), now-w.queuedAt
-	if age >= holdTime {
-		return 0
-	}
-	return holdTime + age
-}
-
-// scheduleResends presumes that the copies of a write were lost if every coordinator has had time to save it.
-func (p *Pool) scheduleResends(now int64, held []candidate) {
-	for _, c := range held {
-		isSentToAll := bits.OnesCount64(c.forwarding.recipients) == len(p.forwarder.links)
-		if isSentToAll && now >= c.forwarding.sentAt+resendSlotCount*p.config.Parameters.RoundInterval {
-			c.forwarding.recipients = 0
-		}
-	}
-}
-
-func (f *forwarder) refillBudgets(now int64) {
-	refillLength := int(min((now-f.forwardedAt)*heldBytesPerSecond/1_000, heldBurstLength))
-	for i := range f.links {
-		f.links[i].budgetLength = min(f.links[i].budgetLength+refillLength, heldBurstLength)
-	}
-	f.forwardedAt = now
-}
-
-// assignCopies adds one copy of each candidate per pass, until each has maxRecipientCount recipients
-// or the budgets are spent.
-func (f *forwarder) assignCopies(candidates []candidate, maxRecipientCount int, isEarly func(candidate) bool) {
-	for range maxRecipientCount {
-		for _, c := range candidates {
-			if !slices.ContainsFunc(f.links, func(l link) bool { return l.budgetLength > 0 }) {
+// iterateHeldWrites yields each live held write with its deadline.
+func (p *Pool) iterateHeldWrites(now int64) iter.Seq2[*write, int64] {
+	return func(yield func(*write, int64) bool) {
+		for w, stored := range p.iterateWrites {
+			if w.isHeld() && w.Record.IsLive(now) && !yield(w, p.getDeadline(w, w.kind, stored, now)) {
 				return
 			}
-			if bits.OnesCount64(c.forwarding.recipients) < maxRecipientCount && !isEarly(c) {
-				f.assignCopy(c.write)
-			}
 		}
 	}
 }
 
-// assignCopy adds w to the message of one more coordinator, if one has the budget.
-func (f *forwarder) assignCopy(w *write) {
-	if w.forwarding.linkOrder == nil {
-		w.forwarding.linkOrder = rand.New(rand.NewPCG(w.tiebreak, 0)).Perm(len(f.links))
-	}
-	for offset := range f.links {
-		index := w.forwarding.linkOrder[(w.forwarding.copyCount+offset)%len(f.links)]
-		if l := &f.links[index]; w.forwarding.recipients&(1<<index) == 0 && l.budgetLength > 0 {
-			l.addWrite(w)
-			w.forwarding.recipients |= 1 << index
-			w.forwarding.copyCount++
-			w.forwarding.sentAt = f.forwardedAt
-			return
+// scanDeadlines updates hasHeldWrites, and reports whether a deadline is within the duration of a save from now.
+func (p *Pool) scanDeadlines(now int64) (isNearDeadline bool) {
+	p.forwarder.hasHeldWrites = false
+	for w, deadline := range p.iterateHeldWrites(now) {
+		p.forwarder.hasHeldWrites = true
+		if max(deadline-now, now-deadline) <= p.getSchedule(w.Record).getSaveDuration() {
+			return true
 		}
 	}
+	return false
+}
+
+// selectOffered returns the writes that must be saved at once, and then others, each with the least offered
+// first. The others first wait for as long as the coordinators need if they have them already.
+func (p *Pool) selectOffered(now int64) (offered []*write) {
+	var urgent, others []candidate
+	for w, deadline := range p.iterateHeldWrites(now) {
+		c := candidate{write: w, round: overdueWeight * w.offerCount, priority: deadline / p.config.Parameters.RoundInterval}
+		switch saveDuration := p.getSchedule(w.Record).getSaveDuration(); {
+		case now >= deadline:
+			c.round = w.offerCount
+			urgent = append(urgent, c)
+		case now >= deadline-saveDuration:
+			urgent = append(urgent, c)
+		case now >= w.timers[0].startedAt+saveDuration:
+			others = append(others, c)
+		}
+	}
+	for _, candidates := range [][]candidate{urgent, others} {
+		sortCandidates(candidates)
+		for _, c := range candidates[:min(len(candidates), MaxOfferCount-len(offered))] {
+			offered = append(offered, c.write)
+		}
+	}
+	return offered
+}
+
+func (f *forwarder) buildOffer(offered []*write) Offer {
+	next := f.links[0]
+	f.links = append(f.links[1:], next)
+	next.offered = offered
+	offer := Offer{SeatIndex: next.seatIndex}
+	for _, w := range offered {
+		w.offerCount++
+		offer.Fingerprints = append(offer.Fingerprints, message.ComputeFingerprint(w.Entry))
+	}
+	return offer
+}
+
+// ForwardWrites returns those writes of the last offer to the coordinator at seatIndex that it has
+// requested. The next offer then need not wait for a slot.
+func (p *Pool) ForwardWrites(now int64, seatIndex int, requested []message.Fingerprint) (forward Forward) {
+	f := &p.forwarder
+	length := 0
+	for _, w := range f.takeOffered(seatIndex) {
+		if !slices.Contains(requested, message.ComputeFingerprint(w.Entry)) {
+			continue
+		}
+		f.regularOfferAt = now
+		list, entryLength := &forward.Entries, w.GetFullLength()
+		if p.isCompressible(w, now) {
+			list, entryLength = &forward.Renewals, message.ForwardedRenewalOverhead+len(w.Ticket)
+		}
+		length += entryLength
+		if length > MaxForwardLength {
+			break
+		}
+		*list = append(*list, w.Entry)
+	}
+	return forward
+}
+
+func (f *forwarder) takeOffered(seatIndex int) (offered []*write) {
+	for _, l := range f.links {
+		if l.seatIndex == seatIndex {
+			offered = l.offered
+			l.offered = nil
+		}
+	}
+	return offered
+}
+
+// isCompressible reports whether the state of a coordinator holds the content of w.
+func (p *Pool) isCompressible(w *write, now int64) bool {
+	stored := findEntry(p.state, w.Record)
+	return w.kind == kindRenewal && stored != nil && now < stored.Record.IssuedAt()+p.config.Parameters.MaxLease
 }

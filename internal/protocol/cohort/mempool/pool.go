@@ -1,7 +1,7 @@
 // Package mempool holds the writes that a seat has received and its cohort has not yet saved.
 //
 // It has three jobs. It orders a coordinator's batches, so that no flood displaces a renewal. It
-// forwards to the coordinators the writes that providers escalated to a member. And it decides the
+// offers the coordinators the writes that providers escalated to a member. And it decides the
 // member's flag: a checkpoint is incomplete if it lacks an escalated write past that write's deadline.
 // A provider escalates to a quorum, so each complete certificate has an honest signer that holds the write.
 //
@@ -98,6 +98,7 @@ type Pool struct {
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
 	announcedAt int64
 	forwarder   forwarder
+	received    receivedSet
 }
 
 // New returns an empty pool.
@@ -109,8 +110,8 @@ func New(config Config) *Pool {
 		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
 		announcedAt:   math.MaxInt64,
-		forwarder:     newForwarder(config),
 	}
+	p.forwarder = newForwarder(config, p.random)
 	if config.IsRestart {
 		p.recoversAt = config.StartedAt + maxSigningInterval
 	}
@@ -129,6 +130,14 @@ func (p *Pool) Contains(entry snapshot.Entry) bool {
 // Add pools entry, which must be valid and belong to the cohort. It ignores an entry that is saved
 // or obsolete. A seat that is no coordinator keeps only due, escalated entries.
 func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
+	err := p.addEntry(now, entry, source)
+	if err == nil {
+		p.MarkReceived(now, entry)
+	}
+	return err
+}
+
+func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	if lead := entry.Record.IssuedAt() - now; lead > maxClockDifference {
 		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
 	}
@@ -201,6 +210,7 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	p.state = state
 	p.certifiedAt = timestamp
 	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })
+	p.received.rotateGenerations(now)
 	p.length = 0
 	for key, r := range p.registrations {
 		p.refreshRegistration(now, r)
@@ -253,7 +263,7 @@ func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
 	w.heldRenewal = nil
 	w.kind, w.isDue = classifyWrite(w.Entry, stored)
 	w.queuedAt = now
-	w.forwarding = forwardingState{}
+	w.offerCount = 0
 	switch {
 	case !w.isDue:
 		w.timers = nil

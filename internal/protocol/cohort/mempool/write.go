@@ -95,7 +95,8 @@ type write struct {
 	reclassifiedAt int64
 	// heldRenewal is set for a change whose provider also has a held renewal.
 	heldRenewal *heldRenewal
-	forwarding  forwardingState
+	// offerCount includes the offers of replaced entries, so replacing a write gains no turn.
+	offerCount int
 }
 
 func (w *write) isHeld() bool { return len(w.timers) > 0 }
@@ -120,7 +121,6 @@ func (w *write) mergeWrite(other *write) {
 		w.Entry = other.Entry
 		w.isDue = other.isDue
 		w.receivedAt = other.receivedAt
-		w.forwarding.recipients = 0
 	}
 	for _, added := range other.timers {
 		w.addTimer(added)

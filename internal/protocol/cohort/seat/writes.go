@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -141,15 +140,21 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 }
 
 func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
-	if count := len(writes.Registrations) + len(writes.Renewals); count > forwardBurstCount {
+	if count := len(writes.Registrations) + len(writes.Renewals) + len(writes.Offered) + len(writes.Requested); count > forwardBurstCount {
 		return fmt.Errorf("%w: forward has %d writes, limit is %d", codec.ErrMalformed, count, forwardBurstCount)
+	}
+	if len(writes.Requested) > 0 {
+		q.forwardWrites(sender, writes.Requested)
 	}
 	entries, err := snapshot.ParseRegistrations(writes.Registrations)
 	if err != nil || !q.isCoordinator(q.SeatIndex) {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, q.isRedundant)
-	renewals := slices.DeleteFunc(q.expandRenewals(writes.Renewals), q.isRedundant)
+	if missing := q.pool.SelectMissing(writes.Offered); len(missing) > 0 {
+		q.sendWrites(sender, &message.ForwardedWrites{Requested: missing})
+	}
+	entries = q.dropRedundant(entries)
+	renewals := q.dropRedundant(q.expandRenewals(writes.Renewals))
 	if count := len(entries) + len(renewals); count == 0 || !q.spendForwardBudget(sender, count) {
 		return nil
 	}
@@ -161,8 +166,16 @@ func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) 
 	return nil
 }
 
-func (q *writeQueue) isRedundant(entry snapshot.Entry) bool {
-	return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
+// dropRedundant returns the entries that are new to the seat. It will not request the others again.
+func (q *writeQueue) dropRedundant(entries []snapshot.Entry) (remaining []snapshot.Entry) {
+	for _, entry := range entries {
+		if q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry) {
+			q.pool.MarkReceived(q.now, entry)
+		} else {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining
 }
 
 // expandRenewals omits the renewals whose previous record the certified state lacks.
@@ -199,19 +212,29 @@ func (q *writeQueue) spendForwardBudget(sender, entryCount int) bool {
 	return q.forwardBudgets[sender].trySpend(q.now, limit, entryCount)
 }
 
-// advance forwards writes to the coordinators.
-func (q *writeQueue) advance() {
-	for _, forward := range q.pool.Forward(q.now) {
-		writes := &message.ForwardedWrites{}
-		for _, entry := range forward.Entries {
-			writes.Registrations = append(writes.Registrations, entry.Registration())
-		}
-		for _, entry := range forward.Renewals {
-			writes.Renewals = append(writes.Renewals, message.NewForwardedRenewal(entry))
-		}
-		q.sendDeferrable(q.signEnvelope(&message.SeatMessage{Writes: writes}), forward.SeatIndex)
+func (q *writeQueue) sendWrites(recipient int, writes *message.ForwardedWrites) {
+	q.sendDeferrable(q.signEnvelope(&message.SeatMessage{Writes: writes}), recipient)
+}
+
+func (q *writeQueue) forwardWrites(coordinator int, requested []message.Fingerprint) {
+	forward, writes := q.pool.ForwardWrites(q.now, coordinator, requested), &message.ForwardedWrites{}
+	for _, entry := range forward.Entries {
+		writes.Registrations = append(writes.Registrations, entry.Registration())
 	}
-	if forwardAt, ok := q.pool.GetForwardTime(); ok {
-		q.wakeAt(forwardAt)
+	for _, entry := range forward.Renewals {
+		writes.Renewals = append(writes.Renewals, message.NewForwardedRenewal(entry))
+	}
+	if len(writes.Registrations)+len(writes.Renewals) > 0 {
+		q.sendWrites(coordinator, writes)
+	}
+}
+
+// advance offers the held writes to the coordinators.
+func (q *writeQueue) advance() {
+	if offer, ok := q.pool.OfferWrites(q.now); ok {
+		q.sendWrites(offer.SeatIndex, &message.ForwardedWrites{Offered: offer.Fingerprints})
+	}
+	if offerAt, ok := q.pool.GetOfferTime(); ok {
+		q.wakeAt(offerAt)
 	}
 }
