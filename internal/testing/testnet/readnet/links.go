@@ -78,3 +78,9 @@ func (n *Network) NewLinkedSeeker(region int, access netem.AccessLink) LinkedSee
 	endpoint := n.openEndpoint(index, access, transport.Config{})
 	return LinkedSeeker{n.startSeeker(n.configureSeeker(rpc.NewEndpointClient(endpoint, endpoint, n.Genesis.NetworkID()), nil)), endpoint}
 }
+
+// GetStatistics returns the counters of the seeker's endpoint.
+func (s LinkedSeeker) GetStatistics() transport.Statistics { return s.endpoint.Statistics() }
+
+// GetEmulator returns the emulator of a network with Links.
+func (n *Network) GetEmulator() *netem.Emulator { return n.sockets.emulator }
