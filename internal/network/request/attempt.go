@@ -21,6 +21,8 @@ type attempt struct {
 	startedAt time.Time
 	// dueAt is when the call is overdue if nothing has arrived.
 	dueAt time.Time
+	// isLastResort is set if no other candidate was left.
+	isLastResort bool
 
 	mutex                   sync.Mutex
 	firstDataAt, lastDataAt time.Time
@@ -49,6 +51,12 @@ func (a *attempt) getProgress() (length int, stalledAt time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.length, a.lastDataAt.Add(a.dueAt.Sub(a.startedAt) + lossRecoveryTime)
+}
+
+// isReplaceable reports whether a hedge is as good as a retransmission.
+func (a *attempt) isReplaceable() bool {
+	length, _ := a.getProgress()
+	return length == 0 && !a.isLastResort
 }
 
 // computeTiming returns the time until the first data of a call that ended at endedAt, and the time

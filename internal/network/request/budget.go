@@ -5,35 +5,34 @@ import (
 	"time"
 )
 
-// Parameters of the retry budget. See journal/request-engine.md.
+// Parameters of the retry budget, in which each call costs one token. See journal/amplification.md.
 const (
-	// bytesPerToken converts a response to tokens: a sample of 50 costs 2 or 3.
-	bytesPerToken = 10_000
-	maxCallCost   = 3
-	// baseTokenCount lets one sample fail at six servers in a row, which 20% liars cause with probability 6e-5.
-	baseTokenCount = 16
+	// baseTokenCount lets a request ask five servers without delay. With 20% liars, all of them fail with probability 3e-4.
+	baseTokenCount = 4
 	// tokensPerRequest is the capacity that each concurrent request adds. Only successes fill it.
 	tokensPerRequest = 3
 	// tokenInterval is the pace at which a client continues while nothing succeeds.
-	tokenInterval = 500 * time.Millisecond
+	tokenInterval = time.Second
+	// recoveryReward is what the success of a Policy.IsRetry request earns, so that a recovery speeds up
+	// exponentially while more than a quarter of its calls succeed. Any other success earns one token.
+	recoveryReward = 4
 )
 
-// retryBudget is the token bucket that pays for hedges and retries. A success returns more than its
-// cost, so a recovery speeds up exponentially while peers answer. The zero value is full.
+// retryBudget is the token bucket that pays for hedges and retries. It is so small that it also bounds
+// the single lookup of a client without a history. The zero value is full.
 type retryBudget struct {
 	mutex        sync.Mutex
 	tokenCount   float64
 	refilledAt   time.Time
 	requestCount int
+	// rewarded is closed by the next addTokens. It is nil while no request waits.
+	rewarded chan struct{}
 }
 
-// computeCost returns the tokens for a call whose response has responseLength bytes.
-func computeCost(responseLength int) int { return min(1+responseLength/bytesPerToken, maxCallCost) }
-
-// computeReward returns the tokens that a success earns. Small responses still succeed where large
-// ones do not, so they earn only their cost.
-func computeReward(responseLength int) int {
-	return computeCost(responseLength) + min(responseLength/bytesPerToken, 1)
+// tokenWait tells a request when to try the budget again: at refillsAt, or once rewarded is closed.
+type tokenWait struct {
+	refillsAt time.Time
+	rewarded  <-chan struct{}
 }
 
 // refillTokens requires b.mutex.
@@ -57,16 +56,25 @@ func (b *retryBudget) addTokens(count int) {
 	defer b.mutex.Unlock()
 	b.tokenCount += float64(count)
 	b.refillTokens()
+	if b.rewarded != nil {
+		close(b.rewarded)
+		b.rewarded = nil
+	}
 }
 
-// takeTokens withdraws cost if the budget holds any token. The debt keeps small calls from starving large ones.
-func (b *retryBudget) takeTokens(cost int) bool {
+// takeToken withdraws one token, or reports how to wait for one.
+func (b *retryBudget) takeToken() (wait tokenWait, isTaken bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.refillTokens()
-	if b.tokenCount < 1 {
-		return false
+	if b.tokenCount >= 1 {
+		b.tokenCount--
+		return tokenWait{}, true
 	}
-	b.tokenCount -= float64(cost)
-	return true
+	if b.rewarded == nil {
+		b.rewarded = make(chan struct{})
+	}
+	// The jitter gives each waiting request the same chance.
+	delay := time.Duration((1-b.tokenCount)*float64(tokenInterval)) + AddJitter(handlerAllowance)
+	return tokenWait{b.refilledAt.Add(delay), b.rewarded}, false
 }

@@ -77,6 +77,7 @@ func Execute[Response any](ctx context.Context, engine *Engine, policy Policy, t
 	for ctx.Err() == nil && e.advanceRequest(ctx, timer) {
 		select {
 		case <-ctx.Done():
+		case <-e.tokenWait.rewarded:
 		case <-timer.C:
 			runtime.Gosched() // In a busy process, timers overtake the responses that wait for the CPU.
 			e.scheduleHedge()
@@ -85,6 +86,10 @@ func Execute[Response any](ctx context.Context, engine *Engine, policy Policy, t
 				return nil
 			}
 		}
+	}
+	// If many peers failed and none succeeded, the cause is an outage, after which they are as good as before.
+	if e.callCount <= baseTokenCount {
+		e.penalizeFailedPeers()
 	}
 	return e.describeFailure(ctx)
 }
@@ -98,17 +103,26 @@ type execution[Response any] struct {
 	candidates candidates
 	// isPassObsolete is set by ErrNewCandidates.
 	isPassObsolete bool
+	isPassFree     bool
 
 	calls    sync.WaitGroup
 	outcomes chan outcome[Response]
 	pending  []*attempt
-	// dueCount calls are to start once pausedUntil has passed.
+	// dueCount calls are to start once pausedUntil has passed and the budget has tokens.
 	dueCount        int
 	pausedUntil     time.Time
+	tokenWait       tokenWait
 	overloadBackoff Backoff
+	// failures holds the calls whose peers are penalized when the request ends.
+	failures []failure
 
 	callCount, hedgeCount, overloadCount int
 	lastErr                              error
+}
+
+type failure struct {
+	address netip.AddrPort
+	err     error
 }
 
 type outcome[Response any] struct {
@@ -122,6 +136,7 @@ func (e *execution[Response]) startPass(pass *Pass) {
 	e.candidates = newCandidates(pass, e.pending)
 	e.dueCount = max(pass.InitialCount, 1)
 	e.isPassObsolete = false
+	e.isPassFree = pass.IsFree
 	if startsAt := time.Now().Add(pass.Delay); startsAt.After(e.pausedUntil) {
 		e.pausedUntil = startsAt
 	}
@@ -129,6 +144,7 @@ func (e *execution[Response]) startPass(pass *Pass) {
 
 // advanceRequest starts what is due and sets timer. It reports false if the request has failed.
 func (e *execution[Response]) advanceRequest(ctx context.Context, timer *time.Timer) bool {
+	e.tokenWait = tokenWait{}
 	hasCandidates := !e.isPassObsolete && e.startDueCalls(ctx)
 	switch {
 	case hasCandidates, !e.isPassObsolete && time.Now().Before(e.computeWakeTime()):
@@ -139,7 +155,7 @@ func (e *execution[Response]) advanceRequest(ctx context.Context, timer *time.Ti
 		}
 		e.startPass(pass)
 	case e.policy.Retry.Max > 0:
-		e.startPass(&Pass{e.candidates.tiers, e.policy.InitialCount, e.policy.MaxCallCount, e.policy.Retry.NextDelay()})
+		e.startPass(&Pass{Tiers: e.candidates.tiers, InitialCount: e.policy.InitialCount, MaxCallCount: e.policy.MaxCallCount, Delay: e.policy.Retry.NextDelay()})
 	default:
 		timer.Stop()
 		return len(e.pending) > 0
@@ -153,9 +169,6 @@ func (e *execution[Response]) scheduleHedge() {
 		return
 	}
 	e.dueCount = max(e.policy.HedgeCount, 1)
-	if e.hedgeCount > 0 {
-		e.dueCount = cmp.Or(e.policy.LaterHedgeCount, e.dueCount)
-	}
 	e.hedgeCount++
 }
 
@@ -170,14 +183,22 @@ func (e *execution[Response]) startDueCalls(ctx context.Context) bool {
 			e.dueCount = 0
 			return false
 		}
-		isFree := !e.policy.IsRetry && e.callCount < max(e.policy.InitialCount, 1)
-		if !isFree && !e.engine.budget.takeTokens(computeCost(e.policy.ResponseLength)) {
-			e.pauseCalls(AddJitter(tokenInterval))
+		if !e.payForCall() {
+			e.dueCount = 1
 			break
 		}
 		e.startCall(ctx, address)
 	}
 	return true
+}
+
+// payForCall reports whether the next call may start, and otherwise sets e.tokenWait.
+func (e *execution[Response]) payForCall() (isPaid bool) {
+	if !e.policy.IsRetry && e.callCount < max(e.policy.InitialCount, 1) || e.isPassFree {
+		return true
+	}
+	e.tokenWait, isPaid = e.engine.budget.takeToken()
+	return isPaid
 }
 
 // pauseCalls lets one call start after delay, and none before.
@@ -194,6 +215,7 @@ func (e *execution[Response]) startCall(ctx context.Context, address netip.AddrP
 	growth := min(math.Pow(hedgeGrowthFactor, float64(e.hedgeCount)), maxHedgeGrowth)
 	started := &attempt{address: address, startedAt: time.Now(), dueAt: time.Now().Add(time.Duration(float64(hedgeDelay) * growth))}
 	e.candidates.takeAddress(address)
+	started.isLastResort = !e.candidates.hasUntaken() || e.candidates.remainingCount == 0 && e.policy.PlanPass == nil
 	e.pending = append(e.pending, started)
 	e.callCount++
 	e.engine.callCount.Add(1)
@@ -205,7 +227,7 @@ func (e *execution[Response]) startCall(ctx context.Context, address netip.AddrP
 
 // runCall reports the outcome of one call, unless the request ended first: a cancellation says nothing about the peer.
 func (e *execution[Response]) runCall(ctx context.Context, started *attempt) {
-	callCtx := transport.WithProgress(ctx, started.addProgress)
+	callCtx := transport.WithSupervision(ctx, transport.Supervision{OnProgress: started.addProgress, IsReplaceable: started.isReplaceable})
 	if e.policy.CallTimeout > 0 {
 		var cancel context.CancelFunc
 		callCtx, cancel = context.WithTimeout(callCtx, e.policy.CallTimeout)
@@ -225,7 +247,7 @@ func (e *execution[Response]) runCall(ctx context.Context, started *attempt) {
 // Each received byte defers that, so a slow link is not mistaken for silence, but a trickle or a stall is.
 func (e *execution[Response]) computeWakeTime() time.Time {
 	if e.dueCount > 0 {
-		return e.pausedUntil
+		return selectLater(e.pausedUntil, e.tokenWait.refillsAt)
 	}
 	var dueAt, stalledAt time.Time
 	var transferTime time.Duration
@@ -253,14 +275,15 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 		replyTime, byteTime := result.attempt.computeTiming(result.endedAt)
 		if e.policy.HedgeDelay == 0 {
 			e.engine.RecordReplyTime(address, replyTime)
+			e.recordSharedDelay(result.attempt.startedAt.Add(replyTime), result.attempt)
 		}
 		if err = e.verify(address, result.response); err == nil {
 			e.recordSuccess(result.attempt, byteTime)
 			return true
 		}
 	}
-	if result.err != nil {
-		e.engine.budget.addTokens(e.computeRefund(result))
+	if isRefundable(result.attempt, err) {
+		e.engine.budget.addTokens(1)
 	}
 	if !errors.Is(err, ErrInsufficient) || len(e.pending) == 0 {
 		e.dueCount++
@@ -269,22 +292,31 @@ func (e *execution[Response]) handleOutcome(result outcome[Response]) bool {
 	return false
 }
 
-// computeRefund returns the tokens of a failed call that wasted no bandwidth: the peer sent almost
-// nothing, or a whole part of a download before it had to stop.
-func (e *execution[Response]) computeRefund(failed outcome[Response]) int {
-	cost := computeCost(e.policy.ResponseLength)
-	receivedLength, _ := failed.attempt.getProgress()
-	switch isOverload := errors.Is(failed.err, transport.ErrOverloaded); {
-	case isOverload && receivedLength >= minCreditedLength:
-		return cost
-	case !isOverload && receivedLength < bytesPerToken:
-		return cost - 1
+// recordSharedDelay takes the first reply of a request. If its hedge is overdue as well, the delay is
+// not that of one peer, and the next request would hedge in vain too.
+func (e *execution[Response]) recordSharedDelay(repliedAt time.Time, answered *attempt) {
+	isOverdueHedge := func(other *attempt) bool {
+		return other.startedAt.After(answered.startedAt) && other.dueAt.Before(repliedAt)
 	}
-	return 0
+	if slices.ContainsFunc(e.pending, isOverdueHedge) {
+		e.engine.link.raiseQueueDelay(repliedAt.Sub(answered.dueAt))
+	}
+}
+
+// isRefundable reports whether a failure is no sign of congestion: the peer had too little
+// to say, or sent a whole part of a download before it had to stop.
+func isRefundable(failed *attempt, err error) bool {
+	receivedLength, _ := failed.getProgress()
+	return errors.Is(err, ErrInsufficient) || errors.Is(err, transport.ErrOverloaded) && receivedLength >= minCreditedLength
 }
 
 func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Duration) {
-	e.engine.budget.addTokens(computeReward(e.policy.ResponseLength))
+	if e.policy.IsRetry {
+		e.engine.budget.addTokens(recoveryReward)
+	} else {
+		e.engine.budget.addTokens(1)
+	}
+	e.penalizeFailedPeers()
 	if e.policy.ResponseLength > 0 {
 		e.engine.recordDelivery(winner.address, byteTime)
 	}
@@ -295,17 +327,26 @@ func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Durat
 	}
 }
 
+func (e *execution[Response]) penalizeFailedPeers() {
+	for _, failed := range e.failures {
+		e.engine.RecordFailure(failed.address, failed.err)
+	}
+}
+
 func (e *execution[Response]) recordFailure(failed *attempt, err error) {
-	e.engine.RecordFailure(failed.address, err)
 	e.lastErr = err
 	switch {
 	case errors.Is(err, ErrInvalid):
+		e.engine.RecordFailure(failed.address, err)
 		e.lastErr = fmt.Errorf("address=%s: %w", failed.address, err)
 	case errors.Is(err, ErrInsufficient):
-		e.engine.budget.addTokens(1)
 		e.isPassObsolete = errors.Is(err, ErrNewCandidates)
 	case errors.Is(err, transport.ErrOverloaded):
+		e.engine.RecordFailure(failed.address, err)
 		e.handleOverload(failed, transport.GetRetryAfter(err))
+	default:
+		e.engine.RecordBusy(failed.address)
+		e.failures = append(e.failures, failure{failed.address, err})
 	}
 }
 

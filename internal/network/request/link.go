@@ -60,6 +60,13 @@ func (l *linkEstimate) addReplyTime(replyTime, roundTrip time.Duration) {
 	l.queueDelay = (l.queueDelay + min(max(replyTime-roundTrip, 0), 3*(l.queueDelay+handlerAllowance))) / 2
 }
 
+// raiseQueueDelay takes a delay that several peers had at once.
+func (l *linkEstimate) raiseQueueDelay(delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queueDelay = max(l.queueDelay, min(delay, maxReplyTime))
+}
+
 func (l *linkEstimate) getQueueDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -15,15 +16,13 @@ type Policy struct {
 	InitialCount int
 	// HedgeCount more are asked whenever all calls in flight are overdue. The default is 1.
 	HedgeCount int
-	// LaterHedgeCount, unless it is 0, replaces HedgeCount after the first hedge.
-	LaterHedgeCount int
 	// HedgeDelay is the time after which a call is overdue, for methods whose handler waits. By
 	// default it is RoundTripCount of the candidate's round trips. It grows with each hedge.
 	HedgeDelay time.Duration
 	// RoundTripCount is the number of round trips that an honest peer needs. The default is 1.
 	RoundTripCount int
-	// ResponseLength is the expected size in bytes of a response with bulk data, or 0. It sets the
-	// cost of a retry. Only such responses make a peer proven.
+	// ResponseLength is the expected size in bytes of a response with bulk data, or 0.
+	// Only such responses make a peer proven.
 	ResponseLength int
 	// MaxCallCount bounds the candidates of one pass, unless it is 0.
 	MaxCallCount int
@@ -44,6 +43,8 @@ type Pass struct {
 	InitialCount, MaxCallCount int
 	// Delay precedes the first call.
 	Delay time.Duration
+	// IsFree exempts the calls from the retry budget, so that liars who have used it up cannot prevent them.
+	IsFree bool
 }
 
 // Tier is one group of candidates.
@@ -85,6 +86,11 @@ func (c *candidates) findNext(engine *Engine) (netip.AddrPort, bool) {
 		c.turnCount = 0
 	}
 	return netip.AddrPort{}, false
+}
+
+func (c *candidates) hasUntaken() bool {
+	isUntaken := func(address netip.AddrPort) bool { return address.IsValid() && !c.taken[address] }
+	return slices.ContainsFunc(c.tiers, func(tier Tier) bool { return slices.ContainsFunc(tier.List(), isUntaken) })
 }
 
 func (c *candidates) isTaken(address netip.AddrPort) bool { return c.taken[address] }

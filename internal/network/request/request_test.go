@@ -80,7 +80,7 @@ func TestLatencyAndCallCount(t *testing.T) {
 		{"ll", testRoundTrip, 2, ErrInvalid},
 		{"ss", 4 * time.Second, 2, context.DeadlineExceeded},
 		{"", 0, 0, ErrExhausted},
-		{strings.Repeat("s", 20), 5 * time.Second, 12, context.DeadlineExceeded},
+		{strings.Repeat("s", 20), 5 * time.Second, 10, context.DeadlineExceeded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -176,7 +176,7 @@ func TestRetryBudgetRefillsWithTimeAndSuccess(t *testing.T) {
 		expectTokens := func(state string, expected int) {
 			t.Helper()
 			tokenCount := 0
-			for budget.takeTokens(1) {
+			for _, isTaken := budget.takeToken(); isTaken; _, isTaken = budget.takeToken() {
 				tokenCount++
 			}
 			if tokenCount != expected {
@@ -184,8 +184,8 @@ func TestRetryBudgetRefillsWithTimeAndSuccess(t *testing.T) {
 			}
 		}
 		expectTokens("new", baseTokenCount)
-		time.Sleep(4 * tokenInterval)
-		expectTokens("after four intervals", 4)
+		time.Sleep(3 * tokenInterval)
+		expectTokens("after three intervals", 3)
 		budget.addRequests(11)
 		time.Sleep(time.Hour)
 		expectTokens("concurrent failures", baseTokenCount)

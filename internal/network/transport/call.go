@@ -93,6 +93,9 @@ func (c *call) handleTimeout(now time.Duration) callAction {
 		c.timeout = min(c.timeout, maxRetransmissionTimeout)
 	}
 	c.restartTimeout(now)
+	if !c.hasReply && c.options.IsReplaceable != nil && c.options.IsReplaceable() {
+		return actionNone
+	}
 	return actionRepeat
 }
 
@@ -111,7 +114,7 @@ func (c *call) handleReply(p *packet, arrivedAt time.Time, now time.Duration) ca
 			return c.limitReaction(actionCompleteRequest)
 		}
 		c.timeout = maxRetransmissionTimeout // The server is busy, and will send the response unasked.
-		c.deadline = now + c.timeout
+		c.deadline = now + c.getTimeout()
 	case kindValidate:
 		return c.limitReaction(actionRepeat)
 	case kindUseStream:
@@ -181,8 +184,15 @@ func (c *call) makeRequest(now time.Duration, fragments fragmentSet) transmissio
 	return transmission{envelope: c.beginTransmission(now), message: c.request, fragments: fragments, isPadded: isPadded}
 }
 
+func (c *call) getTimeout() time.Duration {
+	if c.response.received == 0 {
+		return max(c.timeout, c.options.MinTimeout)
+	}
+	return c.timeout
+}
+
 func (c *call) restartTimeout(now time.Duration) {
-	c.deadline = min(now+c.timeout+c.share.delay, c.lastReplyAt+silenceTimeout)
+	c.deadline = min(now+c.getTimeout()+c.share.delay, c.lastReplyAt+silenceTimeout)
 }
 
 // beginTransmission restarts the timeout and returns a request envelope.

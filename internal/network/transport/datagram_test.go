@@ -299,7 +299,7 @@ func TestProgressCoversDatagramsAndStreams(t *testing.T) {
 		client, server := newVirtualNetwork(t, 0).startPair(answerRequest)
 		for _, responseSize := range []int{25_000, 200_000} {
 			var reports []int
-			ctx := transport.WithProgress(t.Context(), func(receivedBytes, _ int) { reports = append(reports, receivedBytes) })
+			ctx := transport.WithSupervision(t.Context(), transport.Supervision{OnProgress: func(receivedBytes, _ int) { reports = append(reports, receivedBytes) }})
 			_, err := client.Call(ctx, server.Address(), makeRequest(4, responseSize))
 			if err != nil || len(reports) < 2 || !slices.IsSorted(reports) || slices.Max(reports) != responseSize {
 				t.Errorf("responseSize=%d: reports=%v, error=%v", responseSize, reports, err)

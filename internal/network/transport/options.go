@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 )
 
 // CallOptions are performance hints for Call. They never change its result.
@@ -19,26 +20,36 @@ type CallOptions struct {
 	// a lost request then costs that long. Set it when other servers are asked the same, so that
 	// retransmissions do not multiply an overload. See journal/overload.md.
 	IsRedundant bool
-	// OnProgress, if not nil, is called as parts of the response arrive. It must not block.
+	// MinTimeout is the least time before a retransmission or a poll, until part of the response has arrived.
+	// Set it if the handler waits and the caller repeats failed calls itself.
+	MinTimeout time.Duration
+	Supervision
+}
+
+// Supervision connects a call to a caller that can ask other servers instead. Its functions can be nil, and must not block.
+type Supervision struct {
+	// OnProgress is called as parts of the response arrive.
 	OnProgress func(receivedBytes, totalBytes int)
+	// While IsReplaceable returns true, a request that has had no reply is not retransmitted.
+	IsReplaceable func() bool
 }
 
 type callOptionsKey struct{}
 
 // WithCallOptions returns a context that applies options to the calls made with it. They keep
-// the OnProgress of ctx, unless options has its own.
+// the Supervision of ctx, unless options has an OnProgress.
 func WithCallOptions(ctx context.Context, options CallOptions) context.Context {
 	if options.OnProgress == nil {
-		options.OnProgress = getCallOptions(ctx).OnProgress
+		options.Supervision = getCallOptions(ctx).Supervision
 	}
 	return context.WithValue(ctx, callOptionsKey{}, options)
 }
 
-// WithProgress returns a context whose calls have the options of ctx, except that they report to onProgress.
-func WithProgress(ctx context.Context, onProgress func(receivedBytes, totalBytes int)) context.Context {
+// WithSupervision returns a context whose calls have the options of ctx, with supervision.
+func WithSupervision(ctx context.Context, supervision Supervision) context.Context {
 	options := getCallOptions(ctx)
-	options.OnProgress = onProgress
-	return WithCallOptions(ctx, options)
+	options.Supervision = supervision
+	return context.WithValue(ctx, callOptionsKey{}, options)
 }
 
 // ReportProgress lets a Network other than an Endpoint call the OnProgress of ctx.

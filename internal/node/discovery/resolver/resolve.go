@@ -63,7 +63,7 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 	q := &query{
 		request: message.ResolveRequest{Descriptor: &digest},
 		// The first round trip obtains an address token.
-		policy:      request.Policy{HedgeCount: 1, LaterHedgeCount: 2, RoundTripCount: 2},
+		policy:      request.Policy{RoundTripCount: 2},
 		hints:       slices.Concat(holders, r.sampleHolders(header, index)),
 		isSatisfied: func() bool { return r.descriptors.getDescriptor(digest) != nil },
 	}

@@ -66,7 +66,6 @@ type exchange[Response any] struct {
 }
 
 func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tier) error {
-	e.policy.LaterHedgeCount = 2
 	return request.Execute(ctx, e.client.engine, e.policy, tiers, e.call, func(_ netip.AddrPort, response Response) error {
 		return request.MarkInvalid(e.accept(response))
 	})

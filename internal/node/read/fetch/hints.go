@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -66,16 +68,22 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 		return
 	}
 	hints := t.getHints(topic)
-	previous := newRankedTier(hints.listReplicas(), 0)
+	hints.retained = t.selectRetained(hints.listReplicas())
 	hints.replicas, hints.sampledAt = sample, time.Now()
-	hints.retained = nil
-	isRetained := func(address netip.AddrPort) bool { return slices.Contains(hints.retained, address) }
-	for range maxRetainedCount {
-		if best, found := t.engine.SelectPeer(previous, isRetained); found {
-			hints.retained = append(hints.retained, best)
+	t.topics.Add(topic, hints)
+}
+
+// selectRetained returns the proven and the nearest of replicas. They may all be busy during an outage,
+// but probing for others would prolong it.
+func (t hintTable) selectRetained(replicas []netip.AddrPort) []netip.AddrPort {
+	roundTrips := map[netip.AddrPort]time.Duration{}
+	for _, address := range replicas {
+		if state := t.engine.GetPeer(address); state.RoundTrip > 0 && (!state.HasFailed || state.SuccessCount > 0) {
+			roundTrips[address] = state.RoundTrip / time.Duration(1+state.SuccessCount)
 		}
 	}
-	t.topics.Add(topic, hints)
+	nearest := slices.SortedFunc(maps.Keys(roundTrips), func(a, b netip.AddrPort) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+	return nearest[:min(len(nearest), maxRetainedCount)]
 }
 
 // recordPin takes the hints of an accepted response, and whether its lookup lacked near servers.

@@ -52,10 +52,16 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	c := s.client
 	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
 	s.route = c.planRoute(s.topic)
-	s.request.Store(c.buildPinRequest(s.route, false))
+	planned := c.buildPinRequest(s.route, false)
+	if best := s.selectOffer(ctx); best != nil {
+		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
+		planned.responseLength = 0
+	}
+	s.request.Store(planned)
 	members := request.NewTier(s.route.members)
 	members.Quota = retryCallCount - 1
 	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
+	pass.IsFree = true
 	if s.stalePassCount > 0 {
 		pass.Delay = request.AddJitter(c.getRoundInterval())
 	}
@@ -67,10 +73,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 // and then from the descriptor, which an overloaded network is spared.
 func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *request.Pass {
 	c := s.client
-	pass := &request.Pass{InitialCount: maxPinWidth, MaxCallCount: retryCallCount}
-	if isOverloaded {
-		pass.InitialCount = 1
-	}
+	pass := &request.Pass{MaxCallCount: retryCallCount}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 	defer cancel()
 	s.failedPassCount++

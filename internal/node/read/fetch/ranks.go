@@ -23,6 +23,9 @@ const (
 	maxConcurrentBatches = 16
 	// maxRacedLength bounds the estimated response that is fetched from two idle, distant servers at once.
 	maxRacedLength = 24_000
+	// Of the calls for one batch, the first maxPaddedCallCount are padded, and maxProofCount let a replica load the snapshot.
+	maxPaddedCallCount = 2
+	maxProofCount      = 2
 )
 
 // Selection names ranks of one shard of a Pin. Ranks are strictly ascending.
@@ -130,19 +133,22 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message
 	if responseLength > rpc.MaxPaddedResponseLength {
 		e.policy.RoundTripCount = 2
 	}
-	// After an overload reply, padding would cost more than the replies.
-	var wasOverloaded, wasUnavailable atomic.Bool
+	// Padding and the proof each take several datagrams, which are wasted if all servers fail.
+	var wasOverloaded, needsProof atomic.Bool
+	var callCount, unavailableCount atomic.Int32
 	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
 		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
-		if wasUnavailable.Load() {
+		if needsProof.Swap(false) {
 			ranks.Proof = pin.Proof
 		}
-		if !wasOverloaded.Load() {
+		if callCount.Add(1) <= maxPaddedCallCount && !wasOverloaded.Load() {
 			ranks.Padding = c.makePadding(server, responseLength)
 		}
 		response, err := callServer(ctx, c, rpc.FetchRanks, server, ranks)
 		wasOverloaded.CompareAndSwap(false, rpc.IsOverload(err))
-		wasUnavailable.CompareAndSwap(false, errors.Is(err, rpc.ErrUnavailable))
+		if errors.Is(err, rpc.ErrUnavailable) && unavailableCount.Add(1) <= maxProofCount {
+			needsProof.Store(true)
+		}
 		return response, err
 	}
 	e.accept = func(response *message.FetchRanksResponse) error { return acceptRanks(response, shards, batch) }

@@ -24,7 +24,7 @@ const (
 	maxTimestampLead = 2 * epoch.ClockAllowance
 
 	// A pass over hinted servers ends after hintedCallCount calls, or hintedOfferCount stale snapshots.
-	hintedCallCount  = 7
+	hintedCallCount  = 5
 	hintedOfferCount = 3
 	// maxRedirectCount bounds the passes that new headers and referrals start.
 	maxRedirectCount = 4
@@ -39,10 +39,12 @@ var (
 	errNoProof     = fmt.Errorf("%w: server holds no snapshot", rpc.ErrUnavailable)
 )
 
-// offer is a stale or incomplete snapshot whose certificate has not been checked.
+// offer is a stale or incomplete snapshot.
 type offer struct {
 	server netip.AddrPort
 	proof  *snapshot.IndexProof
+	// pin is set once proof has been verified.
+	pin *Pin
 }
 
 // pinSearch is one search for a snapshot. Only request is shared with the goroutines of the calls.
@@ -74,7 +76,7 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	}
 	err := s.askServers(ctx, settleAt)
 	if s.pin == nil && s.clockErr == nil {
-		s.selectOffer(ctx)
+		s.pin = s.selectOffer(ctx)
 	}
 	switch {
 	case s.pin != nil:
@@ -171,7 +173,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 		return request.ErrInsufficient
 	}
 	if now := c.Now(); !proof.IsComplete(now) || proof.Certificate.Checkpoint.Timestamp-now > maxTimestampLead {
-		s.offers = append(s.offers, offer{server, proof})
+		s.offers = append(s.offers, offer{server: server, proof: proof})
 		return errNotComplete
 	}
 	if s.pin, err = c.VerifyCached(s.topic, proof); err != nil {
@@ -186,13 +188,18 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 	return nil
 }
 
-// selectOffer sets s.pin from the best valid offer.
-func (s *pinSearch) selectOffer(ctx context.Context) {
+// selectOffer returns the best valid offer, or nil.
+func (s *pinSearch) selectOffer(ctx context.Context) *Pin {
 	now := s.client.Now()
 	slices.SortStableFunc(s.offers, func(a, b offer) int { return b.proof.CompareQuality(a.proof, now) })
-	for _, o := range s.offers {
-		if s.pin == nil {
-			s.pin, _ = s.client.verifyWithDescriptor(ctx, s.topic, o.proof, o.server) // The search's own error is reported.
+	for index := range s.offers {
+		o := &s.offers[index]
+		if o.pin == nil {
+			o.pin, _ = s.client.verifyWithDescriptor(ctx, s.topic, o.proof, o.server) // The search's own error is reported.
+		}
+		if o.pin != nil {
+			return o.pin
 		}
 	}
+	return nil
 }

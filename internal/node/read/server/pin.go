@@ -33,6 +33,8 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
 	case view.proof == nil:
+	case isRedundant(view.proof, request, s.fetcher.Now()):
+		response.Proof = nil
 	case view.isOverloaded():
 		s.overloadCount.Add(1)
 		response.Proof, response.IsOverloaded = nil, true
@@ -45,6 +47,11 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	s.servedAt.Store(s.fetcher.Now())
 	s.startPrefetch()
 	return response, nil
+}
+
+// isRedundant reports whether proof is not complete, and the client holds one that is as new or still fresh.
+func isRedundant(proof *snapshot.IndexProof, request *message.PinRequest, now int64) bool {
+	return request.KnownTimestamp >= min(proof.Certificate.Checkpoint.Timestamp, now-epoch.MaxSnapshotAge) && !proof.IsComplete(now)
 }
 
 func (s *Service) handlePoll(ctx context.Context, client netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
