@@ -12,12 +12,9 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-// lookupInterval is so long that a seeker's retry budget and penalties say nothing about its next lookup.
-const lookupInterval = 40 * time.Second
-
 // lookupCost holds means per lookup.
 type lookupCost struct {
-	completeShare, sentCount, receivedCount, retransmissionCount float64
+	completeShare, sentCount, receivedCount, retransmissionCount, byteCount float64
 	// requestCounts holds the requests that reached a handler, by method.
 	requestCounts map[string]float64
 }
@@ -25,8 +22,8 @@ type lookupCost struct {
 func (c lookupCost) countDatagrams() float64 { return c.sentCount + c.receivedCount }
 
 func (c lookupCost) String() string {
-	return fmt.Sprintf("completeShare=%.2f sentCount=%.1f receivedCount=%.1f retransmissionCount=%.1f requestCounts=%.1f",
-		c.completeShare, c.sentCount, c.receivedCount, c.retransmissionCount, []float64{c.requestCounts["pin"], c.requestCounts["fetch-ranks"], c.requestCounts["probe-server"], c.requestCounts["resolve"]})
+	return fmt.Sprintf("completeShare=%.2f datagramCount=%.1f sentCount=%.1f retransmissionCount=%.1f byteCount=%.0f requestCounts=%v",
+		c.completeShare, c.countDatagrams(), c.sentCount, c.retransmissionCount, c.byteCount, c.requestCounts)
 }
 
 // measureLookupCost gives each of seekers one lookup while rewrite, which can be nil, changes all responses.
@@ -56,12 +53,13 @@ func measureLookupCost(network *readnet.Network, seekers []readnet.LinkedSeeker,
 			statistics := client.GetStatistics()
 			cost.sentCount += factor * float64(statistics.SentDatagrams)
 			cost.receivedCount += factor * float64(statistics.ReceivedDatagrams)
+			cost.byteCount += factor * float64(readnet.CountBytes(client))
 			cost.retransmissionCount += factor * float64(statistics.Retransmissions)
 		}
 	}
 	addStatistics(-weight)
 	var outcomes readnet.Outcomes
-	outcomes.StartSamples(network, seekers, 4*time.Second)
+	outcomes.StartSamples(network, seekers, time.Second)
 	completeCount, _ := outcomes.CountComplete()
 	time.Sleep(2 * time.Second) // Responses to abandoned calls count too.
 	addStatistics(weight)
@@ -88,34 +86,34 @@ func delayResponses(delay time.Duration) readnet.Rewrite {
 	}
 }
 
-func TestFailingLookupCostsNoMoreThanSuccessfulOne(t *testing.T) {
+func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 	t.Parallel()
-	const seekerCount, cohortSize, poolSize = 64, 16, 96
+	const seekerCount, cohortSize, poolSize = 16, 16, 64
 	matchesAll := func([]byte) bool { return true }
 	for name, test := range map[string]struct {
 		rewrite       readnet.Rewrite
 		condition     readnet.Condition
 		isPartitioned bool
 		// maxFactor bounds the datagrams, as a multiple of those of a lookup in a healthy network.
-		maxFactor float64
+		maxFactor, expectedCompleteShare float64
 	}{
 		"silent":              {rewrite: replaceResponses(matchesAll, nil), maxFactor: 1},
 		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 1},
-		"overloaded":          {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1},
-		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1},
-		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1},
-		"records unavailable": {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1},
+		"overloaded":          {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.2},
+		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.3},
+		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.5},
+		"records unavailable": {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.5},
 		"responses lost":      {isPartitioned: true, maxFactor: 1},
-		"stale":               {condition: readnet.Condition{IsStalled: true}, maxFactor: 1},
-		"incomplete":          {condition: readnet.Condition{IsRecovering: true}, maxFactor: 1},
-		"delay of 300 ms":     {rewrite: delayResponses(300 * time.Millisecond), maxFactor: 1},
-		"delay of 1 s":        {rewrite: delayResponses(time.Second), maxFactor: 1},
+		"stale":               {condition: readnet.Condition{IsStalled: true}, maxFactor: 1.6},
+		"incomplete":          {condition: readnet.Condition{IsRecovering: true}, maxFactor: 1.9},
+		"delay of 300 ms":     {rewrite: delayResponses(300 * time.Millisecond), maxFactor: 2, expectedCompleteShare: 1},
+		"delay of 1 s":        {rewrite: delayResponses(time.Second), maxFactor: 3, expectedCompleteShare: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				links := readnet.NewRegions()
-				network := readnet.Start(t, readnet.Options{ProviderCount: 1000, Depth: 2, CohortSize: cohortSize, PoolSize: poolSize, Links: links})
+				network := readnet.Start(t, readnet.Options{ProviderCount: 600, Depth: 2, CohortSize: cohortSize, PoolSize: poolSize, Links: links})
 				seekers := network.NewLinkedSeekers(seekerCount, len(links.RoundTrips))
 				measureLookupCost(network, seekers, nil)
 				measureLookupCost(network, seekers, nil)
@@ -125,10 +123,17 @@ func TestFailingLookupCostsNoMoreThanSuccessfulOne(t *testing.T) {
 				network.GetEmulator().SetPartition(func(_, to netip.AddrPort) bool {
 					return test.isPartitioned && int(to.Port()) > len(network.Services)+1
 				})
-				for range 2 {
-					time.Sleep(visibilityBound)
-					failing := measureLookupCost(network, seekers, test.rewrite)
-					t.Logf("RES %s healthy=%.1f failing=%.1f %v", name, healthy.countDatagrams(), failing.countDatagrams(), failing)
+				time.Sleep(visibilityBound)
+				failing := measureLookupCost(network, seekers, test.rewrite)
+				t.Logf("healthy: %v\nfailing: %v", healthy, failing)
+				if healthy.completeShare != 1 || failing.completeShare != test.expectedCompleteShare {
+					t.Errorf("expected completeShare=1 and then %v", test.expectedCompleteShare)
+				}
+				if failing.countDatagrams() > test.maxFactor*healthy.countDatagrams() {
+					t.Errorf("expected at most %v times the datagrams", test.maxFactor)
+				}
+				if failing.completeShare == 0 && failing.byteCount > 1.25*healthy.byteCount {
+					t.Error("expected at most 1.25 times the bytes")
 				}
 			})
 		})

@@ -59,13 +59,12 @@ type Stats struct {
 // Client is safe for concurrent use. Between calls it only finishes its probes.
 type Client struct {
 	verifier
-	config  Config
-	engine  *request.Engine
-	pins    pinCache
-	hints   hintTable
-	prober  prober
-	breaker circuitBreaker
-	tasks   *taskGroup
+	config Config
+	engine *request.Engine
+	pins   pinCache
+	hints  hintTable
+	prober prober
+	tasks  *taskGroup
 
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
@@ -84,7 +83,6 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
 	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // These fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
-	c.breaker.outages, _ = lru.New[record.TopicID, *topicOutage](maxTopicCount)
 	c.verifier = verifier{config.Resolver, partialKeys}
 	c.hints = hintTable{c.engine, topics}
 	c.prober = prober{client: config.Client, tasks: c.tasks}

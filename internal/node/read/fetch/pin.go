@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/stack"
 )
 
@@ -61,7 +59,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if !c.hasCheckedClock.Load() {
 		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
 	}
-	pin, err := c.searchPin(ctx, topic)
+	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -72,22 +70,6 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		c.pins.addPin(pin)
 	}
 	return pin, nil
-}
-
-// searchPin searches as far as the circuit breaker allows.
-func (c *Client) searchPin(ctx context.Context, topic record.TopicID) (*Pin, error) {
-	scope, cause := c.breaker.admitSearch(topic)
-	if scope == scopeNone {
-		return nil, cause
-	}
-	startedAt := time.Now() // A caller's short deadline is no sign of an outage.
-	pin, err := (&pinSearch{client: c, topic: topic, scope: scope, backoff: newBackoff()}).findPin(ctx)
-	if err == nil && pin.IsComplete(c.Now()) {
-		c.breaker.recordSuccess(topic)
-	} else if rpc.IsOverload(err) || errors.Is(err, context.DeadlineExceeded) && time.Since(startedAt) >= pinTimeout {
-		c.breaker.recordFailure(topic, err)
-	}
-	return pin, err
 }
 
 // AttachDescriptor returns pin with its Descriptor, which an offline proof needs.

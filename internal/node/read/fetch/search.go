@@ -51,7 +51,6 @@ type offer struct {
 type pinSearch struct {
 	client  *Client
 	topic   record.TopicID
-	scope   searchScope
 	route   *route
 	request atomic.Pointer[pinRequest]
 
@@ -71,9 +70,7 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	if err := s.locateServers(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
-	if s.scope == scopeFull {
-		s.client.prober.reportLookup(s.route)
-	}
+	s.client.prober.reportLookup(s.route)
 	err := s.askServers(ctx, settleAt)
 	if s.pin == nil && s.clockErr == nil {
 		s.pin = s.selectOffer(ctx)
@@ -121,9 +118,6 @@ func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
 	policy := request.Policy{
 		InitialCount: first.InitialCount, MaxCallCount: first.MaxCallCount, HedgeCount: maxPinWidth - 1,
 		ResponseLength: snapshot.EstimateIndexProofLength(1), CallTimeout: pinTimeout, PlanPass: s.planPass,
-	}
-	if s.scope == scopeNarrow {
-		policy = request.Policy{MaxCallCount: narrowCallCount, ResponseLength: policy.ResponseLength, CallTimeout: pinTimeout}
 	}
 	return request.Execute(ctx, s.client.engine, policy, first.Tiers, s.callServer, func(server netip.AddrPort, response *message.PinResponse) error {
 		err := s.handleResponse(ctx, server, response)
