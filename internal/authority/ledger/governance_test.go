@@ -186,6 +186,19 @@ func TestUnbanWaitsUntilWithdrawnRecordsHaveExpired(t *testing.T) {
 	expectEqual(t, "created cohort count", len(listCreatedCohorts(header)), len(header.Cohorts))
 }
 
+// Members vote for any batch with valid tickets, and only the cohort's own header keeps a key out of its state.
+func TestBanReachesEveryCohortWhileDrawsArePostponed(t *testing.T) {
+	c, claim := newGovernedChain(t), newProviderClaim(0)
+	c.submitClaim(claim)
+	before := c.GetLatestHeader()
+	c.commitUnanimously(newDepartureBatch(1, 6))
+	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
+	header := c.commitUntilHeader()
+	expectEqual(t, "IsBanned", header.IsBanned(claim.Key), true)
+	expectEqual(t, "descriptor", header.Cohorts[0].Descriptor, before.Cohorts[0].Descriptor)
+	expectEqual(t, "created cohort count", len(listCreatedCohorts(header)), len(header.Cohorts))
+}
+
 func TestBanVoidsReleasedTicket(t *testing.T) {
 	c, claim := newGovernedChain(t), newProviderClaim(0)
 	c.submitClaim(claim)

@@ -74,11 +74,11 @@ func (l *Ledger) newHeader(layout epoch.Layout, parameters *epoch.Parameters, ac
 	return &header
 }
 
-// draftHeader recreates, with their members and terms, the cohorts whose shards header changes, and
+// draftHeader recreates, with their members and terms, the cohorts that header affects, and
 // asks the authorities to sign it. A draft is never revised, even if it is signed late: its first
 // signatures are already public.
 func (l *Ledger) draftHeader(header *epoch.Header) {
-	for _, index := range header.Layout.ListChangedCohorts(&cmp.Or(l.GetLatestHeader(), header).Layout) {
+	for _, index := range l.listAffectedCohorts(header) {
 		info := &header.Cohorts[index]
 		info.Generation = header.Generation
 		info.ActivatesAt = header.ActivatesAt
@@ -86,6 +86,15 @@ func (l *Ledger) draftHeader(header *epoch.Header) {
 	}
 	l.publishDecisions(header)
 	l.state.Draft = &epoch.SignedHeader{Header: *header}
+}
+
+// listAffectedCohorts returns the cohorts whose shards header changes, or all of them after a ban. A state
+// follows only its cohort's own header, so until then a lying coordinator can renew banned records.
+func (l *Ledger) listAffectedCohorts(header *epoch.Header) []int {
+	if l.state.Governance.HasUnpublishedBans {
+		return listIndexes(0, len(header.Cohorts))
+	}
+	return header.Layout.ListChangedCohorts(&cmp.Or(l.GetLatestHeader(), header).Layout)
 }
 
 // findSignature searches signatures, which are in ascending authority order, like slices.BinarySearch.

@@ -98,3 +98,14 @@ func TestReplayNeverRevivesWithdrawnRecord(t *testing.T) {
 		t.Error("the state is not empty after the retention period")
 	}
 }
+
+// A lying coordinator can propose the entries of a banned key, and a predecessor's state can hold them.
+func TestMergeIgnoresBannedProvider(t *testing.T) {
+	c := newTestCohort()
+	banned, other := c.directory.NewEntry(0, c.unsplitTopic, 10_000, 30_000), c.directory.NewEntry(1, c.unsplitTopic, 10_000, 30_000)
+	c.Header.SetBannedKeys([]record.PublicKey{banned.Record.Provider()})
+	state := snapshot.State{}.Merge(c.Scope, []snapshot.Entry{banned, other}, 10_000)
+	if state.Covers(&c.Header.Layout, banned) || !state.Covers(&c.Header.Layout, other) {
+		t.Error("expected the state to hold only the provider that is not banned")
+	}
+}
