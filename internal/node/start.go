@@ -96,10 +96,17 @@ func (p *Peer) startMonitor() (err error) {
 	}
 	// A closed seeker still looks up, but sends no probes to find near servers.
 	p.probeSeeker.Close()
-	prober := &health.Prober{Resolver: p.resolver, Seeker: p.probeSeeker, TakeFailedTopic: p.seeker.TakeFailedTopic}
+	prober := &health.Prober{Client: p.client, Resolver: p.resolver, HasSeat: p.hasSeat, Seeker: p.probeSeeker, TakeFailedTopic: p.seeker.TakeFailedTopic}
 	p.monitor = health.NewMonitor(prober.RunProbe)
 	p.addCloser(p.monitor.Close)
+	if p.config.Mode == ModeServe {
+		health.ServeSuspects(p.mux, p.monitor, prober)
+	}
 	return nil
+}
+
+func (p *Peer) hasSeat() bool {
+	return p.config.Mode == ModeServe && p.isStarted.Load() && p.member.Stats().SeatCount > 0
 }
 
 func (p *Peer) startServices() (err error) {

@@ -76,6 +76,7 @@ func addSeeds[Body any](f *testing.F, encode func(*Body) []byte, decode func([]b
 	}
 }
 
+func FuzzSuspectCohort(f *testing.F)   { fuzzMethod(f, rpc.GetSuspectCohort) }
 func FuzzSubmit(f *testing.F)          { fuzzMethod(f, rpc.Submit) }
 func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, rpc.CheckIn) }
 func FuzzProbe(f *testing.F)           { fuzzMethod(f, rpc.Probe) }

@@ -41,7 +41,7 @@ func (n *Network) newHeader(lead time.Duration, layout epoch.Layout) *epoch.Head
 	generation, activatesAt := n.authorities[0].cache.GetLatestGeneration()+1, time.Now().Add(lead).UnixMilli()
 	return &epoch.Header{
 		ProtocolVersion: epoch.ProtocolVersion, Network: n.Genesis.NetworkID(), Generation: generation, Epoch: generation,
-		ActivatesAt: activatesAt, ExpiresAt: activatesAt + parameters.HeaderLifetime, Parameters: parameters,
+		ActivatesAt: activatesAt, ExpiresAt: activatesAt + parameters.HeaderLifetime, Parameters: parameters, RosterSize: n.RosterSize,
 		Layout: layout, Cohorts: make([]epoch.CohortInfo, layout.CohortCount), TicketSigners: n.Genesis.ListTicketSigners(nil),
 	}
 }

@@ -24,6 +24,8 @@ type Network struct {
 	Peers []*node.Peer
 	// Configure, if not nil, adjusts each peer that starts from now on. It may wrap the socket.
 	Configure func(*node.Config)
+	// RosterSize is what later headers claim.
+	RosterSize int
 
 	t           *testing.T
 	sockets     *netem.MemoryNetwork
