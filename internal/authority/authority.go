@@ -70,6 +70,7 @@ type Authority struct {
 	engine      *consensus.Engine
 	claims      *claimQueue
 	presence    *presenceTable
+	activity    *activityTable
 	runs        *runTable
 	publisher   *publisher
 	description epoch.Authority
@@ -93,6 +94,7 @@ func Start(config Config) (*Authority, error) {
 		signer:    config.Secret.deriveSigner(),
 		cookieKey: generateCookieKey(),
 		claims:    newClaimQueue(&config.Genesis.Parameters),
+		activity:  newActivityTable(config.Genesis.Parameters.GetInactivityTimeout()),
 		hostnames: hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil)),
 		cancel:    cancel,
 	}

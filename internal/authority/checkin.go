@@ -106,6 +106,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	if index < 0 {
 		return fmt.Errorf("%w: key=%s is not a current authority", rpc.ErrUnavailable, a.key)
 	}
+	a.activity.recordCheckIn(claim.Key, l.HasInactivityVote(index, claim.Key))
 	admitted := l.GetAdmission(claim.Key)
 	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
 	response.IsSeatNeeded = seat == nil && l.IsSeatNeeded(claim.Key)

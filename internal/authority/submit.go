@@ -66,6 +66,7 @@ func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledg
 	batch := &ledger.Batch{
 		Claims:   s.claims.takeClaims(l, now),
 		Presence: s.presence.takeVotes(l, index, now),
+		Activity: s.activity.takeVotes(l, index, now),
 	}
 	s.addBallot(l, batch)
 	if err := s.signer.AddContributions(l, batch); err != nil {

@@ -61,6 +61,8 @@ type member struct {
 	Ports      []uint16
 	Versions   epoch.VersionRange
 	AdmittedAt int64
+	// InactivityVotes holds each authority's latest ActivityVote.IsInactive.
+	InactivityVotes []bool
 }
 
 func isEqualOptional[Value comparable](a, b *Value) bool {
@@ -128,7 +130,8 @@ func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
 func (l *Ledger) grantClaim(claim *Claim) {
 	m := l.state.Members[claim.Key]
 	if m == nil {
-		m = &member{Ports: make([]uint16, len(l.state.Authorities)), AdmittedAt: l.state.Time}
+		authorityCount := len(l.state.Authorities)
+		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: l.state.Time}
 		l.state.Members[claim.Key] = m
 	} else {
 		l.countMember(m, -1)
@@ -140,6 +143,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	m.Versions = claim.Versions
 	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
 	l.countMember(m, 1)
+	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
 		l.grantTicketClaim(m, claim)

@@ -15,6 +15,7 @@ import (
 const (
 	MaxClaimCount        = 2048
 	MaxPresenceVoteCount = 4096
+	MaxActivityVoteCount = 1024
 	// MaxTransactionLength exceeds the encoding of a batch at all limits.
 	MaxTransactionLength = 1280 << 10
 )
@@ -29,6 +30,7 @@ type Batch struct {
 	// possession the authority verified.
 	Claims   []Claim
 	Presence []PresenceVote
+	Activity []ActivityVote
 	Import   *History
 
 	Deal *beacon.Deal
@@ -42,7 +44,7 @@ type Batch struct {
 
 // IsEmpty reports whether b has no effect.
 func (b *Batch) IsEmpty() bool {
-	return len(b.Claims)+len(b.Presence)+len(b.SeedShares) == 0 &&
+	return len(b.Claims)+len(b.Presence)+len(b.Activity)+len(b.SeedShares) == 0 &&
 		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil && b.Import == nil
 }
 
@@ -103,6 +105,9 @@ func (l *Ledger) applyTransaction(t *transaction) {
 	}
 	for i := range min(len(batch.Presence), MaxPresenceVoteCount) {
 		l.applyPresenceVote(sender, batch.Presence[i])
+	}
+	for i := range min(len(batch.Activity), MaxActivityVoteCount) {
+		l.applyActivityVote(sender, batch.Activity[i])
 	}
 	l.applyImport(sender, batch.Import)
 	l.applyDeal(sender, batch.Deal)

@@ -6,23 +6,23 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// shardDemand sums the unexpired tickets whose records belong to one shard.
+// maxReservedLoad is the percentage of cohort_capacity up to which unused tickets add no load. It is below the
+// limit of deferralFactor, so a cohort is relieved before they defer new tickets.
+const maxReservedLoad = 180
+
+// shardDemand sums the unexpired tickets whose records belong to one shard. A ticket is in use unless it
+// is released or its key is inactive.
 type shardDemand struct {
-	// ticketCount omits released tickets. It estimates the shard's records.
-	ticketCount int
-	// unitCount includes released tickets, because they remain valid. It bounds the shard's load.
+	// providerCount and usedUnitCount cover the tickets in use.
+	providerCount int
+	usedUnitCount int
+	// unitCount covers all tickets, because they remain valid. It bounds what liars can write.
 	unitCount int
 }
 
-// exceeds reports whether d is above the given fraction of split_threshold or of cohort_capacity.
-func (d shardDemand) exceeds(parameters *epoch.Parameters, divisor int) bool {
-	return d.ticketCount*divisor > parameters.SplitThreshold || d.unitCount*divisor > parameters.CohortCapacity
-}
-
-func (d shardDemand) isOversized(parameters *epoch.Parameters) bool { return d.exceeds(parameters, 1) }
-
-func (d shardDemand) isOverHalfFull(parameters *epoch.Parameters) bool {
-	return d.exceeds(parameters, 2)
+// getLoad returns the units for which layouts are planned.
+func (d shardDemand) getLoad() int {
+	return max(d.usedUnitCount, (100*d.unitCount+maxReservedLoad-1)/maxReservedLoad)
 }
 
 // shardOrigin names the tickets of one origin in one shard of epoch.MaxDepth.
@@ -35,16 +35,24 @@ func getDeepestShard(topic record.TopicID, position merkle.Key) epoch.ShardID {
 	return epoch.ShardID{Topic: topic, Prefix: epoch.GetPrefix(position, epoch.MaxDepth)}
 }
 
-// layoutDemand holds the units of each cohort of one layout.
+// layoutDemand sums, for each cohort of one layout, the units and the loads of its leaves.
 type layoutDemand struct {
 	layout     epoch.Layout
 	unitCounts []int
+	loads      []int
+}
+
+// addLeaf adds the demand of leaf if delta is 1, and removes it if delta is -1.
+func (d *layoutDemand) addLeaf(leaf epoch.ShardID, sum shardDemand, delta int) {
+	index := d.layout.FindCohort(leaf)
+	d.unitCounts[index] += delta * sum.unitCount
+	d.loads[index] += delta * sum.getLoad()
 }
 
 // demand indexes the tickets by shard and by cohort. It is derived from the members' slots.
 //
-// Capacity is planned from tickets and not from live records: an overloaded cohort lets leases
-// expire, so its record count falls exactly when it needs relief.
+// Capacity is planned from tickets and check-ins, and not from live records: an overloaded or
+// censoring cohort lets leases expire, so its record count falls exactly when it needs relief.
 type demand struct {
 	// shards has an entry for every depth, whether or not the layout splits that far.
 	shards map[epoch.ShardID]shardDemand
@@ -54,19 +62,19 @@ type demand struct {
 	topics map[record.TopicID]int
 	// layouts holds, by generation, the layouts that are active or will be.
 	layouts map[uint64]*layoutDemand
-	// oversizedTopics holds the topics whose root shard is oversized under parameters.
-	oversizedTopics map[record.TopicID]bool
-	parameters      epoch.Parameters
+	// largeTopics holds the topics whose root shard exceeds getReliefLevel under parameters.
+	largeTopics map[record.TopicID]bool
+	parameters  epoch.Parameters
 }
 
 func newDemand(parameters *epoch.Parameters) *demand {
 	return &demand{
-		shards:          make(map[epoch.ShardID]shardDemand),
-		origins:         make(map[shardOrigin]int),
-		topics:          make(map[record.TopicID]int),
-		layouts:         make(map[uint64]*layoutDemand),
-		oversizedTopics: make(map[record.TopicID]bool),
-		parameters:      *parameters,
+		shards:      make(map[epoch.ShardID]shardDemand),
+		origins:     make(map[shardOrigin]int),
+		topics:      make(map[record.TopicID]int),
+		layouts:     make(map[uint64]*layoutDemand),
+		largeTopics: make(map[record.TopicID]bool),
+		parameters:  *parameters,
 	}
 }
 
@@ -81,29 +89,37 @@ func storeUnlessZero[Key, Value comparable](values map[Key]Value, key Key, value
 }
 
 // countSlot adds the ticket of key's slot if delta is 1, and removes it if delta is -1.
-func (d *demand) countSlot(key record.PublicKey, slot topicSlot, delta int) {
+func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive bool, delta int) {
 	if slot.isVacant() {
 		return
 	}
 	position, unitDelta := epoch.ComputePosition(slot.Topic, key), delta*int(slot.UnitCount)
+	d.countLeaves(slot.Topic, position, -1)
 	for depth := range epoch.MaxDepth + 1 {
 		shard := epoch.ShardID{Topic: slot.Topic, Prefix: epoch.GetPrefix(position, depth)}
 		sum := d.shards[shard]
 		sum.unitCount += unitDelta
-		if !slot.IsReleased {
-			sum.ticketCount += delta
+		if isKeyActive && !slot.IsReleased {
+			sum.providerCount += delta
+			sum.usedUnitCount += unitDelta
 		}
 		storeUnlessZero(d.shards, shard, sum)
 	}
+	d.countLeaves(slot.Topic, position, 1)
 	if slot.Origin != uncappedOrigin {
 		group := shardOrigin{getDeepestShard(slot.Topic, position), slot.Origin}
 		storeUnlessZero(d.origins, group, d.origins[group]+unitDelta)
 	}
-	root := d.shards[epoch.GetRootShard(slot.Topic)]
-	storeUnlessZero(d.topics, slot.Topic, root.unitCount)
-	storeUnlessZero(d.oversizedTopics, slot.Topic, root.isOversized(&d.parameters))
+	root := epoch.GetRootShard(slot.Topic)
+	storeUnlessZero(d.topics, slot.Topic, d.shards[root].unitCount)
+	storeUnlessZero(d.largeTopics, slot.Topic, d.exceedsLevel(root, getReliefLevel()))
+}
+
+// countLeaves applies addLeaf to the leaf of position in each tracked layout.
+func (d *demand) countLeaves(topic record.TopicID, position merkle.Key, delta int) {
 	for _, tracked := range d.layouts {
-		tracked.unitCounts[tracked.layout.FindCohort(tracked.layout.FindShard(slot.Topic, position))] += unitDelta
+		leaf := tracked.layout.FindShard(topic, position)
+		tracked.addLeaf(leaf, d.shards[leaf], delta)
 	}
 }
 
@@ -113,21 +129,21 @@ func (d *demand) trackHeaders(headers []*epoch.Header) {
 	for _, header := range headers {
 		tracked := d.layouts[header.Generation]
 		if tracked == nil {
-			tracked = &layoutDemand{header.Layout, d.sumCohortUnits(&header.Layout)}
+			tracked = d.sumCohorts(header.Layout)
 		}
 		layouts[header.Generation] = tracked
 	}
 	d.layouts = layouts
 }
 
-func (d *demand) sumCohortUnits(layout *epoch.Layout) []int {
-	unitCounts := make([]int, layout.CohortCount)
+func (d *demand) sumCohorts(layout epoch.Layout) *layoutDemand {
+	sums := &layoutDemand{layout: layout, unitCounts: make([]int, layout.CohortCount), loads: make([]int, layout.CohortCount)}
 	for topic := range d.topics {
 		for _, leaf := range layout.ListLeaves(topic) {
-			unitCounts[layout.FindCohort(leaf)] += d.shards[leaf].unitCount
+			sums.addLeaf(leaf, d.shards[leaf], 1)
 		}
 	}
-	return unitCounts
+	return sums
 }
 
 // getOwnerUnitCount returns the units of the fullest cohort that owns key's record of topic in a tracked layout.

@@ -133,7 +133,7 @@ func (l *Ledger) recountMembers() {
 		l.countMember(m, 1)
 		l.countSharedUnits(m, 1)
 		for _, slot := range m.Slots {
-			l.demand.countSlot(key, slot, 1)
+			l.demand.countSlot(key, slot, l.isActive(m), 1)
 		}
 	}
 	l.demand.trackHeaders(l.listUpcomingHeaders())

@@ -11,8 +11,10 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// Loads in percent of cohort_capacity. A cohort above 100 is relieved.
+// Loads in percent of cohort_capacity. A cohort above 100 is relieved at once.
 const (
+	// scheduledReliefLoad is the load above which a cohort is relieved when it rotates.
+	scheduledReliefLoad = 90
 	// targetLoad is the load to which cohorts are relieved and filled.
 	targetLoad = 75
 	// consolidationLoad is the highest load that removing a cohort may cause. Its distance from 100 is the hysteresis.
@@ -69,6 +71,11 @@ func newPlacement(d *demand, current *epoch.Layout, splits []epoch.ShardID) *pla
 	for _, part := range p.partitions {
 		p.countPartition(part, 1)
 	}
+	for _, topic := range slices.Concat(current.ListSplitTopics(), next.ListSplitTopics()) {
+		for _, leaf := range slices.DeleteFunc(current.ListLeaves(topic), next.IsLeaf) {
+			p.cohorts[current.FindCohort(leaf)].isChanged = true
+		}
+	}
 	return p
 }
 
@@ -87,7 +94,7 @@ func (p *placement) addRanges(d *demand, current, next *epoch.Layout) {
 		part := &partition{rangeStart: topicRange.Start, cohort: int(topicRange.Cohort)}
 		p.partitions = append(p.partitions, part)
 		for ; position < len(topics) && (i+1 == len(ranges) || ranges[i+1].StartsAfter(topics[position])); position++ {
-			unitCount := d.topics[topics[position]]
+			unitCount := d.shards[epoch.GetRootShard(topics[position])].getLoad()
 			if part.unitCount > 0 && part.unitCount+unitCount > p.convertLoad(partitionLoad) {
 				part = &partition{rangeStart: findSeparator(topics[position-1], topics[position]), cohort: part.cohort}
 				p.partitions = append(p.partitions, part)
@@ -109,7 +116,7 @@ func findSeparator(lower, higher record.TopicID) []byte {
 func (p *placement) addLeaves(d *demand, current, next *epoch.Layout) {
 	for _, topic := range next.ListSplitTopics() {
 		for _, leaf := range next.ListLeaves(topic) {
-			part := &partition{leaf: &leaf, unitCount: d.shards[leaf].unitCount, cohort: unassigned}
+			part := &partition{leaf: &leaf, unitCount: d.shards[leaf].getLoad(), cohort: unassigned}
 			if current.IsLeaf(leaf) {
 				part.cohort = current.FindCohort(leaf)
 			}
@@ -203,25 +210,32 @@ func (p *placement) placePartition(part *partition, maxCohortCount int) {
 	p.movePartition(part, destination)
 }
 
-// balanceCohorts assigns the new leaves and relieves the cohorts that exceed their capacity.
-func (p *placement) balanceCohorts(maxCohortCount int) {
+// balanceCohorts assigns the new leaves, and relieves the cohorts at relievedIndexes that exceed scheduledReliefLoad.
+func (p *placement) balanceCohorts(relievedIndexes []int, maxCohortCount int) {
 	for _, part := range slices.Backward(p.listPartitions(unassigned)) {
 		p.placePartition(part, maxCohortCount)
 	}
 	for index, plan := range p.cohorts {
-		if plan.unitCount > p.capacity {
+		if plan.unitCount > p.capacity || plan.unitCount > p.convertLoad(scheduledReliefLoad) && slices.Contains(relievedIndexes, index) {
 			p.relieveCohort(index, maxCohortCount)
 		}
 	}
 }
 
-// relieveCohort moves partitions away, smallest first, until the cohort has the target load or only its largest one.
+// relieveCohort moves partitions away until the cohort has the target load or only its largest one.
+// Small partitions fit the existing cohorts, so it selects the smallest ones that suffice. Each
+// destination hands over, so it starts with the largest of those.
 func (p *placement) relieveCohort(index, maxCohortCount int) {
-	parts := p.listPartitions(index)
-	// A cohort that stays overloaded could defer the first tickets of its empty partitions.
-	staysOverloaded := parts[len(parts)-1].unitCount > p.capacity
-	for _, part := range parts[:len(parts)-1] {
-		if (part.unitCount > 0 || staysOverloaded) && p.cohorts[index].unitCount > p.convertLoad(targetLoad) {
+	plan, parts, target := p.cohorts[index], p.listPartitions(index), p.convertLoad(targetLoad)
+	largest, movable := parts[len(parts)-1], parts[:len(parts)-1]
+	selectedCount := 0
+	for excess := plan.unitCount - target; excess > 0 && selectedCount < len(movable); selectedCount++ {
+		excess -= movable[selectedCount].unitCount
+	}
+	slices.Reverse(movable[:selectedCount])
+	for _, part := range movable {
+		// A cohort that stays overloaded could defer the first tickets of its empty partitions.
+		if (part.unitCount > 0 || largest.unitCount > p.capacity) && plan.unitCount > target {
 			p.placePartition(part, maxCohortCount)
 		}
 	}
@@ -246,10 +260,10 @@ func (p *placement) removeLastCohort(maxLoad int) bool {
 	return true
 }
 
-// consolidateCohorts removes cohorts that are not needed, down to minCohortCount. Their count at most
+// consolidateCohorts removes up to maxRemovedCount cohorts that are not needed. Their count at most
 // halves, which bounds the predecessors from which a cohort must import.
-func (p *placement) consolidateCohorts(minCohortCount, maxCohortCount int) {
-	for range min(len(p.cohorts)-minCohortCount, len(p.cohorts)/2) {
+func (p *placement) consolidateCohorts(maxRemovedCount, maxCohortCount int) {
+	for range min(maxRemovedCount, len(p.cohorts)/2) {
 		maxLoad := consolidationLoad
 		if len(p.cohorts) > maxCohortCount {
 			maxLoad = forcedConsolidationLoad
@@ -281,27 +295,54 @@ func (p *placement) buildLayout() epoch.Layout {
 // layoutLimits says what a new layout may change.
 type layoutLimits struct {
 	maxCohortCount int
+	// rotatingIndexes holds the cohorts that hand over anyway. Changes that can wait are limited to them.
+	rotatingIndexes []int
 	// canShrink allows merges and the removal of cohorts.
 	canShrink bool
 }
 
 // planLayout returns the layout that follows current. It costs O(topics × log topics).
 func (d *demand) planLayout(current epoch.Layout, limits layoutLimits) epoch.Layout {
-	if limits.canShrink && len(current.Ranges) > maxRangeCount {
+	minCohortCount := d.parameters.CohortCount
+	if limits.canShrink && slices.Contains(limits.rotatingIndexes, 0) && len(current.Ranges) > maxRangeCount {
 		current.Ranges = nil
 	}
-	if minCount := d.parameters.CohortCount; current.CohortCount < minCount && minCount <= limits.maxCohortCount {
-		current = epoch.Layout{CohortCount: minCount, Splits: current.Splits}
+	if current.CohortCount < minCohortCount && minCohortCount <= limits.maxCohortCount {
+		current = epoch.Layout{CohortCount: minCohortCount, Splits: current.Splits}
 	}
-	p := newPlacement(d, &current, d.planSplits(&current, limits.canShrink))
-	p.balanceCohorts(limits.maxCohortCount)
+	splits := current.Splits
 	if limits.canShrink {
-		p.consolidateCohorts(d.parameters.CohortCount, limits.maxCohortCount)
+		splits = d.listRemainingSplits(&current, limits.rotatingIndexes)
+	}
+	overloadedIndexes := d.listOverloadedCohorts(d.sumCohorts(current))
+	planner := splitPlanner{demand: d, current: &current, rotatingIndexes: limits.rotatingIndexes, overloadedIndexes: overloadedIndexes}
+	p := newPlacement(d, &current, planner.addSplits(splits))
+	for _, index := range limits.rotatingIndexes {
+		p.cohorts[index].isChanged = true
+	}
+	p.balanceCohorts(slices.Concat(limits.rotatingIndexes, overloadedIndexes), limits.maxCohortCount)
+	if limits.canShrink {
+		p.consolidateCohorts(min(len(p.cohorts)-minCohortCount, len(limits.rotatingIndexes)), limits.maxCohortCount)
 	}
 	return p.buildLayout()
 }
 
-// exceedsLayout reports whether a cohort or a leaf of header, which must be tracked, is over its limit.
+// listOverloadedCohorts returns the cohorts that exceed their capacity or own an urgent leaf. It can repeat an index.
+func (d *demand) listOverloadedCohorts(sums *layoutDemand) (indexes []int) {
+	for index, load := range sums.loads {
+		if load > d.parameters.CohortCapacity {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, leaf := range d.listSplittableLeaves(&sums.layout) {
+		if d.isUrgentLeaf(leaf) {
+			indexes = append(indexes, sums.layout.FindCohort(leaf))
+		}
+	}
+	return indexes
+}
+
+// exceedsLayout reports whether header, which must be tracked, has an overloaded cohort.
 func (d *demand) exceedsLayout(header *epoch.Header) bool {
-	return slices.Max(d.layouts[header.Generation].unitCounts) > d.parameters.CohortCapacity || len(d.selectLeavesToSplit(&header.Layout)) > 0
+	return len(d.listOverloadedCohorts(d.layouts[header.Generation])) > 0
 }

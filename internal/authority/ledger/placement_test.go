@@ -32,8 +32,9 @@ func newTicketClaims(start, end int, topic record.TopicID, unitCount uint8) (cla
 }
 
 // commitClaims commits one block with one batch of claims, and returns the claims that are not granted.
-func (c *chain) commitClaims(claims []Claim) []Claim {
-	var batch Batch
+func (c *chain) commitClaims(claims []Claim) []Claim { return c.commitClaimsWith(Batch{}, claims) }
+
+func (c *chain) commitClaimsWith(batch Batch, claims []Claim) []Claim {
 	for i := range claims {
 		if len(batch.Claims) < MaxClaimCount && c.EvaluateClaim(&claims[i]) == message.OutcomePending {
 			batch.Claims = append(batch.Claims, claims[i])
@@ -43,14 +44,18 @@ func (c *chain) commitClaims(claims []Claim) []Claim {
 	return slices.DeleteFunc(claims, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomeGranted })
 }
 
-// startNetwork admits peerCount reachable peers, which share one seat key, and returns the first header.
-func (c *chain) startNetwork(peerCount int) *epoch.Header {
-	var batch Batch
+// newRosterBatch admits peerCount reachable peers, which share one seat key.
+func newRosterBatch(peerCount int) (batch Batch) {
 	seatKey := deriveSeatKey(record.PublicKey{}).PublicKey()
 	for index := range peerCount {
 		addPeer(&batch, newClaim(index), seatKey)
 	}
-	c.commitUnanimously(batch)
+	return batch
+}
+
+// startNetwork commits newRosterBatch and returns the first header.
+func (c *chain) startNetwork(peerCount int) *epoch.Header {
+	c.commitUnanimously(newRosterBatch(peerCount))
 	return c.commitUntilHeader()
 }
 
@@ -180,7 +185,7 @@ func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
 			header, capacity := c.GetLatestHeader(), c.Parameters().CohortCapacity
 			t.Logf("delay=%d ms, peakUnitCount=%d, headerCount=%d, cohortCount=%d, splitCount=%d, headerLength=%d",
 				delay, peakUnitCount, header.Generation-1, len(header.Cohorts), len(header.Layout.Splits), len(codec.Encode(header)))
-			if fullest := slices.Max(c.ListCohortUnitCounts()); delay > test.maxDelay || peakUnitCount > deferralFactor*capacity || fullest > capacity {
+			if fullest := slices.Max(c.ListCohortLoads()); delay > test.maxDelay || peakUnitCount > deferralFactor*capacity || fullest > capacity {
 				t.Errorf("delay=%d, limit is %d; peakUnitCount=%d and final unitCount=%d with capacity=%d", delay, test.maxDelay, peakUnitCount, fullest, capacity)
 			}
 
@@ -206,7 +211,7 @@ func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, pea
 		waiting = c.commitClaims(append(waiting, claims[arrivedCount:dueCount]...))
 		arrivedCount = dueCount
 		active := c.listUpcomingHeaders()[0]
-		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohortUnits(&active.Layout)))
+		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohorts(active.Layout).unitCounts))
 	}
 	return c.now - startedAt - duration, peakUnitCount
 }

@@ -128,6 +128,7 @@ func (l *Ledger) applyReplacement(tally *Tally) {
 	s.Voters = reindexByAuthority(s.Voters, previous, s.Authorities, newVoter())
 	for _, m := range s.Members {
 		m.Ports = reindexByAuthority(m.Ports, previous, s.Authorities, 0)
+		m.InactivityVotes = reindexByAuthority(m.InactivityVotes, previous, s.Authorities, false)
 	}
 	l.recountMembers()
 }

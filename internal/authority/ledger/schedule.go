@@ -87,22 +87,22 @@ func (l *Ledger) startEpoch(current epoch.Layout) {
 	s := &l.state
 	s.IsEpochRequested = false
 	s.ExpectedRosterSize = max(s.ExpectedRosterSize, l.RosterSize())
-	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount()})
+	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
 	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
 }
 
-// startRotation redraws the cohorts at dueIndexes. The layout can shrink once per epoch, with cohort 0.
+// startRotation redraws the cohorts at dueIndexes, and makes the changes of their shards that could wait.
 func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
-	s, timetable, startsEpoch := &l.state, l.getRotation(latest), dueIndexes[0] == 0
-	if startsEpoch {
+	s, timetable := &l.state, l.getRotation(latest)
+	if dueIndexes[0] == 0 {
 		s.ExpectedRosterSize = l.RosterSize()
 	}
-	// The ledger does not know the tickets of version 1, which providers replace within a lease.
-	canShrink := startsEpoch && !s.Headers[0].Header.IsVersion1()
-	layout := latest.Layout
-	if canShrink || l.demand.exceedsLayout(latest) {
-		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: l.getMaxCohortCount(), canShrink: canShrink})
-	}
+	layout := l.demand.planLayout(latest.Layout, layoutLimits{
+		maxCohortCount:  l.getMaxCohortCount(),
+		rotatingIndexes: dueIndexes,
+		// The ledger does not know the tickets of version 1, which providers replace within a lease.
+		canShrink: !s.Headers[0].Header.IsVersion1(),
+	})
 	plannedAt := timetable.getRotationTime(latest.Cohorts[dueIndexes[0]].Term)
 	indexes := slices.DeleteFunc(dueIndexes, func(index int) bool { return index >= layout.CohortCount })
 	indexes = append(indexes, listIndexes(latest.Layout.CohortCount, layout.CohortCount)...)

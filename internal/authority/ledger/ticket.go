@@ -190,9 +190,9 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 // setSlot replaces a slot of key's member m and updates the derived counts.
 func (l *Ledger) setSlot(key record.PublicKey, m *member, index int, slot topicSlot) {
 	l.countSharedUnits(m, -1)
-	l.demand.countSlot(key, m.Slots[index], -1)
+	l.demand.countSlot(key, m.Slots[index], l.isActive(m), -1)
 	m.Slots[index] = slot
-	l.demand.countSlot(key, slot, 1)
+	l.demand.countSlot(key, slot, l.isActive(m), 1)
 	l.countSharedUnits(m, 1)
 }
 
@@ -215,10 +215,10 @@ func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
 	return &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: m.Slots[index].UnitCount}
 }
 
-// ListCohortUnitCounts returns the units that unexpired tickets give each cohort of the latest header.
-func (l *Ledger) ListCohortUnitCounts() []int {
+// ListCohortLoads returns the planned units of each cohort of the latest header.
+func (l *Ledger) ListCohortLoads() []int {
 	if latest := l.GetLatestHeader(); latest != nil {
-		return slices.Clone(l.demand.layouts[latest.Generation].unitCounts)
+		return slices.Clone(l.demand.layouts[latest.Generation].loads)
 	}
 	return nil
 }

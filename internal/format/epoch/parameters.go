@@ -49,7 +49,7 @@ type Parameters struct {
 	CohortCapacity int `json:"cohort_capacity"`
 	// MinRosterSize is the number of reachable peers at which the directory forms the first cohorts.
 	MinRosterSize int `json:"min_roster_size"`
-	// SplitThreshold is the number of tickets above which a shard splits four ways.
+	// SplitThreshold is the number of providers above which a shard splits four ways; see GetSplitThreshold.
 	SplitThreshold int `json:"split_threshold"`
 	// ReplicaPoolSize is the number of peers per cohort that can serve its topics as replicas.
 	ReplicaPoolSize int `json:"replica_pool_size"`
@@ -172,6 +172,20 @@ func (p *Parameters) GetCheckInInterval() time.Duration {
 // tolerates one lost check-in.
 func (p *Parameters) GetAbsenceTimeout() time.Duration {
 	return 2*p.GetCheckInInterval() + 3*time.Second
+}
+
+// GetInactivityTimeout returns the time without a check-in after which the tickets of a key count as
+// unused. If the peer has left, its records have expired by then.
+func (p *Parameters) GetInactivityTimeout() time.Duration {
+	return p.GetAbsenceTimeout() + time.Duration(p.MaxLease)*time.Millisecond
+}
+
+// GetSplitThreshold returns the number of providers above which a shard of a topic with population
+// providers splits. A topic with 16 even shards is spread widely enough, and more of them would only lengthen
+// its manifest. Such shards therefore split only when they exceed CohortCapacity.
+func (p *Parameters) GetSplitThreshold(population int) int {
+	const minShareDivisor = 6 // between the shares of 4 and of 16 shards, also when a merge halves the threshold
+	return max(p.SplitThreshold, population/minShareDivisor)
 }
 
 // IsDialable reports whether nodes may send to address. Unless AllowPrivateAddresses is set, it

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
@@ -114,6 +114,6 @@ func (n *Network) isSettled(ctx context.Context, client *seeker.Seeker, topic st
 		return false
 	}
 	return !slices.ContainsFunc(result.Shards, func(shard seeker.Shard) bool {
-		return int(shard.Count) > n.Testbed.Genesis.Parameters.SplitThreshold && shard.Prefix.Depth() < epoch.MaxDepth
+		return ledger.IsSplitImminent(&n.Testbed.Genesis.Parameters, shard.Prefix, int(shard.Count), int(result.Population))
 	})
 }
