@@ -20,6 +20,8 @@ type HostRequest struct {
 	Aggregate *AggregateRequest `cbor:"3,keyasint,omitempty"`
 	// Migration is answered with Migration.
 	Migration *MigrationRequest `cbor:"4,keyasint,omitempty"`
+	// IsPing is answered with an empty response.
+	IsPing bool `cbor:"5,keyasint,omitempty"`
 }
 
 // HostResponse has at most one field set. None is a refusal, which a later request may overcome.

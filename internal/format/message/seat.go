@@ -75,8 +75,11 @@ type VoteRequest struct {
 	Batch *SignedBatchID
 	// Content is the content of Batch. It is nil in a repeated request.
 	Content *ProposedContent
-	// Claims precedes a relayed Content, and keeps other coordinators from repeating its records. It has
-	// the first four bytes of each record's signature.
+	// IsNotice tells the other coordinators of a request that waits for the sender's disk or uplink. A notice
+	// asks for no vote, and has neither Content nor a signature in Batch.
+	IsNotice bool
+	// Claims, in a notice, keeps other coordinators from repeating the records of the batch. It has the first
+	// four bytes of each record's signature.
 	Claims []byte
 }
 

@@ -144,6 +144,9 @@ func (h *Host) HandleFetchResponse(now int64, fetch Fetch, response *message.Fet
 func (h *Host) HandleResponse(now int64, call local.Call, index int, response *message.HostResponse) {
 	h.setTime(now)
 	call.HandleResponse(index, response)
+	if call.Request.IsPing {
+		h.markSeatsDue()
+	}
 }
 
 // CompleteWrite processes err, the result of write.Run.
@@ -175,13 +178,17 @@ func (h *Host) Advance(now int64) Output {
 
 func (h *Host) setTime(now int64) {
 	if now < h.peer.Now { // deadlines from before a backward clock step are too late
-		for _, s := range h.seats {
-			s.markDue()
-		}
+		h.markSeatsDue()
 	}
 	h.peer.Now = now
 	if h.config.GetUptime != nil {
 		h.peer.StartedAt = now - h.config.GetUptime()
+	}
+}
+
+func (h *Host) markSeatsDue() {
+	for _, s := range h.seats {
+		s.markDue()
 	}
 }
 

@@ -74,6 +74,7 @@ func (h *Host) HandleRequest(now int64, request *message.HostRequest) (*message.
 	response := &message.HostResponse{}
 	var err error
 	switch {
+	case request.IsPing:
 	case request.Report != nil:
 		err = h.callCertifier(request.Report.Recipient, func(c *manifest.Certifier) error { return c.HandleReport(&request.Report.Proof) })
 	case request.Manifest != nil:

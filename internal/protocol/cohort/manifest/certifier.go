@@ -65,7 +65,7 @@ func NewCertifier(seat local.Seat) *Certifier {
 	reports := &reportPool{peer: seat.Peer, topics: topics, slotInterval: seat.Parameters.RoundInterval, best: map[epoch.ShardID]snapshot.IndexProof{}}
 	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, reports: reports, ballots: map[ballotKey]*ballot{}, view: &View{}}}
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {
-		c.coordinator = &coordinator{seat: seat, reports: reports, voter: c.voter}
+		c.coordinator = newCoordinator(seat, reports, c.voter)
 	}
 	c.PrefetchDescriptors()
 	return c

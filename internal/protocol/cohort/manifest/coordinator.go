@@ -1,12 +1,14 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/local"
+	"example.com/cohortnet/internal/protocol/cohort/probe"
 )
 
 // The schedule of a slot, in percent of the slot interval.
@@ -15,8 +17,8 @@ const (
 	reportWaitPercent = 50
 	// rankStepPercent separates the turns of the backups.
 	rankStepPercent = 14
-	// proposalWaitPercent is how long a backup waits, once, for an adequate proposal to get its certificate.
-	proposalWaitPercent = 40
+	// proposalWaitPercent is how long a proposal can lack its certificate before a coordinator probes the members.
+	proposalWaitPercent = 50
 	// maxRank makes the remaining backups start together, within two slots.
 	maxRank = 7
 )
@@ -26,20 +28,37 @@ type slotPlan struct {
 	timestamp int64
 	rank      int
 	startsAt  int64
-	hasWaited bool
+	// postponedUntil is 0 unless the plan waits for another proposal.
+	postponedUntil int64
 }
 
-// coordinator decides when a seat proposes. The first rank rotates and always proposes. A backup does
-// so only if the certified manifests are about to lose freshness or coverage that it could provide,
+// coordinator decides when a seat proposes. The first rank rotates, and proposes any improvement. A backup
+// does so only if the certified manifests are about to lose freshness or coverage that it could provide,
 // because every manifest costs each member one pairing per shard cohort.
 type coordinator struct {
 	seat    local.Seat
 	reports *reportPool
 	voter   *voter
+	prober  probe.Prober
 	// plannedUntil is the timestamp of the latest slot that got a plan.
 	plannedUntil int64
 	plans        []*slotPlan
 	turns        []*turn
+}
+
+func newCoordinator(seat local.Seat, reports *reportPool, voter *voter) *coordinator {
+	c := &coordinator{seat: seat, reports: reports, voter: voter}
+	c.prober = probe.Prober{SeatIndex: seat.SeatIndex, SeatCount: len(seat.Cohort.Members), Random: seat.Peer.Random, SendPing: c.sendPing}
+	return c
+}
+
+func (c *coordinator) sendPing(seat int, onReply func(now int64)) {
+	c.seat.Peer.Call(c.seat.Cohort, []int{seat}, &message.HostRequest{IsPing: true}, turnTimeout, func(int, *message.HostResponse) {
+		onReply(c.seat.Peer.Now)
+		for _, plan := range c.plans {
+			plan.postponedUntil = 0
+		}
+	})
 }
 
 func (c *coordinator) handleVote(m *message.ManifestMessage) error {
@@ -57,7 +76,7 @@ func (c *coordinator) advance(sealsAt int64) (deadline int64) {
 	for _, plan := range c.plans {
 		if isDone := c.executePlan(plan); !isDone {
 			pending = append(pending, plan)
-			deadline = min(deadline, plan.startsAt)
+			deadline = min(deadline, cmp.Or(plan.postponedUntil, plan.startsAt))
 		}
 	}
 	c.plans = pending
@@ -81,64 +100,76 @@ func (c *coordinator) planSlot(sealsAt int64) (deadline int64) {
 	}
 	if timestamp >= info.ActivatesAt && timestamp != c.plannedUntil {
 		c.plannedUntil = timestamp
-		rank := c.computeRank(timestamp)
+		rank := c.computeRank(c.seat.SeatIndex, timestamp)
 		delay := interval * int64(reportWaitPercent+rankStepPercent*min(rank, maxRank)) / 100
 		c.plans = append(c.plans, &slotPlan{timestamp: timestamp, rank: rank, startsAt: timestamp + delay})
 	}
 	return max(timestamp+interval, info.ActivatesAt)
 }
 
-func (c *coordinator) computeRank(timestamp int64) int {
+func (c *coordinator) computeRank(coordinator int, timestamp int64) int {
 	count := local.CountCoordinators(c.seat.Cohort)
 	// The offset keeps a coordinator from leading the manifest and the checkpoint of the same slot.
 	first := int((timestamp/c.seat.Parameters.RoundInterval + int64(count/2)) % int64(count))
 	backups := slices.DeleteFunc(shuffleSeats(count, timestamp, c.seat.ID.Index), func(seat int) bool { return seat == first })
-	return 1 + slices.Index(backups, c.seat.SeatIndex)
+	return 1 + slices.Index(backups, coordinator)
 }
 
 func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	now := c.seat.Peer.Now
-	if now < plan.startsAt && (plan.rank > 0 || !c.reports.hasAllReports(plan.timestamp)) {
+	if now < plan.postponedUntil || now < plan.startsAt && (plan.rank > 0 || !c.reports.hasAllReports(plan.timestamp)) {
 		return false
 	}
+	plan.startsAt = min(plan.startsAt, now)
 	reports := c.reports.selectReports()
 	index, err := buildIndex(c.reports.topics, reports)
-	switch {
-	case err != nil || len(reports) == 0 || now > plan.timestamp+maxAge:
-	case plan.rank > 0 && len(c.turns) > 0: // a second turn would only queue behind the first
-	case plan.rank > 0 && c.hasAdequateCertificate(plan.timestamp, index):
-	case plan.rank > 0 && !plan.hasWaited && c.hasAdequateProposal(plan.timestamp, index):
-		plan.hasWaited = true
-		plan.startsAt = now + c.seat.Parameters.RoundInterval*proposalWaitPercent/100
-		return false
-	default:
-		c.turns = append(c.turns, startTurn(c.seat, plan.timestamp, reports, index))
+	hasOwnTurn := plan.rank > 0 && len(c.turns) > 0 // a second turn would only queue behind the first
+	if err != nil || len(reports) == 0 || now > plan.timestamp+maxAge-turnTimeout || hasOwnTurn || c.hasAdequateCertificate(plan, index) {
+		return true
 	}
+	plan.postponedUntil = c.awaitProposals(plan)
+	if plan.postponedUntil > now {
+		return false
+	}
+	c.turns = append(c.turns, startTurn(c.seat, plan.timestamp, reports, index))
 	return true
 }
 
-func (c *coordinator) hasAdequateCertificate(timestamp int64, own snapshot.State) bool {
+// awaitProposals returns when plan may propose, or must call again. Members must first have finished the
+// proposals that no certificate has overtaken. Once plan has started, only its earlier ranks can delay it.
+func (c *coordinator) awaitProposals(plan *slotPlan) (readyAt int64) {
+	var openAt, certifiedAt int64
+	for key, b := range c.voter.ballots {
+		switch {
+		case b.isCertified:
+			certifiedAt = max(certifiedAt, b.receivedAt)
+		case b.receivedAt < plan.startsAt || key.timestamp == plan.timestamp && c.computeRank(key.coordinator, key.timestamp) < plan.rank:
+			openAt = max(openAt, b.receivedAt)
+		}
+	}
+	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: openAt > certifiedAt, PrecedingCount: plan.rank}
+	if waiting.HasOpenRound {
+		waiting.Since = max(plan.startsAt, openAt+c.seat.Parameters.RoundInterval*proposalWaitPercent/100)
+	} else if plan.rank == 0 {
+		return 0
+	}
+	return c.prober.AwaitMembers(c.seat.Peer.Now, waiting)
+}
+
+func (c *coordinator) hasAdequateCertificate(plan *slotPlan, own snapshot.State) bool {
+	previousSlot := plan.timestamp - c.seat.Parameters.RoundInterval
 	return slices.ContainsFunc(c.voter.view.certified, func(held certifiedIndex) bool {
-		return held.getTimestamp() >= timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(timestamp, held.index, own)
+		return held.index.Root() == own.Root() || plan.rank > 0 && held.getTimestamp() >= previousSlot && c.isAdequate(previousSlot, held.index, own)
 	})
 }
 
-func (c *coordinator) hasAdequateProposal(timestamp int64, own snapshot.State) bool {
-	for key, b := range c.voter.ballots {
-		if key.timestamp >= timestamp-c.seat.Parameters.RoundInterval && b.vote != nil && c.isAdequate(timestamp, b.index, own) {
-			return true
-		}
-	}
-	return false
-}
-
 // isAdequate reports whether each manifest of other covers as much as that of own, with shards that
-// are as fresh or at most one slot older than timestamp.
-func (c *coordinator) isAdequate(timestamp int64, other, own snapshot.State) bool {
+// are as fresh or dated freshFrom or later.
+func (c *coordinator) isAdequate(freshFrom int64, other, own snapshot.State) bool {
 	now := c.seat.Peer.Now
 	return !slices.ContainsFunc(c.reports.topics, func(topic record.TopicID) bool {
 		required := rateManifest(own, topic, now)
-		required.OldestTimestamp = min(required.OldestTimestamp, timestamp-c.seat.Parameters.RoundInterval)
+		required.OldestTimestamp = min(required.OldestTimestamp, freshFrom)
 		return required.IsBetterThan(rateManifest(other, topic, now))
 	})
 }

@@ -77,6 +77,9 @@ func (n *testNetwork) addGeneration(activatesAt int64, splits []epoch.ShardID, m
 }
 
 func (n *testNetwork) handleRequest(index int, request *message.HostRequest) *message.HostResponse {
+	if request.IsPing {
+		return &message.HostResponse{}
+	}
 	var err error
 	if m := request.Manifest; m == nil {
 		err = n.certifiers[index][request.Report.Recipient].HandleReport(&request.Report.Proof)

@@ -22,11 +22,13 @@ type ballotKey struct {
 
 // ballot is a member's record of one proposal. The decision can overtake the proposal.
 type ballot struct {
-	hasProposal bool
+	// receivedAt is when the proposal arrived, or 0.
+	receivedAt  int64
 	index       snapshot.State
 	vote        *message.HostRequest // nil unless the proposal was valid
 	votedAt     int64
 	decision    *certificate.Multisignature
+	isCertified bool
 }
 
 // voter verifies, relays and signs proposals, and keeps those that get a certificate.
@@ -48,14 +50,14 @@ func (v *voter) openBallot(m *message.ManifestMessage) *ballot {
 
 func (v *voter) handleProposal(m *message.ManifestMessage) error {
 	b, peer := v.openBallot(m), v.seat.Peer
-	if b.hasProposal && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
+	if b.receivedAt != 0 && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
 		return nil
 	}
 	if err := verifySender(v.seat, m); err != nil {
 		return err
 	}
-	if !b.hasProposal {
-		b.hasProposal = true
+	if b.receivedAt == 0 {
+		b.receivedAt = peer.Now
 		v.signProposal(b, m)
 	}
 	if b.vote != nil && b.decision == nil {
@@ -116,6 +118,7 @@ func (v *voter) acceptDecision(b *ballot, timestamp int64) {
 	}
 	decided := &snapshot.Certificate{Checkpoint: buildCheckpoint(v.seat, timestamp, b.index), Multisignature: *b.decision}
 	if decided.Verify(v.seat.Header, v.seat.Cohort) == nil {
+		b.isCertified = true
 		v.view = v.view.addCertified(certifiedIndex{decided, b.index})
 	}
 }

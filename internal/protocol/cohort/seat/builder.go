@@ -11,10 +11,9 @@ import (
 const (
 	// A coordinator shares up to maxSharedLength bytes of writes with sharingRankCount ranks,
 	// sharingLead milliseconds before their slot. With 20% liars, all of those lie in 0.8% of the slots.
-	maxSharedLength   = 12_000
-	sharingRankCount  = 3
-	sharingLead       = 200
-	crowdedBatchCount = 3
+	maxSharedLength  = 12_000
+	sharingRankCount = 3
+	sharingLead      = 200
 	// minProposedLength, in bytes, fits the longest entry in each share of a batch.
 	minProposedLength = 4_500
 	// A batch above backlogLength bytes indicates a backlog, in which coordinators rely on each other's
@@ -49,18 +48,7 @@ func (b *batchBuilder) hasHandover() bool {
 	return b.store.IsOpen(b.SeatIndex) && !entries.IsEmpty()
 }
 
-func (e *environment) getSharingLead() int64 {
-	if e.pace.isSlow() {
-		return min(2*sharingLead, e.slotDuration()/2)
-	}
-	return min(sharingLead, e.slotDuration()/2)
-}
-
-// isCrowded reports whether, after batchCount batches in a slot, follow-ups and a few remaining writes
-// wait for the next one.
-func (e *environment) isCrowded(batchCount int) bool {
-	return batchCount >= crowdedBatchCount || batchCount > 0 && e.pace.isSlow()
-}
+func (e *environment) getSharingLead() int64 { return min(sharingLead, e.slotDuration()/2) }
 
 // shareWrites sends the most urgent writes that state lacks to the first ranks of slot.
 func (b *batchBuilder) shareWrites(state mempool.State, slot int64) {
@@ -74,18 +62,22 @@ func (b *batchBuilder) shareWrites(state mempool.State, slot int64) {
 	}
 }
 
-// hasWrites reports whether the lane should add writes to state in slot, which has batchCount batches so far.
-// A write that arrived too late to be shared waits for the next slot.
-func (b *batchBuilder) hasWrites(state mempool.State, slot int64, batchCount int) bool {
+// hasWrites reports whether the lane should add writes to state in slot. A write that arrived too late to
+// be shared waits for the next slot and, if isCrowded is set, so do a few others.
+func (b *batchBuilder) hasWrites(state mempool.State, slot int64, isCrowded bool) bool {
 	pool, receivedBy := b.writes.pool, slot-b.getSharingLead()-1
 	switch {
 	case !b.store.IsOpen(b.SeatIndex):
 		return b.findPendingBatch() != nil
-	case !b.isCrowded(batchCount):
+	case !isCrowded:
 		return pool.HasUncovered(state, slot, receivedBy)
 	}
-	return pool.HasUncovered(state, slot, receivedBy-b.slotDuration()) ||
-		measureEntries(state, pool.SelectBatch(state, slot, 4*minProposedLength).Entries) > minProposedLength
+	return pool.HasUncovered(state, slot, receivedBy-b.slotDuration()) || b.hasBacklog(state, slot)
+}
+
+// hasBacklog reports whether the writes that state lacks are worth a round of their own.
+func (b *batchBuilder) hasBacklog(state mempool.State, slot int64) bool {
+	return measureEntries(state, b.writes.pool.SelectBatch(state, slot, 4*minProposedLength).Entries) > minProposedLength
 }
 
 // buildBatch stores and returns the next batch after head, or nil. In a backlog it omits the writes that
@@ -112,11 +104,15 @@ func (b *batchBuilder) buildBatch(head *lane.Version, claimed claimedState) (bat
 	return batch, selected.IsUrgent || !handoverEntries.IsEmpty()
 }
 
+// getMaxProposalLength returns the length of the longest batch that the uplink delivers in time.
+func (b *batchBuilder) getMaxProposalLength() int {
+	return max(maxProposalDuration*b.getUplinkRate()/b.countFirstCopies(), minProposedLength)
+}
+
 // selectWrites returns the writes that the lane's budget and the uplink allow, of at most maxFullLength
 // bytes without compression.
 func (b *batchBuilder) selectWrites(claimed claimedState, slot int64, maxFullLength int) mempool.Batch {
-	maxLength := max(maxProposalDuration*b.getUplinkRate()/b.countFirstCopies(), minProposedLength)
-	maxLength = min(maxLength, int(b.budget.getBalance(b.now, b.getProposalLimit())))
+	maxLength := min(b.getMaxProposalLength(), int(b.budget.getBalance(b.now, b.getProposalLimit())))
 	selected := b.writes.pool.SelectBatch(claimed.poolState, slot, maxLength)
 	if len(claimed.claims) > 0 && measureEntries(claimed, selected.Entries) > backlogLength {
 		selected = b.writes.pool.SelectBatch(claimed, slot, maxLength)

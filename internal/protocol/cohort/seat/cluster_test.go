@@ -62,6 +62,8 @@ type cluster struct {
 	lossRate float64
 	// isDelivered filters envelopes, if set.
 	isDelivered func(from, to *node, body *message.SeatMessage) bool
+	// processor, if set, is shared by all nodes.
+	processor *processor
 	// hasLiars tolerates invalid envelopes.
 	hasLiars bool
 	// fencedAt, if set, ends the extensions of the first term and is the time of its fence.
@@ -259,7 +261,7 @@ func (n *node) transmit(length int, onArrival func()) {
 		n.uplinkFreeAt += float64(length) / n.uplinkRate
 	}
 	if n.random.Float64() >= n.lossRate {
-		n.schedule(int64(n.uplinkFreeAt)+linkDelay, onArrival)
+		n.schedule(int64(n.uplinkFreeAt)+linkDelay, func() { n.runTask(onArrival) })
 	}
 }
 
@@ -278,6 +280,9 @@ func (n *node) sendMessages(messages []seat.Message) {
 func (n *node) receiveEnvelope(from *node, envelope *message.Envelope) {
 	if n.isDelivered != nil && !n.isDelivered(from, n, decodeValue[message.SeatMessage](n, envelope.Body)) {
 		return
+	}
+	if n.processor != nil {
+		n.processor.chargeMessage(n, decodeValue[message.SeatMessage](n, envelope.Body))
 	}
 	n.apply(func(s *seat.Seat) {
 		if err := s.HandleEnvelope(n.getLocalTime(), envelope); err != nil && !n.hasLiars {

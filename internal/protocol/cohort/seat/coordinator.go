@@ -7,7 +7,6 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
-	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 // Durations in milliseconds.
@@ -15,14 +14,21 @@ const (
 	// propagationDelay is how long before a slot a coordinator must have held a certificate to insist on
 	// it in that slot. An earlier rank may not have received a later one.
 	propagationDelay = 150
-	// postponement lets an earlier rank finish its round. urgentPostponement applies while a user waits.
-	postponement       = 500
-	urgentPostponement = 300
+	// A turn gives another round the time that its own would take, plus a margin. urgentMargin applies while a
+	// user waits or a slot has no certificate, and importMargin while members download a state.
+	defaultMargin = 400
+	urgentMargin  = 100
+	importMargin  = 800
+	// Once a round takes longer than slowRoundDuration, the next slot saves a write almost as soon as another round would.
+	slowRoundDuration = 650
 	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
 	// maxSealingDuration, which keeps a cohort without a quorum cheap.
 	volunteerDelay     = 10_000
 	maxSealingDuration = 30_000
 )
+
+// After crowdedBatchCount batches in a slot, follow-ups and a few remaining writes wait for the next one.
+const crowdedBatchCount = 3
 
 // coordinator decides when the seat runs a round. A seat without a lane runs only rounds for a seal.
 type coordinator struct {
@@ -31,12 +37,12 @@ type coordinator struct {
 	history  *history
 	voter    *voter
 	builder  *batchBuilder
+	pacer    *pacer
 
-	// held records when the store received each batch.
-	held       lane.Timeline
-	turn       turn
-	round      *round
-	congestion congestion
+	turn  turn
+	round *round
+	// quorumDelay is that of the seat's latest certified round. Liars can make their own as slow as they like.
+	quorumDelay int64
 	// sharedSlot is the latest slot for which the seat has shared its writes.
 	sharedSlot int64
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
@@ -47,7 +53,7 @@ type coordinator struct {
 }
 
 func newCoordinator(env *environment, lifetime *lifetime, history *history, voter *voter, builder *batchBuilder) *coordinator {
-	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder}
+	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder, pacer: newPacer(env)}
 }
 
 func (c *coordinator) handleVote(envelope *message.Envelope, vote *message.Vote) {
@@ -73,7 +79,7 @@ func (c *coordinator) advance() {
 		c.volunteerForSeal()
 	}
 	if c.takesTurns() {
-		c.held.Raise(c.now, c.store.Held())
+		c.pacer.held.Raise(c.now, c.store.Held())
 		c.advanceTurn()
 	}
 	if c.takesTurns() && !c.lifetime.isSealed {
@@ -98,27 +104,30 @@ func (c *coordinator) startFollowUp() {
 
 func (c *coordinator) advanceRound() {
 	r := c.round
-	isFirstResult := r.result == nil
 	if certificate := r.takeCertificate(); certificate != nil {
-		if isFirstResult {
-			c.congestion.observeRound(c.now, r.quorumDelay)
-		}
+		c.quorumDelay = max(r.quorumDelay, 0)
 		c.history.addCertificate(certificate)
-		c.send(c.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
-		if r.isUrgent && !c.canLeaveFollowUp(r) {
-			c.startFollowUp()
-			return
-		}
+		c.announceCertificate(r)
 	}
-	if !r.isFinished() && r.isSeal == c.lifetime.isSealed && !c.awaitTime(r.slot+votingWindow) {
+	switch {
+	case c.round != r:
+	case r.isFinished() || r.isSeal != c.lifetime.isSealed || c.awaitTime(r.slot+collectionWindow):
+		c.round = nil
+	case !c.awaitTime(r.slot + votingWindow):
 		r.sendDueRequests()
-		return
-	}
-	if r.result == nil {
-		c.congestion.observeRound(c.now, c.now-r.deliveredAt)
+	case r.result == nil:
 		c.history.setAckCount(r.getTally().countVotes())
 	}
-	c.round = nil
+}
+
+// announceCertificate sends the result of r to all members, by itself or within the request of a follow-up.
+func (c *coordinator) announceCertificate(r *round) {
+	if r.isUrgent && c.now-r.startedAt <= slowRoundDuration && !c.canLeaveFollowUp(r) {
+		c.startFollowUp()
+	}
+	if c.round == r || c.round == nil {
+		c.send(c.signEnvelope(&message.SeatMessage{Certificate: r.result}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
+	}
 }
 
 // volunteerForSeal starts rounds at random times, about one per retry delay in the whole cohort.
@@ -152,16 +161,23 @@ func (c *coordinator) advanceTurn() {
 	if slot := c.getCurrentSlot(); c.turn.slot < slot || c.turn.slot > slot+c.slotDuration()+maxClockDifference {
 		c.turn = c.planTurn(c.SeatIndex, slot)
 	}
+	if !c.turn.hasStarted && c.now >= c.turn.startsAt {
+		c.turn.start(c.now)
+	}
+	if c.hasRoundProgress {
+		c.hasRoundProgress = false
+		c.turn.postponedUntil = 0
+	}
 	nextSlot := c.turn.slot + c.slotDuration()
 	if dueAt := max(c.turn.startsAt, c.turn.postponedUntil); c.now < dueAt {
 		c.wakeAt(min(dueAt, nextSlot))
 		return
 	}
-	if c.round != nil && c.round.result == nil {
+	if c.round != nil && c.round.result == nil && c.now < c.round.slot+votingWindow {
 		return // the round has timers of its own
 	}
-	if delay := c.takeTurn(); delay > 0 {
-		c.turn.postponedUntil = c.now + delay
+	if readyAt := c.takeTurn(); readyAt > c.now {
+		c.turn.postponedUntil = readyAt
 	} else {
 		c.turn = c.planTurn(c.SeatIndex, nextSlot)
 	}
@@ -169,74 +185,80 @@ func (c *coordinator) advanceTurn() {
 }
 
 // takeTurn starts a round unless the slot has an adequate certificate: one that covers the batches and
-// the writes that the seat held before the slot. If another round promises one, it returns a time to wait.
-func (c *coordinator) takeTurn() (delay int64) {
+// the writes that the seat held before the slot. If the turn must wait, it returns until when.
+func (c *coordinator) takeTurn() (readyAt int64) {
 	slot, isSeal := c.turn.slot, c.lifetime.isSealed
-	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStalledRank && c.isStalled() {
+	if !c.lifetime.maySign(slot, isSeal) {
 		return 0
 	}
-	head, required := c.computeHead(), c.held.GetAt(slot-propagationDelay)
+	head, required := c.computeHead(), c.pacer.held.GetAt(slot-propagationDelay)
 	if !isSeal && c.lifetime.isInHandover(slot) && len(head.Gaps) > 0 && !c.builder.hasHandover() {
 		return 0 // the predecessor's seals are better snapshots, and there are no receipts yet
 	}
 	isCertified := c.hasAdequateCertificate(required)
-	isBackingOff := c.turn.rank > 0 && c.congestion.isBackingOff(c.now)
-	others := c.summarizeRequests(head, required)
+	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
 	if c.turn.rank == 0 {
 		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
-	hasWork := func(state mempool.State, ignoresHandover bool) bool {
-		return !isSeal && (!ignoresHandover && c.builder.hasHandover() || !isBackingOff && c.builder.hasWrites(state, slot, others.batchCount))
-	}
-	if isCertified && !hasWork(others.state.poolState, false) {
-		if !isSeal && others.batchCount == 1 && !others.coversHead && !c.pace.isSlow() && c.canAffordFollowUp() && c.builder.writes.awaitsFollowUp(head) {
-			c.startFollowUp()
+	isCrowded := c.isCrowded(others.batchCount)
+	hasWork := !isSeal && (c.builder.hasHandover() || c.builder.hasWrites(others.state.poolState, slot, isCrowded))
+	if isCertified && !hasWork {
+		if isSeal || isCrowded || others.batchCount != 1 || others.coversHead {
+			return 0
 		}
-		return 0
+		return c.followUpForLeader(head, preceding)
 	}
-	isCovered := others.isAdequate && !hasWork(others.state, others.hasImports)
-	if delay := c.turn.startsAt + c.computePostponement(others, isCovered) - c.now; delay > 0 {
-		return delay
+	if c.turn.rank > 0 || preceding.openCount > 0 || !c.isPreviousSlotCertified() {
+		if readyAt := c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), !isSeal && c.builder.hasBacklog(others.state, slot)); readyAt > c.now {
+			return readyAt
+		}
 	}
-	// Requests without a batch are equal, so overloaded members sign once for all of them.
-	isRedundant := c.turn.rank > 0 && isCovered && c.pace.isSlow()
 	var batch *lane.Batch
 	var isUrgent bool
-	if !isSeal && (!isBackingOff && !c.isStalled() && !isRedundant || c.builder.hasHandover()) {
+	// Requests without a batch are equal, so in a stall members sign once for all of them.
+	if !isSeal && (!c.isStalled() || c.builder.hasHandover()) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
-		c.startRound(slot, batch, isUrgent && c.isWorthFollowUp(batch, others) && c.canAffordFollowUp())
+		c.startRound(slot, batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
 	}
 	return 0
 }
 
-func (c *coordinator) isWorthFollowUp(batch *lane.Batch, others requestSummary) bool {
-	return len(batch.Images) > 0 || !c.isCrowded(others.batchCount) && c.pace.getRoundDuration() <= maxFollowUpDuration
+// isCrowded reports whether, after batchCount batches in the slot, a few remaining writes wait for the next one.
+func (c *coordinator) isCrowded(batchCount int) bool {
+	isLate := c.now+2*c.quorumDelay > c.turn.slot+c.slotDuration()-c.getSharingLead()
+	return batchCount >= crowdedBatchCount || batchCount > 0 && isLate
 }
 
-// computePostponement returns how long after its planned start a turn waits for the earlier ranks.
-// isCovered is set if their rounds would leave it nothing to do.
-func (c *coordinator) computePostponement(others requestSummary, isCovered bool) int64 {
-	slot := c.turn.slot
-	switch {
-	case c.turn.rank == 0:
+// followUpForLeader starts the follow-up that the coordinator of the slot's only batch has omitted. Its
+// result is that of takeTurn.
+func (c *coordinator) followUpForLeader(head *lane.Version, preceding precedingRounds) (readyAt int64) {
+	if !c.canAffordFollowUp() || !c.builder.writes.awaitsFollowUp(head) {
 		return 0
-	case !others.isAdequate && c.pace.isSlow() && c.turn.rank <= maxEarlyRank:
-		return min(c.pace.getRoundDuration()/2, repeatDelay) // a request can be on its way
-	case !isCovered:
-		return 0
-	case c.pace.isSlow() && c.getCertifiedTimestamp() >= slot-c.slotDuration():
-		return 2 * c.pace.getRoundDuration()
-	case others.hasImports || c.congestion.isCongested():
-		return slowRoundDuration
 	}
-	// A short batch needs no time on the uplinks.
+	readyAt = preceding.lastClosedAt + c.getRankOffset(preceding.rankCount)
+	if readyAt <= c.now {
+		c.startFollowUp()
+	}
+	return readyAt
+}
+
+// computeRoundTimeout returns how long another coordinator's round can take before the seat probes the
+// members. It depends only on the seat's own rounds and writes, so liars cannot prolong it.
+func (c *coordinator) computeRoundTimeout(others requestSummary) int64 {
 	state := others.state.poolState
-	if waiting := c.builder.writes.pool.SelectBatch(state, slot, 2*minProposedLength); waiting.IsUrgent && measureEntries(state, waiting.Entries) < minProposedLength {
-		return urgentPostponement
+	waiting := c.builder.writes.pool.SelectBatch(state, c.turn.slot, c.builder.getMaxProposalLength())
+	transmissionDuration := int64(2 * c.countFirstCopies() * measureEntries(state, waiting.Entries) / memberUplinkRate)
+	switch {
+	case others.hasImports:
+		return c.quorumDelay + importMargin
+	case !c.isPreviousSlotCertified():
+		return min(c.quorumDelay+urgentMargin, defaultMargin)
+	case waiting.IsUrgent:
+		return c.quorumDelay + transmissionDuration + urgentMargin
 	}
-	return postponement
+	return c.quorumDelay + transmissionDuration + defaultMargin
 }
 
 func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (batch *lane.Batch, isUrgent bool) {
@@ -263,7 +285,7 @@ func (c *coordinator) shareWrites() {
 	}
 	c.sharedSlot = nextSlot
 	if !c.isStalled() {
-		c.builder.shareWrites(c.summarizeRequests(c.computeHead(), snapshot.Vector{}).state, nextSlot)
+		c.builder.shareWrites(c.summarizeRequests(c.computeHead()).state, nextSlot)
 	}
 }
 
@@ -271,6 +293,10 @@ func (c *coordinator) shareWrites() {
 func (c *coordinator) isStalled() bool {
 	certifiedAt := max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince, c.getCertifiedTimestamp())
 	return c.turn.slot > certifiedAt+max(votingWindow, 2*c.slotDuration())
+}
+
+func (c *coordinator) isPreviousSlotCertified() bool {
+	return c.getCertifiedTimestamp() >= c.turn.slot-c.slotDuration()
 }
 
 // getCertifiedTimestamp returns the timestamp of the latest certificate, or 0.
@@ -289,15 +315,15 @@ func (c *coordinator) hasAdequateCertificate(required snapshot.Vector) bool {
 	})
 }
 
-// canAffordFollowUp reports whether the members have time for a second round, and it leaves the seat enough signatures to raise a vector.
+// canAffordFollowUp reports whether a second round leaves the seat enough signatures to raise a vector.
 func (c *coordinator) canAffordFollowUp() bool {
 	balance := c.voter.openRequester(c.SeatIndex).signatureBudget.getBalance(c.now, c.getSignatureLimit())
-	return !c.congestion.isCongested() && balance > signatureBurstCount/2
+	return balance > signatureBurstCount/2
 }
 
 // canLeaveFollowUp reports whether, in a backlog, another coordinator's follow-up will hold the batch of r.
 // If that coordinator lies, the next slot does.
 func (c *coordinator) canLeaveFollowUp(r *round) bool {
 	return r.batch != nil && r.batch.Content.Entries.GetStoredLength() > backlogLength &&
-		c.summarizeRequests(c.computeHead(), snapshot.Vector{}).hasLaterBatch
+		c.summarizeRequests(c.computeHead()).hasLaterBatch
 }

@@ -37,7 +37,10 @@ type environment struct {
 	// isCatchingUp is set from a restart until the seat knows all that it may have signed.
 	isCatchingUp bool
 	banned       certificate.Bitmap
-	pace         pace
+	// rounds is empty unless the seat is a coordinator.
+	rounds roundLog
+	// hasRoundProgress tells a waiting turn that a certificate or a reply to its probe has arrived.
+	hasRoundProgress bool
 
 	output Output
 	// needsFlush requests a log write that no message waits for.

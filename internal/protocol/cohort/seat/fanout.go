@@ -52,19 +52,21 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 		f.sendAttempt(request, seats)
 		return int64(len(seats) * length / rate)
 	}
-	// The other coordinators repeat the same writes unless they learn of this request soon.
-	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex })
-	if request.Content != nil && 2*len(coordinators)*length > maxDirectDuration*rate {
-		notice := request
-		notice.Content = nil
-		notice.Claims = listClaims(request.Content)
-		f.sendAttempt(notice, coordinators)
-		coordinators = nil
-	}
+	// The other coordinators start rounds of their own unless they learn of this one soon.
+	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex && request.Batch == nil })
 	request.IsRelayed = true
 	f.sendAttempt(request, append(coordinators, f.SeatIndex))
 	groupSize := f.seatCount() / countRelayGroups(f.seatCount())
 	return int64((len(coordinators)+f.countFirstCopies())*length/rate + groupSize*length/memberUplinkRate)
+}
+
+// sendNotice tells the other coordinators of request, which must have a batch.
+func (f *fanOut) sendNotice(request *message.VoteRequest) {
+	notice := message.VoteRequest{
+		Timestamp: request.Timestamp, Vector: request.Vector, Batch: &message.SignedBatchID{ID: request.Batch.ID},
+		IsNotice: true, Claims: listClaims(request.Content),
+	}
+	f.sendAttempt(notice, selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex }))
 }
 
 // sendAttempt numbers request, and sends it to seats and to its relays, if it has any.
@@ -82,7 +84,7 @@ func (f *fanOut) sendAttempt(request message.VoteRequest, seats []int) {
 		seats = append(seats, selectSeats(f.seatCount(), newRelayPlan(f.seatCount(), f.SeatIndex, &request).isRelay)...)
 	}
 	envelope := f.signEnvelope(&message.SeatMessage{Request: &request})
-	if request.Batch == nil {
+	if request.Batch == nil || request.IsNotice {
 		f.send(envelope, seats...)
 	} else {
 		f.sendAfterSync(envelope, seats...) // after a crash, the coordinator must send the same batch

@@ -120,7 +120,8 @@ func isSuperseded(certificate, latest *snapshot.Certificate) bool {
 // addCertificate adds a verified certificate.
 func (h *history) addCertificate(certificate *snapshot.Certificate) {
 	h.store.Observe(certificate)
-	h.pace.observeCertificate(h.now, &certificate.Checkpoint)
+	h.rounds.observeCertificate(h.now, &certificate.Checkpoint)
+	h.hasRoundProgress = true
 	if h.isNewSnapshot(certificate) {
 		h.waiting = slices.DeleteFunc(h.waiting, func(waiting *snapshot.Certificate) bool { return isSuperseded(waiting, certificate) })
 		h.waiting = append(h.waiting, certificate)
@@ -156,6 +157,7 @@ func (h *history) addCertified(added certifiedState) {
 		h.writes.observeCheckpoint(added.version)
 	}
 	h.setAckCount(added.CountSigners())
+	h.isViewOutdated = true
 }
 
 // addSigned retains version, whose checkpoint has the digest inventory, because the seat has signed it.
@@ -168,8 +170,8 @@ func (h *history) addSigned(version *lane.Version, inventory merkle.Hash) {
 }
 
 func (h *history) setAckCount(ackCount int) {
+	h.isViewOutdated = h.isViewOutdated || ackCount != h.ackCount
 	h.ackCount = ackCount
-	h.isViewOutdated = true
 }
 
 // findLatestUnsealed returns the latest unsealed certificate whose state the seat holds, or nil.

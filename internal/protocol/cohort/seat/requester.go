@@ -55,9 +55,8 @@ type requester struct {
 	// latest is the latest request, and attempts has a bit for each attempt received with its timestamp.
 	latest   ballotKey
 	attempts uint32
-	// batchTimestamp is that of the latest request with a batch. hasImports describes that batch.
+	// batchTimestamp is that of the latest request with a batch.
 	batchTimestamp int64
-	hasImports     bool
 	claimant
 	// lastSignature identifies the last received request, whose second relayed copy needs no verification.
 	lastSignature message.IdentitySignature
@@ -83,7 +82,11 @@ func (r *requester) enqueue(request *message.VoteRequest, length int) {
 	if isOvertaken := r.attempts>>request.Attempt > 1; isOvertaken && key != r.latest {
 		return
 	}
-	if r.pending == nil || key != r.latest {
+	r.latest = key
+	if request.IsNotice {
+		return
+	}
+	if r.pending == nil || key != newBallotKey(r.pending.VoteRequest) {
 		previous := r.pending
 		r.pending = &pendingRequest{VoteRequest: request}
 		if previous != nil && previous.batch != nil && previous.batch.ID == key.batch {
@@ -94,14 +97,10 @@ func (r *requester) enqueue(request *message.VoteRequest, length int) {
 		r.pending.Content = request.Content
 		r.pending.contentLength = length
 	}
-	r.latest = key
 }
 
 // describeBatch records what a coordinator needs to know of the batch that request must have.
 func (r *requester) describeBatch(now int64, store *lane.Store, request *message.VoteRequest) {
-	if request.Content != nil || request.Timestamp != r.batchTimestamp {
-		r.hasImports = request.Content != nil && len(request.Content.Handover.Imports) > 0
-	}
 	r.batchTimestamp = request.Timestamp
 	r.registerClaims(now, store, request)
 }

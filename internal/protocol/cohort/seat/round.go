@@ -13,6 +13,8 @@ import (
 const (
 	// repeatDelay exceeds most round trips. It is the least time between two attempts of a round.
 	repeatDelay = 400
+	// collectionWindow is how long after its timestamp a round takes votes, which can wait in queues after signing.
+	collectionWindow = 2 * votingWindow
 	// lingerDuration is how long a round collects votes beyond the quorum. Each absent signer costs
 	// every seeker a key.
 	lingerDuration         = 100
@@ -51,11 +53,12 @@ type round struct {
 	// wasContentResent holds the members that have received a second copy. Liars can ask without end.
 	wasContentResent certificate.Bitmap
 	raiseTimer       timer
-	repeatTimer      timer
 	contentTimer     timer
-	// deliveredAt is when the first request for the current vector should have left all uplinks.
-	deliveredAt int64
-	lastVoteAt  int64
+	startedAt        int64
+	// deliveredAt is when the first request for the current vector should have left all uplinks, and
+	// lastDeliveredAt when the latest one should.
+	deliveredAt, lastDeliveredAt int64
+	lastVoteAt                   int64
 	// result is the best certificate so far, and quorumDelay is how long after deliveredAt it had its votes.
 	result      *snapshot.Certificate
 	quorumDelay int64
@@ -81,12 +84,15 @@ func (r *round) propose() bool {
 	if len(r.tallies) == 1 {
 		r.lacksContent = certificate.NewBitmap(r.seatCount())
 		r.wasContentResent = certificate.NewBitmap(r.seatCount())
-		duration := r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
-		r.startTimer(&r.repeatTimer, r.pace.getRepeatDelay()+duration)
+		r.startedAt = r.now
+		if r.batch != nil {
+			r.sendNotice(&r.request)
+		}
+		r.lastDeliveredAt = r.now + r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
 	} else {
 		r.repeatRequest()
 	}
-	r.deliveredAt = r.repeatTimer.expiresAt - r.pace.getRepeatDelay()
+	r.deliveredAt = r.lastDeliveredAt
 	r.raiseTimer = timer{r.now, r.deliveredAt + repeatDelay}
 	return true
 }
@@ -144,20 +150,24 @@ func (r *round) sendDueRequests() {
 	switch {
 	case r.getTally().hasCompleteQuorum():
 	case r.canRaise() && r.awaitTimer(&r.raiseTimer) && r.propose():
-	case r.awaitTimer(&r.repeatTimer) || r.awaitIdleTimeout():
+	case r.awaitTime(r.getRepeatTime()):
 		r.request.Certificates = nil // a member that lacks one fetches the batch with it
 		r.repeatRequest()
 	case r.lacksContent.Count() > 0 && r.awaitTimer(&r.contentTimer):
-		r.startTimer(&r.repeatTimer, r.repeatTimer.expiresAt-r.now+r.sendContent())
-		r.contentTimer = r.repeatTimer
+		r.lastDeliveredAt += r.sendContent()
+		r.contentTimer = timer{r.now, r.lastDeliveredAt + repeatDelay}
 	}
 }
 
-// awaitIdleTimeout reports whether votes have stopped, and repeatDelay has passed since the last attempt.
-// Clock differences also make a cohort seem slow, and leave its members only 1 s in which all can vote.
-func (r *round) awaitIdleTimeout() bool {
-	earliestRepeatAt := r.repeatTimer.expiresAt - r.pace.getRepeatDelay() + repeatDelay
-	return 3*r.getTally().countVotes() > r.seatCount() && r.awaitTime(max(earliestRepeatAt, r.lastVoteAt+voteIdleTimeout))
+// getRepeatTime returns when the missing votes count as lost. If most are missing, the members are more
+// likely busy, so the delays double. Otherwise the round repeats as soon as votes stop, because clock
+// differences can leave only 1 s in which all members vote.
+func (r *round) getRepeatTime() int64 {
+	repeatsAt := r.lastDeliveredAt + 2*repeatDelay + (r.lastDeliveredAt - r.deliveredAt)
+	if 2*r.getTally().countVotes() >= r.seatCount() {
+		return min(repeatsAt, max(r.lastDeliveredAt+repeatDelay, r.lastVoteAt+voteIdleTimeout))
+	}
+	return repeatsAt
 }
 
 // repeatRequest asks the members that have not voted. Most have stored the batch, even if they refused.
@@ -169,7 +179,7 @@ func (r *round) repeatRequest() {
 	}
 	seats := selectSeats(r.seatCount(), func(seat int) bool { return r.getTally().isAwaited(seat) && !r.lacksContent.Contains(seat) })
 	duration := r.sendRequest(request, seats, maxDirectRepeatDuration)
-	r.startTimer(&r.repeatTimer, r.pace.getRepeatDelay()+duration+r.sendContent())
+	r.lastDeliveredAt = r.now + duration + r.sendContent()
 }
 
 // sendContent sends the whole request to the members that asked for it, and returns the time that takes.

@@ -6,15 +6,14 @@ import (
 )
 
 const (
-	// The ranks up to maxEarlyRank start 200 ms apart in a default slot. Later ones, which rarely have
+	// The ranks up to maxEarlyRank start 150 ms apart in a default slot. Later ones, which rarely have
 	// a turn except in a backlog, start 85 ms apart.
 	maxEarlyRank        = 4
-	earlyRankSpacing    = 200
+	earlyRankSpacing    = 150
 	lateRankSpacing     = 85
 	defaultSlotDuration = 1_500
-	// maxStalledRank is the last rank that takes turns while the cohort certifies nothing. More turns
-	// would only deepen an overload.
-	maxStalledRank = 3
+	// maxTimerDelay is how late a timer fires on a machine that is not overloaded.
+	maxTimerDelay = 50
 )
 
 // turn is a coordinator's opportunity to start a round in one slot.
@@ -22,7 +21,9 @@ type turn struct {
 	slot     int64
 	rank     int
 	startsAt int64
-	// postponedUntil is 0 unless the turn waits for another coordinator.
+	// hasStarted is set once the planned start has come.
+	hasStarted bool
+	// postponedUntil is 0 unless the turn waits for other rounds.
 	postponedUntil int64
 }
 
@@ -36,6 +37,20 @@ func (e *environment) planTurn(seat int, slot int64) turn {
 		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(e.Header.Seed[:]), uint64(slotIndex)))
 		rank = 1 + random.Perm(e.laneCount() - 1)[rank-1]
 	}
-	offset := int64(min(rank, maxEarlyRank)*earlyRankSpacing + max(rank-maxEarlyRank, 0)*lateRankSpacing)
-	return turn{slot: slot, rank: rank, startsAt: slot + offset*e.slotDuration()/defaultSlotDuration}
+	return turn{slot: slot, rank: rank, startsAt: slot + e.getRankOffset(rank)}
+}
+
+// getRankOffset returns the time in which rankCount ranks can start, one after another.
+func (e *environment) getRankOffset(rankCount int) int64 {
+	offset := int64(min(rankCount, maxEarlyRank)*earlyRankSpacing + max(rankCount-maxEarlyRank, 0)*lateRankSpacing)
+	return offset * e.slotDuration() / defaultSlotDuration
+}
+
+// start records that the planned start has come. After a pause of the process, the requests of earlier
+// ranks can still be unread, so the turn then waits for its rank's offset again.
+func (t *turn) start(now int64) {
+	t.hasStarted = true
+	if t.rank > 0 && now > t.startsAt+maxTimerDelay {
+		t.startsAt += now - t.slot
+	}
 }

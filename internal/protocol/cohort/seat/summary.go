@@ -1,17 +1,13 @@
 package seat
 
-import (
-	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/lane"
-)
+import "example.com/cohortnet/internal/protocol/cohort/lane"
 
 // requestSummary describes the rounds that other coordinators have started in a slot.
 type requestSummary struct {
-	// isAdequate is set if one of them covers the required vector.
-	isAdequate bool
 	// coversHead is set if one of them covers all held batches.
 	coversHead bool
 	batchCount int
+	// hasImports is set if the state has a gap, and one of them has an uncertified batch without writes.
 	hasImports bool
 	// hasLaterBatch is set if the batch of a later rank has no certificate yet.
 	hasLaterBatch bool
@@ -19,7 +15,7 @@ type requestSummary struct {
 	state claimedState
 }
 
-func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Vector) (summary requestSummary) {
+func (c *coordinator) summarizeRequests(head *lane.Version) (summary requestSummary) {
 	slot := head.Timestamp
 	summary.state = claimedState{c.builder.writes.adaptState(head.State), map[claim]bool{}}
 	for _, r := range c.voter.requesters {
@@ -36,9 +32,8 @@ func (c *coordinator) summarizeRequests(head *lane.Version, required snapshot.Ve
 			summary.batchCount++
 		}
 		isUncertified := r.latest.batch.Sequence > c.store.Known()[r.seat]
-		summary.isAdequate = summary.isAdequate || r.latest.vector.Covers(required)
 		summary.coversHead = summary.coversHead || r.latest.vector.Covers(head.Vector)
-		summary.hasImports = summary.hasImports || r.hasImports && len(head.Gaps) > 0
+		summary.hasImports = summary.hasImports || isUncertified && len(r.claims) == 0 && len(head.Gaps) > 0
 		summary.hasLaterBatch = summary.hasLaterBatch || isUncertified && c.planTurn(r.seat, slot).rank > c.planTurn(c.SeatIndex, slot).rank
 	}
 	return summary

@@ -75,7 +75,7 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 		r.describeBatch(v.now, v.store, request)
 	}
 	if v.isCoordinator(v.SeatIndex) && v.isCoordinator(r.seat) {
-		v.pace.observeRequest(max(v.now, request.Timestamp), r.seat, newBallotKey(request))
+		v.rounds.observeRequest(v.now, r.seat, newBallotKey(request))
 	}
 	r.enqueue(request, len(envelope.Body))
 	return nil
@@ -198,8 +198,6 @@ func (v *voter) storeBatch(r *requester) (err error) {
 	case v.store.HasContent(request.Batch.ID):
 		return nil
 	case request.batch != nil:
-	case request.Content == nil && len(request.Claims) > 0:
-		return errRefused // the relays are about to deliver it
 	case request.Content == nil:
 		v.sendRefusal(r, true)
 		return errRefused

@@ -1,0 +1,106 @@
+package seat_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// CPU times on one unloaded core, in milliseconds.
+const (
+	messageCost     = 0.15
+	ballotCost      = 2.5
+	certificateCost = 1.5
+)
+
+// processor is one core that handles the messages of all nodes in the order of their arrival.
+type processor struct {
+	// slowdown multiplies all costs.
+	slowdown float64
+	tasks    []func()
+	freeAt   float64
+	// ballots holds what each node has been asked to sign. Only the first request for each is expensive.
+	ballots map[ballot]bool
+}
+
+type ballot struct {
+	node      *node
+	timestamp int64
+	vector    snapshot.Vector
+	batch     message.SignedBatchID
+}
+
+func (p *processor) chargeMessage(recipient *node, body *message.SeatMessage) {
+	if body.Certificate != nil {
+		p.freeAt += p.slowdown * certificateCost
+	}
+	if body.Request == nil || body.Request.Batch != nil && body.Request.Content == nil {
+		return
+	}
+	requested := ballot{node: recipient, timestamp: body.Request.Timestamp, vector: body.Request.Vector}
+	if body.Request.Batch != nil {
+		requested.batch = *body.Request.Batch
+	}
+	if !p.ballots[requested] {
+		p.ballots[requested] = true
+		p.freeAt += p.slowdown * ballotCost
+	}
+}
+
+// runTask runs task once the processor, if there is one, has finished all earlier tasks.
+func (c *cluster) runTask(task func()) {
+	if c.processor == nil {
+		task()
+		return
+	}
+	c.processor.tasks = append(c.processor.tasks, task)
+	if len(c.processor.tasks) == 1 {
+		c.schedule(int64(c.processor.freeAt), c.runNextTask)
+	}
+}
+
+func (c *cluster) runNextTask() {
+	p := c.processor
+	p.freeAt = max(p.freeAt, float64(c.now)) + p.slowdown*messageCost
+	p.tasks[0]()
+	p.tasks = p.tasks[1:]
+	if len(p.tasks) > 0 {
+		c.schedule(int64(p.freeAt), c.runNextTask)
+	}
+}
+
+// measureRounds renews providers for slotCount slots. It returns the ballots per member and slot, and the highest snapshot age.
+func (c *cluster) measureRounds(nodes []*node, providers []*provider, slotCount int) (ballotRate float64, maxAge int64) {
+	clear(c.processor.ballots)
+	for index, p := range providers {
+		nodes[index%epoch.CoordinatorCount].submitEntry(p.signEntry(c.now, lease), false)
+		c.runFor(int64(slotCount * slotDuration / len(providers)))
+		latest, _ := nodes[len(nodes)-1].seat.View().GetLatest()
+		maxAge = max(maxAge, c.now-latest.Checkpoint.Timestamp)
+	}
+	return float64(len(c.processor.ballots)) / float64(len(nodes)*slotCount), maxAge
+}
+
+func TestWorkPerSlotDoesNotGrowUnderCPUStarvation(t *testing.T) {
+	const seatCount, slotCount = 16, 16
+	// load is the share of the processor that one round per slot needs.
+	for _, load := range []float64{0.6, 0.9, 1.5} {
+		t.Run(fmt.Sprintf("load=%g", load), func(t *testing.T) {
+			c, nodes := newRunningCluster(t, seatCount)
+			providers := c.registerProviders(nodes, 8*slotCount, 0)
+			c.processor = &processor{ballots: map[ballot]bool{}}
+			c.processor.slowdown = load * slotDuration / (seatCount * (ballotCost + certificateCost + 3*messageCost))
+			ballotRate, maxAge := c.measureRounds(nodes, providers, slotCount)
+			c.processor.slowdown = 1
+			c.runFor(2 * slotDuration)
+			recoveredRate, recoveredAge := c.measureRounds(nodes, providers[:len(providers)/2], slotCount/2)
+			t.Logf("ballotRate=%.2f, maxAge=%d ms; afterwards %.2f and %d ms", ballotRate, maxAge, recoveredRate, recoveredAge)
+			if ballotRate > 1.25 || maxAge > epoch.MaxSnapshotAge || recoveredRate > 1.25 || recoveredAge > 2*slotDuration {
+				t.Fail()
+			}
+		})
+	}
+}
