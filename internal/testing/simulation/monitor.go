@@ -111,10 +111,6 @@ func (m *monitor) observeMessage(envelope *message.Envelope, body *message.SeatM
 		m.observeRequest(cohort, envelope.Sender, body.Request)
 	case body.Vote != nil:
 		m.observeVote(cohort, envelope.Sender, body.Vote.Checkpoint, body.Vote.IsIncomplete)
-	case body.Certificate != nil && body.Certificate.HasSigner(envelope.Sender):
-		// A coordinator's own vote leaves it only in its certificate.
-		digest := body.Certificate.Checkpoint.ComputeDigest(cohort.header.Network)
-		m.observeVote(cohort, envelope.Sender, digest, !body.Certificate.Multisignature.Signers.Contains(envelope.Sender))
 	case body.LaneQuery != nil:
 		m.checkRestartDelay(cohort, envelope.Sender)
 	case body.Refusal != nil && !cohort.nodes[envelope.Sender].isLiar:

@@ -52,7 +52,7 @@ type Config struct {
 
 // Output is the work that Advance hands to the driver.
 type Output struct {
-	// Messages go one-way to their Recipients. The host has delivered the local copies.
+	// Messages go one-way to their Recipients, if any. The host has delivered the local copies.
 	Messages []seat.Message
 	// Fetches are answered through HandleFetchResponse, and Calls through HandleResponse.
 	Fetches []Fetch

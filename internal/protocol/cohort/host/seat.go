@@ -76,9 +76,7 @@ func (s *hostedSeat) advanceCore(output *Output) (deadline int64) {
 		output.Offenses = append(output.Offenses, result.Offenses...)
 		s.writer.enqueue(&result)
 		for _, m := range append(s.writer.takeReleased(), result.Messages...) {
-			if len(m.Recipients) > 0 {
-				output.Messages = append(output.Messages, m)
-			}
+			output.Messages = append(output.Messages, m)
 			if m.IsLocal {
 				hasInput = true
 				_ = s.core.HandleEnvelope(s.peer.Now, m.Envelope) // the seat's own message is valid

@@ -19,8 +19,6 @@ const (
 	defaultMargin = 400
 	urgentMargin  = 100
 	importMargin  = 800
-	// Once a round takes longer than slowRoundDuration, the next slot saves a write almost as soon as another round would.
-	slowRoundDuration = 650
 	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
 	// maxSealingDuration, which keeps a cohort without a quorum cheap.
 	volunteerDelay     = 10_000
@@ -122,7 +120,7 @@ func (c *coordinator) advanceRound() {
 
 // announceCertificate sends the result of r to all members, by itself or within the request of a follow-up.
 func (c *coordinator) announceCertificate(r *round) {
-	if r.isUrgent && c.now-r.startedAt <= slowRoundDuration && !c.canLeaveFollowUp(r) {
+	if r.needsFollowUp() && !c.canLeaveFollowUp(r) {
 		c.startFollowUp()
 	}
 	if c.round == r || c.round == nil {
@@ -208,7 +206,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 		}
 		return c.followUpForLeader(head, preceding)
 	}
-	if c.turn.rank > 0 || preceding.openCount > 0 || !c.isPreviousSlotCertified() {
+	if c.turn.rank > 0 || preceding.openCount > 0 {
 		if readyAt := c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), !isSeal && c.builder.hasBacklog(others.state, slot)); readyAt > c.now {
 			return readyAt
 		}

@@ -132,7 +132,7 @@ func (e *environment) awaitTimer(t *timer) bool {
 	return e.now < t.startedAt-maxClockDifference || e.awaitTime(t.expiresAt)
 }
 
-// computeRetryDelay returns a tenth of the time since startedAt, within the given limits.
+// computeRetryDelay returns a quarter of the time since startedAt, within the given limits.
 func (e *environment) computeRetryDelay(startedAt, minDelay, maxDelay int64) int64 {
-	return min(max((e.now-startedAt)/10, minDelay), maxDelay)
+	return min(max((e.now-startedAt)/4, minDelay), maxDelay)
 }

@@ -20,9 +20,9 @@ const (
 )
 
 const (
-	pollMemberCount = 3
+	pollMemberCount = 2
 	// minPollDelay and maxPollDelay bound the time between two polls of one cohort, in milliseconds.
-	minPollDelay = 150
+	minPollDelay = 200
 	maxPollDelay = 3_000
 )
 

@@ -109,11 +109,15 @@ func (p *pacer) getWindow() int {
 func (p *pacer) awaitRounds(t *turn, preceding precedingRounds, timeout int64, hasBacklog bool) (readyAt int64) {
 	waiting := probe.Turn{Since: t.startsAt, HasOpenRound: preceding.openCount > 0, PrecedingCount: preceding.rankCount}
 	spacing := p.getRankOffset(preceding.rankCount)
+	freeCount := 1 - preceding.openCount
+	if hasBacklog {
+		freeCount = p.getWindow() - preceding.openCount
+	}
 	switch {
-	case preceding.openCount == 0:
-		waiting.Since = max(t.startsAt, preceding.lastClosedAt+spacing)
-	case !hasBacklog || preceding.openCount >= p.getWindow():
+	case freeCount <= 0:
 		waiting.Since = max(t.startsAt, preceding.lastSeenAt+timeout+spacing)
+	case freeCount <= preceding.rankCount:
+		waiting.Since = max(t.startsAt, preceding.lastClosedAt+spacing)
 	}
 	return p.prober.AwaitMembers(p.now, waiting)
 }

@@ -67,7 +67,7 @@ func (p *prefetcher) advance() {
 }
 
 func (p *prefetcher) pollSource(f *prefetch) {
-	p.startTimer(&f.pollTimer, repeatDelay)
+	p.startTimer(&f.pollTimer, 2*repeatDelay)
 	passCount := f.passCount
 	p.startPoll(certificatePoll{
 		cohort:      f.source,

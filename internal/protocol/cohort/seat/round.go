@@ -19,6 +19,8 @@ const (
 	// every seeker a key.
 	lingerDuration         = 100
 	followUpLingerDuration = 40
+	// After a round that took longer than maxFollowUpDelay, the next slot yields a receipt almost as soon as a follow-up would.
+	maxFollowUpDelay = 650
 	// contentDelay lets one attempt answer all members that ask for a batch.
 	contentDelay = 50
 	// After voteIdleTimeout without a vote, the missing ones are more likely lost than delayed.
@@ -206,16 +208,20 @@ func (r *round) takeCertificate() *snapshot.Certificate {
 	return nil
 }
 
+// needsFollowUp reports whether a checkpoint that holds the batch should follow its certificate at once.
+func (r *round) needsFollowUp() bool { return r.isUrgent && r.now-r.startedAt <= maxFollowUpDelay }
+
 // getLingerDuration returns how long after its quorum t is aggregated. Liars can answer first with the
 // incomplete flag, so a mixed quorum waits for the honest votes.
 func (r *round) getLingerDuration(t *tally) int64 {
+	isMixed := !t.hasCompleteQuorum() && t.canBecomeComplete()
 	switch {
-	case t.countAwaited() == 0 || r.isUrgent:
+	case t.countAwaited() == 0 || r.needsFollowUp() && !isMixed:
 		return 0
-	case !t.hasCompleteQuorum() && t.canBecomeComplete():
-		return repeatDelay
-	case r.isFollowUp:
+	case r.needsFollowUp() || r.isFollowUp && !isMixed:
 		return followUpLingerDuration
+	case isMixed:
+		return repeatDelay
 	}
 	return lingerDuration
 }

@@ -137,6 +137,7 @@ func New(now int64, config Config) (*Seat, error) {
 	s.coordinator = newCoordinator(env, s.lifetime, s.history, s.voter, &batchBuilder{env, s.writes, s.importer, tokenBucket{}})
 	s.retirement = newRetirement(env, s.lifetime)
 
+	s.needsFlush = true // creating a log takes several syncs, for which no round should wait
 	s.lifetime.advance()
 	s.history.restore(replayed.Certificates)
 	s.history.publishView()
