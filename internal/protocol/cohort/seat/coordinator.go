@@ -206,15 +206,15 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 		}
 		return c.followUpForLeader(head, preceding)
 	}
-	if c.turn.rank > 0 || preceding.openCount > 0 {
+	if c.turn.rank > 0 || preceding.openCount > 0 || !c.isPreviousSlotCertified() && !c.isHeartbeatSlot(slot) {
 		if readyAt := c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), !isSeal && c.builder.hasBacklog(others.state, slot)); readyAt > c.now {
 			return readyAt
 		}
 	}
 	var batch *lane.Batch
 	var isUrgent bool
-	// Requests without a batch are equal, so in a stall members sign once for all of them.
-	if !isSeal && (!c.isStalled() || c.builder.hasHandover()) {
+	// Requests without a batch are equal, so in a stall members sign once for all backups.
+	if !isSeal && (c.turn.rank == 0 || !c.isStalled() || c.builder.hasHandover()) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {

@@ -40,6 +40,13 @@ func (e *environment) planTurn(seat int, slot int64) turn {
 	return turn{slot: slot, rank: rank, startsAt: slot + e.getRankOffset(rank)}
 }
 
+// isHeartbeatSlot reports whether rank 0 starts without a probe although the previous slot has no
+// certificate. Rounds then continue while other traffic keeps the members' queues long.
+func (e *environment) isHeartbeatSlot(slot int64) bool {
+	const heartbeatPeriod = 3
+	return slot/e.slotDuration()%heartbeatPeriod == 0
+}
+
 // getRankOffset returns the time in which rankCount ranks can start, one after another.
 func (e *environment) getRankOffset(rankCount int) int64 {
 	offset := int64(min(rankCount, maxEarlyRank)*earlyRankSpacing + max(rankCount-maxEarlyRank, 0)*lateRankSpacing)

@@ -37,7 +37,8 @@ func (p *processor) chargeMessage(recipient *node, body *message.SeatMessage) {
 	if body.Certificate != nil {
 		p.freeAt += p.slowdown * certificateCost
 	}
-	if body.Request == nil || body.Request.Batch != nil && body.Request.Content == nil {
+	const votingWindow = 3_000
+	if body.Request == nil || recipient.now >= body.Request.Timestamp+votingWindow || body.Request.Batch != nil && body.Request.Content == nil {
 		return
 	}
 	requested := ballot{node: recipient, timestamp: body.Request.Timestamp, vector: body.Request.Vector}
