@@ -11,13 +11,18 @@
 #define READ_HORIZON (10 * SECOND)
 #define REGISTRATION_BOUND (60 * SECOND)
 #define ESCALATION_DELAY (10 * SECOND)
-#define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - DELIVERY_ALLOWANCE)
+#define PROBE_ALLOWANCE 2
+#define MAX_PROBE_INTERVAL (8 * SECOND)
+/* A pass that starts with probes reaches all members within this time. */
+#define PASS_DURATION (2 * SECOND)
+#define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - PROBE_ALLOWANCE - DELIVERY_ALLOWANCE)
 #define INHERITED_HOLD_TIME (MAX_HOLD_TIME / 2)
 /* A waiting provider reaches a successor within this time of its announcement. */
 #define DISCOVERY_PERIOD (6 * SECOND)
 #define MIN_STALL_DURATION (10 * SECOND)
 #define MAX_STALL_DURATION (20 * SECOND)
 #define STALL_RECOVERY_PERIOD (10 * SECOND)
+#define MAX_DRAIN_DURATION (45 * SECOND)
 #define NEVER 9999
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
@@ -78,8 +83,18 @@ inline check_outage() {
 #ifndef WITHOUT_STALL_DETECTION
   has_stalled = has_stalled || timestamp - event_at >= MAX_STALL_DURATION;
 #endif
-  /* The provider retries, and its write arrives within the recovery period. */
-  held_at = max(held_at, timestamp + STALL_RECOVERY_PERIOD);
+  /* Members refuse escalations until drained_at. The provider's next pass must arrive within the recovery period. */
+  short drained_at, recovers_at;
+  if
+  :: drained_at = timestamp
+  :: has_stalled -> drained_at = timestamp + MAX_DRAIN_DURATION
+  fi;
+  recovers_at = drained_at + STALL_RECOVERY_PERIOD;
+#ifdef WITHOUT_RECOVERY_AFTER_DRAIN
+  recovers_at = timestamp + STALL_RECOVERY_PERIOD;
+#endif
+  has_stalled = has_stalled && drained_at + MAX_PROBE_INTERVAL + PASS_DURATION <= recovers_at;
+  held_at = max(held_at, drained_at + MAX_PROBE_INTERVAL + PASS_DURATION);
 #ifdef WITHOUT_RECOVERY_UNTIL_SAVED
   next_timestamp = held_at;
   has_stalled = false;
@@ -89,10 +104,10 @@ inline check_outage() {
 
 active proctype run_member() {
   if
-  :: select_write(false, ESCALATION_DELAY, MAX_HOLD_TIME, REGISTRATION_BOUND)
+  :: select_write(false, ESCALATION_DELAY + PROBE_ALLOWANCE, MAX_HOLD_TIME, REGISTRATION_BOUND)
   :: select_write(true, 55, 14, 30 * SECOND - READ_HORIZON)
-  :: select_write(true, 147, 42, 60 * SECOND - READ_HORIZON)
-  :: select_write(true, 240 * SECOND, MAX_HOLD_TIME, 300 * SECOND - READ_HORIZON)
+  :: select_write(true, 147 + PROBE_ALLOWANCE, 40, 60 * SECOND - READ_HORIZON)
+  :: select_write(true, 240 * SECOND + PROBE_ALLOWANCE, MAX_HOLD_TIME, 300 * SECOND - READ_HORIZON)
 #ifdef WITHOUT_SHORT_HOLD_TIME
   :: select_write(true, 14 * SECOND, 10 * SECOND, 30 * SECOND - READ_HORIZON)
 #endif

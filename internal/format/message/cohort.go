@@ -13,6 +13,9 @@ type SubmitRequest struct {
 	IsEscalated  bool
 	Cohort       epoch.CohortID
 	Registration snapshot.Registration
+	// ReceiptSince, unless it is 0, is the earliest issue time of a stored record whose receipt answers the
+	// request at once. A provider that waits has signed several records, and any of them may be the saved one.
+	ReceiptSince int64
 }
 
 // SubmitResponse is a seat's answer to a SubmitRequest.

@@ -14,8 +14,8 @@ const (
 	// MaxIssueLead is how far, in milliseconds, a record's issue time may be ahead of the checkpoint
 	// that certifies its batch: the longest slot, and the clock errors of the provider and the coordinator.
 	MaxIssueLead = epoch.MaxSnapshotAge/4 + 2*epoch.ClockAllowance
-	// retentionMargin exceeds the spread between the timestamps of concurrent checkpoints.
-	retentionMargin = 10_000
+	// RetentionMargin exceeds the spread between the timestamps of concurrent checkpoints.
+	RetentionMargin = 10_000
 )
 
 // Registration is the wire form of an Entry.
@@ -72,7 +72,7 @@ func (e Entry) ComputePosition() merkle.Key {
 // getDeletionTime returns the first timestamp at which no state holds e. Every older record of the
 // provider has expired by then, so a replay cannot undo a withdrawal or a replacement.
 func (e Entry) getDeletionTime(parameters *epoch.Parameters) int64 {
-	return e.Record.IssuedAt() + parameters.MaxLease + retentionMargin
+	return e.Record.IssuedAt() + parameters.MaxLease + RetentionMargin
 }
 
 func (e Entry) commit(isLive bool) merkle.Commitment {

@@ -12,7 +12,7 @@ var (
 	// Submit waits up to 3 s for a receipt.
 	Submit = Method[message.SubmitRequest, message.SubmitResponse]{
 		Kind: 16, Name: "submit", MaxRequestLength: 8 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond,
-		// An array of three that starts with false. Only an escalation obliges a member.
-		ExpendablePrefix: "\x83\xf4",
+		// An array of four that starts with false. Only an escalation obliges a member.
+		ExpendablePrefix: "\x84\xf4",
 	}
 )

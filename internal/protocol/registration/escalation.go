@@ -6,7 +6,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 const (
@@ -17,10 +20,12 @@ const (
 	callOverhead = 100
 	// pacingInterval is the time, in ms, after which an escalation that exhausted the uplink continues.
 	pacingInterval = 50
-	// A repeated escalation starts with probeCount calls, and makes callsPerAck more for each
+	// Each pass starts with probeCount calls, and makes callsPerAck more for each
 	// acknowledgement. It reaches 160 members in four round trips, and costs little in an outage.
 	probeCount  = 12
 	callsPerAck = 2
+	// firstPassRetransmissionDelay, in ms, exceeds the time after which a busy member sheds a request.
+	firstPassRetransmissionDelay = 700
 )
 
 // NewUplinkLimiter returns the limiter, in bytes, for the escalations of one provider.
@@ -37,8 +42,13 @@ type escalation struct {
 	unsentCount    int
 	// allowedCount is the number of calls that may be made before the next acknowledgement.
 	allowedCount int
-	backoff      request.Backoff
-	retryAt      int64
+	// passCount includes the passes of earlier records. The current one began at passStartedAt.
+	passCount     int
+	passStartedAt int64
+	backoff       request.Backoff
+	retryAt       int64
+	// acceptedAt is the latest time at which the cohort was not active yet, or more than f members held the record.
+	acceptedAt int64
 }
 
 func (r *Registration) escalateWrite(now int64, w *write, targets []*owner, out *Output) {
@@ -51,57 +61,103 @@ func (r *Registration) escalateWrite(now int64, w *write, targets []*owner, out 
 		index := slices.IndexFunc(previous, func(e *escalation) bool { return e.owner.id == target.id })
 		if index < 0 {
 			index = len(previous)
-			previous = append(previous, r.newEscalation(now, w, target))
+			previous = append(previous, r.newEscalation(now, target))
 		}
-		previous[index].sendCalls(now, r.config.Uplink, out)
+		r.advanceEscalation(now, w, previous[index], out)
 		w.escalations = append(w.escalations, previous[index])
 	}
 }
 
-func (r *Registration) newEscalation(now int64, w *write, target *owner) *escalation {
-	e := &escalation{
-		destination:    w.newDestination(target, true),
-		unacknowledged: r.random.Perm(len(target.cohort.Members)),
-		backoff:        request.Backoff{Initial: 2 * time.Second, Max: 4 * time.Second, Random: r.random},
+func (r *Registration) newEscalation(now int64, target *owner) *escalation {
+	return &escalation{
+		destination: destination{owner: target},
+		backoff:     request.Backoff{Initial: 2 * time.Second, Max: 4 * time.Second, Random: r.random},
+		acceptedAt:  max(now, target.header.FindCohortInfo(target.id).ActivatesAt),
 	}
-	e.startPass(now)
-	if !w.hasEscalated {
-		e.allowedCount = e.unsentCount // The members' timers start with the first record, so it cannot wait.
+}
+
+func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out *Output) {
+	if e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members)) {
+		e.acceptedAt = max(e.acceptedAt, now)
 	}
-	return e
+	if e.updateEntry(w.entry) {
+		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)))
+	}
+	if e.hasQuorum() {
+		return
+	}
+	if now >= e.getRetryTime() {
+		e.startPass(now)
+		if e.passCount == 1 && r.isRenewal(w) && !r.getSchedule(w.entry.Record).HasProbeAllowance() {
+			e.allowedCount = e.unsentCount
+		}
+	}
+	escalated := message.SubmitRequest{IsEscalated: true}
+	if e.countAcks() == 0 && e.allowedCount <= probeCount {
+		escalated.ReceiptSince = r.getReceiptThreshold(now, w)
+	}
+	retransmissionDelay := int64(CallTimeout) // The next pass repeats a lost call.
+	if e.passCount == 1 {
+		retransmissionDelay = firstPassRetransmissionDelay
+	}
+	e.addCalls(escalated, e.takeRecipients(now, r.config.Uplink, out), retransmissionDelay, out)
+	out.addDeadline(e.getRetryTime())
+}
+
+// restartPasses makes the escalation send a new record to the seats in seatIndexes.
+func (e *escalation) restartPasses(now int64, seatIndexes []int) {
+	switch {
+	case e.hasQuorum():
+		e.backoff.Reset()
+	case e.passCount == 1 && now < e.retryAt:
+		e.passCount = 0 // The next pass replaces the first one.
+	}
+	e.unacknowledged = seatIndexes
+	e.unsentCount = 0
+	e.retryAt = now
 }
 
 func (e *escalation) startPass(now int64) {
+	e.passCount++
+	e.passStartedAt = now
 	e.unsentCount = len(e.unacknowledged)
 	e.allowedCount = probeCount
 	e.retryAt = now + e.backoff.NextDelay().Milliseconds()
 }
 
-func (e *escalation) hasQuorum() bool {
-	return len(e.owner.cohort.Members)-len(e.unacknowledged) >= e.owner.cohort.Keys.QuorumSize()
+// getRetryTime returns when the next pass starts. If the cohort has accepted nothing for as long as a stall,
+// either the provider is disconnected, or the members will flag for longer than mempool.MaxProbeInterval.
+func (e *escalation) getRetryTime() int64 {
+	if e.passStartedAt >= e.acceptedAt+mempool.MinStallDuration {
+		return max(e.retryAt, e.passStartedAt+mempool.MaxProbeInterval)
+	}
+	return e.retryAt
 }
 
-func (e *escalation) sendCalls(now int64, uplink *rate.Limiter, out *Output) {
-	if e.hasQuorum() {
-		return
+func (e *escalation) countAcks() int {
+	if e.passCount == 0 {
+		return 0
 	}
-	if now >= e.retryAt {
-		e.startPass(now)
-	}
-	length := len(e.request.Registration.Record) + len(e.request.Registration.Ticket) + callOverhead
+	return len(e.owner.cohort.Members) - len(e.unacknowledged)
+}
+
+func (e *escalation) hasQuorum() bool { return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() }
+
+// takeRecipients returns the seats that the pass and uplink allow to be called at now.
+func (e *escalation) takeRecipients(now int64, uplink *rate.Limiter, out *Output) (seatIndexes []int) {
+	length := len(e.entry.Record.Bytes()) + len(e.entry.Ticket) + callOverhead
 	for e.unsentCount > 0 && e.allowedCount > 0 {
 		if !uplink.AllowN(time.UnixMilli(now), length) {
 			e.retryAt = max(e.retryAt, now+e.backoff.Initial.Milliseconds())
 			out.addDeadline(now + pacingInterval)
 			break
 		}
-		seatIndex := e.unacknowledged[0]
-		e.unacknowledged = append(e.unacknowledged[1:], seatIndex)
+		seatIndexes = append(seatIndexes, e.unacknowledged[0])
+		e.unacknowledged = append(e.unacknowledged[1:], e.unacknowledged[0])
 		e.unsentCount--
 		e.allowedCount--
-		e.addCall(seatIndex, out)
 	}
-	out.addDeadline(e.retryAt)
+	return seatIndexes
 }
 
 func (e *escalation) recordAck(seatIndex int) {
@@ -114,4 +170,7 @@ func (e *escalation) recordAck(seatIndex int) {
 		e.unsentCount--
 	}
 	e.allowedCount += callsPerAck
+	if e.passCount == 1 {
+		e.allowedCount = e.unsentCount // The members' timers start with the first pass, so it cannot take more round trips.
+	}
 }

@@ -30,8 +30,9 @@ const (
 	CallTimeout = 5_000
 	// Never is the deadline of a registration that waits only for input.
 	Never = math.MaxInt64
-	// refreshInterval is the time between requests for newer headers while a record stays unsaved.
-	// After a seat has reported one, it is hintedRefreshInterval.
+	// refreshInterval is the time between requests for newer headers while a record is escalated. Before that
+	// it is up to maxRefreshInterval, and after a seat has reported a header it is hintedRefreshInterval.
+	maxRefreshInterval    = 10_000
 	refreshInterval       = 3_500
 	hintedRefreshInterval = 500
 )
@@ -51,6 +52,8 @@ type Config struct {
 type Call struct {
 	Recipient netip.AddrPort
 	Request   *message.SubmitRequest
+	// RetransmissionDelay is the least time before the transport repeats the request or polls for its response.
+	RetransmissionDelay int64
 
 	owner     *owner
 	record    record.Record
@@ -192,7 +195,7 @@ func (r *Registration) Advance(now int64) Output {
 		out.NeedsTicket = true // Polling for headers meanwhile would add to the load on the authorities.
 		return out
 	}
-	r.scheduleRefresh(now, &out)
+	r.scheduleRefresh(now, active != nil, &out)
 	if active == nil && successor == nil && len(r.owners.predecessors) == 0 {
 		return out
 	}
@@ -211,20 +214,28 @@ func (r *Registration) isReplacingListed() bool {
 	return r.listed != nil && !r.listed.IsWithdrawal() && !sample.IsWithdrawal() && !sample.HasSameContent(*r.listed)
 }
 
-func (r *Registration) scheduleRefresh(now int64, out *Output) {
-	interval := int64(refreshInterval)
-	if r.hasHeaderHint {
-		interval = hintedRefreshInterval
-	}
+// scheduleRefresh polls for headers often only if the provider lacks an owner, or must find a successor to escalate to.
+func (r *Registration) scheduleRefresh(now int64, hasOwner bool, out *Output) {
 	if r.requested.startedAt == 0 && r.status.Err == nil {
 		r.refreshedAt = now // A new write first tries the known header.
 	}
-	if now >= r.refreshedAt+interval {
+	if now >= r.getRefreshTime(hasOwner) {
 		out.NeedsHeaders = true
 		r.refreshedAt = now
 		r.hasHeaderHint = false
 	}
-	out.addDeadline(r.refreshedAt + interval)
+	out.addDeadline(r.getRefreshTime(hasOwner))
+}
+
+func (r *Registration) getRefreshTime(hasOwner bool) int64 {
+	earliestAt := r.refreshedAt + refreshInterval
+	switch {
+	case r.hasHeaderHint:
+		return r.refreshedAt + hintedRefreshInterval
+	case !hasOwner || r.renewal != nil || !r.requested.isSigned():
+		return earliestAt
+	}
+	return max(earliestAt, min(r.getEscalationTime(r.requested)-refreshInterval, r.refreshedAt+maxRefreshInterval))
 }
 
 // signWrites replaces the records that are due for it. The requested record is always the latest,
@@ -288,23 +299,37 @@ func (r *Registration) checkTicket(signed record.Record) error {
 
 func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, out *Output) {
 	out.addDeadline(r.getSigningTime(w))
-	isRenewal := r.listed != nil && w.entry.Record.HasSameContent(*r.listed)
 	if active != nil {
-		r.submitWrite(now, w, active, isRenewal, out)
+		r.submitWrite(now, w, active, out)
 	}
-	if escalatesAt := r.getEscalationTime(w, isRenewal); now < escalatesAt {
+	if escalatesAt := r.getEscalationTime(w); now < escalatesAt {
+		w.escalations = nil
 		out.addDeadline(escalatesAt)
 		return
 	}
 	r.escalateWrite(now, w, append([]*owner{active, successor}, r.owners.listPredecessors()...), out)
 }
 
-func (r *Registration) getEscalationTime(w *write, isRenewal bool) int64 {
+func (r *Registration) isRenewal(w *write) bool {
+	return r.listed != nil && w.entry.Record.HasSameContent(*r.listed)
+}
+
+// getReceiptThreshold returns the earliest issue time of a record whose receipt ends w. That record must
+// leave the time to renew it on schedule, even if a liar withholds the receipt until the call's timeout.
+func (r *Registration) getReceiptThreshold(now int64, w *write) int64 {
+	signed := w.entry.Record
+	if w != r.requested {
+		return signed.IssuedAt()
+	}
+	return min(signed.IssuedAt(), max(w.startedAt, r.contentSince, now+CallTimeout-r.getSchedule(signed).GetRenewalAge(1)))
+}
+
+func (r *Registration) getEscalationTime(w *write) int64 {
 	schedule := r.getSchedule(w.entry.Record)
 	switch {
 	case w.entry.Record.IsWithdrawal():
 		return Never // Members hold no withdrawals.
-	case isRenewal:
+	case r.isRenewal(w):
 		return max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
 	}
 	return w.startedAt + mempool.EscalationDelay

@@ -140,6 +140,9 @@ func TestCensoredRenewalReachesEveryMemberOnSchedule(t *testing.T) {
 			t.Errorf("lease=%d: %d early escalations", lease, count)
 		}
 		h.runUntil(h.now + 1)
+		if schedule.HasProbeAllowance() {
+			h.runUntil(h.now + roundTrip)
+		}
 		escalations := h.listEscalations()
 		if len(escalations) != 160 || escalations[0].record.IssuedAt() < startTime+schedule.GetDueAge() {
 			t.Errorf("lease=%d: %d escalations, expected 160 of a due renewal", lease, len(escalations))
@@ -172,15 +175,40 @@ func TestEscalationProbesDuringOutageAndResumesAfterIt(t *testing.T) {
 	h := newHarness(t, 160)
 	h.silentCount = 160
 	h.requestContent(record.Content{ExpiresAt: 300_000})
-	h.runUntil(startTime + 71_000)
-	outageCount := len(h.listEscalations())
-	if outageCount > 160+60*probeCount/2 {
-		t.Errorf("%d calls in an outage of one minute", outageCount)
+	h.runUntil(startTime + 24_000)
+	earlyCount := len(h.calls)
+	h.runUntil(h.now + 60_000)
+	if lateCount := len(h.calls) - earlyCount; earlyCount > 100 || lateCount > 120 {
+		t.Errorf("%d calls in the first 24 s of an outage, and %d in the next minute", earlyCount, lateCount)
 	}
 	h.silentCount = 0
-	h.runUntil(h.now + 5_000)
-	if !h.requested.escalations[0].hasQuorum() {
-		t.Error("no quorum holds the record 5 s after the outage")
+	until := h.now + mempool.MaxProbeInterval + 1_000
+	for h.now < until && !h.requested.escalations[0].hasQuorum() {
+		h.runUntil(h.now + roundTrip)
+	}
+	if h.now >= until {
+		t.Error("no quorum holds the record one probe interval after the outage")
+	}
+}
+
+func TestLiarsThatAcknowledgeDuringStallCauseOneFullPass(t *testing.T) {
+	h := newHarness(t, 160)
+	h.silentCount = 128
+	h.requestContent(record.Content{ExpiresAt: 300_000})
+	h.runUntil(startTime + 90_000)
+	if count := len(h.calls); count > 550 {
+		t.Errorf("%d calls in a stall of 90 s", count)
+	}
+}
+
+func TestReceiptForEarlierRecordEndsWriteUnlessItsRenewalWouldBeLate(t *testing.T) {
+	for lease, expected := range map[int64]bool{300_000: true, 30_000: false} {
+		h := newHarness(t, 4)
+		h.requestContent(record.Content{ExpiresAt: lease})
+		h.runUntil(startTime + 16_000)
+		if err := h.answerCall(h.signed[1], h.signed[0]); h.Status().IsConfirmed != expected {
+			t.Errorf("lease=%d: isConfirmed=%t, err=%v", lease, !expected, err)
+		}
 	}
 }
 

@@ -57,13 +57,15 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 
 func (w *write) recordOutcome(call Call, isAnswered bool, err error) {
 	for _, e := range w.escalations {
-		if e.request == call.Request && isAnswered {
+		if call.Request.IsEscalated && e.isOriginOf(call) && isAnswered {
 			e.recordAck(call.seatIndex)
 		}
 	}
 	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)
 	switch s := w.submission; {
-	case s == nil || s.request != call.Request:
+	case s == nil || call.Request.IsEscalated || !s.isOriginOf(call):
+	case errors.Is(err, snapshot.ErrProvisional):
+		s.retryCount = 0
 	case hasFailed:
 		s.replaceCall()
 	case errors.Is(err, errNoReceipt) && s.responder == nil:
@@ -90,7 +92,7 @@ func (r *Registration) applyReceipt(call Call, receipt *snapshot.Receipt) error 
 	if err != nil || saved.Provider() != record.GetPublicKey(r.config.Key) || saved.Topic() != r.config.Topic {
 		return fmt.Errorf("%w: it is for another topic or provider", ErrInvalidReceipt)
 	}
-	if call.record.Supersedes(saved) {
+	if since := call.Request.ReceiptSince; call.record.Supersedes(saved) && (since == 0 || saved.IssuedAt() < since) {
 		return fmt.Errorf("%w: it is for an earlier record", ErrInvalidReceipt)
 	}
 	if confirmed := r.status.Confirmation; confirmed != nil && !saved.Supersedes(confirmed.Record) {

@@ -1,6 +1,9 @@
 package registration
 
-import "example.com/cohortnet/internal/format/epoch"
+import (
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+)
 
 const (
 	// changeFanOut coordinators receive a record at once. With 20% liars, all of them lie for 0.16% of
@@ -10,6 +13,8 @@ const (
 	// retryFanOut applies once the record is late. The cohort then holds it already or has no quorum,
 	// and all of its providers are waiting too.
 	retryFanOut = 2
+	// From retry number backlogRetryCount on, most coordinators have been asked, and one call at a time awaits the receipt.
+	backlogRetryCount = 3
 	// roundMargin is the time, in ms, that a checkpoint needs beyond the start of its slot.
 	roundMargin = 500
 )
@@ -22,46 +27,58 @@ type submission struct {
 	// dueCount calls are to be made at once.
 	dueCount int
 	retryAt  int64
+	// retryCount counts the retries since the last receipt, which can be a provisional one.
+	retryCount int
 	// responder is the first coordinator that has answered without a receipt since the last retry, or nil.
 	// It is asked again at once, because the retry can have reached only silent ones.
 	responder        *int
 	isResponderAsked bool
 }
 
-func (r *Registration) submitWrite(now int64, w *write, active *owner, isRenewal bool, out *Output) {
+func (r *Registration) submitWrite(now int64, w *write, active *owner, out *Output) {
 	slotDuration := r.config.Genesis.Parameters.RoundInterval
 	// A batch of renewals reaches a checkpoint in the next slot, and any other in its own.
-	retryDelay := 2*slotDuration + roundMargin
-	s := w.submission
-	if s == nil || s.owner.id != active.id {
-		s = &submission{
-			destination: w.newDestination(active, false),
-			seatIndexes: r.random.Perm(min(len(active.cohort.Members), epoch.CoordinatorCount)),
-			dueCount:    renewalFanOut,
-			retryAt:     now + retryDelay,
-		}
-		if !isRenewal {
-			s.dueCount = changeFanOut
-			s.retryAt -= slotDuration
-		}
-		w.submission = s
+	retryAt := now + 2*slotDuration + roundMargin
+	if w.submission == nil || w.submission.owner.id != active.id {
+		w.submission = &submission{destination: destination{owner: active}, seatIndexes: r.random.Perm(min(len(active.cohort.Members), epoch.CoordinatorCount))}
 	}
+	s := w.submission
+	switch isNew := s.updateEntry(w.entry); {
+	case isNew && r.isRenewal(w):
+		s.startAttempt(renewalFanOut, retryAt)
+	case isNew:
+		s.startAttempt(changeFanOut, retryAt-slotDuration)
+	case now >= s.retryAt:
+		s.retryCount++
+		s.startAttempt(retryFanOut, retryAt)
+	}
+	s.addCalls(message.SubmitRequest{ReceiptSince: r.getReceiptThreshold(now, w)}, s.takeRecipients(), CallTimeout, out)
+	out.addDeadline(s.retryAt)
+}
+
+func (s *submission) isBacklogged() bool { return s.retryCount >= backlogRetryCount }
+
+func (s *submission) startAttempt(fanOut int, retryAt int64) {
+	s.dueCount = fanOut
+	if s.isBacklogged() {
+		s.dueCount = 1
+	}
+	s.responder = nil
+	s.isResponderAsked = s.isBacklogged()
+	s.retryAt = retryAt
+}
+
+func (s *submission) takeRecipients() (seatIndexes []int) {
 	if s.responder != nil && !s.isResponderAsked {
 		s.isResponderAsked = true
-		s.addCall(*s.responder, out)
-	}
-	if now >= s.retryAt {
-		s.responder = nil
-		s.isResponderAsked = false
-		s.dueCount = retryFanOut
-		s.retryAt = now + retryDelay
+		seatIndexes = append(seatIndexes, *s.responder)
 	}
 	for range min(s.dueCount, len(s.seatIndexes)) {
-		s.addCall(s.seatIndexes[s.callCount%len(s.seatIndexes)], out)
+		seatIndexes = append(seatIndexes, s.seatIndexes[s.callCount%len(s.seatIndexes)])
 		s.callCount++
 	}
 	s.dueCount = 0
-	out.addDeadline(s.retryAt)
+	return seatIndexes
 }
 
 // replaceCall asks another coordinator in place of one that failed, until each has been asked once.

@@ -32,11 +32,9 @@ type write struct {
 	entry snapshot.Entry
 	// startedAt is when the first record was signed, or 0.
 	startedAt int64
-	// submission and escalations send entry.
+	// submission and escalations outlast a record, so that a new one restarts no backoff.
 	submission  *submission
 	escalations []*escalation
-	// hasEscalated is set if an earlier record of the write was escalated.
-	hasEscalated bool
 }
 
 // keepWrite returns w or a new write if isNeeded is set, and otherwise nil.
@@ -52,27 +50,38 @@ func keepWrite(w *write, isNeeded bool) *write {
 
 func (w *write) isSigned() bool { return w.entry.Ticket != nil }
 
-func (w *write) discardRecord() {
-	*w = write{startedAt: w.startedAt, hasEscalated: w.hasEscalated || len(w.escalations) > 0}
-}
+func (w *write) discardRecord() { w.entry = snapshot.Entry{} }
 
 func (w *write) setEntry(now int64, entry snapshot.Entry) {
 	w.entry = entry
 	w.startedAt = cmp.Or(w.startedAt, now)
 }
 
-// destination is one request to the seats of one cohort.
+// destination is the record that a write last sent to the seats of one cohort.
 type destination struct {
-	owner   *owner
-	record  record.Record
-	request *message.SubmitRequest
+	owner *owner
+	entry snapshot.Entry
 }
 
-func (w *write) newDestination(target *owner, isEscalated bool) destination {
-	return destination{target, w.entry.Record, &message.SubmitRequest{Cohort: target.id, Registration: w.entry.Registration(), IsEscalated: isEscalated}}
+// updateEntry reports whether entry differs from the one that d had.
+func (d *destination) updateEntry(entry snapshot.Entry) (isNew bool) {
+	isNew = !entry.Equals(d.entry)
+	d.entry = entry
+	return isNew
 }
 
-func (d destination) addCall(seatIndex int, out *Output) {
-	recipient := d.owner.cohort.Members[seatIndex].Address
-	out.Calls = append(out.Calls, Call{Recipient: recipient, Request: d.request, owner: d.owner, record: d.record, seatIndex: seatIndex})
+func (d *destination) isOriginOf(call Call) bool {
+	return call.owner.id == d.owner.id && call.record.IssuedAt() == d.entry.Record.IssuedAt()
+}
+
+// addCalls sends request, completed by the cohort and the entry of d, to each of seatIndexes.
+func (d *destination) addCalls(request message.SubmitRequest, seatIndexes []int, retransmissionDelay int64, out *Output) {
+	request.Cohort = d.owner.id
+	request.Registration = d.entry.Registration()
+	for _, seatIndex := range seatIndexes {
+		recipient := d.owner.cohort.Members[seatIndex].Address
+		out.Calls = append(out.Calls, Call{
+			Recipient: recipient, Request: &request, RetransmissionDelay: retransmissionDelay, owner: d.owner, record: d.entry.Record, seatIndex: seatIndex,
+		})
+	}
 }

@@ -49,9 +49,14 @@ func (w *worker) runInBackground(timeout time.Duration, work func(context.Contex
 	w.provider.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(w.ctx, timeout)
 		defer cancel()
-		select {
-		case w.completions <- work(ctx):
-		case <-w.ctx.Done():
-		}
+		w.queueCompletion(work(ctx))
 	})
+}
+
+// queueCompletion passes applyResult to the worker's goroutine, unless the worker has stopped.
+func (w *worker) queueCompletion(applyResult func()) {
+	select {
+	case w.completions <- applyResult:
+	case <-w.ctx.Done():
+	}
 }

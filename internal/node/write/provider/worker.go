@@ -9,10 +9,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/registration"
 )
 
@@ -121,9 +117,7 @@ func (w *worker) advanceCore() time.Duration {
 		w.provider.counters.submissions.Add(1)
 		config.OnWrite(Event{Topic: w.applied.intent.Topic, Record: signed})
 	}
-	for _, call := range out.Calls {
-		w.startCall(call)
-	}
+	w.startCalls(out.Calls)
 	if out.NeedsHeaders {
 		w.provider.directory.refreshHeaders()
 	}
@@ -155,25 +149,6 @@ func (w *worker) updateContent() {
 
 func (w *worker) lacksAddress() bool {
 	return w.current.intent.usesPublicAddress() && !w.grant.PublicAddress.IsValid()
-}
-
-func (w *worker) startCall(call registration.Call) {
-	core, counters := w.core, &w.provider.counters
-	w.runInBackground(registration.CallTimeout*time.Millisecond, func(ctx context.Context) func() {
-		// The core repeats an escalation itself, and needs only a quorum of the members.
-		options := transport.CallOptions{SmallResponse: call.Request.IsEscalated, IsRedundant: call.Request.IsEscalated}
-		response, err := rpc.Submit.Call(transport.WithCallOptions(ctx, options), w.provider.config.Client, call.Recipient, call.Request)
-		return func() {
-			switch failure := core.HandleResponse(call, response, err); {
-			case errors.Is(failure, registration.ErrInvalidReceipt):
-				counters.invalidReceipts.Add(1)
-				w.provider.config.Client.Engine().RecordFailure(call.Recipient, request.MarkInvalid(failure))
-			case errors.Is(failure, snapshot.ErrProvisional):
-				counters.provisional.Add(1)
-			}
-			w.publishProgress() // A later operation must not discard a confirmation that has arrived.
-		}
-	})
 }
 
 // publishProgress reports new confirmations and errors, and ends the current operation once it is saved.

@@ -26,10 +26,16 @@ func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*mes
 	if err != nil {
 		return err
 	}
-	s.markDue()
+	if request.ReceiptSince != 0 {
+		if receipt := s.core.View().FindReceiptSince(entry, request.ReceiptSince); receipt != nil {
+			reply(&message.SubmitResponse{Receipt: receipt})
+			return nil
+		}
+	}
 	if err := s.core.Submit(now, request.Registration, request.IsEscalated); err != nil {
 		return err
 	}
+	s.markDue()
 	if request.IsEscalated {
 		reply(&message.SubmitResponse{})
 		return nil

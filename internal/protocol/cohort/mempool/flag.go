@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"errors"
 	"slices"
 
 	"example.com/cohortnet/internal/format/snapshot"
@@ -9,15 +8,6 @@ import (
 
 // Durations in milliseconds.
 const (
-	// minStallDuration without a certificate is a stall if a lease lapsed meanwhile. maxStallDuration
-	// always is: a provider that has no record yet may have been unable to reach the members.
-	minStallDuration = 10_000
-	maxStallDuration = 20_000
-	// stallRecoveryPeriod lets every waiting provider reach the members after a stall.
-	stallRecoveryPeriod = 10_000
-	// drainPeriod lets the coordinators save the writes that they received during a stall.
-	drainPeriod    = stallRecoveryPeriod - discoveryPeriod
-	maxDrainPeriod = 45_000
 	// discoveryPeriod lets every waiting provider learn of an announced cohort and escalate to it.
 	// It is shorter than the shortest epoch, so handovers alone cannot prolong the flag.
 	discoveryPeriod = 6_000
@@ -35,12 +25,9 @@ const (
 	importPeriod = 30_000
 )
 
-// ErrStalled reports an escalation to a cohort that cannot save it now. The provider repeats it.
-var ErrStalled = errors.New("the cohort is recovering from a stall")
-
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
-	return timestamp < p.recoversAt || p.hasStalled(state, timestamp) ||
+	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) ||
 		p.hasObligation(state, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
 }
 
@@ -75,40 +62,21 @@ func (p *Pool) InheritIncomplete() {
 func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
 
 // ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add.
-// The flag is then incomplete until its provider has escalated again.
-func (p *Pool) ObserveShedWrite(now int64) { p.extendRecovery(now + maxSigningInterval) }
-
-// AdmitEscalation returns ErrStalled during a stall and its drainPeriod. Every waiting provider then
-// escalates, and verifying all those writes on every member would prolong the overload that caused
-// the stall. The flag stays incomplete until a refused provider has tried again.
-func (p *Pool) AdmitEscalation(now int64) error {
-	s := p.findStall(now)
-	if s == (stall{}) || now >= max(s.endedAt, p.backloggedAt)+drainPeriod {
-		return nil
-	}
-	p.extendRecovery(now + discoveryPeriod)
-	return ErrStalled
+// The flag is then incomplete until its provider has escalated again. The seat refuses escalations for as
+// long as that flag allows, because acknowledging some of them would make their providers call more members.
+func (p *Pool) ObserveShedWrite(now int64) {
+	p.extendRecovery(now + maxSigningInterval)
+	p.shedsUntil = now + maxSigningInterval - stallRecoveryPeriod
 }
 
-// minBacklogCount late renewals cost a full cohort 40,000 calls to escalate.
-const minBacklogCount = 256
-
-// extendDrain restarts the drainPeriod and the recovery while state shows a large backlog of renewals from the last
-// stall. Providers that have left look the same, so it does so for no longer than the stall lasted, or maxDrainPeriod.
-func (p *Pool) extendDrain(state State, timestamp int64) {
-	s := p.lastStall
-	if timestamp >= s.endedAt+min(s.endedAt-s.startedAt, maxDrainPeriod) {
-		return
-	}
-	lateCount := 0
-	for entry := range state.Entries() {
-		if r := entry.Record; r.IsLive(s.startedAt) && timestamp >= r.IssuedAt()+p.getSchedule(r).GetEscalationAge() {
-			lateCount++
-		}
-	}
-	if lateCount >= minBacklogCount {
-		p.backloggedAt = timestamp
-		p.extendRecovery(timestamp + stallRecoveryPeriod)
+// ObserveGap records that the seat may lack inherited records until a checkpoint with timestamp. If their
+// state has deleted a record by then, its overdue renewal would pass for a first record with time left.
+func (p *Pool) ObserveGap(timestamp int64) {
+	longest := Schedule{Lease: p.config.Parameters.MaxLease, SlotDuration: p.config.Parameters.RoundInterval}
+	heldAge := longest.GetEscalationAge() + deliveryAllowance + discoveryPeriod
+	deletionAge := longest.Lease + snapshot.RetentionMargin
+	if timestamp >= p.config.ActivatesAt+snapshot.RetentionMargin {
+		p.extendRecovery(timestamp - (deletionAge - heldAge))
 	}
 }
 
@@ -117,40 +85,6 @@ func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, un
 // getDiscoveryTime returns when the seat holds every write that was waiting in a predecessor.
 func (p *Pool) getDiscoveryTime() int64 {
 	return max(p.config.StartedAt+discoveryPeriod, p.config.ActivatesAt)
-}
-
-// stall is the period between two certified timestamps.
-type stall struct{ startedAt, endedAt int64 }
-
-// findStall returns the latest stall, which a checkpoint with timestamp can end.
-func (p *Pool) findStall(timestamp int64) stall {
-	since := p.certifiedAt
-	if p.config.IsRestart {
-		since = max(since, p.config.StartedAt) // the recovery after the restart covers the time before it
-	}
-	if timestamp-since < minStallDuration {
-		return p.lastStall
-	}
-	return stall{since, timestamp}
-}
-
-// hasStalled reports whether providers may have lost their listing, unknown to the seat, in a stall
-// shortly before the checkpoint with this state and timestamp. The checkpoint that ends a stall need
-// not show that: a successor's first one has no records yet.
-func (p *Pool) hasStalled(state State, timestamp int64) bool {
-	s := p.findStall(timestamp)
-	until := s.endedAt + stallRecoveryPeriod
-	return timestamp < until && (s.endedAt-s.startedAt >= maxStallDuration || p.hasLapse(p.state, s.startedAt, until) || p.hasLapse(state, s.startedAt, until))
-}
-
-// hasLapse reports whether state has a lease that was live at since and lapses before until.
-func (p *Pool) hasLapse(state State, since, until int64) bool {
-	for entry := range state.Entries() {
-		if entry.Record.IsLive(since) && p.getLapseTime(&entry) < until {
-			return true
-		}
-	}
-	return false
 }
 
 // getLapseTime returns the earliest timestamp of a snapshot that a seeker can use after stored expires.

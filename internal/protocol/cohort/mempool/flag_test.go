@@ -301,3 +301,16 @@ func TestRenewalSurvivesChangeBeforeImport(t *testing.T) {
 		t.Error("a state without the overdue renewal is complete")
 	}
 }
+
+func TestLateImportHidesNoOverdueRenewal(t *testing.T) {
+	const importedAt = startTime + 30_000
+	for maxLease, expected := range map[int64]bool{30_000: true, 600_000: false} {
+		p := newSuccessorPool()
+		p.config.Parameters.MaxLease = maxLease
+		addEntry(t, p, startTime+4_000, newEntry(1, startTime, 30_000, 0), Escalated)
+		flaggedAt := findFirstIncomplete(p, newState(), startTime+4_000, importedAt, p.ObserveGap)
+		if (flaggedAt != 0) != expected {
+			t.Errorf("maxLease=%d: isIncomplete=%t, although the state can have deleted a record only after that long", maxLease, !expected)
+		}
+	}
+}

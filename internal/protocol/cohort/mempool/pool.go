@@ -16,6 +16,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -86,14 +87,17 @@ type Pool struct {
 	// a state can end a timer: a certified batch may stay outside every later vector.
 	state       State
 	certifiedAt int64
+	// getFirstLapse caches findFirstLapse for state.
+	getFirstLapse func() int64
 	// served is ordered by servedAt.
 	served []servedWrite
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
-	// lastStall is the latest period of minStallDuration or more without a certificate.
+	// lastStall is the latest period of MinStallDuration or more without a certificate.
 	lastStall stall
-	// backloggedAt is the latest timestamp at which the backlog of lastStall was still large.
-	backloggedAt     int64
+	drain     drain
+	// shedsUntil ends the refusals that follow a shed write.
+	shedsUntil       int64
 	hasInheritedFlag bool
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
 	announcedAt int64
@@ -109,6 +113,7 @@ func New(config Config) *Pool {
 		registrations: map[registrationKey]*registration{},
 		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
+		getFirstLapse: func() int64 { return math.MaxInt64 },
 		announcedAt:   math.MaxInt64,
 	}
 	p.forwarder = newForwarder(config, p.random)
@@ -127,8 +132,8 @@ func (p *Pool) Contains(entry snapshot.Entry) bool {
 	return r != nil && slices.ContainsFunc(r.writes[:], func(w *write) bool { return w != nil && w.Equals(entry) })
 }
 
-// Add pools entry, which must be valid and belong to the cohort. It ignores an entry that is saved
-// or obsolete. A seat that is no coordinator keeps only due, escalated entries.
+// Add pools entry, which must belong to the cohort, and be valid if NeedsVerification. It ignores an entry that is
+// saved or obsolete. A seat that is no coordinator keeps only due, escalated entries.
 func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	err := p.addEntry(now, entry, source)
 	if err == nil {
@@ -141,18 +146,11 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	if lead := entry.Record.IssuedAt() - now; lead > maxClockDifference {
 		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
 	}
-	key := getRegistrationKey(entry.Record)
-	r := p.registrations[key]
-	if r == nil {
-		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod}
-	}
-	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
+	r, w := p.prepareWrite(now, entry, source)
+	if w == nil {
 		return nil
 	}
-	w := p.newWrite(now, entry, r, source)
-	if !w.isHeld() && !p.isCoordinator() {
-		return nil
-	}
+	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
 		if w.isHeld() {
 			p.extendRecovery(now + maxSigningInterval)
@@ -162,13 +160,35 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	p.length -= r.getLength()
 	r.putWrite(w)
 	p.length += r.getLength()
-	p.registrations[key] = r
+	p.registrations[getRegistrationKey(entry.Record)] = r
 	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
 	return nil
 }
 
+// NeedsVerification reports whether Add would pool entry, and the pool does not hold it yet.
+func (p *Pool) NeedsVerification(now int64, entry snapshot.Entry, source Source) bool {
+	_, w := p.prepareWrite(now, entry, source)
+	return w != nil && !p.Contains(entry)
+}
+
+// prepareWrite returns entry as a write with its registration, or nil if the seat ignores it.
+func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*registration, *write) {
+	r := p.registrations[getRegistrationKey(entry.Record)]
+	if r == nil {
+		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod}
+	}
+	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
+		return nil, nil
+	}
+	w := p.newWrite(now, entry, r, source)
+	if !w.isHeld() && !p.isCoordinator() {
+		return nil, nil
+	}
+	return r, w
+}
+
 func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
-	w := &write{Entry: entry, receivedAt: now, queuedAt: now, tiebreak: p.random.Uint64()}
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// The change that accompanies a held renewal takes its place if an earlier copy of the change is saved.
 	isStandby := w.kind == kindChange && r.writes[kindRenewal] != nil && r.writes[kindRenewal].isHeld()
@@ -202,13 +222,10 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	if timestamp < p.certifiedAt {
 		return
 	}
-	if p.hasStalled(state, timestamp) {
-		p.extendRecovery(p.findStall(timestamp).endedAt + stallRecoveryPeriod)
-	}
-	p.lastStall = p.findStall(timestamp)
-	p.extendDrain(state, timestamp)
+	p.updateStall(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
+	p.getFirstLapse = sync.OnceValue(func() int64 { return p.findFirstLapse(state, timestamp) })
 	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })
 	p.received.rotateGenerations(now)
 	p.length = 0

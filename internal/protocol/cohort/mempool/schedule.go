@@ -8,10 +8,12 @@ const (
 	registrationBound = 60_000
 	// EscalationDelay is how long a provider submits a write that is no renewal before it escalates.
 	EscalationDelay = 10_000
+	// probeAllowance covers the round trip in which a provider learns that the cohort accepts escalations.
+	probeAllowance = 500
 	// deliveryAllowance covers the clock errors of a provider and a member, and the trip between them.
 	deliveryAllowance = 2*epoch.ClockAllowance + 750
 	// maxHoldTime is how long a member holds any due write before its flag is incomplete.
-	maxHoldTime    = registrationBound - EscalationDelay - deliveryAllowance
+	maxHoldTime    = registrationBound - EscalationDelay - probeAllowance - deliveryAllowance
 	maxReadHorizon = epoch.ReadHorizon
 	// maxRenewalTimeout is how long a provider submits a renewal before it may escalate.
 	maxRenewalTimeout = 3_750
@@ -26,8 +28,8 @@ const (
 //
 //	lease  renewal     escalation  hold time  incomplete from
 //	   30  10          13.75        3.5        20
-//	   60  27 to 33    37          10.25       50
-//	  300  135 to 165  240         47.25      290
+//	   60  27 to 33    36.75       10          50
+//	  300  135 to 165  240         46.75      290
 //
 // So no snapshot is complete if a lease that was renewed on time ends while seekers still use it.
 // A lease under 30 s leaves no room for that: its range is incomplete from its expiry at the latest.
@@ -51,7 +53,7 @@ func (s Schedule) GetRenewalTimeout() int64 { return min(s.Lease/8, maxRenewalTi
 
 // GetEscalationAge returns the age of the saved record at which a provider escalates its renewal.
 func (s Schedule) GetEscalationAge() int64 {
-	return max(s.GetRenewalAge(1)+s.GetRenewalTimeout(), s.Lease-maxReadHorizon-maxHoldTime-deliveryAllowance)
+	return max(s.GetRenewalAge(1)+s.GetRenewalTimeout(), s.Lease-maxReadHorizon-maxHoldTime-deliveryAllowance-probeAllowance)
 }
 
 // GetSigningInterval returns the age at which a provider replaces an unsaved record.
@@ -62,10 +64,23 @@ func (s Schedule) getMaxArrivalAge() int64 { return s.GetSigningInterval() + del
 
 func (s Schedule) getReadHorizon() int64 { return min(s.Lease/3, maxReadHorizon) }
 
+// HasProbeAllowance reports whether a renewal has the time to probe a few members before it is escalated to all.
+func (s Schedule) HasProbeAllowance() bool {
+	return s.getReadHorizon() == maxReadHorizon && s.getSpareTime() >= probeAllowance+s.getSaveDuration()
+}
+
+// getSpareTime returns the time from the latest arrival of the first escalated calls to the lapse.
+func (s Schedule) getSpareTime() int64 {
+	return s.Lease - s.GetEscalationAge() - deliveryAllowance - maxReadHorizon
+}
+
 // getHoldTime returns how long a member holds a renewal before it can make the flag incomplete.
 func (s Schedule) getHoldTime() int64 {
-	if s.getReadHorizon() == maxReadHorizon {
-		return s.Lease - s.GetEscalationAge() - deliveryAllowance - maxReadHorizon
+	switch {
+	case s.HasProbeAllowance():
+		return s.getSpareTime() - probeAllowance
+	case s.getReadHorizon() == maxReadHorizon:
+		return s.getSpareTime()
 	}
 	return min(s.getSaveDuration(), s.Lease/2)
 }

@@ -107,3 +107,18 @@ func (v *View) FindReceipt(entry snapshot.Entry) *snapshot.Receipt {
 	shard, _ := v.scope.FindShard(entry)
 	return &snapshot.Receipt{Index: *state.Prove(best.Certificate, shard), Key: state.GetShard(shard).ProveKey(entry.ComputePosition())}
 }
+
+// FindReceiptSince returns a receipt, never a provisional one, for a record that has the content of entry
+// and was issued at since or later. It returns nil if the state has no such record.
+func (v *View) FindReceiptSince(entry snapshot.Entry, since int64) *snapshot.Receipt {
+	_, state := v.GetLatest()
+	stored, found := state.Find(&v.scope.Header.Layout, entry)
+	if !found || stored.Record.IssuedAt() < since || !stored.Record.HasSameContent(entry.Record) {
+		return nil
+	}
+	receipt := v.FindReceipt(stored)
+	if receipt == nil || receipt.Index.Certificate.Checkpoint.IsProvisional() {
+		return nil
+	}
+	return receipt
+}

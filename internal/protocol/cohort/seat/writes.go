@@ -46,6 +46,8 @@ type writeQueue struct {
 	pool *mempool.Pool
 	// certified is the state of the latest certificate.
 	certified      snapshot.State
+	// hasInheritance is set once a certified state had no gap.
+	hasInheritance bool
 	forwardBudgets map[int]*tokenBucket
 }
 
@@ -65,8 +67,16 @@ func newWriteQueue(env *environment) *writeQueue {
 func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolState{state, q.layout()} }
 
 func (q *writeQueue) observeCheckpoint(version *lane.Version) {
+	q.reportGap(version)
+	q.hasInheritance = q.hasInheritance || len(version.Gaps) == 0
 	q.certified = version.State
 	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
+}
+
+func (q *writeQueue) reportGap(version *lane.Version) {
+	if !q.hasInheritance {
+		q.pool.ObserveGap(version.Timestamp)
+	}
 }
 
 // batchedState lacks exactly the records that are in a certified batch, but not yet in a checkpoint.
@@ -89,6 +99,7 @@ func (q *writeQueue) awaitsFollowUp(head *lane.Version) bool {
 
 // computeFlag returns whether the seat marks version as incomplete.
 func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
+	q.reportGap(version)
 	if version.Inheritance.LacksCompleteSeal() {
 		q.pool.InheritOverdueWrites()
 	}
@@ -131,7 +142,7 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 			return err
 		}
 	}
-	if !q.pool.Contains(entry) {
+	if q.pool.NeedsVerification(q.now, entry, source) {
 		if err := q.verifyEntries(entry); err != nil {
 			return err
 		}
