@@ -71,11 +71,13 @@ func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tie
 	})
 }
 
-func (e exchange[Response]) listHolders(r *route) request.Tier {
+func (e exchange[Response]) listHolders(r *route) []request.Tier {
+	lacksShards := func(server netip.AddrPort) bool { return !slices.Contains(r.holders, server) }
+	responders := request.NewTier(slices.DeleteFunc(slices.Clone(e.pin.responders), lacksShards))
 	if e.isSpread {
-		return request.NewTier(r.holders)
+		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
-	return newRankedTier(r.holders, 0)
+	return []request.Tier{responders, newRankedTier(r.holders, 0)}
 }
 
 // askHolders makes one pass over the holders of r. If they report overload, it continues slowly until
@@ -99,9 +101,9 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		if !hasLocated {
 			r, hasLocated = e.client.locateMoreReplicas(ctx, r), true
 		}
-		return &request.Pass{Tiers: []request.Tier{e.listHolders(r)}, Delay: backoff.NextDelay()}
+		return &request.Pass{Tiers: e.listHolders(r), Delay: backoff.NextDelay()}
 	}
-	err := e.askServers(ctx, e.listHolders(r))
+	err := e.askServers(ctx, e.listHolders(r)...)
 	if err == nil || len(r.holders) == 0 {
 		return err
 	}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,9 @@ type Pin struct {
 	Proof      *snapshot.IndexProof
 	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
 	Shards []snapshot.ManifestEntry
+
+	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
+	responders []netip.AddrPort
 }
 
 // IsComplete reports whether every shard yields complete results at now.

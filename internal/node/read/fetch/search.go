@@ -73,7 +73,7 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	s.client.prober.reportLookup(s.route)
 	err := s.askServers(ctx, settleAt)
 	if s.pin == nil && s.clockErr == nil {
-		s.pin = s.selectOffer(ctx)
+		s.pin = s.settleForOffer(ctx)
 	}
 	switch {
 	case s.pin != nil:
@@ -180,6 +180,19 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 	c.hints.recordPin(s.topic, response, s.request.Load().lacksNearServers)
 	c.config.Resolver.AddServer(server)
 	return nil
+}
+
+// settleForOffer is selectOffer, with the servers of all offers as the pin's responders.
+func (s *pinSearch) settleForOffer(ctx context.Context) *Pin {
+	best := s.selectOffer(ctx)
+	if best == nil {
+		return nil
+	}
+	settled := *best
+	for _, o := range s.offers {
+		settled.responders = append(settled.responders, o.server)
+	}
+	return &settled
 }
 
 // selectOffer returns the best valid offer, or nil.
