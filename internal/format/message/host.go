@@ -1,6 +1,11 @@
 package message
 
 import (
+	"bytes"
+	"compress/flate"
+	"fmt"
+	"io"
+
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -47,7 +52,8 @@ type AggregateRequest struct {
 }
 
 // ManifestMessage is one step towards the manifest certificate with Timestamp, from the seat Sender
-// to other seats of Cohort. Exactly one of Proposal, Vote and Decision is set.
+// to other seats of Cohort. At most one of Proposal, Vote and Decision is set. A message with none
+// tells the other coordinators that a proposal is on its way.
 type ManifestMessage struct {
 	_         struct{} `cbor:",toarray"`
 	Cohort    epoch.CohortID
@@ -70,8 +76,29 @@ type ManifestVote struct {
 
 // ManifestProposal holds the proofs of the leaf shards from which each member derives the manifests.
 type ManifestProposal struct {
-	_       struct{} `cbor:",toarray"`
-	Reports []snapshot.IndexProof
+	_ struct{} `cbor:",toarray"`
+	// Compressed is their encoded list after DEFLATE. The shards of one cohort repeat its certificate and
+	// the upper nodes of its index.
+	Compressed []byte
+}
+
+// NewManifestProposal returns the proposal of reports.
+func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
+	var buffer bytes.Buffer
+	writer, _ := flate.NewWriter(&buffer, flate.DefaultCompression) // the level is valid, and a Buffer never fails
+	_, _ = writer.Write(codec.Encode(reports))
+	_ = writer.Close()
+	return &ManifestProposal{Compressed: buffer.Bytes()}
+}
+
+// DecodeReports fails if the encoded reports exceed maxLength bytes.
+func (p *ManifestProposal) DecodeReports(maxLength int) (reports []snapshot.IndexProof, _ error) {
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(p.Compressed)), int64(maxLength)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: manifest proposal: %w", codec.ErrMalformed, err)
+	}
+	err = codec.Decode(encoded, &reports)
+	return reports, err
 }
 
 // ComputeDigest returns the message that the sender signs with its identity key.

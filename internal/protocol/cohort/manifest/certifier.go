@@ -104,6 +104,8 @@ func (c *Certifier) HandleMessage(m *message.ManifestMessage) error {
 		return c.voter.handleDecision(m)
 	case m.Vote != nil && c.coordinator != nil:
 		return c.coordinator.handleVote(m)
+	case m.Vote == nil && isFromCoordinator:
+		return c.voter.handleNotice(m)
 	}
 	return fmt.Errorf("%w: seat=%d takes no such manifest message from seat=%d", codec.ErrMalformed, c.seat.SeatIndex, m.Sender)
 }

@@ -18,10 +18,13 @@ const (
 	// rankStepPercent separates the turns of the backups.
 	rankStepPercent = 14
 	// proposalWaitPercent is how long a proposal can lack its certificate before a coordinator probes the members.
-	proposalWaitPercent = 50
+	proposalWaitPercent = 40
 	// maxRank makes the remaining backups start together, within two slots.
 	maxRank = 7
 )
+
+// reportDeliveryDuration is the time that each compressed report adds to the way of a proposal through the relays.
+const reportDeliveryDuration = 20
 
 // slotPlan is a coordinator's pending decision whether to take its turn in one slot.
 type slotPlan struct {
@@ -127,7 +130,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	if err != nil || len(reports) == 0 || now > plan.timestamp+maxAge-turnTimeout || hasOwnTurn || c.hasAdequateCertificate(plan, index) {
 		return true
 	}
-	plan.postponedUntil = c.awaitProposals(plan)
+	plan.postponedUntil = c.awaitProposals(plan, len(reports))
 	if plan.postponedUntil > now {
 		return false
 	}
@@ -137,7 +140,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 
 // awaitProposals returns when plan may propose, or must call again. Members must first have finished the
 // proposals that no certificate has overtaken. Once plan has started, only its earlier ranks can delay it.
-func (c *coordinator) awaitProposals(plan *slotPlan) (readyAt int64) {
+func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt int64) {
 	var openAt, certifiedAt int64
 	for key, b := range c.voter.ballots {
 		switch {
@@ -149,7 +152,7 @@ func (c *coordinator) awaitProposals(plan *slotPlan) (readyAt int64) {
 	}
 	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: openAt > certifiedAt, PrecedingCount: plan.rank}
 	if waiting.HasOpenRound {
-		waiting.Since = max(plan.startsAt, openAt+c.seat.Parameters.RoundInterval*proposalWaitPercent/100)
+		waiting.Since = max(plan.startsAt, openAt+c.seat.Parameters.RoundInterval*proposalWaitPercent/100+int64(reportCount)*reportDeliveryDuration)
 	} else if plan.rank == 0 {
 		return 0
 	}

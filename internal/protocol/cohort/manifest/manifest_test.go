@@ -206,16 +206,18 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 	peers := fixture.NewPeers(4)
 	const endedAt = startsAt + 2*slotInterval
 	leaf := epoch.ShardID{Topic: topic, Prefix: epoch.RootPrefix.Children()[0]}
-	for name, alter := range map[string]func(n *testNetwork, proposal *message.ManifestProposal){
-		"":               func(*testNetwork, *message.ManifestProposal) {},
-		"inflated count": func(_ *testNetwork, p *message.ManifestProposal) { p.Reports[0].Summary.Count++ },
-		"later timestamp": func(_ *testNetwork, p *message.ManifestProposal) {
+	type proposed struct{ Reports []snapshot.IndexProof }
+	for name, alter := range map[string]func(n *testNetwork, proposal *proposed){
+		"":               func(*testNetwork, *proposed) {},
+		"inflated count": func(_ *testNetwork, p *proposed) { p.Reports[0].Summary.Count++ },
+		"later timestamp": func(_ *testNetwork, p *proposed) {
 			p.Reports[0].Certificate.Checkpoint.Timestamp += slotInterval
 		},
-		"other prefix":     func(_ *testNetwork, p *message.ManifestProposal) { p.Reports[0].Summary.Shard.Prefix++ },
-		"invalid prefix":   func(_ *testNetwork, p *message.ManifestProposal) { p.Reports[0].Summary.Shard.Prefix = 0 },
-		"duplicate report": func(_ *testNetwork, p *message.ManifestProposal) { p.Reports = append(p.Reports, p.Reports[0]) },
-		"ended cohort": func(n *testNetwork, p *message.ManifestProposal) {
+		"other prefix":     func(_ *testNetwork, p *proposed) { p.Reports[0].Summary.Shard.Prefix++ },
+		"invalid prefix":   func(_ *testNetwork, p *proposed) { p.Reports[0].Summary.Shard.Prefix = 0 },
+		"duplicate report": func(_ *testNetwork, p *proposed) { p.Reports = append(p.Reports, p.Reports[0]) },
+		"excessive length": func(_ *testNetwork, p *proposed) { p.Reports[0].Path = make([]byte, 1<<20) },
+		"ended cohort": func(n *testNetwork, p *proposed) {
 			p.Reports[0] = *n.cohorts[0].state.Prove(n.certifyState(n.cohorts[0], endedAt), leaf)
 		},
 	} {
@@ -223,11 +225,11 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 		n.addGeneration(startsAt, listSplits(1), peers)
 		n.addGeneration(endedAt, listSplits(1), peers)
 		current := n.cohorts[1]
-		proposal := &message.ManifestProposal{Reports: []snapshot.IndexProof{*current.state.Prove(n.certifyState(current, endedAt), leaf)}}
+		proposal := &proposed{Reports: []snapshot.IndexProof{*current.state.Prove(n.certifyState(current, endedAt), leaf)}}
 		alter(n, proposal)
 		n.Peers[1].Now = endedAt
 		member := n.certifiers[1][current.id]
-		signed := signMessage(n.certifiers[0][current.id].seat, message.ManifestMessage{Timestamp: endedAt, Proposal: proposal}).Manifest
+		signed := signMessage(n.certifiers[0][current.id].seat, message.ManifestMessage{Timestamp: endedAt, Proposal: message.NewManifestProposal(proposal.Reports)}).Manifest
 		forged := *signed
 		forged.Sender = 2
 		if member.HandleMessage(&forged) == nil || member.HandleMessage(signed) != nil {

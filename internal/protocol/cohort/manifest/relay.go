@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxDirectReportCount is the number of report copies, about 600 bytes each, that a coordinator sends without relays.
-	maxDirectReportCount = 512
+	// maxDirectLength is the bytes that a coordinator sends at once without relays.
+	maxDirectLength = 200_000
+	// uplinkRate, in bytes per millisecond, lies between a slow home link and the default bandwidth budget.
+	uplinkRate = 400
 	// Two relays per group leave 4% of the members without a copy at 20% liars.
 	relaysPerGroup = 2
 	groupSize      = 16
@@ -22,11 +24,27 @@ type relayPlan [][]int
 
 func planRelays(cohort *epoch.Cohort, proposal *message.ManifestMessage) relayPlan {
 	size := groupSize
-	if len(proposal.Proposal.Reports)*len(cohort.Members) <= maxDirectReportCount {
+	if len(cohort.Members) <= countDirectCopies(proposal.Proposal) {
 		size = 1
 	}
 	seats := shuffleSeats(len(cohort.Members), proposal.Timestamp, proposal.Sender)
 	return slices.Collect(slices.Chunk(seats, size))
+}
+
+// countDirectCopies returns how many copies of proposal fit maxDirectLength.
+func countDirectCopies(proposal *message.ManifestProposal) int {
+	return maxDirectLength / max(len(proposal.Compressed), 1)
+}
+
+func countRelays(cohort *epoch.Cohort) int { return relaysPerGroup * len(cohort.Members) / groupSize }
+
+// estimateDelivery returns the time that proposal spends on the uplinks of its coordinator and of a relay.
+func estimateDelivery(cohort *epoch.Cohort, proposal *message.ManifestProposal) int64 {
+	copyCount := len(cohort.Members)
+	if copyCount > countDirectCopies(proposal) {
+		copyCount = countRelays(cohort) + groupSize - relaysPerGroup
+	}
+	return int64(copyCount * len(proposal.Compressed) / uplinkRate)
 }
 
 // shuffleSeats returns the same permutation of seatCount seats on every member.

@@ -20,7 +20,7 @@ func TestReplayedVotesDoNotStallHonestCoordinators(t *testing.T) {
 	votes := map[int64][]*message.ManifestMessage{}
 	n.AdvancePeer = func(index int) {
 		if index == 0 && n.Now%slotInterval == 0 {
-			proposal := signMessage(liar, message.ManifestMessage{Timestamp: n.Now + slotInterval, Proposal: &message.ManifestProposal{}})
+			proposal := signMessage(liar, message.ManifestMessage{Timestamp: n.Now + slotInterval, Proposal: message.NewManifestProposal(nil)})
 			for seat := 1; seat < rootSize; seat++ {
 				liar.Peer.Send(liar.Cohort, []int{seat}, proposal)
 			}

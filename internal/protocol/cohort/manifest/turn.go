@@ -13,9 +13,7 @@ import (
 const (
 	// retransmitInterval exceeds the three hops from a coordinator through a relay and back.
 	retransmitInterval = 700
-	// reportSendDuration is the time for which one report occupies an uplink of 2 Mbit/s.
-	reportSendDuration = 2
-	// turnTimeout is how long a coordinator collects votes.
+	// turnTimeout is how long a coordinator collects votes once it has sent its proposal.
 	turnTimeout = 3_000
 	// lingerPercent of a slot is spent on votes beyond the quorum. Each absent signer costs every seeker a key.
 	lingerPercent = 13
@@ -37,15 +35,22 @@ type turn struct {
 func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
 	checkpoint := buildCheckpoint(seat, timestamp, index)
 	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
+	proposal := message.NewManifestProposal(reports)
+	deliveredAt := seat.Peer.Now + estimateDelivery(seat.Cohort, proposal)
 	t := &turn{
 		seat:         seat,
-		proposal:     signMessage(seat, message.ManifestMessage{Timestamp: timestamp, Proposal: &message.ManifestProposal{Reports: reports}}),
+		proposal:     signMessage(seat, message.ManifestMessage{Timestamp: timestamp, Proposal: proposal}),
 		digest:       digest,
 		collector:    certificate.NewCollector(seat.Cohort.Keys, digest[:]),
 		voters:       certificate.NewBitmap(len(seat.Cohort.Members)),
-		retransmitAt: seat.Peer.Now + retransmitInterval,
+		retransmitAt: deliveredAt + retransmitInterval,
 		decidesAt:    local.NoDeadline,
-		endsAt:       seat.Peer.Now + turnTimeout,
+		endsAt:       deliveredAt + turnTimeout,
+	}
+	// The backups would otherwise learn of a relayed proposal too late to wait for it.
+	if len(seat.Cohort.Members) > countDirectCopies(proposal) {
+		coordinators := local.ListOtherSeats(seat.Cohort, nil)[:local.CountCoordinators(seat.Cohort)]
+		seat.Peer.Send(seat.Cohort, coordinators, signMessage(seat, message.ManifestMessage{Timestamp: timestamp}))
 	}
 	// The coordinator's own copy tells its voter of the proposal whatever the relays do.
 	recipients := append(planRelays(seat.Cohort, t.proposal.Manifest).listRelays(), seat.SeatIndex)
@@ -100,10 +105,15 @@ func (t *turn) retransmitProposal() {
 	if peer.Now < t.retransmitAt {
 		return
 	}
+	t.retransmitAt = peer.Now + retransmitInterval
+	if t.countMissingVotes() <= 0 {
+		return
+	}
 	silent := local.ListOtherSeats(cohort, t.voters)
 	peer.Random.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
-	copyCount := max(relaysPerGroup*len(cohort.Members)/groupSize, maxDirectReportCount/len(t.proposal.Manifest.Proposal.Reports), 1)
+	proposal := t.proposal.Manifest.Proposal
+	copyCount := max(countRelays(cohort), countDirectCopies(proposal), 1)
 	recipients := silent[:min(copyCount, len(silent))]
 	peer.Send(cohort, recipients, t.proposal)
-	t.retransmitAt = peer.Now + retransmitInterval + reportSendDuration*int64(len(recipients)*len(t.proposal.Manifest.Proposal.Reports))
+	t.retransmitAt += int64(len(recipients) * len(proposal.Compressed) / uplinkRate)
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -22,8 +23,9 @@ type ballotKey struct {
 
 // ballot is a member's record of one proposal. The decision can overtake the proposal.
 type ballot struct {
-	// receivedAt is when the proposal arrived, or 0.
+	// receivedAt is when the proposal or its notice first arrived, or 0.
 	receivedAt  int64
+	hasProposal bool
 	index       snapshot.State
 	vote        *message.HostRequest // nil unless the proposal was valid
 	votedAt     int64
@@ -48,16 +50,26 @@ func (v *voter) openBallot(m *message.ManifestMessage) *ballot {
 	return v.ballots[key]
 }
 
+func (v *voter) handleNotice(m *message.ManifestMessage) error {
+	if err := verifySender(v.seat, m); err != nil {
+		return err
+	}
+	b := v.openBallot(m)
+	b.receivedAt = cmp.Or(b.receivedAt, v.seat.Peer.Now)
+	return nil
+}
+
 func (v *voter) handleProposal(m *message.ManifestMessage) error {
 	b, peer := v.openBallot(m), v.seat.Peer
-	if b.receivedAt != 0 && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
+	if b.hasProposal && (b.vote == nil || peer.Now < b.votedAt+voteRepeatInterval) {
 		return nil
 	}
 	if err := verifySender(v.seat, m); err != nil {
 		return err
 	}
-	if b.receivedAt == 0 {
-		b.receivedAt = peer.Now
+	if !b.hasProposal {
+		b.hasProposal = true
+		b.receivedAt = cmp.Or(b.receivedAt, peer.Now)
 		v.signProposal(b, m)
 	}
 	if b.vote != nil && b.decision == nil {
@@ -84,19 +96,25 @@ func (v *voter) signProposal(b *ballot, m *message.ManifestMessage) {
 
 // verifyProposal runs the cheap checks first: a prefix-free set bounds the number of pairings.
 func (v *voter) verifyProposal(proposal *message.ManifestProposal) (snapshot.State, error) {
-	if limit := len(v.reports.topics) << (2 * epoch.MaxDepth); len(proposal.Reports) > limit {
-		return snapshot.State{}, fmt.Errorf("%w: reportCount=%d, limit=%d", snapshot.ErrInvalid, len(proposal.Reports), limit)
-	}
-	for i := range proposal.Reports {
-		if err := v.reports.checkScope(&proposal.Reports[i]); err != nil {
-			return snapshot.State{}, err
-		}
-	}
-	index, err := buildIndex(v.reports.topics, proposal.Reports)
+	const maxReportLength = 2_000
+	limit := len(v.reports.topics) << (2 * epoch.MaxDepth)
+	reports, err := proposal.DecodeReports(limit * maxReportLength)
 	if err != nil {
 		return snapshot.State{}, err
 	}
-	return index, v.reports.verifyReports(proposal.Reports)
+	if len(reports) > limit {
+		return snapshot.State{}, fmt.Errorf("%w: reportCount=%d, limit=%d", snapshot.ErrInvalid, len(reports), limit)
+	}
+	for i := range reports {
+		if err := v.reports.checkScope(&reports[i]); err != nil {
+			return snapshot.State{}, err
+		}
+	}
+	index, err := buildIndex(v.reports.topics, reports)
+	if err != nil {
+		return snapshot.State{}, err
+	}
+	return index, v.reports.verifyReports(reports)
 }
 
 func (v *voter) handleDecision(m *message.ManifestMessage) error {

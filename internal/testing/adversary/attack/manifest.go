@@ -37,7 +37,7 @@ func (a *manifestAttacker) findReport(shard epoch.ShardID, until int64) *snapsho
 
 func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 	var index snapshot.State
-	proposal := &message.ManifestProposal{}
+	var reports []snapshot.IndexProof
 	for _, topic := range a.scope.ListManifestTopics() {
 		var entries []snapshot.ManifestEntry
 		for _, leaf := range a.Header.Layout.ListLeaves(topic) {
@@ -48,19 +48,19 @@ func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 			if tactic.Content == ForgedRecord {
 				report.Summary.Count++
 			}
-			proposal.Reports = append(proposal.Reports, *report)
+			reports = append(reports, *report)
 			entries = append(entries, report.ListEntries()...)
 		}
 		index = index.SetManifest(topic, entries)
 	}
 	timestamp := a.getSlot(tactic.SlotOffset)
-	if len(proposal.Reports) == 0 || timestamp < a.Header.ActivatesAt {
+	if len(reports) == 0 || timestamp < a.Header.ActivatesAt {
 		return
 	}
 	tactic.IsIncomplete = false // a manifest has no flag
 	checkpoint := snapshot.Checkpoint{Cohort: a.id, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest}
 	a.tallies.add(a.Now(), a.newTally(sender, tactic, checkpoint))
-	a.sendMessage(tactic.Recipients, &message.ManifestMessage{Sender: sender, Timestamp: timestamp, Proposal: proposal})
+	a.sendMessage(tactic.Recipients, &message.ManifestMessage{Sender: sender, Timestamp: timestamp, Proposal: message.NewManifestProposal(reports)})
 }
 
 func (a *manifestAttacker) addVote(vote *message.ManifestMessage) {
