@@ -25,7 +25,9 @@ const (
 	announcementBurst      = 64
 	announceAttemptCount   = 3
 	announceRetryDelay     = 500 * time.Millisecond
-	// After announcementBatchCount announcements, the replies to seekers have their turn. They may
+	// backupDelay lets the header of a recipient's first authority arrive before the others announce it.
+	backupDelay = 400 * time.Millisecond
+	// After announcementBatchCount headers, the replies to seekers have their turn. They may
 	// take maxReplyShareFactor times as long.
 	announcementBatchCount = 8
 	maxReplyShareFactor    = 2
@@ -33,10 +35,17 @@ const (
 	maxAnnouncementAge = time.Minute
 )
 
+// recipient is a peer to which an authority announces a header.
+type recipient struct {
+	address netip.AddrPort
+	// isBackup means that another authority sends the header. This one sends it only on request.
+	isBackup bool
+}
+
 // listRecipients returns the peers that the authority at index tells of the last of generations:
 // the seats that it creates, then those that it seals, then the other seats, then by slot the replicas
 // of the cohorts that it changes. Every authority tells the first two groups, and f+1 tell the rest.
-func listRecipients(generations []*generation, authorities epoch.AuthoritySet, index int) []netip.AddrPort {
+func listRecipients(generations []*generation, authorities epoch.AuthoritySet, index int) (recipients []recipient) {
 	latest := &generations[len(generations)-1].signed.Header
 	isChanged := func(cohort int) bool { return cohort >= len(latest.Cohorts) || latest.IsCreatorOf(cohort) }
 	ranks := make(map[netip.AddrPort]int)
@@ -62,32 +71,51 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 			}
 		}
 	}
-	// Equal ranks keep the map's random order, so the authorities start with different peers.
-	return slices.SortedFunc(maps.Keys(ranks), func(a, b netip.AddrPort) int { return cmp.Compare(ranks[a], ranks[b]) })
+	// All authorities use the same order, so a backup reaches a peer after its first authority.
+	compareAddresses := func(a, b netip.AddrPort) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), a.Compare(b)) }
+	for _, address := range slices.SortedFunc(maps.Keys(ranks), compareAddresses) {
+		recipients = append(recipients, recipient{address: address, isBackup: getResponsibilityRank(authorities, index, address.AppendTo(nil)) > 0})
+	}
+	return recipients
 }
 
 // sendAnnouncements returns when every recipient has acknowledged g or has had all attempts.
-func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipients []netip.AddrPort) {
+func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipients []recipient) {
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true})
 	limiter := rate.NewLimiter(announcementsPerSecond, announcementBurst)
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	headerLength := len(codec.Encode(&g.signed))
-	for index, recipient := range recipients {
-		if index%announcementBatchCount == 0 && index > 0 {
-			p.waitForEgress(ctx, announcementBatchCount*headerLength)
-		}
+	headerLength, headerCount := len(codec.Encode(&g.signed)), 0
+	for _, to := range recipients {
 		if limiter.Wait(ctx) != nil {
 			return
 		}
-		calls.Go(func() {
-			announcement := g.buildAnnouncement(recipient)
-			for range announceAttemptCount {
-				if _, err := rpc.Announce.Call(ctx, p.client, recipient, &announcement); err == nil || request.Sleep(ctx, announceRetryDelay) != nil {
-					return
-				}
-			}
-		})
+		calls.Go(func() { p.sendAnnouncement(ctx, g, to) })
+		if to.isBackup {
+			continue
+		}
+		headerCount++
+		if headerCount%announcementBatchCount == 0 {
+			p.waitForEgress(ctx, announcementBatchCount*headerLength)
+		}
+	}
+}
+
+func (p *publisher) sendAnnouncement(ctx context.Context, g *generation, to recipient) {
+	announcement := g.buildAnnouncement(to.address)
+	if !to.isBackup {
+		announcement.Header = &g.signed
+	} else if request.Sleep(ctx, backupDelay) != nil {
+		return
+	}
+	backoff := request.Backoff{Initial: announceRetryDelay, Max: announceAttemptCount * announceRetryDelay}
+	for range announceAttemptCount {
+		response, err := rpc.Announce.Call(ctx, p.client, to.address, &announcement)
+		if err == nil && response.NeedsHeader && announcement.Header == nil {
+			announcement.Header = &g.signed
+		} else if err == nil || backoff.Wait(ctx) != nil {
+			return
+		}
 	}
 }
 

@@ -219,9 +219,14 @@ func (a *Authority) Close() (err error) {
 	return err
 }
 
+// getResponsibilityRank returns the position of the authority at index in a rotation of authorities that subject selects.
+func getResponsibilityRank(authorities epoch.AuthoritySet, index int, subject []byte) int {
+	offset := int(crc32.ChecksumIEEE(subject) % uint32(len(authorities)))
+	return (offset + index) % len(authorities)
+}
+
 // isPrimary reports whether the authority at index is among the f+1 that are first responsible for
 // subject. It divides work that needs only one honest authority, or only f+1 votes.
 func isPrimary(authorities epoch.AuthoritySet, index int, subject []byte) bool {
-	offset := int(crc32.ChecksumIEEE(subject) % uint32(len(authorities)))
-	return (offset+index)%len(authorities) < authorities.WeakQuorumSize()
+	return getResponsibilityRank(authorities, index, subject) < authorities.WeakQuorumSize()
 }

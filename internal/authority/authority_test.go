@@ -20,8 +20,14 @@ func TestReachablePeersReceiveSeatsAndAllPeersReceiveTickets(t *testing.T) {
 	unseated := []*testPeer{n.startPeer(peerOptions{isBehindNAT: true}), n.startPeer(peerOptions{isSeatless: true})}
 	peers := n.startPeers(4)
 
+	for _, p := range peers {
+		p.waitForGeneration(t, 1)
+	}
+	for _, p := range unseated {
+		requireSuccess(t, p.resolver.Refresh(newTestContext(t)))
+	}
 	for _, p := range slices.Concat(peers, unseated) {
-		header := p.waitForGeneration(t, 1)
+		header := p.resolver.GetLatestHeader()
 		cohort, err := p.resolver.GetCohort(newTestContext(t), header, 1)
 		requireSuccess(t, err)
 		isListed := slices.ContainsFunc(cohort.Members, func(m epoch.Member) bool { return m.Address == p.endpoint.Address() })

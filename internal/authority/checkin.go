@@ -48,7 +48,7 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		response.IsKeyShared = a.runs.recordRun(request.Key, request.RunID, now)
 	}
 	if request.Ticket == nil {
-		response.Announcements = a.publisher.listAnnouncements(seatAddress, request.KnownGeneration, now)
+		response.Announcements = a.publisher.listAnnouncements(seatAddress, request, now)
 	}
 	response.Timestamp = time.Now().UnixMilli()
 	response.Signature = ed25519.Sign(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))

@@ -156,6 +156,7 @@ func (n *network) startPeer(options peerOptions) *testPeer {
 		p.config.SeatKey = certificate.GenerateKey()
 	}
 	p.resolver = resolver.New(resolver.Config{Genesis: n.genesis, Now: time.Now, Client: p.config.Client})
+	p.config.Headers = p.resolver
 	p.Client, err = enrollment.New(p.config)
 	requireSuccess(n.t, err)
 
@@ -181,7 +182,7 @@ func (n *network) startPeers(peerCount int) (peers []*testPeer) {
 func (p *testPeer) recordAnnouncement(announcement *message.Announcement) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if header, err := p.resolver.AddHeader(&announcement.Header); err == nil {
+	if header, err := p.resolver.AddHeader(announcement.Header); err == nil {
 		p.seats[header.Generation] = announcement.Seats
 	}
 }

@@ -27,13 +27,12 @@ type assignment struct {
 type generation struct {
 	signed      epoch.SignedHeader
 	assignments map[netip.AddrPort]assignment
-	// epochGeneration is the first generation of the header's epoch.
-	epochGeneration uint64
 }
 
+// buildAnnouncement omits the header.
 func (g *generation) buildAnnouncement(recipient netip.AddrPort) message.Announcement {
 	assigned := g.assignments[recipient]
-	return message.Announcement{Header: g.signed, Seats: assigned.seats, Replicas: assigned.replicas}
+	return message.Announcement{Generation: g.signed.Header.Generation, Seats: assigned.seats, Replicas: assigned.replicas}
 }
 
 // publisher serves the ledger's headers and descriptors, and tells peers of their assignments.
@@ -120,30 +119,34 @@ func (p *publisher) addGeneration(signed epoch.SignedHeader, descriptors [][]byt
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.generations = append(p.generations, &generation{signed, assignments, header.Cohorts[0].Term.Generation})
+	p.generations = append(p.generations, &generation{signed, assignments})
 	p.generations = p.generations[max(len(p.generations)-enrollment.MaxAnnouncementCount, 0):]
 	return nil
 }
 
-// isRelevant reports whether recipient needs g, given that it knows knownGeneration. Seats need every
-// header, a replica those that change its cohort, and any other peer one per epoch.
-func (g *generation) isRelevant(recipient netip.AddrPort, knownGeneration uint64) bool {
-	assigned := g.assignments[recipient]
-	return len(assigned.seats) > 0 || knownGeneration < g.epochGeneration || slices.ContainsFunc(assigned.replicas, func(slot message.ReplicaSlot) bool {
+// hasNewReplicaSlot reports whether recipient is in the pool of a cohort that was created after knownGeneration.
+func (g *generation) hasNewReplicaSlot(recipient netip.AddrPort, knownGeneration uint64) bool {
+	return slices.ContainsFunc(g.assignments[recipient].replicas, func(slot message.ReplicaSlot) bool {
 		return knownGeneration < g.signed.Header.Cohorts[slot.Cohort].Generation
 	})
 }
 
-// listAnnouncements returns, of the generations after knownGeneration, those in which recipient has a
-// seat, and the relevant ones that are not superseded at time now.
-func (p *publisher) listAnnouncements(recipient netip.AddrPort, knownGeneration uint64, now time.Time) (announcements []message.Announcement) {
+// listAnnouncements covers, of the generations after request.KnownGeneration, those in which recipient has a
+// seat, and those with a new replica slot that are not superseded at time now. A peer without a role
+// obtains its headers from other peers.
+func (p *publisher) listAnnouncements(recipient netip.AddrPort, request *message.CheckInRequest, now time.Time) (announcements []message.Announcement) {
 	generations := p.getGenerations()
 	for i, g := range generations {
+		announcement := g.buildAnnouncement(recipient)
 		isSuperseded := i+1 < len(generations) && generations[i+1].signed.Header.ActivatesAt < now.UnixMilli()
-		isNeeded := len(g.assignments[recipient].seats) > 0 || !isSuperseded && g.isRelevant(recipient, knownGeneration)
-		if g.signed.Header.Generation > knownGeneration && isNeeded {
-			announcements = append(announcements, g.buildAnnouncement(recipient))
+		isNeeded := len(announcement.Seats) > 0 || !isSuperseded && g.hasNewReplicaSlot(recipient, request.KnownGeneration)
+		if !isNeeded || announcement.Generation <= request.KnownGeneration {
+			continue
 		}
+		if announcement.Generation > request.CachedGeneration {
+			announcement.Header = &g.signed
+		}
+		announcements = append(announcements, announcement)
 	}
 	return announcements
 }

@@ -23,7 +23,7 @@ func (p *Peer) startAdmission() (err error) {
 	p.admission, err = enrollment.New(enrollment.Config{
 		Genesis: config.Genesis, Client: p.client, Mux: p.mux, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		PublicPort: config.PublicAddress.Port(), Invitation: config.Invitation, OnAnnouncement: p.handleAnnouncement, Logger: config.Logger,
-		StartClockReading: p.clock.StartReading, OnAuthorities: p.hostnames.AddAuthorities,
+		StartClockReading: p.clock.StartReading, OnAuthorities: p.hostnames.AddAuthorities, Headers: p.resolver,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

@@ -24,7 +24,7 @@ func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
 	if announcement.Header.Header.Generation+enrollment.MaxAnnouncementCount <= p.resolver.GetLatestGeneration() {
 		return
 	}
-	header, err := p.resolver.AddHeader(&announcement.Header)
+	header, err := p.resolver.AddHeader(announcement.Header)
 	if err != nil || p.config.Mode != ModeServe {
 		return
 	}

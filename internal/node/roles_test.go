@@ -19,7 +19,7 @@ func TestReplayedAnnouncementOfOldGenerationIsIgnored(t *testing.T) {
 	directory.Network = genesis.NetworkID()
 	var announcements []*message.Announcement
 	for range 2 * enrollment.MaxAnnouncementCount {
-		announcements = append(announcements, &message.Announcement{Header: directory.SignHeader(directory.AddGeneration(0, 1, nil))})
+		announcements = append(announcements, &message.Announcement{Header: new(directory.SignHeader(directory.AddGeneration(0, 1, nil)))})
 	}
 	p := &Peer{resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now})}
 	for _, announcement := range slices.Backward(announcements) {

@@ -20,11 +20,20 @@ type ReplicaSlot struct {
 // Announcement tells one peer of a header. Seats and Replicas are unverified hints, which the
 // receiver checks against the descriptors.
 type Announcement struct {
-	_      struct{} `cbor:",toarray"`
-	Header epoch.SignedHeader
+	_          struct{} `cbor:",toarray"`
+	Generation uint64
+	// Header is nil if the peer should already have the header of Generation.
+	Header *epoch.SignedHeader
 	// Seats holds the indexes of the cohorts in which the peer has a seat.
 	Seats    []int
 	Replicas []ReplicaSlot
+}
+
+// AnnounceResponse acknowledges an Announcement.
+type AnnounceResponse struct {
+	_ struct{} `cbor:",toarray"`
+	// NeedsHeader asks for the same announcement with its header.
+	NeedsHeader bool
 }
 
 // Cookie is an authority's short-lived proof that a peer receives datagrams at its source address.
@@ -89,6 +98,8 @@ type CheckInRequest struct {
 	Ticket *TicketRequest
 	// KnownGeneration is the latest generation that this authority reported to the peer.
 	KnownGeneration uint64
+	// CachedGeneration is that of the peer's latest header. The response omits the headers up to it.
+	CachedGeneration uint64
 	// KnownReplacementCount is the length of the peer's chain of authority replacements.
 	KnownReplacementCount int
 	// Nonce is random. It binds the response to this request.
@@ -148,7 +159,7 @@ type CheckInResponse struct {
 	IsKeyShared bool
 	// Ticket holds this authority's signature only.
 	Ticket *epoch.Ticket
-	// Announcements covers the recent generations after KnownGeneration that concern the peer, in ascending order.
+	// Announcements covers the recent generations after KnownGeneration in which the peer has a role, in ascending order.
 	Announcements []Announcement
 	// Replacements is the whole chain, if it is longer than KnownReplacementCount.
 	Replacements []epoch.Replacement

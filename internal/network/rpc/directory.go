@@ -15,7 +15,7 @@ var (
 	Probe = Method[message.ProbeRequest, message.ProbeResponse]{
 		Kind: 61, Name: "probe", MaxRequestLength: 64, Class: transport.ClassControl,
 	}
-	Announce = Method[message.Announcement, Empty]{
+	Announce = Method[message.Announcement, message.AnnounceResponse]{
 		Kind: 62, Name: "announce", MaxRequestLength: 512 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond,
 	}
 )

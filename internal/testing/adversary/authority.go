@@ -31,7 +31,7 @@ func buildAuthorityRules() []rule {
 			c.response.Signature = ed25519.Sign(l.identityKey, c.request.ComputeDigest(l.networkID(), c.response.Timestamp))
 			return altered
 		}),
-		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, rpc.Empty]) verdict {
+		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, message.AnnounceResponse]) verdict {
 			l.falsifyAnnouncement(c.request)
 			return altered
 		}),
@@ -82,8 +82,8 @@ func (l *Liar) drawPastTimestamp() int64 { return l.now() - int64(l.drawInt(5_00
 // falsifyAnnouncement hides the peer's seats and replica slots, under a genuine or a forged header.
 func (l *Liar) falsifyAnnouncement(announcement *message.Announcement) {
 	announcement.Seats, announcement.Replicas = nil, nil
-	if l.drawInt(2) == 0 {
-		l.forgeHeader(&announcement.Header)
+	if announcement.Header != nil && l.drawInt(2) == 0 {
+		l.forgeHeader(announcement.Header)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -17,7 +16,6 @@ import (
 	"sync/atomic"
 
 	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -40,7 +38,9 @@ type Config struct {
 	// StartClockReading, if not nil, is clock.Clock.StartReading.
 	StartClockReading func() func(authority record.PublicKey, timestamp int64)
 	// OnAnnouncement receives unverified announcements, concurrently and with duplicates. It must not block.
+	// It requires Headers, which supplies the headers that announcements omit.
 	OnAnnouncement func(*message.Announcement)
+	Headers        HeaderCache
 	// OnAuthorities receives each later set of authorities. It must not call the client.
 	OnAuthorities func(epoch.AuthoritySet)
 	Logger        *slog.Logger
@@ -110,20 +110,4 @@ func (c *Client) TriggerCheckIn() {
 
 func (c *Client) handleProbe(_ context.Context, _ netip.AddrPort, request *message.ProbeRequest) (*message.ProbeResponse, error) {
 	return &message.ProbeResponse{Signature: ed25519.Sign(c.config.IdentityKey, request.ComputeDigest(c.config.Genesis.NetworkID()))}, nil
-}
-
-func (c *Client) handleAnnounce(_ context.Context, _ netip.AddrPort, announcement *message.Announcement) (*rpc.Empty, error) {
-	return &rpc.Empty{}, c.deliverAnnouncement(announcement)
-}
-
-func (c *Client) deliverAnnouncement(announcement *message.Announcement) error {
-	cohortCount := min(announcement.Header.Header.Layout.CohortCount, epoch.MaxCohortCount)
-	if len(announcement.Seats) > cohortCount || len(announcement.Replicas) > cohortCount {
-		return fmt.Errorf("%w: announcement has seatCount=%d, replicaSlotCount=%d, cohortCount=%d",
-			codec.ErrMalformed, len(announcement.Seats), len(announcement.Replicas), cohortCount)
-	}
-	if c.config.OnAnnouncement != nil {
-		c.config.OnAnnouncement(announcement)
-	}
-	return nil
 }

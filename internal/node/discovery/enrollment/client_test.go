@@ -187,8 +187,7 @@ func TestSuccessorInheritsNothingFromLyingPredecessor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	falseHeader := epoch.SignedHeader{Header: epoch.Header{Generation: 1 << 60}}
-	client.recordResponse(client.sessions[0], &message.CheckInResponse{Announcements: []message.Announcement{{Header: falseHeader}}}, nil)
+	client.recordResponse(client.sessions[0], &message.CheckInResponse{Announcements: []message.Announcement{{Generation: 1 << 60}}}, nil)
 
 	replacement := epoch.Replacement{Successor: epoch.Authority{Key: record.PublicKey{1}, Address: getTestAddress(5)}}
 	digest := replacement.ComputeDigest(d.genesis.NetworkID(), 0)

@@ -105,6 +105,9 @@ func (c *Client) callAuthority(ctx context.Context, s *session, ticket *message.
 		checkIn.Seat = nil
 	}
 	c.mutex.Unlock()
+	if c.config.Headers != nil {
+		checkIn.CachedGeneration = c.config.Headers.GetLatestGeneration()
+	}
 
 	response, err := c.exchangeCheckIn(ctx, authority, &checkIn)
 	if err != nil {
@@ -126,7 +129,7 @@ func (c *Client) recordResponse(s *session, response *message.CheckInResponse, e
 	if err == nil {
 		for i := range min(len(response.Announcements), MaxAnnouncementCount) {
 			if announcement := &response.Announcements[i]; c.deliverAnnouncement(announcement) == nil {
-				latestGeneration = announcement.Header.Header.Generation
+				latestGeneration = announcement.Generation
 			}
 		}
 	}

@@ -41,8 +41,11 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 }
 
 func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse) {
-	headers := r.getHeaders()
-	for _, signed := range headers[max(len(headers)-2, 0):] {
+	headers, headerCount := r.getHeaders(), 2
+	if latest := r.GetLatestHeader(); latest != nil && r.now() >= latest.ActivatesAt+handoverLag && latest.Generation > request.KnownGeneration+2 {
+		headerCount = 1 // Its predecessor serves no reads, and would leave a gap in the client's cache too.
+	}
+	for _, signed := range headers[max(len(headers)-headerCount, 0):] {
 		if signed.Header.Generation > request.KnownGeneration {
 			response.Headers = append(response.Headers, *signed)
 			r.AppendNewReferrals(&response.Referrals, &signed.Header, request.KnownGeneration)

@@ -65,7 +65,7 @@ func (n *Network) announceHeader(header *epoch.Header) {
 	signed := n.ServeHeader(header, descriptors)
 	for _, address := range n.addresses {
 		if header.IsCreatorOf(0) || len(seats[address])+len(n.authorities[0].previousSeats[address]) > 0 {
-			rpc.Announce.Send(n.authorities[0].client, &message.Announcement{Header: *signed, Seats: seats[address]}, address)
+			rpc.Announce.Send(n.authorities[0].client, &message.Announcement{Generation: signed.Header.Generation, Header: signed, Seats: seats[address]}, address)
 		}
 	}
 	n.authorities[0].previousSeats = seats

@@ -1,0 +1,47 @@
+package enrollment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+)
+
+var errMissingHeader = errors.New("the announcement omits a header that is not cached")
+
+// HeaderCache holds the peer's verified headers. resolver.Resolver implements it.
+type HeaderCache interface {
+	GetLatestGeneration() uint64
+	GetSignedHeader(generation uint64) *epoch.SignedHeader
+}
+
+func (c *Client) handleAnnounce(_ context.Context, _ netip.AddrPort, announcement *message.Announcement) (*message.AnnounceResponse, error) {
+	err := c.deliverAnnouncement(announcement)
+	if errors.Is(err, errMissingHeader) {
+		return &message.AnnounceResponse{NeedsHeader: true}, nil
+	}
+	return &message.AnnounceResponse{}, err
+}
+
+func (c *Client) deliverAnnouncement(announcement *message.Announcement) error {
+	if c.config.OnAnnouncement == nil {
+		return nil
+	}
+	if announcement.Header == nil {
+		announcement.Header = c.config.Headers.GetSignedHeader(announcement.Generation)
+	}
+	if announcement.Header == nil {
+		return errMissingHeader
+	}
+	cohortCount := min(announcement.Header.Header.Layout.CohortCount, epoch.MaxCohortCount)
+	if len(announcement.Seats) > cohortCount || len(announcement.Replicas) > cohortCount {
+		return fmt.Errorf("%w: announcement has seatCount=%d, replicaSlotCount=%d, cohortCount=%d",
+			codec.ErrMalformed, len(announcement.Seats), len(announcement.Replicas), cohortCount)
+	}
+	c.config.OnAnnouncement(announcement)
+	return nil
+}
