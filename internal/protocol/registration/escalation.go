@@ -20,9 +20,8 @@ const (
 	callOverhead = 100
 	// pacingInterval is the time, in ms, after which an escalation that exhausted the uplink continues.
 	pacingInterval = 50
-	// Each pass starts with probeCount calls, and makes callsPerAck more for each
+	// Each pass starts with mempool.ProbeCount calls, and makes callsPerAck more for each
 	// acknowledgement. It reaches 160 members in four round trips, and costs little in an outage.
-	probeCount  = 12
 	callsPerAck = 2
 	// firstPassRetransmissionDelay, in ms, exceeds the time after which a busy member sheds a request.
 	firstPassRetransmissionDelay = 700
@@ -93,7 +92,7 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 		}
 	}
 	escalated := message.SubmitRequest{IsEscalated: true}
-	if e.countAcks() == 0 && e.allowedCount <= probeCount {
+	if e.countAcks() == 0 && e.allowedCount <= mempool.ProbeCount {
 		escalated.ReceiptSince = r.getReceiptThreshold(now, w)
 	}
 	retransmissionDelay := int64(CallTimeout) // The next pass repeats a lost call.
@@ -121,7 +120,7 @@ func (e *escalation) startPass(now int64) {
 	e.passCount++
 	e.passStartedAt = now
 	e.unsentCount = len(e.unacknowledged)
-	e.allowedCount = probeCount
+	e.allowedCount = mempool.ProbeCount
 	e.retryAt = now + e.backoff.NextDelay().Milliseconds()
 }
 

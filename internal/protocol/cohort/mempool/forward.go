@@ -74,22 +74,25 @@ func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
 	}
 	f := &p.forwarder
 	f.checkedAt = now
-	if !p.scanDeadlines(now) && now < f.regularOfferAt {
+	isRegular := now >= f.regularOfferAt
+	if !p.scanDeadlines(now) && !isRegular {
 		return Offer{}, false
 	}
-	offered := p.selectOffered(now)
+	offered := p.selectOffered(now, isRegular)
 	if len(offered) == 0 {
 		return Offer{}, false
 	}
-	f.regularOfferAt = now + p.config.Parameters.RoundInterval
+	if isRegular {
+		f.regularOfferAt = now + p.config.Parameters.RoundInterval
+	}
 	return f.buildOffer(offered), true
 }
 
-// iterateHeldWrites yields each live held write with its deadline.
+// iterateHeldWrites yields each live held write with the time from which it would cause the flag.
 func (p *Pool) iterateHeldWrites(now int64) iter.Seq2[*write, int64] {
 	return func(yield func(*write, int64) bool) {
 		for w, stored := range p.iterateWrites {
-			if w.isHeld() && w.Record.IsLive(now) && !yield(w, p.getDeadline(w, w.kind, stored, now)) {
+			if w.isHeld() && w.Record.IsLive(now) && !yield(w, max(p.getDeadline(w, w.kind, stored, now), p.recoversAt)) {
 				return
 			}
 		}
@@ -108,9 +111,9 @@ func (p *Pool) scanDeadlines(now int64) (isNearDeadline bool) {
 	return false
 }
 
-// selectOffered returns the writes that must be saved at once, and then others, each with the least offered
-// first. The others first wait for as long as the coordinators need if they have them already.
-func (p *Pool) selectOffered(now int64) (offered []*write) {
+// selectOffered returns the writes that must be saved at once, and in a regular offer then others, each with the
+// least offered first. The others wait for as long as the coordinators need if they have them already.
+func (p *Pool) selectOffered(now int64, isRegular bool) (offered []*write) {
 	var urgent, others []candidate
 	for w, deadline := range p.iterateHeldWrites(now) {
 		c := candidate{write: w, round: overdueWeight * w.offerCount, priority: deadline / p.config.Parameters.RoundInterval}
@@ -120,7 +123,7 @@ func (p *Pool) selectOffered(now int64) (offered []*write) {
 			urgent = append(urgent, c)
 		case now >= deadline-saveDuration:
 			urgent = append(urgent, c)
-		case now >= w.timers[0].startedAt+saveDuration:
+		case isRegular && now >= w.timers[0].startedAt+saveDuration:
 			others = append(others, c)
 		}
 	}

@@ -3,8 +3,6 @@ package mempool
 import (
 	"errors"
 	"math"
-
-	"example.com/cohortnet/internal/format/record"
 )
 
 // Durations in milliseconds.
@@ -18,16 +16,17 @@ const (
 	// stallRecoveryPeriod lets every waiting provider reach the members after a stall and its drain.
 	stallRecoveryPeriod = MaxProbeInterval + 2_000
 	maxDrainDuration    = 45_000
+	// maxDrainCredit bridges the random gaps between the probes of a backlog.
+	maxDrainCredit = 3_000
 )
 
-// Signs of a backlog after a stall.
 const (
-	// minBacklogCount late renewals cost a full cohort 40,000 calls to escalate.
+	// ProbeCount is the number of members that a provider calls to learn whether they accept its escalation.
+	ProbeCount = 12
+	// minBacklogCount waiting providers cost a full cohort 40,000 calls to escalate.
 	minBacklogCount = 256
-	// minRefusalCount is the share of one member in a few probes of that many providers.
-	minRefusalCount = 64
-	// minLateSaveCount late writes in one checkpoint fill at least half a batch.
-	minLateSaveCount = 32
+	// minHeldCount writes early in a stall announce such a backlog.
+	minHeldCount = minBacklogCount / 4
 )
 
 // ErrStalled reports an escalation to a cohort that cannot save it now. The provider repeats it.
@@ -36,11 +35,18 @@ var ErrStalled = errors.New("the cohort is recovering from a stall or an overloa
 // stall is the period between two certified timestamps.
 type stall struct{ startedAt, endedAt int64 }
 
-// drain is the period after a stall in which the coordinators save its backlog undisturbed.
+// drain is the period after a stall in which the coordinators save its backlog undisturbed. It lasts while
+// refused probes show minBacklogCount waiting providers. Anyone can feign those, so its length is bounded.
 type drain struct {
-	// The drain lasts until a checkpoint with the timestamp endsAt or a later one shows no backlog.
-	endsAt       int64
-	refusalCount int
+	isActive bool
+	// busyUntil is when a leaky bucket of the refusals is empty.
+	busyUntil int64
+}
+
+// addRefusal credits the mean time between two probes of minBacklogCount providers to one of seatCount members.
+func (d *drain) addRefusal(now int64, seatCount int) {
+	interval := MaxProbeInterval * int64(max(seatCount, ProbeCount)) / (minBacklogCount * ProbeCount)
+	d.busyUntil = min(max(d.busyUntil, now)+interval, now+maxDrainCredit)
 }
 
 // AdmitEscalation returns ErrStalled during a stall and its drain, and after a shed write. Every waiting provider then escalates,
@@ -49,7 +55,7 @@ type drain struct {
 func (p *Pool) AdmitEscalation(now int64) error {
 	switch {
 	case p.isRefusing(now):
-		p.drain.refusalCount++
+		p.drain.addRefusal(now, p.config.Parameters.CohortSize)
 		return ErrStalled
 	case now < p.shedsUntil:
 		return ErrStalled
@@ -60,10 +66,8 @@ func (p *Pool) AdmitEscalation(now int64) error {
 // isRefusing excludes a short stall in which few providers wait, because a refusal delays the recovery.
 func (p *Pool) isRefusing(now int64) bool {
 	s := p.findStall(now)
-	return p.isDraining() || s != p.lastStall && (p.Len() >= minRefusalCount || s.mayHideProviders(p.getFirstLapse()))
+	return p.drain.isActive || s != p.lastStall && (p.Len() >= minHeldCount || s.mayHideProviders(p.getFirstLapse()))
 }
-
-func (p *Pool) isDraining() bool { return p.certifiedAt < p.drain.endsAt }
 
 // updateStall takes the next certified checkpoint, before it replaces p.state.
 func (p *Pool) updateStall(now int64, state State, timestamp int64) {
@@ -74,40 +78,8 @@ func (p *Pool) updateStall(now int64, state State, timestamp int64) {
 	p.lastStall = p.findStall(timestamp)
 	if wasRefusing {
 		p.extendRecovery(now + stallRecoveryPeriod)
-		p.extendDrain(state, timestamp)
 	}
-}
-
-// extendDrain prolongs the drain while there are signs of a backlog, for at most maxDrainDuration. Providers
-// that have left look like late ones, so their records count for no longer than the stall lasted.
-func (p *Pool) extendDrain(state State, timestamp int64) {
-	elapsed, isStart := timestamp-p.lastStall.endedAt, !p.isDraining()
-	unsavedCount, savedCount := p.countLateWrites(state, timestamp)
-	switch {
-	case elapsed >= maxDrainDuration:
-	case savedCount >= minLateSaveCount, isStart && p.drain.refusalCount >= minRefusalCount:
-		p.drain.endsAt = timestamp + 2*p.config.Parameters.RoundInterval
-	case unsavedCount >= minBacklogCount && elapsed < p.lastStall.endedAt-p.lastStall.startedAt:
-		p.drain.endsAt = max(p.drain.endsAt, timestamp+1)
-	}
-	p.drain.refusalCount = 0
-}
-
-// countLateWrites returns how many late renewals state lacks, and how many late writes it adds to p.state.
-func (p *Pool) countLateWrites(state State, timestamp int64) (unsavedCount, savedCount int) {
-	isLate := func(r record.Record) bool {
-		return r.IsLive(p.lastStall.startedAt) && timestamp >= r.IssuedAt()+p.getSchedule(r).GetEscalationAge()
-	}
-	for entry := range state.Entries() {
-		r := entry.Record
-		switch previous, found := p.state.Find(r); {
-		case isLate(r):
-			unsavedCount++
-		case found && isLate(previous.Record), !found && timestamp >= r.IssuedAt()+p.getSchedule(r).getSaveDuration():
-			savedCount++
-		}
-	}
-	return unsavedCount, savedCount
+	p.drain.isActive = wasRefusing && now < min(p.drain.busyUntil, p.lastStall.endedAt+maxDrainDuration)
 }
 
 // findStall returns the latest stall, which a checkpoint with timestamp can end.

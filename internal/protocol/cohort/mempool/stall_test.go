@@ -3,8 +3,6 @@ package mempool
 import (
 	"errors"
 	"testing"
-
-	"example.com/cohortnet/internal/format/snapshot"
 )
 
 // A provider's probes reach few members, so the others must flag as well.
@@ -33,45 +31,34 @@ func TestEscalationsAreRefusedOnlyWhileEveryMemberFlags(t *testing.T) {
 	}
 }
 
-func TestDrainLastsWhileLateFirstRecordsAreSaved(t *testing.T) {
-	const resumedAt, backlogDuration = startTime + 21_000, 8 * slotDuration
-	state := newState()
-	p := newMemberPool(state)
-	for range minRefusalCount {
-		_ = p.AdmitEscalation(resumedAt)
-	}
-	for elapsed := int64(0); elapsed < maxDrainDuration; elapsed += slotDuration {
-		for index := 0; index < minLateSaveCount && elapsed > 0 && elapsed <= backlogDuration; index++ {
-			state = state.mergeEntries([]snapshot.Entry{newEntry(len(state), resumedAt-5_000, 300_000, 0)})
+func TestDrainLastsWhileManyProvidersProbeAndAtMostItsLimit(t *testing.T) {
+	const resumedAt, step = startTime + 21_000, 50
+	for _, test := range []struct{ waitingCount, backlogDuration, minExpected, maxExpected int64 }{
+		{100, 30_000, 0, slotDuration},
+		{1_000, 12_000, 12_000, 12_000 + maxDrainCredit + slotDuration},
+		{1_000, 90_000, maxDrainDuration - slotDuration, maxDrainDuration},
+	} {
+		p := newMemberPool(newState())
+		probeInterval := MaxProbeInterval * int64(p.config.Parameters.CohortSize) / ProbeCount / test.waitingCount / step * step
+		var lastRefusedAt, lastFlaggedAt int64
+		for elapsed := int64(-5_000); elapsed < 90_000; elapsed += step {
+			now := resumedAt + elapsed
+			if elapsed%probeInterval == 0 && elapsed < test.backlogDuration {
+				_ = p.AdmitEscalation(now)
+			}
+			if p.isRefusing(now) {
+				lastRefusedAt = elapsed
+			}
+			if p.IsIncomplete(newState(), now) {
+				lastFlaggedAt = elapsed
+			}
+			if elapsed >= 0 && elapsed%slotDuration == 0 {
+				p.ObserveCheckpoint(now, newState(), now)
+			}
 		}
-		p.ObserveCheckpoint(resumedAt+elapsed, state, resumedAt+elapsed)
-		if err := p.AdmitEscalation(resumedAt + elapsed); errors.Is(err, ErrStalled) != (elapsed < backlogDuration+2*slotDuration) {
-			t.Errorf("%d ms after the stall: err=%v", elapsed, err)
+		if lastRefusedAt < test.minExpected || lastRefusedAt > test.maxExpected || lastFlaggedAt != lastRefusedAt+stallRecoveryPeriod-step {
+			t.Errorf("%+v: refusals ended %d ms and the flag %d ms after the stall", test, lastRefusedAt, lastFlaggedAt)
 		}
-	}
-}
-
-func TestLargeBacklogProlongsRefusalsAndFlagForALimitedTime(t *testing.T) {
-	const resumedAt = startTime + 90_000
-	var entries []snapshot.Entry
-	for index := range minBacklogCount {
-		entries = append(entries, newEntry(index, startTime-200_000, 300_000, 0))
-	}
-	state := newState(entries...)
-	refusing, uncontacted := newMemberPool(state), newMemberPool(state)
-	var lastRefusedAt, lastFlaggedAt int64
-	for now := int64(resumedAt); now < resumedAt+2*maxDrainDuration; now += slotDuration {
-		if uncontacted.IsIncomplete(state, now) {
-			lastFlaggedAt = now
-		}
-		uncontacted.ObserveCheckpoint(now, state, now)
-		refusing.ObserveCheckpoint(now, state, now)
-		if refusing.AdmitEscalation(now) != nil {
-			lastRefusedAt = now
-		}
-	}
-	if lastRefusedAt < resumedAt+maxDrainDuration-slotDuration || lastFlaggedAt < lastRefusedAt+MaxProbeInterval || lastFlaggedAt > resumedAt+maxDrainDuration+stallRecoveryPeriod {
-		t.Fatalf("refusals ended %d ms and the flag %d ms after the stall", lastRefusedAt-resumedAt, lastFlaggedAt-resumedAt)
 	}
 }
 
