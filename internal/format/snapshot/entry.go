@@ -104,22 +104,40 @@ func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[E
 func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, certified State) error {
 	batch := record.NewBatch(len(entries))
 	for _, entry := range entries {
-		r := entry.Record
-		if r.Network() != header.Network {
-			return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())
-		}
-		if lease := r.Lease(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
-			return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
-		}
 		previous, _ := certified.Find(&header.Layout, entry)
-		if len(entry.Ticket) > 0 || entry.Grant != previous.Grant || !entry.Grant.Admits(r) {
-			if err := header.QueueTicket(batch, entry.Ticket, r); err != nil {
-				return err
-			}
-		}
-		if !bytes.Equal(r.Bytes(), previous.Record.Bytes()) {
-			batch.AddRecord(r)
+		if err := entry.queueChecks(batch, parameters, header, previous); err != nil {
+			return err
 		}
 	}
 	return batch.Verify()
+}
+
+// Verify is VerifyEntries for e alone. It does not check again what e shares with previous, a valid
+// entry of the same topic and provider or the zero value.
+func (e Entry) Verify(parameters *epoch.Parameters, header *epoch.Header, previous Entry) error {
+	batch := record.NewBatch(1)
+	if err := e.queueChecks(batch, parameters, header, previous); err != nil {
+		return err
+	}
+	return batch.Verify()
+}
+
+func (e Entry) queueChecks(batch *record.Batch, parameters *epoch.Parameters, header *epoch.Header, previous Entry) error {
+	r := e.Record
+	if r.Network() != header.Network {
+		return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())
+	}
+	if lease := r.Lease(); !r.IsWithdrawal() && (lease < parameters.MinLease || lease > parameters.MaxLease) {
+		return fmt.Errorf("%w: lease=%d ms, expected %d to %d", ErrInvalid, lease, parameters.MinLease, parameters.MaxLease)
+	}
+	hasNewTicket := len(e.Ticket) > 0 && !bytes.Equal(e.Ticket, previous.Ticket)
+	if hasNewTicket || e.Grant != previous.Grant || !e.Grant.Admits(r) {
+		if err := header.QueueTicket(batch, e.Ticket, r); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(r.Bytes(), previous.Record.Bytes()) {
+		batch.AddRecord(r)
+	}
+	return nil
 }

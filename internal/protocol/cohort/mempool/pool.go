@@ -10,6 +10,7 @@
 package mempool
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -130,6 +131,18 @@ func (p *Pool) Len() int { return len(p.registrations) }
 func (p *Pool) Contains(entry snapshot.Entry) bool {
 	r := p.registrations[getRegistrationKey(entry.Record)]
 	return r != nil && slices.ContainsFunc(r.writes[:], func(w *write) bool { return w != nil && w.Equals(entry) })
+}
+
+// FindByTicket returns a pooled entry with the topic, the provider and the ticket of entry, or the zero value.
+func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
+	if r := p.registrations[getRegistrationKey(entry.Record)]; r != nil {
+		for _, w := range r.writes {
+			if w != nil && bytes.Equal(w.Ticket, entry.Ticket) {
+				return w.Entry
+			}
+		}
+	}
+	return snapshot.Entry{}
 }
 
 // Add pools entry, which must belong to the cohort, and be valid if NeedsVerification. It ignores an entry that is

@@ -37,6 +37,7 @@ type proposedBatch struct {
 type validator struct {
 	*environment
 	images *imageFetcher
+	writes *writeQueue
 }
 
 // checkEntries expands and checks the batch of request, except for what checkHandover does.
@@ -83,7 +84,8 @@ func (v validator) checkRecords(entries []snapshot.Entry, version *lane.Version)
 	// The cohort's shards come from its own header, and the ticket signers from the latest one.
 	header := *v.getLatestHeader()
 	header.Layout = v.Header.Layout
-	return snapshot.VerifyEntries(v.scope.Parameters, &header, entries, version.State)
+	unverified := slices.DeleteFunc(slices.Clone(entries), v.writes.pool.Contains)
+	return snapshot.VerifyEntries(v.scope.Parameters, &header, unverified, version.State)
 }
 
 // checkHandover checks the imports and the fences of batch, and sets its images. The caller repeats

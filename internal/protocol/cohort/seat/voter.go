@@ -29,7 +29,7 @@ type voter struct {
 func newVoter(env *environment, lifetime *lifetime, history *history, syncer *syncer, writes *writeQueue, images *imageFetcher) *voter {
 	return &voter{
 		environment: env, lifetime: lifetime, history: history, syncer: syncer, writes: writes,
-		validator: validator{env, images}, ballots: map[ballotKey]*message.Envelope{},
+		validator: validator{env, images, writes}, ballots: map[ballotKey]*message.Envelope{},
 	}
 }
 

@@ -143,7 +143,7 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 		}
 	}
 	if q.pool.NeedsVerification(q.now, entry, source) {
-		if err := q.verifyEntries(entry); err != nil {
+		if err := entry.Verify(q.scope.Parameters, q.getLatestHeader(), q.pool.FindByTicket(entry)); err != nil {
 			return err
 		}
 	}
