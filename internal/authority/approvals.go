@@ -38,6 +38,24 @@ func SaveApproval(directory string, proposal ledger.Proposal) error {
 	return saveJSON(getApprovalPath(directory, &proposal), approval{newFileVersion(), proposal, time.Now().UTC()})
 }
 
+// removeApproval removes the file of ended, unless the operator has superseded it since it was loaded.
+func removeApproval(directory string, ended *approval) error {
+	path := getApprovalPath(directory, &ended.Proposal)
+	claimedPath := path + ".ended" // No command writes to this path.
+	var claimed approval
+	err := os.Rename(path, claimedPath)
+	if err == nil {
+		err = loadJSON(claimedPath, &claimed)
+	}
+	if err == nil && !claimed.ApprovedAt.Equal(ended.ApprovedAt) {
+		err = os.Link(claimedPath, path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) { // canceled, or superseded again
+		return err
+	}
+	return os.RemoveAll(claimedPath)
+}
+
 // CancelApprovals withdraws the approvals in directory that are not yet in force, and returns their number.
 func CancelApprovals(directory string) (approvalCount int, _ error) {
 	paths, err := listApprovalPaths(directory)

@@ -25,3 +25,23 @@ func TestGenesisAndApprovalOfRelease1StillApply(t *testing.T) {
 		t.Errorf("network=%s, error=%v, expected %s", genesis.NetworkID(), err, expectedNetwork)
 	}
 }
+
+func TestEndOfAnApprovalKeepsItsSuccessor(t *testing.T) {
+	directory := t.TempDir()
+	loadAfter := func(errs ...error) []approval {
+		t.Helper()
+		approvals, err := loadApprovals(directory)
+		if err := errors.Join(append(errs, err)...); err != nil {
+			t.Fatal(err)
+		}
+		return approvals
+	}
+	ban := loadAfter(prepareApprovals(directory), SaveApproval(directory, ledger.Proposal{Action: ledger.ActionBan}))[0]
+	remaining := loadAfter(SaveApproval(directory, ledger.Proposal{Action: ledger.ActionUnban}), removeApproval(directory, &ban))
+	if len(remaining) != 1 || remaining[0].Action != ledger.ActionUnban {
+		t.Fatalf("approvals=%v, expected the unban", remaining)
+	}
+	if remaining := loadAfter(removeApproval(directory, &remaining[0]), removeApproval(directory, &ban)); len(remaining) > 0 {
+		t.Errorf("approvals=%v, expected none", remaining)
+	}
+}

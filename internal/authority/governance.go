@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"time"
 
@@ -39,7 +38,7 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 			objection := a.findObjection(ctx, &approved.Proposal)
 			if isInForce := errors.Is(objection, ledger.ErrInForce); isInForce || a.engine.Now().Sub(approved.ApprovedAt) > approvalLifetime {
 				a.config.Logger.Info("approval ended", "change", approved.String(), "in_force", isInForce)
-				err = errors.Join(err, os.RemoveAll(getApprovalPath(a.config.Directory, &approved.Proposal)))
+				err = errors.Join(err, removeApproval(a.config.Directory, &approved))
 			} else {
 				reviews = append(reviews, review{approved.Proposal, objection})
 			}
