@@ -48,10 +48,8 @@ func (s *KeySet) BuildHints(signers, known Bitmap, maxCount int) (hints KeyHints
 	return hints
 }
 
-// AddHints decompresses the keys that hints covers, up to its first false element.
-func (s *KeySet) AddHints(hints KeyHints) { s.AddKeys(nil, hints) }
-
-// AddKeys is AddHints, and also adds keys, by seat, to a partial set. The caller vouches for them.
+// AddKeys adds keys, by seat, to a partial set; the caller vouches for them. It also decompresses the
+// keys that hints covers, up to its first false element.
 func (s *KeySet) AddKeys(keys map[int]PublicKey, hints KeyHints) {
 	coordinates := hints.Coordinates
 	for index := range s.points {

@@ -33,7 +33,7 @@ func TestHintsDecompressOnlyTheListedKeys(t *testing.T) {
 		"negated":       {new(gocurve.DecodeG2(negatedKey).Serialize())[len(negatedKey):], 0},
 	} {
 		claim.Keys = newTestCohort(t).keys
-		claim.Keys.AddHints(certificate.KeyHints{Indexes: valid.Indexes, Coordinates: test.coordinates})
+		claim.Keys.AddKeys(nil, certificate.KeyHints{Indexes: valid.Indexes, Coordinates: test.coordinates})
 		known := claim.Keys.ListDecompressed()
 		remainingCount := server.keys.BuildHints(signers, known, seatCount).Indexes.Count()
 		if err := certificate.Verify(claim); err != nil || known.Count() != test.expectedCount || remainingCount != hintCount-test.expectedCount {

@@ -122,14 +122,6 @@ func (l *Layout) ListSplitTopics() (topics []record.TopicID) {
 	return topics
 }
 
-// OwnsPartOf reports whether l assigns to cohort any position of shard, which can come from
-// another layout.
-func (l *Layout) OwnsPartOf(cohort int, shard ShardID) bool {
-	return slices.ContainsFunc(l.ListLeaves(shard.Topic), func(leaf ShardID) bool {
-		return leaf.Prefix.Overlaps(shard.Prefix) && l.FindCohort(leaf) == cohort
-	})
-}
-
 // overlap is a set of positions that two layouts each assign to one cohort.
 type overlap struct {
 	cohort, otherCohort int

@@ -102,8 +102,7 @@ func TestEveryPositionHasOneLeafAndKnownPredecessor(t *testing.T) {
 		for _, topic := range slices.Concat(topics, slices.Repeat(topics[:2], 20)) {
 			position := merkle.Key{byte(random.IntN(256))}
 			source, successor := findLeafOwner(t, before, topic, position), findLeafOwner(t, after, topic, position)
-			if !slices.Contains(after.ListOverlappingCohorts(successor, before), source) || !slices.Contains(before.ListOverlappingCohorts(source, after), successor) ||
-				!after.OwnsPartOf(successor, before.FindShard(topic, position)) {
+			if !slices.Contains(after.ListOverlappingCohorts(successor, before), source) || !slices.Contains(before.ListOverlappingCohorts(source, after), successor) {
 				t.Fatalf("trial=%d: a position moves from cohort=%d to cohort=%d, which do not list each other", trial, source, successor)
 			}
 		}

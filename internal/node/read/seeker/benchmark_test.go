@@ -90,7 +90,7 @@ func BenchmarkRoofline(b *testing.B) {
 	hints := claim.Keys.BuildHints(claim.Multisignature.Signers, nil, len(keys))
 	runBenchmark(b, "certificateWithKeyHints", func() error {
 		claim.Keys = certificate.NewKeySet(keys, aggregateKey)
-		claim.Keys.AddHints(hints)
+		claim.Keys.AddKeys(nil, hints)
 		return certificate.Verify(claim)
 	})
 	runBenchmark(b, "certificateWithUncachedKeys", func() error {
