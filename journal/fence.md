@@ -53,3 +53,10 @@ term's end, the first write is saved 9 s after that end.
 
 `scenarios/authority-outage.json` ran for about ten minutes on extensions, with 100% complete lookups and no unsaved write
 (one run, same machine). Its liars use the default mix of behaviors; a run in which all stay silent was not made.
+
+## Collection during a stall
+
+With eight stalled cohorts of 25 seats, witness calls grew to 4,000 datagrams/s, over ten times the votes. Each polling peer
+started at a random coordinator, so all twelve of every witness cohort collected the same signatures, and each successor without
+a quorum searched for a fence that it could not import. Peers now poll coordinators in one order per statement, and a successor
+searches only after it has certified a batch. The gain of these two changes was not measured apart from the others of that stall.

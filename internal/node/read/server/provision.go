@@ -93,13 +93,13 @@ func (s *Service) evictIdleRequest() {
 }
 
 // isInPool reports whether the pool of a cohort probably holds the peer. Slots last for about eight
-// epochs, so an earlier assignment substitutes for a lost announcement.
+// epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
 func (s *Service) isInPool(header *epoch.Header, index int) bool {
 	const assignmentLifetime = 4 // generations
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	generation, isAssigned := s.pools[index]
-	return isAssigned && generation+assignmentLifetime > header.Generation
+	return isAssigned && generation+assignmentLifetime > header.GetCohortID(index).Generation
 }
 
 func (s *Service) isAmongReplicas(cohort *epoch.Cohort, topic record.TopicID, replicaCount int) bool {

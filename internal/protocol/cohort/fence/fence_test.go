@@ -222,3 +222,19 @@ func TestEvictedPromisesRemainBinding(t *testing.T) {
 		t.Fatalf("floor=%d, termCount=%d", promises.Floor, len(promises.Terms))
 	}
 }
+
+func TestMembersShareTheCollectionsOfAnExtension(t *testing.T) {
+	n := newTestNetwork()
+	collectors := map[int]bool{}
+	n.IsBlocked = func(sender, _ int, request *message.HostRequest) bool {
+		if request.Witness != nil {
+			collectors[sender] = true
+		}
+		return false
+	}
+	n.RunUntil(n.info.Term.GetExtensionDate(2) - 1)
+	const maxCollectorCount = 2 * 3
+	if isExtended := n.agents[0].IsExtended(n.info, endsAt+1); !isExtended || len(collectors) > maxCollectorCount {
+		t.Errorf("isExtended=%t, collectorCount=%d, expected an extension from at most %d", isExtended, len(collectors), maxCollectorCount)
+	}
+}

@@ -2,32 +2,38 @@ package fence
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/protocol/cohort/local"
 )
 
-// firstPollInterval lets a coordinator finish the collection that the first poll started. Later
-// intervals double up to callTimeout.
-const firstPollInterval = 500
+const (
+	// Half of firstPollInterval lets a coordinator finish the collection that the first poll started.
+	firstPollInterval = time.Second
+	maxPollInterval   = 4 * time.Second
+)
 
 // tally assembles the attestation of one statement from the best aggregate of each witness cohort.
 type tally struct {
-	peer         *local.Peer
-	attestation  epoch.Attestation
-	witnesses    witnessSet // nil until the descriptors are available
-	pollAt       int64
-	pollInterval int64
-	// cursor selects the coordinators of the next poll.
+	peer        *local.Peer
+	attestation epoch.Attestation
+	witnesses   witnessSet // nil until the descriptors are available
+	pollAt      int64
+	backoff     request.Backoff
+	// cursor selects the coordinators of the next poll. It starts at the same value in all peers, which
+	// therefore share a few collections instead of starting one at every coordinator.
 	cursor int
 }
 
 func newTally(peer *local.Peer, statement epoch.WitnessStatement, startsAt int64) *tally {
 	return &tally{
 		peer: peer, attestation: epoch.Attestation{Statement: statement},
-		pollAt: startsAt, pollInterval: firstPollInterval, cursor: peer.Random.IntN(epoch.CoordinatorCount),
+		pollAt: startsAt, backoff: request.Backoff{Initial: firstPollInterval, Max: maxPollInterval, Random: peer.Random},
+		cursor: int(statement.ComputeDigest(peer.Network)[0]),
 	}
 }
 
@@ -44,17 +50,16 @@ func (t *tally) pollCoordinators() {
 	if t.peer.Now < t.pollAt {
 		return
 	}
-	t.pollAt = t.peer.Now + t.pollInterval
-	t.pollInterval = min(2*t.pollInterval, callTimeout)
+	t.pollAt = t.peer.Now + t.backoff.NextDelay().Milliseconds()
 	if t.witnesses == nil {
 		t.witnesses = findWitnesses(t.peer.Directory, t.attestation.Statement.Term)
 		t.attestation.Aggregates = make([]certificate.Multisignature, len(t.witnesses))
 	}
 	t.cursor++
 	for index, cohort := range t.witnesses {
-		request := &message.HostRequest{Aggregate: &message.AggregateRequest{Statement: t.attestation.Statement, CohortIndex: index}}
+		query := &message.HostRequest{Aggregate: &message.AggregateRequest{Statement: t.attestation.Statement, CohortIndex: index}}
 		count := local.CountCoordinators(cohort)
-		t.peer.Call(cohort, slices.Compact([]int{t.cursor % count, (t.cursor + 1) % count}), request, callTimeout, func(_ int, response *message.HostResponse) {
+		t.peer.Call(cohort, slices.Compact([]int{t.cursor % count, (t.cursor + 1) % count}), query, callTimeout, func(_ int, response *message.HostResponse) {
 			t.addAggregate(index, response.Aggregate)
 		})
 	}

@@ -114,7 +114,9 @@ func (i *importer) pollSource(source *gapSource) {
 			onVerified:  func(verified *snapshot.Certificate) { source.offers[getKind(verified)] = offer{certificate: verified} },
 		})
 	}
-	if i.now >= source.openedAt+fenceDelay && !i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex)) {
+	// A cohort that has certified no batch could not import the fence, and a partition leaves many in that state.
+	hasCertifiedBatch := i.head.Vector.CountBatches() > 0
+	if hasCertifiedBatch && i.now >= source.openedAt+fenceDelay && !i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex)) {
 		i.requestFence(source)
 	}
 }
