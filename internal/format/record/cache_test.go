@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,4 +48,24 @@ func TestSignatureCacheForgetsOldRecords(t *testing.T) {
 			t.Errorf("entryCount=%d, expected 2", entryCount)
 		}
 	})
+}
+
+func TestVerifyAllChecksEveryBatchOfALargeSet(t *testing.T) {
+	genuine, err := Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Content{ExpiresAt: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	forged := Record{bytes.Clone(genuine.data)}
+	forged.data[capacityOffset]++
+	records := slices.Repeat([]Record{genuine}, 2*maxBatchLength+1)
+	if verified, err := VerifyAll(NetworkID{}, TopicID{}, records); err != nil || len(verified) != len(records) {
+		t.Fatalf("verifiedCount=%d, err=%v, expected %d", len(verified), err, len(records))
+	}
+	for _, index := range []int{0, maxBatchLength - 1, maxBatchLength, len(records) - 1} {
+		records[index] = forged
+		if _, err := VerifyAll(NetworkID{}, TopicID{}, records); !errors.Is(err, ErrInvalidSignature) {
+			t.Errorf("index=%d: err=%v, expected %v", index, err, ErrInvalidSignature)
+		}
+		records[index] = genuine
+	}
 }

@@ -3,8 +3,11 @@ package record
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"golang.org/x/sync/errgroup"
 )
 
 // Verification failures. A retry with the same input cannot succeed.
@@ -79,13 +82,33 @@ func (c *SignatureCache) VerifyAll(network NetworkID, topic TopicID, records []R
 		}
 		verified[i] = Verified{r}
 	}
-	batch := NewBatch(len(unchecked))
-	for _, r := range unchecked {
-		batch.AddRecord(r)
-	}
-	if err := batch.Verify(); err != nil {
+	if err := verifySignatures(unchecked); err != nil {
 		return nil, err
 	}
 	c.addRecords(unchecked)
 	return verified, nil
+}
+
+// maxBatchLength bounds the memory of one batch.
+const maxBatchLength = 256
+
+// verifySignatures checks more than one batch on all cores.
+func verifySignatures(records []Record) error {
+	if len(records) <= maxBatchLength {
+		return verifyBatch(records)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for batch := range slices.Chunk(records, maxBatchLength) {
+		group.Go(func() error { return verifyBatch(batch) })
+	}
+	return group.Wait()
+}
+
+func verifyBatch(records []Record) error {
+	batch := NewBatch(len(records))
+	for _, r := range records {
+		batch.AddRecord(r)
+	}
+	return batch.Verify()
 }

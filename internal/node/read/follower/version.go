@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,11 +16,7 @@ import (
 	"example.com/cohortnet/internal/node/read/fetch"
 )
 
-const (
-	maxConcurrentShards = 32
-	// signatureBatchLength bounds the memory of one batch verification.
-	signatureBatchLength = 256
-)
+const maxConcurrentShards = 32
 
 // Version is a whole topic at one snapshot. It is immutable once it is shared.
 type Version struct {
@@ -145,14 +140,12 @@ func (v *Version) verifyShard(shard int, base *Version) ([]record.Verified, erro
 		}
 		verified = append(verified, previous)
 	}
-	for batch := range slices.Chunk(pending, signatureBatchLength) {
-		checked, err := record.VerifyAll(v.Pin.Header.Network, v.Pin.Topic, batch)
-		if err != nil {
-			return nil, err
-		}
-		for _, next := range checked {
-			verified[pendingRanks[0]], pendingRanks = next, pendingRanks[1:]
-		}
+	checked, err := record.VerifyAll(v.Pin.Header.Network, v.Pin.Topic, pending)
+	if err != nil {
+		return nil, err
+	}
+	for i, rank := range pendingRanks {
+		verified[rank] = checked[i]
 	}
 	return verified, nil
 }
