@@ -107,7 +107,8 @@ func (m costModel) computeCost(peer transport.PeerState) time.Duration {
 	}
 	// Failures decide the tail latency, so one weighs more than the round trip that it wastes.
 	const roundTripsPerFailure = 4
-	roundTrip := cmp.Or(peer.RoundTrip, m.paths.Mean+m.paths.Deviation/2)
+	// Near peers answer first, so the mean of the first replies is too low for the others.
+	roundTrip := cmp.Or(peer.RoundTrip, m.paths.Mean+m.paths.Deviation/2+handlerAllowance)
 	if roundTrip < m.busyRadius {
 		roundTrip += maxReplyTime
 	}

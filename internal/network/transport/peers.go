@@ -65,7 +65,8 @@ type path struct {
 
 // PeerTable holds the state of recently called servers. It is bounded and safe for concurrent use.
 type PeerTable struct {
-	origin time.Time
+	origin     time.Time
+	firstReply chan struct{}
 
 	mutex     sync.Mutex
 	entries   rotatingCache[netip.AddrPort, *peerEntry]
@@ -77,7 +78,7 @@ type PeerTable struct {
 
 // NewPeerTable returns an empty table.
 func NewPeerTable() *PeerTable {
-	table := &PeerTable{origin: time.Now().Add(-time.Nanosecond)}
+	table := &PeerTable{origin: time.Now().Add(-time.Nanosecond), firstReply: make(chan struct{})}
 	table.entries.costLimit = peerGenerationSize
 	return table
 }
@@ -97,6 +98,9 @@ func (t *PeerTable) Get(address netip.AddrPort) PeerState {
 		RetryAt:    t.convertOffset(entry.retryAt),
 	}
 }
+
+// FirstReply returns a channel that is closed once the table holds a round trip.
+func (t *PeerTable) FirstReply() <-chan struct{} { return t.firstReply }
 
 // GetPaths returns the summary of all round trips.
 func (t *PeerTable) GetPaths() Paths {
@@ -174,6 +178,9 @@ func (t *PeerTable) updateEntry(address netip.AddrPort, update func(entry *peerE
 
 // addSample requires t.mutex.
 func (t *PeerTable) addSample(entry *peerEntry, sample time.Duration) {
+	if t.paths.PeerCount == 0 {
+		close(t.firstReply)
+	}
 	t.paths.addSample(sample, entry.roundTrip.smoothed == 0)
 	entry.roundTrip.addSample(sample)
 	// The cap limits how far one slow server can delay retransmissions to the others.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -39,6 +40,8 @@ type query struct {
 	policy  request.Policy
 	// hints are asked before other peers. Responses add to them.
 	hints []netip.AddrPort
+	// prefersNearHints orders the hints by their measured round trips.
+	prefersNearHints bool
 	// responseLength, unless it is 0, is the size that the request is padded for.
 	responseLength int
 	isSatisfied    func() bool
@@ -66,8 +69,8 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
 	var callCount atomic.Int32
 	call := func(ctx context.Context, address netip.AddrPort) (*message.ResolveResponse, error) {
-		// After a failure the peers may be overloaded, so padding is no longer worth its round trip.
-		isRetry := int(callCount.Add(1)) > max(q.policy.InitialCount, 1)
+		// After two failures the peers may be overloaded, so padding is no longer worth its round trip.
+		isRetry := int(callCount.Add(1)) > max(q.policy.InitialCount, 2)
 		padded := q.request
 		if !isRetry {
 			padded.Padding = client.MakePadding(address, q.responseLength)
@@ -87,11 +90,22 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 func (r *Resolver) listTiers(q *query) []request.Tier {
 	q.hints = append(q.hints, r.SamplePeers()...)
 	hints := request.Tier{List: func() []netip.AddrPort { return q.hints }, Quota: max(hintQuota, q.policy.InitialCount)}
+	if q.prefersNearHints {
+		hints.List = func() []netip.AddrPort { return r.sortByRoundTrip(q.hints) }
+	}
 	// Bootstrap addresses precede the contacts, which may all be dead after a long absence.
 	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.BootstrapAddresses, maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
 	authorities := request.NewTier(r.listAuthorities())
 	peers.Quota, authorities.Quota = 1, 1
 	return []request.Tier{hints, peers, authorities}
+}
+
+// sortByRoundTrip returns the measured addresses, nearest first, followed by the others in their order.
+func (r *Resolver) sortByRoundTrip(addresses []netip.AddrPort) []netip.AddrPort {
+	getRoundTrip := func(address netip.AddrPort) time.Duration {
+		return cmp.Or(r.config.Client.Engine().GetPeer(address).RoundTrip, math.MaxInt64)
+	}
+	return slices.SortedStableFunc(slices.Values(addresses), func(a, b netip.AddrPort) int { return cmp.Compare(getRoundTrip(a), getRoundTrip(b)) })
 }
 
 func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *message.ResolveResponse) error {

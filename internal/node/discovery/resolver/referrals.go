@@ -152,7 +152,9 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 	if r.GetActiveHeader(r.now()) == nil {
 		// Every new seeker passes through the authorities, so it asks only one of them at first.
 		initialCount := min(len(r.config.BootstrapAddresses)+1, refreshPeerCount)
-		q.policy = request.Policy{InitialCount: initialCount, RoundTripCount: 2, PlanPass: r.planRetries(q)}
+		q.policy = request.Policy{InitialCount: initialCount, PlanPass: r.planRetries(q)}
+		// Later queries choose at random, because the nearest peer may have supplied the hints that failed.
+		q.prefersNearHints = true
 	}
 	q.isSatisfied = func() bool {
 		// A peer without referrals is followed by an authority. If that has none either, the header has to do.

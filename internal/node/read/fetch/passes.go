@@ -24,21 +24,26 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
 
-// planHintedPass asks the best known servers, and as many at once as a hedge would cost time.
+// planHintedPass asks the best known servers.
 func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
 	if r.isProbablyReplaced(c.Now()) || len(r.listPinServers()) == 0 {
 		s.request.Store(c.buildPinRequest(r, true))
-		return &request.Pass{Tiers: []request.Tier{newRankedTier(otherServers, 1), newRankedTier(r.members, 1)}, InitialCount: 2, MaxCallCount: hintedCallCount}
+		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
 	c.prober.findNearServers(ctx, r)
 	s.request.Store(c.buildPinRequest(r, false))
-	pass := &request.Pass{Tiers: r.listPinTiers(otherServers), InitialCount: maxPinWidth, MaxCallCount: hintedCallCount}
-	switch best := c.findBestServer(pass.Tiers[0]); {
+	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
+}
+
+// newHintedPass asks as many servers at once as a hedge would cost time.
+func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass {
+	pass := &request.Pass{Tiers: tiers, InitialCount: maxPinWidth, MaxCallCount: hintedCallCount}
+	switch best := c.findBestServer(tiers[0]); {
 	case isNear(best):
 		pass.InitialCount = 1
-	case !r.hints.isIdle:
+	case !areIdle:
 		pass.InitialCount = 2
 	}
 	return pass
@@ -117,7 +122,7 @@ func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 		lacksNearServers: lacksNearServers,
 		PinRequest: message.PinRequest{
 			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
-			NeedsMembers:  len(r.members) == 0 || needsCandidates && !r.isSplit,
+			NeedsMembers:  r.lacksMembers() || needsCandidates && !r.isSplit,
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},

@@ -60,9 +60,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return recent, nil
 	}
 	stack.Reserve()
-	if !c.hasCheckedClock.Load() {
-		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
-	}
+	c.startClockCheck(ctx)
 	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
 	if err != nil {
 		return nil, err
@@ -74,6 +72,23 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		c.pins.addPin(pin)
 	}
 	return pin, nil
+}
+
+// startClockCheck runs the first clock check in the background. It asks all authorities, so a client
+// without a header briefly waits for the first reply, which shows the nearest one and carries its token.
+func (c *Client) startClockCheck(ctx context.Context) {
+	if c.config.CheckClock == nil || c.hasCheckedClock.Load() {
+		return
+	}
+	isStarted := c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
+	if !isStarted || c.config.Resolver.GetActiveHeader(c.Now()) != nil {
+		return
+	}
+	select {
+	case <-c.config.Client.Peers().FirstReply():
+	case <-time.After(nearRoundTrip):
+	case <-ctx.Done():
+	}
 }
 
 // AttachDescriptor returns pin with its Descriptor, which an offline proof needs.

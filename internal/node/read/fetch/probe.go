@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"sync"
@@ -18,8 +19,8 @@ const (
 	nearRoundTrip = 45 * time.Millisecond
 	// targetNearCount near servers allow two hedges.
 	targetNearCount = 3
-	// probeWaveSize servers are probed at once, and the rest of a referral if too few of them were near.
-	probeWaveSize = 2 * message.MaxReferralCount / 3
+	// A wave has probesPerNearServer probes for each near server that is missing.
+	probesPerNearServer = 4
 	// minPathCount round trips show whether some servers are nearer than others.
 	minPathCount = 8
 	probeTimeout = 600 * time.Millisecond
@@ -42,7 +43,7 @@ func (p *prober) reportLookup(r *route) {
 	}
 }
 
-// computeNearLimit returns the longest round trip of a near server.
+// computeNearLimit returns the longest round trip that is about as good as the shortest one.
 func computeNearLimit(paths request.Paths) time.Duration {
 	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
 }
@@ -54,13 +55,15 @@ func isUniform(paths request.Paths) bool {
 
 // computeProbeWait returns how long a lookup gains by waiting for its first near server.
 func computeProbeWait(paths request.Paths) time.Duration {
-	switch {
-	case paths.Nearest <= nearRoundTrip:
+	if paths.Nearest <= nearRoundTrip || paths.PeerCount < minPathCount && paths.Deviation > nearRoundTrip/4 {
 		return 2 * nearRoundTrip
-	case paths.PeerCount < minPathCount:
-		return nearRoundTrip
 	}
 	return 0
+}
+
+// computeWaveInterval returns the time within which the near servers of a wave answer.
+func computeWaveInterval(paths request.Paths) time.Duration {
+	return min(cmp.Or(paths.Nearest, nearRoundTrip), cmp.Or(computeProbeWait(paths)/2, probeTimeout/2)) + nearRoundTrip/4
 }
 
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
@@ -70,23 +73,31 @@ func (p *prober) findNearServers(ctx context.Context, r *route) {
 	if isUniform(paths) {
 		return
 	}
-	nearCount, unmeasured := p.classifyServers(r.listPinServers())
-	if nearCount >= targetNearCount || len(unmeasured) == 0 {
+	nearCount, _ := p.classifyServers(r.listPinServers())
+	if nearCount >= targetNearCount {
 		return
 	}
 	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(paths))
 	defer stopWaiting()
-	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, stopWaiting) })
-	if len(unmeasured) > probeWaveSize {
-		p.tasks.startTask(probeTimeout, func(ctx context.Context) {
-			if request.Sleep(ctx, paths.Nearest+nearRoundTrip/4) == nil {
-				p.sendWave(ctx, r, stopWaiting)
-			}
-		})
-	}
-	if nearCount == 0 {
+	if isStarted := p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
 		<-ctx.Done()
 	}
+}
+
+// startWaves sends one wave of probes, and the next once the near servers have had time to answer.
+// It reports false if there is nothing to probe.
+func (p *prober) startWaves(r *route, maxProbeCount int, stopWaiting func()) bool {
+	wave := p.claimWave(r, maxProbeCount)
+	if len(wave) == 0 {
+		return false
+	}
+	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, wave, stopWaiting) })
+	interval := computeWaveInterval(p.client.Engine().GetPaths())
+	return p.tasks.startTask(probeTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, interval) == nil {
+			p.startWaves(r, maxProbeCount-len(wave), stopWaiting)
+		}
+	})
 }
 
 // needsCandidates reports whether the servers of r have been measured, and too few of them are near.
@@ -100,7 +111,11 @@ func (p *prober) needsCandidates(r *route) bool {
 
 // classifyServers ignores the servers whose last response failed.
 func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmeasured []netip.AddrPort) {
-	nearLimit := computeNearLimit(p.client.Engine().GetPaths())
+	// A small sample can miss the client's own region, so only a large one makes a distant server near.
+	nearLimit := nearRoundTrip
+	if paths := p.client.Engine().GetPaths(); paths.PeerCount >= message.MaxReferralCount {
+		nearLimit = computeNearLimit(paths)
+	}
 	for _, server := range servers {
 		switch state := p.client.Engine().GetPeer(server); {
 		case state.HasFailed && state.SuccessCount == 0, state.IsAvoided():
@@ -114,10 +129,10 @@ func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmea
 }
 
 // claimWave returns the next servers to probe, and marks them in isProbing.
-func (p *prober) claimWave(r *route) (wave []netip.AddrPort) {
+func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 	nearCount, unmeasured := p.classifyServers(r.listPinServers())
 	for _, server := range unmeasured {
-		if nearCount >= targetNearCount || len(wave) == probeWaveSize {
+		if len(wave) >= min(probesPerNearServer*(targetNearCount-nearCount), maxCount) {
 			break
 		}
 		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
@@ -128,9 +143,9 @@ func (p *prober) claimWave(r *route) (wave []netip.AddrPort) {
 }
 
 // sendWave records the outcome of one wave, and calls stopWaiting once a server has capacity or the nearest ones have none.
-func (p *prober) sendWave(ctx context.Context, r *route, stopWaiting func()) {
+func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, stopWaiting func()) {
 	replyCount := 0
-	wave, engine, sentAt := p.claimWave(r), p.client.Engine(), time.Now()
+	engine, sentAt := p.client.Engine(), time.Now()
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
 	probe := &message.ServerProbe{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
 	rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, func(index int, capacity *message.Capacity, err error) {
@@ -145,7 +160,7 @@ func (p *prober) sendWave(ctx context.Context, r *route, stopWaiting func()) {
 			recordCapacity(engine, server, capacity)
 		}
 		replyCount++
-		if capacity.ServesRecords || len(r.holders) == 0 || replyCount == targetNearCount {
+		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
 			stopWaiting()
 		}
 	})

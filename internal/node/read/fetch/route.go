@@ -86,6 +86,11 @@ func (r *route) listPinServers() []netip.AddrPort {
 	return r.holders
 }
 
+// lacksMembers reports whether the route has far fewer members than an honest referral names.
+func (r *route) lacksMembers() bool {
+	return 2*len(r.members) < min(epoch.CountReadMembers(r.header.FindCohortInfo(r.cohort).Size), message.MaxReferralCount)
+}
+
 // isProbablyReplaced reports whether the route leads only to members whose successors should serve the reads at now.
 func (r *route) isProbablyReplaced(now int64) bool {
 	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > resolver.GetRotationTime(r.header.FindCohortInfo(r.cohort))+epoch.MaxSnapshotAge/2
@@ -122,9 +127,9 @@ func newRankedTier(servers []netip.AddrPort, quota int) request.Tier {
 	return tier
 }
 
-// isBetterThan reports whether r leads to another cohort than earlier, or to servers of a kind that earlier lacked.
+// isBetterThan reports whether r leads to another cohort than earlier, or to many more servers of some kind.
 func (r *route) isBetterThan(earlier *route) bool {
-	hasGained := func(after, before []netip.AddrPort) bool { return len(after) > 0 && len(before) == 0 }
+	hasGained := func(after, before []netip.AddrPort) bool { return len(after) > 2*len(before) }
 	return r.cohort != earlier.cohort || hasGained(r.members, earlier.members) || hasGained(r.successorMembers, earlier.successorMembers) ||
 		r.hints.replicas.Count > 2*earlier.hints.replicas.Count
 }

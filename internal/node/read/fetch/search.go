@@ -72,15 +72,14 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	}
 	s.client.prober.reportLookup(s.route)
 	err := s.askServers(ctx, settleAt)
-	if s.pin == nil && s.clockErr == nil {
+	if s.pin != nil {
+		// The search may have found new holders, or lost near ones.
+		s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
+	} else if s.clockErr == nil {
 		s.pin = s.settleForOffer(ctx)
 	}
 	switch {
 	case s.pin != nil:
-		// The response may have named the first holders, or nearer ones.
-		if len(s.route.holders) == 0 || s.request.Load().lacksNearServers {
-			s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
-		}
 		return s.pin, nil
 	case s.clockErr != nil:
 		return nil, s.clockErr

@@ -19,18 +19,19 @@ func newTaskGroup() *taskGroup {
 	return &taskGroup{ctx: ctx, cancel: cancel}
 }
 
-// startTask does nothing after Close.
-func (g *taskGroup) startTask(timeout time.Duration, run func(context.Context)) {
+// startTask reports false and does nothing after Close.
+func (g *taskGroup) startTask(timeout time.Duration, run func(context.Context)) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ctx.Err() != nil {
-		return
+		return false
 	}
 	g.running.Go(func() {
 		ctx, cancel := context.WithTimeout(g.ctx, timeout)
 		defer cancel()
 		run(ctx)
 	})
+	return true
 }
 
 // Close cancels the tasks and waits for them.

@@ -173,7 +173,8 @@ func TestOverloadedReplicasCauseNoWideSweep(t *testing.T) {
 func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 100, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		for areReferralsFalse, expected := range map[bool]int{false: 0, true: readnet.CohortCount} {
-			client := network.NewSeeker(func(config *seeker.Config) { config.Options.Route = fetch.RouteDirect })
+			// The sample reuses the cached snapshot, because a new search would repair the root cohort's referrals.
+			client := network.NewSeeker(func(config *seeker.Config) { config.Options = seeker.Options{Route: fetch.RouteDirect} })
 			result, err := client.DescribeTopic(t.Context(), network.Topic)
 			if err != nil {
 				t.Fatal(err)
