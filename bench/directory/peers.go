@@ -12,11 +12,13 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 const (
@@ -149,9 +151,11 @@ func (p *population) startPeer(ctx context.Context, operationName string, schedu
 	}
 	seatKey := certificate.GenerateKey()
 	seed := seatKey.Seed()
+	headers := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now})
 	client, err := enrollment.New(enrollment.Config{
 		Genesis: genesis, Client: rpc.NewClient(timedNetwork{endpoint, p}, genesis.NetworkID()), Mux: mux,
-		IdentityKey: ed25519.NewKeyFromSeed(seed[:]), SeatKey: seatKey,
+		IdentityKey: ed25519.NewKeyFromSeed(seed[:]), SeatKey: seatKey, Headers: headers,
+		OnAnnouncement: func(a *message.Announcement) { _, _ = headers.AddHeader(a.Header) }, // honest authorities send no invalid header
 	})
 	if err != nil {
 		return nil, errors.Join(err, endpoint.Close())

@@ -121,7 +121,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 		if seat != nil && (admitted.SeatKey == nil || *admitted.SeatKey != seat.Key) {
 			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
 		}
-		return a.claims.addClaim(queued, time.Now())
+		return a.claims.addClaim(queued)
 	case response.Outcome == message.OutcomeGranted && claim.Topic != nil && !claim.IsRelease():
 		response.Ticket = l.GetTicket(claim)
 		return a.signTicket(l, claim, response.Ticket)

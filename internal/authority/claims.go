@@ -2,7 +2,6 @@ package authority
 
 import (
 	"fmt"
-	"maps"
 	"net/netip"
 	"sync"
 	"time"
@@ -55,14 +54,13 @@ type claimQueue struct {
 	maxCountPerSubnet int
 	// subnetLimiter holds one token per claimWindow. A claim costs 1/maxCountPerSubnet.
 	subnetLimiter *limit.Keyed[netip.Prefix]
+	revoteLimiter *limit.Keyed[claimID]
 	// primary and secondary hold the claims with unverified proofs. isQueued bounds their lengths.
 	primary, secondary chan queuedClaim
 
-	mutex      sync.Mutex
-	verified   []*ledger.Claim
-	isQueued   map[claimID]bool
-	dequeuedAt map[claimID]time.Time
-	sweptAt    time.Time
+	mutex    sync.Mutex
+	verified []*ledger.Claim
+	isQueued map[claimID]bool
 }
 
 func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
@@ -71,22 +69,18 @@ func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 		primary:           make(chan queuedClaim, maxQueuedClaimCount),
 		secondary:         make(chan queuedClaim, maxQueuedClaimCount),
 		isQueued:          make(map[claimID]bool),
-		dequeuedAt:        make(map[claimID]time.Time),
+		revoteLimiter:     limit.NewKeyed[claimID](1/revoteDelay.Seconds(), 1, maxQueuedClaimCount),
 		subnetLimiter:     limit.NewKeyed[netip.Prefix](1/claimWindow.Seconds(), 1, maxQueuedClaimCount),
 	}
 }
 
 // addClaim queues a claim unless it is a repetition.
-func (q *claimQueue) addClaim(queued queuedClaim, now time.Time) error {
+func (q *claimQueue) addClaim(queued queuedClaim) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if now.Sub(q.sweptAt) > claimWindow {
-		q.sweptAt = now
-		maps.DeleteFunc(q.dequeuedAt, func(_ claimID, at time.Time) bool { return now.Sub(at) > revoteDelay })
-	}
 	id, subnet := getClaimID(queued.claim), ledger.GetSubnet(queued.claim.Address)
 	switch {
-	case q.isQueued[id] || now.Sub(q.dequeuedAt[id]) < revoteDelay:
+	case q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
 		return nil
 	case len(q.isQueued) >= maxQueuedClaimCount:
 		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
@@ -112,26 +106,19 @@ func (q *claimQueue) finishVerification(claim *ledger.Claim, needsVote bool) {
 	if needsVote {
 		q.verified = append(q.verified, claim)
 	} else {
-		q.markDequeued(claim, time.Now())
+		delete(q.isQueued, getClaimID(claim))
 	}
 }
 
-// markDequeued requires q.mutex.
-func (q *claimQueue) markDequeued(claim *ledger.Claim, now time.Time) {
-	id := getClaimID(claim)
-	delete(q.isQueued, id)
-	q.dequeuedAt[id] = now
-}
-
 // takeClaims removes one batch of claims that still need votes. If the batch is lost, the peers ask again.
-func (q *claimQueue) takeClaims(l *ledger.Ledger, now time.Time) (claims []ledger.Claim) {
+func (q *claimQueue) takeClaims(l *ledger.Ledger) (claims []ledger.Claim) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.maxCountPerSubnet = claimsPerKey * l.Parameters().MaxKeysPerSubnet
 	for weight := 0; len(q.verified) > 0 && weight < ledger.MaxClaimCount; {
 		claim := q.verified[0]
 		q.verified = q.verified[1:]
-		q.markDequeued(claim, now)
+		delete(q.isQueued, getClaimID(claim))
 		if l.EvaluateClaim(claim) == message.OutcomePending {
 			claims = append(claims, *claim)
 			weight += 1 + len(claim.Issuers) // keeps the batch below ledger.MaxTransactionLength

@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -27,6 +28,9 @@ const (
 	// is repeated after maxProbeDelay. Probes follow check-ins, so a departed peer receives none.
 	minProbeDelay = time.Second
 	maxProbeDelay = 10 * time.Minute
+	// These limit a key's changes of address, so that it cannot fill the probe queue by alternating between ports.
+	addressChangeInterval = time.Minute
+	addressChangeBurst    = 6
 )
 
 // presence is what the authority knows of one peer that offers a seat.
@@ -37,24 +41,16 @@ type presence struct {
 	seenAt      time.Time
 	nextProbeAt time.Time
 	backoff     request.Backoff
-
-	// Another address is accepted changeDelay after createdAt. The delay doubles with each change,
-	// so that a peer cannot fill the probe queue by alternating between ports.
-	createdAt   time.Time
-	changeDelay time.Duration
-}
-
-func increaseChangeDelay(delay time.Duration) time.Duration {
-	return min(max(2*delay, minProbeDelay), maxProbeDelay)
 }
 
 // presenceTable decides the authority's presence votes. A peer is present while it checks in and
 // answers probes. Probes come from a socket that the peer never contacted, so a NAT drops them.
 type presenceTable struct {
-	genesis        *epoch.Genesis
-	probeClient    *rpc.Client
-	probeQueue     chan *presence
-	absenceTimeout time.Duration
+	genesis              *epoch.Genesis
+	probeClient          *rpc.Client
+	probeQueue           chan *presence
+	absenceTimeout       time.Duration
+	addressChangeLimiter *limit.Keyed[record.PublicKey]
 
 	mutex        sync.Mutex
 	peers        map[record.PublicKey]*presence
@@ -64,12 +60,13 @@ type presenceTable struct {
 
 func newPresenceTable(genesis *epoch.Genesis, probeClient *rpc.Client) *presenceTable {
 	return &presenceTable{
-		genesis:        genesis,
-		probeClient:    probeClient,
-		probeQueue:     make(chan *presence, maxQueuedProbeCount),
-		absenceTimeout: genesis.Parameters.GetAbsenceTimeout(),
-		peers:          make(map[record.PublicKey]*presence),
-		outdatedKeys:   make(map[record.PublicKey]bool),
+		genesis:              genesis,
+		probeClient:          probeClient,
+		probeQueue:           make(chan *presence, maxQueuedProbeCount),
+		absenceTimeout:       genesis.Parameters.GetAbsenceTimeout(),
+		addressChangeLimiter: limit.NewKeyed[record.PublicKey](1/addressChangeInterval.Seconds(), addressChangeBurst, maxQueuedProbeCount),
+		peers:                make(map[record.PublicKey]*presence),
+		outdatedKeys:         make(map[record.PublicKey]bool),
 	}
 }
 
@@ -81,15 +78,16 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[key]
-	if p == nil && len(t.peers) >= ledger.MaxMemberCount || p != nil && p.address != address && now.Sub(p.createdAt) < p.changeDelay {
+	if p == nil && len(t.peers) >= ledger.MaxMemberCount {
 		return
 	}
-	if previous := p; previous == nil || previous.address != address {
-		p = &presence{key: key, address: address, isReachable: address == committedVote, createdAt: now}
+	hasMoved := p != nil && p.address != address
+	if hasMoved && !t.addressChangeLimiter.Allow(key, 1) {
+		return
+	}
+	if p == nil || hasMoved {
+		p = &presence{key: key, address: address, isReachable: address == committedVote}
 		p.backoff = request.Backoff{Initial: minProbeDelay, Max: maxProbeDelay}
-		if previous != nil {
-			p.changeDelay = increaseChangeDelay(previous.changeDelay)
-		}
 		t.peers[key] = p
 	}
 	p.seenAt = now

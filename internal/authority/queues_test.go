@@ -30,9 +30,9 @@ func TestCookieIsBoundToSourceAndExpires(t *testing.T) {
 func TestClaimQueueLimitsEachSubnet(t *testing.T) { synctest.Test(t, checkSubnetLimit) }
 
 func checkSubnetLimit(t *testing.T) {
-	q, now := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1}), time.Now()
+	q := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1})
 	addClaim := func(key, subnet byte) error {
-		return q.addClaim(queuedClaim{claim: &ledger.Claim{Key: record.PublicKey{key}, Address: netip.AddrFrom4([4]byte{127, 0, subnet, key})}}, now)
+		return q.addClaim(queuedClaim{claim: &ledger.Claim{Key: record.PublicKey{key}, Address: netip.AddrFrom4([4]byte{127, 0, subnet, key})}})
 	}
 	for i := range byte(2 * claimsPerKey) {
 		if err := addClaim(i/2, 0); err != nil { // a repetition does not count
@@ -78,14 +78,16 @@ func TestAuthorityDoesNotCountItsOwnPauseAsAbsence(t *testing.T) {
 	}
 }
 
-func TestAddressChangesCauseFewProbes(t *testing.T) {
-	table, startedAt := newPresenceTable(&epoch.Genesis{Parameters: epoch.LocalParameters()}, nil), time.Now()
+func TestAddressChangesCauseFewProbes(t *testing.T) { synctest.Test(t, checkAddressChanges) }
+
+func checkAddressChanges(t *testing.T) {
+	table := newPresenceTable(&epoch.Genesis{Parameters: epoch.LocalParameters()}, nil)
 	for port := range uint16(600) {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 1+port)
-		table.recordCheckIn(record.PublicKey{1}, address, netip.AddrPort{}, startedAt.Add(time.Duration(port)*100*time.Millisecond))
+		table.recordCheckIn(record.PublicKey{1}, address, netip.AddrPort{}, time.Now())
+		time.Sleep(100 * time.Millisecond)
 	}
-	// The first address, one immediate change, and one after each delay of 1, 2, 4, 8 and 16 s.
-	if probeCount := len(table.probeQueue); probeCount != 7 {
-		t.Errorf("probeCount=%d in one minute, expected 7", probeCount)
+	if probeCount := len(table.probeQueue); probeCount != 1+addressChangeBurst {
+		t.Errorf("probeCount=%d in one minute, expected %d", probeCount, 1+addressChangeBurst)
 	}
 }

@@ -64,7 +64,7 @@ func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledg
 		return &ledger.Batch{Import: history}
 	}
 	batch := &ledger.Batch{
-		Claims:   s.claims.takeClaims(l, now),
+		Claims:   s.claims.takeClaims(l),
 		Presence: s.presence.takeVotes(l, index, now),
 		Activity: s.activity.takeVotes(l, index, now),
 	}
