@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -80,7 +81,7 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 			return nil, err
 		}
 		grant := &proof.Grant
-		claim.Invitation = &ledger.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
+		claim.Invitation = &rules.Invitation{Key: grant.Key, MaxKeyCount: grant.MaxKeyCount, ExpiresAt: grant.ExpiresAt}
 		claim.Issuers = grant.ListIssuers()
 		if request.Seat == nil { // no cap or probe needs the address, which differs by authority behind a NAT pool
 			claim.Address = netip.IPv4Unspecified()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -78,7 +79,7 @@ func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 func (q *claimQueue) addClaim(queued queuedClaim) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	id, subnet := getClaimID(queued.claim), ledger.GetSubnet(queued.claim.Address)
+	id, subnet := getClaimID(queued.claim), rules.GetSubnet(queued.claim.Address)
 	switch {
 	case q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
 		return nil
@@ -115,13 +116,13 @@ func (q *claimQueue) takeClaims(l *ledger.Ledger) (claims []ledger.Claim) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.maxCountPerSubnet = claimsPerKey * l.Parameters().MaxKeysPerSubnet
-	for weight := 0; len(q.verified) > 0 && weight < ledger.MaxClaimCount; {
+	for weight := 0; len(q.verified) > 0 && weight < rules.MaxClaimCount; {
 		claim := q.verified[0]
 		q.verified = q.verified[1:]
 		delete(q.isQueued, getClaimID(claim))
 		if l.EvaluateClaim(claim) == message.OutcomePending {
 			claims = append(claims, *claim)
-			weight += 1 + len(claim.Issuers) // keeps the batch below ledger.MaxTransactionLength
+			weight += 1 + len(claim.Issuers) // keeps the batch below rules.MaxTransactionLength
 		}
 	}
 	return claims

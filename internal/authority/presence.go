@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -104,11 +105,11 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 }
 
 // getVote requires t.mutex.
-func (t *presenceTable) getVote(key record.PublicKey) ledger.PresenceVote {
+func (t *presenceTable) getVote(key record.PublicKey) rules.PresenceVote {
 	if p := t.peers[key]; p != nil && p.isReachable {
-		return ledger.PresenceVote{Key: key, Address: p.address}
+		return rules.PresenceVote{Key: key, Address: p.address}
 	}
-	return ledger.PresenceVote{Key: key}
+	return rules.PresenceVote{Key: key}
 }
 
 // sendProbes probes the queued peers until ctx ends.
@@ -152,7 +153,7 @@ func (t *presenceTable) recordProbe(p *presence, isAnswered bool) {
 
 // takeVotes removes one batch of votes that differ from those of the authority at index in l.
 // If the batch is lost, the next check-in or sweep finds the difference again.
-func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (votes []ledger.PresenceVote) {
+func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (votes []rules.PresenceVote) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if overdue := now.Sub(t.nextSweepAt); overdue > t.absenceTimeout/4 {
@@ -163,7 +164,7 @@ func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (v
 	}
 	for key := range t.outdatedKeys {
 		switch vote := t.getVote(key); {
-		case len(votes) == ledger.MaxPresenceVoteCount:
+		case len(votes) == rules.MaxPresenceVoteCount:
 			return votes
 		case vote.Address == l.GetPresenceVote(index, key):
 			delete(t.outdatedKeys, key)

@@ -10,7 +10,7 @@ import (
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 
-	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
@@ -22,7 +22,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	c.RPC.ListenAddress = ""
 	c.TxIndex.Indexer = "null"
 	c.Storage.DiscardABCIResponses = true
-	c.Mempool.MaxTxBytes = ledger.MaxTransactionLength
+	c.Mempool.MaxTxBytes = rules.MaxTransactionLength
 	c.Mempool.CacheSize = 2 * maxMempoolCountPerSender * epoch.MaxAuthorityCount // the ledger rejects older batches
 
 	c.P2P.ListenAddress = "tcp://" + listenAddress.String()
@@ -61,7 +61,7 @@ func newGenesisDocument(genesis *epoch.Genesis, authorities epoch.AuthoritySet) 
 	document.ConsensusParams.Evidence.MaxAgeNumBlocks = 100
 	document.ConsensusParams.Evidence.MaxAgeDuration = minBlockInterval // both limits must be exceeded
 	const blockOverhead = 2 << 20                                       // header, commit and evidence
-	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*ledger.MaxTransactionLength + blockOverhead
+	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*rules.MaxTransactionLength + blockOverhead
 	for _, authority := range authorities {
 		document.Validators = append(document.Validators,
 			types.GenesisValidator{PubKey: cometkey.PubKey(authority.ConsensusKey[:]), Power: votingPower})

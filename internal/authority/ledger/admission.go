@@ -2,13 +2,12 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -16,19 +15,8 @@ import (
 const (
 	// MaxMemberCount bounds the number of admitted keys.
 	MaxMemberCount = codec.MaxArrayLength
-	// maxOpenVoteCount bounds the memory that one authority occupies with votes that nobody seconds.
-	maxOpenVoteCount = 1 << 17
-	voteLifetime     = 60_000
-	sweepInterval    = 10_000
+	sweepInterval  = 10_000
 )
-
-// Invitation is the part of a verified invitation that the ledger enforces.
-type Invitation struct {
-	_           struct{} `cbor:",toarray"`
-	Key         record.PublicKey
-	MaxKeyCount uint32
-	ExpiresAt   int64
-}
 
 // Claim states that the holder of Key asked for admission from Address.
 type Claim struct {
@@ -37,7 +25,7 @@ type Claim struct {
 	Address netip.Addr
 	// SeatKey is nil for a peer that takes no seat.
 	SeatKey    *certificate.PublicKey
-	Invitation *Invitation
+	Invitation *rules.Invitation
 	// Issuers holds the keys that signed Invitation.
 	Issuers []record.PublicKey
 	// Topic, if not nil, also asks for a ticket with UnitCount units. With 0 units it releases the topic's slot.
@@ -53,7 +41,7 @@ type member struct {
 	_          struct{} `cbor:",toarray"`
 	Address    netip.Addr
 	SeatKey    *certificate.PublicKey
-	Invitation *Invitation
+	Invitation *rules.Invitation
 	// ExpiresAt is not before that of any slot, so a key counts against its caps while its tickets last.
 	ExpiresAt int64
 	Slots     []topicSlot
@@ -102,27 +90,11 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 }
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
-	voters := l.state.Voters
 	if !claim.Address.IsValid() || l.EvaluateClaim(claim) != message.OutcomePending {
 		return
 	}
-	// Peers can fill an honest authority's table with claims that they send to no other. Refusing
-	// further votes would stop all admissions, whereas a discarded vote is repeated within seconds.
-	if len(voters[sender].Claims) >= maxOpenVoteCount {
-		clear(voters[sender].Claims)
-	}
-	digest := codec.ComputeDigest("cohortnet/claim/1", claim)
-	voters[sender].Claims[digest] = l.state.Time + voteLifetime
-	voteCount := 0
-	for _, v := range voters {
-		if v.Claims[digest] > l.state.Time {
-			voteCount++
-		}
-	}
-	if voteCount >= l.state.Authorities.WeakQuorumSize() {
-		for _, v := range voters {
-			delete(v.Claims, digest)
-		}
+	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
+	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim, l.state.Time) {
 		l.grantClaim(claim)
 	}
 }
@@ -152,11 +124,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 
 // countMember adds m to the derived counts if delta is 1, and removes it if delta is -1.
 func (l *Ledger) countMember(m *member, delta int) {
-	for _, q := range l.listQuotas(m.Address, m.Invitation) {
-		if l.keyCounts[q.scope] += delta; l.keyCounts[q.scope] == 0 {
-			delete(l.keyCounts, q.scope)
-		}
-	}
+	l.keyCounts.CountKey(l.listQuotas(m.Address, m.Invitation), delta)
 	l.countReachability(m, delta)
 }
 
@@ -175,7 +143,7 @@ func (l *Ledger) removeExpired() {
 		}
 	}
 	for _, v := range s.Voters {
-		maps.DeleteFunc(v.Claims, func(_ merkle.Hash, expiresAt int64) bool { return expiresAt <= s.Time })
+		v.Claims.RemoveExpired(s.Time)
 	}
 }
 

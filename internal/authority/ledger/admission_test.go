@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
@@ -70,10 +71,10 @@ func TestCapsLimitKeysPerAddressAndSubnet(t *testing.T) {
 func TestInvitationReplacesAddressCaps(t *testing.T) {
 	c := newChain(t, func(p *epoch.Parameters) { p.RequireInvitation, p.MaxKeysPerAddress = true, 1 })
 	issuers := c.genesis.GetAuthorityKeys()[:2]
-	submit := func(peerIndex int, invitation *Invitation) message.Outcome {
+	submit := func(peerIndex int, invitation *rules.Invitation) message.Outcome {
 		return c.submitClaim(Claim{Key: newClaim(peerIndex).Key, Address: newClaim(0).Address, Invitation: invitation, Issuers: issuers})
 	}
-	invitation := Invitation{Key: record.PublicKey{1}, MaxKeyCount: 2, ExpiresAt: c.now + 60_000}
+	invitation := rules.Invitation{Key: record.PublicKey{1}, MaxKeyCount: 2, ExpiresAt: c.now + 60_000}
 	unilateral := newClaim(0)
 	unilateral.Invitation, unilateral.Issuers = &invitation, []record.PublicKey{issuers[0], issuers[0], {2}}
 	expectEqual(t, "outcome without an invitation", submit(0, nil), message.OutcomeInvitationInvalid)
@@ -106,8 +107,8 @@ func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
 func TestUnsecondedClaimsDoNotBlockAdmission(t *testing.T) {
 	c := newChain(t, nil)
 	for _, v := range c.state.Voters {
-		for i := range maxOpenVoteCount {
-			v.Claims[merkle.Hash{byte(i), byte(i >> 8), byte(i >> 16)}] = c.now + voteLifetime
+		for i := range rules.MaxOpenVoteCount {
+			v.Claims[merkle.Hash{byte(i), byte(i >> 8), byte(i >> 16)}] = c.now + rules.VoteLifetime
 		}
 	}
 	expectEqual(t, "outcome", c.submitClaim(newClaim(0)), message.OutcomeGranted)

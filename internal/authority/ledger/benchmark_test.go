@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 )
@@ -35,7 +36,7 @@ func (m *churnModel) addArrival(batch *Batch) (peerIndex int) {
 
 func (m *churnModel) addTurnover(batch *Batch) {
 	departed := &m.onlineIndexes[m.random.IntN(len(m.onlineIndexes))]
-	batch.Presence = append(batch.Presence, PresenceVote{Key: newClaim(*departed).Key})
+	batch.Presence = append(batch.Presence, rules.PresenceVote{Key: newClaim(*departed).Key})
 	*departed = m.addArrival(batch)
 }
 

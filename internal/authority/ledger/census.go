@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/record"
 )
 
@@ -43,8 +44,8 @@ func (l *Ledger) TakeCensus() Census {
 			census.Versions[m.Versions.GetNewest()]++
 		}
 		if !m.Address.IsUnspecified() {
-			subnets.addCounts(GetSubnet(m.Address), counts)
-			networks.addCounts(maskAddress(m.Address, 16, 32), counts)
+			subnets.addCounts(rules.GetSubnet(m.Address), counts)
+			networks.addCounts(rules.MaskAddress(m.Address, 16, 32), counts)
 		}
 		if m.Invitation != nil {
 			invitations.addCounts(m.Invitation.Key, counts)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
@@ -44,7 +45,7 @@ func TestSilenceAloneStartsNoEarlyEpoch(t *testing.T) {
 	c, members := newDepartureChain(t)
 	var batch Batch
 	for _, member := range members[:6] {
-		batch.Presence = append(batch.Presence, PresenceVote{Key: member.IdentityKey})
+		batch.Presence = append(batch.Presence, rules.PresenceVote{Key: member.IdentityKey})
 	}
 	c.commitUnanimously(batch)
 	c.commitFor(10_000)

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -17,7 +18,7 @@ import (
 type exclusion struct {
 	_          struct{} `cbor:",toarray"`
 	Address    netip.Addr
-	Invitation *Invitation
+	Invitation *rules.Invitation
 	ExpiresAt  int64
 	// Generation is that of the first header that lists the key.
 	Generation uint64

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -145,7 +146,7 @@ func (l *Ledger) ListTallies() (tallies []*Tally) {
 				byProposal[vote.Proposal] = tally
 				tallies = append(tallies, tally)
 			}
-			if _, hasVoted := findSignature(tally.Votes, index); !hasVoted {
+			if _, hasVoted := rules.FindSignature(tally.Votes, index); !hasVoted {
 				tally.Votes = append(tally.Votes, epoch.AuthoritySignature{Authority: uint8(index), Signature: vote.Signature})
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -96,7 +97,7 @@ func newProviderClaim(peerIndex int) Claim {
 }
 
 func attachInvitation(claim Claim, issuerNumbers ...int) Claim {
-	claim.Invitation = &Invitation{Key: record.PublicKey{1}, MaxKeyCount: 100, ExpiresAt: math.MaxInt64}
+	claim.Invitation = &rules.Invitation{Key: record.PublicKey{1}, MaxKeyCount: 100, ExpiresAt: math.MaxInt64}
 	for _, number := range issuerNumbers {
 		_, issuer := newTestAuthority(number)
 		claim.Issuers = append(claim.Issuers, issuer.Key)

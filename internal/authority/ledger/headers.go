@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,25 +94,6 @@ func (l *Ledger) listAffectedCohorts(header *epoch.Header) []int {
 		return listIndexes(0, len(header.Cohorts))
 	}
 	return header.Layout.ListChangedCohorts(&cmp.Or(l.GetLatestHeader(), header).Layout)
-}
-
-// findSignature searches signatures, which are in ascending authority order, like slices.BinarySearch.
-func findSignature(signatures []epoch.AuthoritySignature, authorityIndex int) (position int, found bool) {
-	return slices.BinarySearchFunc(signatures, authorityIndex, func(s epoch.AuthoritySignature, index int) int {
-		return cmp.Compare(int(s.Authority), index)
-	})
-}
-
-func (l *Ledger) applyHeaderSignature(sender int, signature *[ed25519.SignatureSize]byte) {
-	draft := l.state.Draft
-	if draft == nil || signature == nil || len(draft.Signatures) >= l.state.Authorities.QuorumSize() {
-		return
-	}
-	digest := draft.Header.ComputeDigest()
-	position, hasSigned := findSignature(draft.Signatures, sender)
-	if !hasSigned && l.state.Authorities[sender].Key.VerifySignature(digest[:], signature[:]) {
-		draft.Signatures = slices.Insert(draft.Signatures, position, epoch.AuthoritySignature{Authority: uint8(sender), Signature: *signature})
-	}
 }
 
 func (l *Ledger) publishDraft() {

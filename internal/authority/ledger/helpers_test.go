@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -139,7 +140,7 @@ func newClaim(peerIndex int) Claim {
 func addPeer(batch *Batch, claim Claim, seatKey certificate.PublicKey) {
 	claim.SeatKey = &seatKey
 	batch.Claims = append(batch.Claims, claim)
-	batch.Presence = append(batch.Presence, PresenceVote{Key: claim.Key, Address: netip.AddrPortFrom(claim.Address, testPort)})
+	batch.Presence = append(batch.Presence, rules.PresenceVote{Key: claim.Key, Address: netip.AddrPortFrom(claim.Address, testPort)})
 }
 
 func newJoinBatch(firstIndex, peerCount int) (batch Batch) {
@@ -152,7 +153,7 @@ func newJoinBatch(firstIndex, peerCount int) (batch Batch) {
 
 func newDepartureBatch(firstIndex, peerCount int) (batch Batch) {
 	for i := range peerCount {
-		batch.Presence = append(batch.Presence, PresenceVote{Key: newClaim(firstIndex + i).Key})
+		batch.Presence = append(batch.Presence, rules.PresenceVote{Key: newClaim(firstIndex + i).Key})
 	}
 	return batch
 }

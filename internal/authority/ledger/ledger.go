@@ -11,10 +11,10 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -41,7 +41,7 @@ type state struct {
 	SweptAt int64
 
 	Import      *pendingImport // nil once it is finished
-	SeedKeys    seedKeys
+	SeedKeys    rules.SeedKeys
 	Shuffle     *pendingShuffle
 	Draft       *epoch.SignedHeader    // lacks a quorum of signatures
 	Headers     []epoch.SignedHeader   // ascending
@@ -65,12 +65,11 @@ type state struct {
 type voter struct {
 	// Sequence is that of the latest applied batch.
 	Sequence uint64
-	// Claims maps the digests of the claims that still lack f+1 votes to the votes' expiry times.
-	Claims map[merkle.Hash]int64
-	Ballot Ballot
+	Claims   rules.OpenVotes
+	Ballot   Ballot
 }
 
-func newVoter() voter { return voter{Claims: make(map[merkle.Hash]int64)} }
+func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }
 
 // Ledger is one replica of the state machine. ExecuteBlock needs exclusive access; the other
 // methods only read. Callers must not modify what they return.
@@ -79,7 +78,7 @@ type Ledger struct {
 	state   state
 
 	// Derived from state.
-	keyCounts          map[quotaScope]int
+	keyCounts          rules.KeyCounts
 	reachableKeyCounts map[host]int
 	demand             *demand
 	// sharedUnitCount sums the units that keys have beyond their reserved ones.
@@ -94,7 +93,7 @@ func New(genesis *epoch.Genesis) *Ledger {
 		Authorities: slices.Clone(genesis.Authorities),
 		Governance:  newGovernance(genesis),
 		Members:     make(map[record.PublicKey]*member),
-		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
+		SeedKeys:    rules.NewSeedKeys(len(genesis.Authorities)),
 		Import:      &pendingImport{Drafts: make(map[int]*epoch.Header)},
 		Descriptors: make(map[merkle.Hash][]byte),
 	}
@@ -125,7 +124,7 @@ func newFromState(genesis *epoch.Genesis, s state) *Ledger {
 
 // recountMembers rebuilds the counts that are derived from the members and the parameters.
 func (l *Ledger) recountMembers() {
-	l.keyCounts = make(map[quotaScope]int)
+	l.keyCounts = make(rules.KeyCounts)
 	l.reachableKeyCounts = make(map[host]int)
 	l.demand = newDemand(l.Parameters())
 	l.sharedUnitCount = 0
@@ -150,17 +149,7 @@ func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 
-	var digests []merkle.Hash
-	hasSubmitted := make([]bool, len(s.Authorities))
-	for _, encoded := range transactions[:min(len(transactions), len(s.Authorities))] {
-		envelope, err := l.verifyTransaction(encoded)
-		if err != nil || hasSubmitted[envelope.Authority] {
-			continue
-		}
-		hasSubmitted[envelope.Authority] = true
-		l.applyTransaction(envelope)
-		digests = append(digests, sha256.Sum256(encoded))
-	}
+	digests := l.newVerifier().ApplyBlock(transactions, l.applyTransaction)
 	l.depletedCohorts = l.listDepletedCohorts()
 	l.advanceSchedule()
 	l.demand.trackHeaders(l.listUpcomingHeaders())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -37,7 +38,7 @@ func TestReplayedAndAlteredTransactionsAreRejected(t *testing.T) {
 	for offset := range valid {
 		altered := bytes.Clone(valid)
 		altered[offset] ^= 1
-		if _, err := c.CheckTransaction(altered); !errors.Is(err, ErrInvalidTransaction) {
+		if _, err := c.CheckTransaction(altered); !errors.Is(err, rules.ErrInvalidTransaction) {
 			t.Errorf("altered offset=%d: error=%v, expected ErrInvalidTransaction", offset, err)
 		}
 	}
@@ -117,7 +118,7 @@ func FuzzBatch(f *testing.F) {
 		requireSuccess(t, err)
 		getCounts := func() [3]int { return [3]int{l.MemberCount(), l.RosterSize(), len(l.Replacements())} }
 		expected := getCounts()
-		l.applyTransaction(&transaction{Batch: encodedBatch})
+		l.applyTransaction(&rules.Transaction{Batch: encodedBatch})
 		l.ExecuteBlock(l.Time(), [][]byte{encodedBatch})
 		expectEqual(t, "member, roster and replacement counts", getCounts(), expected)
 		_, err = Decode(c.genesis, l.Encode())

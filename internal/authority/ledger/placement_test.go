@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -36,7 +37,7 @@ func (c *chain) commitClaims(claims []Claim) []Claim { return c.commitClaimsWith
 
 func (c *chain) commitClaimsWith(batch Batch, claims []Claim) []Claim {
 	for i := range claims {
-		if len(batch.Claims) < MaxClaimCount && c.EvaluateClaim(&claims[i]) == message.OutcomePending {
+		if len(batch.Claims) < rules.MaxClaimCount && c.EvaluateClaim(&claims[i]) == message.OutcomePending {
 			batch.Claims = append(batch.Claims, claims[i])
 		}
 	}

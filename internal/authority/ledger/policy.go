@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -128,7 +129,7 @@ func (p *Policy) applyProposal(proposal *Proposal) {
 	}
 }
 
-func (p *Policy) isBanned(key record.PublicKey, address netip.Addr, invitation *Invitation) bool {
+func (p *Policy) isBanned(key record.PublicKey, address netip.Addr, invitation *rules.Invitation) bool {
 	return p.BannedKeys[key] || invitation != nil && p.RevokedInvitations[invitation.Key] ||
 		slices.ContainsFunc(p.BannedSubnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
 }

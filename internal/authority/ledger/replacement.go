@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -124,7 +125,7 @@ func (l *Ledger) applyReplacement(tally *Tally) {
 	if tally.Proposal.Action == ActionMove {
 		return
 	}
-	s.SeedKeys = newSeedKeys(len(s.Authorities))
+	s.SeedKeys = rules.NewSeedKeys(len(s.Authorities))
 	s.Voters = reindexByAuthority(s.Voters, previous, s.Authorities, newVoter())
 	for _, m := range s.Members {
 		m.Ports = reindexByAuthority(m.Ports, previous, s.Authorities, 0)

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -35,10 +36,10 @@ func TestMoreKeysWinAHostNoMoreSeatsOrReplicaSlots(t *testing.T) {
 		for index := range header.Cohorts {
 			cohort, isReplica := c.getCohort(header, index), make(map[netip.Prefix]bool)
 			for _, member := range cohort.Members {
-				isSeated[getHostPrefix(member.Address.Addr())] = true
+				isSeated[rules.GetHostPrefix(member.Address.Addr())] = true
 			}
 			for _, address := range cohort.Replicas {
-				isReplica[getHostPrefix(address.Addr())] = true
+				isReplica[rules.GetHostPrefix(address.Addr())] = true
 			}
 			expectEqual(t, name+" hosts in a replica pool", len(isReplica), len(cohort.Replicas))
 		}

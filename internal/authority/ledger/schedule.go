@@ -40,7 +40,7 @@ func (l *Ledger) advanceSchedule() {
 			l.publishDraft()
 		}
 	case s.Shuffle != nil:
-		if seed, ok := l.recoverSeed(); ok {
+		if seed, ok := s.Shuffle.RecoverSeed(&s.SeedKeys); ok {
 			l.draftShuffle(seed)
 		}
 	default:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -137,13 +138,13 @@ func TestPeersThatLeftDuringAnAuthorityOutageReceiveNoSeats(t *testing.T) {
 // The statistic has 49 degrees of freedom and exceeds 100 with probability 2e-5 per seat tested.
 func TestSeatsAreUniformAndDistinct(t *testing.T) {
 	const rosterSize, cohortSize, trialCount, maxChiSquare = 50, 20, 5000, 100
-	shuffle := &pendingShuffle{Indexes: listIndexes(0, 3)}
+	var roster []epoch.Member
 	for i := range rosterSize {
-		shuffle.Roster = append(shuffle.Roster, epoch.Member{IdentityKey: record.PublicKey{byte(i)}})
+		roster = append(roster, epoch.Member{IdentityKey: record.PublicKey{byte(i)}})
 	}
 	var counts [3][rosterSize]float64
 	for trial := range trialCount {
-		for index, members := range (shuffler{shuffle, codec.ComputeDigest("seed", trial)}).drawCohorts(cohortSize) {
+		for index, members := range rules.NewShuffler(&epoch.Parameters{CohortSize: cohortSize}, roster, codec.ComputeDigest("seed", trial)).DrawCohorts(len(counts)) {
 			counts[index][members[index].IdentityKey[0]]++
 			isSeated := make(map[epoch.Member]bool)
 			for _, member := range members {
@@ -172,13 +173,13 @@ func TestReplicaPoolsOutlastEpochs(t *testing.T) {
 	c.commitUnanimously(newDepartureBatch(0, departureCount))
 	header := c.commitUntilHeader()
 
-	isIneligible := collectCoordinators(c.getCohort(header, 0).Members, c.getCohort(header, 1).Members)
+	isIneligible := rules.CollectCoordinators(c.getCohort(header, 0).Members, c.getCohort(header, 1).Members)
 	for i := range departureCount {
 		isIneligible[netip.AddrPortFrom(newClaim(i).Address, testPort)] = true
 	}
 	isHolder := make(map[netip.AddrPort]bool)
 	for slot, address := range c.getCohort(header, 0).Replicas {
-		mustStay := !isIneligible[before[slot]] && (int(header.Epoch)+slot)%replicaTermEpochCount != 0
+		mustStay := !isIneligible[before[slot]] && (int(header.Epoch)+slot)%rules.ReplicaTermEpochCount != 0
 		if !address.IsValid() || isIneligible[address] || mustStay && address != before[slot] {
 			t.Errorf("slot=%d passed from %s to %s, mustStay=%t", slot, before[slot], address, mustStay)
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 
 	"example.com/cohortnet/internal/authority/beacon"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -24,14 +25,14 @@ func (s *Signer) FindIndex(l *Ledger) int {
 // SignBatch returns batch as the signer's next transaction.
 func (s *Signer) SignBatch(l *Ledger, batch *Batch) []byte {
 	index := s.FindIndex(l)
-	t := transaction{
+	t := rules.Transaction{
 		Version:   formatVersion,
 		Authority: uint8(index),
 		Sequence:  l.GetSequence(index) + 1,
 		Height:    l.state.Height,
 		Batch:     codec.Encode(batch),
 	}
-	copy(t.Signature[:], ed25519.Sign(s.SigningKey, t.computeDigest(l.genesis.NetworkID())))
+	copy(t.Signature[:], ed25519.Sign(s.SigningKey, t.ComputeDigest(l.genesis.NetworkID())))
 	return codec.Encode(&t)
 }
 
@@ -40,7 +41,7 @@ func (s *Signer) SignBatch(l *Ledger, batch *Batch) []byte {
 func (s *Signer) AddContributions(l *Ledger, batch *Batch) error {
 	index := s.FindIndex(l)
 	if draft := l.state.Draft; draft != nil {
-		if _, hasSigned := findSignature(draft.Signatures, index); !hasSigned {
+		if _, hasSigned := rules.FindSignature(draft.Signatures, index); !hasSigned {
 			batch.HeaderSignature = new(epoch.SignAsAuthority(index, s.SigningKey, draft.Header.ComputeDigest()).Signature)
 		}
 	}

@@ -1,32 +1,20 @@
 package legacy
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 )
 
 const (
 	// maxMemberCount bounds the number of admitted keys.
 	maxMemberCount = 1 << 20
-	// maxOpenVoteCount bounds the memory that one authority occupies with votes that nobody seconds.
-	maxOpenVoteCount = 1 << 17
-	voteLifetime     = 60_000
-	sweepInterval    = 10_000
+	sweepInterval  = 10_000
 )
-
-// Invitation is the part of a verified invitation that the ledger enforces.
-type Invitation struct {
-	_           struct{} `cbor:",toarray"`
-	Key         record.PublicKey
-	MaxKeyCount uint32
-	ExpiresAt   int64
-}
 
 // Claim states that the holder of Key asked for admission from Address.
 type Claim struct {
@@ -35,7 +23,7 @@ type Claim struct {
 	Address netip.Addr
 	// SeatKey is nil for a peer that takes no seat.
 	SeatKey    *certificate.PublicKey
-	Invitation *Invitation
+	Invitation *rules.Invitation
 	// Issuers holds the keys that signed Invitation.
 	Issuers []record.PublicKey
 	// Topic, if not nil, also asks for a topic slot.
@@ -46,7 +34,7 @@ type member struct {
 	_          struct{} `cbor:",toarray"`
 	Address    netip.Addr
 	SeatKey    *certificate.PublicKey
-	Invitation *Invitation
+	Invitation *rules.Invitation
 	// ExpiresAt is not before that of any slot, so a key counts against its caps while its tickets last.
 	ExpiresAt int64
 	Slots     []topicSlot
@@ -77,6 +65,15 @@ func (l *Ledger) isGrantable(claim *Claim) bool {
 	default:
 		return l.isWithinQuotas(m, claim)
 	}
+}
+
+// isWithinQuotas reports whether claim exceeds no cap. m is nil for a new key.
+func (l *Ledger) isWithinQuotas(m *member, claim *Claim) bool {
+	var current []rules.Quota
+	if m != nil {
+		current = rules.ListQuotas(&l.genesis.Parameters, m.Address, m.Invitation)
+	}
+	return l.keyCounts.EvaluateQuotas(current, rules.ListQuotas(&l.genesis.Parameters, claim.Address, claim.Invitation)) == message.OutcomePending
 }
 
 func (l *Ledger) includesHonestAuthority(keys []record.PublicKey) bool {
@@ -117,27 +114,11 @@ func (m *member) chooseSlot(topic record.TopicID, now int64) int {
 }
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
-	voters := l.state.Voters
 	if !claim.Address.IsValid() || !l.isGrantable(claim) {
 		return
 	}
-	// Peers can fill an honest authority's table with claims that they send to no other. Refusing
-	// further votes would stop all admissions, whereas a discarded vote is repeated within seconds.
-	if len(voters[sender].Claims) >= maxOpenVoteCount {
-		clear(voters[sender].Claims)
-	}
-	digest := codec.ComputeDigest("cohortnet/claim/1", claim)
-	voters[sender].Claims[digest] = l.state.Time + voteLifetime
-	voteCount := 0
-	for _, v := range voters {
-		if v.Claims[digest] > l.state.Time {
-			voteCount++
-		}
-	}
-	if voteCount >= l.state.Authorities.WeakQuorumSize() {
-		for _, v := range voters {
-			delete(v.Claims, digest)
-		}
+	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
+	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim, l.state.Time) {
 		l.grantClaim(claim)
 	}
 }
@@ -168,11 +149,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 
 // countMember adds m to the derived counts if delta is 1, and removes it if delta is -1.
 func (l *Ledger) countMember(m *member, delta int) {
-	for _, q := range l.listQuotas(m.Address, m.Invitation) {
-		if l.keyCounts[q.scope] += delta; l.keyCounts[q.scope] == 0 {
-			delete(l.keyCounts, q.scope)
-		}
-	}
+	l.keyCounts.CountKey(rules.ListQuotas(&l.genesis.Parameters, m.Address, m.Invitation), delta)
 	l.countReachability(m, delta)
 }
 
@@ -189,6 +166,6 @@ func (l *Ledger) removeExpired() {
 		}
 	}
 	for _, v := range s.Voters {
-		maps.DeleteFunc(v.Claims, func(_ merkle.Hash, expiresAt int64) bool { return expiresAt <= s.Time })
+		v.Claims.RemoveExpired(s.Time)
 	}
 }

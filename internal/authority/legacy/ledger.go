@@ -1,17 +1,17 @@
 // Package legacy replays the blocks that an authority stored under version 1 of the ledger, whose headers
 // and descriptors exist only as a result of that replay. It runs once, when the authority is upgraded.
 //
-// The stored blocks carry the state hashes of these exact rules, so nothing here may change or follow
-// package ledger.
+// The stored blocks carry the state hashes of these exact rules, so nothing here may change. Package rules
+// holds those that the current version shares.
 package legacy
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -36,7 +36,7 @@ type state struct {
 	Members map[record.PublicKey]*member
 	SweptAt int64
 
-	SeedKeys    seedKeys
+	SeedKeys    rules.SeedKeys
 	Load        load
 	Shuffle     *pendingShuffle
 	Draft       *epoch.SignedHeader  // lacks a quorum of signatures
@@ -48,13 +48,12 @@ type state struct {
 // voter is what the ledger records of one authority.
 type voter struct {
 	// Sequence is that of the latest applied batch.
-	Sequence uint64
-	// Claims maps the digests of the claims that still lack f+1 votes to the votes' expiry times.
-	Claims      map[merkle.Hash]int64
+	Sequence    uint64
+	Claims      rules.OpenVotes
 	Replacement *epoch.Replacement
 }
 
-func newVoter() voter { return voter{Claims: make(map[merkle.Hash]int64)} }
+func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }
 
 // Ledger is the state machine of version 1.
 type Ledger struct {
@@ -62,7 +61,7 @@ type Ledger struct {
 	state   state
 
 	// Derived from state.
-	keyCounts      map[quotaScope]int
+	keyCounts      rules.KeyCounts
 	reachableCount int
 	cohorts        map[uint64][]*epoch.Cohort // of the two latest epochs
 }
@@ -72,7 +71,7 @@ func New(genesis *epoch.Genesis) *Ledger {
 	initial := state{
 		Authorities: slices.Clone(genesis.Authorities),
 		Members:     make(map[record.PublicKey]*member),
-		SeedKeys:    newSeedKeys(len(genesis.Authorities)),
+		SeedKeys:    rules.NewSeedKeys(len(genesis.Authorities)),
 		Load:        load{Shards: make(map[epoch.ShardID]observation), Cohorts: make(map[int]observation)},
 		Descriptors: make(map[uint64][][]byte),
 	}
@@ -95,7 +94,7 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 }
 
 func newFromState(genesis *epoch.Genesis, s state) *Ledger {
-	l := &Ledger{genesis: genesis, state: s, keyCounts: make(map[quotaScope]int), cohorts: make(map[uint64][]*epoch.Cohort)}
+	l := &Ledger{genesis: genesis, state: s, keyCounts: make(rules.KeyCounts), cohorts: make(map[uint64][]*epoch.Cohort)}
 	for _, m := range s.Members {
 		l.countMember(m, 1)
 	}
@@ -111,17 +110,7 @@ func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 
-	var digests []merkle.Hash
-	hasSubmitted := make([]bool, len(s.Authorities))
-	for _, encoded := range transactions[:min(len(transactions), len(s.Authorities))] {
-		envelope, err := l.verifyTransaction(encoded)
-		if err != nil || hasSubmitted[envelope.Authority] {
-			continue
-		}
-		hasSubmitted[envelope.Authority] = true
-		l.applyTransaction(envelope)
-		digests = append(digests, sha256.Sum256(encoded))
-	}
+	digests := l.newVerifier().ApplyBlock(transactions, l.applyTransaction)
 	l.advanceSchedule()
 
 	// An empty block keeps the hash, because CometBFT follows every change with another block.

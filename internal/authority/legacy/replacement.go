@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
@@ -80,13 +81,13 @@ func (l *Ledger) applyAgreedReplacement() {
 	s.Succession.Replacements = append(s.Succession.Replacements, *replacement)
 	s.Succession.RetiredKeys = append(s.Succession.RetiredKeys, retiredKey{s.Authorities[replacement.Index].Key, s.Time})
 	s.Authorities = l.buildAuthoritySet(replacement)
-	s.SeedKeys = newSeedKeys(len(s.Authorities))
+	s.SeedKeys = rules.NewSeedKeys(len(s.Authorities))
 	s.Voters[replacement.Index] = newVoter()
 	for i := range s.Voters {
 		s.Voters[i].Replacement = nil
 	}
 	for key := range l.iterateReachableKeys(int(replacement.Index)) {
-		l.applyPresenceVote(int(replacement.Index), PresenceVote{Key: key})
+		l.applyPresenceVote(int(replacement.Index), rules.PresenceVote{Key: key})
 	}
 }
 

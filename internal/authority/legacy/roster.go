@@ -6,19 +6,13 @@ import (
 	"net/netip"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
 
-// PresenceVote states at which address the sender reaches a member. A zero Address withdraws the vote.
-type PresenceVote struct {
-	_       struct{} `cbor:",toarray"`
-	Key     record.PublicKey
-	Address netip.AddrPort
-}
-
 // isApplicableVote reports whether vote concerns a member that offers a seat at the vote's IP address.
-func (l *Ledger) isApplicableVote(vote PresenceVote) bool {
+func (l *Ledger) isApplicableVote(vote rules.PresenceVote) bool {
 	m := l.state.Members[vote.Key]
 	return m != nil && m.SeatKey != nil && (vote.Address.Port() == 0 || vote.Address.Addr() == m.Address)
 }
@@ -34,7 +28,7 @@ func (l *Ledger) iterateReachableKeys(index int) iter.Seq[record.PublicKey] {
 	}
 }
 
-func (l *Ledger) applyPresenceVote(sender int, vote PresenceVote) {
+func (l *Ledger) applyPresenceVote(sender int, vote rules.PresenceVote) {
 	if l.isApplicableVote(vote) {
 		m := l.state.Members[vote.Key]
 		l.countReachability(m, -1)
@@ -49,21 +43,9 @@ func (l *Ledger) countReachability(m *member, delta int) {
 	}
 }
 
-// findAgreedPort returns a port at which f+1 authorities reach m, or 0. With that threshold f liars
-// can neither add a peer to the roster nor remove one.
+// findAgreedPort returns a port at which f+1 authorities reach m, or 0.
 func (l *Ledger) findAgreedPort(m *member) uint16 {
-	for i, port := range m.Ports {
-		voteCount := 0
-		for _, other := range m.Ports[i:] {
-			if other == port {
-				voteCount++
-			}
-		}
-		if port != 0 && voteCount >= l.state.Authorities.WeakQuorumSize() {
-			return port
-		}
-	}
-	return 0
+	return rules.FindAgreedPort(l.state.Authorities, m.Ports)
 }
 
 // buildRoster returns the reachable members in key order.

@@ -1,11 +1,8 @@
 package legacy
 
 import (
-	"cmp"
-	"crypto/ed25519"
 	"fmt"
 	"maps"
-	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 )
@@ -55,7 +52,7 @@ func (l *Ledger) advanceSchedule() {
 			l.publishDraft()
 		}
 	case s.Shuffle != nil:
-		if seed, ok := l.recoverSeed(); ok {
+		if seed, ok := s.Shuffle.RecoverSeed(&s.SeedKeys); ok {
 			l.draftEpoch(seed)
 		}
 	default:
@@ -144,25 +141,6 @@ func (l *Ledger) draftHeader(header epoch.Header, lead int64) {
 	header.ExpiresAt = header.ActivatesAt + l.genesis.Parameters.HeaderLifetime
 	header.TicketSigners, header.Replacements = l.listValidTicketSigners(), l.Replacements()
 	l.state.Draft = &epoch.SignedHeader{Header: header}
-}
-
-// findSignature searches signatures, which are in ascending authority order, like slices.BinarySearch.
-func findSignature(signatures []epoch.AuthoritySignature, authorityIndex int) (position int, found bool) {
-	return slices.BinarySearchFunc(signatures, authorityIndex, func(s epoch.AuthoritySignature, index int) int {
-		return cmp.Compare(int(s.Authority), index)
-	})
-}
-
-func (l *Ledger) applyHeaderSignature(sender int, signature *[ed25519.SignatureSize]byte) {
-	draft := l.state.Draft
-	if draft == nil || signature == nil || len(draft.Signatures) >= l.state.Authorities.QuorumSize() {
-		return
-	}
-	digest := draft.Header.ComputeDigest()
-	position, hasSigned := findSignature(draft.Signatures, sender)
-	if !hasSigned && l.state.Authorities[sender].Key.VerifySignature(digest[:], signature[:]) {
-		draft.Signatures = slices.Insert(draft.Signatures, position, epoch.AuthoritySignature{Authority: uint8(sender), Signature: *signature})
-	}
 }
 
 func (l *Ledger) publishDraft() {

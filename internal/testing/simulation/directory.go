@@ -8,6 +8,7 @@ import (
 
 	"example.com/cohortnet/internal/authority/beacon"
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -94,11 +95,11 @@ func (d *directory) addToRoster(n *node) {
 	claim := newClaim(n.keys.Identity)
 	claim.SeatKey = new(n.keys.Seat.PublicKey())
 	d.batch.Claims = append(d.batch.Claims, claim)
-	d.batch.Presence = append(d.batch.Presence, ledger.PresenceVote{Key: claim.Key, Address: getAddress(n.index)})
+	d.batch.Presence = append(d.batch.Presence, rules.PresenceVote{Key: claim.Key, Address: getAddress(n.index)})
 }
 
 func (d *directory) removeFromRoster(n *node) {
-	d.batch.Presence = append(d.batch.Presence, ledger.PresenceVote{Key: record.GetPublicKey(n.keys.Identity)})
+	d.batch.Presence = append(d.batch.Presence, rules.PresenceVote{Key: record.GetPublicKey(n.keys.Identity)})
 }
 
 // requestTicket calls onTicket once the ledger grants key a ticket for topic.
@@ -121,7 +122,7 @@ func (d *directory) commitBlock() {
 		return
 	}
 	for _, request := range d.ticketRequests {
-		if len(d.batch.Claims) < ledger.MaxClaimCount && d.ledger.EvaluateClaim(&request.claim) == message.OutcomePending {
+		if len(d.batch.Claims) < rules.MaxClaimCount && d.ledger.EvaluateClaim(&request.claim) == message.OutcomePending {
 			d.batch.Claims = append(d.batch.Claims, request.claim)
 		}
 	}
