@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
@@ -19,18 +18,14 @@ import (
 )
 
 const (
-	// announcementsPerSecond reaches the seats of two default epochs in about 1 s. With the
-	// transport's timeout it also bounds the calls in flight.
-	announcementsPerSecond = 5000
-	announcementBurst      = 64
-	announceAttemptCount   = 3
-	announceRetryDelay     = 500 * time.Millisecond
+	// Announcements take half of the time until activation, but at least minAnnouncementDuration. They have
+	// priority, so a faster sender would fill its uplink and shed every first lookup meanwhile.
+	minAnnouncementDuration = time.Second
+	announcementBurst       = 32
+	announceAttemptCount    = 3
+	announceRetryDelay      = 500 * time.Millisecond
 	// backupDelay lets the header of a recipient's first authority arrive before the others announce it.
 	backupDelay = 400 * time.Millisecond
-	// After announcementBatchCount headers, the replies to seekers have their turn. They may
-	// take maxReplyShareFactor times as long.
-	announcementBatchCount = 8
-	maxReplyShareFactor    = 2
 	// maxAnnouncementAge is the time since activation after which only check-ins spread a header.
 	maxAnnouncementAge = time.Minute
 )
@@ -82,22 +77,15 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 // sendAnnouncements returns when every recipient has acknowledged g or has had all attempts.
 func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipients []recipient) {
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true})
-	limiter := rate.NewLimiter(announcementsPerSecond, announcementBurst)
+	duration := max(time.Until(time.UnixMilli(g.signed.Header.ActivatesAt))/2, minAnnouncementDuration)
+	limiter := rate.NewLimiter(rate.Limit(float64(len(recipients))/duration.Seconds()), announcementBurst)
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	headerLength, headerCount := len(codec.Encode(&g.signed)), 0
 	for _, to := range recipients {
 		if limiter.Wait(ctx) != nil {
 			return
 		}
 		calls.Go(func() { p.sendAnnouncement(ctx, g, to) })
-		if to.isBackup {
-			continue
-		}
-		headerCount++
-		if headerCount%announcementBatchCount == 0 {
-			p.waitForEgress(ctx, announcementBatchCount*headerLength)
-		}
 	}
 }
 
@@ -114,18 +102,6 @@ func (p *publisher) sendAnnouncement(ctx context.Context, g *generation, to reci
 		if err == nil && response.NeedsHeader && announcement.Header == nil {
 			announcement.Header = &g.signed
 		} else if err == nil || backoff.Wait(ctx) != nil {
-			return
-		}
-	}
-}
-
-// waitForEgress lets the queue drain after a batch of batchLength bytes. Announcements have priority,
-// so a backlog of them would shed every first lookup.
-func (p *publisher) waitForEgress(ctx context.Context, batchLength int) {
-	batchTime := time.Duration(8*batchLength) * time.Second / time.Duration(p.client.GetEgress().BitsPerSecond)
-	const pollsPerBatch = 2
-	for range pollsPerBatch * (1 + maxReplyShareFactor) {
-		if request.Sleep(ctx, batchTime/pollsPerBatch) != nil || p.client.GetEgress().QueuedSize == 0 {
 			return
 		}
 	}

@@ -33,7 +33,8 @@ type fixture struct {
 	key       ed25519.PrivateKey
 	authority *Resolver
 	// uploadCount is the number of descriptors that the authority has sent.
-	uploadCount atomic.Int64
+	uploadCount        atomic.Int64
+	authorityCallCount atomic.Int64
 	// leadTime is the delay from publishEpoch to activation.
 	leadTime time.Duration
 }
@@ -49,6 +50,7 @@ func newFixture(t testing.TB) *fixture {
 	mux := rpc.NewMux(f.genesis.NetworkID())
 	f.authority = New(Config{Genesis: f.genesis, Now: time.Now, Mux: mux})
 	f.network.SetHandler(authorityIndex, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
+		f.authorityCallCount.Add(1)
 		frame := mux.Serve(ctx, from, request)
 		if response, err := rpc.Resolve.DecodeResponse(frame); err == nil && len(response.Descriptor) > 0 {
 			f.uploadCount.Add(1)

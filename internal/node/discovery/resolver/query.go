@@ -48,6 +48,8 @@ type query struct {
 	// sufficientAnswerCount valid answers, unless it is 0, also end the query. So
 	// do fewer, if the other candidates are unreachable.
 	sufficientAnswerCount int
+	// sparesAuthorities omits the authorities once any peer has answered.
+	sparesAuthorities bool
 
 	answerCount int
 	// replicas is taken from the last valid response.
@@ -95,7 +97,13 @@ func (r *Resolver) listTiers(q *query) []request.Tier {
 	}
 	// Bootstrap addresses precede the contacts, which may all be dead after a long absence.
 	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.BootstrapAddresses, maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
-	authorities := request.NewTier(r.listAuthorities())
+	addresses := r.listAuthorities()
+	authorities := request.Tier{List: func() []netip.AddrPort {
+		if q.sparesAuthorities && q.answerCount > 0 {
+			return nil
+		}
+		return addresses
+	}}
 	peers.Quota, authorities.Quota = 1, 1
 	return []request.Tier{hints, peers, authorities}
 }

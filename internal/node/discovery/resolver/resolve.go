@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -78,20 +77,21 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 }
 
 // sampleHolders returns peers that should have the descriptor that header lists at index: its members
-// once it is active, and before that an authority, which supplies it or names the peers that do. The
+// once they have served, and before that an authority, which supplies it or names the peers that do. The
 // members of the cohort's predecessor follow, because they fetch it when it is announced.
 func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPort {
-	id := header.GetCohortID(index)
-	holders := r.SampleKnownMembers(id, hintCount)
-	if len(holders) == 0 || r.now() < header.Cohorts[index].ActivatesAt {
-		holders = r.listAuthorities()[:1]
-	}
-	if previous := r.getCachedHeader(id.Generation - 1); previous != nil && index < len(previous.Cohorts) {
-		if cached := r.descriptors.getDescriptor(previous.Cohorts[index].Descriptor); cached != nil {
-			holders = append(holders, SampleMembers(cached.cohort, hintCount)...)
+	info, holders := &header.Cohorts[index], r.SampleKnownMembers(header.GetCohortID(index), hintCount)
+	var predecessors []netip.AddrPort
+	if previous := r.getCachedHeader(info.Generation - 1); previous != nil && index < len(previous.Cohorts) {
+		predecessors = r.SampleKnownMembers(previous.GetCohortID(index), hintCount)
+		if previous.Cohorts[index].Descriptor == info.Descriptor && len(predecessors) > 0 {
+			return predecessors
 		}
 	}
-	return holders
+	if len(holders) == 0 || r.now() < info.ActivatesAt {
+		holders = r.listAuthorities()[:1]
+	}
+	return append(holders, predecessors...)
 }
 
 // deferPrefetch adapts q to a cohort that is announced but not yet active. All seats learn of it at
@@ -185,16 +185,8 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 		if err := request.Sleep(ctx, minRefreshInterval-time.Since(*r.refreshedAt.Load())); err != nil {
 			return err
 		}
-		q := &query{policy: policy, isSatisfied: hasNewerHeader}
-		switch {
-		case known == 0:
-			q.hints = r.listEntryPoints()
-		case r.IsOverdue(0) && (!r.seated.Load() || rand.N(idlePollInterval) < seatedPollInterval):
-			// This reaches an authority about once a minute per polling peer.
-			q.sufficientAnswerCount = max(authorityInterval, policy.InitialCount+2)
-		default:
-			q.sufficientAnswerCount = max(policy.InitialCount, 1)
-		}
+		q := r.planRefresh(policy)
+		q.isSatisfied = hasNewerHeader
 		err := r.runQuery(ctx, q)
 		if err == nil && !hasNewerHeader() {
 			r.refreshedAt.Store(new(time.Now()))
@@ -205,6 +197,20 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 		return fmt.Errorf("resolve the latest header: %w", err)
 	}
 	return nil
+}
+
+// planRefresh involves an authority only if the peers should know a newer header. While cohorts stall,
+// all their providers look for one, so each peer limits those queries.
+func (r *Resolver) planRefresh(policy request.Policy) *query {
+	switch {
+	case r.GetLatestHeader() == nil:
+		policy.InitialCount = min(policy.InitialCount, len(r.config.BootstrapAddresses)+1)
+		return &query{policy: policy, hints: r.listEntryPoints()}
+	case r.IsOverdue(0) && r.authorityPollLimiter.Allow():
+		return &query{policy: policy, sufficientAnswerCount: max(authorityInterval, policy.InitialCount+2)}
+	default:
+		return &query{policy: policy, sufficientAnswerCount: max(policy.InitialCount, 1), sparesAuthorities: true}
+	}
 }
 
 // GetRotationTime returns when a working directory replaces the cohort of info.

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
@@ -34,6 +36,8 @@ const (
 	maxServerCount  = 8
 	// hintCount bounds the peers and the holders in a response.
 	hintCount = 8
+	// authorityPollBurst lets a second authority follow one that lies or lags.
+	authorityPollBurst = 2
 	// minDescriptorLifetime keeps an unused descriptor through a handover if epochs are short, in milliseconds.
 	minDescriptorLifetime = 60_000
 )
@@ -71,9 +75,10 @@ type Resolver struct {
 	// servers have recently supplied a verified snapshot.
 	servers recentAddresses
 
-	queries          queryGroup
-	prefetchFraction float64                   // uniform in [0, 1); see deferPrefetch
-	refreshedAt      atomic.Pointer[time.Time] // end of the last refresh that found no newer header
+	queries              queryGroup
+	authorityPollLimiter *rate.Limiter             // see planRefresh
+	prefetchFraction     float64                   // uniform in [0, 1); see deferPrefetch
+	refreshedAt          atomic.Pointer[time.Time] // end of the last refresh that found no newer header
 
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
@@ -87,12 +92,13 @@ type Resolver struct {
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Resolver{
-		headerCache:      headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
-		config:           config,
-		contacts:         recentAddresses{capacity: maxContactCount},
-		servers:          recentAddresses{capacity: maxServerCount},
-		prefetchFraction: rand.Float64(),
-		requestedTopics:  make(chan record.TopicID, 4),
+		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
+		config:               config,
+		contacts:             recentAddresses{capacity: maxContactCount},
+		servers:              recentAddresses{capacity: maxServerCount},
+		authorityPollLimiter: rate.NewLimiter(rate.Every(config.Genesis.Parameters.GetCheckInInterval()), authorityPollBurst),
+		prefetchFraction:     rand.Float64(),
+		requestedTopics:      make(chan record.TopicID, 4),
 	}
 	r.refreshedAt.Store(&time.Time{})
 	if err := r.loadCache(); err != nil {

@@ -104,6 +104,27 @@ func TestSeatedPeerLearnsAMissedHeaderFromPeers(t *testing.T) {
 	})
 }
 
+// The providers of a stalled cohort look for a newer header every few seconds.
+func TestRepeatedRefreshesSpareTheAuthorities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publishEpoch()
+		r := f.startSeatedPeers()[1]
+		for index := 0; index < peerCount; index += 3 {
+			f.network.SetHandler(index, nil)
+		}
+		const refreshCount, maxCallCount = 100, 15
+		for range refreshCount {
+			f.check(r.Refresh(t.Context()))
+			time.Sleep(time.Second)
+		}
+		// A refresh reaches the authority if its first four peers are silent. Over 15 of 100 do so with probability below 1e-6.
+		if callCount := f.authorityCallCount.Load(); callCount > maxCallCount {
+			t.Errorf("authority callCount=%d in refreshCount=%d, limit is %d", callCount, refreshCount, maxCallCount)
+		}
+	})
+}
+
 func TestRestartNeedsNoAuthority(t *testing.T) {
 	memberDirectory, seekerDirectory := t.TempDir(), t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
