@@ -27,14 +27,14 @@ const (
 
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
-	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) ||
+	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) || p.mayHaveShedOverdueWrite(state, timestamp) ||
 		p.hasObligation(state, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
 }
 
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
 // also covers the deadlines that would pass before those of the successor.
 func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
-	return p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, func(o obligation) bool {
+	return timestamp < p.overload.retriedAt || p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, func(o obligation) bool {
 		if o.heldAt <= timestamp-minSealHoldTime && o.deadline <= timestamp+inheritedHoldTime {
 			return true
 		}
@@ -60,14 +60,6 @@ func (p *Pool) InheritIncomplete() {
 // InheritOverdueWrites records that the cohort imported a seal whose few flags may be true or lies. The writes
 // that were waiting at the handover are then overdue, so false flags have no effect once those are saved.
 func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
-
-// ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add.
-// The flag is then incomplete until its provider has escalated again. The seat refuses escalations for as
-// long as that flag allows, because acknowledging some of them would make their providers call more members.
-func (p *Pool) ObserveShedWrite(now int64) {
-	p.extendRecovery(now + maxSigningInterval)
-	p.shedsUntil = now + maxSigningInterval - stallRecoveryPeriod
-}
 
 // ObserveGap records that the seat may lack inherited records until a checkpoint with timestamp. If their
 // state has deleted a record by then, its overdue renewal would pass for a first record with time left.
@@ -143,16 +135,21 @@ func (p *Pool) getDeadline(w *write, writeKind kind, stored *snapshot.Entry, tim
 	return max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored))
 }
 
+// getLatestExpiry returns when the timer of any write that is held since heldAt has expired.
+func (p *Pool) getLatestExpiry(heldAt int64) int64 {
+	switch {
+	case heldAt <= p.recoversAt:
+		return heldAt
+	case heldAt <= p.getDiscoveryTime():
+		return min(heldAt+maxHoldTime, p.config.ActivatesAt+inheritedHoldTime)
+	}
+	return heldAt + maxHoldTime
+}
+
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
 func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
 	heldAt := w.timers[0].startedAt
-	if heldAt <= p.recoversAt {
-		return heldAt
-	}
-	expiresAt := heldAt + maxHoldTime
-	if heldAt <= p.getDiscoveryTime() {
-		expiresAt = min(expiresAt, p.config.ActivatesAt+inheritedHoldTime)
-	}
+	expiresAt := p.getLatestExpiry(heldAt)
 	if renewal := w.heldRenewal; renewal != nil && (stored == nil || renewal.issuedAt > stored.Record.IssuedAt()) {
 		expiresAt = min(expiresAt, renewal.expiresAt) // The flag of a withheld renewal outlasts its lease.
 	}

@@ -95,10 +95,9 @@ type Pool struct {
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// lastStall is the latest period of MinStallDuration or more without a certificate.
-	lastStall stall
-	drain     drain
-	// shedsUntil ends the refusals that follow a shed write.
-	shedsUntil       int64
+	lastStall        stall
+	drain            drain
+	overload         overload
 	hasInheritedFlag bool
 	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
 	announcedAt int64
@@ -207,7 +206,7 @@ func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source
 	isStandby := w.kind == kindChange && r.writes[kindRenewal] != nil && r.writes[kindRenewal].isHeld()
 	issuedAt := entry.Record.IssuedAt()
 	if source == Escalated && (w.isDue || isStandby) && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
-		w.timers = []timer{{issuedAt: issuedAt, startedAt: now}}
+		w.timers = []timer{{issuedAt: issuedAt, startedAt: p.overload.getTimerStart(now)}}
 	}
 	return w
 }

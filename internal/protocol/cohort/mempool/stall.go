@@ -49,15 +49,15 @@ func (d *drain) addRefusal(now int64, seatCount int) {
 	d.busyUntil = min(max(d.busyUntil, now)+interval, now+maxDrainCredit)
 }
 
-// AdmitEscalation returns ErrStalled during a stall and its drain, and after a shed write. Every waiting provider then escalates,
-// and reaching every member would prolong the overload. A provider whose probes are refused calls no others.
-// Whether or not any provider has called it, the seat flags until stallRecoveryPeriod after the drain.
+// AdmitEscalation returns ErrStalled during a stall, its drain and a lasting overload. Every waiting provider
+// then escalates, and one whose probes are refused calls no other members. So whether or not a provider has
+// called it, the seat accounts for that provider until stallRecoveryPeriod after the refusals have ended.
 func (p *Pool) AdmitEscalation(now int64) error {
 	switch {
 	case p.isRefusing(now):
 		p.drain.addRefusal(now, p.config.Parameters.CohortSize)
 		return ErrStalled
-	case now < p.shedsUntil:
+	case now < p.overload.refusesUntil:
 		return ErrStalled
 	}
 	return nil

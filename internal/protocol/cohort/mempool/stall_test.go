@@ -62,20 +62,41 @@ func TestDrainLastsWhileManyProvidersProbeAndAtMostItsLimit(t *testing.T) {
 	}
 }
 
-func TestShedWriteCausesRefusalsThatItsFlagCovers(t *testing.T) {
-	p := newMemberPool(newState())
-	p.ObserveShedWrite(startTime)
-	var lastRefusedAt, lastFlaggedAt int64
-	for now := int64(startTime); now < startTime+2*maxSigningInterval; now += 250 {
-		p.ObserveCheckpoint(now, newState(), now)
-		if p.AdmitEscalation(now) != nil {
-			lastRefusedAt = now
-		}
-		if p.IsIncomplete(newState(), now) {
-			lastFlaggedAt = now
+func TestShedWriteFlagsOnlyWhatItCanHide(t *testing.T) {
+	for name, test := range map[string]struct{ storedAge, lease, shedDuration, expected int64 }{
+		"no renewal is late":                    {100_000, 300_000, 2_000, 0},
+		"a provider left before the overload":   {285_000, 300_000, 2_000, 0},
+		"a renewal can have been shed":          {15_000, 30_000, 0, startTime + 5_000},
+		"a first record can have been kept out": {0, 300_000, 60_000, startTime - maxShedDelay + changeHoldTime},
+	} {
+		state := newState(newEntry(0, startTime-test.storedAge, test.lease, 0))
+		p := newMemberPool(state)
+		actual := findFirstIncomplete(p, state, startTime, startTime+60_000, func(now int64) {
+			if now <= startTime+test.shedDuration {
+				p.ObserveShedWrite(now)
+			}
+		})
+		if actual != test.expected {
+			t.Errorf("%s: first flag at %d, expected %d", name, actual, test.expected)
 		}
 	}
-	if lastFlaggedAt-lastRefusedAt != stallRecoveryPeriod {
-		t.Errorf("refusals ended %d ms and the flag %d ms after the shed write", lastRefusedAt-startTime, lastFlaggedAt-startTime)
+}
+
+func TestShedFirstRecordKeepsItsDeadline(t *testing.T) {
+	p := newMemberPool(newState())
+	flaggedAt := findFirstIncomplete(p, newState(), startTime, startTime+maxHoldTime, func(now int64) {
+		switch now - startTime {
+		case 0, 3_000:
+			p.ObserveShedWrite(now)
+		case 5_750:
+			if p.AdmitEscalation(now) == nil || !p.IsSealIncomplete(newState(), now) {
+				t.Error("expected a refusal and an incomplete seal after repeated shedding")
+			}
+		case 5_750 + MaxProbeInterval:
+			addEntry(t, p, now, newEntry(1, now, 300_000, 0), Escalated)
+		}
+	})
+	if expected := int64(startTime - maxShedDelay + maxHoldTime); flaggedAt != expected {
+		t.Errorf("first flag at %d, expected %d", flaggedAt, expected)
 	}
 }

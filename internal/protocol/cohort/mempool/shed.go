@@ -1,0 +1,52 @@
+package mempool
+
+// Durations in milliseconds.
+const (
+	// maxShedDelay is how long a write can have waited before the seat learns that it was shed.
+	maxShedDelay = 5_000
+	// maxShedRefusal bounds the refusals after a shed write.
+	maxShedRefusal = 5_000
+)
+
+// overload is a period in which the seat's peer shed writes unread. Their providers got no acknowledgement,
+// and try again by retriedAt. Until then, the seat acts as if any write had arrived at startedAt.
+type overload struct{ startedAt, firstShedAt, refusesUntil, retriedAt int64 }
+
+// ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add. If that
+// recurs, the seat refuses all escalations for a time, because each acknowledgement causes more calls.
+func (p *Pool) ObserveShedWrite(now int64) {
+	o := &p.overload
+	if now >= o.retriedAt {
+		*o = overload{startedAt: min(now-maxShedDelay, p.certifiedAt), firstShedAt: now}
+	}
+	o.refusesUntil = now + min(now-o.firstShedAt, maxShedRefusal)
+	o.retriedAt = o.refusesUntil + stallRecoveryPeriod
+}
+
+// getTimerStart returns the time from which a write that arrives at now counts as held.
+func (o overload) getTimerStart(now int64) int64 {
+	if now < o.retriedAt {
+		return o.startedAt
+	}
+	return now
+}
+
+// mayHaveShedOverdueWrite reports whether a write that the seat shed or refused, and that has not
+// arrived again, can be overdue in the checkpoint with this state and timestamp.
+func (p *Pool) mayHaveShedOverdueWrite(state State, timestamp int64) bool {
+	o := p.overload
+	if timestamp >= o.retriedAt {
+		return false
+	}
+	if timestamp >= min(p.getLatestExpiry(o.startedAt), o.startedAt+changeHoldTime) {
+		return true
+	}
+	for entry := range state.Entries() {
+		r := entry.Record
+		arrivedBy := max(r.IssuedAt()+p.getSchedule(r).GetEscalationAge()+probeAllowance+deliveryAllowance, p.getDiscoveryTime())
+		if r.IsLive(o.startedAt) && arrivedBy >= o.startedAt && timestamp >= p.getLapseTime(&entry) {
+			return true
+		}
+	}
+	return false
+}
