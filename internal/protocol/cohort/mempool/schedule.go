@@ -28,7 +28,7 @@ const (
 //
 //	lease  renewal     escalation  hold time  incomplete from
 //	   30  10          13.75        3.5        20
-//	   60  27 to 33    36.75       10          50
+//	   60  27 to 33    40           6.75       50
 //	  300  135 to 165  240         46.75      290
 //
 // So no snapshot is complete if a lease that was renewed on time ends while seekers still use it.
@@ -51,9 +51,14 @@ func (s Schedule) GetRenewalAge(jitter float64) int64 {
 // GetRenewalTimeout returns the least time between the submission and the escalation of a renewal.
 func (s Schedule) GetRenewalTimeout() int64 { return min(s.Lease/8, maxRenewalTimeout) }
 
-// GetEscalationAge returns the age of the saved record at which a provider escalates its renewal.
+// GetEscalationAge returns the age of the saved record at which a provider escalates its renewal. Of the time
+// that the lease leaves beyond the least timeout and the least hold time, the provider gets half, up to
+// EscalationDelay. A slow round then causes no escalations.
 func (s Schedule) GetEscalationAge() int64 {
-	return max(s.GetRenewalAge(1)+s.GetRenewalTimeout(), s.Lease-maxReadHorizon-maxHoldTime-deliveryAllowance-probeAllowance)
+	earliestAge := s.GetRenewalAge(1) + s.GetRenewalTimeout()
+	latestAge := s.Lease - maxReadHorizon - deliveryAllowance - probeAllowance
+	spareTime := max(latestAge-s.getSaveDuration()-earliestAge, 0)
+	return max(min(earliestAge+spareTime/2, s.GetRenewalAge(1)+EscalationDelay), latestAge-maxHoldTime)
 }
 
 // GetSigningInterval returns the age at which a provider replaces an unsaved record.
