@@ -64,12 +64,16 @@ func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
 // ObserveGap records that the seat may lack inherited records until a checkpoint with timestamp. If their
 // state has deleted a record by then, its overdue renewal would pass for a first record with time left.
 func (p *Pool) ObserveGap(timestamp int64) {
+	if timestamp >= p.config.ActivatesAt+snapshot.RetentionMargin {
+		p.extendRecovery(timestamp - p.getMinRetention())
+	}
+}
+
+// getMinRetention returns the least time for which a state keeps a record after its punctual renewal has reached the seat.
+func (p *Pool) getMinRetention() int64 {
 	longest := Schedule{Lease: p.config.Parameters.MaxLease, SlotDuration: p.config.Parameters.RoundInterval}
 	heldAge := longest.GetEscalationAge() + deliveryAllowance + discoveryPeriod
-	deletionAge := longest.Lease + snapshot.RetentionMargin
-	if timestamp >= p.config.ActivatesAt+snapshot.RetentionMargin {
-		p.extendRecovery(timestamp - (deletionAge - heldAge))
-	}
+	return longest.Lease + snapshot.RetentionMargin - heldAge
 }
 
 func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, until) }

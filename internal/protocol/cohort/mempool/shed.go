@@ -38,7 +38,7 @@ func (p *Pool) mayHaveShedOverdueWrite(state State, timestamp int64) bool {
 	if timestamp >= o.retriedAt {
 		return false
 	}
-	if timestamp >= min(p.getLatestExpiry(o.startedAt), o.startedAt+changeHoldTime) {
+	if timestamp >= min(p.getLatestExpiry(o.startedAt), o.startedAt+min(changeHoldTime, p.getMinRetention())) {
 		return true
 	}
 	for entry := range state.Entries() {
