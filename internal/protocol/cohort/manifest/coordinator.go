@@ -51,17 +51,19 @@ type coordinator struct {
 
 func newCoordinator(seat local.Seat, reports *reportPool, voter *voter) *coordinator {
 	c := &coordinator{seat: seat, reports: reports, voter: voter}
-	c.prober = probe.Prober{SeatIndex: seat.SeatIndex, SeatCount: len(seat.Cohort.Members), Random: seat.Peer.Random, SendPing: c.sendPing}
+	c.prober = probe.Prober{SeatIndex: seat.SeatIndex, SeatCount: len(seat.Cohort.Members), Random: seat.Peer.Random, SendPing: c.sendPing, OnAnswer: c.resumePlans}
 	return c
 }
 
 func (c *coordinator) sendPing(seat int, onReply func(now int64)) {
-	c.seat.Peer.Call(c.seat.Cohort, []int{seat}, &message.HostRequest{IsPing: true}, turnTimeout, func(int, *message.HostResponse) {
-		onReply(c.seat.Peer.Now)
-		for _, plan := range c.plans {
-			plan.postponedUntil = 0
-		}
-	})
+	peer := c.seat.Peer
+	peer.Call(c.seat.Cohort, []int{seat}, &message.HostRequest{IsPing: true}, turnTimeout, func(int, *message.HostResponse) { onReply(peer.Now) })
+}
+
+func (c *coordinator) resumePlans() {
+	for _, plan := range c.plans {
+		plan.postponedUntil = 0
+	}
 }
 
 func (c *coordinator) handleVote(m *message.ManifestMessage) error {

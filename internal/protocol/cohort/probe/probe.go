@@ -36,6 +36,8 @@ type Prober struct {
 	Random               *rand.Rand
 	// SendPing calls onReply if seat replies.
 	SendPing func(seat int, onReply func(now int64))
+	// OnAnswer runs when a probe has enough replies.
+	OnAnswer func()
 
 	latest *probe
 	// minDuration is that of the earlier probes, or 0.
@@ -65,7 +67,7 @@ func (p *Prober) AwaitMembers(now int64, turn Turn) (readyAt int64) {
 		return turn.Since
 	}
 	if p.needsProbe(now, turn.Since) {
-		p.startProbe(now)
+		p.startProbe(now, turn.Since)
 	}
 	if p.latest.isAnswered() {
 		return p.latest.lastReplyAt + p.computeDelay(turn)
@@ -97,12 +99,13 @@ func (p *Prober) needsProbe(now, since int64) bool {
 	return latest.isAnswered() && latest.lastReplyAt < since
 }
 
-func (p *Prober) startProbe(now int64) {
+// startProbe dates the probe from since, because a late timer is a sign of overload too.
+func (p *Prober) startProbe(now, since int64) {
 	if previous := p.latest; previous != nil && previous.isAnswered() {
 		p.minDuration = max(min(cmp.Or(p.minDuration, maxRoundTrip), previous.getDuration()), 1)
 	}
 	seats := slices.DeleteFunc(p.Random.Perm(p.SeatCount), func(seat int) bool { return seat == p.SeatIndex })
-	p.latest = &probe{startedAt: now, resamplesAt: now, lastReplyAt: now, unsampledSeats: seats, missingReplyCount: min(replyCount, (len(seats)+1)/2)}
+	p.latest = &probe{startedAt: max(since, now-maxRoundTrip), resamplesAt: now, lastReplyAt: now, unsampledSeats: seats, missingReplyCount: min(replyCount, (len(seats)+1)/2)}
 }
 
 func (p *Prober) pingSample(now int64) {
@@ -111,17 +114,21 @@ func (p *Prober) pingSample(now int64) {
 	sample := latest.unsampledSeats[:min(sampleSize, len(latest.unsampledSeats))]
 	latest.unsampledSeats = latest.unsampledSeats[len(sample):]
 	for _, seat := range sample {
-		p.SendPing(seat, latest.observeReply)
+		p.SendPing(seat, func(now int64) { p.observeReply(now, latest) })
+	}
+}
+
+func (p *Prober) observeReply(now int64, target *probe) {
+	if target.isAnswered() {
+		return
+	}
+	target.missingReplyCount--
+	target.lastReplyAt = now
+	if target.isAnswered() {
+		p.OnAnswer()
 	}
 }
 
 func (p *probe) isAnswered() bool { return p.missingReplyCount == 0 }
 
 func (p *probe) getDuration() int64 { return p.lastReplyAt - p.startedAt }
-
-func (p *probe) observeReply(now int64) {
-	if !p.isAnswered() {
-		p.missingReplyCount--
-		p.lastReplyAt = now
-	}
-}

@@ -51,9 +51,9 @@ func (b *batchBuilder) hasHandover() bool {
 func (e *environment) getSharingLead() int64 { return min(sharingLead, e.slotDuration()/2) }
 
 // shareWrites sends the most urgent writes that state lacks to the first ranks of slot.
-func (b *batchBuilder) shareWrites(state mempool.State, slot int64) {
+func (b *batchBuilder) shareWrites(state claimedState, slot int64) {
 	writes := &message.ForwardedWrites{}
-	for _, entry := range truncateEntries(b.writes.pool.SelectBatch(state, slot, maxSharedLength).Entries, maxSharedLength) {
+	for _, entry := range truncateEntries(b.selectUnclaimed(state, slot, maxSharedLength).Entries, maxSharedLength) {
 		writes.Registrations = append(writes.Registrations, entry.Registration())
 	}
 	seats := selectSeats(b.laneCount(), func(seat int) bool { return seat != b.SeatIndex && b.planTurn(seat, slot).rank < sharingRankCount })
@@ -113,11 +113,17 @@ func (b *batchBuilder) getMaxProposalLength() int {
 // bytes without compression.
 func (b *batchBuilder) selectWrites(claimed claimedState, slot int64, maxFullLength int) mempool.Batch {
 	maxLength := min(b.getMaxProposalLength(), int(b.budget.getBalance(b.now, b.getProposalLimit())))
+	selected := b.selectUnclaimed(claimed, slot, maxLength)
+	selected.Entries = truncateEntries(selected.Entries, maxFullLength)
+	return selected
+}
+
+// selectUnclaimed returns the most urgent writes that the head lacks. It honours claims only in a backlog.
+func (b *batchBuilder) selectUnclaimed(claimed claimedState, slot int64, maxLength int) mempool.Batch {
 	selected := b.writes.pool.SelectBatch(claimed.poolState, slot, maxLength)
 	if len(claimed.claims) > 0 && measureEntries(claimed, selected.Entries) > backlogLength {
-		selected = b.writes.pool.SelectBatch(claimed, slot, maxLength)
+		return b.writes.pool.SelectBatch(claimed, slot, maxLength)
 	}
-	selected.Entries = truncateEntries(selected.Entries, maxFullLength)
 	return selected
 }
 

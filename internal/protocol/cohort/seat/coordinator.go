@@ -159,9 +159,6 @@ func (c *coordinator) advanceTurn() {
 	if slot := c.getCurrentSlot(); c.turn.slot < slot || c.turn.slot > slot+c.slotDuration()+maxClockDifference {
 		c.turn = c.planTurn(c.SeatIndex, slot)
 	}
-	if !c.turn.hasStarted && c.now >= c.turn.startsAt {
-		c.turn.start(c.now)
-	}
 	if c.hasRoundProgress {
 		c.hasRoundProgress = false
 		c.turn.postponedUntil = 0

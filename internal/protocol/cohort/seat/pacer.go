@@ -58,12 +58,14 @@ func newPacer(env *environment) *pacer {
 	sendPing := func(seat int, onReply func(now int64)) {
 		env.startCall(env.Cohort.Members[seat].Address, &message.FetchRequest{Cohort: env.id}, func(response *message.FetchResponse) {
 			if response != nil {
-				env.hasRoundProgress = true
 				onReply(env.now)
 			}
 		})
 	}
-	return &pacer{environment: env, prober: probe.Prober{SeatIndex: env.SeatIndex, SeatCount: env.seatCount(), Random: env.random, SendPing: sendPing}}
+	return &pacer{environment: env, prober: probe.Prober{
+		SeatIndex: env.SeatIndex, SeatCount: env.seatCount(), Random: env.random,
+		SendPing: sendPing, OnAnswer: func() { env.hasRoundProgress = true },
+	}}
 }
 
 // precedingRounds describes the rounds for which a turn waits.

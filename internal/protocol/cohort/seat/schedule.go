@@ -12,8 +12,6 @@ const (
 	earlyRankSpacing    = 150
 	lateRankSpacing     = 85
 	defaultSlotDuration = 1_500
-	// maxTimerDelay is how late a timer fires on a machine that is not overloaded.
-	maxTimerDelay = 50
 )
 
 // turn is a coordinator's opportunity to start a round in one slot.
@@ -21,8 +19,6 @@ type turn struct {
 	slot     int64
 	rank     int
 	startsAt int64
-	// hasStarted is set once the planned start has come.
-	hasStarted bool
 	// postponedUntil is 0 unless the turn waits for other rounds.
 	postponedUntil int64
 }
@@ -51,13 +47,4 @@ func (e *environment) isHeartbeatSlot(slot int64) bool {
 func (e *environment) getRankOffset(rankCount int) int64 {
 	offset := int64(min(rankCount, maxEarlyRank)*earlyRankSpacing + max(rankCount-maxEarlyRank, 0)*lateRankSpacing)
 	return offset * e.slotDuration() / defaultSlotDuration
-}
-
-// start records that the planned start has come. After a pause of the process, the requests of earlier
-// ranks can still be unread, so the turn then waits for its rank's offset again.
-func (t *turn) start(now int64) {
-	t.hasStarted = true
-	if t.rank > 0 && now > t.startsAt+maxTimerDelay {
-		t.startsAt += now - t.slot
-	}
 }

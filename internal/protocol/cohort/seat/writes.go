@@ -45,7 +45,7 @@ type writeQueue struct {
 	*environment
 	pool *mempool.Pool
 	// certified is the state of the latest certificate.
-	certified      snapshot.State
+	certified snapshot.State
 	// hasInheritance is set once a certified state had no gap.
 	hasInheritance bool
 	forwardBudgets map[int]*tokenBucket
