@@ -19,14 +19,32 @@ A probe of one cohort costs 1,577 bytes with four seats (`TestProbeOfACohortFits
 has one topic. If every node were scraped every 15 s, that computes to 5 lookups/s and 66 kbit/s per seat, 1.3% of the
 default budget. Nodes that nobody scrapes send nothing.
 
-The price: above about 5,000 hosts, an idle node can miss one stalled cohort for several probes. It still reports a total
-outage, or one that its own lookups meet, at the next probe.
+The price was that above about 5,000 hosts, an idle node missed one stalled cohort for several probes: 16 on average at
+200,000 hosts, or 80 s.
+
+| option | verdict |
+|---|---|
+| probe all cohorts while their servers report that they are idle | A busy cohort is the likeliest to stall, and the probes would use up the idle capacity. Not built. |
+| the authorities list the stalled cohorts | They see no certificates, and 200,000 hosts would poll four machines. Not built. |
+| a member names the topic of its failed probe | It reveals the member's own lookups, and a liar could name a topic that it keeps incomplete. Not built. |
+| members probe all cohorts, and name a failing one; the node then looks that cohort up | chosen |
+
+There are only 2,560 members, so their probes cost each seat 3.2 lookups/s, and only while somebody asks. A member also
+names a cohort whose lookup is still running, since waiting for two timeouts in a row would exceed 15 s. With a header that
+claims 200,000 hosts and 16 cohorts, eight idle nodes reported a silent cohort after 6.3 to 10.6 s, and a stalled one 10.6
+to 14.1 s after its members stopped, of which lookups still work for about 7 s (virtual time,
+`TestIdleNodesOfALargeNetworkReportOneCohortsOutage`).
 
 ## Result
 
 `go test -v ./test/health` injects 16 faults into nine whole peers in virtual time. The signals failed 1.8 to 4.5 s after
 the first refused lookup, recovered at most 6.5 s after the lookups did, and never failed in the eight faults that lookups
 survive.
+
+`TestSignalsFollowLookupsInScenario` joins two `cohortnet node` processes to a scenario, one of them idle. It passed for all 16
+faults of `faults.json`, run once in three parts on a busy machine, with 150 peers, cohorts of 40, 10% liars and a tenth of the
+load. In the eight outages that lasted 8 s or more, every signal of both nodes failed at most 5 s after the first refused lookup.
+Of the shorter outages, some went unreported.
 
 ## doctor
 

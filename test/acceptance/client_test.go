@@ -21,7 +21,7 @@ type response struct {
 
 	Status    history.Status
 	Reason    string
-	Faults    []struct{ Prefix, Reason string }
+	Faults    []struct{ Prefix, Reason, Detail string }
 	Providers []provider
 	Shards    []struct {
 		Prefix string

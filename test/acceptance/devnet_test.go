@@ -49,6 +49,7 @@ func TestDevnet(t *testing.T) {
 	t.Run("writes become visible", network.testWriteVisibility)
 	t.Run("malformed input is rejected", network.testMalformedInput)
 	t.Run("pausing half the peers is explicit", network.testPause)
+	t.Run("banned liars lose their records and seats", network.testBanOfLiars)
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -73,7 +74,7 @@ func waitUntil(t *testing.T, timeout time.Duration, description string, conditio
 
 func startDevnet(t *testing.T) *devnet {
 	directory := t.TempDir()
-	network := &devnet{binaryPath: buildBinary(t)}
+	network := &devnet{binaryPath: buildBinary(t, "cohortnet")}
 	flags := smallDevnetFlags
 	if *useFullSize {
 		flags = fullDevnetFlags

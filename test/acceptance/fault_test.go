@@ -5,10 +5,14 @@ package acceptance
 import (
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/testing/history"
 )
 
@@ -45,20 +49,42 @@ func (d *devnet) signalHalf(t *testing.T, signal syscall.Signal) {
 	}
 }
 
+// checkPartialSamples requires an explicit result of each node, and all 50 providers from half of them.
+// A lookup asks a bounded number of servers, of which 60% are paused or lying, so up to 4% obtain
+// fewer. The check therefore fails with probability 3e-4.
+func (d *devnet) checkPartialSamples(t *testing.T) {
+	var lookups sync.WaitGroup
+	var fullCount atomic.Int64
+	for nodeIndex := range d.APIURLs {
+		lookups.Go(func() {
+			result := d.callAPI(t, nodeIndex, http.MethodGet, hotTopic+"/sample?count=50&allow_partial=true", "")
+			t.Logf("node %d: status=%q, providerCount=%d, last fault=%v", nodeIndex, result.Status, len(result.Providers), result.Faults[max(len(result.Faults)-1, 0):])
+			isPartial := result.Status == history.StatusPartial && len(result.Faults) > 0
+			lacksSnapshot := result.Status == history.StatusRefused && strings.Contains(result.Reason, fetch.ErrNoSnapshot.Error())
+			if !isPartial && !lacksSnapshot {
+				t.Errorf("status=%q, reason=%.300q, faults=%v, expected a partial result with faults", result.Status, result.Reason, result.Faults)
+			}
+			if len(result.Providers) == 50 {
+				fullCount.Add(1)
+			}
+		})
+	}
+	lookups.Wait()
+	if 2*int(fullCount.Load()) < len(d.APIURLs) {
+		t.Errorf("%d of %d partial samples have 50 providers, expected at least half", fullCount.Load(), len(d.APIURLs))
+	}
+}
+
 func (d *devnet) testPause(t *testing.T) {
 	d.signalHalf(t, syscall.SIGSTOP)
 	defer d.signalHalf(t, syscall.SIGCONT)
 	time.Sleep(visibilityDelay) // Until then, a snapshot from before the pause can be fresh.
 
+	d.checkPartialSamples(t)
 	strict := d.callAPI(t, 0, http.MethodGet, hotTopic+"/sample?count=50", "")
 	t.Logf("refusal: %.300s", strict.Reason)
 	if strict.statusCode != http.StatusServiceUnavailable || strict.Status != history.StatusRefused || strict.Reason == "" {
 		t.Errorf("statusCode=%d, status=%q, expected 503, refused and a reason", strict.statusCode, strict.Status)
-	}
-	lenient := d.callAPI(t, 1, http.MethodGet, hotTopic+"/sample?count=50&allow_partial=true", "")
-	t.Logf("with allow_partial: status=%q, providerCount=%d", lenient.Status, len(lenient.Providers))
-	if lenient.Status != history.StatusPartial || len(lenient.Faults) == 0 || len(lenient.Providers) == 0 {
-		t.Errorf("status=%q, faults=%v, expected a partial result with faults and providers", lenient.Status, lenient.Faults)
 	}
 	if exitCode, message := d.runCommand(t, "sample", hotTopic, "--genesis", d.GenesisPath); exitCode != 4 {
 		t.Errorf("sample: exitCode=%d, expected 4: %s", exitCode, message)

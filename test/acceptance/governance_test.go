@@ -98,7 +98,7 @@ func buildNextRelease(t *testing.T) string {
 	patchedPath, overlayPath := filepath.Join(t.TempDir(), "version.go"), filepath.Join(t.TempDir(), "overlay.json")
 	requireNoError(t, os.WriteFile(patchedPath, regexp.MustCompile(`\tProtocolVersion +=`).ReplaceAll(source, []byte("$0 1 +")), 0o600))
 	requireNoError(t, os.WriteFile(overlayPath, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, sourcePath, patchedPath), 0o600))
-	return buildBinary(t, "-overlay", overlayPath)
+	return buildBinary(t, "cohortnet", "-overlay", overlayPath)
 }
 
 func TestRollingUpgradeAndReconfiguration(t *testing.T) {

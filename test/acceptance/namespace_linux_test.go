@@ -30,7 +30,7 @@ func runIsolated(t *testing.T, requiredPrograms ...string) {
 		t.Skipf("requires the privilege to create namespaces (CAP_SYS_ADMIN): %v: %s", err, output)
 	}
 	command := exec.CommandContext(t.Context(), "unshare", append(flags, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")...)
-	command.Env = []string{binaryVariable + "=" + buildBinary(t), "PATH=" + os.Getenv("PATH"), "GOMAXPROCS=2"}
+	command.Env = []string{binaryVariable + "=" + buildBinary(t, "cohortnet"), "PATH=" + os.Getenv("PATH"), "GOMAXPROCS=2"}
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	requireNoError(t, command.Run())
 }

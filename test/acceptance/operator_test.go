@@ -57,9 +57,9 @@ type nodeStatus struct {
 	Warnings   []string
 }
 
-func buildBinary(t *testing.T, buildFlags ...string) string {
-	path := filepath.Join(t.TempDir(), "cohortnet")
-	arguments := slices.Concat([]string{"build", "-o", path}, buildFlags, []string{"../../cmd/cohortnet"})
+func buildBinary(t *testing.T, name string, buildFlags ...string) string {
+	path := filepath.Join(t.TempDir(), name)
+	arguments := slices.Concat([]string{"build", "-o", path}, buildFlags, []string{"../../cmd/" + name})
 	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
@@ -74,7 +74,7 @@ func findFreeAddress(t *testing.T) string {
 
 func launchNetwork(t *testing.T, nodeCount int, parameters ...string) *operatedNetwork {
 	n := &operatedNetwork{t: t, directory: t.ArtifactDir()}
-	n.binaryPath = buildBinary(t)
+	n.binaryPath = buildBinary(t, "cohortnet")
 	n.GenesisPath = filepath.Join(n.directory, "genesis.json")
 	arguments := []string{"init", "--dir", n.directory, "--set", "puzzle_bits=8", "--set", fmt.Sprint("min_roster_size=", nodeCount)}
 	for _, parameter := range parameters {
