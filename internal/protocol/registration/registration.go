@@ -182,7 +182,8 @@ func (r *Registration) Advance(now int64) Output {
 		out.addDeadline(r.status.RenewsAt)
 	}
 	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue)
-	r.renewal = keepWrite(r.renewal, isRenewalDue && r.isReplacingListed() && r.listed.IsLive(now))
+	// A renewal outlasts the listed record. Otherwise a censor could end the flag by saving its last, nearly expired copy.
+	r.renewal = keepWrite(r.renewal, isRenewalDue && r.isReplacingListed() && (r.renewal != nil || r.listed.IsLive(now)))
 	if r.requested == nil {
 		return out
 	}

@@ -227,6 +227,17 @@ func TestSavedContentIsRenewedWhileChangeIsUnsaved(t *testing.T) {
 	h.saveLatestRecord()
 }
 
+func TestUnsavedRenewalOfReplacedContentOutlastsItsLease(t *testing.T) {
+	h := newHarness(t, 4)
+	h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: 1})
+	h.saveLatestRecord()
+	h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: 2})
+	h.runUntil(startTime + 45_000)
+	if renewal := h.signed[len(h.signed)-2]; renewal.Capacity() != 1 || renewal.IssuedAt() < startTime+40_000 {
+		t.Errorf("the record before the last change has capacity=%d, age=%d ms", renewal.Capacity(), h.now-renewal.IssuedAt())
+	}
+}
+
 func TestWithdrawalEndsRenewalsAndIsNeverEscalated(t *testing.T) {
 	h := newHarness(t, 4)
 	h.requestContent(record.Content{ExpiresAt: 30_000})
