@@ -30,6 +30,7 @@ const (
 	noFaults   = `"FaultCount": 0`
 	handovers  = `"EpochDuration": 30000, "HeaderLifetime": 600000, "Duration": 110000`
 	censorship = `"FaultCount": 1, "FaultKinds": ["censorship"], "Duration": 130000`
+	overload   = `"FaultCount": 4, "FaultKinds": ["overload"]`
 	rollbacks  = `"FaultCount": 12, "FaultKinds": ["rollback"], "CohortSize": 7, "PeerCount": 7, "LiarCount": 1`
 	colluding  = `"Vote": "blind", "Status": "empty", "SignsAsWitness": true, "AcknowledgesWrites": true`
 	splitBrain = handovers + `, "FaultCount": 1, "FaultKinds": ["isolated quorum"], "CohortSize": 10, "PeerCount": 30, "LiarCount": 3, "Strategy": {` + colluding + `}`
@@ -87,6 +88,9 @@ func listRules() []rule {
 		{"an overdue write is flagged", override("mempool", "Pool.IsIncomplete", "return false"), censorship},
 		{"providers escalate", overlay.PrependStatements("internal/protocol/registration", "Registration.escalateWrite", "return"), censorship},
 		{"a stall is flagged", override("mempool", "Pool.hasStalled", "return false"), ""},
+		{"a shed write is flagged", override("mempool", "Pool.ObserveShedWrite", "return"), overload},
+		{"refusals are flagged", override("mempool", "Pool.updateStall", "p.lastStall = p.findStall(timestamp); return"), ""},
+		{"a late import is flagged", override("mempool", "Pool.ObserveGap", "return"), ""},
 		{"a seal's flag is inherited", override("mempool", "Pool.InheritIncomplete", "return"), ""},
 		{"overdue writes are inherited", override("handover", "Inheritance.hasCompleteSeal", "return true"), handovers + "," + censorship},
 	}

@@ -26,7 +26,7 @@ func (s *simulation) scheduleFaults() {
 	injectors := map[string]func(duration int64){
 		"crash": i.crashNodes, "pause": i.pauseNodes, "full disk": i.fillDisks, "slow disk": i.slowDisks, "rollback": i.rollBackDisk,
 		"clock step": i.stepClocks, "partition": i.partitionNodes, "isolated quorum": i.isolateQuorum, "congestion": i.congestNetwork,
-		"censorship": i.censorBatches, "directory outage": i.stopDirectory,
+		"censorship": i.censorBatches, "directory outage": i.stopDirectory, "overload": i.overloadNodes,
 	}
 	kinds := s.plan.FaultKinds
 	if kinds == nil {
@@ -99,6 +99,14 @@ func (i *injector) pauseNodes(duration int64) {
 	i.recordEvent("fault: pause", "nodes=%v duration=%d", nodes, duration)
 	for _, n := range nodes {
 		n.pausedUntil = max(n.pausedUntil, i.now+duration)
+	}
+}
+
+func (i *injector) overloadNodes(duration int64) {
+	nodes := i.drawNodes()
+	i.recordEvent("fault: overload", "nodes=%v duration=%d", nodes, duration)
+	for _, n := range nodes {
+		i.holdFault(&n.overloadCount, duration)
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/host"
 )
 
+// shedRate is the probability that an overloaded node discards a write.
+const shedRate = 0.95
+
 // sendEnvelope shows envelope to the monitor and the coalition, and transmits it.
 func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envelope) {
 	s := n.simulation
@@ -101,7 +104,9 @@ func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.S
 	}
 	p := n.process
 	p.handleInput(func() {
-		if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
+		if n.overloadCount > 0 && n.simulation.random.Float64() < shedRate {
+			p.shedWriteCount++
+		} else if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
 			reply(nil)
 		}
 	})

@@ -25,6 +25,8 @@ type node struct {
 	storedGeneration uint64
 	// slowDiskCount is positive while an fsync can take seconds.
 	slowDiskCount int
+	// overloadCount is positive while the node sheds most writes of providers.
+	overloadCount int
 	pausedUntil   int64
 	isDestroyed   bool
 	process       *process // nil while down

@@ -25,6 +25,7 @@ type process struct {
 	alarm    alarm
 	// passedDeadlineCount counts the consecutive outputs whose deadline was not in the future.
 	passedDeadlineCount int
+	shedWriteCount      uint64
 }
 
 func startProcess(n *node) *process {
@@ -33,15 +34,16 @@ func startProcess(n *node) *process {
 		p.handleInput(func() { p.host.ObserveDirectory(p.getLocalTime()) })
 	})
 	config := host.Config{
-		Network:       s.genesis.NetworkID(),
-		Parameters:    &s.genesis.Parameters,
-		IdentityKey:   n.keys.Identity,
-		SeatKey:       n.keys.Seat,
-		Directory:     p.resolver,
-		FS:            &n.disk,
-		Path:          "seats",
-		Logger:        slog.New(slog.DiscardHandler),
-		GetUplinkRate: func() int64 { return s.plan.UplinkRate * 1_000 },
+		Network:           s.genesis.NetworkID(),
+		Parameters:        &s.genesis.Parameters,
+		IdentityKey:       n.keys.Identity,
+		SeatKey:           n.keys.Seat,
+		Directory:         p.resolver,
+		FS:                &n.disk,
+		Path:              "seats",
+		Logger:            slog.New(slog.DiscardHandler),
+		GetUplinkRate:     func() int64 { return s.plan.UplinkRate * 1_000 },
+		GetShedWriteCount: func() uint64 { return p.shedWriteCount },
 	}
 	binary.BigEndian.PutUint64(config.RandomSeed[:], s.random.Uint64())
 	p.host = must(host.New(p.getLocalTime(), config))

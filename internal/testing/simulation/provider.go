@@ -160,8 +160,9 @@ func (p *provider) advance() {
 func (p *provider) sendCall(call registration.Call) {
 	s, server := p.simulation, p.simulation.findNode(call.Recipient)
 	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
+	isReliable := call.RetransmissionDelay < registration.CallTimeout
 	s.coalition.observeWrite(sent)
-	s.network.transmit(p.endpoint, server.endpoint, packet{kind: "submit", length: len(sent.Record) + len(sent.Ticket), isReliable: true}, func() {
+	s.network.transmit(p.endpoint, server.endpoint, packet{kind: "submit", length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
 		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
 				if s.now <= deadline && !p.isStopped {
