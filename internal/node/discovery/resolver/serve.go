@@ -35,7 +35,7 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 		r.attachLatestHeaders(request, response)
 	}
 	if request.Descriptor != nil {
-		r.attachDescriptor(*request.Descriptor, response)
+		r.attachDescriptor(ctx, *request.Descriptor, response)
 	}
 	return response, nil
 }
@@ -92,12 +92,24 @@ func (r *Resolver) ListTopicHeaders(topic record.TopicID) (headers []*epoch.Sign
 	return headers
 }
 
-func (r *Resolver) attachDescriptor(digest merkle.Hash, response *message.ResolveResponse) {
+func (r *Resolver) attachDescriptor(ctx context.Context, digest merkle.Hash, response *message.ResolveResponse) {
 	switch cached := r.descriptors.getDescriptor(digest); {
 	case cached == nil:
-	case cached.uploadLimiter.AllowN(time.Now(), len(cached.encoded)):
+	case r.admitUpload(ctx, cached):
 		response.Descriptor = cached.encoded
 	default:
 		response.Holders = SampleMembers(cached.cohort, hintCount)
 	}
+}
+
+// admitUpload bills an upload of d, or returns false. An authority leaves its uplink to first lookups
+// once the cohort's members can supply d.
+func (r *Resolver) admitUpload(ctx context.Context, d *descriptor) bool {
+	if isAuthority := r.config.Client == nil; isAuthority {
+		active := r.GetActiveHeader(r.now() - handoverLag)
+		if active != nil && active.FindDescriptor(d.cohort.Digest) >= 0 && transport.LowerClass(ctx, transport.ClassBackground) != nil {
+			return false
+		}
+	}
+	return d.uploadLimiter.AllowN(time.Now(), len(d.encoded))
 }
