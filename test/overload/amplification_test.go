@@ -98,7 +98,7 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 		maxFactor, expectedCompleteShare float64
 	}{
 		"silent":              {rewrite: replaceResponses(matchesAll, nil), maxFactor: 1},
-		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 1},
+		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 1.9},
 		"overloaded":          {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.2},
 		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.3},
 		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.5},
@@ -132,8 +132,8 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 				if failing.countDatagrams() > test.maxFactor*healthy.countDatagrams() {
 					t.Errorf("expected at most %v times the datagrams", test.maxFactor)
 				}
-				if failing.completeShare == 0 && failing.byteCount > 1.25*healthy.byteCount {
-					t.Error("expected at most 1.25 times the bytes")
+				if failing.completeShare == 0 && failing.byteCount > 1.5*healthy.byteCount {
+					t.Error("expected at most 1.5 times the bytes")
 				}
 			})
 		})

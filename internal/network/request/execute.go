@@ -311,14 +311,12 @@ func isRefundable(failed *attempt, err error) bool {
 }
 
 func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Duration) {
-	if e.policy.IsRetry {
-		e.engine.budget.addTokens(recoveryReward)
-	} else {
-		e.engine.budget.addTokens(1)
-	}
 	e.penalizeFailedPeers()
 	if e.policy.ResponseLength > 0 {
+		e.engine.budget.addTokens(deliveryReward)
 		e.engine.recordDelivery(winner.address, byteTime)
+	} else {
+		e.engine.budget.addTokens(1)
 	}
 	for _, pending := range e.pending {
 		if !pending.dueAt.After(winner.startedAt) {

@@ -22,7 +22,7 @@ type Policy struct {
 	// RoundTripCount is the number of round trips that an honest peer needs. The default is 1.
 	RoundTripCount int
 	// ResponseLength is the expected size in bytes of a response with bulk data, or 0.
-	// Only such responses make a peer proven.
+	// Only such responses make a peer proven, and refill the retry budget.
 	ResponseLength int
 	// MaxCallCount bounds the candidates of one pass, unless it is 0.
 	MaxCallCount int
