@@ -62,7 +62,7 @@ func (s source) getAccount(class Class) account { return account{s, class >= Cla
 type admission struct {
 	scheduler *scheduler
 	counters  *counters
-	waits     waitMonitor
+	waits     waitController
 
 	hostCPU, hostEgress      *limit.Keyed[account]
 	unvalidated, classEgress *limit.Keyed[Class]
@@ -73,6 +73,7 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 	return &admission{
 		scheduler:   scheduler,
 		counters:    counters,
+		waits:       waitController{conn: scheduler.conn},
 		hostCPU:     limit.NewKeyed[account](hostCPUShare, hostCPUBurst, maxHostCount),
 		hostEgress:  limit.NewKeyed[account](hostEgressShare, hostEgressBurst, maxHostCount),
 		unvalidated: limit.NewKeyed[Class](unvalidatedShare, unvalidatedBurst, classCount),

@@ -90,6 +90,7 @@ func (w workload) startCalls(t *testing.T) func() *workloadResult {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: w.class == transport.ClassLookup}) // As for a pin.
+		ctx = transport.WithCallProfile(ctx, w.class, transport.MaxResponseSize)
 		if _, err := client.Call(ctx, w.server.Address(), makeClassRequest(w.class, w.responseSize)); err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -70,11 +70,22 @@ type callProfile struct {
 	maxResponseSize int
 }
 
-type callProfileKey struct{}
+type (
+	callProfileKey struct{}
+	maxClassKey    struct{}
+)
+
+// WithMaxClass returns a context that bounds the class of WithCallProfile, for a method that also has more urgent callers.
+func WithMaxClass(ctx context.Context, maxClass Class) context.Context {
+	return context.WithValue(ctx, maxClassKey{}, maxClass)
+}
 
 // WithCallProfile returns a context whose calls are sent in class, and fail with ErrMessageTooLarge instead of
 // downloading a stream response of more than maxResponseSize bytes. The defaults are ClassLookup and MaxResponseSize.
 func WithCallProfile(ctx context.Context, class Class, maxResponseSize int) context.Context {
+	if maxClass, isLimited := ctx.Value(maxClassKey{}).(Class); isLimited {
+		class = min(class, maxClass)
+	}
 	return context.WithValue(ctx, callProfileKey{}, callProfile{class, min(maxResponseSize, MaxResponseSize)})
 }
 

@@ -54,6 +54,7 @@ func (o *outgoing) takeDatagrams(count int, buffer *scratchBuffer, now time.Time
 		return packet, len(packet)
 	}
 	chunk := o.transmission
+	chunk.isLookup = o.class <= ClassLookup && (o.kind == kindRequest || o.kind == kindOneWay)
 	chunk.fragments = o.fragments.selectFirst(count)
 	chunk.timestamp += uint32(now.Sub(o.queuedAt).Microseconds()) // The wait is no part of the round trip.
 	o.fragments &^= chunk.fragments

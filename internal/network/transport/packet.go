@@ -16,7 +16,10 @@ const (
 	protocolVersion = 2
 	quicHeaderBits  = 0xc0
 	// lastFlag, in the kind byte, marks the last datagram of a transmission.
-	lastFlag        = 0x80
+	lastFlag = 0x80
+	// lookupFlag, in the kind byte, marks a request of ClassLookup or below. See LookupFilter.
+	lookupFlag      = 0x40
+	callIDOffset    = 16
 	headerSize      = 32
 	maxFragmentSize = 1200
 	// maxDatagramSize fits the minimum IPv6 MTU of 1,280 bytes.
@@ -54,7 +57,8 @@ func (k packetKind) isFromClient() bool { return k <= kindPoll }
 
 // envelope holds the header fields that do not depend on the message.
 type envelope struct {
-	kind packetKind
+	kind     packetKind
+	isLookup bool
 	// sequence numbers the bursts of a response. burstLength is the greatest number of fragments that
 	// the client accepts in this burst, or zero for any, and in a response the actual number, or zero
 	// if the fragment is repeated after a timeout.
@@ -88,12 +92,15 @@ func (p *packet) encodeHeader(datagram []byte) {
 	if p.isLast {
 		datagram[1] |= lastFlag
 	}
+	if p.isLookup {
+		datagram[1] |= lookupFlag
+	}
 	datagram[2] = byte(p.fragmentIndex)
 	datagram[3] = p.burstLength
 	binary.BigEndian.PutUint32(datagram[4:], uint32(p.sequence)<<24|uint32(p.layout.messageSize))
 	binary.BigEndian.PutUint32(datagram[8:], p.checksum)
 	binary.BigEndian.PutUint32(datagram[12:], p.timestamp)
-	binary.BigEndian.PutUint64(datagram[16:], p.callID)
+	binary.BigEndian.PutUint64(datagram[callIDOffset:], p.callID)
 	binary.BigEndian.PutUint64(datagram[24:], p.token)
 }
 
@@ -102,7 +109,8 @@ func decodePacket(datagram []byte) (p packet, ok bool) {
 	if len(datagram) < headerSize || len(datagram) > maxDatagramSize || datagram[0] != protocolVersion {
 		return p, false
 	}
-	p.kind = packetKind(datagram[1] &^ lastFlag)
+	p.kind = packetKind(datagram[1] &^ (lastFlag | lookupFlag))
+	p.isLookup = datagram[1]&lookupFlag != 0
 	p.isLast = datagram[1]&lastFlag != 0
 	messageSize := binary.BigEndian.Uint32(datagram[4:]) & (1<<24 - 1)
 	if p.kind < kindRequest || p.kind > kindEcho || messageSize > MaxDatagramMessageSize {
@@ -120,7 +128,7 @@ func decodePacket(datagram []byte) (p packet, ok bool) {
 	p.sequence = datagram[4]
 	p.checksum = binary.BigEndian.Uint32(datagram[8:])
 	p.timestamp = binary.BigEndian.Uint32(datagram[12:])
-	p.callID = binary.BigEndian.Uint64(datagram[16:])
+	p.callID = binary.BigEndian.Uint64(datagram[callIDOffset:])
 	p.token = binary.BigEndian.Uint64(datagram[24:])
 	p.fragment = datagram[headerSize:p.layout.getDatagramSize()]
 	return p, true

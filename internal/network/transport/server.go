@@ -94,6 +94,12 @@ func (s *datagramServer) restoreRequest(x *exchange) {
 // admitExchange starts or rejects x, or leaves it deferred. It requires s.mutex.
 func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	profile := s.endpoint.config.GetProfile(x.request[:min(len(x.request), ProfilePrefixSize)])
+	if (x.latest.isLookup || profile.Class <= ClassLookup) && s.endpoint.admission.waits.getFilter().dropsCall(x.callID) {
+		s.endpoint.counters.overloads.Add(1)
+		x.state = stateSilent
+		x.request = nil
+		return
+	}
 	x.context = s.endpoint.makeRequestContext(getSource(x.route.Remote, x.isValidated), profile.Class, x.isOneWay, arrivedAt)
 	x.context.isExpendable = profile.IsExpendable
 	switch err := s.endpoint.admission.admitRequest(&x.context, profile.Cost); {

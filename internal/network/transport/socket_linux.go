@@ -25,11 +25,13 @@ type offloadConn struct {
 	*net.UDPConn
 	rawConn        syscall.RawConn
 	gsoUnsupported atomic.Bool
+	hasFiltered    atomic.Bool
 	overflows      overflowMonitor
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
 	isGROEnabled    bool
+	bufferSize      int
 	control         [maxControlSize]byte
 	batch           receivedBatch
 }
@@ -38,6 +40,7 @@ type receivedBatch struct {
 	buffer            *scratchBuffer
 	size, controlSize int
 	from              syscall.Sockaddr
+	hasBufferSpace    bool
 	err               error
 }
 
@@ -98,7 +101,7 @@ func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	now := time.Now()
 	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: now}
 	metadata.decodeControl(c.control[:batch.controlSize])
-	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount})
+	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount, batch.hasBufferSpace})
 	from := Route{Remote: convertSocketAddress(batch.from), Local: metadata.localAddress}
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
 		deliver(datagram, from, metadata.arrivedAt)
@@ -120,6 +123,7 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 		scratchBuffers.Put(batch.buffer)
 		return false
 	}
+	batch.hasBufferSpace = c.hasBufferSpace(int(descriptor))
 	c.batch = batch
 	return true
 }
