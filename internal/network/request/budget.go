@@ -13,9 +13,9 @@ const (
 	tokensPerRequest = 3
 	// tokenInterval is the pace at which a client continues while nothing succeeds.
 	tokenInterval = time.Second
-	// deliveryReward is what a response with bulk data earns, so that a recovery speeds up exponentially while
-	// more than a quarter of its calls succeed. Small responses still succeed in an overload, so they earn one token.
-	deliveryReward = 4
+	// recoveryReward is what the success of a Policy.IsRetry request earns, so that a recovery speeds up
+	// exponentially while more than a quarter of its calls succeed. Any other success earns one token.
+	recoveryReward = 4
 )
 
 // retryBudget is the token bucket that pays for hedges and retries. It is so small that it also bounds

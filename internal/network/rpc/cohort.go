@@ -14,5 +14,6 @@ var (
 		Kind: 16, Name: "submit", MaxRequestLength: 8 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond,
 		// An array of four that starts with false. Only an escalation obliges a member.
 		ExpendablePrefix: "\x84\xf4",
+		IsWrite:          true,
 	}
 )

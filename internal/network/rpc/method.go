@@ -47,7 +47,8 @@ type Method[Request, Response any] struct {
 	MaxRequestLength int
 	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
 	MaxResponseLength int
-	// ExpendablePrefix starts the bodies for which transport.RequestProfile.IsExpendable is set.
+	// IsWrite makes a shed request count in transport.Statistics.ShedWrites, unless its body starts with ExpendablePrefix.
+	IsWrite          bool
 	ExpendablePrefix string
 	// Class is the priority of the request and the response, on both sides.
 	Class transport.Class
@@ -171,6 +172,6 @@ func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Con
 		}
 		return m.EncodeResponse(response), nil
 	}
-	profile := transport.RequestProfile{Class: m.Class, Cost: cmp.Or(m.Cost, defaultCost), MaxSize: headerLength + m.MaxRequestLength}
+	profile := transport.RequestProfile{Class: m.Class, Cost: cmp.Or(m.Cost, defaultCost), MaxSize: headerLength + m.MaxRequestLength, IsExpendable: !m.IsWrite}
 	mux.routes[m.Kind].Store(&route{profile, []byte(m.ExpendablePrefix), serve})
 }

@@ -40,7 +40,9 @@ func (m *Mux) MalformedCount() uint64 { return m.malformedCount.Load() }
 func (m *Mux) GetProfile(prefix []byte) transport.RequestProfile {
 	if found := m.findRoute(prefix); found != nil {
 		profile := found.profile
-		profile.IsExpendable = len(found.expendablePrefix) > 0 && bytes.HasPrefix(prefix[headerLength:], found.expendablePrefix)
+		if len(found.expendablePrefix) > 0 && bytes.HasPrefix(prefix[headerLength:], found.expendablePrefix) {
+			profile.IsExpendable = true
+		}
 		return profile
 	}
 	return transport.RequestProfile{Cost: defaultCost, MaxSize: transport.MaxDatagramMessageSize}

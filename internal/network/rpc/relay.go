@@ -25,6 +25,7 @@ var (
 	// AttestResponse wraps Submit or GetRelayAddress, so that a relay cannot forge the response.
 	AttestResponse = Method[message.AttestedRequest, message.AttestedResponse]{
 		Kind: 53, Name: "attest-response", MaxRequestLength: Submit.MaxRequestLength + relayOverheadLength, Class: Submit.Class, Cost: Submit.Cost + defaultCost,
+		IsWrite: true,
 	}
 	// GetRelayAddress returns a serving peer's address of the IP version that the network does not use.
 	GetRelayAddress = Method[Empty, netip.AddrPort]{Kind: 54, Name: "get-relay-address", MaxRequestLength: 8, Cost: 500 * time.Microsecond}
