@@ -194,7 +194,8 @@ func (e *execution[Response]) startDueCalls(ctx context.Context) bool {
 
 // payForCall reports whether the next call may start, and otherwise sets e.tokenWait.
 func (e *execution[Response]) payForCall() (isPaid bool) {
-	if !e.policy.IsRetry && e.callCount < max(e.policy.InitialCount, 1) || e.isPassFree {
+	isInitial := e.callCount < max(e.policy.InitialCount, 1)
+	if e.isPassFree || isInitial && (!e.policy.IsRetry || e.policy.IsPrepaid) {
 		return true
 	}
 	e.tokenWait, isPaid = e.engine.budget.takeToken()
@@ -311,12 +312,14 @@ func isRefundable(failed *attempt, err error) bool {
 }
 
 func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Duration) {
-	e.penalizeFailedPeers()
-	if e.policy.ResponseLength > 0 {
-		e.engine.budget.addTokens(deliveryReward)
-		e.engine.recordDelivery(winner.address, byteTime)
+	if e.policy.IsRetry {
+		e.engine.budget.addTokens(recoveryReward)
 	} else {
 		e.engine.budget.addTokens(1)
+	}
+	e.penalizeFailedPeers()
+	if e.policy.ResponseLength > 0 {
+		e.engine.recordDelivery(winner.address, byteTime)
 	}
 	for _, pending := range e.pending {
 		if !pending.dueAt.After(winner.startedAt) {

@@ -22,7 +22,7 @@ type Policy struct {
 	// RoundTripCount is the number of round trips that an honest peer needs. The default is 1.
 	RoundTripCount int
 	// ResponseLength is the expected size in bytes of a response with bulk data, or 0.
-	// Only such responses make a peer proven, and refill the retry budget.
+	// Only such responses make a peer proven.
 	ResponseLength int
 	// MaxCallCount bounds the candidates of one pass, unless it is 0.
 	MaxCallCount int
@@ -33,8 +33,8 @@ type Policy struct {
 	// PlanPass, if not nil, replaces Retry. It is called with the last failure when a pass has no candidate
 	// left and its calls are overdue. Those continue unless it returns nil, which ends the request.
 	PlanPass func(ctx context.Context, cause error) *Pass
-	// IsRetry makes the retry budget pay for the initial calls too.
-	IsRetry bool
+	// IsRetry makes the retry budget pay for the initial calls too, unless IsPrepaid is set.
+	IsRetry, IsPrepaid bool
 }
 
 // Pass is one traversal of the candidates. InitialCount and MaxCallCount are as in Policy.

@@ -26,8 +26,6 @@ type Egress struct {
 	IsLinkLimited bool `json:"is_link_limited"`
 	// Utilization is the recently used share of the capacity, from 0 to 1.
 	Utilization float64 `json:"utilization"`
-	// QueuedSize is the number of bytes that wait to be sent.
-	QueuedSize int `json:"-"`
 }
 
 type egressQueue struct {
@@ -244,7 +242,6 @@ func (s *scheduler) getEgress() Egress {
 	return Egress{
 		BitsPerSecond: int(8 * capacity),
 		IsLinkLimited: s.uplink.rate < min(s.shaper.getBudgetRate(), initialLinkRate),
-		QueuedSize:    s.countBytesAhead(ClassBackground),
 		Utilization:   min(1, s.shaper.getMeanRate(time.Now())/min(capacity, s.loss.rate)),
 	}
 }

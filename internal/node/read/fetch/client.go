@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
@@ -29,6 +30,9 @@ import (
 
 // maxTopicCount bounds the topics whose last snapshot and servers a client remembers.
 const maxTopicCount = 32
+
+// sweepReserveCallCount calls almost surely reach an honest member, whose response refills the retry budget.
+const sweepReserveCallCount = 12
 
 // Reasons why no snapshot was pinned. A retry may succeed.
 var (
@@ -64,7 +68,9 @@ type Client struct {
 	pins   pinCache
 	hints  hintTable
 	prober prober
-	tasks  *taskGroup
+	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
+	sweepReserve *rate.Limiter
+	tasks        *taskGroup
 
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
@@ -86,6 +92,7 @@ func New(config Config) (*Client, error) {
 	c.verifier = verifier{config.Resolver, partialKeys}
 	c.hints = hintTable{c.engine, topics}
 	c.prober = prober{client: config.Client, tasks: c.tasks}
+	c.sweepReserve = rate.NewLimiter(rate.Every(time.Second), sweepReserveCallCount)
 	c.pins.lifetime = c.getRoundInterval()
 	return c, nil
 }

@@ -8,10 +8,12 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // planPass chooses the servers to ask after a pass has failed with cause, or returns nil to settle for an offer.
 func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
+	ctx = transport.WithMaxClass(ctx, transport.ClassLookup)
 	switch {
 	case s.isRedirected:
 		s.isRedirected = false

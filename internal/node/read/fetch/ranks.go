@@ -23,8 +23,6 @@ const (
 	maxConcurrentBatches = 16
 	// maxRacedLength bounds the estimated response that is fetched from two idle, distant servers at once.
 	maxRacedLength = 24_000
-	// initialSweepWidth shards are asked even if lying holders have used up the retry budget. Their successes pay for the rest.
-	initialSweepWidth = 12
 	// Of the calls for one batch, the first maxPaddedCallCount are padded, and maxProofCount let a replica load the snapshot.
 	maxPaddedCallCount = 2
 	maxProofCount      = 2
@@ -88,12 +86,12 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
 	}
-	holderErr, freeCount := e.askHolders(ctx, r), initialSweepWidth
-	if errors.Is(holderErr, rpc.ErrUnavailable) {
-		freeCount = 0 // Honest holders that lag are no sign of liars.
-	}
+	holderErr := e.askHolders(ctx, r)
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
-		return c.newRankExchange(pin, batch[i:i+1]).askMembers(ctx, batch[i].Shard, len(r.holders) > 0 && i >= freeCount)
+		shard := c.newRankExchange(pin, batch[i:i+1])
+		// Holders that merely lag are no sign of liars.
+		shard.policy.IsPrepaid = !errors.Is(holderErr, rpc.ErrUnavailable) && c.sweepReserve.Allow()
+		return shard.askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
 	})
 	for i, err := range errs {
 		batch[i].Err = err
