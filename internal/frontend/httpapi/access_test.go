@@ -115,7 +115,7 @@ func TestMalformedRequestsNameTheParameter(t *testing.T) {
 func TestLimiterRefusesAboveItsCapacity(t *testing.T) {
 	outer, inner := httptest.NewRecorder(), httptest.NewRecorder()
 	var handler http.Handler
-	handler = make(limiter, 1).wrap(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { handler.ServeHTTP(inner, request) }))
+	handler = limitConcurrency(1)(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { handler.ServeHTTP(inner, request) }))
 	for range 2 { // the second request needs the slot that the first released
 		handler.ServeHTTP(outer, httptest.NewRequest(http.MethodGet, "/", nil))
 		if outer.Code != http.StatusOK || inner.Code != http.StatusServiceUnavailable {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/dashboard"
@@ -100,30 +101,30 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 	}
 	mux := http.NewServeMux()
 	metrics := newMetrics(config.Peer)
-	requests, documents := make(limiter, maxRequestCount), make(limiter, maxDocumentCount)
+	requests, documents := limitConcurrency(maxRequestCount), limitConcurrency(maxDocumentCount)
 	for pattern, handler := range map[string]http.Handler{
-		"PUT /v1/topics/{topic}/registration":            requests.wrap(jsonHandler(h.advertise)),
-		"GET /v1/topics/{topic}/registration":            requests.wrap(jsonHandler(h.getRegistration)),
-		"PATCH /v1/topics/{topic}/registration":          requests.wrap(jsonHandler(h.updateRegistration)),
-		"DELETE /v1/topics/{topic}/registration":         requests.wrap(jsonHandler(h.withdraw)),
-		"GET /v1/topics/{topic}":                         requests.wrap(jsonHandler(h.describeTopic)),
-		"GET /v1/topics/{topic}/sample":                  requests.wrap(jsonHandler(h.sample)),
-		"GET /v1/topics/{topic}/providers":               requests.wrap(jsonHandler(h.list)),
-		"GET /v1/topics/{topic}/providers/{provider_id}": requests.wrap(jsonHandler(h.findProvider)),
-		"GET /v1/topics/{topic}/snapshot":                make(limiter, maxDownloadCount).wrap(jsonHandler(h.downloadSnapshot)),
-		"GET /v1/topics/{topic}/events":                  make(limiter, maxWatchCount).wrap(http.HandlerFunc(h.streamEvents)),
-		"POST /v1/draws":                                 documents.wrap(jsonHandler(h.createDraw)),
-		"POST /v1/verifications":                         documents.wrap(jsonHandler(h.verifyDocument)),
-		"POST /v1/identity/proofs":                       requests.wrap(jsonHandler(h.proveIdentity)),
-		"POST /v1/identity/verifications":                requests.wrap(jsonHandler(h.verifyIdentity)),
-		"GET /v1/cohorts":                                requests.wrap(adaptGetter(h.service.ListCohorts)),
-		"GET /v1/checks":                                 requests.wrap(adaptGetter(h.service.RunChecks)),
+		"PUT /v1/topics/{topic}/registration":            requests(jsonHandler(h.advertise)),
+		"GET /v1/topics/{topic}/registration":            requests(jsonHandler(h.getRegistration)),
+		"PATCH /v1/topics/{topic}/registration":          requests(jsonHandler(h.updateRegistration)),
+		"DELETE /v1/topics/{topic}/registration":         requests(jsonHandler(h.withdraw)),
+		"GET /v1/topics/{topic}":                         requests(jsonHandler(h.describeTopic)),
+		"GET /v1/topics/{topic}/sample":                  requests(jsonHandler(h.sample)),
+		"GET /v1/topics/{topic}/providers":               requests(jsonHandler(h.list)),
+		"GET /v1/topics/{topic}/providers/{provider_id}": requests(jsonHandler(h.findProvider)),
+		"GET /v1/topics/{topic}/snapshot":                limitConcurrency(maxDownloadCount)(jsonHandler(h.downloadSnapshot)),
+		"GET /v1/topics/{topic}/events":                  limitConcurrency(maxWatchCount)(http.HandlerFunc(h.streamEvents)),
+		"POST /v1/draws":                                 documents(jsonHandler(h.createDraw)),
+		"POST /v1/verifications":                         documents(jsonHandler(h.verifyDocument)),
+		"POST /v1/identity/proofs":                       requests(jsonHandler(h.proveIdentity)),
+		"POST /v1/identity/verifications":                requests(jsonHandler(h.verifyIdentity)),
+		"GET /v1/cohorts":                                requests(adaptGetter(h.service.ListCohorts)),
+		"GET /v1/checks":                                 requests(adaptGetter(h.service.RunChecks)),
 		"GET /v1/status":                                 adaptGetter(h.service.GetStatus),
 		"GET /metrics":                                   metrics,
 	} {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(handler)))
 	}
-	routing := config.requireToken(requests.wrap(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
+	routing := config.requireToken(requests(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
 	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
 	mux.Handle(relayPattern, metrics.instrumentRoute(relayPattern, newRelayHandler(config)))
 	if config.EnableProfiling {
@@ -140,18 +141,18 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 	return config.checkOrigin(mux)
 }
 
-// limiter is a semaphore whose capacity bounds the number of concurrent requests.
-type limiter chan struct{}
-
-func (l limiter) wrap(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case l <- struct{}{}:
-			defer func() { <-l }()
+// limitConcurrency returns a middleware whose handlers together run at most maxCount requests.
+func limitConcurrency(maxCount int64) func(http.Handler) http.Handler {
+	running := semaphore.NewWeighted(maxCount)
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !running.TryAcquire(1) {
+				writer.Header().Set("Retry-After", "1")
+				writeError(writer, api.NewError(api.StatusRefused, "node is overloaded: %d requests of this kind are running", maxCount))
+				return
+			}
+			defer running.Release(1)
 			next.ServeHTTP(writer, request)
-		default:
-			writer.Header().Set("Retry-After", "1")
-			writeError(writer, api.NewError(api.StatusRefused, "node is overloaded: %d requests of this kind are running", cap(l)))
-		}
-	})
+		})
+	}
 }
