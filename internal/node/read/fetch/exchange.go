@@ -154,6 +154,9 @@ func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry b
 // askAnyServer tries the holders of the whole topic and then the members that certified the shard.
 func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
 	r := e.client.planRouteUnder(e.pin.Header, e.pin.Topic)
+	if e.isSpread {
+		r.holders = e.client.listAllHolders(r)
+	}
 	holderCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
 	defer cancel()
 	if e.askHolders(holderCtx, r) == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -76,6 +77,17 @@ func (c *Client) loadHints(r *route) topicHints {
 		c.hints.setReplicas(r.topic, resolver.SampleReplicas(r.header, cohort, r.topic, hints.replicas.Count))
 	}
 	return c.hints.getHints(r.topic)
+}
+
+// listAllHolders returns the holders of r in random order, with every replica if the descriptor is cached.
+// A large topic exceeds what the replicas of one referral send to one client at once.
+func (c *Client) listAllHolders(r *route) []netip.AddrPort {
+	cohort := c.config.Resolver.FindCachedCohort(r.cohort)
+	if cohort == nil || !r.isSplit || len(r.holders) == 0 {
+		return r.holders
+	}
+	holders := slices.Concat(r.holders, resolver.ListReplicas(cohort, r.topic, resolver.CountBaseReplicas(r.header, cohort, r.topic)))
+	return resolver.SampleAddresses(holders, len(holders))
 }
 
 // listPinServers returns the servers from which a snapshot is best obtained.
