@@ -184,3 +184,40 @@ func TestRateRecoversFromDelayThatWasNotItsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicationRecoversSoonAfterDisturbance(t *testing.T) {
+	const recoveryTime, updatesPerSecond = 5 * time.Second, 10
+	healthy := netem.Link{Delay: roundTripTime / 2, Jitter: 5 * time.Millisecond}
+	for name, disturbed := range map[string]netem.Link{
+		"queue of other hosts": {Delay: 400 * time.Millisecond, Jitter: 100 * time.Millisecond},
+		"heavy loss":           {Delay: healthy.Delay, Loss: 0.4},
+		"queue and loss":       {Delay: 400 * time.Millisecond, Jitter: 100 * time.Millisecond, Loss: 0.3},
+		"partition":            {Loss: 1},
+	} {
+		for _, duration := range []time.Duration{8 * time.Second, 20 * time.Second, 90 * time.Second} {
+			runVirtualTest(t, fmt.Sprint(name, " for ", duration), func(t *testing.T) {
+				network := newVirtualNetwork(t, 0)
+				server, clients := network.startServer(netem.AccessLink{}), network.startClients(100, 100, transport.Config{})
+				runPhase := func(link netem.Link, duration time.Duration) func() *workloadResult {
+					if err := network.emulator.SetLinks([][]netem.Link{{link}}); err != nil {
+						t.Fatal(err)
+					}
+					waitForResult := workload{clients, server, transport.ClassReplication, sampleSize, updatesPerSecond, duration}.startCalls(t)
+					t.Cleanup(func() { waitForResult() })
+					time.Sleep(duration)
+					return waitForResult
+				}
+				runPhase(healthy, 12*time.Second)
+				runPhase(disturbed, duration)
+				disturbedEgress := server.GetEgress()
+				runPhase(healthy, recoveryTime)
+				egress := server.GetEgress()
+				result := runPhase(healthy, recoveryTime)()
+				t.Logf("bitsPerSecond=%d, then %d; failureCount=%d of %d", disturbedEgress.BitsPerSecond, egress.BitsPerSecond, result.countFailures(), result.callCount)
+				if result.countFailures() > result.callCount/5 || server.GetEgress().IsLinkLimited {
+					t.Errorf("expected at most a fifth to fail after %v, and the full rate after %v", recoveryTime, 2*recoveryTime)
+				}
+			})
+		}
+	}
+}

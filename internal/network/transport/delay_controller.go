@@ -23,6 +23,8 @@ const (
 	// A rate doubles after staleRateAge without a change, or after staleLowRateAge if it is below lowLinkRate.
 	staleRateAge    = 5 * time.Minute
 	staleLowRateAge = 5 * time.Second
+	// A queue that outlasts the endpoint's decreases for foreignQueueTime is not its own. When it ends, so do they.
+	foreignQueueTime = 4 * time.Second
 	// maxSpacingExponent bounds the doubling of the probe spacing on a link with spare capacity.
 	maxSpacingExponent = 4
 )
@@ -39,6 +41,9 @@ type delayController struct {
 	stepCount       int
 	spacingExponent int
 	latestSample    delaySample
+	// queuedSince is the start of the current queue, or zero, and rateBeforeQueue the rate until then.
+	queuedSince     time.Time
+	rateBeforeQueue float64
 }
 
 func (s *delaySample) isCongested() bool {
@@ -50,6 +55,7 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	if sample.sentAt.Before(c.decreasedAt) {
 		return false
 	}
+	c.trackQueue(sample, now)
 	c.latestSample = sample
 	if !sample.isCongested() {
 		c.resetCongestion()
@@ -71,6 +77,20 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	c.decreasedAt = now
 	c.stepCount = 0
 	return true
+}
+
+// trackQueue restores the rate if sample shows that a queue of other traffic has ended.
+func (c *delayController) trackQueue(sample delaySample, now time.Time) {
+	switch hasQueue := sample.queueDelay > congestedDelay; {
+	case hasQueue && c.queuedSince.IsZero():
+		c.queuedSince = sample.sentAt
+		c.rateBeforeQueue = min(c.rate, initialLinkRate)
+	case !hasQueue && !c.queuedSince.IsZero():
+		if c.latestSample.sentAt.Sub(c.queuedSince) > foreignQueueTime && c.rate < c.rateBeforeQueue/2 {
+			c.setRate(c.rateBeforeQueue, now)
+		}
+		c.queuedSince = time.Time{}
+	}
 }
 
 func (c *delayController) considerIncrease(sample delaySample, now time.Time) {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"hash/maphash"
+	"math"
 	"math/bits"
 	"net/netip"
 	"time"
@@ -15,7 +16,10 @@ const (
 	// minLossyHostCount hosts must report loss, because each client slows down by itself for its own path.
 	minLossyHostCount  = 3
 	lossDecreaseFactor = 0.7
+	// The rate grows by lossIncreaseFactor per interval, and ever faster while no client reports loss.
 	lossIncreaseFactor = 1.15
+	// minLossRate, 500 kbit/s, is below any uplink that can serve. Loss at a lower rate has another cause.
+	minLossRate = 62_500
 	// The limit ends when it exceeds the traffic by unusedLimitFactor.
 	unusedLimitFactor = 4
 )
@@ -37,6 +41,8 @@ func (s *hostSet) countHosts() int { return bits.OnesCount64(uint64(*s)) }
 // never slows writes or rounds. It is not safe for concurrent use.
 type lossController struct {
 	rate float64
+	// losslessCount is the number of consecutive intervals without a loss report.
+	losslessCount int
 
 	startedAt               time.Time
 	sentSize                int
@@ -62,13 +68,17 @@ func (c *lossController) finishInterval(delayDecreasedAt, now time.Time) bool {
 		return false
 	}
 	sentRate, lossyCount := float64(c.sentSize)/now.Sub(c.startedAt).Seconds(), c.lossyHosts.countHosts()
-	rate := lossIncreaseFactor * c.rate
+	losslessCount := 0
+	if lossyCount == 0 {
+		losslessCount = c.losslessCount + 1
+	}
+	rate := c.rate * math.Pow(lossIncreaseFactor, float64(1+2*losslessCount))
 	if lossyCount >= minLossyHostCount && 2*lossyCount > c.servedHosts.countHosts() && now.Sub(delayDecreasedAt) > 2*lossInterval {
-		rate = max(lossDecreaseFactor*min(sentRate, c.rate), minLinkRate)
+		rate = max(lossDecreaseFactor*min(sentRate, c.rate), minLossRate)
 	} else if c.rate > unusedLimitFactor*sentRate || rate > maxLinkRate {
 		rate = maxLinkRate
 	}
 	isChanged := rate != c.rate
-	*c = lossController{rate: rate, startedAt: now}
+	*c = lossController{rate: rate, losslessCount: losslessCount, startedAt: now}
 	return isChanged
 }

@@ -90,7 +90,8 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
 		shard := c.newRankExchange(pin, batch[i:i+1])
 		// Holders that merely lag are no sign of liars.
-		shard.policy.IsPrepaid = !errors.Is(holderErr, rpc.ErrUnavailable) && c.sweepReserve.Allow()
+		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
+		shard.policy.IsPrepaid = !areHoldersLagging && c.sweepReserve.Allow()
 		return shard.askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
 	})
 	for i, err := range errs {
