@@ -105,24 +105,16 @@ func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries [
 	batch := record.NewBatch(len(entries))
 	for _, entry := range entries {
 		previous, _ := certified.Find(&header.Layout, entry)
-		if err := entry.queueChecks(batch, parameters, header, previous); err != nil {
+		if err := entry.QueueChecks(batch, parameters, header, previous); err != nil {
 			return err
 		}
 	}
 	return batch.Verify()
 }
 
-// Verify is VerifyEntries for e alone. It does not check again what e shares with previous, a valid
-// entry of the same topic and provider or the zero value.
-func (e Entry) Verify(parameters *epoch.Parameters, header *epoch.Header, previous Entry) error {
-	batch := record.NewBatch(1)
-	if err := e.queueChecks(batch, parameters, header, previous); err != nil {
-		return err
-	}
-	return batch.Verify()
-}
-
-func (e Entry) queueChecks(batch *record.Batch, parameters *epoch.Parameters, header *epoch.Header, previous Entry) error {
+// QueueChecks applies the checks of VerifyEntries to e, and leaves its signatures to batch. It skips what e
+// shares with previous, a valid entry of the same topic and provider or the zero value.
+func (e Entry) QueueChecks(batch *record.Batch, parameters *epoch.Parameters, header *epoch.Header, previous Entry) error {
 	r := e.Record
 	if r.Network() != header.Network {
 		return fmt.Errorf("%w: network=%s", record.ErrWrongScope, r.Network())

@@ -75,7 +75,7 @@ func (q *submissionQueue) add(s submission, view *seat.View) {
 
 // sendReplies answers the submissions that have a receipt or have expired, and returns the next expiry.
 func (q *submissionQueue) sendReplies(view *seat.View) (deadline int64) {
-	if view != q.checkedView {
+	if !view.HasSameReceipts(q.checkedView) {
 		q.checkedView = view
 		waiting := q.waiting
 		q.waiting = nil

@@ -102,9 +102,9 @@ func (p *Pool) iterateHeldWrites(now int64) iter.Seq2[*write, int64] {
 // scanDeadlines updates hasHeldWrites, and reports whether a deadline is within the duration of a save from now.
 func (p *Pool) scanDeadlines(now int64) (isNearDeadline bool) {
 	p.forwarder.hasHeldWrites = false
-	for w, deadline := range p.iterateHeldWrites(now) {
+	for _, deadline := range p.iterateHeldWrites(now) {
 		p.forwarder.hasHeldWrites = true
-		if max(deadline-now, now-deadline) <= p.getSchedule(w.Record).getSaveDuration() {
+		if max(deadline-now, now-deadline) <= p.getSaveDuration() {
 			return true
 		}
 	}
@@ -117,7 +117,7 @@ func (p *Pool) selectOffered(now int64, isRegular bool) (offered []*write) {
 	var urgent, others []candidate
 	for w, deadline := range p.iterateHeldWrites(now) {
 		c := candidate{write: w, round: overdueWeight * w.offerCount, priority: deadline / p.config.Parameters.RoundInterval}
-		switch saveDuration := p.getSchedule(w.Record).getSaveDuration(); {
+		switch saveDuration := p.getSaveDuration(); {
 		case now >= deadline:
 			c.round = w.offerCount
 			urgent = append(urgent, c)

@@ -83,6 +83,8 @@ type Pool struct {
 	random        *rand.Rand
 	registrations map[registrationKey]*registration
 	length        int
+	// postponed is ordered by arrival.
+	postponed []Postponed
 
 	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. Only such
 	// a state can end a timer: a certified batch may stay outside every later vector.
@@ -155,8 +157,8 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 }
 
 func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
-	if lead := entry.Record.IssuedAt() - now; lead > maxClockDifference {
-		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
+	if err := checkIssueTime(entry.Record, now); err != nil {
+		return err
 	}
 	r, w := p.prepareWrite(now, entry, source)
 	if w == nil {
@@ -174,6 +176,13 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	p.length += r.getLength()
 	p.registrations[getRegistrationKey(entry.Record)] = r
 	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
+	return nil
+}
+
+func checkIssueTime(r record.Record, now int64) error {
+	if lead := r.IssuedAt() - now; lead > maxClockDifference {
+		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
+	}
 	return nil
 }
 
@@ -314,6 +323,10 @@ func (p *Pool) isObsolete(r record.Record, now int64) bool {
 
 func (p *Pool) getSchedule(r record.Record) Schedule {
 	return Schedule{Lease: r.Lease(), SlotDuration: p.config.Parameters.RoundInterval}
+}
+
+func (p *Pool) getSaveDuration() int64 {
+	return Schedule{SlotDuration: p.config.Parameters.RoundInterval}.getSaveDuration()
 }
 
 // iterateWrites yields each write with the stored record of its registration, in no fixed order.

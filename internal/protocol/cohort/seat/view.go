@@ -122,3 +122,9 @@ func (v *View) FindReceiptSince(entry snapshot.Entry, since int64) *snapshot.Rec
 	}
 	return receipt
 }
+
+// HasSameReceipts reports whether other, which can be nil, answers every submission as v does.
+func (v *View) HasSameReceipts(other *View) bool {
+	isSame := func(a, b certifiedState) bool { return a.Certificate == b.Certificate }
+	return v == other || other != nil && v.IsSealed == other.IsSealed && slices.EqualFunc(v.certified, other.certified, isSame)
+}

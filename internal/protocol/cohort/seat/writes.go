@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -23,6 +24,9 @@ const (
 	forwardsPerSecond = 40
 	forwardBurstCount = 150
 )
+
+// maxVerifiedCount bounds the postponed entries that one forgery makes a seat verify individually.
+const maxVerifiedCount = 64
 
 // poolState implements mempool.State.
 type poolState struct {
@@ -69,6 +73,7 @@ func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolSta
 func (q *writeQueue) observeCheckpoint(version *lane.Version) {
 	q.reportGap(version)
 	q.hasInheritance = q.hasInheritance || len(version.Gaps) == 0
+	q.addPostponed(q.pool.TakeReclassified(q.adaptState(version.State)))
 	q.certified = version.State
 	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
 }
@@ -106,6 +111,7 @@ func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomple
 	if version.Inheritance.HasIncompleteSeal() {
 		q.pool.InheritIncomplete()
 	}
+	q.addPostponed(q.pool.TakePostponed(q.now, isSeal))
 	if isSeal {
 		return q.pool.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
 	}
@@ -124,7 +130,13 @@ func (q *writeQueue) checkScope(entry snapshot.Entry) error {
 }
 
 func (q *writeQueue) verifyEntries(entries ...snapshot.Entry) error {
-	return snapshot.VerifyEntries(q.scope.Parameters, q.getLatestHeader(), entries, snapshot.State{})
+	batch := record.NewBatch(len(entries))
+	for _, entry := range entries {
+		if err := entry.QueueChecks(batch, q.scope.Parameters, q.getLatestHeader(), q.pool.FindByTicket(entry)); err != nil {
+			return err
+		}
+	}
+	return batch.Verify()
 }
 
 func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool) error {
@@ -141,13 +153,33 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 		if err := q.pool.AdmitEscalation(q.now); err != nil {
 			return err
 		}
+		q.addPostponed(q.pool.TakeRelated(entry))
+		if q.hasInheritance && q.pool.Postpone(q.now, entry) {
+			return nil
+		}
 	}
 	if q.pool.NeedsVerification(q.now, entry, source) {
-		if err := entry.Verify(q.scope.Parameters, q.getLatestHeader(), q.pool.FindByTicket(entry)); err != nil {
+		if err := q.verifyEntries(entry); err != nil {
 			return err
 		}
 	}
 	return q.pool.Add(q.now, entry, source)
+}
+
+// addPostponed pools the valid elements of postponed.
+func (q *writeQueue) addPostponed(postponed []mempool.Postponed) {
+	for group := range slices.Chunk(postponed, maxVerifiedCount) {
+		var entries []snapshot.Entry
+		for _, e := range group {
+			entries = append(entries, e.Entry)
+		}
+		err := q.verifyEntries(entries...)
+		for _, e := range group {
+			if q.checkScope(e.Entry) == nil && (err == nil || q.verifyEntries(e.Entry) == nil) {
+				_ = q.pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated) // a full pool sets the flag
+			}
+		}
+	}
 }
 
 func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
@@ -240,8 +272,12 @@ func (q *writeQueue) forwardWrites(coordinator int, requested []message.Fingerpr
 	}
 }
 
-// advance offers the held writes to the coordinators.
+// advance verifies the postponed escalations, and offers the held writes to the coordinators.
 func (q *writeQueue) advance() {
+	q.addPostponed(q.pool.TakePostponed(q.now, false))
+	if verifyAt, ok := q.pool.GetVerificationTime(); ok {
+		q.wakeAt(verifyAt)
+	}
 	if offer, ok := q.pool.OfferWrites(q.now); ok {
 		q.sendWrites(offer.SeatIndex, &message.ForwardedWrites{Offered: offer.Fingerprints})
 	}
