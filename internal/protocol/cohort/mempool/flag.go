@@ -126,12 +126,21 @@ func (p *Pool) findObligation(w *write, lastStored *snapshot.Entry, state State,
 		stored = lastStored // An overdue renewal stays one when the state deletes the expired record.
 	}
 	writeKind, isDue := classifyWrite(w.Entry, stored)
+	deadline := p.getDeadline(w, writeKind, stored, timestamp)
+	if p.isOverdue(w, lastStored, timestamp) {
+		deadline = p.getLapseTime(stored)
+	}
 	return obligation{
 		heldAt:    heldAt,
-		deadline:  p.getDeadline(w, writeKind, stored, timestamp),
+		deadline:  deadline,
 		isRenewal: writeKind == kindRenewal,
 		holdTime:  min(p.getSchedule(w.Record).getHoldTime(), inheritedHoldTime),
 	}, isDue
+}
+
+// isOverdue reports whether w is past its deadline, given the certified entry that it is classified against.
+func (p *Pool) isOverdue(w *write, stored *snapshot.Entry, timestamp int64) bool {
+	return w.isHeld() && w.isDue && p.getDeadline(w, w.kind, stored, timestamp) <= timestamp
 }
 
 // getDeadline returns the first timestamp at which a checkpoint without w, which is held, is incomplete.
@@ -153,6 +162,9 @@ func (p *Pool) getLatestExpiry(heldAt int64) int64 {
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
 func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
 	heldAt := w.timers[0].startedAt
+	if w.wasOverdue {
+		return heldAt
+	}
 	expiresAt := p.getLatestExpiry(heldAt)
 	if renewal := w.heldRenewal; renewal != nil && (stored == nil || renewal.issuedAt > stored.Record.IssuedAt()) {
 		expiresAt = min(expiresAt, renewal.expiresAt) // The flag of a withheld renewal outlasts its lease.

@@ -314,3 +314,17 @@ func TestLateImportHidesNoOverdueRenewal(t *testing.T) {
 		}
 	}
 }
+
+func TestLateSaveOfAbandonedChangeKeepsRenewalOverdue(t *testing.T) {
+	p := newMemberPool(newState(newEntry(1, startTime-16_000, 30_000, 0)))
+	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
+	addEntry(t, p, startTime, newEntry(1, startTime+1, 30_000, 2), Escalated)
+	const now = startTime + 6_000
+	abandoned := newState(newEntry(1, startTime-15_000, 30_000, 1))
+	for range 2 {
+		if !p.IsIncomplete(abandoned, now) {
+			t.Error("complete although the saved record, which no held write renews, is about to expire")
+		}
+		p.ObserveCheckpoint(now, abandoned, now)
+	}
+}

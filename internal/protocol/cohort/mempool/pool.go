@@ -271,7 +271,9 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 		if stored := findEntry(p.state, w.Record); stored != nil && !isCovered(stored.Record, previous) {
 			r.stored = stored
 			p.retainTimers(w, previous)
+			wasOverdue := p.isOverdue(w, previous, p.certifiedAt)
 			p.reclassifyWrite(now, w, stored)
+			w.wasOverdue = wasOverdue && w.isHeld()
 		}
 		if !isCovered(w.Record, r.stored) && !p.isObsolete(w.Record, now) && (w.isHeld() || p.isCoordinator()) {
 			r.putWrite(w)

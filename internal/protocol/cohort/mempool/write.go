@@ -93,6 +93,9 @@ type write struct {
 	timers []timer
 	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
 	reclassifiedAt int64
+	// wasOverdue is set if the cohort saved another record of the provider only after the write's deadline.
+	// That record can have other content, which must not give a renewal the hold time of a change.
+	wasOverdue bool
 	// heldRenewal is set for a change whose provider also has a held renewal.
 	heldRenewal *heldRenewal
 	// offerCount includes the offers of replaced entries, so replacing a write gains no turn.
@@ -122,6 +125,7 @@ func (w *write) mergeWrite(other *write) {
 		w.isDue = other.isDue
 		w.receivedAt = other.receivedAt
 	}
+	w.wasOverdue = w.wasOverdue || other.wasOverdue
 	for _, added := range other.timers {
 		w.addTimer(added)
 	}
