@@ -190,16 +190,23 @@ func (p *provider) handleResponse(call registration.Call, response *message.Subm
 	if status.Confirmation != previous {
 		p.recordConfirmation(status.Confirmation)
 	}
-	if errors.Is(err, snapshot.ErrProvisional) && status.IsConfirmed && status.RenewsAt > s.now+p.clockOffset {
+	if errors.Is(err, snapshot.ErrProvisional) && p.isIdle() {
 		p.unsaved = nil // a provisional listing is enough for a renewal
 	}
 	p.advance()
 }
 
+// isIdle reports whether the requested content is saved, and not due for renewal.
+func (p *provider) isIdle() bool {
+	status := p.registration.Status()
+	return status.IsConfirmed && status.RenewsAt > p.simulation.now+p.clockOffset
+}
+
 func (p *provider) recordConfirmation(confirmation *registration.Confirmation) {
 	s := p.simulation
 	s.monitor.observeReceipt(confirmation.Receipt, confirmation.Record)
-	if p.unsaved != nil && !p.unsaved.Supersedes(confirmation.Record) {
+	// A receipt for an earlier record with the requested content also ends the write.
+	if p.unsaved != nil && (!p.unsaved.Supersedes(confirmation.Record) || p.isIdle()) {
 		s.result.SaveLatencies = append(s.result.SaveLatencies, s.now-p.unsavedSince)
 		p.unsaved = nil
 	}

@@ -9,7 +9,7 @@ import (
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
-func TestShedWriteMakesCheckpointsIncompleteForALimitedTime(t *testing.T) {
+func TestLastingSheddingMakesCheckpointsIncompleteForALimitedTime(t *testing.T) {
 	const startedAt, stepDuration = 1_500_000, 100
 	directory, identities := fixture.NewDirectory(), fixture.NewPeers(1)
 	directory.Parameters = epoch.DefaultParameters()
@@ -38,6 +38,12 @@ func TestShedWriteMakesCheckpointsIncompleteForALimitedTime(t *testing.T) {
 	}
 	requireCompleteness(15_000, true)
 	shedWriteCount++
-	requireCompleteness(3_000, false)
-	requireCompleteness(16_000, true)
+	requireCompleteness(3_000, true)
+	for range 4 {
+		shedWriteCount++
+		requireCompleteness(8_000, true)
+	}
+	shedWriteCount++
+	requireCompleteness(8_000, false)
+	requireCompleteness(11_000, true)
 }
