@@ -104,7 +104,7 @@ func (h *history) isNewSnapshot(certificate *snapshot.Certificate) bool {
 	checkpoint := &certificate.Checkpoint
 	isAsGood := func(held *snapshot.Certificate) bool {
 		other := &held.Checkpoint
-		return other.Timestamp == checkpoint.Timestamp && other.Vector == checkpoint.Vector && other.Kind == checkpoint.Kind &&
+		return other.Timestamp >= checkpoint.Timestamp && other.Vector.Covers(checkpoint.Vector) && other.Kind == checkpoint.Kind &&
 			(held.Incomplete == nil || certificate.Incomplete != nil)
 	}
 	return h.store.Base().IsAncestorOf(checkpoint.Vector, checkpoint.Timestamp) && !slices.ContainsFunc(h.waiting, isAsGood) &&

@@ -33,13 +33,13 @@ func (l *roundLog) observeRequest(now int64, seat int, key ballotKey) {
 	*l = append(*l, observedRound{seat: seat, key: key, seenAt: max(now, key.timestamp)})
 }
 
-// observeCertificate also closes the earlier rounds, because members process requests in order.
+// observeCertificate also closes the earlier rounds that checkpoint covers, because members process requests in order.
 func (l roundLog) observeCertificate(now int64, checkpoint *snapshot.Checkpoint) {
 	key := ballotKey{checkpoint.Timestamp, checkpoint.Vector, checkpoint.Batch, checkpoint.IsSealed()}
-	isClosed := false
+	isOvertaken := false
 	for index, r := range slices.Backward(l) {
-		isClosed = isClosed || r.key == key
-		if isClosed && r.closedAt == 0 {
+		isOvertaken = isOvertaken || r.key == key
+		if isOvertaken && r.closedAt == 0 && key.vector.Covers(r.key.vector) {
 			l[index].closedAt = now
 		}
 	}
