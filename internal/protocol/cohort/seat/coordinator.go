@@ -188,7 +188,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 	}
 	head, required := c.computeHead(), c.pacer.held.GetAt(slot-propagationDelay)
 	if !isSeal && c.lifetime.isInHandover(slot) && len(head.Gaps) > 0 && !c.builder.hasHandover() {
-		return 0 // the predecessor's seals are better snapshots, and there are no receipts yet
+		return c.awaitImport() // the predecessor's seals are better snapshots, and there are no receipts yet
 	}
 	isCertified := c.hasAdequateCertificate(required)
 	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
@@ -218,6 +218,14 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 		c.startRound(slot, batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
 	}
 	return 0
+}
+
+// awaitImport keeps the turn of rank 0 until its import is ready. Its result is that of takeTurn.
+func (c *coordinator) awaitImport() (readyAt int64) {
+	if c.turn.rank > 0 {
+		return 0
+	}
+	return c.turn.slot + c.slotDuration()
 }
 
 // isCrowded reports whether, after batchCount batches in the slot, a few remaining writes wait for the next one.

@@ -39,7 +39,7 @@ type environment struct {
 	banned       certificate.Bitmap
 	// rounds is empty unless the seat is a coordinator.
 	rounds roundLog
-	// hasRoundProgress tells a waiting turn that a certificate or a reply to its probe has arrived.
+	// hasRoundProgress tells a waiting turn that a certificate, an import or the answer to its probe has arrived.
 	hasRoundProgress bool
 
 	output Output

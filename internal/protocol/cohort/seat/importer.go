@@ -180,6 +180,7 @@ func (i *importer) prepareImport(source *gapSource, kind handover.ImportKind, is
 	}
 	if entry, err := i.buildImport(source.Source, o); err == nil {
 		o.entry = &entry
+		i.hasRoundProgress = true
 	}
 }
 

@@ -52,11 +52,11 @@ type round struct {
 	// lacksContent holds the members that asked for the batch after a request omitted it.
 	lacksContent      certificate.Bitmap
 	wasContentOmitted bool
-	// wasContentResent holds the members that have received a second copy. Liars can ask without end.
-	wasContentResent certificate.Bitmap
-	raiseTimer       timer
-	contentTimer     timer
-	startedAt        int64
+	// resentCounts holds the further copies that each member has received.
+	resentCounts []int
+	raiseTimer   timer
+	contentTimer timer
+	startedAt    int64
 	// deliveredAt is when the first request for the current vector should have left all uplinks, and
 	// lastDeliveredAt when the latest one should.
 	deliveredAt, lastDeliveredAt int64
@@ -85,7 +85,7 @@ func (r *round) propose() bool {
 	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
 	if len(r.tallies) == 1 {
 		r.lacksContent = certificate.NewBitmap(r.seatCount())
-		r.wasContentResent = certificate.NewBitmap(r.seatCount())
+		r.resentCounts = make([]int, r.seatCount())
 		r.startedAt = r.now
 		if r.batch != nil {
 			r.sendNotice(&r.request)
@@ -120,12 +120,11 @@ func (r *round) handleVote(envelope *message.Envelope, vote *message.Vote) {
 
 // handleRefusal requires that the history has accepted the certificates of refusal.
 func (r *round) handleRefusal(seat int, refusal *message.Refusal) {
-	if refusal.NeedsContent && r.getTally().isAwaited(seat) && r.wasContentOmitted && !r.wasContentResent.Contains(seat) {
+	if refusal.NeedsContent && r.getTally().isAwaited(seat) && r.wasContentOmitted && r.resentCounts[seat] < r.getResendLimit(seat) {
 		if r.lacksContent.Count() == 0 {
 			r.contentTimer = timer{r.now, max(r.contentTimer.expiresAt, r.now+contentDelay)}
 		}
-		r.lacksContent.Add(seat)
-		r.wasContentResent.Add(seat)
+		r.scheduleContent(seat)
 	}
 	for index := range refusal.Certificates {
 		r.required = r.required.Join(refusal.Certificates[index].Checkpoint.GetFrontier())
@@ -166,7 +165,7 @@ func (r *round) sendDueRequests() {
 // differences can leave only 1 s in which all members vote.
 func (r *round) getRepeatTime() int64 {
 	repeatsAt := r.lastDeliveredAt + 2*repeatDelay + (r.lastDeliveredAt - r.deliveredAt)
-	if 2*r.getTally().countVotes() >= r.seatCount() {
+	if r.getTally().hasMajority() {
 		return min(repeatsAt, max(r.lastDeliveredAt+repeatDelay, r.lastVoteAt+voteIdleTimeout))
 	}
 	return repeatsAt
@@ -178,10 +177,46 @@ func (r *round) repeatRequest() {
 	if r.batch != nil && r.batch.Content.Entries.GetStoredLength() > maxRepeatedLength {
 		request.Content = nil
 		r.wasContentOmitted = true
+		r.presumeLostContent()
 	}
 	seats := selectSeats(r.seatCount(), func(seat int) bool { return r.getTally().isAwaited(seat) && !r.lacksContent.Contains(seat) })
 	duration := r.sendRequest(request, seats, maxDirectRepeatDuration)
 	r.lastDeliveredAt = r.now + duration + r.sendContent()
+}
+
+// presumeLostContent spares a round trip for the few members that signed the last checkpoint and have not
+// answered this round. Both of their relays have probably failed.
+func (r *round) presumeLostContent() {
+	if len(r.tallies) > 1 {
+		return
+	}
+	seats := selectSeats(r.seatCount(), func(seat int) bool {
+		return r.getTally().isAwaited(seat) && r.hasSignedLatest(seat) && r.resentCounts[seat] == 0
+	})
+	if len(seats) > r.countFirstCopies() || !r.getTally().hasMajority() {
+		return
+	}
+	for _, seat := range seats {
+		r.scheduleContent(seat)
+	}
+}
+
+func (r *round) scheduleContent(seat int) {
+	r.lacksContent.Add(seat)
+	r.resentCounts[seat]++
+}
+
+// getResendLimit bounds the copies for seat, because a liar can ask without end. One of them can be lost.
+func (r *round) getResendLimit(seat int) int {
+	if r.hasSignedLatest(seat) {
+		return 2
+	}
+	return 1
+}
+
+func (r *round) hasSignedLatest(seat int) bool {
+	latest := r.history.findLatestUnsealed()
+	return latest != nil && latest.HasSigner(seat)
 }
 
 // sendContent sends the whole request to the members that asked for it, and returns the time that takes.

@@ -57,6 +57,8 @@ func (t *tally) addVote(envelope *message.Envelope, vote *message.Vote) {
 
 func (t *tally) countVotes() int { return t.complete.Count() + t.incomplete.Count() }
 
+func (t *tally) hasMajority() bool { return 2*t.countVotes() >= t.seatCount() }
+
 func (t *tally) hasQuorum() bool { return t.countVotes() >= t.quorumSize() }
 
 func (t *tally) hasCompleteQuorum() bool { return t.complete.Count() >= t.quorumSize() }

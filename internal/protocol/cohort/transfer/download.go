@@ -108,7 +108,7 @@ func (d *Download) StartQueries(now int64) (started []*Query, deadline int64) {
 		return nil, d.resumesAt
 	}
 	// Silence can mean that the servers are busy, so the hedges get rarer.
-	d.hedgeDelay = min(max(d.hedgeDelay, (now-d.progressedAt)/2), maxHedgeDelay)
+	d.hedgeDelay = min(max(d.hedgeDelay, (now-d.progressedAt)/4), maxHedgeDelay)
 	for d.countRecentQueries(now) < d.config.Concurrency && len(d.queries) < d.config.Concurrency+maxHedgeCount {
 		query := d.buildQuery(now)
 		if query == nil {
