@@ -21,8 +21,8 @@ const (
 	overviewFileName = "status.json"
 	overviewInterval = 500 * time.Millisecond
 	maxOverviewAge   = 10 * time.Second
-	// censusTimePerMember spaces the censuses, which visit every member: 10 s for 200,000.
-	censusTimePerMember = 50 * time.Microsecond
+	// censusTimePerMember spaces the censuses, which delay blocks and check-ins while they visit every member.
+	censusTimePerMember = 300 * time.Microsecond
 	stoppedProblem      = "the authority is not running; this is its last known state"
 )
 

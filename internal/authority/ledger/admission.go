@@ -106,7 +106,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: l.state.Time}
 		l.state.Members[claim.Key] = m
 	} else {
-		l.countMember(m, -1)
+		l.countMember(claim.Key, m, -1)
 	}
 	if m.Address != claim.Address || claim.SeatKey == nil {
 		clear(m.Ports)
@@ -114,7 +114,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	m.Address, m.SeatKey, m.Invitation = claim.Address, claim.SeatKey, claim.Invitation
 	m.Versions = claim.Versions
 	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
-	l.countMember(m, 1)
+	l.countMember(claim.Key, m, 1)
 	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
@@ -122,10 +122,10 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	}
 }
 
-// countMember adds m to the derived counts if delta is 1, and removes it if delta is -1.
-func (l *Ledger) countMember(m *member, delta int) {
+// countMember adds key's member m to the derived counts if delta is 1, and removes it if delta is -1.
+func (l *Ledger) countMember(key record.PublicKey, m *member, delta int) {
 	l.keyCounts.CountKey(l.listQuotas(m.Address, m.Invitation), delta)
-	l.countReachability(m, delta)
+	l.countReachability(key, m, delta)
 }
 
 func (l *Ledger) removeExpired() {
@@ -138,7 +138,7 @@ func (l *Ledger) removeExpired() {
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
 		if m.ExpiresAt <= s.Time {
-			l.countMember(m, -1)
+			l.countMember(key, m, -1)
 			delete(s.Members, key)
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -88,7 +87,7 @@ func (l *Ledger) listExcludedKeys() []record.PublicKey {
 		return exclusions[key].ExpiresAt
 	}
 	keys := slices.SortedFunc(maps.Keys(exclusions), func(a, b record.PublicKey) int {
-		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), bytes.Compare(a[:], b[:]))
+		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), compareKeys(a, b))
 	})
 	return keys[:min(len(keys), epoch.MaxBannedKeyCount)]
 }

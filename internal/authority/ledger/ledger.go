@@ -80,6 +80,7 @@ type Ledger struct {
 	// Derived from state.
 	keyCounts          rules.KeyCounts
 	reachableKeyCounts map[host]int
+	reachable          reachableList
 	demand             *demand
 	// sharedUnitCount sums the units that keys have beyond their reserved ones.
 	sharedUnitCount int
@@ -126,10 +127,11 @@ func newFromState(genesis *epoch.Genesis, s state) *Ledger {
 func (l *Ledger) recountMembers() {
 	l.keyCounts = make(rules.KeyCounts)
 	l.reachableKeyCounts = make(map[host]int)
+	l.reachable = reachableList{changedKeys: make(map[record.PublicKey]bool)}
 	l.demand = newDemand(l.Parameters())
 	l.sharedUnitCount = 0
 	for key, m := range l.state.Members {
-		l.countMember(m, 1)
+		l.countMember(key, m, 1)
 		l.countSharedUnits(m, 1)
 		for _, slot := range m.Slots {
 			l.demand.countSlot(key, slot, l.isActive(m), 1)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -39,9 +40,9 @@ func (l *Ledger) IterateReachableKeys(index int) iter.Seq[record.PublicKey] {
 func (l *Ledger) applyPresenceVote(sender int, vote rules.PresenceVote) {
 	if l.IsApplicableVote(vote) {
 		m := l.state.Members[vote.Key]
-		l.countReachability(m, -1)
+		l.countReachability(vote.Key, m, -1)
 		m.Ports[sender] = vote.Address.Port()
-		l.countReachability(m, 1)
+		l.countReachability(vote.Key, m, 1)
 	}
 }
 
@@ -60,8 +61,9 @@ func (l *Ledger) getHost(m *member) host {
 	return host{prefix: rules.GetHostPrefix(m.Address)}
 }
 
-func (l *Ledger) countReachability(m *member, delta int) {
+func (l *Ledger) countReachability(key record.PublicKey, m *member, delta int) {
 	if l.findAgreedPort(m) != 0 {
+		l.reachable.changedKeys[key] = true
 		h := l.getHost(m)
 		storeUnlessZero(l.reachableKeyCounts, h, l.reachableKeyCounts[h]+delta)
 	}
@@ -75,25 +77,45 @@ func (l *Ledger) findAgreedPort(m *member) uint16 {
 	return rules.FindAgreedPort(l.state.Authorities, m.Ports)
 }
 
-// buildRoster returns, in key order, the reachable member with the lowest key of each host.
-func (l *Ledger) buildRoster() []epoch.Member {
-	type candidate struct {
-		key    record.PublicKey
-		member *member
-		port   uint16
-	}
-	candidates := make([]candidate, 0, l.RosterSize())
-	for key, m := range l.state.Members {
-		if port := l.findAgreedPort(m); port != 0 {
-			candidates = append(candidates, candidate{key, m, port})
+// reachableList holds the reachable members in key order. Every draw needs them, and sorting
+// 200,000 members anew would block the ledger for a third of a second.
+type reachableList struct {
+	members []epoch.Member
+	// changedKeys holds the keys whose elements of members may be missing or outdated.
+	changedKeys map[record.PublicKey]bool
+}
+
+func compareKeys(a, b record.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+
+// updateReachableList replaces l.reachable.members and leaves the previous slice unchanged.
+func (l *Ledger) updateReachableList() {
+	remaining := l.reachable.members
+	members := make([]epoch.Member, 0, len(remaining)+len(l.reachable.changedKeys))
+	for _, key := range slices.SortedFunc(maps.Keys(l.reachable.changedKeys), compareKeys) {
+		index, isListed := slices.BinarySearchFunc(remaining, key, func(m epoch.Member, key record.PublicKey) int { return compareKeys(m.IdentityKey, key) })
+		members = append(members, remaining[:index]...)
+		if isListed {
+			index++
+		}
+		remaining = remaining[index:]
+		if m := l.state.Members[key]; m != nil && l.findAgreedPort(m) != 0 {
+			members = append(members, epoch.Member{Address: netip.AddrPortFrom(m.Address, l.findAgreedPort(m)), IdentityKey: key, SeatKey: *m.SeatKey})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return bytes.Compare(a.key[:], b.key[:]) })
-	roster, isListed := make([]epoch.Member, 0, l.RosterSize()), make(map[host]bool, l.RosterSize())
-	for _, c := range candidates {
-		if h := l.getHost(c.member); !isListed[h] {
-			isListed[h] = true
-			roster = append(roster, epoch.Member{Address: netip.AddrPortFrom(c.member.Address, c.port), IdentityKey: c.key, SeatKey: *c.member.SeatKey})
+	l.reachable = reachableList{members: append(members, remaining...), changedKeys: make(map[record.PublicKey]bool)}
+}
+
+// buildRoster returns, in key order, the reachable member with the lowest key of each host.
+func (l *Ledger) buildRoster() []epoch.Member {
+	l.updateReachableList()
+	if len(l.reachable.members) == l.RosterSize() {
+		return l.reachable.members
+	}
+	roster, isListed := make([]epoch.Member, 0, l.RosterSize()), make(map[netip.Prefix]bool, l.RosterSize())
+	for _, m := range l.reachable.members {
+		if prefix := rules.GetHostPrefix(m.Address.Addr()); !isListed[prefix] {
+			isListed[prefix] = true
+			roster = append(roster, m)
 		}
 	}
 	return roster

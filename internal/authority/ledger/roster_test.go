@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/authority/rules"
@@ -56,4 +58,25 @@ func TestLocalNetworkSeatsManyPeersPerAddress(t *testing.T) {
 	}
 	c.commitUnanimously(batch)
 	expectEqual(t, "cohort size", c.commitUntilHeader().GetMinCohortSize(), 4)
+}
+
+func TestUpdatedRosterEqualsRebuiltOne(t *testing.T) {
+	const peerCount = 30
+	c, random := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.MinRosterSize = 2 * peerCount }), rand.New(rand.NewPCG(1, 1))
+	seatKey := deriveSeatKey(record.PublicKey{}).PublicKey()
+	for step := range 100 {
+		batch := newDepartureBatch(random.IntN(peerCount), 1)
+		for range 3 {
+			claim := newClaim(random.IntN(peerCount))
+			claim.Address = newClaim(random.IntN(peerCount)).Address
+			addPeer(&batch, claim, seatKey)
+		}
+		c.now += c.Parameters().TicketLifetime / 10
+		c.commitUnanimously(batch)
+		restored, err := Decode(c.genesis, c.Encode())
+		requireSuccess(t, err)
+		if actual, expected := c.buildRoster(), restored.buildRoster(); !slices.Equal(actual, expected) || len(actual) != c.RosterSize() {
+			t.Fatalf("step=%d: roster has %d members, the rebuilt one %d, RosterSize=%d", step, len(actual), len(expected), c.RosterSize())
+		}
+	}
 }
