@@ -56,12 +56,47 @@ A ticket cannot be revoked, so a slot used to stay bound for four hours after a 
 | release, and forget the ticket | a liar keeps using it, so no load bound remains |
 | release, but count its units until it expires (chosen) | a liar can use four times `topic_slot_count` topics |
 
-## Cost
+## Providers that left
 
-Tickets overestimate the load. At 15% hourly churn without withdrawals, up to 60% more tickets than
-providers exist, so 30,000 providers cross `split_threshold` in 16 shards within the first hour and get
-64. That is calculated, not run. A network with 4 s leases pays 30 units per record; the memory test with
-1,000 such topics now has to set `cohort_capacity`.
+Tickets last four hours, so they overestimate the load. In a run of `meshwork-full`, a constant 1,875 providers per
+shard crossed `split_threshold` after 650 s. All 16 shards split in one header, which relieved no cohort.
+
+| option | verdict |
+|---|---|
+| certified record counts | an overloaded cohort hides its own load again |
+| tickets of 20 minutes | providers would not outlast a directory outage, and each new ticket triples a renewal |
+| the roster's presence votes | they cover no provider behind NAT, and their 2 minutes would follow every partition |
+| a quorum votes that a key has not checked in for 12 minutes (chosen) | one vote per departed provider and authority |
+
+An inactive key's ticket stays valid, so the limit of twice the capacity still counts it. If unused tickets did not count
+as load at all, they could reach that limit and defer new tickets for good. Giving each half its weight would, by
+calculation, inflate the main job by about 40%. The load is therefore the larger of the used units and five ninths of all units.
+
+Three more changes concern when a shard splits:
+
+- A shard with at most a sixth of its topic splits only for its load.
+- A cohort above 90% is relieved when it rotates, and merges wait for a rotation too.
+- An overloaded cohort first splits its nearly full shards. Without that, the arrivals of `growth.json` caused a
+  relief and, 8 s later, a split of the same cohorts.
+
+The ledger alone, in virtual time (`workload_test.go`). An extra handover is that of a cohort that keeps its members.
+
+| workload | build | shards | cohorts | extra handovers | most handovers in one header |
+|---|---|---|---|---|---|
+| 24 h of `meshwork-full`, after the first 10 minutes | before | 64 | 26 | 47 | 17 |
+| | after | 16 | 17 | 0 | 2 |
+| 0 to 30,000 providers with mixed leases in 5 minutes | before | 16 | 17 | 25 | 16 |
+| | after | 16 | 17 | 25 | 16 |
+
+Both "after" rows predate the last of the three changes. With it, the second workload, started without an idle period, has 23 and
+12. The inactivity votes and the first two changes were not measured apart. A topic that grows from 50,000 to 70,000
+providers in 25 minutes, simulated at an eighth of that size, reaches 64 shards in 16 headers with at most 2 handovers each.
+
+`scenarios/deep-split.json` grows by 1% per second, so one header still made 61 shards of 16, and 20 cohorts. On real processes (one
+run, 8 cores of a busy machine) all lookups were complete. The median lookup grew from 22.4 to 30.3 kB, and manifest datagrams
+from 530 to 2,000 per second. The handovers saturated the cores for 4 s, and the p99 of that 10 s was 2.5 s.
+
+A network with 4 s leases pays 30 units per record; the memory test with 1,000 such topics has to set `cohort_capacity`.
 
 ## Seats per host
 

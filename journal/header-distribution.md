@@ -53,7 +53,33 @@ forge a header or a descriptor, or name silent peers as holders. The median is o
 Three is the default. Each further peer can cost another copy of the descriptor, and a seeker without
 bootstrap peers takes all copies from the authorities.
 
+## First lookups without a header
+
+In `growth.json`, 180 of 211 failed lookups were `no_header`, all within 20 s of a split. The first guess was the
+announcements. Counting an authority's bytes by kind showed the check-in responses instead: for a minute, all four
+authorities repeated the new header to every seat and replica that already had it. Check-ins outrank first lookups, and
+they also delayed the announcements. Once per epoch every other peer got four copies too: by calculation, 14 MB/s per
+authority for a minute with 200,000 peers.
+
+One run each of that scenario at a quarter of its size, with 312 kB/s per authority, on a busy machine:
+
+| build | peak egress of an authority, 5 s | of which check-ins | `no_header` of 775 first lookups |
+|---|---|---|---|
+| before | 471 kB/s offered | 460 kB/s | 314 |
+| one authority sends the header, and the others only on request | 123 kB/s | 15 kB/s | 16 |
+| + announcements take half the lead time; unchanged descriptors come from members | 131 kB/s | 24 kB/s | 11 |
+
+The first two runs had 4 cores and saturated them after the split, and the third had 8, so only their bytes compare. The
+remaining failures coincided with the burst of descriptor uploads, whose budget that run did not scale down. An authority now
+refers those requests to members while its uplink is busy.
+
+The providers of a stalled cohort look for a newer header every few seconds, and the fifth call of each search went to an
+authority: 1.2 requests per second and peer. A search now omits the authorities once any peer has answered.
+
 ## Not built
+
+Headers as differences from the previous one. By calculation they would shrink from 4.1 to 1.7 kB, which is about 3% of
+all bytes in the main job.
 
 Remembering the peers that other peers recommend. Liars recommend only liars while honest peers
 recommend a fair mix, so the liars' share of the contacts only grows. Hints live for one fetch; contacts

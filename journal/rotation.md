@@ -38,5 +38,11 @@ p99 of 12 to 26 ms (one run, busy machine, 50 lookups per window, no window with
   up to 16 terms need extensions instead of one. `test/endtoend/rotation_test.go` covers both cases.
 - **A term ends 30 s after its planned rotation.** Witnesses start to sign extensions that early, so
   otherwise every step would cost a round of extensions.
-- **Headers come 16 times as often**, and have about 4 kB. Check-ins therefore give a peer without a role
-  one header per epoch, and a replica those that change its cohort.
+- **Headers come 16 times as often**, and have about 4 kB. [Their distribution](header-distribution.md) therefore sends each peer
+  at most one copy.
+
+## Partitions
+
+Rotations continue while a partition stalls the cohorts. Pausing them was rejected by reasoning, not by measurement: an
+overdue cohort signs only with extensions from 73% of the witnesses, liars could cause the pause by staying silent, and
+cohorts that have lost their members for good need the rotation.
