@@ -183,7 +183,7 @@ func (c *coordinator) advanceTurn() {
 // the writes that the seat held before the slot. If the turn must wait, it returns until when.
 func (c *coordinator) takeTurn() (readyAt int64) {
 	slot, isSeal := c.turn.slot, c.lifetime.isSealed
-	if !c.lifetime.maySign(slot, isSeal) {
+	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStaleRank && c.getStallDuration() > epoch.MaxSnapshotAge {
 		return 0
 	}
 	head, required := c.computeHead(), c.pacer.held.GetAt(slot-propagationDelay)
@@ -294,8 +294,11 @@ func (c *coordinator) shareWrites() {
 
 // isStalled reports whether the cohort has had no certificate for longer than the voting window.
 func (c *coordinator) isStalled() bool {
-	certifiedAt := max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince, c.getCertifiedTimestamp())
-	return c.turn.slot > certifiedAt+max(votingWindow, 2*c.slotDuration())
+	return c.getStallDuration() > max(votingWindow, 2*c.slotDuration())
+}
+
+func (c *coordinator) getStallDuration() int64 {
+	return c.turn.slot - max(c.startsAt+epoch.HandoverSlotCount*c.slotDuration(), c.sealingSince, c.getCertifiedTimestamp())
 }
 
 func (c *coordinator) isPreviousSlotCertified() bool {

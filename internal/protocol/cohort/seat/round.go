@@ -166,7 +166,8 @@ func (r *round) sendDueRequests() {
 func (r *round) getRepeatTime() int64 {
 	repeatsAt := r.lastDeliveredAt + 2*repeatDelay + (r.lastDeliveredAt - r.deliveredAt)
 	if r.getTally().hasMajority() {
-		return min(repeatsAt, max(r.lastDeliveredAt+repeatDelay, r.lastVoteAt+voteIdleTimeout))
+		delay := max(repeatDelay, r.lastDeliveredAt-r.lastVoteAt) // grows while repeats bring no vote
+		return min(repeatsAt, max(r.lastDeliveredAt+delay, r.lastVoteAt+voteIdleTimeout))
 	}
 	return repeatsAt
 }

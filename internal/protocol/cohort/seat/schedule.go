@@ -12,6 +12,8 @@ const (
 	earlyRankSpacing    = 150
 	lateRankSpacing     = 85
 	defaultSlotDuration = 1_500
+	// maxStaleRank is the last rank that takes turns once the snapshots are stale, probably for lack of a quorum.
+	maxStaleRank = 2
 )
 
 // turn is a coordinator's opportunity to start a round in one slot.
