@@ -317,3 +317,27 @@ func TestCoordinatorSurvivesBatchFromAnotherProcessWithItsKey(t *testing.T) {
 	c.runFor(4 * slotDuration)
 	nodes[0].saveEntry(c.newEntry(1), 3_000)
 }
+
+func TestAbandonedRoundBeforeEachSlotDelaysRankZeroByOneProbe(t *testing.T) {
+	c, nodes := newRunningCluster(t, 7)
+	providers := c.registerProviders(nodes, len(nodes), 0)
+	abandoner := nodes[0]
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
+		return from != abandoner || body.Request != nil && c.now%slotDuration > slotDuration-100
+	}
+	for _, p := range providers {
+		slot := c.now - c.now%slotDuration + 2*slotDuration
+		nodes[1].submitEntry(p.signEntry(c.now, lease), false)
+		c.runUntil(slot - 50)
+		request := &message.VoteRequest{Timestamp: slot - slotDuration, Attempt: 31}
+		envelope := message.SignEnvelope(c.Network, abandoner.id, 0, abandoner.IdentityKey, &message.SeatMessage{Request: request})
+		for _, n := range nodes[1:] {
+			n.receiveEnvelope(abandoner, envelope)
+		}
+		c.runUntil(slot + 600)
+		isLeader := slot/slotDuration%int64(len(nodes)) == 0
+		if latest, _ := nodes[1].seat.View().GetLatest(); !isLeader && latest.Checkpoint.Timestamp != slot {
+			t.Errorf("slot=%d has no certificate after 600 ms", (slot-startTime)/slotDuration)
+		}
+	}
+}

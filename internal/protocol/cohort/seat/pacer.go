@@ -71,8 +71,10 @@ func newPacer(env *environment) *pacer {
 // precedingRounds describes the rounds for which a turn waits.
 type precedingRounds struct {
 	openCount int
-	// lastSeenAt refers to the open rounds, and lastClosedAt to the others.
-	lastSeenAt, lastClosedAt int64
+	// lastSeenAt refers to the open rounds of the turn's slot. Earlier ones cost it only a probe, or a liar
+	// could delay every rank 0.
+	lastSeenAt   int64
+	lastClosedAt int64
 	// rankCount is the number of ranks between the turn and the closest earlier one that has run a round.
 	rankCount int
 }
@@ -94,6 +96,8 @@ func (p *pacer) summarizePreceding(t *turn, isStalled bool) precedingRounds {
 		preceding.lastClosedAt = max(preceding.lastClosedAt, r.closedAt)
 		if r.closedAt == 0 {
 			preceding.openCount++
+		}
+		if r.closedAt == 0 && r.key.timestamp == t.slot {
 			preceding.lastSeenAt = max(preceding.lastSeenAt, r.seenAt)
 		}
 	}
