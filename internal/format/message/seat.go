@@ -129,13 +129,15 @@ type LaneQuery struct {
 	Nonce [16]byte
 	// SentAt lets recipients ignore replays.
 	SentAt int64
+	// Known holds the sequences whose certificates the sender has.
+	Known snapshot.Vector
 }
 
 // LaneStatus reports what a restarted member may have signed together with the sender.
 type LaneStatus struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce [16]byte
-	// Certificates holds the highest certificate of each lane.
+	// Certificates holds the highest certificate of each lane that is above the query's Known.
 	Certificates []snapshot.Certificate
 	// Votes holds the last uncertified batch of each lane, or two batches that conflict at that sequence.
 	Votes []SignedBatchID

@@ -9,7 +9,6 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
@@ -18,7 +17,7 @@ const (
 	// After restartDelay, every honest member's window has ended for all that the seat signed before its restart.
 	restartDelay = votingWindow + maxClockDifference + 1
 	// minQueryDelay and maxQueryDelay bound the time between two queries of one seat.
-	minQueryDelay = 500
+	minQueryDelay = 700
 	maxQueryDelay = 3_000
 )
 
@@ -59,8 +58,9 @@ func (r *recovery) advance() {
 	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) {
 		return
 	}
-	r.startTimer(&r.queryTimer, r.computeRetryDelay(r.getQueryTime(), minQueryDelay, maxQueryDelay))
-	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now}})
+	// After a common power loss, every member asks every other, so the delays double.
+	r.startTimer(&r.queryTimer, min(minQueryDelay+r.now-r.getQueryTime(), maxQueryDelay))
+	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now, Known: r.store.Known()}})
 	r.send(query, selectSeats(r.seatCount(), func(seat int) bool { return !r.responders.Contains(seat) })...)
 }
 
@@ -75,7 +75,7 @@ func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
 	r.queriers[sender] = account
 	r.sendDeferrable(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
 		Nonce:        query.Nonce,
-		Certificates: r.store.ListProofs(snapshot.Vector{}),
+		Certificates: r.store.ListProofs(query.Known),
 		Votes:        r.store.ListVotes(),
 		IsSealed:     r.lifetime.isSealed,
 	}}), sender)
