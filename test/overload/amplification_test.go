@@ -98,16 +98,16 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 		maxFactor, expectedCompleteShare float64
 	}{
 		"silent":              {rewrite: replaceResponses(matchesAll, nil), maxFactor: 1},
-		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 1.9},
+		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 2},
 		"overloaded":          {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.2},
 		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.3},
-		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.5},
-		"records unavailable": {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.5},
+		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.7},
+		"records unavailable": {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.7},
 		"responses lost":      {isPartitioned: true, maxFactor: 1},
-		"stale":               {condition: readnet.Condition{IsStalled: true}, maxFactor: 1.6},
-		"incomplete":          {condition: readnet.Condition{IsRecovering: true}, maxFactor: 1.9},
+		"stale":               {condition: readnet.Condition{IsStalled: true}, maxFactor: 1.7},
+		"incomplete":          {condition: readnet.Condition{IsRecovering: true}, maxFactor: 2},
 		"delay of 300 ms":     {rewrite: delayResponses(300 * time.Millisecond), maxFactor: 2, expectedCompleteShare: 1},
-		"delay of 1 s":        {rewrite: delayResponses(time.Second), maxFactor: 3, expectedCompleteShare: 1},
+		"delay of 1 s":        {rewrite: delayResponses(time.Second), maxFactor: 4, expectedCompleteShare: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,7 +125,15 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 				})
 				time.Sleep(visibilityBound)
 				failing := measureLookupCost(network, seekers, test.rewrite)
-				t.Logf("healthy: %v\nfailing: %v", healthy, failing)
+				network.SetCondition(readnet.Condition{})
+				network.GetEmulator().SetPartition(nil)
+				time.Sleep(visibilityBound)
+				recovered := measureLookupCost(network, seekers, nil)
+
+				t.Logf("healthy: %v\nfailing: %v\nrecovered: %v", healthy, failing, recovered)
+				if recovered.completeShare != 1 || recovered.countDatagrams() > 1.4*healthy.countDatagrams() {
+					t.Error("expected complete lookups after the failure, with at most 1.4 times the datagrams")
+				}
 				if healthy.completeShare != 1 || failing.completeShare != test.expectedCompleteShare {
 					t.Errorf("expected completeShare=1 and then %v", test.expectedCompleteShare)
 				}

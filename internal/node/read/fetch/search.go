@@ -200,7 +200,9 @@ func (s *pinSearch) selectOffer(ctx context.Context) *Pin {
 	slices.SortStableFunc(s.offers, func(a, b offer) int { return b.proof.CompareQuality(a.proof, now) })
 	for index := range s.offers {
 		o := &s.offers[index]
-		if o.pin == nil {
+		if o.pin == nil && o.proof.Certificate.Incomplete == nil {
+			o.pin, _ = s.client.VerifyCached(s.topic, o.proof) // Its server has sent the absent signers' keys.
+		} else if o.pin == nil {
 			o.pin, _ = s.client.verifyWithDescriptor(ctx, s.topic, o.proof, o.server) // The search's own error is reported.
 		}
 		if o.pin != nil {

@@ -138,8 +138,8 @@ func (v verifier) checkLifetimes(proof *snapshot.IndexProof) error {
 // verifyWithDescriptor is VerifyCached after it has fetched the header and the descriptor, from holder if possible.
 // It fetches nothing for a proof that is invalid under any keys, because no peer may have the descriptor that it names.
 func (v verifier) verifyWithDescriptor(ctx context.Context, topic record.TopicID, proof *snapshot.IndexProof, holder netip.AddrPort) (*Pin, error) {
-	if _, err := v.VerifyCached(topic, proof); errors.Is(err, snapshot.ErrInvalid) {
-		return nil, err
+	if pin, err := v.VerifyCached(topic, proof); errors.Is(err, snapshot.ErrInvalid) || err == nil && pin.Descriptor != nil {
+		return pin, err
 	}
 	if _, err := v.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort, holder); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnverifiable, err)
