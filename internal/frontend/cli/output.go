@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -47,11 +48,12 @@ func (t *textBuilder) addRow(cells ...any) {
 
 func (t *textBuilder) writeTo(output io.Writer) error {
 	const cellPadding = 2
-	table := tabwriter.NewWriter(output, 0, 0, cellPadding, ' ', 0)
-	if _, err := io.WriteString(table, t.buffer.String()); err != nil {
-		return err
-	}
-	return table.Flush()
+	var aligned bytes.Buffer // tabwriter writes each cell and each padding separately
+	table := tabwriter.NewWriter(&aligned, 0, 0, cellPadding, ' ', 0)
+	_, _ = io.WriteString(table, t.buffer.String()) // a bytes.Buffer never fails
+	_ = table.Flush()
+	_, err := aligned.WriteTo(output)
+	return err
 }
 
 // escapeText replaces the characters that can control a terminal, such as ESC and bidirectional
