@@ -67,6 +67,9 @@ func (l *linkEstimate) raiseQueueDelay(delay time.Duration) {
 	l.queueDelay = max(l.queueDelay, min(delay, maxReplyTime))
 }
 
+// GetQueueDelay returns the time by which recent replies followed their round trips.
+func (e *Engine) GetQueueDelay() time.Duration { return e.link.getQueueDelay() }
+
 func (l *linkEstimate) getQueueDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

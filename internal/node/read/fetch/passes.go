@@ -42,8 +42,8 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 // newHintedPass asks as many servers at once as a hedge would cost time.
 func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass {
 	pass := &request.Pass{Tiers: tiers, InitialCount: maxPinWidth, MaxCallCount: hintedCallCount}
-	switch best := c.findBestServer(tiers[0]); {
-	case isNear(best):
+	switch {
+	case c.startsNear(tiers[0]):
 		pass.InitialCount = 1
 	case !areIdle:
 		pass.InitialCount = 2

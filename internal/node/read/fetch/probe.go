@@ -53,6 +53,11 @@ func isUniform(paths request.Paths) bool {
 	return paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths)
 }
 
+// isUseful reports whether probes can find better servers. Behind a long queue, near ones would look distant.
+func (p *prober) isUseful() bool {
+	return !isUniform(p.client.Engine().GetPaths()) && p.client.Engine().GetQueueDelay() <= nearRoundTrip/2
+}
+
 // computeProbeWait returns how long a lookup gains by waiting for its first near server.
 func computeProbeWait(paths request.Paths) time.Duration {
 	if paths.Nearest <= nearRoundTrip || paths.PeerCount < minPathCount && paths.Deviation > nearRoundTrip/4 {
@@ -69,15 +74,14 @@ func computeWaveInterval(paths request.Paths) time.Duration {
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
 // is, it waits briefly for the first.
 func (p *prober) findNearServers(ctx context.Context, r *route) {
-	paths := p.client.Engine().GetPaths()
-	if isUniform(paths) {
+	if !p.isUseful() {
 		return
 	}
 	nearCount, _ := p.classifyServers(r.listPinServers())
 	if nearCount >= targetNearCount {
 		return
 	}
-	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(paths))
+	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(p.client.Engine().GetPaths()))
 	defer stopWaiting()
 	if isStarted := p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
 		<-ctx.Done()
@@ -102,7 +106,7 @@ func (p *prober) startWaves(r *route, maxProbeCount int, stopWaiting func()) boo
 
 // needsCandidates reports whether the servers of r have been measured, and too few of them are near.
 func (p *prober) needsCandidates(r *route) bool {
-	if isUniform(p.client.Engine().GetPaths()) {
+	if !p.isUseful() {
 		return false
 	}
 	nearCount, unmeasured := p.classifyServers(r.listPinServers())

@@ -124,7 +124,7 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 	if c.config.Options.Dispatch == DispatchRace {
 		return responseLength <= rpc.MaxPaddedResponseLength
 	}
-	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !isNear(c.findBestServer(newRankedTier(r.holders, 0)))
+	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !c.startsNear(newRankedTier(r.holders, 0))
 }
 
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message.FetchRanksResponse] {

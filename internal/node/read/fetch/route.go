@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -11,7 +12,6 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -154,14 +154,14 @@ func (r *route) countReplicasToLocate(isOverloaded bool) int {
 	return 0
 }
 
-// findBestServer returns the state of the server that tier yields first.
-func (c *Client) findBestServer(tier request.Tier) transport.PeerState {
+// startsNear reports whether the server that tier yields first is near. An unmeasured one is if all others are.
+func (c *Client) startsNear(tier request.Tier) bool {
 	best, _ := c.engine.SelectPeer(tier, func(netip.AddrPort) bool { return false })
-	return c.engine.GetPeer(best)
-}
-
-func isNear(server transport.PeerState) bool {
-	return server.RoundTrip > 0 && server.RoundTrip <= nearRoundTrip
+	roundTrip := c.engine.GetPeer(best).RoundTrip
+	if paths := c.engine.GetPaths(); isUniform(paths) {
+		roundTrip = cmp.Or(roundTrip, paths.Mean)
+	}
+	return roundTrip > 0 && roundTrip <= nearRoundTrip
 }
 
 // locateTopic obtains headers and hints from the entry points.

@@ -2,6 +2,7 @@ package seeker_test
 
 import (
 	"flag"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,6 +67,30 @@ func TestSeekersFindNearServersDespiteLiars(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeekersBehindQueuesStopProbing(t *testing.T) {
+	options := readnet.Options{ProviderCount: 100, CohortSize: 24, Links: readnet.NewRegions()}
+	runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
+		clients, outcomes := network.NewLinkedSeekers(20, 4), &readnet.Outcomes{}
+		outcomes.StartSamples(network, clients, 5*time.Second)
+		var probeCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.ProbeServer.Matches(request) {
+				probeCount.Add(1)
+			}
+			time.Sleep(150 * time.Millisecond)
+			return response
+		})
+		outcomes.StartSamples(network, clients, 5*time.Second)
+		network.AdvanceEpoch(0)
+		outcomes.StartSamples(network, clients, 5*time.Second)
+		outcomes.StartSamples(network, clients, 5*time.Second)
+		const maxProbesPerSeeker = 16
+		if _, err := outcomes.CountComplete(); err != nil || int(probeCount.Load()) > maxProbesPerSeeker*len(clients) {
+			t.Errorf("err=%v, probeCount=%d, expected at most %d per seeker", err, probeCount.Load(), maxProbesPerSeeker)
+		}
+	})
 }
 
 func TestSampleOverSlowLinkCostsFewExtraBytes(t *testing.T) {
