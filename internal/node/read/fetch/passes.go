@@ -11,6 +11,9 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 )
 
+// repairedPassCount bounds the failed passes after which hints are replaced instead of backing off.
+const repairedPassCount = 3
+
 // planPass chooses the servers to ask after a pass has failed with cause, or returns nil to settle for an offer.
 func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	ctx = transport.WithMaxClass(ctx, transport.ClassLookup)
@@ -88,7 +91,7 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	switch {
 	case s.failedPassCount == 1 && (!isOverloaded || s.route.hints.replicas.Count == 0):
 		_ = c.locateTopic(ctx, s.topic, s.route.countReplicasToLocate(isOverloaded))
-	case !isOverloaded && c.config.Resolver.FindCachedCohort(s.route.cohort) == nil:
+	case s.failedPassCount <= repairedPassCount && !isOverloaded && c.config.Resolver.FindCachedCohort(s.route.cohort) == nil:
 		_, _ = c.resolveCohort(ctx, s.route.cohort)
 	default:
 		pass.Delay = s.backoff.NextDelay()
