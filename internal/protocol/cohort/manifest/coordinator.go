@@ -31,6 +31,8 @@ type slotPlan struct {
 	timestamp int64
 	rank      int
 	startsAt  int64
+	// endsAt leaves the first rank its own slot, and a backup also the next one.
+	endsAt int64
 	// postponedUntil is 0 unless the plan waits for another proposal.
 	postponedUntil int64
 }
@@ -107,7 +109,7 @@ func (c *coordinator) planSlot(sealsAt int64) (deadline int64) {
 		c.plannedUntil = timestamp
 		rank := c.computeRank(c.seat.SeatIndex, timestamp)
 		delay := interval * int64(reportWaitPercent+rankStepPercent*min(rank, maxRank)) / 100
-		c.plans = append(c.plans, &slotPlan{timestamp: timestamp, rank: rank, startsAt: timestamp + delay})
+		c.plans = append(c.plans, &slotPlan{timestamp: timestamp, rank: rank, startsAt: timestamp + delay, endsAt: timestamp + interval*int64(1+min(rank, 1))})
 	}
 	return max(timestamp+interval, info.ActivatesAt)
 }
@@ -129,7 +131,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	reports := c.reports.selectReports()
 	index, err := buildIndex(c.reports.topics, reports)
 	hasOwnTurn := plan.rank > 0 && len(c.turns) > 0 // a second turn would only queue behind the first
-	if err != nil || len(reports) == 0 || now > plan.timestamp+maxAge-turnTimeout || hasOwnTurn || c.hasAdequateCertificate(plan, index) {
+	if err != nil || len(reports) == 0 || now >= plan.endsAt || hasOwnTurn || c.hasAdequateCertificate(plan, index) {
 		return true
 	}
 	plan.postponedUntil = c.awaitProposals(plan, len(reports))
@@ -141,40 +143,48 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 }
 
 // awaitProposals returns when plan may propose, or must call again. Members must first have finished the
-// proposals that no certificate has overtaken. Once plan has started, only its earlier ranks can delay it.
+// proposals that no certificate has overtaken. Those cost the first rank only a probe, because liars can open them.
 func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt int64) {
 	var openAt, certifiedAt int64
+	precedingCount := plan.rank
 	for key, b := range c.voter.ballots {
+		rank := c.computeRank(key.coordinator, key.timestamp)
+		isEarlierRank := key.timestamp >= plan.timestamp && rank < plan.rank
+		if isEarlierRank && key.timestamp == plan.timestamp {
+			precedingCount = min(precedingCount, plan.rank-rank-1)
+		}
 		switch {
 		case b.isCertified:
 			certifiedAt = max(certifiedAt, b.receivedAt)
-		case b.receivedAt < plan.startsAt || key.timestamp == plan.timestamp && c.computeRank(key.coordinator, key.timestamp) < plan.rank:
+		case b.receivedAt < plan.startsAt || isEarlierRank:
 			openAt = max(openAt, b.receivedAt)
 		}
 	}
-	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: openAt > certifiedAt, PrecedingCount: plan.rank}
-	if waiting.HasOpenRound {
-		waiting.Since = max(plan.startsAt, openAt+c.seat.Parameters.RoundInterval*proposalWaitPercent/100+int64(reportCount)*reportDeliveryDuration)
-	} else if plan.rank == 0 {
+	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: openAt > certifiedAt, PrecedingCount: precedingCount}
+	if plan.rank == 0 && !waiting.HasOpenRound {
 		return 0
+	}
+	if plan.rank > 0 && waiting.HasOpenRound {
+		timeout := c.seat.Parameters.RoundInterval*int64(proposalWaitPercent+rankStepPercent*precedingCount)/100 + int64(reportCount)*reportDeliveryDuration
+		waiting.Since = max(plan.startsAt, openAt+timeout)
 	}
 	return c.prober.AwaitMembers(c.seat.Peer.Now, waiting)
 }
 
+// hasAdequateCertificate is false for the first rank, because a liar may have shown its certificate only to the coordinators.
 func (c *coordinator) hasAdequateCertificate(plan *slotPlan, own snapshot.State) bool {
-	previousSlot := plan.timestamp - c.seat.Parameters.RoundInterval
-	return slices.ContainsFunc(c.voter.view.certified, func(held certifiedIndex) bool {
-		return held.index.Root() == own.Root() || plan.rank > 0 && held.getTimestamp() >= previousSlot && c.isAdequate(previousSlot, held.index, own)
+	return plan.rank > 0 && slices.ContainsFunc(c.voter.view.certified, func(held certifiedIndex) bool {
+		return held.getTimestamp() >= plan.timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(plan.timestamp, held.index, own)
 	})
 }
 
 // isAdequate reports whether each manifest of other covers as much as that of own, with shards that
-// are as fresh or dated freshFrom or later.
-func (c *coordinator) isAdequate(freshFrom int64, other, own snapshot.State) bool {
+// are at most one slot older than those of own, or than timestamp.
+func (c *coordinator) isAdequate(timestamp int64, other, own snapshot.State) bool {
 	now := c.seat.Peer.Now
 	return !slices.ContainsFunc(c.reports.topics, func(topic record.TopicID) bool {
 		required := rateManifest(own, topic, now)
-		required.OldestTimestamp = min(required.OldestTimestamp, freshFrom)
+		required.OldestTimestamp = min(required.OldestTimestamp, timestamp) - c.seat.Parameters.RoundInterval
 		return required.IsBetterThan(rateManifest(other, topic, now))
 	})
 }

@@ -90,7 +90,7 @@ func (c *coordinator) advanceRound() {
 	if certificate := r.takeCertificate(); certificate != nil {
 		c.quorumDelay = max(r.quorumDelay, 0)
 		c.history.addCertificate(certificate)
-		c.announceCertificate(r)
+		c.publishResult(r)
 	}
 	switch {
 	case c.round != r:
@@ -103,13 +103,13 @@ func (c *coordinator) advanceRound() {
 	}
 }
 
-// announceCertificate sends the result of r to all members, by itself or within the request of a follow-up.
-func (c *coordinator) announceCertificate(r *round) {
+// publishResult sends the result of r to all members, by itself or within the request of a follow-up.
+func (c *coordinator) publishResult(r *round) {
 	if r.needsFollowUp() && !c.canLeaveFollowUp(r) {
 		c.startFollowUp()
 	}
 	if c.round == r || c.round == nil {
-		c.send(c.signEnvelope(&message.SeatMessage{Certificate: r.result}), selectSeats(c.seatCount(), func(seat int) bool { return seat != c.SeatIndex })...)
+		c.announceCertificate(r.result)
 	}
 }
 

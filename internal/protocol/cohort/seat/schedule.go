@@ -22,7 +22,8 @@ type turn struct {
 	rank     int
 	startsAt int64
 	// postponedUntil is 0 unless the turn waits for other rounds.
-	postponedUntil int64
+	postponedUntil         int64
+	hasEnsuredAnnouncement bool
 }
 
 // planTurn returns the turn of the coordinator at seat in slot. Rank 0 rotates, so no coordinator is

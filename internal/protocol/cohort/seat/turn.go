@@ -34,14 +34,15 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 	if !isSeal && c.lifetime.isInHandover(slot) && len(head.Gaps) > 0 && !c.builder.hasHandover() {
 		return c.awaitImport() // the predecessor's seals are better snapshots, and there are no receipts yet
 	}
-	isCertified := c.hasAdequateCertificate(required)
+	adequate := c.findAdequateCertificate(required)
 	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
 	if c.turn.rank == 0 {
 		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
 	isCrowded := c.isCrowded(others.batchCount)
 	hasWork := !isSeal && (c.builder.hasHandover() || c.builder.hasWrites(others.state.poolState, slot, isCrowded))
-	if isCertified && !hasWork {
+	if adequate != nil && !hasWork {
+		c.ensureAnnouncement(adequate)
 		if isSeal || isCrowded || others.batchCount != 1 || others.coversHead {
 			return 0
 		}
@@ -50,7 +51,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 	if readyAt := c.awaitMembers(others, preceding); readyAt > c.now {
 		return readyAt
 	}
-	c.proposeRound(head, others, isCertified)
+	c.proposeRound(head, others, adequate != nil)
 	return 0
 }
 
@@ -152,12 +153,15 @@ func (c *coordinator) getCertifiedTimestamp() int64 {
 	return 0
 }
 
-func (c *coordinator) hasAdequateCertificate(required snapshot.Vector) bool {
-	return slices.ContainsFunc(c.history.certified, func(certified certifiedState) bool {
+func (c *coordinator) findAdequateCertificate(required snapshot.Vector) *snapshot.Certificate {
+	for _, certified := range slices.Backward(c.history.certified) {
 		checkpoint := &certified.Checkpoint
-		return checkpoint.Timestamp >= c.turn.slot && checkpoint.IsSealed() == c.lifetime.isSealed && checkpoint.Vector.Covers(required) &&
-			(certified.Incomplete == nil || c.builder.writes.computeFlag(certified.version, checkpoint.IsSealed()))
-	})
+		if checkpoint.Timestamp >= c.turn.slot && checkpoint.IsSealed() == c.lifetime.isSealed && checkpoint.Vector.Covers(required) &&
+			(certified.Incomplete == nil || c.builder.writes.computeFlag(certified.version, checkpoint.IsSealed())) {
+			return certified.Certificate
+		}
+	}
+	return nil
 }
 
 // canAffordFollowUp reports whether a second round leaves the seat enough signatures to raise a vector.

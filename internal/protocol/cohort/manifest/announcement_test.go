@@ -1,0 +1,39 @@
+package manifest
+
+import (
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/testing/fixture"
+)
+
+// One liar delays the first rank with a notice, certifies the same manifest itself, and sends the
+// decision only to the coordinators, which then stay silent. Seekers and feeders ask the other members.
+func TestDecisionSentOnlyToCoordinatorsReachesMembers(t *testing.T) {
+	const rootSize = 48
+	peers := fixture.NewPeers(rootSize + 4)
+	n := newTestNetwork(t, peers)
+	n.addGeneration(startsAt, listSplits(1), peers[:rootSize], peers[rootSize:])
+	n.IsBlocked = func(sender, recipient int, request *message.HostRequest) bool {
+		return sender == 0 && recipient >= epoch.CoordinatorCount && request.Manifest != nil && request.Manifest.Decision != nil
+	}
+	liar, proposedAt := n.certifiers[0][n.cohorts[0].id].coordinator, int64(0)
+	n.AdvancePeer = func(index int) {
+		if timestamp := n.Now - n.Now%slotInterval; index == 0 && timestamp > startsAt {
+			liar.plannedUntil = timestamp
+			liar.plans = nil
+			if n.Now == timestamp+certificateDelay-2*n.Delay {
+				liar.seat.Peer.Send(liar.seat.Cohort, []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, signMessage(liar.seat, message.ManifestMessage{Timestamp: timestamp}))
+			}
+			if proposedAt < timestamp && liar.reports.hasAllReports(timestamp) {
+				proposedAt = timestamp
+				reports := liar.reports.selectReports()
+				proposed, _ := buildIndex(liar.reports.topics, reports)
+				liar.turns = append(liar.turns, startTurn(liar.seat, timestamp, reports, proposed))
+			}
+		}
+		n.advancePeer(index)
+	}
+	n.measureMaxAge(20, rootSize-1)
+}
