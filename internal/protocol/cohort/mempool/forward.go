@@ -47,7 +47,13 @@ type forwarder struct {
 // link holds the writes that a coordinator can request, once.
 type link struct {
 	seatIndex int
-	offered   []*write
+	offered   []offeredWrite
+}
+
+// offeredWrite keeps the fingerprint of the offer, because the provider can replace the entry before the request arrives.
+type offeredWrite struct {
+	*write
+	fingerprint message.Fingerprint
 }
 
 func newForwarder(config Config, random *rand.Rand) (f forwarder) {
@@ -139,11 +145,13 @@ func (p *Pool) selectOffered(now int64, isRegular bool) (offered []*write) {
 func (f *forwarder) buildOffer(offered []*write) Offer {
 	next := f.links[0]
 	f.links = append(f.links[1:], next)
-	next.offered = offered
+	next.offered = nil
 	offer := Offer{SeatIndex: next.seatIndex}
 	for _, w := range offered {
 		w.offerCount++
-		offer.Fingerprints = append(offer.Fingerprints, message.ComputeFingerprint(w.Entry))
+		fingerprint := message.ComputeFingerprint(w.Entry)
+		next.offered = append(next.offered, offeredWrite{w, fingerprint})
+		offer.Fingerprints = append(offer.Fingerprints, fingerprint)
 	}
 	return offer
 }
@@ -154,12 +162,12 @@ func (p *Pool) ForwardWrites(now int64, seatIndex int, requested []message.Finge
 	f := &p.forwarder
 	length := 0
 	for _, w := range f.takeOffered(seatIndex) {
-		if !slices.Contains(requested, message.ComputeFingerprint(w.Entry)) {
+		if !slices.Contains(requested, w.fingerprint) {
 			continue
 		}
 		f.regularOfferAt = now
 		list, entryLength := &forward.Entries, w.GetFullLength()
-		if p.isCompressible(w, now) {
+		if p.isCompressible(w.write, now) {
 			list, entryLength = &forward.Renewals, message.ForwardedRenewalOverhead+len(w.Ticket)
 		}
 		length += entryLength
@@ -171,7 +179,7 @@ func (p *Pool) ForwardWrites(now int64, seatIndex int, requested []message.Finge
 	return forward
 }
 
-func (f *forwarder) takeOffered(seatIndex int) (offered []*write) {
+func (f *forwarder) takeOffered(seatIndex int) (offered []offeredWrite) {
 	for _, l := range f.links {
 		if l.seatIndex == seatIndex {
 			offered = l.offered
