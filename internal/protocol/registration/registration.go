@@ -272,7 +272,7 @@ func (r *Registration) signWrite(now int64, w *write, content record.Content, ou
 	w.discardRecord()
 	signed, err := signContent(r.config.Key, content, max(now, r.lastIssuedAt+1))
 	if err == nil {
-		err = r.checkTicket(signed)
+		err = r.selectTicket(w, signed)
 	}
 	if err != nil {
 		r.status.Err = err
@@ -280,15 +280,24 @@ func (r *Registration) signWrite(now int64, w *write, content record.Content, ou
 		return false
 	}
 	r.lastIssuedAt = signed.IssuedAt()
-	w.setEntry(now, snapshot.Entry{Record: signed, Ticket: r.ticket})
+	w.setEntry(now, snapshot.Entry{Record: signed, Ticket: w.ticket})
 	out.Signed = append(out.Signed, signed)
 	return true
 }
 
+// selectTicket keeps the ticket of w while it admits signed. With a new one, the provider would seem to have just arrived.
+func (r *Registration) selectTicket(w *write, signed record.Record) error {
+	if w.ticket != nil && r.checkTicket(w.ticket, signed) == nil {
+		return nil
+	}
+	w.ticket = r.ticket
+	return r.checkTicket(w.ticket, signed)
+}
+
 // checkTicket applies the check of the members, so that a ticket that they would reject is replaced.
-func (r *Registration) checkTicket(signed record.Record) error {
+func (r *Registration) checkTicket(ticket []byte, signed record.Record) error {
 	batch := record.NewBatch(0)
-	err := r.config.Directory.GetLatestHeader().QueueTicket(batch, r.ticket, signed)
+	err := r.config.Directory.GetLatestHeader().QueueTicket(batch, ticket, signed)
 	if err == nil {
 		err = batch.Verify()
 	}

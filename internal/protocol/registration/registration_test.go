@@ -296,3 +296,16 @@ func TestOneAnsweringCoordinatorIsAskedAgainPerRetry(t *testing.T) {
 		t.Errorf("%d repeated calls, expected one to the first coordinator that answered", len(repeated))
 	}
 }
+
+func TestUnsavedWriteKeepsItsTicketUntilItExpires(t *testing.T) {
+	h := newHarness(t, 4)
+	h.SetTicket(h.issueTicket(startTime+20_000, 4))
+	h.requestContent(record.Content{ExpiresAt: 300_000})
+	h.SetTicket(h.issueTicket(endTime, 4))
+	for _, expected := range []int64{startTime + 20_000, endTime} {
+		h.runUntil(h.now + 16_000)
+		if actual := snapshot.ReadGrant(h.calls[len(h.calls)-1].Request.Registration.Ticket).ExpiresAt; actual != expected {
+			t.Errorf("after %d ms: ticket has expiresAt=%d, expected %d", h.now-startTime, actual, expected)
+		}
+	}
+}

@@ -30,6 +30,8 @@ func signContent(key ed25519.PrivateKey, content record.Content, issuedAt int64)
 // write is the effort to obtain one receipt. It can outlast several records.
 type write struct {
 	entry snapshot.Entry
+	// ticket is that of the latest entry, also after the record was discarded.
+	ticket []byte
 	// startedAt is when the first record was signed, or 0.
 	startedAt int64
 	// submission and escalations outlast a record, so that a new one restarts no backoff.

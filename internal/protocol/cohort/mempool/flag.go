@@ -145,7 +145,26 @@ func (p *Pool) isOverdue(w *write, stored *snapshot.Entry, timestamp int64) bool
 
 // getDeadline returns the first timestamp at which a checkpoint without w, which is held, is incomplete.
 func (p *Pool) getDeadline(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
-	return max(p.getTimerExpiry(w, writeKind, stored, timestamp), p.getLapseTime(stored))
+	earliest := p.getLapseTime(stored)
+	if stored == nil && w.heldRenewal == nil {
+		earliest = w.earliestDeadline
+	}
+	return max(p.getTimerExpiry(w, writeKind, stored, timestamp), earliest)
+}
+
+// getEarliestDeadline returns the time before which no snapshot owes a first record with this grant, because
+// its ticket is too new, or 0. A flash crowd causes handovers, each of which would shorten its hold time.
+func (p *Pool) getEarliestDeadline(now int64, grant snapshot.Grant) int64 {
+	// A provider that waits for longer than its ticket lasts shows a new one for this share of the time at most.
+	const lifetimeDivisor = 100
+	parameters := p.config.Parameters
+	grantedAt := grant.ExpiresAt - parameters.TicketLifetime
+	if grantedAt > now+maxClockDifference {
+		return 0 // The lifetime has been reduced.
+	}
+	// A renewal can have a new ticket too, and passes for a first record once the stored one is deleted.
+	retention := parameters.MaxLease + snapshot.RetentionMargin - Schedule{Lease: parameters.MaxLease}.GetRenewalAge(1)
+	return grantedAt + min(registrationBound, retention, parameters.TicketLifetime/lifetimeDivisor) - deliveryAllowance
 }
 
 // getLatestExpiry returns when the timer of any write that is held since heldAt has expired.

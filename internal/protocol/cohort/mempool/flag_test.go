@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 func TestCensoredRenewalIsFlaggedInTimeForEveryLease(t *testing.T) {
@@ -143,8 +144,8 @@ func TestRecoveryLastsUntilWaitingProvidersAreSaved(t *testing.T) {
 }
 
 // runHandovers returns the flag of each slot in 120 s, during which no write is saved. Successors are
-// announced at their activation. If isWaiting, one provider escalates throughout.
-func runHandovers(t *testing.T, epochDuration int64, isSealIncomplete, isWaiting bool) (flags []bool) {
+// announced at their activation. Unless waiting is nil, a provider with that grant escalates throughout.
+func runHandovers(t *testing.T, epochDuration int64, isSealIncomplete bool, waiting *snapshot.Grant) (flags []bool) {
 	var p *Pool
 	for elapsed := int64(0); elapsed < 120_000; elapsed += 500 {
 		now := startTime + elapsed
@@ -160,8 +161,10 @@ func runHandovers(t *testing.T, epochDuration int64, isSealIncomplete, isWaiting
 		if isSealIncomplete {
 			p.InheritIncomplete()
 		}
-		if isWaiting && elapsed >= EscalationDelay {
-			addEntry(t, p, now, newEntry(1, now, 300_000, 0), Escalated)
+		if waiting != nil && elapsed >= EscalationDelay {
+			entry := newEntry(1, now, 300_000, 0)
+			entry.Grant = *waiting
+			addEntry(t, p, now, entry, Escalated)
 		}
 		if elapsed%slotDuration == 0 {
 			flags = append(flags, p.IsIncomplete(newState(), now))
@@ -172,7 +175,7 @@ func runHandovers(t *testing.T, epochDuration int64, isSealIncomplete, isWaiting
 }
 
 func TestHandoversDoNotProlongFlag(t *testing.T) {
-	for slotIndex, actual := range runHandovers(t, 8_000, true, false) {
+	for slotIndex, actual := range runHandovers(t, 8_000, true, nil) {
 		if expected := slotIndex*slotDuration < discoveryPeriod; actual != expected {
 			t.Errorf("slotIndex=%d: isIncomplete=%t", slotIndex, actual)
 		}
@@ -181,9 +184,22 @@ func TestHandoversDoNotProlongFlag(t *testing.T) {
 
 func TestHandoversDoNotHideCensorship(t *testing.T) {
 	for epochDuration := int64(8_000); epochDuration <= 70_000; epochDuration += 1_000 {
-		for slotIndex, isIncomplete := range runHandovers(t, epochDuration, false, true) {
+		for slotIndex, isIncomplete := range runHandovers(t, epochDuration, false, &snapshot.Grant{}) {
 			if slotIndex*slotDuration >= registrationBound && !isIncomplete {
 				t.Errorf("epochDuration=%d: complete after %d ms", epochDuration, slotIndex*slotDuration)
+				break
+			}
+		}
+	}
+}
+
+func TestHandoversFlagFirstRecordWithNewTicketNeitherEarlyNorLate(t *testing.T) {
+	const earliestFlag = registrationBound - deliveryAllowance - inheritedHoldTime
+	grant := &snapshot.Grant{ExpiresAt: startTime + epoch.DefaultParameters().TicketLifetime}
+	for epochDuration := int64(8_000); epochDuration <= 70_000; epochDuration += 1_000 {
+		for slotIndex, isIncomplete := range runHandovers(t, epochDuration, false, grant) {
+			if elapsed := slotIndex * slotDuration; isIncomplete && elapsed < earliestFlag || !isIncomplete && elapsed >= registrationBound {
+				t.Errorf("epochDuration=%d: isIncomplete=%t after %d ms", epochDuration, isIncomplete, elapsed)
 				break
 			}
 		}

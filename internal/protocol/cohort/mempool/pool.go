@@ -209,7 +209,7 @@ func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*re
 }
 
 func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
-	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now, earliestDeadline: p.getEarliestDeadline(now, entry.Grant)}
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// The change that accompanies a held renewal takes its place if an earlier copy of the change is saved.
 	isStandby := w.kind == kindChange && r.writes[kindRenewal] != nil && r.writes[kindRenewal].isHeld()

@@ -93,6 +93,8 @@ type write struct {
 	timers []timer
 	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
 	reclassifiedAt int64
+	// earliestDeadline applies to a first record. It follows from the oldest ticket of the write.
+	earliestDeadline int64
 	// wasOverdue is set if the cohort saved another record of the provider only after the write's deadline.
 	// That record can have other content, which must not give a renewal the hold time of a change.
 	wasOverdue bool
@@ -125,6 +127,7 @@ func (w *write) mergeWrite(other *write) {
 		w.isDue = other.isDue
 		w.receivedAt = other.receivedAt
 	}
+	w.earliestDeadline = min(w.earliestDeadline, other.earliestDeadline)
 	w.wasOverdue = w.wasOverdue || other.wasOverdue
 	for _, added := range other.timers {
 		w.addTimer(added)
