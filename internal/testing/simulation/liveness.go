@@ -92,7 +92,7 @@ func (p *prober) checkLookups() error {
 
 func (p *prober) checkWrites() error {
 	for _, provider := range p.providers {
-		if provider.unsaved == nil {
+		if provider.unsaved == nil || p.plan.AttackerKeyCount > 0 {
 			continue
 		}
 		delay := p.now - max(provider.unsavedSince, p.directory.findHeader(1).ActivatesAt)

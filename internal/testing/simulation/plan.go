@@ -25,6 +25,9 @@ type Plan struct {
 	ProviderCount int
 	// FloodKeyCount further providers with large records arrive at once, on one topic.
 	FloodKeyCount int
+	// AttackerKeyCount further providers arrive within 20 s, on one topic, and escalate each record at once. They
+	// may delay writes, but no lookup may fail.
+	AttackerKeyCount int
 
 	// MaxLinkDelay bounds the one-way delay of a message, apart from queues, retransmissions and faults.
 	MaxLinkDelay int64

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -30,12 +31,21 @@ type provider struct {
 	content          record.Content
 	isStopped        bool
 	isAwaitingTicket bool
+	isAttacker       bool
+	// escalated is the last record that an attacker sent to all members.
+	escalated []byte
 	// unsaved is the first record that the provider signed after its last receipt, at unsavedSince, or nil.
 	unsaved      *record.Record
 	unsavedSince int64
 }
 
 func (s *simulation) startProviders() {
+	for range s.plan.AttackerKeyCount {
+		p := s.addProvider(s.topics[0])
+		p.isAttacker = true
+		p.lease = s.plan.MaxLease
+		s.schedule(warmUpDuration+drawBetween(s.random, 0, 20_000), p.advertise)
+	}
 	for range s.plan.ProviderCount {
 		p := s.addProvider(drawElement(s.random, s.topics...))
 		s.schedule(drawBetween(s.random, 0, drawElement(s.random, 10_000, 10_000, s.plan.Duration)), func() {
@@ -148,6 +158,9 @@ func (p *provider) advance() {
 	}
 	for _, call := range output.Calls {
 		p.sendCall(call)
+		if p.isAttacker {
+			p.escalateRecord(*call.Request)
+		}
 	}
 	if output.NeedsHeaders {
 		p.resolver.refreshHeaders()
@@ -171,6 +184,21 @@ func (p *provider) sendCall(call registration.Call) {
 			})
 		})
 	})
+}
+
+// escalateRecord sends a new record to every member of its cohort, and ignores the responses.
+func (p *provider) escalateRecord(request message.SubmitRequest) {
+	s, sent := p.simulation, request.Registration
+	if bytes.Equal(p.escalated, sent.Record) {
+		return
+	}
+	p.escalated = sent.Record
+	request.IsEscalated = true
+	for _, server := range s.directory.cohorts[request.Cohort].nodes {
+		s.network.transmit(p.endpoint, server.endpoint, packet{kind: "submit", length: len(sent.Record) + len(sent.Ticket)}, func() {
+			server.serveSubmit(&request, func(*message.SubmitResponse) {})
+		})
+	}
 }
 
 func (p *provider) handleResponse(call registration.Call, response *message.SubmitResponse) {
