@@ -12,9 +12,9 @@
 #define REGISTRATION_BOUND (60 * SECOND)
 #define ESCALATION_DELAY (10 * SECOND)
 #define PROBE_ALLOWANCE 2
-#define MAX_PROBE_INTERVAL (8 * SECOND)
+#define MAX_PROBE_INTERVAL (7 * SECOND)
 /* A pass that starts with probes reaches all members within this time. */
-#define PASS_DURATION (2 * SECOND)
+#define PASS_DURATION (3 * SECOND)
 #define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - PROBE_ALLOWANCE - DELIVERY_ALLOWANCE)
 #define INHERITED_HOLD_TIME (MAX_HOLD_TIME / 2)
 /* A waiting provider reaches a successor within this time of its announcement. */

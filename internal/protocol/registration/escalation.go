@@ -21,8 +21,8 @@ const (
 	// pacingInterval is the time, in ms, after which an escalation that exhausted the uplink continues.
 	pacingInterval = 50
 	// Each pass starts with mempool.ProbeCount calls, and makes callsPerAck more for each
-	// acknowledgement. It reaches 160 members in four round trips, and costs little in an outage.
-	callsPerAck = 2
+	// acknowledgement. It reaches 160 members in three round trips, and costs little in an outage.
+	callsPerAck = 3
 	// firstPassRetransmissionDelay, in ms, exceeds the time after which a busy member sheds a request.
 	firstPassRetransmissionDelay = 700
 )
@@ -39,6 +39,9 @@ type escalation struct {
 	// unacknowledged is a queue of seat indexes. Its first unsentCount have no call in the current pass.
 	unacknowledged []int
 	unsentCount    int
+	// ackedSince is the earliest issue time whose acknowledgement counts. needsRestart is set if the entry is later.
+	ackedSince   int64
+	needsRestart bool
 	// allowedCount is the number of calls that may be made before the next acknowledgement.
 	allowedCount int
 	// passCount includes the passes of earlier records. The current one began at passStartedAt.
@@ -79,7 +82,11 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members)) {
 		e.acceptedAt = max(e.acceptedAt, now)
 	}
-	if e.updateEntry(w.entry) {
+	// A running pass continues with a new record, because starting again would delay the quorum.
+	e.needsRestart = e.updateEntry(w.entry) || e.needsRestart
+	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && !e.hasQuorum() && now < min(restartsAt, e.getRetryTime()) {
+		out.addDeadline(restartsAt)
+	} else if e.needsRestart {
 		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)))
 	}
 	if e.hasQuorum() {
@@ -105,12 +112,11 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 
 // restartPasses makes the escalation send a new record to the seats in seatIndexes.
 func (e *escalation) restartPasses(now int64, seatIndexes []int) {
-	switch {
-	case e.hasQuorum():
+	if e.hasQuorum() {
 		e.backoff.Reset()
-	case e.passCount == 1 && now < e.retryAt:
-		e.passCount = 0 // The next pass replaces the first one.
 	}
+	e.needsRestart = false
+	e.ackedSince = e.entry.Record.IssuedAt()
 	e.unacknowledged = seatIndexes
 	e.unsentCount = 0
 	e.retryAt = now

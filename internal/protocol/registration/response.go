@@ -57,7 +57,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 
 func (w *write) recordOutcome(call Call, isAnswered bool, err error) {
 	for _, e := range w.escalations {
-		if call.Request.IsEscalated && e.isOriginOf(call) && isAnswered {
+		if call.Request.IsEscalated && call.owner.id == e.owner.id && call.record.IssuedAt() >= e.ackedSince && isAnswered {
 			e.recordAck(call.seatIndex)
 		}
 	}

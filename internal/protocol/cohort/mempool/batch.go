@@ -15,6 +15,9 @@ const (
 	// at most 1/2, which leaves the lane's burst allowance to the due ones.
 	minOptionalDivisor = 8
 	maxOptionalDivisor = 2
+	// After maxOptionalWait ms they are served by arrival. Members can hold them, and one that starved would
+	// be overdue as soon as it became due.
+	maxOptionalWait = 10_000
 	// urgentSlotCount is how many slots before its lapse a renewal must not wait for another slot.
 	urgentSlotCount = 3
 )
@@ -77,16 +80,22 @@ func (c candidate) endsLease() bool {
 // due renewals, then other due writes, then the rest in equal shares per provider. They stay pooled
 // until a certified checkpoint holds them.
 func (p *Pool) SelectBatch(state State, timestamp int64, maxLength int) Batch {
-	var renewals, changes, withdrawals, others []candidate
+	var renewals, changes, withdrawals, delayed, others []candidate
 	for w, stored := range p.iterateWrites {
 		switch c := p.newCandidate(w, stored); {
 		case !p.isSelectable(w, timestamp):
 		case w.isDue && w.kind == kindRenewal:
+			if timestamp-w.Record.IssuedAt() > p.getSchedule(w.Record).getMaxArrivalAge() {
+				c.round = 1 // Its provider has probably sent other coordinators a later record.
+			}
 			renewals = append(renewals, c)
 		case w.isDue:
 			changes = append(changes, c)
 		case c.endsLease():
 			withdrawals = append(withdrawals, c)
+		case w.kind != kindWithdrawal && timestamp-w.queuedAt >= maxOptionalWait:
+			c.priority = w.queuedAt / arrivalBucketDuration
+			delayed = append(delayed, c)
 		default:
 			others = append(others, c)
 		}
@@ -94,10 +103,11 @@ func (p *Pool) SelectBatch(state State, timestamp int64, maxLength int) Batch {
 	sortCandidates(renewals)
 	sortCandidates(changes)
 	sortByProviderShare(withdrawals)
+	sortCandidates(delayed)
 	sortByProviderShare(others)
 
 	builder := batchBuilder{pool: p, state: state, timestamp: timestamp}
-	optional := builder.addCandidates(append(withdrawals, others...), maxLength/minOptionalDivisor)
+	optional := builder.addCandidates(slices.Concat(withdrawals, delayed, others), maxLength/minOptionalDivisor)
 	optionalLength := builder.length
 	builder.addCandidates(append(renewals, changes...), maxLength)
 	builder.addCandidates(optional, min(builder.length-optionalLength+maxLength/maxOptionalDivisor, maxLength))
@@ -142,7 +152,7 @@ type batchBuilder struct {
 // It does not skip one that is too long, because shorter ones could then starve it.
 func (b *batchBuilder) addCandidates(candidates []candidate, maxLength int) []candidate {
 	for i, c := range candidates {
-		if isCovered(c.Record, findEntry(b.state, c.Record)) {
+		if b.isServed(c) {
 			continue
 		}
 		length := b.state.MeasureEntry(c.Entry)
@@ -154,6 +164,13 @@ func (b *batchBuilder) addCandidates(candidates []candidate, maxLength int) []ca
 		b.IsUrgent = b.IsUrgent || b.isUrgent(c)
 	}
 	return nil
+}
+
+// isServed reports whether another batch holds c, or a record that ends its priority.
+func (b *batchBuilder) isServed(c candidate) bool {
+	batched := findEntry(b.state, c.Record)
+	_, isDue := classifyWrite(c.Entry, batched)
+	return isCovered(c.Record, batched) || c.isDue && !isDue
 }
 
 func (b *batchBuilder) isUrgent(c candidate) bool {

@@ -92,11 +92,9 @@ func TestProviderAheadOfStateCannotForceFlag(t *testing.T) {
 	}
 }
 
-func TestMemberHoldsOnlyDueEscalatedWrites(t *testing.T) {
+func TestMemberHoldsOnlyRecentEscalatedLeases(t *testing.T) {
 	const lease = 300_000
 	p := newMemberPool(newState(newEntry(1, startTime-99_000, lease, 0)))
-	addEntry(t, p, startTime, newEntry(1, startTime, lease, 0), Escalated)
-	addEntry(t, p, startTime, newEntry(1, startTime, lease, 1), Escalated)
 	addEntry(t, p, startTime, newEntry(1, startTime, 0, 0), Escalated)
 	addEntry(t, p, startTime, newEntry(2, startTime-20_000, lease, 0), Escalated)
 	addEntry(t, p, startTime, newEntry(3, startTime, lease, 0), Submitted)
@@ -342,5 +340,17 @@ func TestLateSaveOfAbandonedChangeKeepsRenewalOverdue(t *testing.T) {
 			t.Error("complete although the saved record, which no held write renews, is about to expire")
 		}
 		p.ObserveCheckpoint(now, abandoned, now)
+	}
+}
+
+func TestWriteThatIsNotDueIsFlaggedOnlyOnceItsProviderIsUnlisted(t *testing.T) {
+	const now = startTime + registrationBound
+	state := newState(newEntry(1, startTime-5_000, 300_000, 0))
+	for capacity := range uint64(2) {
+		p := newMemberPool(state)
+		addEntry(t, p, startTime, newEntry(1, startTime, 300_000, capacity), Escalated)
+		if findFirstIncomplete(p, state, startTime, now, nil) != 0 || !p.IsIncomplete(newState(newEntry(1, startTime-1, 0, 0)), now) {
+			t.Errorf("capacity=%d: expected a flag only for the state with the earlier withdrawal", capacity)
+		}
 	}
 }

@@ -147,7 +147,7 @@ func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
 }
 
 // Add pools entry, which must belong to the cohort, and be valid if NeedsVerification. It ignores an entry that is
-// saved or obsolete. A seat that is no coordinator keeps only due, escalated entries.
+// saved or obsolete. A seat that is no coordinator keeps only escalated leases.
 func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	err := p.addEntry(now, entry, source)
 	if err == nil {
@@ -166,7 +166,7 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	}
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
-		if w.isHeld() {
+		if w.isHeld() && w.isDue {
 			p.extendRecovery(now + maxSigningInterval)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
@@ -211,10 +211,9 @@ func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*re
 func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
 	w := &write{Entry: entry, receivedAt: now, queuedAt: now, earliestDeadline: p.getEarliestDeadline(now, entry.Grant)}
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
-	// The change that accompanies a held renewal takes its place if an earlier copy of the change is saved.
-	isStandby := w.kind == kindChange && r.writes[kindRenewal] != nil && r.writes[kindRenewal].isHeld()
+	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
 	issuedAt := entry.Record.IssuedAt()
-	if source == Escalated && (w.isDue || isStandby) && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
+	if source == Escalated && w.kind != kindWithdrawal && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
 		w.timers = []timer{{issuedAt: issuedAt, startedAt: p.overload.getTimerStart(now)}}
 	}
 	return w
@@ -304,12 +303,9 @@ func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
 	w.kind, w.isDue = classifyWrite(w.Entry, stored)
 	w.queuedAt = now
 	w.offerCount = 0
-	switch {
-	case !w.isDue:
-		w.timers = nil
-	case stored.Record.IsWithdrawal() || now < p.getLapseTime(stored):
-		// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
-		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt < w.getDueThreshold(stored) })
+	// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
+	if stored.Record.IsWithdrawal() || now < p.getLapseTime(stored) {
+		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt <= stored.Record.IssuedAt() })
 	}
 }
 

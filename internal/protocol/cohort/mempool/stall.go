@@ -12,9 +12,11 @@ const (
 	MinStallDuration = 10_000
 	maxStallDuration = 20_000
 	// MaxProbeInterval is the longest time between two attempts of a provider to escalate.
-	MaxProbeInterval = 8_000
+	MaxProbeInterval = 7_000
+	// MaxPassDuration lets an attempt that starts with probes reach the members, in up to five round trips.
+	MaxPassDuration = 3_000
 	// stallRecoveryPeriod lets every waiting provider reach the members after a stall and its drain.
-	stallRecoveryPeriod = MaxProbeInterval + 2_000
+	stallRecoveryPeriod = MaxProbeInterval + MaxPassDuration
 	maxDrainDuration    = 45_000
 	// maxDrainCredit bridges the random gaps between the probes of a backlog.
 	maxDrainCredit = 3_000

@@ -68,7 +68,7 @@ func isCovered(r record.Record, stored *snapshot.Entry) bool {
 	return stored != nil && !r.Supersedes(stored.Record)
 }
 
-// timer records that a due write with this issue time was escalated to the seat.
+// timer records that a write with this issue time was escalated to the seat.
 type timer struct{ issuedAt, startedAt int64 }
 
 // heldRenewal has the latest issue time and the first timer of a held renewal.
@@ -105,14 +105,6 @@ type write struct {
 }
 
 func (w *write) isHeld() bool { return len(w.timers) > 0 }
-
-// getDueThreshold returns the earliest issue time of a due write of w's kind.
-func (w *write) getDueThreshold(stored *snapshot.Entry) int64 {
-	if w.kind == kindRenewal {
-		return getRenewalThreshold(stored)
-	}
-	return getChangeThreshold(w.Record, stored)
-}
 
 func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
 
@@ -186,7 +178,7 @@ func (r *registration) putWrite(w *write) {
 	} else {
 		r.writes[w.kind] = w
 	}
-	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() {
+	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() && renewal.isDue {
 		change.heldRenewal = &heldRenewal{timer{renewal.Record.IssuedAt(), max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}, math.MaxInt64}
 		if renewal.kind == kindRenewal {
 			change.heldRenewal.expiresAt = renewal.Record.ExpiresAt()

@@ -1,0 +1,157 @@
+package registration
+
+import (
+	"iter"
+	"slices"
+	"testing"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
+)
+
+const (
+	cohortSize = 160
+	// tickDuration is the resolution of a censoringCohort's clock, in ms.
+	tickDuration = 50
+)
+
+// entryState is a mempool.State with at most one entry.
+type entryState []snapshot.Entry
+
+func (s entryState) Find(record.Record) (snapshot.Entry, bool) {
+	if len(s) == 0 {
+		return snapshot.Entry{}, false
+	}
+	return s[0], true
+}
+
+func (s entryState) Entries() iter.Seq[snapshot.Entry] { return slices.Values(s) }
+
+func (entryState) MeasureEntry(entry snapshot.Entry) int { return entry.GetFullLength() }
+
+// censoringCohort connects a Registration to the pools of the honest members. Its liars, which include
+// all coordinators, answer no call, and certify only the state that the test sets.
+type censoringCohort struct {
+	*harness
+	pools     map[int]*mempool.Pool
+	state     entryState
+	linkDelay int64
+	isStalled bool
+	events    map[int64][]func()
+}
+
+func newCensoringCohort(template *harness, liarCount int, linkDelay int64) *censoringCohort {
+	h := *template
+	config := h.config
+	config.Uplink = NewUplinkLimiter()
+	h.Registration = New(config)
+	h.ticket = template.ticket
+	c := &censoringCohort{harness: &h, pools: map[int]*mempool.Pool{}, linkDelay: linkDelay, events: map[int64][]func(){}}
+	for seatIndex := liarCount; seatIndex < cohortSize; seatIndex++ {
+		c.pools[seatIndex] = mempool.New(mempool.Config{
+			Parameters: &config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount, StartedAt: c.now, ActivatesAt: c.now,
+		})
+	}
+	c.runFor(35_000) // The rules for a new cohort end.
+	return c
+}
+
+func (c *censoringCohort) sendMessage(onArrival func()) {
+	c.events[c.now+c.linkDelay] = append(c.events[c.now+c.linkDelay], onArrival)
+}
+
+func (c *censoringCohort) deliverCall(call Call) {
+	entry, _ := call.Request.Registration.Parse()
+	pool := c.pools[call.seatIndex]
+	if pool != nil && pool.AdmitEscalation(c.now) == nil && pool.Add(c.now, entry, mempool.Escalated) == nil {
+		c.sendMessage(func() { _ = c.HandleResponse(call, &message.SubmitResponse{}, nil) })
+	}
+}
+
+// runFor returns the timestamps of the checkpoints that too few honest members flagged to prevent a complete certificate.
+func (c *censoringCohort) runFor(duration int64) (completeTimestamps []int64) {
+	for until := c.now + duration; c.now < until; c.now += tickDuration {
+		for _, handleEvent := range c.events[c.now] {
+			handleEvent()
+		}
+		out := c.Advance(c.now)
+		c.signed = append(c.signed, out.Signed...)
+		for _, call := range out.Calls {
+			c.sendMessage(func() { c.deliverCall(call) })
+		}
+		if !c.isStalled && c.now%c.config.Genesis.Parameters.RoundInterval == 0 && c.certifyState() {
+			completeTimestamps = append(completeTimestamps, c.now)
+		}
+	}
+	return completeTimestamps
+}
+
+func (c *censoringCohort) certifyState() (isComplete bool) {
+	flagCount := 0
+	for _, pool := range c.pools {
+		if pool.IsIncomplete(c.state, c.now) {
+			flagCount++
+		}
+		pool.ObserveCheckpoint(c.now, c.state, c.now)
+	}
+	return flagCount <= certificate.ComputeFaultLimit(cohortSize)
+}
+
+// requestLease returns the first record that the provider signs for the lease. A lease of 0 withdraws.
+func (c *censoringCohort) requestLease(lease int64) record.Record {
+	if err := c.SetContent(record.Content{ExpiresAt: lease}); err != nil {
+		c.t.Fatal(err)
+	}
+	c.runFor(tickDuration)
+	return c.getLatestRecord()
+}
+
+func (c *censoringCohort) storeRecord(stored record.Record) {
+	c.state = entryState{{Record: stored, Grant: snapshot.ReadGrant(c.ticket)}}
+}
+
+func TestProviderThatWaitedDuringStallIsFlaggedAfterIt(t *testing.T) {
+	template := newHarness(t, cohortSize)
+	for _, test := range []struct {
+		liarCount int
+		linkDelay int64
+	}{{epoch.CoordinatorCount, 50}, {32, 150}, {53, 250}} {
+		for stallDuration := int64(60_000); stallDuration < 180_000; stallDuration += 1_500 {
+			template.config.Seed++
+			c := newCensoringCohort(template, test.liarCount, test.linkDelay)
+			c.isStalled = true
+			c.runFor(21_000) // The members now refuse escalations.
+			c.requestLease(300_000)
+			c.runFor(stallDuration)
+			c.isStalled = false
+			if complete := c.runFor(75_000); len(complete) > 0 {
+				t.Errorf("%+v, stallDuration=%d: %d complete checkpoints lack the provider", test, stallDuration, len(complete))
+			}
+		}
+	}
+}
+
+// The censor keeps a record that ends the listing, and saves it when the provider has tried to replace it for over 60 s.
+func TestLateSaveOfEndedRecordIsFlagged(t *testing.T) {
+	template := newHarness(t, cohortSize)
+	for name, leases := range map[string][]int64{"shorter lease": {30_000}, "withdrawal and new advertisement": {0, 300_000}} {
+		c := newCensoringCohort(template, epoch.CoordinatorCount, 50)
+		saved := c.requestLease(300_000)
+		c.storeRecord(saved)
+		c.SetListed(saved)
+		c.runFor(3_000)
+		withheld := c.requestLease(leases[0])
+		for _, lease := range leases[1:] {
+			c.requestLease(lease)
+		}
+		c.runFor(63_000)
+		c.storeRecord(withheld)
+		if complete := c.runFor(90_000); len(complete) > 0 {
+			t.Errorf("%s: %d complete checkpoints lack the provider", name, len(complete))
+		}
+	}
+}
