@@ -38,7 +38,9 @@ type recovery struct {
 	nonce      [16]byte
 	responders certificate.Bitmap
 	queryTimer timer
-	queriers   map[int]querier
+	// silenceTimer runs from the last status, or first query of a seat.
+	silenceTimer timer
+	queriers     map[int]querier
 }
 
 func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
@@ -53,15 +55,28 @@ func newRecovery(env *environment, lifetime *lifetime, history *history, voter *
 
 func (r *recovery) getQueryTime() int64 { return r.ProcessStartedAt + restartDelay }
 
+func (r *recovery) getQueryDelay() int64 {
+	return min(minQueryDelay+max(r.now-r.getQueryTime(), 0)/2, maxQueryDelay)
+}
+
 func (r *recovery) advance() {
 	r.ProcessStartedAt = min(r.ProcessStartedAt, r.now) // the clock can be set back
-	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) {
+	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) || !r.awaitSilence() {
 		return
 	}
-	// After a common power loss, every member asks every other, so the delays double.
-	r.startTimer(&r.queryTimer, min(minQueryDelay+r.now-r.getQueryTime(), maxQueryDelay))
+	r.startTimer(&r.queryTimer, r.getQueryDelay())
 	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now, Known: r.store.Known()}})
 	r.send(query, selectSeats(r.seatCount(), func(seat int) bool { return !r.responders.Contains(seat) })...)
+}
+
+// awaitSilence delays a repeated query while first messages still arrive. After a common power loss every
+// member asks every other, and repeats would multiply that load.
+func (r *recovery) awaitSilence() bool {
+	return r.awaitTime(r.queryTimer.startedAt+2*maxQueryDelay) || r.awaitTimer(&r.silenceTimer)
+}
+
+func (r *recovery) observeProgress() {
+	r.silenceTimer = timer{r.now, r.now + r.getQueryDelay()}
 }
 
 // handleQuery also answers while the seat is catching up, or a cohort could not survive a common power loss.
@@ -70,6 +85,9 @@ func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
 	isFresh := query.SentAt > max(account.lastSentAt, r.now-2*restartDelay) && query.SentAt <= r.now+restartDelay
 	if !isFresh || !account.budget.trySpend(r.now, r.getStatusLimit(), 1) {
 		return
+	}
+	if account.lastSentAt == 0 {
+		r.observeProgress()
 	}
 	account.lastSentAt = query.SentAt
 	r.queriers[sender] = account
@@ -96,6 +114,7 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 		return err
 	}
 	r.responders.Add(sender)
+	r.observeProgress()
 	if r.responders.Count() >= r.quorumSize() {
 		r.adoptLock()
 		r.isCatchingUp = false

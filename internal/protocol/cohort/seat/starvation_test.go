@@ -2,6 +2,7 @@ package seat_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -103,5 +104,26 @@ func TestWorkPerSlotDoesNotGrowUnderCPUStarvation(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestRestartedMembersRarelyRepeatQueriesUnderCPUStarvation(t *testing.T) {
+	const seatCount, exchangeDuration = 16, 5_000
+	c, nodes := newRunningCluster(t, seatCount)
+	c.processor = &processor{ballots: map[ballot]bool{}, slowdown: exchangeDuration / (2 * seatCount * seatCount * messageCost)}
+	queryCount := 0
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool {
+		if body.LaneQuery != nil {
+			queryCount++
+		}
+		return true
+	}
+	startNodes(nodes...)
+	c.waitUntil(12_000, "all members to catch up", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.seat.View().IsCatchingUp })
+	})
+	c.runFor(exchangeDuration)
+	if limit := 3 * seatCount * seatCount / 2; queryCount > limit {
+		t.Errorf("queryCount=%d, expected at most %d", queryCount, limit)
 	}
 }
