@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"slices"
 
 	"example.com/cohortnet/internal/format/snapshot"
@@ -28,13 +29,13 @@ const (
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
 	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) || p.mayHaveShedOverdueWrite(state, timestamp) ||
-		p.hasObligation(state, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
+		p.hasObligation(state, timestamp, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
 }
 
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
 // also covers the deadlines that would pass before those of the successor.
 func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
-	return timestamp < p.overload.retriedAt || p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, func(o obligation) bool {
+	return timestamp < p.overload.retriedAt || p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, math.MaxInt64, func(o obligation) bool {
 		if o.heldAt <= timestamp-minSealHoldTime && o.deadline <= timestamp+inheritedHoldTime {
 			return true
 		}
@@ -101,8 +102,12 @@ type obligation struct {
 }
 
 // hasObligation reports whether isViolated holds for a held write that is due in state at timestamp.
-func (p *Pool) hasObligation(state State, timestamp int64, isViolated func(obligation) bool) bool {
+// It does not look up the writes whose deadline is after maxDeadline in every state.
+func (p *Pool) hasObligation(state State, timestamp, maxDeadline int64, isViolated func(obligation) bool) bool {
 	isWriteViolated := func(w *write, lastStored *snapshot.Entry) bool {
+		if !w.isHeld() || p.getEarliestExpiry(w) > maxDeadline {
+			return false
+		}
 		o, found := p.findObligation(w, lastStored, state, timestamp)
 		return found && isViolated(o)
 	}
@@ -165,6 +170,15 @@ func (p *Pool) getEarliestDeadline(now int64, grant snapshot.Grant) int64 {
 	// A renewal can have a new ticket too, and passes for a first record once the stored one is deleted.
 	retention := parameters.MaxLease + snapshot.RetentionMargin - Schedule{Lease: parameters.MaxLease}.GetRenewalAge(1)
 	return grantedAt + min(registrationBound, retention, parameters.TicketLifetime/lifetimeDivisor) - deliveryAllowance
+}
+
+// getEarliestExpiry returns a lower bound of getTimerExpiry for w, which is held, over all stored records.
+func (p *Pool) getEarliestExpiry(w *write) int64 {
+	if w.wasOverdue || w.heldRenewal != nil {
+		return 0
+	}
+	heldAt := w.timers[0].startedAt
+	return min(p.getLatestExpiry(heldAt), heldAt+min(changeHoldTime, p.getSchedule(w.Record).getHoldTime()))
 }
 
 // getLatestExpiry returns when the timer of any write that is held since heldAt has expired.
