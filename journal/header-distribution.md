@@ -73,6 +73,9 @@ The first two runs had 4 cores and saturated them after the split, and the third
 remaining failures coincided with the burst of descriptor uploads, whose budget that run did not scale down. An authority now
 refers those requests to members while its uplink is busy.
 
+The first 70 s of the unscaled scenario were then 100% complete, first lookups included (one run, 20 cores of a busy machine).
+An authority sent at most 482 of its 1,250 kB/s. That build also had changes to rounds, writes and lookups.
+
 The providers of a stalled cohort look for a newer header every few seconds, and the fifth call of each search went to an
 authority: 1.2 requests per second and peer. A search now omits the authorities once any peer has answered.
 
