@@ -79,7 +79,7 @@ type VoteRequest struct {
 	// asks for no vote, and has neither Content nor a signature in Batch.
 	IsNotice bool
 	// Claims, in a notice, keeps other coordinators from repeating the records of the batch. It has the first
-	// four bytes of each record's signature.
+	// four bytes of each record's position.
 	Claims []byte
 }
 

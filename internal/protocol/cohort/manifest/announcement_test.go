@@ -11,9 +11,17 @@ import (
 // One liar delays the first rank with a notice, certifies the same manifest itself, and sends the
 // decision only to the coordinators, which then stay silent. Seekers and feeders ask the other members.
 func TestDecisionSentOnlyToCoordinatorsReachesMembers(t *testing.T) {
+	for _, delay := range []int64{50, 250} {
+		withholdDecisions(t, delay)
+	}
+}
+
+func withholdDecisions(t *testing.T, delay int64) {
+	t.Helper()
 	const rootSize = 48
 	peers := fixture.NewPeers(rootSize + 4)
 	n := newTestNetwork(t, peers)
+	n.Delay = delay
 	n.addGeneration(startsAt, listSplits(1), peers[:rootSize], peers[rootSize:])
 	n.IsBlocked = func(sender, recipient int, request *message.HostRequest) bool {
 		return sender == 0 && recipient >= epoch.CoordinatorCount && request.Manifest != nil && request.Manifest.Decision != nil
@@ -23,7 +31,7 @@ func TestDecisionSentOnlyToCoordinatorsReachesMembers(t *testing.T) {
 		if timestamp := n.Now - n.Now%slotInterval; index == 0 && timestamp > startsAt {
 			liar.plannedUntil = timestamp
 			liar.plans = nil
-			if n.Now == timestamp+certificateDelay-2*n.Delay {
+			if n.Now == timestamp+n.getCertificateDelay()-2*n.Delay {
 				liar.seat.Peer.Send(liar.seat.Cohort, []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, signMessage(liar.seat, message.ManifestMessage{Timestamp: timestamp}))
 			}
 			if proposedAt < timestamp && liar.reports.hasAllReports(timestamp) {

@@ -31,7 +31,7 @@ type slotPlan struct {
 	timestamp int64
 	rank      int
 	startsAt  int64
-	// endsAt leaves the first rank its own slot, and a backup also the next one.
+	// endsAt is one slot after the planned start, when the same rank of the next slot takes over.
 	endsAt int64
 	// postponedUntil is 0 unless the plan waits for another proposal.
 	postponedUntil int64
@@ -109,7 +109,7 @@ func (c *coordinator) planSlot(sealsAt int64) (deadline int64) {
 		c.plannedUntil = timestamp
 		rank := c.computeRank(c.seat.SeatIndex, timestamp)
 		delay := interval * int64(reportWaitPercent+rankStepPercent*min(rank, maxRank)) / 100
-		c.plans = append(c.plans, &slotPlan{timestamp: timestamp, rank: rank, startsAt: timestamp + delay, endsAt: timestamp + interval*int64(1+min(rank, 1))})
+		c.plans = append(c.plans, &slotPlan{timestamp: timestamp, rank: rank, startsAt: timestamp + delay, endsAt: timestamp + delay + interval})
 	}
 	return max(timestamp+interval, info.ActivatesAt)
 }
@@ -160,11 +160,11 @@ func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt i
 			openAt = max(openAt, b.receivedAt)
 		}
 	}
-	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: openAt > certifiedAt, PrecedingCount: precedingCount}
-	if plan.rank == 0 && !waiting.HasOpenRound {
+	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: plan.rank > 0 && openAt > certifiedAt, PrecedingCount: precedingCount}
+	if plan.rank == 0 && openAt <= certifiedAt {
 		return 0
 	}
-	if plan.rank > 0 && waiting.HasOpenRound {
+	if waiting.HasOpenRound {
 		timeout := c.seat.Parameters.RoundInterval*int64(proposalWaitPercent+rankStepPercent*precedingCount)/100 + int64(reportCount)*reportDeliveryDuration
 		waiting.Since = max(plan.startsAt, openAt+timeout)
 	}

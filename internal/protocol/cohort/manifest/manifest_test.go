@@ -99,9 +99,14 @@ func (n *testNetwork) getSealTime(id epoch.CohortID) int64 {
 	return local.NoDeadline
 }
 
+// getCertificateDelay returns certificateDelay, rounded up to a step of the network.
+func (n *testNetwork) getCertificateDelay() int64 {
+	return (certificateDelay + n.Delay - 1) / n.Delay * n.Delay
+}
+
 func (n *testNetwork) advancePeer(index int) {
 	for _, c := range n.cohorts {
-		timestamp := n.Now - certificateDelay
+		timestamp := n.Now - n.getCertificateDelay()
 		if index == 0 && timestamp%slotInterval == 0 && timestamp < n.getSealTime(c.id) && timestamp >= n.directory.FindHeader(c.id.Generation).ActivatesAt {
 			certified := n.certifyState(c, timestamp)
 			for _, reporter := range c.reporters {

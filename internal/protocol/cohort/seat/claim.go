@@ -12,22 +12,19 @@ import (
 // maxClaimCount exceeds the entries of a batch.
 const maxClaimCount = 256
 
-// claim is the start of a record's signature. It tells other coordinators that a batch holds the record.
+// claim is the start of a record's position. It tells other coordinators that a batch holds a record of that
+// provider and topic, of which they can have different copies.
 type claim [4]byte
 
-func listClaims(content *message.ProposedContent) (claims []byte) {
-	for _, registration := range content.Entries.Registrations {
-		if parsed, err := record.Parse(registration.Record); err == nil {
-			claims = append(claims, parsed.Signature()[:len(claim{})]...)
-		}
-	}
-	for _, group := range content.Entries.Groups {
-		for _, renewal := range slices.Concat(group.Renewals, group.Withdrawals) {
-			claims = append(claims, renewal.Signature[:len(claim{})]...)
-		}
-		for _, renewal := range group.TicketRenewals {
-			claims = append(claims, renewal.Renewal.Signature[:len(claim{})]...)
-		}
+func newClaim(entry snapshot.Entry) claim {
+	position := entry.ComputePosition()
+	return claim(position[:])
+}
+
+func listClaims(batch *lane.Batch) (claims []byte) {
+	for _, entry := range batch.Content.Entries {
+		claimed := newClaim(entry)
+		claims = append(claims, claimed[:]...)
 	}
 	return claims
 }
@@ -39,8 +36,8 @@ type claimedState struct {
 }
 
 func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
-	if s.claims[claim(r.Signature())] {
-		return snapshot.Entry{Record: r}, true
+	if entry := (snapshot.Entry{Record: r}); len(s.claims) > 0 && s.claims[newClaim(entry)] {
+		return entry, true
 	}
 	return s.poolState.Find(r)
 }
@@ -65,11 +62,7 @@ func (c *claimant) registerClaims(now int64, store *lane.Store, request *message
 		c.isDistrusted = true
 	}
 	*c = claimant{sequence: id.Sequence, claimedAt: now, isDistrusted: c.isDistrusted}
-	encoded := request.Claims
-	if request.Content != nil {
-		encoded = listClaims(request.Content)
-	}
-	for ; len(encoded) >= len(claim{}) && len(c.claims) < maxClaimCount; encoded = encoded[len(claim{}):] {
+	for encoded := request.Claims; len(encoded) >= len(claim{}) && len(c.claims) < maxClaimCount; encoded = encoded[len(claim{}):] {
 		c.claims = append(c.claims, claim(encoded))
 	}
 }
@@ -77,7 +70,7 @@ func (c *claimant) registerClaims(now int64, store *lane.Store, request *message
 func holdsClaims(batch *lane.Batch, claims []claim) bool {
 	isHeld := map[claim]bool{}
 	for _, entry := range batch.Content.Entries {
-		isHeld[claim(entry.Record.Signature())] = true
+		isHeld[newClaim(entry)] = true
 	}
 	return !slices.ContainsFunc(claims, func(c claim) bool { return !isHeld[c] })
 }

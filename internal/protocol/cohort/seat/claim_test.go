@@ -14,7 +14,7 @@ func TestClaimsBindTheirCoordinator(t *testing.T) {
 	directory := fixture.NewDirectory()
 	claimed, other := directory.NewEntry(0, record.TopicID{}, 0, 1), directory.NewEntry(1, record.TopicID{}, 0, 1)
 	newRequest := func(sequence uint32) *message.VoteRequest {
-		return &message.VoteRequest{Batch: &message.SignedBatchID{ID: snapshot.BatchID{Sequence: sequence}}, Claims: claimed.Record.Signature()[:len(claim{})]}
+		return &message.VoteRequest{Batch: &message.SignedBatchID{ID: snapshot.BatchID{Sequence: sequence}}, Claims: listClaims(lane.NewBatch(0, sequence, []snapshot.Entry{claimed}, message.Handover{}))}
 	}
 	for expectedCount, certified := range []snapshot.Entry{other, claimed} {
 		var c claimant

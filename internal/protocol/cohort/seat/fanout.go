@@ -4,6 +4,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
 // Lengths are in bytes, rates in bytes per millisecond, and durations in milliseconds.
@@ -60,11 +61,11 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 	return int64((len(coordinators)+f.countFirstCopies())*length/rate + groupSize*length/memberUplinkRate)
 }
 
-// sendNotice tells the other coordinators of request, which must have a batch.
-func (f *fanOut) sendNotice(request *message.VoteRequest) {
+// sendNotice tells the other coordinators of request, which proposes batch.
+func (f *fanOut) sendNotice(request *message.VoteRequest, batch *lane.Batch) {
 	notice := message.VoteRequest{
-		Timestamp: request.Timestamp, Vector: request.Vector, Batch: &message.SignedBatchID{ID: request.Batch.ID},
-		IsNotice: true, Claims: listClaims(request.Content),
+		Timestamp: request.Timestamp, Vector: request.Vector, Batch: &message.SignedBatchID{ID: batch.ID},
+		IsNotice: true, Claims: listClaims(batch),
 	}
 	f.sendAttempt(notice, selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex }))
 }

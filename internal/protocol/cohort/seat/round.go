@@ -88,7 +88,7 @@ func (r *round) propose() bool {
 		r.resentCounts = make([]int, r.seatCount())
 		r.startedAt = r.now
 		if r.batch != nil {
-			r.sendNotice(&r.request)
+			r.sendNotice(&r.request, r.batch)
 		}
 		r.lastDeliveredAt = r.now + r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
 	} else {
