@@ -91,8 +91,8 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 		shard := c.newRankExchange(pin, batch[i:i+1])
 		// Holders that merely lag are no sign of liars.
 		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
-		shard.policy.IsPrepaid = !areHoldersLagging && c.sweepReserve.Allow()
-		return shard.askMembers(ctx, batch[i].Shard, len(r.holders) > 0)
+		shard.policy.IsPrepaid = len(r.holders) == 0 || !areHoldersLagging && c.sweepReserve.Allow()
+		return shard.askMembers(ctx, batch[i].Shard, true)
 	})
 	for i, err := range errs {
 		batch[i].Err = err
