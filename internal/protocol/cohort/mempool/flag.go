@@ -81,6 +81,9 @@ func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, un
 
 // getDiscoveryTime returns when the seat holds every write that was waiting in a predecessor.
 func (p *Pool) getDiscoveryTime() int64 {
+	if p.config.StartedAt >= p.config.ActivatesAt+MinStallDuration-maxClockDifference {
+		return p.config.StartedAt + stallRecoveryPeriod // Providers take such a late start for a stall.
+	}
 	return max(p.config.StartedAt+discoveryPeriod, p.config.ActivatesAt)
 }
 
