@@ -75,6 +75,8 @@ What failed:
 
 ## Long links
 
+Probes have since replaced this mechanism ([round-pacing.md](round-pacing.md)).
+
 All waits were first fixed, and tuned at 80 ms. On longer links the cohort then started more rounds the slower they
 became. Coordinators now take the median round time of the last five coordinators, and scale their waits to it. Virtual time,
 5 first records per second, votes per member and slot, repeats included:
