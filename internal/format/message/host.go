@@ -61,8 +61,9 @@ type ManifestMessage struct {
 	Timestamp int64
 	Proposal  *ManifestProposal
 	Vote      *ManifestVote
-	// Decision certifies the checkpoint that follows from the sender's proposal.
+	// Decision certifies the checkpoint that follows from the proposal of Proposer or, if that is nil, of Sender.
 	Decision  *certificate.Multisignature
+	Proposer  *int
 	Signature []byte
 }
 
@@ -91,11 +92,15 @@ func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
 	return &ManifestProposal{Compressed: buffer.Bytes()}
 }
 
-// DecodeReports fails if the encoded reports exceed maxLength bytes.
+// DecodeReports fails if the encoded reports exceed maxLength bytes, or if p is padded. Relays would forward the padding.
 func (p *ManifestProposal) DecodeReports(maxLength int) (reports []snapshot.IndexProof, _ error) {
 	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(p.Compressed)), int64(maxLength)))
 	if err != nil {
 		return nil, fmt.Errorf("%w: manifest proposal: %w", codec.ErrMalformed, err)
+	}
+	// DEFLATE stores incompressible input with a header of five bytes per block.
+	if limit := len(encoded) + len(encoded)/100 + 64; len(p.Compressed) > limit {
+		return nil, fmt.Errorf("%w: manifest proposal has compressedLength=%d, limit is %d", codec.ErrMalformed, len(p.Compressed), limit)
 	}
 	err = codec.Decode(encoded, &reports)
 	return reports, err

@@ -3,6 +3,7 @@ package manifest
 import (
 	"testing"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/testing/fixture"
@@ -44,4 +45,25 @@ func withholdDecisions(t *testing.T, delay int64) {
 		n.advancePeer(index)
 	}
 	n.measureMaxAge(20, rootSize-1)
+}
+
+// Five coordinators in a row have the first rank, and send their decisions only to the coordinators.
+// The other members get an invalid one.
+func TestConsecutiveLeadersCannotHideManifests(t *testing.T) {
+	const rootSize, liarCount = 24, 5
+	for _, delay := range []int64{50, 150} {
+		peers := fixture.NewPeers(rootSize + 4)
+		n := newTestNetwork(t, peers)
+		n.Delay = delay
+		n.addGeneration(startsAt, listSplits(1), peers[:rootSize], peers[rootSize:])
+		n.HandleRequest = func(recipient int, request *message.HostRequest) *message.HostResponse {
+			if m := request.Manifest; m != nil && m.Decision != nil && m.Sender < liarCount && recipient >= epoch.CoordinatorCount {
+				invalid := *m
+				invalid.Decision = &certificate.Multisignature{Signers: m.Decision.Signers}
+				request = signMessage(n.certifiers[m.Sender][m.Cohort].seat, invalid)
+			}
+			return n.handleRequest(recipient, request)
+		}
+		t.Logf("delay=%d ms: maxAge=%d ms", delay, n.measureMaxAge(20, rootSize-1))
+	}
 }

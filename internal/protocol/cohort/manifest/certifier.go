@@ -98,8 +98,11 @@ func (c *Certifier) HandleMessage(m *message.ManifestMessage) error {
 	switch {
 	case m.Timestamp > now+maxLead || m.Timestamp < now-maxAge:
 		return nil
+	case m.Proposal != nil && m.Decision != nil: // Relays would forward a signer bitmap of any length.
 	case m.Proposal != nil && isFromCoordinator:
 		return c.voter.handleProposal(m)
+	case m.Decision != nil && m.Proposer != nil && isFromCoordinator:
+		return c.voter.handleForwardedDecision(m)
 	case m.Decision != nil && isFromCoordinator:
 		return c.voter.handleDecision(m)
 	case m.Vote != nil && c.coordinator != nil:

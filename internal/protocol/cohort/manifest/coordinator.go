@@ -131,7 +131,13 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 	reports := c.reports.selectReports()
 	index, err := buildIndex(c.reports.topics, reports)
 	hasOwnTurn := plan.rank > 0 && len(c.turns) > 0 // a second turn would only queue behind the first
-	if err != nil || len(reports) == 0 || now >= plan.endsAt || hasOwnTurn || c.hasAdequateCertificate(plan, index) {
+	if err != nil || len(reports) == 0 || now >= plan.endsAt || hasOwnTurn {
+		return true
+	}
+	if adequate, found := c.findAdequateCertificate(plan, index); found {
+		if plan.rank == 1 {
+			c.forwardDecision(adequate)
+		}
 		return true
 	}
 	plan.postponedUntil = c.awaitProposals(plan, len(reports))
@@ -171,11 +177,21 @@ func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt i
 	return c.prober.AwaitMembers(c.seat.Peer.Now, waiting)
 }
 
-// hasAdequateCertificate is false for the first rank, because a liar may have shown its certificate only to the coordinators.
-func (c *coordinator) hasAdequateCertificate(plan *slotPlan, own snapshot.State) bool {
-	return plan.rank > 0 && slices.ContainsFunc(c.voter.view.certified, func(held certifiedIndex) bool {
-		return held.getTimestamp() >= plan.timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(plan.timestamp, held.index, own)
-	})
+// findAdequateCertificate returns the latest certificate that makes plan needless. It finds none for the
+// first rank, because a liar may have shown its certificate only to the coordinators.
+func (c *coordinator) findAdequateCertificate(plan *slotPlan, own snapshot.State) (certifiedIndex, bool) {
+	for _, held := range slices.Backward(c.voter.view.certified) {
+		if plan.rank > 0 && held.getTimestamp() >= plan.timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(plan.timestamp, held.index, own) {
+			return held, true
+		}
+	}
+	return certifiedIndex{}, false
+}
+
+// forwardDecision sends held to the members, from whom the first ranks of several slots in a row can have withheld theirs.
+func (c *coordinator) forwardDecision(held certifiedIndex) {
+	decision := message.ManifestMessage{Timestamp: held.getTimestamp(), Decision: &held.certificate.Multisignature, Proposer: &held.proposer}
+	c.seat.Peer.Send(c.seat.Cohort, local.ListOtherSeats(c.seat.Cohort, nil), signMessage(c.seat, decision))
 }
 
 // isAdequate reports whether each manifest of other covers as much as that of own, with shards that

@@ -211,7 +211,10 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 	peers := fixture.NewPeers(4)
 	const endedAt = startsAt + 2*slotInterval
 	leaf := epoch.ShardID{Topic: topic, Prefix: epoch.RootPrefix.Children()[0]}
-	type proposed struct{ Reports []snapshot.IndexProof }
+	type proposed struct {
+		Reports []snapshot.IndexProof
+		Padding []byte
+	}
 	for name, alter := range map[string]func(n *testNetwork, proposal *proposed){
 		"":               func(*testNetwork, *proposed) {},
 		"inflated count": func(_ *testNetwork, p *proposed) { p.Reports[0].Summary.Count++ },
@@ -222,6 +225,10 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 		"invalid prefix":   func(_ *testNetwork, p *proposed) { p.Reports[0].Summary.Shard.Prefix = 0 },
 		"duplicate report": func(_ *testNetwork, p *proposed) { p.Reports = append(p.Reports, p.Reports[0]) },
 		"excessive length": func(_ *testNetwork, p *proposed) { p.Reports[0].Path = make([]byte, 1<<20) },
+		"padded path": func(_ *testNetwork, p *proposed) {
+			p.Reports[0].Path = append(p.Reports[0].Path, make([]byte, 60_000)...)
+		},
+		"padded stream": func(_ *testNetwork, p *proposed) { p.Padding = make([]byte, 60_000) },
 		"ended cohort": func(n *testNetwork, p *proposed) {
 			p.Reports[0] = *n.cohorts[0].state.Prove(n.certifyState(n.cohorts[0], endedAt), leaf)
 		},
@@ -234,7 +241,14 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 		alter(n, proposal)
 		n.Peers[1].Now = endedAt
 		member := n.certifiers[1][current.id]
-		signed := signMessage(n.certifiers[0][current.id].seat, message.ManifestMessage{Timestamp: endedAt, Proposal: message.NewManifestProposal(proposal.Reports)}).Manifest
+		encoded := message.NewManifestProposal(proposal.Reports)
+		encoded.Compressed = append(encoded.Compressed, proposal.Padding...)
+		signed := signMessage(n.certifiers[0][current.id].seat, message.ManifestMessage{Timestamp: endedAt, Proposal: encoded}).Manifest
+		padded := *signed
+		padded.Decision = &certificate.Multisignature{Signers: make([]byte, 60_000)}
+		if member.HandleMessage(signMessage(n.certifiers[0][current.id].seat, padded).Manifest) == nil {
+			t.Fatalf("alteration=%q: expected an error for a proposal with a decision", name)
+		}
 		forged := *signed
 		forged.Sender = 2
 		if member.HandleMessage(&forged) == nil || member.HandleMessage(signed) != nil {

@@ -12,6 +12,7 @@ import (
 type certifiedIndex struct {
 	certificate *snapshot.Certificate
 	index       snapshot.State
+	proposer    int
 }
 
 func (c certifiedIndex) getTimestamp() int64 { return c.certificate.Checkpoint.Timestamp }

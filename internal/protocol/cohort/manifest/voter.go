@@ -31,6 +31,8 @@ type ballot struct {
 	votedAt     int64
 	decision    *certificate.Multisignature
 	isCertified bool
+	// hasForwarded is set once the coordinator has forwarded a decision of another one.
+	hasForwarded bool
 }
 
 // voter verifies, relays and signs proposals, and keeps those that get a certificate.
@@ -91,7 +93,7 @@ func (v *voter) signProposal(b *ballot, m *message.ManifestMessage) {
 	digest := checkpoint.ComputeVoteDigest(peer.Network, false)
 	vote := &message.ManifestVote{Checkpoint: digest, Signature: peer.SeatKey.Sign(digest[:])}
 	b.vote = signMessage(v.seat, message.ManifestMessage{Timestamp: m.Timestamp, Vote: vote})
-	v.acceptDecision(b, m.Timestamp)
+	v.acceptDecision(ballotKey{m.Sender, m.Timestamp})
 }
 
 // verifyProposal runs the cheap checks first: a prefix-free set bounds the number of pairings.
@@ -126,17 +128,37 @@ func (v *voter) handleDecision(m *message.ManifestMessage) error {
 		return err
 	}
 	b.decision = m.Decision
-	v.acceptDecision(b, m.Timestamp)
+	v.acceptDecision(ballotKey{m.Sender, m.Timestamp})
 	return nil
 }
 
-func (v *voter) acceptDecision(b *ballot, timestamp int64) {
+// handleForwardedDecision can replace an invalid decision of the proposer. It verifies one per sender and slot.
+func (v *voter) handleForwardedDecision(m *message.ManifestMessage) error {
+	key, senderBallot := ballotKey{*m.Proposer, m.Timestamp}, v.openBallot(m)
+	b := v.ballots[key]
+	if b == nil || b.vote == nil || b.isCertified || senderBallot.hasForwarded {
+		return nil
+	}
+	if err := verifySender(v.seat, m); err != nil {
+		return err
+	}
+	senderBallot.hasForwarded = true
+	b.decision = m.Decision
+	v.acceptDecision(key)
+	if !b.isCertified {
+		b.decision = nil // An invalid one must not block that of an honest proposer.
+	}
+	return nil
+}
+
+func (v *voter) acceptDecision(key ballotKey) {
+	b := v.ballots[key]
 	if b.vote == nil || b.decision == nil {
 		return
 	}
-	decided := &snapshot.Certificate{Checkpoint: buildCheckpoint(v.seat, timestamp, b.index), Multisignature: *b.decision}
+	decided := &snapshot.Certificate{Checkpoint: buildCheckpoint(v.seat, key.timestamp, b.index), Multisignature: *b.decision}
 	if decided.Verify(v.seat.Header, v.seat.Cohort) == nil {
 		b.isCertified = true
-		v.view = v.view.addCertified(certifiedIndex{decided, b.index})
+		v.view = v.view.addCertified(certifiedIndex{decided, b.index, key.coordinator})
 	}
 }
