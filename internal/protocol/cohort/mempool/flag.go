@@ -177,10 +177,10 @@ func (p *Pool) getEarliestDeadline(now int64, grant snapshot.Grant) int64 {
 
 // getEarliestExpiry returns a lower bound of getTimerExpiry for w, which is held, over all stored records.
 func (p *Pool) getEarliestExpiry(w *write) int64 {
-	if w.wasOverdue || w.heldRenewal != nil {
+	heldAt := w.timers[0].startedAt
+	if w.wasOverdue || w.heldRenewal != nil || heldAt <= p.getDiscoveryTime() {
 		return 0
 	}
-	heldAt := w.timers[0].startedAt
 	return min(p.getLatestExpiry(heldAt), heldAt+min(changeHoldTime, p.getSchedule(w.Record).getHoldTime()))
 }
 
@@ -198,7 +198,7 @@ func (p *Pool) getLatestExpiry(heldAt int64) int64 {
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
 func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
 	heldAt := w.timers[0].startedAt
-	if w.wasOverdue {
+	if w.wasOverdue || writeKind == kindChange && p.mayBeDueSinceHandover(heldAt, stored, timestamp) {
 		return heldAt
 	}
 	expiresAt := p.getLatestExpiry(heldAt)
@@ -217,6 +217,13 @@ func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, 
 	}
 	startedAt := max(w.timers[index].startedAt, p.getReclassificationTime(w, stored, timestamp))
 	return min(expiresAt, startedAt+p.getSchedule(w.Record).getHoldTime())
+}
+
+// mayBeDueSinceHandover reports whether a change that is held since heldAt was waiting at the handover, and
+// the cohort has saved stored since. It can then have waited for any time without being due, which flags no seal.
+func (p *Pool) mayBeDueSinceHandover(heldAt int64, stored *snapshot.Entry, timestamp int64) bool {
+	isTimerRunning := heldAt <= p.getDiscoveryTime() && timestamp < p.getLatestExpiry(heldAt)
+	return isTimerRunning && stored != nil && p.config.IsBatched != nil && p.config.IsBatched(stored.Record)
 }
 
 // getReclassificationTime returns since when w has had a renewal's priority, given that it has it at

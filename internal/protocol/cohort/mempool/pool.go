@@ -75,6 +75,9 @@ type Config struct {
 	StartedAt, ActivatesAt int64
 	// IsRestart is set if the seat may have held writes before StartedAt.
 	IsRestart bool
+	// IsBatched reports whether the cohort saved a record itself, instead of inheriting it. The pool calls
+	// it only shortly after ActivatesAt. If it is nil, all records count as inherited.
+	IsBatched func(record.Record) bool
 }
 
 // Pool is the mempool of one seat. It is not safe for concurrent use.

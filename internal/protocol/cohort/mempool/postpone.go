@@ -40,7 +40,8 @@ func (p *Pool) Postpone(now int64, entry snapshot.Entry) bool {
 func (p *Pool) canPostpone(now int64, r *registration, w *write) bool {
 	until := now + p.getSaveDuration() + 2*lockDelay
 	isExpiring := func(w *write) bool { return w != nil && !w.Record.IsLive(until) }
-	if w.kind == kindChange && r.stored != nil || isExpiring(w) || slices.ContainsFunc(r.writes[:], isExpiring) {
+	canBecomeOverdue := r.stored != nil && (w.kind == kindChange || now <= p.getDiscoveryTime())
+	if canBecomeOverdue || isExpiring(w) || slices.ContainsFunc(r.writes[:], isExpiring) {
 		return false
 	}
 	return p.getDeadline(w, w.kind, r.stored, now) > until

@@ -64,6 +64,7 @@ func newWriteQueue(env *environment) *writeQueue {
 		StartedAt:        env.now,
 		ActivatesAt:      env.startsAt,
 		IsRestart:        env.isCatchingUp,
+		IsBatched:        newBatchedRecords(env).containsRecord,
 	})
 	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}
 }
