@@ -53,10 +53,10 @@ func (l *Ledger) excludeBannedMembers() {
 // A cohort that bans a key drops its withdrawals too, so an earlier unban would let a replay undo them.
 func (l *Ledger) removeEndedExclusions() {
 	exclusions := l.state.Governance.Exclusions
-	oldestGeneration := l.findOldestCohortGeneration(l.state.Time - l.Parameters().MaxLease - minGenerationDuration)
+	oldestGeneration := l.findOldestCohortGeneration()
 	for key, e := range exclusions {
 		isLifted := !l.Policy().isBanned(key, e.Address, e.Invitation)
-		if e.ExpiresAt > l.state.Time && (!isLifted || oldestGeneration < e.Generation) {
+		if e.ExpiresAt > l.state.Time && (!isLifted || oldestGeneration < e.Generation || l.isListedAfter(key, oldestGeneration)) {
 			continue
 		}
 		delete(exclusions, key)
@@ -66,8 +66,9 @@ func (l *Ledger) removeEndedExclusions() {
 	}
 }
 
-// findOldestCohortGeneration returns the generation of the oldest cohort that was active at timestamp, or 0 if that is unknown.
-func (l *Ledger) findOldestCohortGeneration(timestamp int64) uint64 {
+// findOldestCohortGeneration returns the generation of the oldest cohort that can have saved a live record, or 0 if that is unknown.
+func (l *Ledger) findOldestCohortGeneration() uint64 {
+	timestamp := l.state.Time - l.Parameters().MaxLease - minGenerationDuration
 	for i := range slices.Backward(l.state.Headers) {
 		if header := &l.state.Headers[i].Header; header.ActivatesAt <= timestamp {
 			return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.Generation, b.Generation) }).Generation
@@ -76,18 +77,38 @@ func (l *Ledger) findOldestCohortGeneration(timestamp int64) uint64 {
 	return 0
 }
 
-// listExcludedKeys returns the keys for a header. If they do not all fit, it prefers those that were
-// banned by ID, then those that expire last.
-func (l *Ledger) listExcludedKeys() []record.PublicKey {
-	exclusions := l.state.Governance.Exclusions
-	getPriority := func(key record.PublicKey) int64 {
-		if l.Policy().BannedKeys[key] {
-			return math.MaxInt64
-		}
-		return exclusions[key].ExpiresAt
-	}
-	keys := slices.SortedFunc(maps.Keys(exclusions), func(a, b record.PublicKey) int {
-		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), compareKeys(a, b))
+// isListedAfter reports whether the newest header bans key, and one since generation did not.
+func (l *Ledger) isListedAfter(key record.PublicKey, generation uint64) bool {
+	isListed := l.getPreviousHeader().IsBanned(key) || l.state.Draft != nil && l.state.Draft.Header.IsBanned(key)
+	return isListed && slices.ContainsFunc(l.state.Headers, func(signed epoch.SignedHeader) bool {
+		return signed.Header.Generation >= generation && !signed.Header.IsBanned(key)
 	})
-	return keys[:min(len(keys), epoch.MaxBannedKeyCount)]
+}
+
+// listExcludedKeys returns the keys for a header. If they do not all fit, it keeps those whose removal would be
+// an early unban. It then prefers those that were banned by ID, then those that expire last.
+func (l *Ledger) listExcludedKeys() []record.PublicKey {
+	// reservedCount further keys fit if they are banned by ID, so that a full list does not delay the ban of a leaked key.
+	const reservedCount = 64
+	keys := slices.Collect(maps.Keys(l.state.Governance.Exclusions))
+	if len(keys) <= epoch.MaxBannedKeyCount {
+		return keys
+	}
+	oldestGeneration := l.findOldestCohortGeneration()
+	priorities, preferredCount := make(map[record.PublicKey]int64, len(keys)), len(keys)
+	for key, e := range l.state.Governance.Exclusions {
+		switch {
+		case l.isListedAfter(key, oldestGeneration):
+			priorities[key] = math.MaxInt64
+		case l.Policy().BannedKeys[key]:
+			priorities[key] = math.MaxInt64 - 1
+		default:
+			priorities[key] = e.ExpiresAt
+			preferredCount--
+		}
+	}
+	slices.SortFunc(keys, func(a, b record.PublicKey) int {
+		return cmp.Or(cmp.Compare(priorities[b], priorities[a]), compareKeys(a, b))
+	})
+	return keys[:min(max(preferredCount, epoch.MaxBannedKeyCount), epoch.MaxBannedKeyCount+reservedCount)]
 }
