@@ -38,3 +38,16 @@ The third row is the cost: 115 kB/s exceeds nine lanes. It takes 8,192 units, wi
 They now travel as a renewal and a ticket, and no snapshot is missing.
 Multiplying a record's units for length and for lease would have charged for them instead. It would also raise
 each key's reserved units from 4 to 16, so a quarter as many keys and subnets could fill a shard.
+
+## A later audit
+
+Each of these four had a test that failed before its fix.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A censor saved a withheld withdrawal just after a handover. The provider's later record had not been due, so the seal was complete, and the successor gave it 23 s. | A change that waited at the handover is overdue once the successor's own batch replaces the stored record. | Flagging a seal for writes that are not due: a flood of those would flag each handover. Dating the wait from the withdrawal: any old withdrawal would force the flag. |
+| Five lying first ranks in a row sent their manifest decisions only to the coordinators, and the topic became stale. | A silent first backup forwards the decision. The oldest served shard is then 5.6 s old. It costs one small message per member and slot. | A second proposal in each slot doubles the signatures. Asking a member lets lying members cause proposals. |
+| Members accepted a manifest proposal with 60 kB after its DEFLATE stream. A relay sends 14 copies, and requests can have 2 MB. | A proposal may be barely longer than its decoded reports, and carries no decision. | A relay budget would have to admit the largest honest proposal. |
+| A full ban list evicted a key within one lease of its ban, which is an early unban. | Such keys stay, and 64 further entries serve bans by ID. | Keeping them without a reserve delays the ban of a leaked key by a lease. |
+
+The documented 90 s until the flag for a change above 400 bytes was obsolete: since members hold writes that are not due, it takes 60 s.

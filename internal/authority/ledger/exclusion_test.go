@@ -20,6 +20,7 @@ func TestFullBanListKeepsRecentKeyAndAdmitsBanByID(t *testing.T) {
 	for index := range epoch.MaxBannedKeyCount {
 		c.state.Governance.Exclusions[record.PublicKey{byte(index), byte(index >> 8), 0xff}] = exclusion{Address: first.Address, ExpiresAt: math.MaxInt64 / 2}
 	}
+	c.startEpochEarly()
 	expectEqual(t, "IsBanned after the overflow", c.commitUntilNewCohorts().IsBanned(first.Key), true)
 
 	c.enact(Proposal{Action: ActionBan, Key: leaked.Key})
