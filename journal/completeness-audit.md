@@ -51,3 +51,14 @@ Each of these four had a test that failed before its fix.
 | A full ban list evicted a key within one lease of its ban, which is an early unban. | Such keys stay, and 64 further entries serve bans by ID. | Keeping them without a reserve delays the ban of a leaked key by a lease. |
 
 The documented 90 s until the flag for a change above 400 bytes was obsolete: since members hold writes that are not due, it takes 60 s.
+
+## The cases at a handover
+
+Each of these four had a test that failed before its fix.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A successor that was announced 3 s ahead saved a withheld withdrawal before the provider could find it. | Until 6 s after the announcement, a batched record that ends a listing and is 10 s old sets the flag. The predecessor's seals serve lookups meanwhile. | A longer lead slows every split, and a late signature can shorten any lead. |
+| A liar hid a certified withdrawal until a complete seal was imported. Another liar imported a flagged seal with it, whose flags the complete seal cancelled. The waiting record then got 23 s. | An imported record counts as batched unless a direct predecessor's complete seal holds it. | Honouring the flags of every imported seal lets two liars make all waiting writes overdue at each handover. |
+| A successor saved the expired first attempt of a change to a shorter lease. The waiting record became its renewal, and got a renewal's hold time: up to 11 complete checkpoints lacked the provider. | The rule for a batched record applies to every waiting write, not only to changes. | |
+| A cohort that missed its replacement never heard from a provider that started later. All 40 checkpoints of the second minute were complete. | Before it escalates, a provider without a receipt from the owner looks up that owner's predecessor. It costs one header, one descriptor and about one call per member, paced by the replies. | Tracing only after a provisional receipt: a censor sends none. Tracing all unexpired ancestors costs up to 12 cohorts per escalation, so a cohort that misses two handovers remains an assumption. |

@@ -67,7 +67,7 @@ func (c *censoringCohort) sendMessage(onArrival func()) {
 func (c *censoringCohort) deliverCall(call Call) {
 	entry, _ := call.Request.Registration.Parse()
 	pool := c.pools[call.seatIndex]
-	if pool != nil && pool.AdmitEscalation(c.now) == nil && pool.Add(c.now, entry, mempool.Escalated) == nil {
+	if pool != nil && call.Request.Cohort.Generation == 1 && pool.AdmitEscalation(c.now) == nil && pool.Add(c.now, entry, mempool.Escalated) == nil {
 		c.sendMessage(func() { _ = c.HandleResponse(call, &message.SubmitResponse{}, nil) })
 	}
 }

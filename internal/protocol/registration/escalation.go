@@ -165,7 +165,8 @@ func (e *escalation) takeRecipients(now int64, uplink *rate.Limiter, out *Output
 	return seatIndexes
 }
 
-func (e *escalation) recordAck(seatIndex int) {
+// recordAck takes the reply of a seat. isReplaced means that the seat knows a later owner, and holds no write.
+func (e *escalation) recordAck(seatIndex int, isReplaced bool) {
 	index := slices.Index(e.unacknowledged, seatIndex)
 	if index < 0 {
 		return
@@ -174,8 +175,12 @@ func (e *escalation) recordAck(seatIndex int) {
 	if index < e.unsentCount {
 		e.unsentCount--
 	}
-	e.allowedCount += callsPerAck
-	if e.passCount == 1 {
+	switch {
+	case isReplaced:
+		e.allowedCount++ // A burst would take the uplink from the escalation to the active owner.
+	case e.passCount == 1:
 		e.allowedCount = e.unsentCount // The members' timers start with the first pass, so it cannot take more round trips.
+	default:
+		e.allowedCount += callsPerAck
 	}
 }

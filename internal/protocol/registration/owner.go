@@ -30,10 +30,9 @@ type owner struct {
 // findOwners returns the cohort that owns the registration at now, and the next one that is
 // announced. Either is nil if it is unknown.
 func (r *Registration) findOwners(now int64, out *Output) (active, successor *owner) {
-	directory, topic := r.config.Directory, r.config.Topic
-	position := epoch.ComputePosition(topic, record.GetPublicKey(r.config.Key))
+	directory := r.config.Directory
 	for header := directory.GetLatestHeader(); header != nil; {
-		id := header.FindOwner(header.Layout.FindShard(topic, position))
+		id := r.findOwnerID(header)
 		info := header.FindCohortInfo(id)
 		if now >= info.ExpiresAt {
 			break
@@ -50,6 +49,11 @@ func (r *Registration) findOwners(now int64, out *Output) (active, successor *ow
 	}
 	out.addDeadline(now + directoryPollInterval)
 	return nil, successor
+}
+
+func (r *Registration) findOwnerID(header *epoch.Header) epoch.CohortID {
+	position := epoch.ComputePosition(r.config.Topic, record.GetPublicKey(r.config.Key))
+	return header.FindOwner(header.Layout.FindShard(r.config.Topic, position))
 }
 
 func (r *Registration) resolveOwner(now int64, id epoch.CohortID, header *epoch.Header, out *Output) *owner {

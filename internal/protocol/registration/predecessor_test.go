@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -31,5 +32,17 @@ func TestWriteIsEscalatedToReplacedCohortUntilAQuorumKnowsTheHeader(t *testing.T
 	}
 	if calls := listCallsToPredecessor(20_000); len(calls) > 0 {
 		t.Fatalf("callCount=%d after a quorum named the header, expected 0", len(calls))
+	}
+}
+
+// The replaced cohort missed the header and still certifies snapshots. The provider starts after the handover.
+func TestNewProviderIsFlaggedByCohortThatMissedItsReplacement(t *testing.T) {
+	c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
+	c.directory.latest = c.directory.AddGeneration(c.now, endTime, nil, c.peers)
+	c.runFor(1_000)
+	c.requestLease(300_000)
+	c.runFor(60_000)
+	if complete := c.runFor(60_000); len(complete) > 0 {
+		t.Errorf("%d complete checkpoints lack the provider", len(complete))
 	}
 }

@@ -312,7 +312,13 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 	if active != nil {
 		r.submitWrite(now, w, active, out)
 	}
-	if escalatesAt := r.getEscalationTime(w); now < escalatesAt {
+	escalatesAt := r.getEscalationTime(w)
+	if tracesAt := escalatesAt - traceLead; now < tracesAt {
+		out.addDeadline(tracesAt)
+	} else {
+		r.tracePredecessor(now)
+	}
+	if now < escalatesAt {
 		w.escalations = nil
 		out.addDeadline(escalatesAt)
 		return

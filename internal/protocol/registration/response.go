@@ -44,7 +44,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 	}
 	for _, w := range []*write{r.renewal, r.requested} {
 		if w != nil {
-			w.recordOutcome(call, response != nil, err)
+			w.recordOutcome(call, response, err)
 		}
 	}
 	if err != nil && !call.Request.IsEscalated {
@@ -55,10 +55,11 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 	return err
 }
 
-func (w *write) recordOutcome(call Call, isAnswered bool, err error) {
+func (w *write) recordOutcome(call Call, response *message.SubmitResponse, err error) {
+	isAnswered := response != nil
 	for _, e := range w.escalations {
 		if call.Request.IsEscalated && call.owner.id == e.owner.id && call.record.IssuedAt() >= e.ackedSince && isAnswered {
-			e.recordAck(call.seatIndex)
+			e.recordAck(call.seatIndex, response.ActiveGeneration > e.owner.id.Generation)
 		}
 	}
 	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
@@ -29,6 +30,7 @@ const (
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
 	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) || p.mayHaveShedOverdueWrite(state, timestamp) ||
+		p.mayHideUndiscoveredWrite(state, timestamp) ||
 		p.hasObligation(state, timestamp, timestamp, func(o obligation) bool { return o.deadline <= timestamp })
 }
 
@@ -198,7 +200,7 @@ func (p *Pool) getLatestExpiry(heldAt int64) int64 {
 // getTimerExpiry returns when the coordinators have had enough time to save w, which is held and due.
 func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, timestamp int64) int64 {
 	heldAt := w.timers[0].startedAt
-	if w.wasOverdue || writeKind == kindChange && p.mayBeDueSinceHandover(heldAt, stored, timestamp) {
+	if w.wasOverdue || p.mayBeDueSinceHandover(heldAt, stored, timestamp) {
 		return heldAt
 	}
 	expiresAt := p.getLatestExpiry(heldAt)
@@ -219,11 +221,29 @@ func (p *Pool) getTimerExpiry(w *write, writeKind kind, stored *snapshot.Entry, 
 	return min(expiresAt, startedAt+p.getSchedule(w.Record).getHoldTime())
 }
 
-// mayBeDueSinceHandover reports whether a change that is held since heldAt was waiting at the handover, and
+// mayBeDueSinceHandover reports whether a write that is held since heldAt was waiting at the handover, and
 // the cohort has saved stored since. It can then have waited for any time without being due, which flags no seal.
 func (p *Pool) mayBeDueSinceHandover(heldAt int64, stored *snapshot.Entry, timestamp int64) bool {
 	isTimerRunning := heldAt <= p.getDiscoveryTime() && timestamp < p.getLatestExpiry(heldAt)
-	return isTimerRunning && stored != nil && p.config.IsBatched != nil && p.config.IsBatched(stored.Record)
+	return isTimerRunning && stored != nil && p.isBatched(stored.Record)
+}
+
+// mayHideUndiscoveredWrite reports whether the cohort has saved a withheld record that ends a listing, while
+// the write that replaces it can still be waiting in a predecessor only.
+func (p *Pool) mayHideUndiscoveredWrite(state State, timestamp int64) bool {
+	if timestamp >= p.getDiscoveryTime() {
+		return false
+	}
+	for entry := range state.Entries() {
+		if timestamp >= max(entry.Record.IssuedAt()+EscalationDelay, p.getLapseTime(&entry)) && p.isBatched(entry.Record) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pool) isBatched(r record.Record) bool {
+	return p.config.IsBatched != nil && p.config.IsBatched(r)
 }
 
 // getReclassificationTime returns since when w has had a renewal's priority, given that it has it at

@@ -75,8 +75,8 @@ type Config struct {
 	StartedAt, ActivatesAt int64
 	// IsRestart is set if the seat may have held writes before StartedAt.
 	IsRestart bool
-	// IsBatched reports whether the cohort saved a record itself, instead of inheriting it. The pool calls
-	// it only shortly after ActivatesAt. If it is nil, all records count as inherited.
+	// IsBatched reports whether the cohort saved a record that no complete seal of a predecessor holds. The pool
+	// calls it only shortly after ActivatesAt. If it is nil, all records count as inherited.
 	IsBatched func(record.Record) bool
 }
 

@@ -31,6 +31,57 @@ func TestLateSaveOfWithdrawalAfterHandoverIsFlagged(t *testing.T) {
 	}
 }
 
+// The provider has been changing to a shorter lease for over 60 s, which is not due. The censor saves its first
+// attempt in the successor, so the waiting write becomes the renewal of an expired record.
+func TestLateSaveOfExpiredChangeAfterHandoverIsFlagged(t *testing.T) {
+	listed := newEntry(1, startTime-95_000, 300_000, 0)
+	for _, lease := range []int64{30_000, 60_000, 90_000} {
+		for _, announcementLead := range []int64{discoveryPeriod, 15_000} {
+			p := newSuccessorPool()
+			p.config.StartedAt = startTime - announcementLead
+			p.config.IsBatched = func(r record.Record) bool { return r.Lease() == lease }
+			heldAt := p.config.StartedAt + discoveryPeriod
+			addEntry(t, p, heldAt, newEntry(1, heldAt, lease, 1), Escalated)
+			p.ObserveCheckpoint(startTime, newState(listed), startTime)
+			state, completeCount := newState(newEntry(1, startTime-92_000, lease, 1)), 0
+			for now := int64(startTime + slotDuration); now < startTime+20_000; now += slotDuration {
+				if !p.IsIncomplete(state, now) {
+					completeCount++
+				}
+				p.ObserveCheckpoint(now, state, now)
+			}
+			if completeCount > 0 {
+				t.Errorf("lease=%d, announcementLead=%d: %d complete checkpoints lack the provider", lease, announcementLead, completeCount)
+			}
+		}
+	}
+}
+
+// The successor is announced 3 s ahead, so the provider's waiting advertisement reaches it only after the activation.
+func TestLateSaveBeforeProvidersFindSuccessorIsFlagged(t *testing.T) {
+	for name, test := range map[string]struct {
+		age, lease          int64
+		isBatched, expected bool
+	}{
+		"withheld withdrawal":  {70_000, 0, true, true},
+		"withheld short lease": {25_000, 30_000, true, true},
+		"inherited withdrawal": {70_000, 0, false, false},
+		"recent withdrawal":    {3_000, 0, true, false},
+		"late renewal":         {70_000, 300_000, true, false},
+	} {
+		p := newSuccessorPool()
+		p.config.StartedAt = startTime - 3_000
+		p.config.IsBatched = func(record.Record) bool { return test.isBatched }
+		state := newState(newEntry(1, startTime-test.age, test.lease, 0))
+		if actual := p.IsIncomplete(state, startTime+slotDuration); actual != test.expected {
+			t.Errorf("%s: isIncomplete=%t, expected %t", name, actual, test.expected)
+		}
+		if p.IsIncomplete(state, p.config.StartedAt+discoveryPeriod) {
+			t.Errorf("%s: incomplete after discoveryPeriod, although no write is waiting", name)
+		}
+	}
+}
+
 // newLargeEntry returns a record whose length takes two ticket units.
 func newLargeEntry(t *testing.T, issuedAt, lease int64, capacity uint64) snapshot.Entry {
 	t.Helper()
