@@ -26,6 +26,8 @@ const (
 	minOverloadCount = 2
 	// referralCallCount referred members are asked before a shard's descriptor is fetched.
 	referralCallCount = 3
+	// Downloads above maxRankedLength bytes go to random members, because a few of them exhaust a client's share of the best one.
+	maxRankedLength = 100_000
 )
 
 func newBackoff() request.Backoff { return request.Backoff{Initial: retryDelay, Max: DefaultTimeout} }
@@ -134,7 +136,13 @@ func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry b
 	if cache.FindCachedCohort(id) == nil {
 		e.policy.MaxCallCount = referralCallCount
 	}
-	listMembers := func() request.Tier { return newRankedTier(cache.SampleKnownMembers(id, epoch.MaxCohortSize), 0) }
+	listMembers := func() request.Tier {
+		members := cache.SampleKnownMembers(id, epoch.MaxCohortSize)
+		if e.policy.ResponseLength > maxRankedLength {
+			return request.NewTier(members)
+		}
+		return newRankedTier(members, 0)
+	}
 	backoff := newBackoff()
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		wasCached := cache.FindCachedCohort(id) != nil
