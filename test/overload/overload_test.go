@@ -49,6 +49,7 @@ func (n *loadedNetwork) monitorRounds(members []*node.Peer, duration time.Durati
 		}
 		time.Sleep(time.Second)
 	}
+	n.t.Logf("certificateAge=%v", maxAge)
 	if limit := 2 * time.Duration(n.Genesis.Parameters.RoundInterval) * time.Millisecond; maxAge > limit {
 		n.t.Errorf("certificateAge=%v, expected at most %v", maxAge, limit)
 	}

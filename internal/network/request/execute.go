@@ -315,7 +315,7 @@ func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Durat
 	if e.policy.IsRetry {
 		e.engine.budget.addTokens(recoveryReward)
 	} else {
-		e.engine.budget.addTokens(1)
+		e.engine.budget.addTokens(e.callCount)
 	}
 	e.penalizeFailedPeers()
 	if e.policy.ResponseLength > 0 {
@@ -361,7 +361,11 @@ func (e *execution[Response]) handleOverload(refused *attempt, retryAfter time.D
 	case refused.startedAt.Before(e.pausedUntil):
 		e.dueCount = min(e.dueCount, 1) // Calls that were in flight together count as one failure.
 	default:
-		e.pauseCalls(max(e.overloadBackoff.NextDelay(), retryAfter))
+		delay := e.overloadBackoff.NextDelay()
+		if refused.isLastResort { // Otherwise a liar could delay the calls to other peers.
+			delay = max(delay, retryAfter)
+		}
+		e.pauseCalls(delay)
 		e.isPassObsolete = e.policy.PlanPass != nil
 	}
 }

@@ -41,7 +41,7 @@ type delayController struct {
 	stepCount       int
 	spacingExponent int
 	latestSample    delaySample
-	// queuedSince is the start of the current queue, or zero, and rateBeforeQueue the rate until then.
+	// queuedSince is the start of the current queue, or zero, and rateBeforeQueue a rate that the link had carried until then.
 	queuedSince     time.Time
 	rateBeforeQueue float64
 }
@@ -84,7 +84,7 @@ func (c *delayController) trackQueue(sample delaySample, now time.Time) {
 	switch hasQueue := sample.queueDelay > congestedDelay; {
 	case hasQueue && c.queuedSince.IsZero():
 		c.queuedSince = sample.sentAt
-		c.rateBeforeQueue = min(c.rate, initialLinkRate)
+		c.rateBeforeQueue = min(c.rate, c.latestSample.drainRate, initialLinkRate)
 	case !hasQueue && !c.queuedSince.IsZero():
 		if c.latestSample.sentAt.Sub(c.queuedSince) > foreignQueueTime && c.rate < c.rateBeforeQueue/2 {
 			c.setRate(c.rateBeforeQueue, now)
