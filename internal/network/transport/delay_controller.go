@@ -81,6 +81,9 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 
 // trackQueue restores the rate if sample shows that a queue of other traffic has ended.
 func (c *delayController) trackQueue(sample delaySample, now time.Time) {
+	if sample.sentAt.Sub(c.latestSample.sentAt) > historyDuration {
+		c.queuedSince = time.Time{} // Separate bursts meet separate queues.
+	}
 	switch hasQueue := sample.queueDelay > congestedDelay; {
 	case hasQueue && c.queuedSince.IsZero():
 		c.queuedSince = sample.sentAt

@@ -190,10 +190,6 @@ func (s *datagramServer) sendReply(x *exchange) {
 	if reply.fragments == 0 {
 		return
 	}
-	// A refusal costs an overloaded CPU about as much as a response, and a seeker replaces it at once.
-	if reply.kind == kindOverloaded && x.context.class <= ClassRecords && endpoint.admission.waits.isOverloaded(time.Now()) {
-		return
-	}
 	if reply.kind != kindResponse {
 		endpoint.admission.sendNotice(reply, x.route, x.isValidated)
 		return

@@ -21,6 +21,10 @@ const (
 	filterInterval = 250 * time.Millisecond
 	filterGain     = 0.25
 	filterDecay    = 0.95
+	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
+	filteredWait = 35 * time.Millisecond
+	// The filter opens while at most minLookupCount lookups per interval pass it. So few are not the cause of a wait.
+	minLookupCount = 2
 	// minDecreaseFactor bounds the effect of one stall.
 	minDecreaseFactor = 0.4
 	// From minPassShare, the filter opens within 4 s.
@@ -28,7 +32,7 @@ const (
 )
 
 // waitController sets the share of lookups that a server reads at all, so that requests wait about
-// targetWait for the CPU. It uses the mean wait and not the least, as CoDel would, because under a
+// filteredWait for the CPU. It uses the mean wait and not the least, as CoDel would, because under a
 // CPU quota some requests never wait. It is safe for concurrent use.
 type waitController struct {
 	conn BatchConn
@@ -42,9 +46,9 @@ type waitController struct {
 	secret    uint32
 	passShare float64
 	filter    LookupFilter
-	// totalWait is the sum of sampleCount waits since the last adjustment.
-	totalWait   time.Duration
-	sampleCount int
+	// totalWait is the sum of sampleCount waits since the last adjustment, lookupCount of which had passed the filter.
+	totalWait                time.Duration
+	sampleCount, lookupCount int
 }
 
 // addSample records the whole wait of a request, from its arrival until it was started or shed.
@@ -66,6 +70,9 @@ func (c *waitController) addSample(wait time.Duration, class Class, now time.Tim
 	if c.timer != nil {
 		c.totalWait += wait
 		c.sampleCount++
+		if class <= ClassLookup {
+			c.lookupCount++
+		}
 	}
 }
 
@@ -81,7 +88,11 @@ func (c *waitController) startFiltering() {
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	relativeWait := c.totalWait.Seconds() / float64(max(c.sampleCount, 1)) / targetWait.Seconds()
+	relativeWait := c.totalWait.Seconds() / float64(max(c.sampleCount, 1)) / filteredWait.Seconds()
+	if c.lookupCount <= minLookupCount {
+		relativeWait = 0
+	}
+	c.lookupCount = 0
 	c.totalWait = 0
 	c.sampleCount = 0
 	factor := max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
@@ -109,9 +120,12 @@ func (c *waitController) isOverloaded(now time.Time) bool {
 	return now.Before(c.overloadedUntil) || c.filter != LookupFilter{}
 }
 
-// getMaxWait returns the wait beyond which a request of class is shed.
+// getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload keep
+// the filter from oscillating. They spare the first minLookupCount lookups of each interval.
 func (c *waitController) getMaxWait(class Class, now time.Time) time.Duration {
-	if c.isOverloaded(now) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Before(c.overloadedUntil) && c.lookupCount >= minLookupCount {
 		return class.getPolicy().maxOverloadWait
 	}
 	return class.getPolicy().maxWait
