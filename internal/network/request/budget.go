@@ -14,7 +14,7 @@ const (
 	// tokenInterval is the pace at which a client continues while nothing succeeds.
 	tokenInterval = time.Second
 	// recoveryReward is what the success of a Policy.IsRetry request earns, so that a recovery speeds up
-	// exponentially while more than a quarter of its calls succeed. Any other success earns one token per call.
+	// exponentially while more than a quarter of its calls succeed. Any other success returns its tokens and one more.
 	recoveryReward = 4
 )
 

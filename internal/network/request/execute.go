@@ -116,8 +116,8 @@ type execution[Response any] struct {
 	// failures holds the calls whose peers are penalized when the request ends.
 	failures []failure
 
-	callCount, hedgeCount, overloadCount int
-	lastErr                              error
+	callCount, paidCount, hedgeCount, overloadCount int
+	lastErr                                         error
 }
 
 type failure struct {
@@ -199,6 +199,9 @@ func (e *execution[Response]) payForCall() (isPaid bool) {
 		return true
 	}
 	e.tokenWait, isPaid = e.engine.budget.takeToken()
+	if isPaid {
+		e.paidCount++
+	}
 	return isPaid
 }
 
@@ -315,7 +318,7 @@ func (e *execution[Response]) recordSuccess(winner *attempt, byteTime time.Durat
 	if e.policy.IsRetry {
 		e.engine.budget.addTokens(recoveryReward)
 	} else {
-		e.engine.budget.addTokens(e.callCount)
+		e.engine.budget.addTokens(1 + e.paidCount)
 	}
 	e.penalizeFailedPeers()
 	if e.policy.ResponseLength > 0 {

@@ -19,7 +19,7 @@ const (
 	// Every filterInterval, the logarithm of the share that passes the filter changes by filterGain times the
 	// relative error of the wait, and decays by filterDecay. The decay equalizes peers that share a CPU.
 	filterInterval = 250 * time.Millisecond
-	filterGain     = 0.25
+	filterGain     = 0.4
 	filterDecay    = 0.95
 	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
 	filteredWait = 35 * time.Millisecond
@@ -27,7 +27,7 @@ const (
 	minLookupCount = 2
 	// minDecreaseFactor bounds the effect of one stall.
 	minDecreaseFactor = 0.4
-	// From minPassShare, the filter opens within 4 s.
+	// From minPassShare, the filter opens within 3 s.
 	minPassShare = 1.0 / 256
 )
 
