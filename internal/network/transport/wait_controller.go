@@ -85,18 +85,25 @@ func (c *waitController) startFiltering() {
 	}
 }
 
+// computeFactor returns the change of passShare that the last interval calls for. It requires c.mutex.
+func (c *waitController) computeFactor() float64 {
+	switch {
+	case c.sampleCount == 0:
+		return 1 / minDecreaseFactor
+	case c.lookupCount <= minLookupCount:
+		return math.Exp(filterGain)
+	}
+	relativeWait := c.totalWait.Seconds() / float64(c.sampleCount) / filteredWait.Seconds()
+	return max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
+}
+
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	relativeWait := c.totalWait.Seconds() / float64(max(c.sampleCount, 1)) / filteredWait.Seconds()
-	if c.lookupCount <= minLookupCount {
-		relativeWait = 0
-	}
-	c.lookupCount = 0
+	c.passShare = min(max(c.computeFactor()*math.Pow(c.passShare, filterDecay), minPassShare), 1)
 	c.totalWait = 0
 	c.sampleCount = 0
-	factor := max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
-	c.passShare = min(max(factor*math.Pow(c.passShare, filterDecay), minPassShare), 1)
+	c.lookupCount = 0
 	if filter := newLookupFilter(c.secret, c.passShare); filter != c.filter {
 		c.filter = filter
 		c.conn.SetLookupFilter(filter)
