@@ -23,8 +23,9 @@ const (
 	filterDecay    = 0.95
 	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
 	filteredWait = 35 * time.Millisecond
-	// The filter opens while at most minLookupCount lookups per interval pass it. So few are not the cause of a wait.
-	minLookupCount = 2
+	// While at most minLookupCount lookups per interval pass, they are hardly its cause, and the aim is sparseLookupWait.
+	minLookupCount   = 2
+	sparseLookupWait = 2 * targetWait
 	// minDecreaseFactor bounds the effect of one stall.
 	minDecreaseFactor = 0.4
 	// From minPassShare, the filter opens within 3 s.
@@ -87,13 +88,14 @@ func (c *waitController) startFiltering() {
 
 // computeFactor returns the change of passShare that the last interval calls for. It requires c.mutex.
 func (c *waitController) computeFactor() float64 {
-	switch {
-	case c.sampleCount == 0:
+	if c.sampleCount == 0 {
 		return 1 / minDecreaseFactor
-	case c.lookupCount <= minLookupCount:
-		return math.Exp(filterGain)
 	}
-	relativeWait := c.totalWait.Seconds() / float64(c.sampleCount) / filteredWait.Seconds()
+	meanWait, allowedWait := c.totalWait/time.Duration(c.sampleCount), filteredWait
+	if c.lookupCount <= minLookupCount {
+		allowedWait = sparseLookupWait
+	}
+	relativeWait := meanWait.Seconds() / allowedWait.Seconds()
 	return max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
 }
 
@@ -128,11 +130,11 @@ func (c *waitController) isOverloaded(now time.Time) bool {
 }
 
 // getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload keep
-// the filter from oscillating. They spare the first minLookupCount lookups of each interval.
+// the filter from oscillating.
 func (c *waitController) getMaxWait(class Class, now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Before(c.overloadedUntil) && c.lookupCount >= minLookupCount {
+	if now.Before(c.overloadedUntil) && (c.lookupCount >= minLookupCount || c.meanWait > sparseLookupWait) {
 		return class.getPolicy().maxOverloadWait
 	}
 	return class.getPolicy().maxWait
