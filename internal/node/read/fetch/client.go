@@ -32,7 +32,7 @@ import (
 const maxTopicCount = 32
 
 // sweepReserveCallCount calls almost surely reach an honest member, whose response refills the retry budget.
-const sweepReserveCallCount = 14
+const sweepReserveCallCount = 12
 
 // Reasons why no snapshot was pinned. A retry may succeed.
 var (
