@@ -75,3 +75,30 @@ renewal now takes about 300 bytes whatever its length. The ages below were measu
 
 The last row is a miss, and the flag is true there: 4.6 MB take nine lanes 51 s. The directory splits a cohort
 at half that load.
+
+Members have since stopped forwarding unasked: see [escalations after a stall](escalation-storm.md).
+
+## A flood that causes handovers
+
+`key-flood` was 11% complete on one machine. With 22 seats on 8 cores it was still 11%, and the profile showed the flooders' own check-ins
+and header requests: they share processes with the members. So I moved the flood into the simulation (`AttackerKeyCount`), where CPU time
+is free: 16,000 keys, 22 seats, 6 liars among 66 peers, epochs of 60 s.
+
+It failed there too, in 3 of 3 seeds, 23 s after the flood began. The directory split the cohort three times in 16 s. A successor has only
+half a hold time for the writes that it inherits, so its own seal flagged them, although none had waited for more than 16 s.
+
+A provider cannot prove how long it has waited, but its ticket proves how long it cannot have. No first record is now overdue until its
+ticket is a minute old. Only new tickets can outrun the directory's planning, so this covers the case. Then 3 of 4 seeds had no flag in 180 s.
+The fourth had a flagged seal at the third handover, and a partial lookup; I did not find which write caused it.
+
+## More ways to end a flag
+
+Each needs censoring coordinators. The first three came from the simulation, the others from an audit.
+
+| Sequence | Fix |
+|---|---|
+| The import comes so late that the state has deleted the expired record, and the overdue renewal passes for a first record | Writes held for that long before the import are overdue |
+| The provider stops renewing its old content at its expiry, and the censor saves the last, nearly expired renewal | The renewal continues until the change is saved |
+| The censor saves an abandoned change, so the overdue renewal becomes a change with time left | An overdue write stays overdue |
+| The censor saves an old withdrawal of a provider whose later records were not due, and so not held | Members hold writes that are not due |
+| Seats start 10 to 20 s late, when providers have backed off | Such seats wait for a whole probe interval |
