@@ -39,7 +39,8 @@ providers and 20% liars, on 4 cores of a busy machine, with 40% of the sockets c
 | Leases of 45 s escalated after 3.75 s, within the tail of normal receipts | The provider gets half of the spare time | not measured alone. The cost: 4,096 simultaneous late renewals of 60 s age the complete checkpoint to 7.5 s instead of 3 s. |
 | Each member verified each escalation alone, with its ticket, and again in the batch | Verify once, late, in batches | not measured alone; it was 20% of the profile |
 
-On 4 cores, that cohort cannot save its backlog within the run even without a storm. STALL8
+On 4 cores, that cohort cannot save its backlog within the run even without a storm. On 8 cores, with the changes to
+the rounds of the same day, lookups were complete 22 s after the heal.
 
 ### Wrong guesses
 

@@ -91,6 +91,9 @@ A provider cannot prove how long it has waited, but its ticket proves how long i
 ticket is a minute old. Only new tickets can outrun the directory's planning, so this covers the case. Then 3 of 4 seeds had no flag in 180 s.
 The fourth had a flagged seal at the third handover, and a partial lookup; I did not find which write caused it.
 
+Over real sockets, with 22 seats, 3,000 keys and a quarter of the cohort capacity on 8 busy cores, one run was 92.4% complete. It lost 10 s to
+a seal that was flagged while the CPUs were saturated, probably for a shed write.
+
 ## More ways to end a flag
 
 Each needs censoring coordinators. The first three came from the simulation, the others from an audit.
