@@ -63,3 +63,13 @@ the rounds of the same day, lookups were complete 22 s after the heal.
 
 A cohort that certifies, but takes longer than the providers wait, still gets 160 calls per late write. In one run of `growth` on
 24 saturated cores, that prolonged the overload for 60 s after the last arrival.
+
+### Scenarios
+
+These runs on a busy machine include other changes of the same day.
+
+| Scenario | Cores | Complete lookups |
+|---|---|---|
+| `withdrawal-wave` | 4 | 25.8% before; 97.6 and 96.0% after, with no incomplete snapshot |
+| `withdrawal-wave` | 8 | 100, 99.0 and 99.5% |
+| `growth` | 24 | 66.8% halfway through this work; 99.88% at its end, with saves in p99 9.0 s and at most 3.8 Mbit/s |
