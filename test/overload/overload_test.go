@@ -91,7 +91,8 @@ func TestOverloadKeepsGoodputRoundsAndLeases(t *testing.T) {
 				n := start(t)
 				seekers := make([]*node.Peer, seekerCount)
 				for index := range seekers {
-					seekers[index] = n.addLinkedPeer(node.ModeSeek, netem.AccessLink{}, nil)
+					// With cached snapshots, a lookup would cost less at the highest rate than at the others.
+					seekers[index] = n.addLinkedPeer(node.ModeSeek, netem.AccessLink{}, func(config *node.Config) { config.Lookup.DisablePinCache = true })
 				}
 				var background sync.WaitGroup
 				overloadDuration := time.Duration(1+len(loadFactors)) * stepDuration
