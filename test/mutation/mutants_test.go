@@ -27,14 +27,17 @@ func listMutants() []mutant {
 	ignoreSnapshotAge := overlay.ReplaceText(seekerPath, "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:")
 	return []mutant{{
 		name: "seeker redraws after a timeout",
-		edits: []overlay.Edit{overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
-			attemptCtx, cancel := context.WithTimeout(ctx, 20_000_000) // 20 ms, before the first hedge
-			l.fetchRecords(attemptCtx, s.fetcher, missing, failures)
-			cancel()
-			if len(failures) > 0 && ctx.Err() == nil {
-				l.query.Seed = sampling.NewSeed()
-				clear(failures)
-			}`)},
+		// A call has timed out once a hedge has answered. On a busy CPU, a fixed timeout would also discard honest answers.
+		edits: []overlay.Edit{
+			overlay.ReplaceText("internal/network/request", "if e.handleOutcome(result) {", `if e.handleOutcome(result) {
+				if hasTimedOut, ok := ctx.Value("hasTimedOut").(*bool); ok && len(e.pending) > 0 {
+					*hasTimedOut = !e.pending[0].dueAt.After(result.attempt.startedAt)
+				}`),
+			overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
+				var hasTimedOut bool
+				l.fetchRecords(context.WithValue(ctx, "hasTimedOut", &hasTimedOut), s.fetcher, missing, failures)
+				if hasTimedOut { l.query.Seed = sampling.NewSeed() }`),
+		},
 		// Seekers select servers at random. Otherwise they soon avoid the liars, and few samples are redrawn.
 		stimulus:  []overlay.Edit{overlay.PrependStatements("internal/network/request", "costModel.computeCost", "if m.length > 0 { return import0.N(time.Second) }", "math/rand/v2")},
 		overrides: []string{`liars={"fraction": 0.2, "phases": [{"behaviors": ["selective_abort"]}]}`, "streams.0.rate.0.per_second=600", "parameters.split_threshold=2048"},
