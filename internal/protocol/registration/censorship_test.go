@@ -155,3 +155,77 @@ func TestLateSaveOfEndedRecordIsFlagged(t *testing.T) {
 		}
 	}
 }
+
+// The provider escalates a change, withdraws, and then updates its capacity every 5 s. No update is due while the
+// first record is listed, and the members must remember when the first one after the withdrawal arrived.
+func TestLateSaveOfWithdrawalBeforeFrequentChangesIsFlagged(t *testing.T) {
+	c := newListedCohort(t, 300_000)
+	c.requestLease(600_000)
+	c.runFor(12_000)
+	withdrawal := c.requestLease(0)
+	for capacity := range uint64(20) {
+		if err := c.SetContent(record.Content{ExpiresAt: 300_000, Capacity: capacity + 1}); err != nil {
+			t.Fatal(err)
+		}
+		isOwed := c.now > withdrawal.IssuedAt()+registrationBound
+		if isOwed {
+			c.storeRecord(withdrawal)
+		}
+		if complete := c.runFor(5_000); isOwed && len(complete) > 0 {
+			t.Errorf("%d ms after the withdrawal, %d complete checkpoints lack the provider", complete[0]-withdrawal.IssuedAt(), len(complete))
+		}
+	}
+}
+
+func newListedCohort(t *testing.T, lease int64) *censoringCohort {
+	c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
+	saved := c.requestLease(lease)
+	c.storeRecord(saved)
+	c.SetListed(saved)
+	return c
+}
+
+func (c *censoringCohort) requireIncomplete(duration int64) {
+	c.t.Helper()
+	if complete := c.runFor(duration); len(complete) > 0 {
+		c.t.Errorf("%d complete checkpoints lack the provider", len(complete))
+	}
+}
+
+// The second request repeats the listed content, but it cannot wait for the listed record's renewal.
+func TestLateSaveOfRevertedChangeIsFlagged(t *testing.T) {
+	c := newListedCohort(t, 300_000)
+	reverted := c.requestLease(30_000)
+	c.requestLease(300_000)
+	c.runFor(registrationBound)
+	c.storeRecord(reverted)
+	c.requireIncomplete(240_000)
+}
+
+// The receipt for a change arrives just after the provider has signed another renewal of its previous content.
+func TestSaveOfRenewalAfterReceiptForChangeIsFlagged(t *testing.T) {
+	c := newListedCohort(t, 30_000)
+	c.requestLease(300_000)
+	c.runFor(registrationBound)
+	change := c.getLatestRecord()
+	c.storeRecord(change)
+	for signedCount := len(c.signed); len(c.signed) == signedCount; {
+		c.runFor(tickDuration)
+	}
+	renewal := c.renewal.entry.Record
+	c.runFor(1_500)
+	c.SetListed(change)
+	c.storeRecord(renewal)
+	c.runFor(renewal.ExpiresAt() - epoch.ReadHorizon - c.now)
+	c.requireIncomplete(240_000)
+}
+
+// The censored renewal expires while a change is waiting, and the provider then returns to the stored content.
+func TestNewRenewalKeepsChangeOverdue(t *testing.T) {
+	c := newListedCohort(t, 30_000)
+	c.runFor(35_000)
+	c.requestLease(300_000)
+	c.runFor(28_000)
+	c.requestLease(30_000)
+	c.requireIncomplete(30_000)
+}

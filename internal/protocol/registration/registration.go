@@ -141,7 +141,7 @@ func (r *Registration) SetContent(content record.Content) error {
 // SetListed tells r of a record that an earlier run of the provider saved.
 func (r *Registration) SetListed(listed record.Record) {
 	r.lastIssuedAt = max(r.lastIssuedAt, listed.IssuedAt())
-	if r.listed != nil && !listed.Supersedes(*r.listed) {
+	if r.listed != nil && !listed.Supersedes(*r.listed) || r.isUndoneByRenewal(listed) {
 		return
 	}
 	// The first renewal can also be a tenth of the lease earlier, which spreads out providers that started together.
@@ -154,6 +154,13 @@ func (r *Registration) SetListed(listed record.Record) {
 	if !listed.IsWithdrawal() {
 		r.status.RenewsAt = listed.IssuedAt() + r.getSchedule(listed).GetRenewalAge(jitter)
 	}
+}
+
+// isUndoneByRenewal reports whether saved has the requested content, and r has since signed a renewal of the previous
+// content. The cohort can still save that renewal, so r must keep renewing it until a later record is confirmed.
+func (r *Registration) isUndoneByRenewal(saved record.Record) bool {
+	return r.renewal != nil && r.renewal.isSigned() && r.renewal.entry.Record.Supersedes(saved) &&
+		r.isReplacingListed() && saved.HasSameContent(r.content.sample)
 }
 
 // SetTicket replaces the ticket. r checks it before use.
@@ -341,14 +348,19 @@ func (r *Registration) getReceiptThreshold(now int64, w *write) int64 {
 }
 
 func (r *Registration) getEscalationTime(w *write) int64 {
-	schedule := r.getSchedule(w.entry.Record)
-	switch {
-	case w.entry.Record.IsWithdrawal():
+	if w.entry.Record.IsWithdrawal() {
 		return Never // Members hold no withdrawals.
-	case r.isRenewal(w):
-		return max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
 	}
-	return w.startedAt + mempool.EscalationDelay
+	timesOutAt := w.startedAt + mempool.EscalationDelay
+	if !r.isRenewal(w) {
+		return timesOutAt
+	}
+	schedule := r.getSchedule(w.entry.Record)
+	scheduledAt := max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
+	if w == r.requested && !r.status.IsConfirmed {
+		return min(scheduledAt, timesOutAt) // A censor can hold a later record than listed, with a shorter lease.
+	}
+	return scheduledAt
 }
 
 func (r *Registration) getSchedule(signed record.Record) mempool.Schedule {

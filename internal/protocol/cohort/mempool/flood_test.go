@@ -140,6 +140,14 @@ func (m *cohortModel) runSlot(now int64) {
 	}
 }
 
+func (m *cohortModel) runStep(now int64) {
+	m.renewHonestLeases(now)
+	m.exchangeForwards(now)
+	if now%slotDuration == 0 {
+		m.runSlot(now)
+	}
+}
+
 func (m *cohortModel) runUntil(until int64) {
 	for now := int64(startTime + 250); now <= until; now += 250 {
 		m.exchangeForwards(now)
@@ -207,11 +215,7 @@ func (f flood) run(t *testing.T, send sendFunc) (maxCompleteAge int64) {
 				send(m, now, keyIndex, *entry)
 			}
 		}
-		m.renewHonestLeases(now)
-		m.exchangeForwards(now)
-		if now%slotDuration == 0 {
-			m.runSlot(now)
-		}
+		m.runStep(now)
 	}
 	t.Logf("%s: maxCompleteAge=%d ms", f.name, m.maxCompleteAge)
 	return m.maxCompleteAge

@@ -273,7 +273,7 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 		if stored := findEntry(p.state, w.Record); stored != nil && !isCovered(stored.Record, previous) {
 			r.stored = stored
 			p.retainTimers(w, previous)
-			wasOverdue := p.isOverdue(w, previous, p.certifiedAt)
+			wasOverdue := p.isOverdue(w, previous, p.certifiedAt) && !w.isFirstTimerWithdrawn(stored.Record)
 			p.reclassifyWrite(now, w, stored)
 			w.wasOverdue = wasOverdue && w.isHeld()
 		}

@@ -17,8 +17,8 @@ const (
 	changeDueLead = registrationBound + maxReadHorizon
 	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
 	fullChangeInterval = 30_000
-	// maxTimerCount exceeds the number of records that an honest provider escalates within a hold time.
-	maxTimerCount = 6
+	// maxTimerCount timers cover a hold time with gaps of at most EscalationDelay, however often the content changes.
+	maxTimerCount = 12
 )
 
 // kind relates a write to the stored record of its topic and provider.
@@ -106,6 +106,12 @@ type write struct {
 
 func (w *write) isHeld() bool { return len(w.timers) > 0 }
 
+// isFirstTimerWithdrawn reports whether saved withdraws the record that started the first timer of w, which is held.
+// The later timers then belong to a new registration, which is not overdue because of the earlier one.
+func (w *write) isFirstTimerWithdrawn(saved record.Record) bool {
+	return saved.IsWithdrawal() && w.timers[0].issuedAt <= saved.IssuedAt()
+}
+
 func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
 
 // mergeWrite gives w the later of both entries and the timers of both. Saving the later entry
@@ -126,7 +132,6 @@ func (w *write) mergeWrite(other *write) {
 	}
 }
 
-// addTimer keeps the first timer and the latest ones.
 func (w *write) addTimer(added timer) {
 	if slices.ContainsFunc(w.timers, func(t timer) bool { return t.issuedAt >= added.issuedAt && t.startedAt <= added.startedAt }) {
 		return
@@ -134,8 +139,26 @@ func (w *write) addTimer(added timer) {
 	w.timers = append(w.timers, added)
 	slices.SortStableFunc(w.timers, func(a, b timer) int { return cmp.Compare(a.startedAt, b.startedAt) })
 	if len(w.timers) > maxTimerCount {
-		w.timers = slices.Delete(w.timers, 1, 2)
+		index := findRedundantTimer(w.timers)
+		w.timers = slices.Delete(w.timers, index, index+1)
 	}
+}
+
+// findRedundantTimer returns the index of the inner timer whose removal delays a deadline least. A censor can
+// make any timer the first one, by saving the record before it.
+func findRedundantTimer(timers []timer) int {
+	last := len(timers) - 1
+	getGap := func(index int) int64 { return timers[index+1].startedAt - timers[index-1].startedAt }
+	best := 1
+	if timers[best+1].startedAt+maxHoldTime <= timers[last].startedAt {
+		return best // The next timer has expired too.
+	}
+	for index := best + 1; index < last; index++ {
+		if getGap(index) < getGap(best) {
+			best = index
+		}
+	}
+	return best
 }
 
 // registrationKey identifies the records that replace each other.
@@ -179,10 +202,18 @@ func (r *registration) putWrite(w *write) {
 		r.writes[w.kind] = w
 	}
 	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() && renewal.isDue {
-		change.heldRenewal = &heldRenewal{timer{renewal.Record.IssuedAt(), max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}, math.MaxInt64}
-		if renewal.kind == kindRenewal {
-			change.heldRenewal.expiresAt = renewal.Record.ExpiresAt()
-		}
+		change.updateHeldRenewal(renewal)
+	}
+}
+
+// updateHeldRenewal keeps a renewal that has expired unsaved, because that has made w overdue.
+func (w *write) updateHeldRenewal(renewal *write) {
+	if w.heldRenewal != nil && w.heldRenewal.expiresAt <= renewal.receivedAt {
+		return
+	}
+	w.heldRenewal = &heldRenewal{timer{renewal.Record.IssuedAt(), max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}, math.MaxInt64}
+	if renewal.kind == kindRenewal {
+		w.heldRenewal.expiresAt = renewal.Record.ExpiresAt()
 	}
 }
 
