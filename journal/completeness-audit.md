@@ -62,3 +62,22 @@ Each of these four had a test that failed before its fix.
 | A liar hid a certified withdrawal until a complete seal was imported. Another liar imported a flagged seal with it, whose flags the complete seal cancelled. The waiting record then got 23 s. | An imported record counts as batched unless a direct predecessor's complete seal holds it. | Honouring the flags of every imported seal lets two liars make all waiting writes overdue at each handover. |
 | A successor saved the expired first attempt of a change to a shorter lease. The waiting record became its renewal, and got a renewal's hold time: up to 11 complete checkpoints lacked the provider. | The rule for a batched record applies to every waiting write, not only to changes. | |
 | A cohort that missed its replacement never heard from a provider that started later. All 40 checkpoints of the second minute were complete. | Before it escalates, a provider without a receipt from the owner looks up that owner's predecessor. It costs one header, one descriptor and about one call per member, paced by the replies. | Tracing only after a provisional receipt: a censor sends none. Tracing all unexpired ancestors costs up to 12 cohorts per escalation, so a cohort that misses two handovers remains an assumption. |
+
+## A random search
+
+Earlier cases were found by reading. `TestCensorshipSearch` instead runs the shipped provider and pools in cohorts of four, under random
+requests, late saves, withheld receipts, stalls and handovers. It models no clock error, loss, restart, deletion or second seal.
+It found an exclusion in 16 of 9,000 seeds, and in 4 of 24,000 after the first three fixes below. The last two rows came from reading.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A provider changed to a 30 s lease and back. The second request passed for an early renewal and was not escalated, so 151 complete checkpoints lacked it once the censor saved the first. | Every unconfirmed request is escalated within 10 s. | |
+| A receipt for a change ended the renewals of the previous content, although a later one was already signed. The censor saved that one: 141 checkpoints. | Such a receipt does not change what the provider renews. | Ignoring the receipts of abandoned changes too: nothing would renew them. |
+| A new renewal replaced the expired one that had made a change overdue: 2 checkpoints. | The expired one stays. | |
+| A censor saved an expired copy of a held change, which became a renewal with a new hold time. | Only the first 23 s as a change are exempt from that hold time. A backlog of changes can therefore force the flag after 27 s, not 47 s. | No exemption: a few keys could force the flag without any backlog. |
+| With three contents waiting before a successor's import, the pool dropped the renewal. | Each request also signs the renewal again. | A third pooled content only moves the limit. |
+| Changes every 5 s evicted the timers that followed a withheld withdrawal. | Twelve timers, of which the one with the closest neighbours is evicted. | Passing an evicted start time on to the next timer: one fast writer could keep it forever. |
+| One key alternated between leases and withdrawals. The handover rule made its first lease overdue, and each later one inherited that: no complete checkpoint for 118.5 of 120 s, with honest coordinators. | A withdrawal of the overdue record ends that state. | |
+
+The first two share a cause: the provider took its last receipt for the stored record, whereas any later record that it signed can be stored.
+No single rule for the members' cases was found. Each trades the time until the flag against the cost of forcing it.

@@ -132,8 +132,11 @@ func (r *Registration) SetContent(content record.Content) error {
 	r.content = next
 	r.contentSince = r.lastIssuedAt + 1
 	r.status.IsConfirmed = false
-	if r.requested != nil {
-		r.requested.discardRecord()
+	// The renewal is signed again too, because a successor holds only the latest two contents until its import.
+	for _, w := range []*write{r.renewal, r.requested} {
+		if w != nil {
+			w.discardRecord()
+		}
 	}
 	return nil
 }

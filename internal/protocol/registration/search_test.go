@@ -259,7 +259,11 @@ func (s *censorshipSearch) lacksOwedProvider() bool {
 }
 
 func TestCensorshipSearch(t *testing.T) {
+	seeds := []uint64{5_612, 17_915, 19_674, 22_209} // These reach cases that few others do.
 	for seed := range *searchSeedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			if s := newCensorshipSearch(t, seed); s.findViolation() {

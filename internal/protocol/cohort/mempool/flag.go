@@ -23,6 +23,9 @@ const (
 	// minSealHoldTime keeps writes that arrive just before a seal from making it incomplete. Their
 	// providers escalate to the announced successor as well.
 	minSealHoldTime = discoveryPeriod
+	// maxReclassificationDelay bounds the time as a change that does not count against a renewal's hold time.
+	// Both fit the shortest lease, so a censor gains nothing by saving a copy that has expired meanwhile.
+	maxReclassificationDelay = maxHoldTime / 2
 	// importPeriod is how long a seat may take to obtain the records that its cohort inherited or stores.
 	importPeriod = 30_000
 )
@@ -256,6 +259,9 @@ func (p *Pool) getReclassificationTime(w *write, stored *snapshot.Entry, now int
 	// A censor gains no time by saving an old change of a provider whose renewal it has withheld.
 	if renewal := w.heldRenewal; renewal != nil && renewal.issuedAt > stored.Record.IssuedAt() {
 		return renewal.startedAt
+	}
+	if w.isHeld() {
+		return min(now, w.timers[0].startedAt+maxReclassificationDelay)
 	}
 	return now
 }
