@@ -21,19 +21,19 @@ a larger instance of the test, with 64 seekers instead of 16.
 | Overloaded | 16 | 16 | 7.5, 0, 0 | 4 |
 | Overloaded for records | 20 | 20 | 1, 7.5, 0 | 9 |
 | Without any snapshot | 63 | 25 | 9, 0, 2 | 5 |
-| Without the pinned records | 104 | 27 | 1, 9, 0 | 15 |
+| Without the pinned records | 104 | 26 | 1, 9, 0 | 15 |
 | Stale | 39 | 27 | 9, 0, 1 | 17 |
 | Incomplete | 45 | 32 | 9, 0, 1 | 21 |
-| Silent for records | 59 | 32 | 1, 21, 0 | 25 |
+| Silent for records | 59 | 33 | 1, 21, 0 | 25 |
 | 300 ms late (the lookup succeeds) | 90 | 29 | 5, 1, 0 | 27 |
-| 1 s late (the lookup succeeds) | 124 | 50 to 62 | 5, 2, 0 | 48 |
+| 1 s late (the lookup succeeds) | 124 | 51 | 5, 2, 0 | 48 |
 
-The aim was at most the cost of a success. Five of the nine failures still exceed it, by up to 1.7 times:
+The aim was at most the cost of a success. Five of the nine failures still exceed it, by up to 1.8 times:
 
 - A seeker must ask six random members before it believes a stale snapshot, or liars could force refusals. That is 12 small
   datagrams, and the descriptor once per cohort. A default cohort's descriptor adds about 20 more than this test's.
 - A seeker cannot tell silent replicas from lying ones. With nine calls in all, lookups failed too often where two thirds of the servers
-  withhold. With a reserve for ten more, 2 of 2,500 failed; the reserve is now twelve. Such a lookup has already obtained a snapshot, so the servers' admission bounds their rate.
+  withhold. With a reserve for ten more, 2 of 2,500 failed; with twelve, and a refund of a successful request's calls, none of 1,500 did. Such a lookup has already obtained a snapshot, so the servers' admission bounds their rate.
 
 ## Gain of each rule
 
@@ -50,7 +50,7 @@ Each row disables one rule. One run each.
 
 The budget of 4 calls and one per second, instead of 16 and two, was not measured alone. It cut the snapshot requests to servers without one from 22 to 9.
 
-The circuit breaker is deleted. On `goodput-links.json` it had refused lookups for seconds after the overload, and the overload tests pass without it.
+The circuit breaker is deleted. It could refuse lookups for up to 4 s after an overload, and the overload tests pass without it.
 
 ## Wrong guesses
 
@@ -58,4 +58,5 @@ The circuit breaker is deleted. On `goodput-links.json` it had refused lookups f
   failing lookups. Only a recovery's successes now earn more than they cost.
 - **A repair can have half of the remaining time.** When every server had a call in flight, the search repeated the descriptor's download
   with ever shorter timeouts. In virtual time it never ended.
+- **A refusal says when to retry.** Liars that asked for 2 s paused the calls to all other servers too, and failed 11 of 3,600 lookups instead of 1.
 - **The best servers are worth retaining.** During an outage the nearest ones have just failed, so a new referral displaced exactly those.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Under `server_cores`, goodput fell to 0 and stayed there. This is not fixed. All figures from real processes are single runs with one
+Under `server_cores`, goodput fell to 0 and stayed there. All figures from real processes are single runs with one
 peer process, on a shared 32-core machine that was at times saturated. They count complete lookups per second in windows of 5 s.
 
 ## Causes
@@ -25,7 +25,7 @@ below, probes were over half of all datagrams.
 under the quota and 99.9% pinned to one core. The pinned process used 0.64 cores instead of 0.8 before the burst, so a quota is somewhat
 tighter than its number. With data on a busy disk, the same run under the quota fell to 245 of 490 lookups/s.
 
-## Options
+## First attempt: seekers throttle themselves
 
 The model is `test/overload` in virtual time, with 1 ms per received datagram and 12 ms per read request. Its usual costs, 0.1 and 15 ms,
 make shedding almost free and hide the collapse.
@@ -48,10 +48,38 @@ make shedding almost free and hide the collapse.
 
 Giving the peer process one thread, to shorten its pauses, prevented no collapse.
 
-## Decision
-
 The throttle was not adopted. It passes none of the three scenarios, and was worse in each of four comparisons on
-`overload-first-time.json`. The likely reason is that rounds alone delay lookups beyond the shedding threshold, and only hedges then get through.
+`overload-first-time.json`. It also relies on a seeker's history. Its code is `journal/cpu-throttle.patch` in commit 198ca21.
 
-Not tried: providers outside the quota, a shedding threshold that discounts such delays, fewer probes by first-time seekers, and a
-backoff for submissions that are refused.
+## Decision: servers drop lookups in the kernel
+
+A [failing lookup now costs little](amplification.md), and a controller sets the share of new lookups that a classic BPF filter
+passes to the socket. We did not build a second socket with `SO_REUSEPORT`: where peers share a CPU, its reader would need the same controller.
+Rounds and writes became cheaper in the same period, so the first table shows the sum of all changes. The speed of the machine varied by about half between runs.
+
+| Scenario | Offered lookups/s | At 16f6126 or shortly before | At bf01fe2 | Afterwards |
+|---|---|---|---|---|
+| `goodput-cpu.json` | 400, 800, 1,600, 4,000 | 40, 0, 0, 0; no renewal saved | 401, 257, 454, 336; all saved, p99 4.5 s | normal from 5 s |
+| `overload-cpu.json`, 0.4 cores | 150, 300, 600, 1,200 | 14 to 117 at 600, then 0 | 150, 302, 403, 237; all saved | 57% complete in the first 5 s, and up to 23% fail until 40 s |
+| `overload-first-time.json`, 1 core, before the last tuning | 500, then 1,000 | 27% complete in the first 45 s | 493, 542 | normal from 5 s |
+
+**The first two miss the target of 80% of the peak.** Their worst windows, 123 and 188 lookups/s, coincide with the renewals of all
+200 providers, which share the quota and nearly fill it alone. With 10-minute leases, an earlier tuning completed 406, 568, 523 and 609.
+The figures for 4,000 omit the step's last 5 s, whose lookups finish after the load has fallen.
+
+| Part | Case | With | Without |
+|---|---|---|---|
+| The filter, after the bound on lookups | `goodput-cpu.json`, renewals saved | 503 of 503 and 469 of 469, but 258 of 534 in a third run, before writes were cheaper | 42 of 435 |
+| Dropping in the kernel instead of after the read | 10-minute leases, 800 to 4,000 offered | 568, 523, 609 | 524, 481, 574 |
+| Short waits during an overload | virtual core, share of its capacity | 0.93 to 1.02 | 0.59 to 0.71, oscillating |
+| A longer target wait while few lookups pass, with a target of 35 instead of 25 ms and explicit refusals; side by side | `overload-cpu.json`, complete in the 40 s after the overload | 85% | 65% |
+| | `goodput-cpu.json` | 401, 257, 454, 336 | 399, 318, 478, 444 |
+
+The last two rows are a trade-off. We chose the faster recovery, which also tells a seeker why it was refused.
+
+## Wrong guesses
+
+- **A few lookups per second are never the cause.** Where 50 servers share a core, they are. Passing eight per second and server
+  regardless of the wait held `goodput-cpu.json` at 43 to 105 lookups/s, and four renewals were not saved.
+- **The kernel's drop count means a full buffer.** It includes filtered datagrams, which would have made members report shed writes.
+  A socket with a filter now also reads how full its buffer is.

@@ -32,4 +32,4 @@ machines ran out of CPU time. Our first guess was a leak, because the peers' hea
 The provider count was constant, so we suspect that the split was unnecessary: tickets of departed providers count for 4 hours.
 
 Not tried: splitting by live records, splitting one shard per header, and a longer `assignmentLifetime`, whose 4 generations
-are now only a quarter of an epoch. [cpu-throttle.patch](cpu-throttle.patch) is an unfinished prototype against CPU overload.
+are now only a quarter of an epoch. [cpu-quota.md](cpu-quota.md) covers CPU overload.

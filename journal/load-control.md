@@ -25,11 +25,10 @@ Goodput is a share of the link or the core. Links carry 2 Mbit/s and four times 
 | Backoff that outlasts a call | 10 calls to a silent server | at most 23 datagrams | 50 |
 | Shorter waits during an overload | 10 times the CPU's capacity | goodput 0.89, vote p90 106 ms | 0.95, 105 ms |
 
-The last row shows no gain: in that model the bound on handlers protects the rounds. The detection stays because it also
-selects silent shedding. With `overload-first-time.json` on one core, shortened, on a quiet machine, the first 5 s of the burst
+The last row showed no gain until there was a [lookup filter](cpu-quota.md), which also replaced silent shedding. Before it, with `overload-first-time.json` on one core, shortened, on a quiet machine, the first 5 s of the burst
 completed 699, 719 and 740 lookups/s with silence, and 335 and 364 with refusals. The host disturbed a third run.
 
-The seekers' circuit breaker cut the bytes of a failing lookup from 2.4 to 0.4 kB at the end of an overload (one run, busy
+The seekers' circuit breaker, since [deleted](amplification.md), cut the bytes of a failing lookup from 2.4 to 0.4 kB at the end of an overload (one run, busy
 machine). It did not restore goodput. We did not measure the discount of CPU stalls or the floor for unused rates by themselves.
 
 ## Renewing the base round trip
@@ -47,22 +46,48 @@ that backlog drain at a renewal. Complete lookups per second at 250 offered, in 
 One of those 64 runs still had a failure after the overload: a search of the circuit breaker asked one server, which
 was momentarily busy. Such a search now asks a second server if the first fails.
 
-## What still fails
+## Recovery of the rates
+
+A server sends 10 updates of 27 kB per second through 20 s of a disturbance, in virtual time. Failures count the 61 calls from 5 to 10 s after it.
+
+| Disturbance | Change | Failures before | After |
+|---|---|---|---|
+| A queue of 400 ms from other hosts | A queue that outlasts the decreases is foreign, and its end restores the rate | 35, at 0.35 Mbit/s | 2 |
+| 40% loss | The rate grows ever faster without loss, from a floor of 500 kbit/s | 50 | 0 |
+| Partition | none | 0 | 0 |
+
+The first version restored the previous pacing rate, so links of 1 Mbit/s returned to the initial 20 Mbit/s between two bursts and delayed a
+round. It now restores only a rate that a probe had confirmed. While a foreign queue lasts, rounds are still paced with everything else.
+
+## Goodput on real processes
 
 ![Goodput against offered load](load-control.svg)
 
-The lower chart has real processes: `goodput-links.json` and `goodput-cpu.json`, medians of three runs on a quiet 32-core
-machine, before the backoff outlasted a call.
+`goodput-links.json` completed 94, 92, 102 and 113 lookups/s at 1, 2, 4 and 10 times its nominal capacity, and saved every renewal
+(one run, shared machine). The estimate of 130 counts only records. The uplinks were over 90% busy, also with snapshots,
+refusals, writes and hedged copies. 60% of the lookups in the first 5 s after the overload were complete, because earlier ones were still
+retrying, and all of them afterwards. [cpu-quota.md](cpu-quota.md) has the CPU quota.
 
-- **Links:** goodput does not fall with the load and every renewal is saved, but it is under half of the estimated 130 lookups/s.
-  We did not find out why. Half of the lookups still fail in the first 5 s after the overload.
-- **CPU quota:** goodput falls to 0 and stays there. `overload-cpu.json` on 0.4 cores, of which rounds and replicas took 0.25, and
-  `overload-first-time.json` behave alike. With the lasting backoff, 800 lookups/s on 0.3 cores gave 485, 358 and 172 in successive
-  5 s in one run and 409, 93 and 1 in another, against 320, 48 and 0 before, and then 0 (shared machine). A target wait of 20 ms
-  instead of 50 gave 363, 52 and 1. In the earliest run, datagram counts showed the lookups
-  fading while escalated writes, whose providers share the quota, took over.
-- **`growth.json`** was complete for 30 s and 21% overall on a shared machine, with no honest peer above 3.98 Mbit/s. It ran out of CPU
-  at 18 cores, followed by the same escalation. The run predates several changes to that path.
+The burst scenarios, with 400 peers, four cohorts of 32 seats and an eighth of the load, on eight cores of a shared machine, one run each:
+
+| Scenario | Complete | p99 of the worst 5 s | p99 of the last 5 s |
+|---|---|---|---|
+| `burst-splitting` | 100% | 892 ms | 213 ms |
+| `burst-unsplit` | 100% | 364 ms | 265 ms |
+| `replica-kill`, hot topic | 100% | 340 ms | 281 ms |
+
+On four cores, `burst-splitting` was 21% complete and had not recovered at its end: handovers and first records used up the CPU.
+
+## Limiter and backoff types
+
+| Type | Bounds |
+|---|---|
+| `limit.Keyed` | a rate per key |
+| `limit.Semaphore` | a resource held per key |
+| The request engine's retry budget | retries; successes refill it |
+| `rate.Limiter` and `semaphore.Weighted`, from libraries | a rate or a resource without keys |
+
+`request.Backoff` is the only backoff type. The transport's retransmission timeout (RFC 6298) and the hedge delay also grow, without jitter, from measured round trips.
 
 ## Wrong guesses
 
