@@ -82,12 +82,15 @@ Each profile ran once through its seeds while the code kept changing, so no comm
 | `fifth` | dc0081d | 1,000 | 0 | 0 |
 | `fifth` | 75229f3 | 800 | 1 | 0 |
 | `fifth` | c69b111 | 800 | 0 | 1 |
+| `fifth` | 16f6126 | 400 | 1 | 0 |
+| `fifth` | 40ac7fd, from seed 20,001 | 1,500 | 0 | 0 |
 | `limit` | 233e618 | 3,600 | 0 | 7 |
 | `limit` | d50da28 | 2,200 | 0 | 7 |
 | `limit` | 345ff04 | 2,200 | 0 | 5 |
 | `limit` | dc0081d | 1,000 | 0 | 17 |
 | `limit` | 75229f3 | 1,000 | 0 | 12 |
 | `limit` | c69b111 | 600 | 0 | 2 |
+| `limit` | 40ac7fd, from seed 20,001 | 1,100 | 0 | 2 |
 
 Seed 6146 of `fifth` is the expired renewal above, and passes at 345ff04 with the fix applied. Seed 9432 at 75229f3 is the
 missed header. The simulation only models the header cache, so real members may learn a header in more ways. Providers now also escalate

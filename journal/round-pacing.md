@@ -84,11 +84,16 @@ The exchange remains quadratic. It costs a peer about 300 datagrams, but a machi
 | One collector gathers the replies for all | 2 MB on one home uplink is slower than the direct exchange. |
 
 Rounds resume about 6 s after a restart. The rest of a recovery is the incomplete flag, which lasts 15 s because held writes are lost.
-The flag, after restarts and stalls, caused 739 of the 977 failed lookups in a run of `faults-short.json`, which was 66% complete. The release had no such flag.
+The flag, after restarts and stalls, caused 739 of the 977 failed lookups in a run of `faults-short.json`, which was 66% complete.
+With the shorter flags after stalls of 40ac7fd, it caused 348 of 534, at 81.6%. The release had no such flag.
+
+The permanent loss of half of the peers leaves too few witnesses for a fence. Recovery then takes the header's lifetime, the longest lease and 10 s,
+counted from the last header that was drawn from the old roster. With the parameters of `faults.json` and 200 peers in cohorts of 25, it took 304 s.
+That scenario ends 290 s after the loss.
 
 ## Background cost and write latency
 
-`background.json` with a slower ramp costs 1.11 cores: 22% certificates, 17% batches, 12% votes with their page lists, 9% garbage collection and 8% providers.
+`background.json` collapsed on 4 cores during its ramp at 16f6126, and costs 1.09 cores on 8 at 40ac7fd. With a slower ramp on 4, it cost 1.11: 22% certificates, 17% batches, 12% votes with their page lists, 9% garbage collection and 8% providers.
 In an idle cohort with 20% liars, certificates are 45%. A round is three datagrams per member.
 
 | Idea | Outcome |
@@ -98,6 +103,7 @@ In an idle cohort with 20% liars, certificates are 45%. A round is three datagra
 | Skip every second idle slot, or verify a certificate only to serve it | Not built. A cohort with 150 providers has a batch in most slots, and a split topic needs the margin of freshness. |
 | A follow-up for renewals, whose median receipt takes 2.7 s | Not built. It nearly doubles the rounds, and no user waits for a renewal. |
 
-`write-latency.json` gave a p99 of 2.30 and 2.37 s, in runs in which lying coordinators disturbed almost no round. An earlier run, while other work delayed
+`write-latency.json` gave a p99 of 2.30 and 2.37 s, in runs in which lying coordinators disturbed almost no round. With liars that only
+abort rounds or stay silent, it gave 2.54 s. An earlier run, while other work delayed
 syncs by up to 400 ms, gave 4.2 s.
 `BenchmarkCohort` saves 500 renewals per second within 3.8 Mbit/s, and within 4.4 Mbit/s with a handover. Its p99 rose from 4.3 to 5.2 s, and from 11.8 to 12.9 s.
