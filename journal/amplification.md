@@ -60,3 +60,9 @@ The circuit breaker is deleted. It could refuse lookups for up to 4 s after an o
   with ever shorter timeouts. In virtual time it never ended.
 - **A refusal says when to retry.** Liars that asked for 2 s paused the calls to all other servers too, and failed 11 of 3,600 lookups instead of 1.
 - **The best servers are worth retaining.** During an outage the nearest ones have just failed, so a new referral displaced exactly those.
+
+## Retries that outlast the load
+
+In the CPU case of `test/overload`, a lookup that started 5 s after the overload failed in 3 of 52 runs. Lookups from the overload kept
+asking for a snapshot until their own 5 s timeout, so the servers' filters opened only after 5.3 to 5.8 s. The search for a snapshot
+now ends up to 1 s before the lookup's deadline. None of 104 runs then had a late failure, or a late lookup above 1 s.

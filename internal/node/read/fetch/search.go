@@ -109,7 +109,7 @@ func (s *pinSearch) hasUsableRoute() bool {
 
 // askServers runs passes until s.pin is set. With an offer, it ends by settleAt, which leaves time to fetch its records.
 func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := reserveFetchTime(ctx)
 	defer cancel()
 	deadline := time.AfterFunc(time.Hour, cancel)
 	defer deadline.Stop()
@@ -127,6 +127,17 @@ func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
 		}
 		return err
 	})
+}
+
+// reserveFetchTime returns a context that ends shortly before ctx. A later snapshot would come too
+// late for its records, and the retries for it would prolong an overload after the load has fallen.
+func reserveFetchTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	const reserveDivisor, maxReserve = 5, time.Second
+	return context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/reserveDivisor, maxReserve)))
 }
 
 func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
