@@ -66,7 +66,7 @@ Each of these four had a test that failed before its fix.
 ## A random search
 
 Earlier cases were found by reading. `TestCensorshipSearch` instead runs the shipped provider and pools in cohorts of four, under random
-requests, late saves, withheld receipts, stalls and handovers. It models no clock error, loss, restart, deletion or second seal.
+requests, late saves, withheld receipts, stalls and handovers. At first it modelled no clock error, loss, restart, deletion or second seal.
 It found an exclusion in 16 of 9,000 seeds, and in 4 of 24,000 after the first three fixes below. The last two rows came from reading.
 
 | Problem | Chosen | Rejected |
@@ -81,3 +81,23 @@ It found an exclusion in 16 of 9,000 seeds, and in 4 of 24,000 after the first t
 
 The first two share a cause: the provider took its last receipt for the stored record, whereas any later record that it signed can be stored.
 No single rule for the members' cases was found. Each trades the time until the flag against the cost of forcing it.
+
+## A stricter search
+
+The search exempted a provider for 60 s after each request, which neither the promise nor the checker does. It now owes a listing from the first
+receipt, or 60 s after the first attempt, until a withdrawal or a restart. The lease must outlast the snapshot by 10 s, because a seeker
+silently skips one that ends earlier. It also has clock errors, lost acknowledgements and announcements, restarts, deletion, late imports and
+repeated seals. Before these fixes 55 of 1,000 seeds failed, not counting late seals. Each row has its own test.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A second request abandoned a change that was stored without a receipt: 21 complete checkpoints. | One lease at a time. A request waits for the running write's receipt, so at most two contents can be stored, and both are renewed. This replaces signing the renewal again with each request. | Renewing every abandoned content has no bound. Keeping the members' timers lets one key force the flag. |
+| A stored copy had no due renewal by its escalation age, after an early new signature or with a lease of 46 s: 2 checkpoints. | The provider signs a due renewal of every record that can be stored. | A shorter signing interval: each renewal voids the change's pending receipts. |
+| An import after more than 30 s gave an overdue renewal a new hold time: 6.75 s. | Those 30 s count from the last gap. | |
+| Sealed members restarted and lost their held writes. Their late seal was complete, and cancelled the flags of earlier ones. | No late seal counts as complete. | Flagging late seals would add the successor's fixed 4.5 s. |
+| The recovery after a restart lasted exactly one signing interval, so a slower escalation got a new hold time: 32 checkpoints. | It includes the time for one pass. | |
+| A recovery ended between the handover and the last readable seal, although a sealed member accepts no writes. | A seal judges the recovery at the handover. | A margin of two slots would let 8 s epochs prolong the flag. |
+| A recent renewal bypassed the bound on a reclassified change's hold time. | The earlier of both times applies. | |
+
+One case remains, and the search exempts it: a censor saves an old change with a lease under 60 s, and the waiting copy gets a renewal's hold time.
+Members cannot tell its provider from an attacker whose change waits in a backlog. Without that hold time, a backlog of 4 s would force the flag.

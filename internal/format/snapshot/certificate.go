@@ -57,6 +57,10 @@ func (c *Certificate) IsComplete() bool {
 	return c.Incomplete == nil && !c.Checkpoint.HasGap
 }
 
+// IsCompleteSeal reports whether c proves that no write was overdue at the handover. A late seal does not,
+// because the writes that its signers held can have expired since, or been lost in a restart.
+func (c *Certificate) IsCompleteSeal() bool { return c.Checkpoint.Kind == KindSeal && c.IsComplete() }
+
 // HasSigner reports whether seat signed c, with either flag.
 func (c *Certificate) HasSigner(seat int) bool {
 	return c.Multisignature.Signers.Contains(seat) || c.Incomplete != nil && c.Incomplete.Signers.Contains(seat)

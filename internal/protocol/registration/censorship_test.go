@@ -52,12 +52,17 @@ func newCensoringCohort(template *harness, liarCount int, linkDelay int64) *cens
 	h.ticket = template.ticket
 	c := &censoringCohort{harness: &h, pools: map[int]*mempool.Pool{}, linkDelay: linkDelay, events: map[int64][]func(){}}
 	for seatIndex := liarCount; seatIndex < cohortSize; seatIndex++ {
-		c.pools[seatIndex] = mempool.New(mempool.Config{
-			Parameters: &config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount, StartedAt: c.now, ActivatesAt: c.now,
-		})
+		c.startMember(seatIndex, false)
 	}
 	c.runFor(35_000) // The rules for a new cohort end.
 	return c
+}
+
+func (c *censoringCohort) startMember(seatIndex int, isRestart bool) {
+	c.pools[seatIndex] = mempool.New(mempool.Config{
+		Parameters: &c.config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount,
+		StartedAt: c.now, ActivatesAt: startTime, IsRestart: isRestart,
+	})
 }
 
 func (c *censoringCohort) sendMessage(onArrival func()) {
@@ -137,12 +142,8 @@ func TestProviderThatWaitedDuringStallIsFlaggedAfterIt(t *testing.T) {
 
 // The censor keeps a record that ends the listing, and saves it when the provider has tried to replace it for over 60 s.
 func TestLateSaveOfEndedRecordIsFlagged(t *testing.T) {
-	template := newHarness(t, cohortSize)
 	for name, leases := range map[string][]int64{"shorter lease": {30_000}, "withdrawal and new advertisement": {0, 300_000}} {
-		c := newCensoringCohort(template, epoch.CoordinatorCount, 50)
-		saved := c.requestLease(300_000)
-		c.storeRecord(saved)
-		c.SetListed(saved)
+		c := newListedCohort(t, 300_000)
 		c.runFor(3_000)
 		withheld := c.requestLease(leases[0])
 		for _, lease := range leases[1:] {
@@ -181,8 +182,14 @@ func newListedCohort(t *testing.T, lease int64) *censoringCohort {
 	c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
 	saved := c.requestLease(lease)
 	c.storeRecord(saved)
-	c.SetListed(saved)
+	c.sendReceipt(saved)
 	return c
+}
+
+// sendReceipt has the effect of a valid receipt for saved, without the cost of its certificate.
+func (c *censoringCohort) sendReceipt(saved record.Record) {
+	c.SetListed(saved)
+	c.confirmRecord(saved, c.owners.active, &snapshot.Receipt{})
 }
 
 func (c *censoringCohort) requireIncomplete(duration int64) {
@@ -228,4 +235,52 @@ func TestNewRenewalKeepsChangeOverdue(t *testing.T) {
 	c.runFor(28_000)
 	c.requestLease(30_000)
 	c.requireIncomplete(30_000)
+}
+
+// requireFlaggedLapse stores the record, and expects the flag from one read horizon before its expiry.
+func (c *censoringCohort) requireFlaggedLapse(stored record.Record) {
+	c.t.Helper()
+	c.storeRecord(stored)
+	c.runFor(stored.ExpiresAt() - epoch.ReadHorizon - c.now)
+	c.requireIncomplete(registrationBound)
+}
+
+// The censor saves a change without returning its receipt, and the provider requests another one.
+func TestLapseOfUnconfirmedChangeIsFlaggedAfterNextRequest(t *testing.T) {
+	c := newListedCohort(t, 300_000)
+	unconfirmed := c.requestLease(30_000)
+	c.runFor(2_000)
+	c.requestLease(600_000)
+	c.requireFlaggedLapse(unconfirmed)
+}
+
+// Each renewal of the listed record makes the provider sign its change again, too early to renew the first copy.
+func TestLapseOfEveryCopyOfChangeIsFlagged(t *testing.T) {
+	c := newListedCohort(t, 300_000)
+	c.runFor(c.Status().RenewsAt - 9_000 - c.now)
+	c.requireFlaggedLapse(c.requestLease(30_000))
+}
+
+// The renewal of the listed record arrives just before the censor saves an expired copy of the waiting change.
+func TestRecentRenewalDoesNotDelayFlagOfExpiredChange(t *testing.T) {
+	c := newListedCohort(t, 300_000)
+	c.runFor(c.getSchedule(*c.listed).GetEscalationAge() - 45_000)
+	expired := c.requestLease(30_000)
+	c.runFor(46_000)
+	c.requireFlaggedLapse(expired)
+}
+
+// The next escalation takes slower links, so it arrives more than one signing interval after the restart.
+func TestRestartJustAfterEscalationKeepsProviderFlagged(t *testing.T) {
+	c := newCensoringCohort(newHarness(t, cohortSize), 53, 50)
+	c.requestLease(300_000)
+	c.runFor(registrationBound)
+	for c.runFor(tickDuration); !c.requested.escalations[0].hasQuorum(); {
+		c.runFor(tickDuration)
+	}
+	for seatIndex := range c.pools {
+		c.startMember(seatIndex, true)
+	}
+	c.linkDelay = 350
+	c.requireIncomplete(90_000)
 }

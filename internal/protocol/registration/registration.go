@@ -14,6 +14,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -94,11 +95,13 @@ type Registration struct {
 	config Config
 	random *rand.Rand
 
-	// content is what the provider asks for. Records issued from contentSince on answer that request.
-	content      *template
-	contentSince int64
+	// content is the running request, which the records issued from contentSince on answer. queued is a later one, or nil.
+	content, queued *template
+	contentSince    int64
 	// listed is the latest record that the cohort is known to hold, or nil.
 	listed *record.Record
+	// unrenewed holds, in order, the later records that r has signed no due renewal of. The cohort can hold any of them.
+	unrenewed []record.Record
 	// lastIssuedAt is the latest issue time, and so sequence number, that the key is known to have used.
 	lastIssuedAt int64
 	ticket       []byte
@@ -118,6 +121,7 @@ func New(config Config) *Registration {
 
 // SetContent makes r save a new record with content, and renew it. The lease is content.ExpiresAt
 // minus content.IssuedAt, and 0 withdraws. r supplies the network, the topic and the times.
+// A lease is signed only after the previous one has a receipt, and never if another call replaces it before then.
 func (r *Registration) SetContent(content record.Content) error {
 	content.Network = r.config.Genesis.NetworkID()
 	content.Topic = r.config.Topic
@@ -125,20 +129,36 @@ func (r *Registration) SetContent(content record.Content) error {
 	if err != nil {
 		return err
 	}
+	r.queued = next
+	r.status.IsConfirmed = false
+	r.startQueuedRequest()
+	return nil
+}
+
+// startQueuedRequest lets a lease wait until the previous one has a receipt. The cohort can hold any record
+// that r has signed, and the members flag its lapse in time only while r renews its content.
+func (r *Registration) startQueuedRequest() {
+	next := r.queued
+	if next == nil {
+		return
+	}
 	if next.sample.IsWithdrawal() || r.content != nil && r.content.sample.IsWithdrawal() {
 		r.listed = nil // It must not be renewed, even if the withdrawal is replaced before its receipt arrives.
 		r.status.RenewsAt = Never
+	} else if r.isAwaitingReceipt() {
+		return
 	}
+	r.queued = nil
 	r.content = next
 	r.contentSince = r.lastIssuedAt + 1
-	r.status.IsConfirmed = false
-	// The renewal is signed again too, because a successor holds only the latest two contents until its import.
-	for _, w := range []*write{r.renewal, r.requested} {
-		if w != nil {
-			w.discardRecord()
-		}
+	if r.requested != nil {
+		r.requested.discardRecord()
 	}
-	return nil
+}
+
+// isAwaitingReceipt reports whether the latest record of the running request lacks even a provisional receipt.
+func (r *Registration) isAwaitingReceipt() bool {
+	return r.requested != nil && r.requested.isSigned() && (r.listed == nil || r.requested.entry.Record.Supersedes(*r.listed))
 }
 
 // SetListed tells r of a record that an earlier run of the provider saved.
@@ -153,6 +173,7 @@ func (r *Registration) SetListed(listed record.Record) {
 		jitter = 2*jitter - 1
 	}
 	r.listed = &listed
+	r.unrenewed = slices.DeleteFunc(r.unrenewed, func(signed record.Record) bool { return !signed.Supersedes(listed) })
 	r.status.RenewsAt = Never
 	if !listed.IsWithdrawal() {
 		r.status.RenewsAt = listed.IssuedAt() + r.getSchedule(listed).GetRenewalAge(jitter)
@@ -187,6 +208,7 @@ func (r *Registration) Advance(now int64) Output {
 	if r.content == nil {
 		return out
 	}
+	r.startQueuedRequest()
 	isRenewalDue := now >= r.status.RenewsAt
 	if !isRenewalDue {
 		out.addDeadline(r.status.RenewsAt)
@@ -270,7 +292,12 @@ func (r *Registration) getSigningTime(w *write) int64 {
 	if signed.IsWithdrawal() {
 		return signed.IssuedAt() + r.config.Genesis.Parameters.MaxLease/2
 	}
-	signsAt := signed.IssuedAt() + r.getSchedule(signed).GetSigningInterval()
+	schedule := r.getSchedule(signed)
+	signsAt := signed.IssuedAt() + schedule.GetSigningInterval()
+	if index := slices.IndexFunc(r.unrenewed, signed.HasSameContent); index >= 0 {
+		// A running escalation needs the margin to start again with the new record.
+		signsAt = min(signsAt, r.unrenewed[index].IssuedAt()+schedule.GetEscalationAge()-schedule.GetRenewalTimeout()/2)
+	}
 	if signed.IssuedAt() < r.status.RenewsAt {
 		return min(signsAt, r.status.RenewsAt)
 	}
@@ -290,9 +317,19 @@ func (r *Registration) signWrite(now int64, w *write, content record.Content, ou
 		return false
 	}
 	r.lastIssuedAt = signed.IssuedAt()
+	r.addUnrenewed(signed)
 	w.setEntry(now, snapshot.Entry{Record: signed, Ticket: w.ticket})
 	out.Signed = append(out.Signed, signed)
 	return true
+}
+
+// addUnrenewed adds signed, and removes the records that have ended or of which it is a due renewal.
+func (r *Registration) addUnrenewed(signed record.Record) {
+	r.unrenewed = slices.DeleteFunc(r.unrenewed, func(earlier record.Record) bool {
+		isDue := signed.IssuedAt() >= earlier.IssuedAt()+r.getSchedule(earlier).GetDueAge()
+		return isDue && signed.HasSameContent(earlier) || signed.IsWithdrawal() || !earlier.IsLive(signed.IssuedAt())
+	})
+	r.unrenewed = append(r.unrenewed, signed)
 }
 
 // selectTicket keeps the ticket of w while it admits signed. With a new one, the provider would seem to have just arrived.
@@ -361,7 +398,7 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 	schedule := r.getSchedule(w.entry.Record)
 	scheduledAt := max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
 	if w == r.requested && !r.status.IsConfirmed {
-		return min(scheduledAt, timesOutAt) // A censor can hold a later record than listed, with a shorter lease.
+		return min(scheduledAt, timesOutAt) // A request is waiting for this renewal.
 	}
 	return scheduledAt
 }

@@ -309,3 +309,18 @@ func TestUnsavedWriteKeepsItsTicketUntilItExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseWaitsForPreviousReceiptAndOnlyLatestIsSigned(t *testing.T) {
+	h := newHarness(t, 4)
+	for capacity := range uint64(3) {
+		h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: capacity})
+	}
+	if err := h.answerCall(h.signed[0], h.signed[0]); err != nil || h.Status().IsConfirmed {
+		t.Fatalf("err=%v: the first receipt must not confirm the third request", err)
+	}
+	h.runUntil(h.now)
+	if len(h.signed) != 2 || h.getLatestRecord().Capacity() != 2 {
+		t.Errorf("signedCount=%d, capacity=%d, expected 2 and 2", len(h.signed), h.getLatestRecord().Capacity())
+	}
+	h.saveLatestRecord()
+}

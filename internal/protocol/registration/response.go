@@ -131,7 +131,7 @@ func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt
 		ExpiresAt:  time.UnixMilli(saved.ExpiresAt()),
 	}
 	if saved.IssuedAt() >= r.contentSince && saved.HasSameContent(r.content.sample) {
-		r.status.IsConfirmed = true
+		r.status.IsConfirmed = r.queued == nil
 		r.status.Err = nil
 		r.requested = nil
 	}

@@ -17,44 +17,47 @@ import (
 
 var searchSeedCount = flag.Uint64("search-seeds", 300, "number of seeds for TestCensorshipSearch")
 
+// Durations in milliseconds.
 const (
-	// Seat 0 of each searched cohort is its only coordinator, and lies.
-	searchSeatCount = 4
-	// Durations in milliseconds.
 	searchTick     = 250
-	searchDuration = 500_000
+	searchDuration = 800_000
 	slotDuration   = 1_500
 	// registrationBound is the time after which a provider that tries to register is listed or flagged.
 	registrationBound = 60_000
+	// rareInterval is the mean interval of an event that most seeds lack.
+	rareInterval = 10 * searchDuration
 )
 
-// searchCohort holds the pools of the honest seats of one generation.
-type searchCohort struct {
-	header *epoch.Header
-	pools  []*mempool.Pool
-	// inherited is the state of the predecessor's seal, which sealFlagCount of its signers flagged.
-	inherited     entryState
-	sealFlagCount int
-}
-
 // censorshipSearch runs a Registration against a censor that makes random choices: which of the provider's
-// records to save and when, whether to return receipts, and when to stall. Handovers come at random times.
+// records to save and when, whether to return receipts and announce certificates, which seal to import, and
+// when to stall. Handovers and restarts come at random times. now is the time of the members' clocks.
 type censorshipSearch struct {
 	*harness
 	choices *rand.Rand
 	// The mean intervals between random events, in ms.
 	requestInterval, saveInterval, stallInterval, handoverInterval int64
+	providerRestartInterval, memberRestartInterval                 int64
+	// clockOffset is the provider's time minus now.
+	clockOffset int64
+	// lossPercent applies to acknowledgements and to the announcements of certificates.
+	lossPercent         int64
+	doesLiarAcknowledge bool
 
 	// cohorts is indexed by generation minus 1.
 	cohorts      []*searchCohort
 	active       *searchCohort
-	state        entryState
 	stalledUntil int64
+	// changedAt is when the censor last saved a record with other content than the stored one.
+	changedAt int64
 	// onNextTick holds the messages in flight.
 	onNextTick []func()
-	// advertisedAt is when the provider began to ask for a lease, or Never. requestedAt is its latest request.
-	advertisedAt, requestedAt int64
-	trace                     strings.Builder
+
+	requestedContent record.Content
+	requestedAt      int64
+	// advertisedSince is the first issue time of the provider's current run of leases, or Never. Every complete
+	// checkpoint from owedAt on must list the provider.
+	advertisedSince, owedAt int64
+	trace                   strings.Builder
 }
 
 func chooseValue(random *rand.Rand, values ...int64) int64 { return values[random.IntN(len(values))] }
@@ -62,14 +65,20 @@ func chooseValue(random *rand.Rand, values ...int64) int64 { return values[rando
 func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &censorshipSearch{
-		harness: newHarness(t, searchSeatCount), choices: random, advertisedAt: Never,
-		requestInterval:  chooseValue(random, 30_000, 100_000, 300_000),
-		saveInterval:     chooseValue(random, 8_000, 25_000, 60_000),
-		stallInterval:    chooseValue(random, 60_000, 1_000_000),
-		handoverInterval: chooseValue(random, 10_000, 60_000, 1_000_000),
+		harness: newHarness(t, searchSeatCount), choices: random, advertisedSince: Never, owedAt: Never,
+		requestInterval:         chooseValue(random, 30_000, 100_000, 300_000, rareInterval),
+		saveInterval:            chooseValue(random, 8_000, 8_000, 25_000, 25_000, 60_000, searchDuration),
+		stallInterval:           chooseValue(random, 60_000, 1_000_000),
+		handoverInterval:        chooseValue(random, 10_000, 60_000, 1_000_000),
+		providerRestartInterval: chooseValue(random, 150_000, rareInterval),
+		memberRestartInterval:   chooseValue(random, 60_000, rareInterval),
+		clockOffset:             chooseValue(random, -2, 0, 2) * epoch.ClockAllowance,
+		lossPercent:             chooseValue(random, 0, 30),
+		doesLiarAcknowledge:     random.IntN(2) == 0,
 	}
 	s.random = rand.New(rand.NewPCG(seed, 1))
 	s.active = s.addCohort(s.directory.latest)
+	s.logEvent("clockOffset=%d lossPercent=%d doesLiarAcknowledge=%t", s.clockOffset, s.lossPercent, s.doesLiarAcknowledge)
 	return s
 }
 
@@ -77,18 +86,20 @@ func (s *censorshipSearch) logEvent(format string, arguments ...any) {
 	fmt.Fprintf(&s.trace, "%7d %s\n", s.now-startTime, fmt.Sprintf(format, arguments...))
 }
 
+func (s *censorshipSearch) logRecord(event string, r record.Record) {
+	s.logEvent("%s issuedAt=%d lease=%d capacity=%d", event, r.IssuedAt()-startTime, r.Lease(), r.Capacity())
+}
+
 func (s *censorshipSearch) drawEvent(meanInterval int64) bool {
 	return s.choices.Int64N(meanInterval) < searchTick
 }
 
+func (s *censorshipSearch) drawLoss() bool { return s.choices.Int64N(100) < s.lossPercent }
+
 func (s *censorshipSearch) addCohort(header *epoch.Header) *searchCohort {
-	c := &searchCohort{header: header}
-	for seatIndex := 1; seatIndex < searchSeatCount; seatIndex++ {
-		c.pools = append(c.pools, mempool.New(mempool.Config{
-			Parameters: &s.config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: 1,
-			StartedAt: s.now, ActivatesAt: max(header.ActivatesAt, s.now),
-			IsBatched: func(r record.Record) bool { return len(c.inherited) == 0 || r.Supersedes(c.inherited[0].Record) },
-		}))
+	c := &searchCohort{header: header, parameters: &s.config.Genesis.Parameters, inheritedFlagCount: min(len(s.cohorts), 1) * honestQuorumSize}
+	for index := range c.members {
+		c.startMember(index, s.now, false)
 	}
 	s.cohorts = append(s.cohorts, c)
 	return c
@@ -96,22 +107,60 @@ func (s *censorshipSearch) addCohort(header *epoch.Header) *searchCohort {
 
 func (s *censorshipSearch) getLatestCohort() *searchCohort { return s.cohorts[len(s.cohorts)-1] }
 
-// findViolation reports whether a complete checkpoint lacked the provider although it was owed a listing.
+// findViolation reports whether a complete snapshot lacked the provider although it was owed a listing.
 func (s *censorshipSearch) findViolation() bool {
 	for ; s.now < startTime+searchDuration; s.now += searchTick {
 		s.advanceProvider()
-		if s.now >= s.stalledUntil && s.drawEvent(s.stallInterval) {
-			s.stalledUntil = s.now + s.choices.Int64N(chooseValue(s.choices, 20_000, 60_000))
-			s.logEvent("stall until %d", s.stalledUntil-startTime)
+		s.injectFaults()
+		if s.now%slotDuration != 0 {
+			continue
 		}
-		if s.now >= s.getLatestCohort().header.ActivatesAt+5_000 && s.active == s.getLatestCohort() && s.drawEvent(s.handoverInterval) {
-			s.announceSuccessor()
-		}
-		if s.now%slotDuration == 0 && s.runSlot() && s.lacksOwedProvider() {
+		s.activateSuccessor()
+		if sealed := s.sealPredecessor(); sealed != nil && s.lacksOwedProvider(sealed) || s.runRound() && s.lacksOwedProvider(s.active) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *censorshipSearch) injectFaults() {
+	if s.now >= s.stalledUntil && s.drawEvent(s.stallInterval) {
+		s.stalledUntil = s.now + s.choices.Int64N(chooseValue(s.choices, 20_000, 60_000))
+		s.logEvent("stall until %d", s.stalledUntil-startTime)
+	}
+	if s.active == s.getLatestCohort() && s.now >= s.active.importsAt+5_000 && s.drawEvent(s.handoverInterval) {
+		s.announceSuccessor()
+	}
+	if s.drawEvent(s.memberRestartInterval) {
+		s.restartMembers()
+	}
+	if s.drawEvent(s.providerRestartInterval) {
+		s.restartProvider()
+	}
+}
+
+func (s *censorshipSearch) restartMembers() {
+	c := s.cohorts[max(len(s.cohorts)-1-s.choices.IntN(2), 0)]
+	startsAt := s.now + chooseValue(s.choices, 0, 3_000, 15_000, 40_000)
+	indexes := s.choices.Perm(len(c.members))[s.choices.IntN(len(c.members)):]
+	s.logEvent("restart members=%v of generation=%d at %d", indexes, c.header.Generation, startsAt-startTime)
+	for _, index := range indexes {
+		c.startMember(index, startsAt, true)
+	}
+}
+
+// restartProvider keeps the last issue time, because a new run waits until its clock has passed that.
+func (s *censorshipSearch) restartProvider() {
+	s.logEvent("restart provider")
+	previous := s.Registration
+	s.Registration = New(s.config)
+	s.ticket, s.random, s.lastIssuedAt = previous.ticket, previous.random, previous.lastIssuedAt
+	s.calls, s.onNextTick = nil, nil
+	s.advertisedSince, s.owedAt = Never, Never
+	for _, stored := range s.active.state {
+		s.SetListed(stored.Record)
+	}
+	s.setRequest(s.requestedContent)
 }
 
 func (s *censorshipSearch) advanceProvider() {
@@ -120,10 +169,10 @@ func (s *censorshipSearch) advanceProvider() {
 	for _, handleArrival := range arrivals {
 		handleArrival()
 	}
-	if s.content == nil || s.drawEvent(s.requestInterval) || s.now < s.requestedAt+10_000 && s.drawEvent(15_000) {
+	if s.requestedAt == 0 || s.drawEvent(s.requestInterval) || s.now < s.requestedAt+10_000 && s.drawEvent(15_000) {
 		s.requestRandomContent()
 	}
-	out := s.Advance(s.now)
+	out := s.Advance(s.now + s.clockOffset)
 	s.signed = append(s.signed, out.Signed...)
 	if latest := s.getLatestCohort().header; out.NeedsHeaders {
 		s.onNextTick = append(s.onNextTick, func() { s.directory.latest = latest })
@@ -136,134 +185,179 @@ func (s *censorshipSearch) advanceProvider() {
 }
 
 func (s *censorshipSearch) requestRandomContent() {
-	content := record.Content{ExpiresAt: chooseValue(s.choices, 0, 0, 30_000, 45_000, 60_000, 120_000, 300_000, 600_000)}
-	s.requestedAt = s.now
-	if content.ExpiresAt == 0 {
-		s.advertisedAt = Never
-	} else {
-		s.advertisedAt = min(s.advertisedAt, s.now)
+	content := record.Content{ExpiresAt: chooseValue(s.choices, 0, 0, 30_000, 33_000, 46_000, 60_000, 120_000, 300_000, 600_000)}
+	if content.ExpiresAt != 0 {
 		content.Capacity = s.choices.Uint64N(2)
 	}
+	s.setRequest(content)
+}
+
+func (s *censorshipSearch) setRequest(content record.Content) {
 	s.logEvent("request lease=%d capacity=%d", content.ExpiresAt, content.Capacity)
+	s.requestedContent, s.requestedAt = content, s.now
+	switch {
+	case content.ExpiresAt == 0:
+		s.advertisedSince, s.owedAt = Never, Never
+	case s.advertisedSince == Never:
+		s.advertisedSince, s.owedAt = s.lastIssuedAt+1, s.now+s.clockOffset+registrationBound
+	}
 	if err := s.SetContent(content); err != nil {
 		s.t.Fatal(err)
 	}
 }
 
 func (s *censorshipSearch) deliverCall(call Call) {
-	if !call.Request.IsEscalated || call.seatIndex == 0 {
+	if call.seatIndex == 0 {
+		if call.Request.IsEscalated && s.doesLiarAcknowledge {
+			s.sendResponse(call, &message.SubmitResponse{})
+		}
 		return
 	}
 	entry, _ := call.Request.Registration.Parse()
-	pool, response := s.cohorts[call.owner.id.Generation-1].pools[call.seatIndex-1], &message.SubmitResponse{}
-	switch {
-	case call.owner.id.Generation < s.active.header.Generation:
-		response.ActiveGeneration = s.active.header.Generation
+	generation := call.owner.id.Generation
+	switch member := s.cohorts[generation-1].members[call.seatIndex-1]; {
+	case !call.Request.IsEscalated || s.now < member.startedAt:
+	case generation < uint64(len(s.cohorts)) && s.now >= s.cohorts[generation].header.ActivatesAt:
+		s.sendResponse(call, &message.SubmitResponse{ActiveGeneration: max(s.active.header.Generation, generation+1)})
 	case call.Request.ReceiptSince != 0 && s.hasReceipt(call):
 		s.sendReceipt(call)
-		return
-	case pool.AdmitEscalation(s.now) != nil || pool.Add(s.now, entry, mempool.Escalated) != nil:
-		return
+	case member.AdmitEscalation(s.now) == nil && member.Add(s.now, entry, mempool.Escalated) == nil:
+		s.sendResponse(call, &message.SubmitResponse{})
 	}
-	s.onNextTick = append(s.onNextTick, func() { _ = s.HandleResponse(call, response, nil) })
+}
+
+func (s *censorshipSearch) sendResponse(call Call, response *message.SubmitResponse) {
+	if !s.drawLoss() {
+		s.onNextTick = append(s.onNextTick, func() { _ = s.HandleResponse(call, response, nil) })
+	}
 }
 
 func (s *censorshipSearch) hasReceipt(call Call) bool {
-	since := call.Request.ReceiptSince
-	return call.owner.id.Generation == s.active.header.Generation && len(s.state) > 0 &&
-		(!call.record.Supersedes(s.state[0].Record) || since != 0 && s.state[0].Record.IssuedAt() >= since)
+	c, since := s.active, call.Request.ReceiptSince
+	return call.owner.id.Generation == c.header.Generation && len(c.state) > 0 && s.now >= c.importsAt &&
+		(!call.record.Supersedes(c.state[0].Record) || since != 0 && c.state[0].Record.IssuedAt() >= since)
 }
 
 // sendReceipt has the effect of a valid receipt for the stored record, without the cost of its certificate.
 func (s *censorshipSearch) sendReceipt(call Call) {
-	saved := s.state[0].Record
+	saved, isProvisional := s.active.state[0].Record, s.isInHandover()
 	s.onNextTick = append(s.onNextTick, func() {
-		if confirmed := s.status.Confirmation; s.requested != nil && (confirmed == nil || saved.Supersedes(confirmed.Record)) {
-			s.logEvent("receipt issuedAt=%d", saved.IssuedAt()-startTime)
-			s.SetListed(saved)
-			s.confirmRecord(saved, call.owner, &snapshot.Receipt{})
+		if confirmed := s.status.Confirmation; s.requested == nil || confirmed != nil && !saved.Supersedes(confirmed.Record) {
+			return
+		}
+		s.logEvent("receipt issuedAt=%d isProvisional=%t", saved.IssuedAt()-startTime, isProvisional)
+		s.SetListed(saved)
+		if isProvisional {
+			return
+		}
+		s.confirmRecord(saved, call.owner, &snapshot.Receipt{})
+		if saved.IssuedAt() >= s.advertisedSince {
+			s.owedAt = min(s.owedAt, s.now)
 		}
 	})
 }
 
+func (s *censorshipSearch) isInHandover() bool {
+	return s.now <= s.active.header.ActivatesAt+epoch.HandoverSlotCount*slotDuration
+}
+
 func (s *censorshipSearch) announceSuccessor() {
 	activatesAt := (s.now + chooseValue(s.choices, 3_000, 6_250, 15_000) + slotDuration - 1) / slotDuration * slotDuration
-	s.logEvent("announce successor for %d", activatesAt-startTime)
-	for _, pool := range s.active.pools {
-		pool.ObserveSuccessors(s.now)
-	}
+	s.logEvent("announce generation=%d for %d", len(s.cohorts)+1, activatesAt-startTime)
+	s.active.announceSuccessor(s.now, activatesAt)
 	s.addCohort(s.directory.AddGeneration(activatesAt, endTime, nil, s.peers))
 }
 
-// runSlot reports whether the censor can obtain a complete certificate in the current slot.
-func (s *censorshipSearch) runSlot() (isComplete bool) {
-	if successor := s.getLatestCohort(); successor != s.active && s.now >= successor.header.ActivatesAt {
-		return s.sealCohort(successor)
+// activateSuccessor waits until the active cohort can seal.
+func (s *censorshipSearch) activateSuccessor() {
+	successor := s.getLatestCohort()
+	if successor == s.active || s.now < successor.header.ActivatesAt || !s.active.hasQuorum(s.now) {
+		return
 	}
-	if s.now < s.stalledUntil {
-		return false
-	}
-	if s.choices.Int64N(s.saveInterval) < slotDuration || s.now < s.active.header.ActivatesAt+5_000 && s.choices.IntN(8) == 0 {
-		s.saveRandomRecord()
-	}
-	flagCount := 0
-	for _, pool := range s.active.pools {
-		if s.active.sealFlagCount > 0 {
-			pool.InheritOverdueWrites()
-		}
-		if s.active.sealFlagCount > 1 {
-			pool.InheritIncomplete()
-		}
-		if pool.IsIncomplete(s.state, s.now) {
-			flagCount++
-		}
-		pool.ObserveCheckpoint(s.now, s.state, s.now)
-	}
-	if index := slices.IndexFunc(s.calls, func(call sentCall) bool { return s.hasReceipt(call.Call) }); index >= 0 && s.choices.IntN(3) == 0 {
-		s.sendReceipt(s.calls[index].Call)
-	}
-	return flagCount <= 1
+	successor.inherited, successor.state = s.active.state, s.active.state
+	successor.importsAt = s.now + s.choices.Int64N(chooseValue(s.choices, 1, 1, 30_000))
+	s.logEvent("import at %d", successor.importsAt-startTime)
+	s.active = successor
 }
 
-func (s *censorshipSearch) sealCohort(successor *searchCohort) (isComplete bool) {
-	flagCount := 0
-	for _, pool := range s.active.pools {
-		if pool.IsSealIncomplete(s.state, s.now) {
-			flagCount++
-		}
+// sealPredecessor returns the active cohort's predecessor if that has a complete seal in the current slot that is a snapshot.
+func (s *censorshipSearch) sealPredecessor() *searchCohort {
+	const retirementDelay = 20_000
+	successor := s.active
+	if s.now > successor.importsAt+retirementDelay {
+		return nil
 	}
-	successor.inherited = s.state
-	successor.sealFlagCount = max(flagCount-1, 0) // The censor replaces one honest vote with its own.
-	s.active = successor
-	s.logEvent("seal flagCount=%d", flagCount)
-	return successor.sealFlagCount == 0
+	sealed := s.cohorts[successor.header.Generation-2]
+	if !sealed.hasQuorum(s.now) {
+		return nil
+	}
+	flagCount := sealed.countFlags(s.now, (*mempool.Pool).IsSealIncomplete)
+	if !s.isInHandover() {
+		flagCount = max(flagCount, 1) // as in snapshot.Certificate.IsCompleteSeal
+	}
+	sealed.announceCheckpoint(s.now)
+	if flagCount < successor.inheritedFlagCount {
+		successor.inheritedFlagCount = flagCount
+		s.logEvent("seal flagCount=%d", flagCount)
+	}
+	if flagCount > 0 || !s.isInHandover() {
+		return nil
+	}
+	return sealed
+}
+
+// runRound reports whether the censor can obtain a complete certificate of the active cohort in the current slot.
+func (s *censorshipSearch) runRound() (isComplete bool) {
+	c := s.active
+	if s.now < s.stalledUntil || !c.hasQuorum(s.now) {
+		return false
+	}
+	if s.now >= c.importsAt {
+		s.updateState()
+		isComplete = c.countFlags(s.now, (*mempool.Pool).IsIncomplete) == 0
+	}
+	if !s.drawLoss() {
+		c.announceCheckpoint(s.now)
+	}
+	return isComplete
+}
+
+func (s *censorshipSearch) updateState() {
+	c := s.active
+	if s.choices.Int64N(s.saveInterval) < slotDuration || s.now < c.importsAt+5_000 && s.choices.IntN(8) == 0 {
+		s.saveRandomRecord()
+	}
+	if len(c.state) > 0 && s.now >= c.state[0].Record.IssuedAt()+c.parameters.MaxLease+snapshot.RetentionMargin {
+		s.logRecord("delete", c.state[0].Record)
+		c.state = nil
+	}
 }
 
 func (s *censorshipSearch) saveRandomRecord() {
-	s.signed = slices.DeleteFunc(s.signed, func(r record.Record) bool { return len(s.state) > 0 && !r.Supersedes(s.state[0].Record) })
 	if count := int64(len(s.signed)); count > 0 {
-		saved := s.signed[chooseValue(s.choices, 0, s.choices.Int64N(count), count-1)]
-		s.state = entryState{{Record: saved, Grant: snapshot.ReadGrant(s.ticket)}}
-		s.logEvent("save issuedAt=%d lease=%d capacity=%d", saved.IssuedAt()-startTime, saved.Lease(), saved.Content().Capacity)
+		index := chooseValue(s.choices, 0, s.choices.Int64N(count), count-1)
+		if stored, isStored := s.active.state.Find(record.Record{}); !isStored || !stored.Record.HasSameContent(s.signed[index]) {
+			s.changedAt = s.now
+		}
+		s.active.state = entryState{{Record: s.signed[index], Grant: snapshot.ReadGrant(s.ticket)}}
+		s.logRecord("save", s.signed[index])
+		s.signed = s.signed[index+1:]
 	}
 }
 
-// lacksOwedProvider exempts only a provider that has recently changed its content and does not know its stored record.
-func (s *censorshipSearch) lacksOwedProvider() bool {
-	stored, isStored := s.state.Find(record.Record{})
-	if s.advertisedAt == Never || isStored && stored.Record.IsLive(s.now) {
-		return false
-	}
-	knowsStored := isStored && s.listed != nil && s.listed.IssuedAt() == stored.Record.IssuedAt() && s.listed.IssuedAt() >= s.advertisedAt
-	return knowsStored || s.now >= s.requestedAt+registrationBound
+// lacksOwedProvider also counts a lease that ends while seekers can use the snapshot.
+func (s *censorshipSearch) lacksOwedProvider(c *searchCohort) bool {
+	return s.now >= s.owedAt && (len(c.state) == 0 || !c.state[0].Record.IsLive(s.now+epoch.ReadHorizon) && !s.isRecentShortChange(c.state[0].Record))
+}
+
+// isRecentShortChange reports whether stored is within the limit that docs/writes.md states for changes with short leases.
+func (s *censorshipSearch) isRecentShortChange(stored record.Record) bool {
+	const maxAge, maxSaveAge = 45_000, 15_000
+	return !stored.IsWithdrawal() && stored.Lease() < 60_000 && s.now < min(stored.IssuedAt()+maxAge, s.changedAt+maxSaveAge)
 }
 
 func TestCensorshipSearch(t *testing.T) {
-	seeds := []uint64{5_612, 17_915, 19_674, 22_209} // These reach cases that few others do.
 	for seed := range *searchSeedCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			if s := newCensorshipSearch(t, seed); s.findViolation() {

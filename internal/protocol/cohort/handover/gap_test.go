@@ -155,6 +155,9 @@ func TestFlagIsInheritedOnlyWithoutCompleteSealOfSameSource(t *testing.T) {
 		seal.Imports[0].IsIncomplete = isIncomplete
 		return seal
 	}
+	// The writes that a sealed member holds expire, or are lost in a restart, and no provider replaces them.
+	lateSeal := c.newImport(4, handover.KindSeal)
+	lateSeal.Imports[0].Certificate.Checkpoint.Kind = snapshot.KindLateSeal
 	for name, test := range map[string]struct {
 		otherImport *message.Handover
 		expected    bool
@@ -162,6 +165,7 @@ func TestFlagIsInheritedOnlyWithoutCompleteSealOfSameSource(t *testing.T) {
 		"complete seal":                     {c.newImport(4, handover.KindSeal), false},
 		"complete seal of another source":   {c.newImport(3, handover.KindSeal), true},
 		"complete checkpoint":               {c.newImport(4, handover.KindCheckpoint), true},
+		"late seal without flags":           {lateSeal, true},
 		"seal that at most f seats flagged": {newMixedSeal(false), true},
 	} {
 		if actual := buildInheritance(test.otherImport, newMixedSeal(true)).HasIncompleteSeal(); actual != test.expected {

@@ -65,7 +65,7 @@ func summarizeImport(lane uint8, imported *message.Import) ImportSummary {
 		summary.Key.Kind = KindCheckpoint
 		if imported.Certificate.Checkpoint.IsSealed() {
 			summary.Key.Kind = KindSeal
-			summary.IsComplete = imported.Certificate.IsComplete()
+			summary.IsComplete = imported.Certificate.IsCompleteSeal()
 		}
 	}
 	return summary

@@ -15,6 +15,8 @@ const (
 	discoveryPeriod = 6_000
 	// escalationRetryPeriod lets a provider that knows the cohort repeat a failed escalation.
 	escalationRetryPeriod = 4_500
+	// maxEscalationInterval lets a waiting provider sign its next record and reach the members with it.
+	maxEscalationInterval = maxSigningInterval + MaxPassDuration
 	// changeHoldTime applies to a change of a live record. Only its provider's second record may be due.
 	changeHoldTime = registrationBound - maxSigningInterval - deliveryAllowance
 	// inheritedHoldTime is the part of a hold time that a successor can use. Its predecessor's seal is
@@ -26,7 +28,7 @@ const (
 	// maxReclassificationDelay bounds the time as a change that does not count against a renewal's hold time.
 	// Both fit the shortest lease, so a censor gains nothing by saving a copy that has expired meanwhile.
 	maxReclassificationDelay = maxHoldTime / 2
-	// importPeriod is how long a seat may take to obtain the records that its cohort inherited or stores.
+	// importPeriod is how long after its start or a gap a seat may still lack the records that its cohort stores.
 	importPeriod = 30_000
 )
 
@@ -40,7 +42,10 @@ func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
 // also covers the deadlines that would pass before those of the successor.
 func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
-	return timestamp < p.overload.retriedAt || p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, math.MaxInt64, func(o obligation) bool {
+	if min(timestamp, p.sealsAt) < max(p.recoversAt, p.overload.retriedAt) {
+		return true // A sealed seat accepts no writes, so it never learns which providers are waiting.
+	}
+	return p.IsIncomplete(state, timestamp) || p.hasObligation(state, timestamp, math.MaxInt64, func(o obligation) bool {
 		if o.heldAt <= timestamp-minSealHoldTime && o.deadline <= timestamp+inheritedHoldTime {
 			return true
 		}
@@ -50,8 +55,11 @@ func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
 	})
 }
 
-// ObserveSuccessors records that the seat knows the header that replaces its cohort. Only the first call has an effect.
-func (p *Pool) ObserveSuccessors(now int64) { p.announcedAt = min(p.announcedAt, now) }
+// ObserveSuccessors records that the seat knows the header that replaces its cohort at sealsAt. Repeated calls have no effect.
+func (p *Pool) ObserveSuccessors(now, sealsAt int64) {
+	p.announcedAt = min(p.announcedAt, now)
+	p.sealsAt = sealsAt
+}
 
 // InheritIncomplete records that the cohort imported a seal that more than f members flagged. The
 // flag is then incomplete until the providers that were waiting are saved. Repeated calls have no effect.
@@ -70,6 +78,7 @@ func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
 // ObserveGap records that the seat may lack inherited records until a checkpoint with timestamp. If their
 // state has deleted a record by then, its overdue renewal would pass for a first record with time left.
 func (p *Pool) ObserveGap(timestamp int64) {
+	p.importEndsAt = max(p.importEndsAt, timestamp+importPeriod)
 	if timestamp >= p.config.ActivatesAt+snapshot.RetentionMargin {
 		p.extendRecovery(timestamp - p.getMinRetention())
 	}
@@ -253,15 +262,16 @@ func (p *Pool) isBatched(r record.Record) bool {
 // now. Time spent in a backlog of changes must not count against a renewal's short hold time. A write
 // that seemed a change only because the seat lacked the stored record was always a renewal.
 func (p *Pool) getReclassificationTime(w *write, stored *snapshot.Entry, now int64) int64 {
-	if w.kind == kindRenewal || now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod {
+	if w.kind == kindRenewal || now < p.importEndsAt {
 		return w.reclassifiedAt
+	}
+	reclassifiedAt := now
+	if w.isHeld() {
+		reclassifiedAt = min(now, w.timers[0].startedAt+maxReclassificationDelay)
 	}
 	// A censor gains no time by saving an old change of a provider whose renewal it has withheld.
 	if renewal := w.heldRenewal; renewal != nil && renewal.issuedAt > stored.Record.IssuedAt() {
-		return renewal.startedAt
+		return min(reclassifiedAt, renewal.startedAt)
 	}
-	if w.isHeld() {
-		return min(now, w.timers[0].startedAt+maxReclassificationDelay)
-	}
-	return now
+	return reclassifiedAt
 }

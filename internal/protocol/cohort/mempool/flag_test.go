@@ -122,7 +122,7 @@ func TestRecoveryLastsUntilWaitingProvidersAreSaved(t *testing.T) {
 	const resumedAt = startTime + 300_000
 	restarted := newConfig(epoch.CoordinatorCount)
 	restarted.IsRestart = true
-	restarted.StartedAt = resumedAt - 5_000
+	restarted.StartedAt = resumedAt + stallRecoveryPeriod - maxEscalationInterval
 	for name, p := range map[string]*Pool{"stall": newMemberPool(newState()), "restart": New(restarted)} {
 		p.ObserveCheckpoint(resumedAt, newState(), resumedAt)
 		p.ObserveCheckpoint(resumedAt+9_000, newState(), resumedAt+9_000)
@@ -225,7 +225,7 @@ func TestSealCoversRecentRenewalOnlyAfterLateAnnouncement(t *testing.T) {
 	for lead, expected := range map[int64]bool{1_000: true, 10_000: false} {
 		state := newState(newEntry(1, startTime-17_000, 30_000, 0))
 		p := newMemberPool(state)
-		p.ObserveSuccessors(startTime - lead)
+		p.ObserveSuccessors(startTime-lead, startTime)
 		addEntry(t, p, startTime, newEntry(1, startTime-7_000, 30_000, 0), Escalated)
 		if actual := p.IsSealIncomplete(state, startTime); actual != expected {
 			t.Errorf("lead=%d: isSealIncomplete=%t", lead, actual)
@@ -351,6 +351,31 @@ func TestWriteThatIsNotDueIsFlaggedOnlyOnceItsProviderIsUnlisted(t *testing.T) {
 		addEntry(t, p, startTime, newEntry(1, startTime, 300_000, capacity), Escalated)
 		if findFirstIncomplete(p, state, startTime, now, nil) != 0 || !p.IsIncomplete(newState(newEntry(1, startTime-1, 0, 0)), now) {
 			t.Errorf("capacity=%d: expected a flag only for the state with the earlier withdrawal", capacity)
+		}
+	}
+}
+
+// The renewal seems a first record until the import, which the censor delays beyond importPeriod.
+func TestLateImportGivesRenewalNoNewHoldTime(t *testing.T) {
+	const escalatedAt, importedAt = startTime + 24_000, startTime + 42_000
+	p, imported := newSuccessorPool(), newState(newEntry(1, escalatedAt-40_000, 60_000, 0))
+	findFirstIncomplete(p, newState(), startTime, escalatedAt, p.ObserveGap)
+	addEntry(t, p, escalatedAt, newEntry(1, escalatedAt-10_000, 60_000, 0), Escalated)
+	findFirstIncomplete(p, newState(), escalatedAt, importedAt, p.ObserveGap)
+	if flaggedAt := findFirstIncomplete(p, imported, importedAt, importedAt+maxHoldTime, nil); flaggedAt != importedAt {
+		t.Errorf("complete for %d ms after the import of a lapsing lease", flaggedAt-importedAt)
+	}
+}
+
+func TestRecoveryDoesNotEndAfterSealing(t *testing.T) {
+	const resumedAt = startTime + 60_000
+	for sealDelay, expected := range map[int64]bool{stallRecoveryPeriod - slotDuration: true, stallRecoveryPeriod: false} {
+		p, sealsAt := newMemberPool(newState()), resumedAt+sealDelay
+		p.ObserveSuccessors(startTime, sealsAt)
+		p.ObserveCheckpoint(resumedAt, newState(), resumedAt)
+		p.ObserveCheckpoint(sealsAt-slotDuration, newState(), sealsAt-slotDuration)
+		if actual := p.IsSealIncomplete(newState(), sealsAt+epoch.HandoverSlotCount*slotDuration); actual != expected {
+			t.Errorf("sealDelay=%d: isSealIncomplete=%t", sealDelay, actual)
 		}
 	}
 }

@@ -99,15 +99,17 @@ type Pool struct {
 	served []servedWrite
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
+	// importEndsAt ends the period in which a renewal can seem a first record, because state lacks the stored one.
+	importEndsAt int64
 	// lastStall is the latest period of MinStallDuration or more without a certificate.
 	lastStall        stall
 	drain            drain
 	overload         overload
 	hasInheritedFlag bool
-	// announcedAt is when the seat learned of its successors, or math.MaxInt64.
-	announcedAt int64
-	forwarder   forwarder
-	received    receivedSet
+	// announcedAt is when the seat learned of its successors, and sealsAt is their first slot. Until then both are math.MaxInt64.
+	announcedAt, sealsAt int64
+	forwarder            forwarder
+	received             receivedSet
 }
 
 // New returns an empty pool.
@@ -119,11 +121,13 @@ func New(config Config) *Pool {
 		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
 		getFirstLapse: func() int64 { return math.MaxInt64 },
+		importEndsAt:  max(config.StartedAt, config.ActivatesAt) + importPeriod,
 		announcedAt:   math.MaxInt64,
+		sealsAt:       math.MaxInt64,
 	}
 	p.forwarder = newForwarder(config, p.random)
 	if config.IsRestart {
-		p.recoversAt = config.StartedAt + maxSigningInterval
+		p.recoversAt = config.StartedAt + maxEscalationInterval
 	}
 	return p
 }
@@ -170,7 +174,7 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
 		if w.isHeld() && w.isDue {
-			p.extendRecovery(now + maxSigningInterval)
+			p.extendRecovery(now + maxEscalationInterval)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
@@ -199,7 +203,7 @@ func (p *Pool) NeedsVerification(now int64, entry snapshot.Entry, source Source)
 func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*registration, *write) {
 	r := p.registrations[getRegistrationKey(entry.Record)]
 	if r == nil {
-		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < max(p.config.StartedAt, p.config.ActivatesAt)+importPeriod}
+		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < p.importEndsAt}
 	}
 	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
 		return nil, nil

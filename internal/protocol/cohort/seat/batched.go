@@ -81,7 +81,7 @@ func (b *batchedRecords) partitionImages() (complete, others []*transfer.Image) 
 // isCompleteSeal excludes the seals of earlier ancestors, whose flags say nothing about this handover.
 func (b *batchedRecords) isCompleteSeal(imported message.Import) bool {
 	seal := imported.Certificate
-	return seal != nil && seal.Checkpoint.IsSealed() && seal.IsComplete() &&
+	return seal != nil && seal.IsCompleteSeal() &&
 		slices.ContainsFunc(b.ancestry.InitialGaps(), func(gap message.Gap) bool { return gap.Source == imported.Source })
 }
 

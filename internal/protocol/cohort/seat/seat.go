@@ -178,7 +178,7 @@ func (s *Seat) Advance(now int64) Output {
 	s.output.Deadline = math.MaxInt64
 	s.lifetime.advance()
 	if s.lifetime.knowsSealingHeader() {
-		s.writes.pool.ObserveSuccessors(now)
+		s.writes.pool.ObserveSuccessors(now, s.lifetime.sealsAt)
 	}
 	s.expireCalls()
 	s.recovery.advance()
