@@ -68,5 +68,5 @@ Over home links in three regions with liars, a download still takes about 5 s an
 
 A seeker's profile in a small `compare-saturation.json`: the certificate 40%, record signatures 25%, garbage collection 9%, allocation 5%, system calls 3%, and
 sampling, Merkle proofs and CBOR 2% each. Half of the allocated bytes belong to the Ed25519 library's batch verification. In the peers' profile, certificate checks take
-43%, mostly for rounds and manifests; in the smaller run the read handlers took 5%. We estimated 3% of a seeker's time for trimming our own allocations and 1% of the total for
+43%, mostly for rounds and manifests; with 48 seats, the read handlers took 5%. We estimated 3% of a seeker's time for trimming our own allocations and 1% of the total for
 omitting the token reply to each load report, and built neither. A quarter of Kademlia's CPU time needs the cheaper cryptography that [read-path.md](read-path.md) rejects.

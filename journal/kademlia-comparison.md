@@ -146,3 +146,42 @@ against 445 to 486 ms for d8e7626.
 One later run of 8e269fb, alone on a quiet host (2 core-seconds of wait), was 100% complete without a violation. The p99 was 113 ms on the
 hot topic, 152 ms on smaller topics and 919 ms for first-time seekers, whose target is 430. Lookups took 18.3, 13.7 and 28.6 kB,
 and the peers 3.9 cores.
+
+## 320c6d8 against Kademlia, d8e7626 and the baseline
+
+Three rounds, each in this order: Kademlia and d8e7626 on `regions.json`, both on `compare-saturation.json`, then 320c6d8 on both.
+Kademlia ran alone, through the `bench/compare` of d8e7626. Our latency scenarios ran side by side with `taskset`: `regions.json` on 12 cores,
+`compare-wan.json` and then `read-path.json` on 10, and for 320c6d8 `clock-skew.json` on the other 10. Saturation runs had the machine to
+themselves, with `--set saturate=false` and `rate_scale` 3, or 1.4 for Kademlia. No run had a violation.
+
+| | Kademlia | d8e7626 | 320c6d8 |
+|---|---|---|---|
+| Regions, p99 in ms: hot | 296, 296, 294 | 482, 445, 482 | 113, 113, 113 |
+| smaller topics | 10,001 | 477, 477, 491 | 158, 166, 156 |
+| first-time | 892, 794, 849 | 849, 841, 841 | 340, 293, 364 |
+| first-time, p50 | 554 to 556 | 427 to 463 | 136 to 139 |
+| peer cores | | 3.3, 2.9, 2.9 | 3.4, 4.0, 4.1 |
+| `compare-wan`, hot: p99 | | 260, 276, 257 | 238, 222, 252 |
+| kB per lookup | | 25 to 27 | 34, 44, 34 |
+| `clock-skew`, first-time p99 | | | 411, 407, 415 |
+| `read-path`: p99 | | 250, 252, 252 | 185, 191, 189 |
+| kB per lookup | | 27 to 28 | 37 to 38 |
+| CPU ms per lookup | | 41, 36, 37 | 42, 43, 55 |
+| Saturation: CPU ms per lookup | 20.0, 19.5, 20.2 | 6.89, 6.65, 6.11 | 6.66, 6.42, 9.33 |
+| complete | 100% | 99.97, 100, 100% | 100, 99.998, **96.4%** |
+| hot p99, ms | 4,782, 2,745, 3,234 | 866, 395, 18 | 543, 44, infinite |
+| peer cores | | 6.6, 6.3, 5.9 | 6.3, 6.5, 8.6 |
+| seeker cores | | 13.9, 13.4, 12.2 | 13.3, 12.4, 17.9 |
+
+The ratio of the CPU medians is **3.0**, as for d8e7626, against a target of 4. In our third saturation run every role took 35 to 50% more CPU time,
+and most refusals were `unavailable`. We do not know whether a slow host or our own retries started that.
+
+Against the baseline 13ee1cb, 24deb5c ran `read-path.json` alternately on the whole machine:
+
+| | 13ee1cb | 24deb5c |
+|---|---|---|
+| Complete | 53.5, 100, 100% | 100% |
+| p50, ms | 7,069, 427, 436 | 168 |
+| p99, ms | infinite, 710, 731 | 175, 175, 173 |
+| kB per lookup | 454, 98, 100 | 38 to 39 |
+| CPU ms per lookup | 347, 111, 112 | 51, 48, 46 |
