@@ -185,3 +185,14 @@ Against the baseline 13ee1cb, 24deb5c ran `read-path.json` alternately on the wh
 | p99, ms | infinite, 710, 731 | 175, 175, 173 |
 | kB per lookup | 454, 98, 100 | 38 to 39 |
 | CPU ms per lookup | 347, 111, 112 | 51, 48, 46 |
+
+`compare-wan.json` missed its 200 ms on 10 cores beside other runs, so we also ran it with the machine to itself, 587416b alternating with d8e7626.
+Build and cores both differ from the runs above. All lookups were complete, without a violation.
+
+| | d8e7626 | 587416b |
+|---|---|---|
+| Hot p99, ms | 257, 265, 191 | 182, 180, 182 |
+| Smaller topics | 279, 284, 276 | 260, 260, 281 |
+| First-time seekers | 576, 553, 491 | 391, 391, 395 |
+| kB per hot lookup | 24 to 26 | 34 to 38 |
+| Peer cores | 2.3, 2.8, 2.3 | 3.3, 3.6, 3.3 |
