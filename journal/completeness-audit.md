@@ -101,3 +101,11 @@ repeated seals. Before these fixes 55 of 1,000 seeds failed, not counting late s
 
 One case remains, and the search exempts it: a censor saves an old change with a lease under 60 s, and the waiting copy gets a renewal's hold time.
 Members cannot tell its provider from an attacker whose change waits in a backlog. Without that hold time, a backlog of 4 s would force the flag.
+
+## The flag after a restart
+
+The flag after a restart must outlast a provider's signing interval and one pass. With 15 s and 3 s that made 18 s, and a cohort of four that
+needed its restarted member's vote lost complete listings (`TestMemberWithADamagedLogCatchesUpAndVotes`, 32 of 32 runs). Providers now sign
+every 12 s, which restores 15 s. That alone raised the calls of a 90 s stall with acknowledging liars to 598, above the test's 550, because each
+new record lets the liars acknowledge again. In a stall, a provider therefore calls last the seats that acknowledged its previous record.
+The censorship search then passed 3,000 seeds.

@@ -115,6 +115,11 @@ func (e *escalation) restartPasses(now int64, seatIndexes []int) {
 	if e.hasQuorum() {
 		e.backoff.Reset()
 	}
+	if e.isStalled() {
+		// Honest members refuse during a stall, so seats that acknowledged would only provoke more calls.
+		acknowledged := slices.DeleteFunc(seatIndexes, func(seatIndex int) bool { return slices.Contains(e.unacknowledged, seatIndex) })
+		seatIndexes = slices.Concat(e.unacknowledged, acknowledged)
+	}
 	e.needsRestart = false
 	e.ackedSince = e.entry.Record.IssuedAt()
 	e.unacknowledged = seatIndexes
@@ -133,10 +138,14 @@ func (e *escalation) startPass(now int64) {
 // getRetryTime returns when the next pass starts. If the cohort has accepted nothing for as long as a stall,
 // either the provider is disconnected, or the members will flag for longer than mempool.MaxProbeInterval.
 func (e *escalation) getRetryTime() int64 {
-	if e.passStartedAt >= e.acceptedAt+mempool.MinStallDuration {
+	if e.isStalled() {
 		return max(e.retryAt, e.passStartedAt+mempool.MaxProbeInterval)
 	}
 	return e.retryAt
+}
+
+func (e *escalation) isStalled() bool {
+	return e.passStartedAt >= e.acceptedAt+mempool.MinStallDuration
 }
 
 func (e *escalation) countAcks() int {

@@ -18,7 +18,7 @@ const (
 	// maxRenewalTimeout is how long a provider submits a renewal before it may escalate.
 	maxRenewalTimeout = 3_750
 	// maxSigningInterval is the time between the escalations of a write that stays unsaved.
-	maxSigningInterval = 15_000
+	maxSigningInterval = 12_000
 	// renewalMargin is how much of a lease remains at its renewal, unless the lease is too short.
 	renewalMargin = 25_000
 )
