@@ -31,5 +31,26 @@ The refusals began in the 10 s after the split header, which split all 16 shards
 machines ran out of CPU time. Our first guess was a leak, because the peers' heap had grown from 400 to 700 MiB per machine.
 The provider count was constant, so we suspect that the split was unnecessary: tickets of departed providers count for 4 hours.
 
-Not tried: splitting by live records, splitting one shard per header, and a longer `assignmentLifetime`, whose 4 generations
-are now only a quarter of an epoch. [cpu-quota.md](cpu-quota.md) covers CPU overload.
+That suspicion was right; see [capacity](capacity.md). [cpu-quota.md](cpu-quota.md) covers CPU overload.
+
+## Without the feedback loops
+
+Eight cohorts of 25 seats on 4 cores reproduced the collapse with only 40 first records/s. Counting datagrams by method showed several
+loops: repeated rounds, escalations, witness calls, header polls and seekers' retries. [Round pacing](round-pacing.md),
+[escalations](escalation-storm.md), [the fence](fence.md) and [amplification](amplification.md) have the changes. The runs below measure them only together.
+
+| Build | Network | Steady | One-way partition | Cut of 90 s |
+|---|---|---|---|---|
+| f9e15c5 | a quarter, on 30 machines | 100% for 100 s | recovery in 12 s | 45 s |
+| 6289df9 | full, on 120 machines | 1 failure in 900 s | 15 s | 43 s |
+
+In the smaller run certificates resumed at once, but each cohort saved its backlog at only 60 to 90 renewals/s, of a capacity of 500, and
+the flag then lasted another 10 to 14 s. Claims by position and receipts for earlier copies, which followed, did not reach the target of 30 s.
+
+Two failures remain unexplained. At 20,000 lookups/s the machines are saturated and the hot topic turns stale, while smaller topics stay
+92% complete. In `growth-full` (6289df9) the growing topic is stale while it is unsplit and after the mass withdrawal, with CPU time to spare
+at the start. Both suggest that replication falls behind when servers are busy with reads; we did not confirm that.
+
+Settings of the runtime were no remedy. In single runs side by side on a busy machine, a timer slack of 1 ms saved 11% of the peers' CPU
+time, since the runtime's monitor thread wakes after each call into the pairing library. With one thread per process, it raised the median
+latency from 68 to 739 ms. Neither setting was adopted.
