@@ -3,6 +3,7 @@ package memory
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,17 @@ func measureMemory() (heapBytes, stackBytes int64) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc), int64(stats.StackInuse)
+}
+
+// measureRetainedHeap returns the smallest live heap of many readings, in bytes. A leak is in all of them,
+// whereas the buffers of a round or a call in progress add up to 1 MB to a single one.
+func measureRetainedHeap() int64 {
+	readings := make([]int64, 30)
+	for index := range readings {
+		readings[index], _ = measureMemory()
+		time.Sleep(50 * time.Millisecond)
+	}
+	return slices.Min(readings)
 }
 
 func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
@@ -73,8 +85,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(retention)
-		heapBytes, _ = measureMemory()
-		return heapBytes
+		return measureRetainedHeap()
 	}
 	first, second := runBatch(0), runBatch(1)
 	t.Logf("heap after each batch: %d KiB, %d KiB", first>>10, second>>10)
