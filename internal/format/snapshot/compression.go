@@ -84,7 +84,7 @@ func (g *CompressedGroup) addRenewal(renewal Renewal, isWithdrawal bool) {
 
 func (s State) compressWithTicket(layout *epoch.Layout, entry Entry) (TicketRenewal, bool) {
 	renewal := s.buildRenewal(layout, entry)
-	expanded, ok := s.renewEntry(layout, entry.Record.Topic(), renewal)
+	expanded, ok := s.renewEntry(layout, entry.Record.Topic(), renewal, false)
 	return TicketRenewal{Renewal: renewal, Ticket: entry.Ticket}, ok && bytes.Equal(expanded.Record.Bytes(), entry.Record.Bytes())
 }
 
@@ -93,8 +93,8 @@ func (s State) buildRenewal(layout *epoch.Layout, entry Entry) Renewal {
 	return newRenewal(s.GetShard(layout.FindShard(r.Topic(), position)).findPositionPrefix(position), r)
 }
 
-func (s State) renewEntry(layout *epoch.Layout, topic record.TopicID, renewal Renewal) (Entry, bool) {
-	return s.GetShard(layout.FindShard(topic, renewal.getPosition())).expandRenewal(renewal)
+func (s State) renewEntry(layout *epoch.Layout, topic record.TopicID, renewal Renewal, isWithdrawal bool) (Entry, bool) {
+	return s.GetShard(layout.FindShard(topic, renewal.getPosition())).expandRenewal(renewal, isWithdrawal)
 }
 
 func (s State) compressEntry(layout *epoch.Layout, entry Entry) (Renewal, bool) {
@@ -112,7 +112,7 @@ func (s State) Expand(layout *epoch.Layout, compressed *CompressedEntries) ([]En
 	}
 	for _, group := range compressed.Groups {
 		for _, renewal := range group.TicketRenewals {
-			entry, ok := s.renewEntry(layout, group.Topic, renewal.Renewal)
+			entry, ok := s.renewEntry(layout, group.Topic, renewal.Renewal, false)
 			if !ok {
 				return nil, fmt.Errorf("%w: state has no lease at positionPrefix=%x", ErrInvalid, renewal.Renewal.PositionPrefix)
 			}
@@ -132,9 +132,6 @@ func (s State) Expand(layout *epoch.Layout, compressed *CompressedEntries) ([]En
 }
 
 func (s State) expandEntry(layout *epoch.Layout, topic record.TopicID, renewal Renewal, isWithdrawal bool) (Entry, bool) {
-	entry, ok := s.renewEntry(layout, topic, renewal)
-	if ok && isWithdrawal {
-		entry.Record = entry.Record.ConvertToWithdrawal()
-	}
+	entry, ok := s.renewEntry(layout, topic, renewal, isWithdrawal)
 	return entry, ok && entry.Grant.Admits(entry.Record)
 }

@@ -45,8 +45,8 @@ func (s Shard) ComputeFingerprints(targetRoot merkle.Hash) *Fingerprints {
 type DeltaPage struct {
 	_     struct{} `cbor:",toarray"`
 	Delta ShardDelta
-	// Renewals holds further puts, of live records.
-	Renewals []Renewal
+	// Renewals and Withdrawals hold further puts, of live records and of tombstones.
+	Renewals, Withdrawals []Renewal
 	// ReplacedBuckets lists the fingerprint buckets whose whole contents the pages replace.
 	ReplacedBuckets []byte
 	// Next is the position at which the next page starts, or nil on the last page.
@@ -56,8 +56,10 @@ type DeltaPage struct {
 // ComputeLength returns the approximate size of the encoded page, in bytes.
 func (p *DeltaPage) ComputeLength() int {
 	length := len(p.ReplacedBuckets) + len(p.Delta.Deletes)*len(merkle.Key{})
-	for _, renewal := range p.Renewals {
-		length += renewal.getLength()
+	for _, renewals := range [...][]Renewal{p.Renewals, p.Withdrawals} {
+		for _, renewal := range renewals {
+			length += renewal.getLength()
+		}
 	}
 	for _, put := range p.Delta.Puts {
 		length += putOverhead + len(put.Registration.Record) + len(put.Registration.Ticket)
@@ -75,7 +77,7 @@ func (s Shard) ComputeDeltaPage(base Shard, start merkle.Key) *DeltaPage {
 	return buildPage(s.Diff(base.Tree), base.isRenewedBy, start)
 }
 
-// ComputeRenewalPage returns, as renewals, the live records at positions from start that the version
+// ComputeRenewalPage returns, as renewals and withdrawals, the records at positions from start that the version
 // certified at baseTimestamp probably lacks. Nearly all changes are renewals, so that takes a tenth
 // of the bytes of the buckets that hold them. The page is empty if the buckets are too small for a gain.
 func (s Shard) ComputeRenewalPage(baseTimestamp int64, start merkle.Key) *DeltaPage {
@@ -83,7 +85,7 @@ func (s Shard) ComputeRenewalPage(baseTimestamp int64, start merkle.Key) *DeltaP
 		return &DeltaPage{}
 	}
 	recent := s.selectInsertions(func(leaf *merkle.Leaf[Entry]) bool {
-		return leaf.Weight > 0 && leaf.Value.Record.IssuedAt()+typicalSaveDelay > baseTimestamp
+		return (leaf.Weight > 0 || leaf.Value.Record.IsWithdrawal()) && leaf.Value.Record.IssuedAt()+typicalSaveDelay > baseTimestamp
 	})
 	return buildPage(recent, func(*merkle.Leaf[Entry]) bool { return true }, start)
 }
@@ -117,8 +119,8 @@ func (s Shard) selectInsertions(isSelected func(*merkle.Leaf[Entry]) bool) chang
 
 // isRenewedBy reports whether a holder of s can derive leaf from a Renewal.
 func (s Shard) isRenewedBy(leaf *merkle.Leaf[Entry]) bool {
-	expanded, ok := s.expandRenewal(newRenewal(leaf.Key[:minPrefixLength], leaf.Value.Record))
-	return ok && leaf.Weight > 0 && bytes.Equal(expanded.Record.Bytes(), leaf.Value.Record.Bytes())
+	expanded, ok := s.expandRenewal(newRenewal(leaf.Key[:minPrefixLength], leaf.Value.Record), leaf.Weight == 0)
+	return ok && bytes.Equal(expanded.Record.Bytes(), leaf.Value.Record.Bytes())
 }
 
 func buildPage(changes changeSequence, isRenewal func(*merkle.Leaf[Entry]) bool, start merkle.Key) *DeltaPage {
@@ -137,7 +139,11 @@ func buildPage(changes changeSequence, isRenewal func(*merkle.Leaf[Entry]) bool,
 			page.Delta.Deletes = append(page.Delta.Deletes, changed.Key)
 			length += len(changed.Key)
 		case isRenewal(after):
-			page.Renewals = append(page.Renewals, newRenewal(after.Key[:minPrefixLength], after.Value.Record))
+			list := &page.Renewals
+			if after.Weight == 0 {
+				list = &page.Withdrawals
+			}
+			*list = append(*list, newRenewal(after.Key[:minPrefixLength], after.Value.Record))
 			length += renewalLength
 		default:
 			encoded := after.Value.Record.Bytes()
@@ -154,10 +160,13 @@ func (s Shard) JoinPages(pages []*DeltaPage) (delta ShardDelta) {
 	for _, page := range pages {
 		delta.Puts = append(delta.Puts, page.Delta.Puts...)
 		delta.Deletes = append(delta.Deletes, page.Delta.Deletes...)
-		for _, renewal := range page.Renewals[:min(len(page.Renewals), renewableCount)] {
-			renewableCount--
-			if entry, ok := s.expandRenewal(renewal); ok {
-				delta.Puts = append(delta.Puts, Put{Registration: entry.Registration(), IsLive: true})
+		for listIndex, renewals := range [...][]Renewal{page.Renewals, page.Withdrawals} {
+			isWithdrawal := listIndex == 1
+			for _, renewal := range renewals[:min(len(renewals), renewableCount)] {
+				renewableCount--
+				if entry, ok := s.expandRenewal(renewal, isWithdrawal); ok {
+					delta.Puts = append(delta.Puts, Put{Registration: entry.Registration(), IsLive: !isWithdrawal})
+				}
 			}
 		}
 		for _, bucket := range page.ReplacedBuckets {

@@ -42,11 +42,14 @@ func (s Shard) findPositionPrefix(position merkle.Key) []byte {
 }
 
 // expandRenewal returns the unverified entry that renewal stands for in s.
-func (s Shard) expandRenewal(renewal Renewal) (Entry, bool) {
+func (s Shard) expandRenewal(renewal Renewal, isWithdrawal bool) (Entry, bool) {
 	previous := s.GetNearest(renewal.getPosition())
 	if previous == nil || !bytes.HasPrefix(previous.Key[:], renewal.PositionPrefix) {
 		return Entry{}, false
 	}
 	renewed, err := previous.Value.Record.Renew(renewal.IssuedAt, renewal.Signature)
+	if err == nil && isWithdrawal {
+		renewed = renewed.ConvertToWithdrawal()
+	}
 	return Entry{Record: renewed, Grant: previous.Value.Grant}, err == nil
 }

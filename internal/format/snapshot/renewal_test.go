@@ -87,6 +87,9 @@ func TestDeltaPageCarriesRenewalsWithoutTheirRecords(t *testing.T) {
 	if err != nil || updated.Root() != target.Root() || len(page.Renewals) != providerCount-1 {
 		t.Fatalf("error=%v, root=%x, renewalCount=%d; expected root=%x, %d", err, updated.Root(), len(page.Renewals), target.Root(), providerCount-1)
 	}
+	if len(page.Withdrawals) != 1 || len(page.Delta.Puts) != 1 {
+		t.Errorf("withdrawalCount=%d, putCount=%d, expected 1 each", len(page.Withdrawals), len(page.Delta.Puts))
+	}
 	if excess := len(codec.Encode(page)) - page.ComputeLength(); excess > 20 {
 		t.Errorf("encoded page exceeds ComputeLength by %d bytes", excess)
 	}
