@@ -19,6 +19,8 @@ const (
 	contendedUtilization             = 0.5
 	// So is ClassTransfer beyond this share, because the members of a cohort can spend their bursts together.
 	transferShare, transferBurst = 0.5, 0.1
+	// Up to this share, the responses of lookups are sent in ClassControl, so that no wave of writes starves them.
+	lookupShare, lookupBurst = 0.1, 0.2
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
 	// Validated and unvalidated sources each have this allowance for replies without data.
@@ -67,6 +69,7 @@ type admission struct {
 	hostCPU, hostEgress      *limit.Keyed[account]
 	unvalidated, classEgress *limit.Keyed[Class]
 	notices                  *limit.Keyed[bool]
+	lookupReserve            *limit.Keyed[Class]
 }
 
 func newAdmission(scheduler *scheduler, counters *counters) *admission {
@@ -79,6 +82,8 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 		unvalidated: limit.NewKeyed[Class](unvalidatedShare, unvalidatedBurst, classCount),
 		classEgress: limit.NewKeyed[Class](transferShare, transferBurst, classCount),
 		notices:     limit.NewKeyed[bool](noticeShare, noticeBurst, 2),
+
+		lookupReserve: limit.NewKeyed[Class](lookupShare, lookupBurst, 1),
 	}
 }
 
@@ -126,10 +131,23 @@ func (a *admission) admitResponse(recipient source, class Class) (Class, error) 
 	if isAboveShare && a.scheduler.getEgress().Utilization > contendedUtilization {
 		class = ClassBackground
 	}
-	if delay := a.scheduler.getAdmissionDelay(class); delay > 0 {
+	if delay := a.scheduler.getAdmissionDelay(class); delay > 0 && !a.hasLookupReserve(class) {
 		return class, a.refuseRequest(delay)
 	}
 	return class, nil
+}
+
+// hasLookupReserve reports whether class belongs to a lookup, and lookups have not used up their share of the egress.
+func (a *admission) hasLookupReserve(class Class) bool {
+	return (class == ClassLookup || class == ClassRecords) && a.lookupReserve.GetDelay(ClassLookup) == 0
+}
+
+// spendLookupReserve raises the class of entry, a response, if it would have to wait although lookups are within their share.
+func (a *admission) spendLookupReserve(entry *outgoing) {
+	if a.hasLookupReserve(entry.class) && a.scheduler.getAdmissionDelay(entry.class) > 0 {
+		a.lookupReserve.Charge(ClassLookup, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
+		entry.class = ClassControl
+	}
 }
 
 // selectResponseClass keeps whoever asks for large responses from outranking writes.

@@ -197,3 +197,18 @@ func TestBurstOfFewHostsShedsNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupsKeepTheirShareOfASaturatedEgress(t *testing.T) {
+	for _, class := range []transport.Class{transport.ClassReplication, transport.ClassControl} {
+		runVirtualTest(t, fmt.Sprint(class), func(t *testing.T) {
+			const duration, responseSize = 12 * time.Second, 1_100
+			network := newVirtualNetwork(t, 0)
+			server, seekers := network.startServer(netem.AccessLink{}), network.startClients(100, 20, transport.Config{})
+			defer workload{network.startClients(1000, 200, transport.Config{}), server, class, responseSize, budgetBitsPerSecond / 8 / responseSize, duration}.startCalls(t)()
+			time.Sleep(duration / 4)
+			if lookups := (workload{seekers, server, transport.ClassRecords, sampleSize, 2, duration / 2}).startCalls(t)(); lookups.countFailures() > 0 {
+				t.Errorf("%d of %d lookups failed, expected none", lookups.countFailures(), lookups.callCount)
+			}
+		})
+	}
+}

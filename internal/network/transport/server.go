@@ -196,6 +196,7 @@ func (s *datagramServer) sendReply(x *exchange) {
 	}
 	entry := outgoing{transmission: reply, to: x.route, class: x.responseClass, isUnvalidated: !x.isValidated, isQueued: &x.isQueued}
 	size := entry.getTotalCost()
+	endpoint.admission.spendLookupReserve(&entry)
 	if x.held != 0 { // A response waits its turn among the lookups once, not for each burst.
 		entry.class = max(entry.class, ClassReplication)
 	}
