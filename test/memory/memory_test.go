@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -25,7 +26,7 @@ func measureMemory() (heapBytes, stackBytes int64) {
 }
 
 // measureRetainedHeap returns the smallest live heap of many readings, in bytes. A leak is in all of them,
-// whereas the buffers of a round or a call in progress add up to 1 MB to a single one.
+// whereas the buffers of a round or a call in progress are only in some.
 func measureRetainedHeap() int64 {
 	readings := make([]int64, 30)
 	for index := range readings {
@@ -59,7 +60,9 @@ func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
 }
 
 func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
-	const topicCount, peerCount = 1000, 4
+	// The peak capacity of maps and slices, and the runtime's threads, vary by about 1 MB with the machine's load.
+	// topicCount makes a leak of one record per topic and member more than twice that.
+	const topicCount, peerCount = 3000, 4
 	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 20 s more.
 	const retention = (4 + 10 + 20 + 2) * time.Second
 	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
@@ -68,10 +71,12 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	}})
 	p := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
 	runBatch := func(batch int) (heapBytes int64) {
-		group, ctx := errgroup.WithContext(testnet.NewContext(t))
+		group, batchContext := errgroup.WithContext(t.Context())
 		group.SetLimit(200)
 		for index := range topicCount {
 			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(batchContext, testnet.Timeout)
+				defer cancel()
 				name := fmt.Sprintf("job-%d-%d", batch, index)
 				saved, err := p.Advertise(ctx, name, provider.Advertisement{})
 				if err == nil {
