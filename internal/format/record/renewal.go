@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 )
 
@@ -23,6 +24,11 @@ func (r Record) Lease() int64 { return r.ExpiresAt() - r.IssuedAt() }
 func (r Record) HasSameContent(other Record) bool {
 	return r.Lease() == other.Lease() && bytes.Equal(r.data[:issueOffset], other.data[:issueOffset]) &&
 		bytes.Equal(r.SignedBytes()[capacityOffset:], other.SignedBytes()[capacityOffset:])
+}
+
+// HashContent returns a hash that is equal for the records of one topic and provider that have the same content.
+func (r Record) HashContent(seed maphash.Seed) uint64 {
+	return maphash.Bytes(seed, r.SignedBytes()[capacityOffset:]) ^ uint64(r.Lease())
 }
 
 // Content returns what the provider signed.

@@ -391,11 +391,11 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 	if w.entry.Record.IsWithdrawal() {
 		return Never // Members hold no withdrawals.
 	}
-	timesOutAt := w.startedAt + mempool.EscalationDelay
+	schedule := r.getSchedule(w.entry.Record)
+	timesOutAt := w.startedAt + schedule.GetChangeTimeout()
 	if !r.isRenewal(w) {
 		return timesOutAt
 	}
-	schedule := r.getSchedule(w.entry.Record)
 	scheduledAt := max(w.startedAt+schedule.GetRenewalTimeout(), r.listed.IssuedAt()+schedule.GetEscalationAge())
 	if w == r.requested && !r.status.IsConfirmed {
 		return min(scheduledAt, timesOutAt) // A request is waiting for this renewal.

@@ -47,8 +47,6 @@ type censorshipSearch struct {
 	cohorts      []*searchCohort
 	active       *searchCohort
 	stalledUntil int64
-	// changedAt is when the censor last saved a record with other content than the stored one.
-	changedAt int64
 	// onNextTick holds the messages in flight.
 	onNextTick []func()
 
@@ -336,9 +334,6 @@ func (s *censorshipSearch) updateState() {
 func (s *censorshipSearch) saveRandomRecord() {
 	if count := int64(len(s.signed)); count > 0 {
 		index := chooseValue(s.choices, 0, s.choices.Int64N(count), count-1)
-		if stored, isStored := s.active.state.Find(record.Record{}); !isStored || !stored.Record.HasSameContent(s.signed[index]) {
-			s.changedAt = s.now
-		}
 		s.active.state = entryState{{Record: s.signed[index], Grant: snapshot.ReadGrant(s.ticket)}}
 		s.logRecord("save", s.signed[index])
 		s.signed = s.signed[index+1:]
@@ -347,13 +342,7 @@ func (s *censorshipSearch) saveRandomRecord() {
 
 // lacksOwedProvider also counts a lease that ends while seekers can use the snapshot.
 func (s *censorshipSearch) lacksOwedProvider(c *searchCohort) bool {
-	return s.now >= s.owedAt && (len(c.state) == 0 || !c.state[0].Record.IsLive(s.now+epoch.ReadHorizon) && !s.isRecentShortChange(c.state[0].Record))
-}
-
-// isRecentShortChange reports whether stored is within the limit that docs/writes.md states for changes with short leases.
-func (s *censorshipSearch) isRecentShortChange(stored record.Record) bool {
-	const maxAge, maxSaveAge = 45_000, 15_000
-	return !stored.IsWithdrawal() && stored.Lease() < 60_000 && s.now < min(stored.IssuedAt()+maxAge, s.changedAt+maxSaveAge)
+	return s.now >= s.owedAt && (len(c.state) == 0 || !c.state[0].Record.IsLive(s.now+epoch.ReadHorizon))
 }
 
 func TestCensorshipSearch(t *testing.T) {

@@ -259,16 +259,18 @@ func TestOverdueRenewalFlagsEveryStateThatLacksIt(t *testing.T) {
 }
 
 func TestLateSaveOfChangeRestartsNoTimer(t *testing.T) {
-	p := newMemberPool(newState(newEntry(1, startTime-16_000, 30_000, 0)))
-	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
-	addEntry(t, p, startTime, newEntry(1, startTime+1, 30_000, 1), Escalated)
 	const now = startTime + 6_000
-	changed := newState(newEntry(1, startTime-15_000, 30_000, 1))
-	for range 2 {
-		if !p.IsIncomplete(changed, now) {
-			t.Error("complete although the saved change is about to expire")
+	for name, heldCapacity := range map[string]uint64{"a held write renews the change": 1, "the change was abandoned": 2} {
+		p := newMemberPool(newState(newEntry(1, startTime-16_000, 30_000, 0)))
+		addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
+		addEntry(t, p, startTime, newEntry(1, startTime+1, 30_000, heldCapacity), Escalated)
+		changed := newState(newEntry(1, startTime-15_000, 30_000, 1))
+		for range 2 {
+			if !p.IsIncomplete(changed, now) {
+				t.Errorf("%s: complete although the saved change is about to expire", name)
+			}
+			p.ObserveCheckpoint(now, changed, now)
 		}
-		p.ObserveCheckpoint(now, changed, now)
 	}
 }
 
@@ -326,20 +328,6 @@ func TestLateImportHidesNoOverdueRenewal(t *testing.T) {
 		if (flaggedAt != 0) != expected {
 			t.Errorf("maxLease=%d: isIncomplete=%t, although the state can have deleted a record only after that long", maxLease, !expected)
 		}
-	}
-}
-
-func TestLateSaveOfAbandonedChangeKeepsRenewalOverdue(t *testing.T) {
-	p := newMemberPool(newState(newEntry(1, startTime-16_000, 30_000, 0)))
-	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
-	addEntry(t, p, startTime, newEntry(1, startTime+1, 30_000, 2), Escalated)
-	const now = startTime + 6_000
-	abandoned := newState(newEntry(1, startTime-15_000, 30_000, 1))
-	for range 2 {
-		if !p.IsIncomplete(abandoned, now) {
-			t.Error("complete although the saved record, which no held write renews, is about to expire")
-		}
-		p.ObserveCheckpoint(now, abandoned, now)
 	}
 }
 

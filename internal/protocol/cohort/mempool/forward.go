@@ -97,9 +97,11 @@ func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
 // iterateHeldWrites yields each live held write with the time from which it would cause the flag.
 func (p *Pool) iterateHeldWrites(now int64) iter.Seq2[*write, int64] {
 	return func(yield func(*write, int64) bool) {
-		for w, stored := range p.iterateWrites {
-			if w.isHeld() && w.Record.IsLive(now) && !yield(w, max(p.getDeadline(w, w.kind, stored, now), p.recoversAt)) {
-				return
+		for _, r := range p.registrations {
+			for _, w := range r.writes {
+				if w != nil && w.isHeld() && r.log != nil && w.Record.IsLive(now) && !yield(w, max(p.getDeadline(r, r.stored, now), p.recoversAt)) {
+					return
+				}
 			}
 		}
 	}
@@ -129,7 +131,7 @@ func (p *Pool) selectOffered(now int64, isRegular bool) (offered []*write) {
 			urgent = append(urgent, c)
 		case now >= deadline-saveDuration:
 			urgent = append(urgent, c)
-		case isRegular && now >= w.timers[0].startedAt+saveDuration:
+		case isRegular && now >= w.heldAt+saveDuration:
 			others = append(others, c)
 		}
 	}

@@ -85,7 +85,8 @@ type Pool struct {
 	config        Config
 	random        *rand.Rand
 	registrations map[registrationKey]*registration
-	length        int
+	// length is the bytes of the pooled writes, and pooledCount the number of registrations that have one.
+	length, pooledCount int
 	// postponed is ordered by arrival.
 	postponed []Postponed
 
@@ -95,8 +96,6 @@ type Pool struct {
 	certifiedAt int64
 	// getFirstLapse caches findFirstLapse for state.
 	getFirstLapse func() int64
-	// served is ordered by servedAt.
-	served []servedWrite
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// importEndsAt ends the period in which a renewal can seem a first record, because state lacks the stored one.
@@ -133,7 +132,7 @@ func New(config Config) *Pool {
 }
 
 // Len returns the number of (topic, provider) pairs that have a pooled write.
-func (p *Pool) Len() int { return len(p.registrations) }
+func (p *Pool) Len() int { return p.pooledCount }
 
 // Contains reports whether the pool holds entry, whose signatures are therefore valid.
 func (p *Pool) Contains(entry snapshot.Entry) bool {
@@ -173,17 +172,28 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	}
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
-		if w.isHeld() && w.isDue {
+		if w.isHeld() {
 			p.extendRecovery(now + maxEscalationInterval)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
-	p.length -= r.getLength()
+	if w.isHeld() {
+		p.startTimer(r, w)
+	}
+	p.countWrites(r, -1)
 	r.putWrite(w)
-	p.length += r.getLength()
+	p.countWrites(r, 1)
 	p.registrations[getRegistrationKey(entry.Record)] = r
 	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
 	return nil
+}
+
+// countWrites adds the writes of r, multiplied by sign, to the pool's totals.
+func (p *Pool) countWrites(r *registration, sign int) {
+	if length := r.getLength(); length > 0 {
+		p.length += sign * length
+		p.pooledCount += sign
+	}
 }
 
 func checkIssueTime(r record.Record, now int64) error {
@@ -203,7 +213,7 @@ func (p *Pool) NeedsVerification(now int64, entry snapshot.Entry, source Source)
 func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*registration, *write) {
 	r := p.registrations[getRegistrationKey(entry.Record)]
 	if r == nil {
-		r = &registration{stored: findEntry(p.state, entry.Record), mayBeInherited: now < p.importEndsAt}
+		r = &registration{stored: findEntry(p.state, entry.Record)}
 	}
 	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
 		return nil, nil
@@ -216,12 +226,11 @@ func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*re
 }
 
 func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
-	w := &write{Entry: entry, receivedAt: now, queuedAt: now, earliestDeadline: p.getEarliestDeadline(now, entry.Grant)}
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
-	issuedAt := entry.Record.IssuedAt()
-	if source == Escalated && w.kind != kindWithdrawal && now-issuedAt <= p.getSchedule(entry.Record).getMaxArrivalAge() {
-		w.timers = []timer{{issuedAt: issuedAt, startedAt: p.overload.getTimerStart(now)}}
+	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge() {
+		w.heldAt = p.overload.getTimerStart(now)
 	}
 	return w
 }
@@ -237,7 +246,7 @@ func (p *Pool) hasCapacity(w *write) bool {
 func (p *Pool) RemoveProviders(isBanned func(record.PublicKey) bool) {
 	for key, r := range p.registrations {
 		if isBanned(key.provider) {
-			p.length -= r.getLength()
+			p.countWrites(r, -1)
 			delete(p.registrations, key)
 		}
 	}
@@ -249,70 +258,48 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	if timestamp < p.certifiedAt {
 		return
 	}
+	changedAt := p.getChangeTime()
 	p.updateStall(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
 	p.getFirstLapse = sync.OnceValue(func() int64 { return p.findFirstLapse(state, timestamp) })
-	p.served = slices.DeleteFunc(p.served, func(s servedWrite) bool { return timestamp > s.servedAt+2*lockDelay })
 	p.received.rotateGenerations(now)
-	p.length = 0
 	for key, r := range p.registrations {
-		p.refreshRegistration(now, r)
-		length := r.getLength()
-		if length == 0 {
+		p.countWrites(r, -1)
+		p.refreshRegistration(now, r, changedAt)
+		p.countWrites(r, 1)
+		p.expireLog(r)
+		if r.log == nil && r.getLength() == 0 {
 			delete(p.registrations, key)
 		}
-		p.length += length
 	}
 }
 
 // refreshRegistration classifies the writes of r against p.state, and drops those that need no saving.
-func (p *Pool) refreshRegistration(now int64, r *registration) {
-	writes, previous := r.writes, r.stored
+func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) {
+	stored := findEntry(p.state, r.getAnyRecord())
+	isReplaced := stored != nil && !isCovered(stored.Record, r.stored)
+	if isReplaced {
+		if r.log != nil {
+			r.log.overdueIssuedAt = p.findOverdueIssueTime(r, p.certifiedAt)
+		}
+		if r.isChangedBy(stored) {
+			r.changedAt = changedAt
+		}
+		r.stored = stored
+	}
+	writes := r.writes
 	clear(r.writes[:])
 	for _, w := range writes {
-		if w == nil {
+		if w == nil || isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
 			continue
 		}
-		if stored := findEntry(p.state, w.Record); stored != nil && !isCovered(stored.Record, previous) {
-			r.stored = stored
-			p.retainTimers(w, previous)
-			wasOverdue := p.isOverdue(w, previous, p.certifiedAt) && !w.isFirstTimerWithdrawn(stored.Record)
-			p.reclassifyWrite(now, w, stored)
-			w.wasOverdue = wasOverdue && w.isHeld()
+		if isReplaced {
+			w.kind, w.isDue = classifyWrite(w.Entry, stored)
+			w.queuedAt = now
+			w.offerCount = 0
 		}
-		if !isCovered(w.Record, r.stored) && !p.isObsolete(w.Record, now) && (w.isHeld() || p.isCoordinator()) {
-			r.putWrite(w)
-		}
-	}
-}
-
-// servedWrite is a held write as it was before a checkpoint served its provider. A lying coordinator
-// can omit that checkpoint's batch for lockDelay, and have the result signed for as long again.
-type servedWrite struct {
-	write    *write
-	previous *snapshot.Entry
-	servedAt int64
-}
-
-func (p *Pool) retainTimers(w *write, previous *snapshot.Entry) {
-	if w.isHeld() {
-		retained := *w
-		retained.timers = slices.Clone(w.timers)
-		p.served = append(p.served, servedWrite{&retained, previous, p.certifiedAt})
-	}
-}
-
-// reclassifyWrite updates w after the cohort saved another record of its provider.
-func (p *Pool) reclassifyWrite(now int64, w *write, stored *snapshot.Entry) {
-	w.reclassifiedAt = p.getReclassificationTime(w, stored, now)
-	w.heldRenewal = nil
-	w.kind, w.isDue = classifyWrite(w.Entry, stored)
-	w.queuedAt = now
-	w.offerCount = 0
-	// A record that is about to expire ends no timer, or a censor could restart them by saving it late.
-	if stored.Record.IsWithdrawal() || now < p.getLapseTime(stored) {
-		w.timers = slices.DeleteFunc(w.timers, func(t timer) bool { return t.issuedAt <= stored.Record.IssuedAt() })
+		r.putWrite(w)
 	}
 }
 

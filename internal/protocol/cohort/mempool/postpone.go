@@ -35,16 +35,14 @@ func (p *Pool) Postpone(now int64, entry snapshot.Entry) bool {
 	return true
 }
 
-// canPostpone reports whether no flag depends on w before it is verified or, if it is saved by then,
-// while a checkpoint can still lack it. A change can take over the timer of a renewal at any time.
+// canPostpone reports whether the timer of w outlasts its verification in every state, and the certified state
+// leaves the coordinators enough time after that.
 func (p *Pool) canPostpone(now int64, r *registration, w *write) bool {
-	until := now + p.getSaveDuration() + 2*lockDelay
-	isExpiring := func(w *write) bool { return w != nil && !w.Record.IsLive(until) }
-	canBecomeOverdue := r.stored != nil && (w.kind == kindChange || now <= p.getDiscoveryTime())
-	if canBecomeOverdue || isExpiring(w) || slices.ContainsFunc(r.writes[:], isExpiring) {
+	verifiedAt := now + p.getSaveDuration()
+	if w.heldAt <= max(p.recoversAt, p.getDiscoveryTime()) || w.heldAt+min(p.getSchedule(w.Record).getHoldTime(), changeHoldTime) < verifiedAt {
 		return false
 	}
-	return p.getDeadline(w, w.kind, r.stored, now) > until
+	return r.stored == nil || w.kind == kindRenewal && p.getLapseTime(r.stored) > verifiedAt+2*lockDelay
 }
 
 // GetVerificationTime returns when TakePostponed should next be called, if it should.
@@ -90,15 +88,4 @@ func (p *Pool) extractPostponed(isExtracted func(Postponed) bool) (extracted []P
 	clear(p.postponed[len(remaining):])
 	p.postponed = remaining
 	return extracted
-}
-
-// TakeRelated returns, if entry changes a stored record, the postponed escalations of its topic and provider.
-// They must be added first, because a held renewal decides whether a change is held.
-func (p *Pool) TakeRelated(entry snapshot.Entry) []Postponed {
-	stored := findEntry(p.state, entry.Record)
-	if stored == nil || stored.Record.HasSameContent(entry.Record) {
-		return nil
-	}
-	key := getRegistrationKey(entry.Record)
-	return p.extractPostponed(func(e Postponed) bool { return getRegistrationKey(e.Record) == key })
 }

@@ -6,7 +6,7 @@ import "example.com/cohortnet/internal/format/epoch"
 const (
 	// registrationBound is how long a provider can try to register without being listed or flagged.
 	registrationBound = 60_000
-	// EscalationDelay is how long a provider submits a write that is no renewal before it escalates.
+	// EscalationDelay is the longest that a provider submits a write that is no renewal before it escalates.
 	EscalationDelay = 10_000
 	// probeAllowance covers the round trip in which a provider learns that the cohort accepts escalations.
 	probeAllowance = 500
@@ -50,6 +50,12 @@ func (s Schedule) GetRenewalAge(jitter float64) int64 {
 
 // GetRenewalTimeout returns the least time between the submission and the escalation of a renewal.
 func (s Schedule) GetRenewalTimeout() int64 { return min(s.Lease/8, maxRenewalTimeout) }
+
+// GetChangeTimeout returns how long a provider submits a first record or a change before it escalates. The cohort
+// must save such a record before it lapses, so a short lease leaves the provider less time.
+func (s Schedule) GetChangeTimeout() int64 {
+	return min(max(s.Lease-renewalMargin, EscalationDelay/2), EscalationDelay)
+}
 
 // GetEscalationAge returns the age of the saved record at which a provider escalates its renewal. Of the time
 // that the lease leaves beyond the least timeout and the least hold time, the provider gets half, up to

@@ -2,8 +2,6 @@ package mempool
 
 import (
 	"cmp"
-	"math"
-	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -17,8 +15,6 @@ const (
 	changeDueLead = registrationBound + maxReadHorizon
 	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
 	fullChangeInterval = 30_000
-	// maxTimerCount timers cover a hold time with gaps of at most EscalationDelay, however often the content changes.
-	maxTimerCount = 12
 )
 
 // kind relates a write to the stored record of its topic and provider.
@@ -64,18 +60,16 @@ func getRenewalThreshold(stored *snapshot.Entry) int64 {
 	return stored.Record.IssuedAt() + Schedule{Lease: stored.Record.Lease()}.GetDueAge()
 }
 
-func isCovered(r record.Record, stored *snapshot.Entry) bool {
-	return stored != nil && !r.Supersedes(stored.Record)
+// getIssueTime returns 0 if stored is nil.
+func getIssueTime(stored *snapshot.Entry) int64 {
+	if stored == nil {
+		return 0
+	}
+	return stored.Record.IssuedAt()
 }
 
-// timer records that a write with this issue time was escalated to the seat.
-type timer struct{ issuedAt, startedAt int64 }
-
-// heldRenewal has the latest issue time and the first timer of a held renewal.
-type heldRenewal struct {
-	timer
-	// expiresAt ends its lease. It is math.MaxInt64 until the write is known to be a renewal.
-	expiresAt int64
+func isCovered(r record.Record, stored *snapshot.Entry) bool {
+	return stored != nil && !r.Supersedes(stored.Record)
 }
 
 // write is the latest pooled entry of one topic, provider and kind.
@@ -89,33 +83,17 @@ type write struct {
 	// tiebreak is secret, so that coordinators fill their lanes with different writes.
 	tiebreak uint64
 
-	// timers is ordered by start time. It is empty unless the write is held.
-	timers []timer
-	// reclassifiedAt is when a change became a renewal, and so gained a renewal's priority.
-	reclassifiedAt int64
-	// earliestDeadline applies to a first record. It follows from the oldest ticket of the write.
-	earliestDeadline int64
-	// wasOverdue is set if the cohort saved another record of the provider only after the write's deadline.
-	// That record can have other content, which must not give a renewal the hold time of a change.
-	wasOverdue bool
-	// heldRenewal is set for a change whose provider also has a held renewal.
-	heldRenewal *heldRenewal
+	// heldAt is the earliest start of the timers that saving the write ends. It is 0 unless the write is held.
+	heldAt int64
 	// offerCount includes the offers of replaced entries, so replacing a write gains no turn.
 	offerCount int
 }
 
-func (w *write) isHeld() bool { return len(w.timers) > 0 }
-
-// isFirstTimerWithdrawn reports whether saved withdraws the record that started the first timer of w, which is held.
-// The later timers then belong to a new registration, which is not overdue because of the earlier one.
-func (w *write) isFirstTimerWithdrawn(saved record.Record) bool {
-	return saved.IsWithdrawal() && w.timers[0].issuedAt <= saved.IssuedAt()
-}
+func (w *write) isHeld() bool { return w.heldAt != 0 }
 
 func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
 
-// mergeWrite gives w the later of both entries and the timers of both. Saving the later entry
-// satisfies every timer.
+// mergeWrite gives w the later of both entries, which ends the timers of both.
 func (w *write) mergeWrite(other *write) {
 	if other.Record.Supersedes(w.Record) {
 		if other.isDue && !w.isDue {
@@ -125,40 +103,9 @@ func (w *write) mergeWrite(other *write) {
 		w.isDue = other.isDue
 		w.receivedAt = other.receivedAt
 	}
-	w.earliestDeadline = min(w.earliestDeadline, other.earliestDeadline)
-	w.wasOverdue = w.wasOverdue || other.wasOverdue
-	for _, added := range other.timers {
-		w.addTimer(added)
+	if !w.isHeld() || other.isHeld() && other.heldAt < w.heldAt {
+		w.heldAt = other.heldAt
 	}
-}
-
-func (w *write) addTimer(added timer) {
-	if slices.ContainsFunc(w.timers, func(t timer) bool { return t.issuedAt >= added.issuedAt && t.startedAt <= added.startedAt }) {
-		return
-	}
-	w.timers = append(w.timers, added)
-	slices.SortStableFunc(w.timers, func(a, b timer) int { return cmp.Compare(a.startedAt, b.startedAt) })
-	if len(w.timers) > maxTimerCount {
-		index := findRedundantTimer(w.timers)
-		w.timers = slices.Delete(w.timers, index, index+1)
-	}
-}
-
-// findRedundantTimer returns the index of the inner timer whose removal delays a deadline least. A censor can
-// make any timer the first one, by saving the record before it.
-func findRedundantTimer(timers []timer) int {
-	last := len(timers) - 1
-	getGap := func(index int) int64 { return timers[index+1].startedAt - timers[index-1].startedAt }
-	best := 1
-	if timers[best+1].startedAt+maxHoldTime <= timers[last].startedAt {
-		return best // The next timer has expired too.
-	}
-	for index := best + 1; index < last; index++ {
-		if getGap(index) < getGap(best) {
-			best = index
-		}
-	}
-	return best
 }
 
 // registrationKey identifies the records that replace each other.
@@ -176,44 +123,35 @@ func getRegistrationKey(r record.Record) registrationKey {
 type registration struct {
 	// stored is the latest record seen in a certified checkpoint, or nil.
 	stored *snapshot.Entry
-	writes [kindCount]*write
-	// mayBeInherited is set if a nil stored can mean that the seat has yet to import the record.
-	mayBeInherited bool
+	// changedAt is the result of getChangeTime when the content of stored last changed, or 0.
+	changedAt int64
+	writes    [kindCount]*write
+	// log is nil unless the provider has escalated. It outlasts the writes.
+	log *timerLog
 }
 
-// preserveOtherContent keeps the pooled change beside w if either can turn out to be the renewal of
-// an inherited record. It occupies the renewal's element until then, and w takes over its timers.
-func (r *registration) preserveOtherContent(w *write) {
-	change := r.writes[kindChange]
-	if !r.mayBeInherited || r.stored != nil || w.kind != kindChange || change == nil || change.Record.HasSameContent(w.Record) {
-		return
+// isChangedBy reports whether next replaces r.stored with other content.
+func (r *registration) isChangedBy(next *snapshot.Entry) bool {
+	return r.stored == nil || next.Record.Supersedes(r.stored.Record) && !next.Record.HasSameContent(r.stored.Record)
+}
+
+// getAnyRecord returns a record with the topic and the provider of r, which must have a log or a write.
+func (r *registration) getAnyRecord() record.Record {
+	if w := cmp.Or(r.writes[:]...); w != nil {
+		return w.Record
 	}
-	r.writes[kindRenewal], r.writes[kindChange] = change, r.writes[kindRenewal]
-	for _, t := range change.timers {
-		w.addTimer(t)
-	}
+	return r.log.latest
 }
 
 func (r *registration) putWrite(w *write) {
-	r.preserveOtherContent(w)
+	if r.log != nil && w.kind != kindWithdrawal && w.Record.Supersedes(r.log.latest) {
+		r.log.latest = w.Record
+		r.log.endedAt = never
+	}
 	if existing := r.writes[w.kind]; existing != nil {
 		existing.mergeWrite(w)
 	} else {
 		r.writes[w.kind] = w
-	}
-	if renewal, change := r.writes[kindRenewal], r.writes[kindChange]; renewal != nil && change != nil && renewal.isHeld() && renewal.isDue {
-		change.updateHeldRenewal(renewal)
-	}
-}
-
-// updateHeldRenewal keeps a renewal that has expired unsaved, because that has made w overdue.
-func (w *write) updateHeldRenewal(renewal *write) {
-	if w.heldRenewal != nil && w.heldRenewal.expiresAt <= renewal.receivedAt {
-		return
-	}
-	w.heldRenewal = &heldRenewal{timer{renewal.Record.IssuedAt(), max(renewal.timers[0].startedAt, renewal.reclassifiedAt)}, math.MaxInt64}
-	if renewal.kind == kindRenewal {
-		w.heldRenewal.expiresAt = renewal.Record.ExpiresAt()
 	}
 }
 

@@ -154,7 +154,6 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 		if err := q.pool.AdmitEscalation(q.now); err != nil {
 			return err
 		}
-		q.addPostponed(q.pool.TakeRelated(entry))
 		if q.hasInheritance && q.pool.Postpone(q.now, entry) {
 			return nil
 		}
