@@ -16,7 +16,7 @@ var (
 	ErrNotFound = errors.New("provider is not registered")
 	// ErrNotSaved matches every *NotSavedError: a write ended without a receipt.
 	ErrNotSaved = provider.ErrNotSaved
-	// ErrTopicLimit reports that the node has no free topic slot.
+	// ErrTopicLimit reports that the node has no free topic slot, or that Config.BandwidthBudget is too small for its advertisements.
 	ErrTopicLimit = provider.ErrTopicLimit
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly

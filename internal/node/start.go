@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/cohortnet/internal/node/discovery/address"
@@ -145,7 +146,7 @@ func (p *Peer) startProvider() (err error) {
 	p.provider, err = provider.New(provider.Config{
 		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
 		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket,
-		FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
+		FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress, BandwidthBudget: cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget),
 		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
 	})
 	if err == nil {

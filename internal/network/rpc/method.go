@@ -47,9 +47,11 @@ type Method[Request, Response any] struct {
 	MaxRequestLength int
 	// MaxResponseLength is the limit on the response frame. Zero selects defaultMaxResponseLength.
 	MaxResponseLength int
-	// IsWrite makes a shed request count in transport.Statistics.ShedWrites, unless its body starts with ExpendablePrefix.
-	IsWrite          bool
-	ExpendablePrefix string
+	// IsWrite makes a shed request count in transport.Statistics.ShedWrites, if its body starts with WritePrefix.
+	IsWrite     bool
+	WritePrefix string
+	// MinBindingLength is transport.RequestProfile.MinBindingSize. The handler of a binding request must not wait.
+	MinBindingLength int
 	// Class is the priority of the request and the response, on both sides.
 	Class transport.Class
 	// Cost is the handler's typical CPU time, which is billed to the sender's host. Zero selects defaultCost.
@@ -173,5 +175,6 @@ func (m Method[Request, Response]) Handle(mux *Mux, handler func(ctx context.Con
 		return m.EncodeResponse(response), nil
 	}
 	profile := transport.RequestProfile{Class: m.Class, Cost: cmp.Or(m.Cost, defaultCost), MaxSize: headerLength + m.MaxRequestLength, IsExpendable: !m.IsWrite}
-	mux.routes[m.Kind].Store(&route{profile, []byte(m.ExpendablePrefix), serve})
+	profile.MinBindingSize = m.MinBindingLength
+	mux.routes[m.Kind].Store(&route{profile, []byte(m.WritePrefix), serve})
 }

@@ -18,9 +18,9 @@ import (
 const malformedCost = 10 * time.Millisecond
 
 type route struct {
-	profile          transport.RequestProfile
-	expendablePrefix []byte
-	serve            func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
+	profile     transport.RequestProfile
+	writePrefix []byte
+	serve       func(ctx context.Context, from netip.AddrPort, frame []byte) ([]byte, error)
 }
 
 // Mux dispatches the requests of one network by kind. It is safe for concurrent use.
@@ -40,7 +40,7 @@ func (m *Mux) MalformedCount() uint64 { return m.malformedCount.Load() }
 func (m *Mux) GetProfile(prefix []byte) transport.RequestProfile {
 	if found := m.findRoute(prefix); found != nil {
 		profile := found.profile
-		if len(found.expendablePrefix) > 0 && bytes.HasPrefix(prefix[headerLength:], found.expendablePrefix) {
+		if !bytes.HasPrefix(prefix[headerLength:], found.writePrefix) {
 			profile.IsExpendable = true
 		}
 		return profile

@@ -13,6 +13,8 @@ const (
 	// A host above its share of the CPU is refused. During an overload the share shrinks by overloadFactor, except in ClassRound.
 	hostCPUShare, hostCPUBurst = 0.5, 1.0
 	overloadFactor             = 16
+	// The binding requests of a host have a share of their own. Its burst is large, so that only a sustained flood causes a refusal.
+	bindingBurst = 5.0
 	// Above contendedUtilization, a host beyond its share of the egress is served as ClassBackground. With
 	// both accounts, the 32 liars of a default cohort have 80% of a member's capacity.
 	hostEgressShare, hostEgressBurst = 0.0125, 0.07
@@ -55,10 +57,12 @@ func getSource(address netip.AddrPort, isValidated bool) source {
 // account separates a host's writes and rounds from its other requests, so that a download cannot cost it a vote.
 type account struct {
 	source
-	isUrgent bool
+	isUrgent, isBinding bool
 }
 
-func (s source) getAccount(class Class) account { return account{s, class >= ClassControl} }
+func (s source) getAccount(class Class) account {
+	return account{source: s, isUrgent: class >= ClassControl}
+}
 
 // admission decides which requests an endpoint serves. It is safe for concurrent use.
 type admission struct {
@@ -68,6 +72,7 @@ type admission struct {
 
 	hostCPU, hostEgress      *limit.Keyed[account]
 	unvalidated, classEgress *limit.Keyed[Class]
+	bindingCPU               *limit.Keyed[source]
 	notices                  *limit.Keyed[bool]
 	lookupReserve            *limit.Keyed[Class]
 }
@@ -81,6 +86,7 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 		hostEgress:  limit.NewKeyed[account](hostEgressShare, hostEgressBurst, maxHostCount),
 		unvalidated: limit.NewKeyed[Class](unvalidatedShare, unvalidatedBurst, classCount),
 		classEgress: limit.NewKeyed[Class](transferShare, transferBurst, classCount),
+		bindingCPU:  limit.NewKeyed[source](hostCPUShare, bindingBurst, maxHostCount),
 		notices:     limit.NewKeyed[bool](noticeShare, noticeBurst, 2),
 
 		lookupReserve: limit.NewKeyed[Class](lookupShare, lookupBurst, 1),
@@ -92,6 +98,9 @@ func (a *admission) admitRequest(request *requestContext, cost time.Duration) er
 	payer := request.source.getAccount(request.class)
 	if err := a.assignClass(request, request.class); err != nil {
 		return err
+	}
+	if request.isBinding {
+		return a.admitBindingRequest(request, cost)
 	}
 	if request.class != ClassRound && a.waits.isOverloaded(time.Now()) && payer.isValidated {
 		cost *= overloadFactor
@@ -108,12 +117,24 @@ func (a *admission) admitRequest(request *requestContext, cost time.Duration) er
 	}
 }
 
+// admitBindingRequest sheds what exceeds a host's share, because an attacker can have the address of an honest sender.
+func (a *admission) admitBindingRequest(request *requestContext, cost time.Duration) error {
+	switch {
+	case a.bindingCPU.Allow(request.source, cost.Seconds()):
+		request.payer = account{source: request.source, isBinding: true}
+		return nil
+	case request.source.isValidated:
+		return a.shedRequest(request, request.class)
+	}
+	return errNeedsToken
+}
+
 // assignClass gives request class or a lower one, unless the CPU or the egress cannot serve it in time.
 // A write or a round takes effect even without its response, so it never depends on the egress.
 func (a *admission) assignClass(request *requestContext, class Class) (err error) {
 	now := time.Now()
 	if wait := now.Sub(request.arrivedAt); wait > a.waits.getMaxWait(class, now) {
-		a.waits.addSample(wait, class, now)
+		a.recordWait(request, class, now)
 		return a.shedRequest(request, class)
 	}
 	if !request.isOneWay && class < ClassControl {
@@ -123,6 +144,13 @@ func (a *admission) assignClass(request *requestContext, class Class) (err error
 		request.class = class
 	}
 	return err
+}
+
+// recordWait omits the waits that the flood of one host causes only for that host.
+func (a *admission) recordWait(request *requestContext, class Class, now time.Time) {
+	if !request.isExcess {
+		a.waits.addSample(now.Sub(request.arrivedAt), class, now)
+	}
 }
 
 // admitResponse returns the class in which a response of class can be sent to recipient, or an OverloadError.
@@ -172,9 +200,11 @@ func (a *admission) refuseRequest(delay time.Duration) error {
 }
 
 func (a *admission) chargeCPU(request *requestContext, cost time.Duration) {
-	if request.payer.isValidated {
+	switch {
+	case request.isBinding: // A penalty would let a few requests cause a shed write.
+	case request.payer.isValidated:
 		a.hostCPU.Charge(request.payer, cost.Seconds())
-	} else {
+	default:
 		a.unvalidated.Charge(request.class, cost.Seconds())
 	}
 }
@@ -194,15 +224,15 @@ func (a *admission) chargeEgress(payer source, class Class, size int) {
 }
 
 // sendNotice sends a reply without data, unless too many were sent recently. Its loss costs the client a timeout.
-func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) {
+func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) (isSent bool) {
 	entry := outgoing{transmission: notice, to: to, class: ClassControl, isUnvalidated: true}
 	cost := a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds()
 	if a.scheduler.getAdmissionDelay(ClassBackground) == 0 {
 		cost /= idleNoticeFactor
 	}
 	if a.notices.Allow(isValidated, cost) {
-		_ = a.scheduler.sendEntry(&entry)
-	} else {
-		a.scheduler.recordDemand()
+		return a.scheduler.sendEntry(&entry) == nil
 	}
+	a.scheduler.recordDemand()
+	return false
 }

@@ -68,4 +68,7 @@ type RequestProfile struct {
 	MaxSize int
 	// IsExpendable exempts a datagram request of ClassControl from Statistics.ShedWrites.
 	IsExpendable bool
+	// MinBindingSize, unless it is 0, makes a datagram request of at least that size binding if it is not expendable.
+	// Nothing else that its host sends can displace a binding request, and every refusal of one counts in Statistics.ShedWrites.
+	MinBindingSize int
 }

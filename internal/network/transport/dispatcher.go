@@ -11,9 +11,27 @@ const defaultHandlerCount = 2
 
 // handlerQueue holds the admitted exchanges of one class.
 type handlerQueue struct {
-	waiting fifo[*exchange]
+	// excess is served while waiting is empty.
+	waiting, excess fifo[*exchange]
 	// activeCount is the number of handlers that run and have not started to wait for their context.
 	activeCount int
+}
+
+func (q *handlerQueue) isEmpty() bool { return q.waiting.isEmpty() && q.excess.isEmpty() }
+
+func (q *handlerQueue) pushExchange(x *exchange) {
+	if x.context.isExcess {
+		q.excess.pushItem(x)
+	} else {
+		q.waiting.pushItem(x)
+	}
+}
+
+func (q *handlerQueue) popExchange() *exchange {
+	if q.waiting.isEmpty() {
+		return q.excess.popItem()
+	}
+	return q.waiting.popItem()
 }
 
 // dispatcher runs admitted exchanges in order of class, a few of each class at a time. A backlog
@@ -34,14 +52,14 @@ func (d *dispatcher) addExchange(x *exchange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	x.context.dispatcher = d
-	d.queues[x.context.class.getIndex()].waiting.pushItem(x)
+	d.queues[x.context.class.getIndex()].pushExchange(x)
 	d.startWorker()
 }
 
 // findReadyQueue returns the queue from which the next handler starts, or nil. It requires d.mutex.
 func (d *dispatcher) findReadyQueue() *handlerQueue {
 	for index := classCount - 1; index >= 0; index-- {
-		if queue := &d.queues[index]; !queue.waiting.isEmpty() && queue.activeCount < d.maxActiveCount {
+		if queue := &d.queues[index]; !queue.isEmpty() && queue.activeCount < d.maxActiveCount {
 			return queue
 		}
 	}
@@ -76,7 +94,7 @@ func (d *dispatcher) takeExchange(previous *exchange) *exchange {
 	if queue == nil {
 		return nil
 	}
-	x := queue.waiting.popItem()
+	x := queue.popExchange()
 	x.context.activeQueue = queue
 	queue.activeCount++
 	d.startWorker()

@@ -21,7 +21,10 @@ type requestContext struct {
 	class        Class
 	isOneWay     bool
 	isExpendable bool
-	arrivedAt    time.Time
+	isBinding    bool
+	// isExcess is set if a binding request exceeds its host's share of the backlog. It then waits for the rest of its class.
+	isExcess  bool
+	arrivedAt time.Time
 
 	dispatcher *dispatcher // Nil for a stream.
 	// activeQueue is the queue in which the handler counts as active, if any.
@@ -63,7 +66,7 @@ func LowerClass(ctx context.Context, class Class) error {
 }
 
 // Charge bills the sender of the request of a handler's context for CPU time beyond the request's
-// profile. Only the handler's goroutine may call it.
+// profile, unless the request is binding. Only the handler's goroutine may call it.
 func Charge(ctx context.Context, cost time.Duration) {
 	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
 		request.admission.chargeCPU(request, cost)

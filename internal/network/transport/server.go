@@ -12,8 +12,8 @@ import (
 const (
 	// maxRequestMemory bounds the requests in progress, for datagrams and for streams each.
 	maxRequestMemory = 128 << 20
-	// handlerMemory estimates the stack of a handler.
-	handlerMemory = 16 << 10
+	// handlerMemory estimates the stack of a handler. A binding request needs only exchangeMemory, because its handler does not wait.
+	handlerMemory, exchangeMemory = 16 << 10, 1 << 10
 	// maxWriteBacklog bounds the CPU time of the waiting requests of ClassControl, per handler. A few hosts
 	// then cannot make the writes of others wait until they are shed.
 	maxWriteBacklog = 500 * time.Millisecond
@@ -104,7 +104,8 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 		return
 	}
 	x.context = s.endpoint.makeRequestContext(getSource(x.route.Remote, x.isValidated), profile.Class, x.isOneWay, arrivedAt)
-	x.context.isExpendable = profile.IsExpendable
+	x.context.isExpendable = profile.IsExpendable || len(x.request) < profile.MinBindingSize
+	x.context.isBinding = profile.MinBindingSize > 0 && !x.context.isExpendable
 	switch err := s.endpoint.admission.admitRequest(&x.context, profile.Cost); {
 	case errors.Is(err, errNeedsToken):
 	case err != nil:
@@ -113,7 +114,7 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 		x.state = stateRunning
 		s.dispatcher.addExchange(x)
 	case !x.isValidated:
-	case s.memory.GetHeldAmount(x.context.payer) > 0:
+	case s.memory.GetHeldAmount(x.context.payer) > 0 && !x.context.isBinding:
 		x.rejectRequest(s.endpoint.admission.refuseRequest(0))
 	default:
 		x.rejectRequest(s.endpoint.admission.shedRequest(&x.context, profile.Class))
@@ -122,17 +123,30 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 
 // reserveResources reports whether x fits its payer's share of the memory and of the backlog.
 func (s *datagramServer) reserveResources(x *exchange, profile *RequestProfile) bool {
-	if !s.memory.TryAcquire(x.context.payer, handlerMemory+len(x.request)) {
+	if !s.memory.TryAcquire(x.context.payer, estimateMemory(x)) {
 		return false
 	}
 	if profile.Class == ClassControl {
 		x.backlogCost = int(profile.Cost.Microseconds())
 	}
-	if x.backlogCost > 0 && !s.writeBacklog.TryAcquire(x.context.payer, x.backlogCost) {
-		s.memory.Release(x.context.payer, handlerMemory+len(x.request))
+	switch {
+	case x.backlogCost == 0 || s.writeBacklog.TryAcquire(x.context.payer, x.backlogCost):
+	case x.context.isBinding && x.isValidated && s.writeBacklog.GetHeldAmount(x.context.payer) > 0:
+		x.backlogCost = 0
+		x.context.isExcess = true
+	default:
+		s.memory.Release(x.context.payer, estimateMemory(x))
 		return false
 	}
 	return true
+}
+
+// estimateMemory returns the bytes that x needs until its handler returns.
+func estimateMemory(x *exchange) int {
+	if x.context.isBinding {
+		return exchangeMemory + len(x.request)
+	}
+	return handlerMemory + len(x.request)
 }
 
 // admitResponse applies the egress limits to a response whose request was exempt from them, or anonymous. It requires s.mutex.
@@ -150,11 +164,10 @@ func (s *datagramServer) serveExchange(x *exchange) {
 	admission := s.endpoint.admission
 	err := admission.assignClass(&x.context, x.context.class)
 	if err == nil {
-		now := time.Now()
-		admission.waits.addSample(now.Sub(x.context.arrivedAt), x.context.class, now)
+		admission.recordWait(&x.context, x.context.class, time.Now())
 		response = s.endpoint.config.Handler(&x.context, x.route.Remote, x.request)
 	}
-	s.memory.Release(x.context.payer, handlerMemory+len(x.request))
+	s.memory.Release(x.context.payer, estimateMemory(x))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -191,7 +204,9 @@ func (s *datagramServer) sendReply(x *exchange) {
 		return
 	}
 	if reply.kind != kindResponse {
-		endpoint.admission.sendNotice(reply, x.route, x.isValidated)
+		if !endpoint.admission.sendNotice(reply, x.route, x.isValidated) && x.state == stateDeferred && x.context.isBinding {
+			endpoint.counters.shedWrites.Add(1) // Without a token, its sender cannot get it admitted.
+		}
 		return
 	}
 	entry := outgoing{transmission: reply, to: x.route, class: x.responseClass, isUnvalidated: !x.isValidated, isQueued: &x.isQueued}

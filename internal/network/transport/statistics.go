@@ -15,7 +15,8 @@ type Statistics struct {
 	Retransmissions uint64 `json:"retransmissions"`
 	// Overloads counts the requests, connections and transmissions that a local limit rejected.
 	Overloads uint64 `json:"overloads"`
-	// ShedWrites counts the requests of ClassControl that were not handled for lack of CPU time or memory, through no fault of their sender.
+	// ShedWrites counts the requests of ClassControl that were not handled for lack of CPU time or memory, through no fault of their sender,
+	// and all binding requests that were not.
 	// During a sustained overflow of the receive buffer, each run of dropped datagrams counts as one.
 	ShedWrites uint64 `json:"shed_writes"`
 	// Dials counts outbound QUIC handshakes.

@@ -40,14 +40,16 @@ type censoringCohort struct {
 	pools     map[int]*mempool.Pool
 	state     entryState
 	linkDelay int64
-	isStalled bool
-	events    map[int64][]func()
+	// clockOffset is the provider's time minus now.
+	clockOffset int64
+	isStalled   bool
+	events      map[int64][]func()
 }
 
 func newCensoringCohort(template *harness, liarCount int, linkDelay int64) *censoringCohort {
 	h := *template
 	config := h.config
-	config.Uplink = NewUplinkLimiter()
+	config.Uplink = NewUplink(8 * uplinkBytesPerSecond)
 	h.Registration = New(config)
 	h.ticket = template.ticket
 	c := &censoringCohort{harness: &h, pools: map[int]*mempool.Pool{}, linkDelay: linkDelay, events: map[int64][]func(){}}
@@ -83,7 +85,7 @@ func (c *censoringCohort) runFor(duration int64) (completeTimestamps []int64) {
 		for _, handleEvent := range c.events[c.now] {
 			handleEvent()
 		}
-		out := c.Advance(c.now)
+		out := c.Advance(c.now + c.clockOffset)
 		c.signed = append(c.signed, out.Signed...)
 		for _, call := range out.Calls {
 			c.sendMessage(func() { c.deliverCall(call) })

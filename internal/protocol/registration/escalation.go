@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
@@ -13,11 +11,6 @@ import (
 )
 
 const (
-	// uplinkBytesPerSecond is half of a 2 Mbit/s uplink. A typical record reaches 160 members in one burst.
-	uplinkBytesPerSecond = 125_000
-	uplinkBurstLength    = 100_000
-	// callOverhead is the bytes of a datagram besides its record and ticket.
-	callOverhead = 100
 	// pacingInterval is the time, in ms, after which an escalation that exhausted the uplink continues.
 	pacingInterval = 50
 	// Each pass starts with mempool.ProbeCount calls, and makes callsPerAck more for each
@@ -27,13 +20,8 @@ const (
 	firstPassRetransmissionDelay = 700
 )
 
-// NewUplinkLimiter returns the limiter, in bytes, for the escalations of one provider.
-func NewUplinkLimiter() *rate.Limiter {
-	return rate.NewLimiter(uplinkBytesPerSecond, uplinkBurstLength)
-}
-
-// escalation sends one record to the members of one cohort until a quorum has acknowledged it. Every
-// quorum that signs a checkpoint then includes an honest member that holds the record.
+// escalation sends one record to the members of one cohort until a quorum has acknowledged it. It also
+// finishes that pass, because a member's flag can depend on its timers for several records.
 type escalation struct {
 	destination
 	// unacknowledged is a queue of seat indexes. Its first unsentCount have no call in the current pass.
@@ -89,7 +77,7 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	} else if e.needsRestart {
 		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)))
 	}
-	if e.hasQuorum() {
+	if e.hasQuorum() && e.unsentCount == 0 {
 		return
 	}
 	if now >= e.getRetryTime() {
@@ -106,7 +94,8 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if e.passCount == 1 {
 		retransmissionDelay = firstPassRetransmissionDelay
 	}
-	e.addCalls(escalated, e.takeRecipients(now, r.config.Uplink, out), retransmissionDelay, out)
+	isUrgent := (r.renewal == nil || w == r.renewal) && !r.owners.isPredecessor(e.owner)
+	e.addCalls(escalated, e.takeRecipients(now, r.config.Uplink, isUrgent, out), retransmissionDelay, out)
 	out.addDeadline(e.getRetryTime())
 }
 
@@ -138,6 +127,9 @@ func (e *escalation) startPass(now int64) {
 // getRetryTime returns when the next pass starts. If the cohort has accepted nothing for as long as a stall,
 // either the provider is disconnected, or the members will flag for longer than mempool.MaxProbeInterval.
 func (e *escalation) getRetryTime() int64 {
+	if e.hasQuorum() {
+		return Never
+	}
 	if e.isStalled() {
 		return max(e.retryAt, e.passStartedAt+mempool.MaxProbeInterval)
 	}
@@ -158,10 +150,10 @@ func (e *escalation) countAcks() int {
 func (e *escalation) hasQuorum() bool { return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() }
 
 // takeRecipients returns the seats that the pass and uplink allow to be called at now.
-func (e *escalation) takeRecipients(now int64, uplink *rate.Limiter, out *Output) (seatIndexes []int) {
-	length := len(e.entry.Record.Bytes()) + len(e.entry.Ticket) + callOverhead
+func (e *escalation) takeRecipients(now int64, uplink *Uplink, isUrgent bool, out *Output) (seatIndexes []int) {
+	length := len(e.entry.Record.Bytes()) + len(e.entry.Ticket)
 	for e.unsentCount > 0 && e.allowedCount > 0 {
-		if !uplink.AllowN(time.UnixMilli(now), length) {
+		if !uplink.allowCall(now, length, isUrgent) {
 			e.retryAt = max(e.retryAt, now+e.backoff.Initial.Milliseconds())
 			out.addDeadline(now + pacingInterval)
 			break

@@ -1,18 +1,16 @@
 package registration
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
-const (
-	// maxPredecessorCount bounds the cohorts that one write is escalated to.
-	maxPredecessorCount = 2
-	// traceLead is the time, in ms, to fetch a predecessor's header and descriptor before an escalation.
-	traceLead = 2_000
-)
+// maxTraceLead is the time, in ms, to fetch the predecessors' headers and descriptors before an escalation.
+const maxTraceLead = 5_000
 
 // predecessor is a replaced owner. Members that missed the header still certify snapshots,
 // and flag them only if the provider escalates to them too.
@@ -26,45 +24,61 @@ type predecessor struct {
 type ownerHistory struct {
 	active       *owner
 	predecessors []predecessor
-	// previousID is the owner that the registration used before active.
-	previousID epoch.CohortID
-	// tracedGeneration is that of the latest owner whose direct predecessor is listed or has stopped.
-	tracedGeneration uint64
+	// The owners before firstGeneration have stopped.
+	firstGeneration uint64
+	// isTraced has the generation of each later owner that is known. Its value is set once that owner's direct predecessor is too.
+	isTraced map[uint64]bool
 }
 
 // setActive records the current owner, and forgets the predecessors that have expired by now.
 func (h *ownerHistory) setActive(now int64, active *owner) {
 	h.predecessors = slices.DeleteFunc(h.predecessors, func(p predecessor) bool { return now >= p.header.FindCohortInfo(p.id).ExpiresAt })
-	if h.active != nil && (active == nil || active.id != h.active.id) && len(h.predecessors) < maxPredecessorCount {
+	if h.active != nil && (active == nil || active.id != h.active.id) {
 		h.addPredecessor(h.active)
-		h.previousID = h.active.id
 	}
 	h.predecessors = slices.DeleteFunc(h.predecessors, func(p predecessor) bool { return active != nil && p.id == active.id })
 	h.active = active
+	if active != nil && !h.isKnown(active.id) {
+		h.isTraced[active.id.Generation] = false
+	}
+}
+
+func (h *ownerHistory) isKnown(id epoch.CohortID) bool {
+	_, found := h.isTraced[id.Generation]
+	return found
+}
+
+func (h *ownerHistory) isPredecessor(o *owner) bool {
+	return slices.ContainsFunc(h.predecessors, func(p predecessor) bool { return p.id == o.id })
 }
 
 func (h *ownerHistory) addPredecessor(replaced *owner) {
 	h.predecessors = append(h.predecessors, predecessor{replaced, certificate.NewBitmap(len(replaced.cohort.Members))})
 }
 
-// tracePredecessor adds the cohort that the active owner replaced, even if the registration never used it.
-func (r *Registration) tracePredecessor(now int64) {
+// tracePredecessors adds every earlier owner that has not provably stopped, even if the registration never used it.
+func (r *Registration) tracePredecessors(now int64) {
 	h, directory := &r.owners, r.config.Directory
-	if h.active == nil || h.active.id.Generation <= max(h.tracedGeneration, 1) || len(h.predecessors) == maxPredecessorCount {
-		return
-	}
-	header := directory.FindHeader(h.active.id.Generation - 1)
-	if header == nil {
-		return
-	}
-	if id := r.findOwnerID(header); id != h.previousID && now < header.FindCohortInfo(id).ExpiresAt {
-		cohort := directory.FindCohort(id)
-		if cohort == nil {
-			return
+	for pending := slices.Sorted(maps.Keys(h.isTraced)); len(pending) > 0; pending = pending[1:] {
+		generation := pending[0]
+		if h.isTraced[generation] || generation <= max(h.firstGeneration, 1) {
+			continue
 		}
-		h.addPredecessor(&owner{id, header, cohort})
+		header := directory.FindHeader(generation - 1)
+		if header == nil {
+			continue
+		}
+		if id := r.findOwnerID(header); !h.isKnown(id) && now < header.FindCohortInfo(id).ExpiresAt {
+			cohort := directory.FindCohort(id)
+			if cohort == nil {
+				continue
+			}
+			h.addPredecessor(&owner{id, header, cohort})
+			h.isTraced[id.Generation] = false
+			pending = append(pending, id.Generation)
+		}
+		h.isTraced[generation] = true
 	}
-	h.tracedGeneration = h.active.id.Generation
 }
 
 // recordInformedSeat forgets the recipient's cohort once a quorum of it knows that it was replaced.
@@ -82,8 +96,17 @@ func (h *ownerHistory) recordInformedSeat(call Call) {
 
 // recordReceipt forgets the cohorts before signer, which issues receipts only after they have stopped.
 func (h *ownerHistory) recordReceipt(signer *owner) {
-	h.tracedGeneration = max(h.tracedGeneration, signer.id.Generation)
+	h.firstGeneration = max(h.firstGeneration, signer.id.Generation)
+	maps.DeleteFunc(h.isTraced, func(generation uint64, _ bool) bool { return generation < h.firstGeneration })
 	h.predecessors = slices.DeleteFunc(h.predecessors, func(p predecessor) bool { return p.id.Generation < signer.id.Generation })
+}
+
+// applyCertificate acts like recordReceipt if signed, which can be nil, proves that signer issues receipts.
+func (h *ownerHistory) applyCertificate(signer *owner, signed *snapshot.Certificate) {
+	if signed != nil && signer.id.Generation > max(h.firstGeneration, 1) && signed.Checkpoint.Kind == snapshot.KindState &&
+		signed.Checkpoint.Cohort == signer.id && signed.Verify(signer.header, signer.cohort) == nil {
+		h.recordReceipt(signer)
+	}
 }
 
 func (h *ownerHistory) listPredecessors() (owners []*owner) {

@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 func TestWriteIsEscalatedToReplacedCohortUntilAQuorumKnowsTheHeader(t *testing.T) {
@@ -35,14 +36,40 @@ func TestWriteIsEscalatedToReplacedCohortUntilAQuorumKnowsTheHeader(t *testing.T
 	}
 }
 
-// The replaced cohort missed the header and still certifies snapshots. The provider starts after the handover.
+// The replaced cohort missed the header and still certifies snapshots. The provider starts after the handovers.
 func TestNewProviderIsFlaggedByCohortThatMissedItsReplacement(t *testing.T) {
-	c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
-	c.directory.latest = c.directory.AddGeneration(c.now, endTime, nil, c.peers)
-	c.runFor(1_000)
-	c.requestLease(300_000)
-	c.runFor(60_000)
-	if complete := c.runFor(60_000); len(complete) > 0 {
-		t.Errorf("%d complete checkpoints lack the provider", len(complete))
+	for _, handoverCount := range []int{1, 2, 12} {
+		c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
+		for range handoverCount {
+			c.directory.latest = c.directory.AddGeneration(c.now, endTime, nil, c.peers)
+			c.runFor(1_000)
+		}
+		c.requestLease(300_000)
+		c.runFor(60_000)
+		if complete := c.runFor(60_000); len(complete) > 0 {
+			t.Errorf("handoverCount=%d: %d complete checkpoints lack the provider", handoverCount, len(complete))
+		}
+	}
+}
+
+func TestOnlyValidCertificateOfReceiptKindSparesPredecessors(t *testing.T) {
+	for name, test := range map[string]struct {
+		signedKind, sentKind snapshot.Kind
+		isSpared             bool
+	}{
+		"valid":       {snapshot.KindState, snapshot.KindState, true},
+		"provisional": {snapshot.KindProvisional, snapshot.KindProvisional, false},
+		"forged":      {snapshot.KindProvisional, snapshot.KindState, false},
+	} {
+		h := newHarness(t, 4)
+		h.directory.latest = h.directory.AddGeneration(startTime, endTime, nil, h.peers)
+		h.requestContent(record.Content{ExpiresAt: 300_000})
+		signed := h.signCheckpoint(snapshot.Checkpoint{Cohort: h.calls[0].owner.id, Timestamp: h.now, Kind: test.signedKind})
+		signed.Checkpoint.Kind = test.sentKind
+		_ = h.HandleResponse(h.calls[0].Call, &message.SubmitResponse{Certificate: signed}, nil)
+		h.runUntil(startTime + 20_000)
+		if isCalled := slices.ContainsFunc(h.calls, func(call sentCall) bool { return call.owner.id.Generation == 1 }); isCalled == test.isSpared {
+			t.Errorf("%s: isCalled=%t", name, isCalled)
+		}
 	}
 }

@@ -16,8 +16,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -44,8 +42,8 @@ type Config struct {
 	Key       ed25519.PrivateKey
 	Topic     record.TopicID
 	Directory Directory
-	// Uplink is the result of NewUplinkLimiter. All registrations of a provider share it.
-	Uplink *rate.Limiter
+	// Uplink is shared by all registrations of a provider.
+	Uplink *Uplink
 	Seed   uint64
 }
 
@@ -116,7 +114,9 @@ type Registration struct {
 
 // New returns a registration without content.
 func New(config Config) *Registration {
-	return &Registration{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), status: Status{RenewsAt: Never}}
+	return &Registration{
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), owners: ownerHistory{isTraced: map[uint64]bool{}}, status: Status{RenewsAt: Never},
+	}
 }
 
 // SetContent makes r save a new record with content, and renew it. The lease is content.ExpiresAt
@@ -296,7 +296,8 @@ func (r *Registration) getSigningTime(w *write) int64 {
 	signsAt := signed.IssuedAt() + schedule.GetSigningInterval()
 	if index := slices.IndexFunc(r.unrenewed, signed.HasSameContent); index >= 0 {
 		// A running escalation needs the margin to start again with the new record.
-		signsAt = min(signsAt, r.unrenewed[index].IssuedAt()+schedule.GetEscalationAge()-schedule.GetRenewalTimeout()/2)
+		age := schedule.GetEscalationAge() - min(schedule.GetRenewalTimeout()/2+r.config.Uplink.getLead(), schedule.GetRenewalTimeout())
+		signsAt = min(signsAt, r.unrenewed[index].IssuedAt()+age)
 	}
 	if signed.IssuedAt() < r.status.RenewsAt {
 		return min(signsAt, r.status.RenewsAt)
@@ -360,10 +361,10 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 		r.submitWrite(now, w, active, out)
 	}
 	escalatesAt := r.getEscalationTime(w)
-	if tracesAt := escalatesAt - traceLead; now < tracesAt {
+	if tracesAt := escalatesAt - min((escalatesAt-w.startedAt)/2, maxTraceLead); now < tracesAt {
 		out.addDeadline(tracesAt)
 	} else {
-		r.tracePredecessor(now)
+		r.tracePredecessors(now)
 	}
 	if now < escalatesAt {
 		w.escalations = nil
@@ -391,6 +392,11 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 	if w.entry.Record.IsWithdrawal() {
 		return Never // Members hold no withdrawals.
 	}
+	return r.getScheduledTime(w) - r.config.Uplink.getLead()
+}
+
+// getScheduledTime returns the time of the escalation of w on which the members' timers rely.
+func (r *Registration) getScheduledTime(w *write) int64 {
 	schedule := r.getSchedule(w.entry.Record)
 	timesOutAt := w.startedAt + schedule.GetChangeTimeout()
 	if !r.isRenewal(w) {

@@ -18,6 +18,8 @@ const (
 	startTime = 1_000_000
 	endTime   = 100 * startTime
 	roundTrip = 100
+	// uplinkBytesPerSecond protects one topic with a small record.
+	uplinkBytesPerSecond = 125_000
 )
 
 type testDirectory struct {
@@ -51,7 +53,7 @@ func newHarness(t *testing.T, seatCount int) *harness {
 	h.directory.Network = record.NetworkID{}
 	h.directory.latest = h.directory.AddGeneration(0, endTime, nil, h.peers)
 	h.Registration = New(Config{
-		Genesis: &epoch.Genesis{Parameters: epoch.DefaultParameters()}, Key: fixture.DeriveKey("provider", 0), Directory: h.directory, Uplink: NewUplinkLimiter(),
+		Genesis: &epoch.Genesis{Parameters: epoch.DefaultParameters()}, Key: fixture.DeriveKey("provider", 0), Directory: h.directory, Uplink: NewUplink(8 * uplinkBytesPerSecond),
 	})
 	h.SetTicket(h.issueTicket(endTime, 30))
 	return h
@@ -110,16 +112,21 @@ func (h *harness) answerCall(submitted, saved record.Record) error {
 	call := h.calls[slices.IndexFunc(h.calls, func(call sentCall) bool { return call.record.IssuedAt() == submitted.IssuedAt() })]
 	entry, layout := snapshot.Entry{Record: saved}, &call.owner.header.Layout
 	state := snapshot.State{}.Merge(snapshot.Scope{Parameters: &h.config.Genesis.Parameters, Header: call.owner.header}, []snapshot.Entry{entry}, h.now)
-	signed := &snapshot.Certificate{Checkpoint: snapshot.Checkpoint{Cohort: call.owner.id, Timestamp: h.now, Root: state.Root()}}
-	digest := signed.Checkpoint.ComputeVoteDigest(h.directory.Network, false)
-	collector := certificate.NewCollector(call.owner.cohort.Keys, digest[:])
+	signed := h.signCheckpoint(snapshot.Checkpoint{Cohort: call.owner.id, Timestamp: h.now, Root: state.Root()})
+	shard := layout.FindShard(saved.Topic(), entry.ComputePosition())
+	receipt := &snapshot.Receipt{Index: *state.Prove(signed, shard), Key: state.GetShard(shard).ProveKey(entry.ComputePosition())}
+	return h.HandleResponse(call.Call, &message.SubmitResponse{Receipt: receipt}, nil)
+}
+
+func (h *harness) signCheckpoint(checkpoint snapshot.Checkpoint) *snapshot.Certificate {
+	signed := &snapshot.Certificate{Checkpoint: checkpoint}
+	digest := checkpoint.ComputeVoteDigest(h.directory.Network, false)
+	collector := certificate.NewCollector(h.directory.FindCohort(checkpoint.Cohort).Keys, digest[:])
 	for seatIndex, peer := range h.peers {
 		collector.Add(seatIndex, peer.SeatKey.Sign(digest[:]))
 	}
 	signed.Multisignature, _ = collector.Aggregate()
-	shard := layout.FindShard(saved.Topic(), entry.ComputePosition())
-	receipt := &snapshot.Receipt{Index: *state.Prove(signed, shard), Key: state.GetShard(shard).ProveKey(entry.ComputePosition())}
-	return h.HandleResponse(call.Call, &message.SubmitResponse{Receipt: receipt}, nil)
+	return signed
 }
 
 func (h *harness) saveLatestRecord() {

@@ -84,6 +84,7 @@ func (r *Registration) checkResponse(call Call, response *message.SubmitResponse
 	case call.Request.IsEscalated:
 		return nil
 	}
+	r.owners.applyCertificate(call.owner, response.Certificate)
 	r.status.AckCount = min(max(response.AckCount, 0), call.owner.cohort.Keys.QuorumSize()-1)
 	return errNoReceipt
 }

@@ -82,7 +82,7 @@ func (s *simulation) addProvider(topic record.TopicID) *provider {
 	p.history = s.monitor.addHistory(fmt.Sprint("provider=", p.index), p.key, topic)
 	p.resolver = newResolver(s, p.endpoint, 0, p.advance)
 	p.registration = registration.New(registration.Config{
-		Genesis: s.genesis, Key: p.key, Topic: topic, Directory: p.resolver, Uplink: registration.NewUplinkLimiter(), Seed: s.random.Uint64(),
+		Genesis: s.genesis, Key: p.key, Topic: topic, Directory: p.resolver, Uplink: registration.NewUplink(escalationBitRate), Seed: s.random.Uint64(),
 	})
 	s.providers = append(s.providers, p)
 	p.checkIn()
@@ -242,3 +242,6 @@ func (p *provider) recordConfirmation(confirmation *registration.Confirmation) {
 		s.directory.releaseTicket(p.key, p.history.topic)
 	}
 }
+
+// escalationBitRate is the default bandwidth budget of a node.
+const escalationBitRate = 5_000_000

@@ -39,6 +39,8 @@ type intent struct {
 	Advertisement *Advertisement
 
 	topicID record.TopicID
+	// recordLength is that of the longest record for Advertisement.
+	recordLength int
 }
 
 // validate returns a deep copy of i with defaults applied, if a record can be built from it.
@@ -55,10 +57,11 @@ func (i *intent) validate(parameters *epoch.Parameters) (*intent, error) {
 	// The throwaway key ensures that no record of the provider exists without an Event.
 	throwawayKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	longestAddress := netip.MustParseAddrPort("[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535")
-	if _, err := record.Sign(throwawayKey, i.buildContent(longestAddress)); err != nil {
+	longest, err := record.Sign(throwawayKey, i.buildContent(longestAddress))
+	if err != nil {
 		return nil, err
 	}
-	validated := &intent{topicID: topicID}
+	validated := &intent{topicID: topicID, recordLength: len(longest.Bytes())}
 	if err := codec.Decode(codec.Encode(i), validated); err != nil {
 		return nil, err
 	}

@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -36,7 +34,7 @@ var (
 	ErrNotSaved = errors.New("registration is not saved")
 	// ErrInvalidArgument reports a malformed topic or advertisement. Do not retry.
 	ErrInvalidArgument = errors.New("invalid registration")
-	// ErrTopicLimit reports that the provider has no free topic slot.
+	// ErrTopicLimit reports that the provider has no free topic slot, or too little bandwidth for the advertisement.
 	ErrTopicLimit = enrollment.ErrTopicLimit
 	// ErrClosed reports a call that was made after Close, or interrupted by it.
 	ErrClosed = errors.New("provider is closed")
@@ -79,6 +77,8 @@ type Config struct {
 	Client   *rpc.Client
 	Resolver *resolver.Resolver
 	Clock    *clock.Clock
+	// BandwidthBudget, in bit/s, paces the escalations, and so limits the number of topics.
+	BandwidthBudget int
 	// RequestTicket and ReleaseTicket are the methods of enrollment.Client.
 	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
@@ -96,15 +96,16 @@ type Config struct {
 
 // Provider is safe for concurrent use. It has one worker per topic.
 type Provider struct {
-	config    Config
-	store     store
-	directory *directoryCache
-	uplink    *rate.Limiter
-	startedAt time.Time
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	tasks     sync.WaitGroup
-	counters  counters
+	config       Config
+	store        store
+	directory    *directoryCache
+	uplink       *registration.Uplink
+	ticketLength int
+	startedAt    time.Time
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	tasks        sync.WaitGroup
+	counters     counters
 	// releaseCount is the number of topic slots that are being released.
 	releaseCount atomic.Int64
 
@@ -123,12 +124,13 @@ func New(config Config) (*Provider, error) {
 		config.OnWrite = func(Event) {}
 	}
 	p := &Provider{
-		config:     config,
-		store:      store{config.FS, config.Directory, config.Logger},
-		uplink:     registration.NewUplinkLimiter(),
-		startedAt:  time.Now(),
-		operations: map[record.TopicID]*operation{},
-		workers:    map[record.TopicID]*worker{},
+		config:       config,
+		store:        store{config.FS, config.Directory, config.Logger},
+		uplink:       registration.NewUplink(config.BandwidthBudget),
+		ticketLength: computeTicketLength(len(config.Genesis.Authorities)),
+		startedAt:    time.Now(),
+		operations:   map[record.TopicID]*operation{},
+		workers:      map[record.TopicID]*worker{},
 	}
 	p.directory = &directoryCache{provider: p}
 	intents, err := p.store.loadIntents(p.getParameters())
@@ -140,6 +142,11 @@ func New(config Config) (*Provider, error) {
 		resumed := newOperation(stored)
 		resumed.isResumed = true
 		p.startOperation(resumed)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.checkPassLength(p.sumPassLengths()); err != nil {
+		config.Logger.Error("complete lookups can lack this node while its topics are censored", "error", err)
 	}
 	return p, nil
 }
@@ -224,6 +231,9 @@ func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	case current != nil && !current.isDone() && !current.isResumed && current.intent.equals(next):
 		return current, nil
 	}
+	if err := p.checkBandwidth(next); err != nil {
+		return nil, err
+	}
 	stored := storedIntent{Intent: next, Since: p.config.Clock.Now().UnixMilli()}
 	if next.isWithdrawal() {
 		p.store.saveWithdrawal(stored)
@@ -245,6 +255,7 @@ func (p *Provider) startOperation(next *operation) {
 		previous.finish(errSuperseded)
 	}
 	p.operations[topic] = next
+	p.uplink.SetPassLength(p.sumPassLengths())
 	if p.workers[topic] == nil {
 		p.workers[topic] = newWorker(p, topic)
 		p.tasks.Go(p.workers[topic].run)

@@ -242,3 +242,21 @@ func checkWithdrawalOnFullDisk(s *subject) {
 		s.t.Errorf("registrations=%+v after a restart", registrations)
 	}
 }
+
+func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{})
+	peer := network.AddPeer(func(config *node.Config) { config.Mode, config.BandwidthBudget = node.ModeClient, 35_000 })
+	advertiseTopic := func(topic string, payloadLength int, expected error) {
+		t.Helper()
+		if _, err := peer.Advertise(t.Context(), topic, provider.Advertisement{Payload: make([]byte, payloadLength)}); !errors.Is(err, expected) {
+			t.Fatalf("topic=%q, payloadLength=%d: err=%v, expected %v", topic, payloadLength, err, expected)
+		}
+	}
+	advertiseTopic("first", 0, nil)
+	advertiseTopic("first", record.MaxPayloadLength, provider.ErrTopicLimit)
+	advertiseTopic("second", 0, provider.ErrTopicLimit)
+	if _, err := peer.Withdraw(t.Context(), "first"); err != nil {
+		t.Fatal(err)
+	}
+	advertiseTopic("second", 0, nil)
+}

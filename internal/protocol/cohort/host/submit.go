@@ -67,6 +67,9 @@ func (q *submissionQueue) add(s submission, view *seat.View) {
 		return
 	}
 	response := &message.SubmitResponse{Receipt: receipt, AckCount: view.AckCount}
+	if receipt == nil {
+		response.Certificate, _ = view.GetLatest()
+	}
 	if active := q.peer.FindActiveHeader(); active != nil && view.IsSealed {
 		response.ActiveGeneration = active.Generation
 	}
