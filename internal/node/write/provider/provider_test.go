@@ -245,7 +245,7 @@ func checkWithdrawalOnFullDisk(s *subject) {
 
 func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{})
-	peer := network.AddPeer(func(config *node.Config) { config.Mode, config.BandwidthBudget = node.ModeClient, 35_000 })
+	peer := network.AddPeer(func(config *node.Config) { config.Mode, config.BandwidthBudget = node.ModeProvide, 35_000 })
 	advertiseTopic := func(topic string, payloadLength int, expected error) {
 		t.Helper()
 		if _, err := peer.Advertise(t.Context(), topic, provider.Advertisement{Payload: make([]byte, payloadLength)}); !errors.Is(err, expected) {

@@ -39,7 +39,7 @@ func (p *Pool) Postpone(now int64, entry snapshot.Entry) bool {
 // leaves the coordinators enough time after that.
 func (p *Pool) canPostpone(now int64, r *registration, w *write) bool {
 	verifiedAt := now + p.getSaveDuration()
-	if w.heldAt <= max(p.recoversAt, p.getDiscoveryTime()) || w.heldAt+min(p.getSchedule(w.Record).getHoldTime(), changeHoldTime) < verifiedAt {
+	if w.heldAt <= p.recoversAt || w.heldAt+min(p.getSchedule(w.Record).getHoldTime(), changeHoldTime) < verifiedAt {
 		return false
 	}
 	return r.stored == nil || w.kind == kindRenewal && p.getLapseTime(r.stored) > verifiedAt+2*lockDelay
@@ -58,7 +58,7 @@ func (p *Pool) TakePostponed(now int64, isSeal bool) []Postponed {
 	switch verifyAt, ok := p.GetVerificationTime(); {
 	case !ok:
 		return nil
-	case isSeal || p.overload.getTimerStart(p.postponed[0].ArrivedAt) <= p.recoversAt:
+	case isSeal || p.overload.getTimerStart(p.postponed[0].ArrivedAt) <= max(p.recoversAt, p.getDiscoveryTime()):
 		return p.extractPostponed(func(Postponed) bool { return true })
 	case now >= verifyAt:
 		return p.extractPostponed(func(e Postponed) bool { return e.ArrivedAt+p.getSaveDuration() <= now+verificationInterval })
