@@ -106,8 +106,9 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 // planDownload returns the policy for the delta from base to entry. After an outage all replicas need
 // large deltas at once, so the retry budget pays for each and limits how many are in flight.
 func planDownload(entry *snapshot.ManifestEntry, base Base) request.Policy {
-	missingCount := max(int(entry.Count)-base.Len(), 1)
-	policy := request.Policy{RoundTripCount: 2 + missingCount/recordsPerPage, ResponseLength: estimateDeltaLength(missingCount)}
+	growth := int(entry.Count) - int(base.Weight())
+	changeCount := max(growth, -growth, 1)
+	policy := request.Policy{RoundTripCount: 2 + changeCount/recordsPerPage, ResponseLength: estimateDeltaLength(changeCount)}
 	if base.Timestamp != 0 && entry.Timestamp-base.Timestamp >= baseRetention {
 		policy.IsRetry, policy.ResponseLength = true, estimateDeltaLength(int(entry.Count))
 	}

@@ -26,15 +26,21 @@ type shardTransfer struct {
 	latest atomic.Pointer[download]
 	// isBaseUnusable is set if base is empty, or older than any version that servers retain.
 	isBaseUnusable bool
-	// missingBaseCount is the number of answers from servers that lacked base.
-	missingBaseCount atomic.Int32
+	// baseFailureCount counts the servers that lacked base, and the continued deltas that missed the root.
+	baseFailureCount atomic.Int32
 }
 
-// findProgress returns the download to continue, or nil. False changes in it can cost a download of the
-// whole shard, so one server's claim that it lacks a recent base does not suffice.
+// hasExactBase reports whether some server can probably send the exact delta. Without one, false changes can
+// cost a download of the whole shard, so a single failure does not end that assumption.
+func (t *shardTransfer) hasExactBase() bool {
+	return !t.isBaseUnusable && t.baseFailureCount.Load() <= 1
+}
+
+// findProgress returns the download to continue, or nil. A busy server sends one client only about two
+// pages, so a longer delta that restarted at each server would never finish.
 func (t *shardTransfer) findProgress() *download {
-	if t.isBaseUnusable || t.missingBaseCount.Load() > 1 {
-		return t.latest.Load()
+	if latest := t.latest.Load(); latest != nil && (!latest.isInexact || !t.hasExactBase()) {
+		return latest
 	}
 	return nil
 }
@@ -44,7 +50,7 @@ type download struct {
 	base  snapshot.Shard
 	pages []*snapshot.DeltaPage
 	query message.FetchShardDeltaRequest
-	// isInexact is set if the pages may miss the root without a fault of the current server.
+	// isInexact is set once a server has lacked the base. Even honest pages can then miss the root.
 	isInexact bool
 }
 
@@ -53,13 +59,18 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 	first, continued := download{base: t.base, query: t.request}, t.findProgress()
 	if continued != nil {
 		first = *continued
-		first.isInexact = true
 	}
 	shard, err := t.finishDownload(ctx, server, &first)
-	if err != nil || !first.isInexact || shard.Root() == t.request.Root {
+	if err != nil || shard.Root() == t.request.Root || continued == nil && !first.isInexact {
 		return shard, err
 	}
-	repair := download{base: shard, query: t.request}
+	if !first.isInexact {
+		t.baseFailureCount.Add(1)
+		if t.hasExactBase() {
+			return snapshot.Shard{}, errMixedPages
+		}
+	}
+	repair := download{base: shard, query: t.request, isInexact: true}
 	repair.query.Fingerprints = shard.ComputeFingerprints(t.request.Root)
 	t.latest.Store(new(repair))
 	shard, err = t.finishDownload(ctx, server, &repair)
@@ -84,7 +95,7 @@ func (t *shardTransfer) finishDownload(ctx context.Context, server netip.AddrPor
 			return snapshot.Shard{}, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit)
 		}
 		if response.LacksBase && len(d.pages) == 0 {
-			t.missingBaseCount.Add(1)
+			t.baseFailureCount.Add(1)
 		}
 		d.pages = append(slices.Clip(d.pages), response.Page)
 		d.isInexact = d.isInexact || response.LacksBase

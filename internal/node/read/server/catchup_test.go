@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/read/follower"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -81,6 +83,33 @@ func TestInterruptedDownloadContinuesAtNextServer(t *testing.T) {
 			return response
 		})
 		if _, err := network.NewSeeker().Download(t.Context(), network.Topic); err != nil {
+			t.Errorf("with one page from each member: %v", err)
+		}
+	})
+}
+
+func TestLongDeltaContinuesAtNextServer(t *testing.T) {
+	const baseCount, providerCount = 10, 800
+	runWithReplicas(t, readnet.Options{ProviderCount: baseCount}, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker().Fetcher()
+		base, err := follower.LoadVersion(t.Context(), client, requirePin(t, client, network.Topic), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := baseCount; index < providerCount; index++ {
+			network.Register(index, 5*time.Minute, record.Content{})
+		}
+		time.Sleep(2 * time.Second)
+		var hasServed [readnet.PeerCount]atomic.Bool
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if rpc.FetchShardDelta.Matches(request) && hasServed[peerIndex].Swap(true) {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			}
+			return response
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := follower.LoadVersion(ctx, client, requirePin(t, client, network.Topic), base); err != nil {
 			t.Errorf("with one page from each member: %v", err)
 		}
 	})
