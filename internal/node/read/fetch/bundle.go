@@ -19,6 +19,9 @@ import (
 // BundleHoldTime is how long a feeder holds a request while it waits for its own next version.
 const BundleHoldTime = 900 * time.Millisecond
 
+// maxFeederCallCount lets a follower pass busy feeders, each of which sends one client only its share.
+const maxFeederCallCount = 3
+
 // Bundle is the successor of a snapshot, with those of its shards that a feeder could supply.
 type Bundle struct {
 	Pin *Pin
@@ -45,7 +48,9 @@ func (c *Client) FetchBundle(ctx context.Context, feeders []netip.AddrPort, curr
 		return request.MarkInvalid(err)
 	}
 	const timeout = BundleHoldTime + retryDelay
-	policy := request.Policy{MaxCallCount: 1, HedgeDelay: timeout, CallTimeout: timeout, ResponseLength: snapshot.EstimateIndexProofLength(len(shards))}
+	ctx, cancel := context.WithTimeout(ctx, timeout+retryDelay)
+	defer cancel()
+	policy := request.Policy{MaxCallCount: maxFeederCallCount, HedgeDelay: timeout, CallTimeout: timeout, ResponseLength: snapshot.EstimateIndexProofLength(len(shards))}
 	err := request.Execute(ctx, c.engine, policy, []request.Tier{newRankedTier(feeders, 0)}, call, verify)
 	return bundle, err
 }

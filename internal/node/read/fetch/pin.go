@@ -39,6 +39,14 @@ func (p *Pin) GetCohortID() epoch.CohortID { return p.Proof.Certificate.Checkpoi
 // CountSeats returns the size of that cohort.
 func (p *Pin) CountSeats() int { return p.Header.FindCohortInfo(p.GetCohortID()).Size }
 
+// CountRecords returns the population of all shards.
+func (p *Pin) CountRecords() (count int) {
+	for i := range p.Shards {
+		count += int(p.Shards[i].Count)
+	}
+	return count
+}
+
 // ListShardCounts returns the population of each shard.
 func (p *Pin) ListShardCounts() []uint64 {
 	counts := make([]uint64, len(p.Shards))

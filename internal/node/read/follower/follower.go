@@ -36,6 +36,8 @@ const (
 	certificationDelay = 300 * time.Millisecond
 	// updateTimeout bounds an incremental update. A first download may take fetch.MaxTimeout.
 	updateTimeout = 3 * time.Second
+	// timeoutPerRecord extends it for each record that the topic gains or loses: one takes that long at 2 Mbit/s.
+	timeoutPerRecord = time.Millisecond
 	// loadsPerSecond bounds the downloads that other peers can request.
 	loadsPerSecond = 4
 )
@@ -184,33 +186,45 @@ func (f *Follower) runUpdates(ctx context.Context) {
 	}
 }
 
+// runUpdate asks the feeders, and then a member unless they have supplied a version with time to spare.
+// Late rounds therefore cost the members one poll per follower, and a lagging feeder holds nobody back.
 func (f *Follower) runUpdate(ctx context.Context) error {
-	client, latest := f.config.Client, cmp.Or(f.GetState().Latest, &Version{})
-	timeout := fetch.MaxTimeout
-	if latest.Pin != nil && latest.Pin.IsComplete(client.Now()) {
-		timeout = updateTimeout
+	client := f.config.Client
+	if f.loadFromFeeder(ctx) == nil && f.GetState().Latest.Pin.IsComplete(client.Now()+updateTimeout.Milliseconds()) {
+		return nil
 	}
-	bundle, err := f.fetchBundle(ctx, latest)
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	pollCtx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
-	if err != nil {
-		bundle.Pin, err = client.PollSnapshot(ctx, f.config.Topic, latest.Pin)
+	pin, err := client.PollSnapshot(pollCtx, f.config.Topic, cmp.Or(f.GetState().Latest, &Version{}).Pin)
+	if err != nil || pin == nil {
+		return err
 	}
-	if err != nil || bundle.Pin == nil {
+	return f.loadOnce(ctx, fetch.Bundle{Pin: pin})
+}
+
+var errNoFeeder = errors.New("no feeder, or no version to update")
+
+func (f *Follower) loadFromFeeder(ctx context.Context) error {
+	feeders, latest := f.feeders.Load(), f.GetState().Latest
+	if feeders == nil || len(*feeders) == 0 || latest == nil {
+		return errNoFeeder
+	}
+	bundle, err := f.config.Client.FetchBundle(ctx, *feeders, latest.Pin, latest.Shards)
+	if err != nil {
 		return err
 	}
 	return f.loadOnce(ctx, bundle)
 }
 
-var errNoFeeder = errors.New("no feeder, or no time to wait for one")
-
-// fetchBundle asks a feeder, if latest stays complete even if that one withholds.
-func (f *Follower) fetchBundle(ctx context.Context, latest *Version) (fetch.Bundle, error) {
-	feeders := f.feeders.Load()
-	if feeders == nil || latest.Pin == nil || !latest.Pin.IsComplete(f.config.Client.Now()+updateTimeout.Milliseconds()) {
-		return fetch.Bundle{}, errNoFeeder
+// computeLoadTimeout returns the time after which the download of pin is abandoned for a later snapshot.
+// A lying coordinator can certify one that few members hold.
+func (f *Follower) computeLoadTimeout(pin *fetch.Pin) time.Duration {
+	latest := f.GetState().Latest
+	if latest == nil || !latest.Pin.IsComplete(f.config.Client.Now()) {
+		return fetch.MaxTimeout
 	}
-	return f.config.Client.FetchBundle(ctx, *feeders, latest.Pin, latest.Shards)
+	growth := pin.CountRecords() - latest.Pin.CountRecords()
+	return min(updateTimeout+time.Duration(max(growth, -growth))*timeoutPerRecord, fetch.MaxTimeout)
 }
 
 // SetFeeders names other followers of the topic, which the follower then asks before the members.
@@ -253,6 +267,8 @@ func (f *Follower) loadOnce(ctx context.Context, bundle fetch.Bundle) error {
 	if f.holdsProof(pin.Proof) {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, f.computeLoadTimeout(pin))
+	defer cancel()
 	version, err := loadShards(ctx, f.config.Client, bundle, f.base, fetch.SourceMembers)
 	f.base = version
 	if err == nil && f.config.VerifyRecords {

@@ -16,7 +16,7 @@ import (
 
 // See journal/replicas.md.
 const (
-	// Every feederInterval-th replica of a split topic is a feeder: it follows the members, and passes
+	// Every feederInterval-th replica is a feeder: it follows the members, and passes
 	// each round on to the other replicas in one bundle.
 	feederInterval = 5
 	// A replica chooses among the last feederChoiceCount feeders before it, once there are half as many.

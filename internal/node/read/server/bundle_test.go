@@ -35,10 +35,7 @@ func TestFeedersSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
 				return response
 			})
 			for range roundCount {
-				for index := range providerCount {
-					network.Register(index, 5*time.Minute, record.Content{})
-				}
-				time.Sleep(time.Duration(network.Genesis.Parameters.RoundInterval) * time.Millisecond)
+				renewForOneRound(network, providerCount)
 				requireCurrentReplicas(t, network)
 			}
 			perRound := int(deltaCount.Load()) / roundCount / network.CountReplicas()
@@ -47,6 +44,35 @@ func TestFeedersSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Late rounds are a sign of busy members, so they must not multiply the requests to them.
+func TestLateShardKeepsReplicasWithTheirFeeders(t *testing.T) {
+	const providerCount, shardCount, roundCount = 200, 16, 3
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, PoolSize: 200}, func(t *testing.T, network *readnet.Network) {
+		network.SetCondition(readnet.Condition{StalePrefix: requirePin(t, network.NewSeeker().Fetcher(), network.Topic).Shards[0].Prefix})
+		time.Sleep(6 * time.Second)
+		var deltaCount atomic.Int64
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.FetchShardDelta.Matches(request) {
+				deltaCount.Add(1)
+			}
+			return response
+		})
+		for range roundCount {
+			renewForOneRound(network, providerCount)
+		}
+		if perRound := int(deltaCount.Load()) / roundCount / network.CountReplicas(); perRound > shardCount/2 {
+			t.Errorf("deltaCount=%d per replica and round, expected at most %d", perRound, shardCount/2)
+		}
+	})
+}
+
+func renewForOneRound(network *readnet.Network, providerCount int) {
+	for index := range providerCount {
+		network.Register(index, 5*time.Minute, record.Content{})
+	}
+	time.Sleep(time.Duration(network.Genesis.Parameters.RoundInterval) * time.Millisecond)
 }
 
 // requireCurrentReplicas fails unless every server of the topic offers a snapshot that stays complete for 2 s.

@@ -165,10 +165,7 @@ func (s *Service) followIfListed(header *epoch.Header, cohort *epoch.Cohort, top
 	if index < 0 {
 		return
 	}
-	replica := s.followTopic(topic)
-	if baseCount > 0 {
-		replica.SetFeeders(selectFeeders(replicas, index))
-	}
+	s.followTopic(topic).SetFeeders(selectFeeders(replicas, index))
 }
 
 func (s *Service) followTopic(topic record.TopicID) *follower.Follower {
