@@ -79,7 +79,7 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	if e.isSpread {
 		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
-	return []request.Tier{responders, newRankedTier(r.holders, 0)}
+	return append([]request.Tier{responders}, r.listHolderTiers(0)...)
 }
 
 // askHolders makes one pass over the holders of r. If they report overload, it continues slowly until

@@ -122,7 +122,7 @@ func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmea
 	}
 	for _, server := range servers {
 		switch state := p.client.Engine().GetPeer(server); {
-		case state.HasFailed && state.SuccessCount == 0, state.IsAvoided():
+		case state.HasFailed && (state.SuccessCount == 0 || state.IsAvoided()), state.IsAvoided() && state.RoundTrip == 0:
 		case state.RoundTrip == 0:
 			unmeasured = append(unmeasured, server)
 		case state.RoundTrip <= nearLimit:

@@ -90,10 +90,27 @@ func (c *Client) listAllHolders(r *route) []netip.AddrPort {
 	return resolver.SampleAddresses(holders, len(holders))
 }
 
+// prefersReplicas reports whether an unsplit topic has enough replicas to spare its members, through
+// which every new seeker passes. The count is unverified, so members still get every other call.
+func (r *route) prefersReplicas() bool {
+	return !r.isSplit && 2*r.hints.replicas.Count >= r.header.FindCohortInfo(r.cohort).Size && len(r.hints.replicas.Addresses) >= message.MaxReferralCount
+}
+
+// listHolderTiers orders the holders. Unless replicas are preferred, quota of them precede any later tier.
+func (r *route) listHolderTiers(quota int) []request.Tier {
+	if r.prefersReplicas() {
+		return []request.Tier{newRankedTier(r.hints.listReplicas(), 1), newRankedTier(r.members, 1)}
+	}
+	return []request.Tier{newRankedTier(r.holders, quota)}
+}
+
 // listPinServers returns the servers from which a snapshot is best obtained.
 func (r *route) listPinServers() []netip.AddrPort {
 	if len(r.holders) == 0 {
 		return r.members
+	}
+	if r.prefersReplicas() {
+		return r.hints.listReplicas()
 	}
 	return r.holders
 }
@@ -111,9 +128,11 @@ func (r *route) isProbablyReplaced(now int64) bool {
 // listPinTiers orders the servers for a snapshot. Those of other topics come last: they hold newer
 // headers and referrals.
 func (r *route) listPinTiers(otherServers []netip.AddrPort) []request.Tier {
-	return []request.Tier{
-		newRankedTier(r.listPinServers(), holderQuota), newRankedTier(r.successorMembers, 1), newRankedTier(r.members, 1), newRankedTier(otherServers, 1),
+	tiers := []request.Tier{newRankedTier(r.members, holderQuota)}
+	if len(r.holders) > 0 {
+		tiers = r.listHolderTiers(holderQuota)
 	}
+	return append(tiers, newRankedTier(r.successorMembers, 1), newRankedTier(r.members, 1), newRankedTier(otherServers, 1))
 }
 
 // drawDemandSample returns a uniformly random holder, or member if there is none, and their total number in the network.

@@ -129,8 +129,11 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	} else if now.Sub(latest.sentAt) > activationLifetime/2 {
 		latest.replicaCount = 0 // due for renewal
 	}
+	// New replicas download from the members before they relieve them, so each step at most doubles their number.
+	runningCount := max(d.ready.replicaCount, observed.baseCount, observed.claimedCount)
+	targetCount := min(observed.countReplicas(d.lookupsPerSecond), max(2*runningCount, surgeReplicaCount))
 	// The margin covers the noise of the estimate.
-	targetCount, knownCount := observed.countReplicas(d.lookupsPerSecond), max(latest.replicaCount, observed.baseCount, observed.claimedCount)
+	knownCount := max(latest.replicaCount, observed.baseCount, observed.claimedCount)
 	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= activationInterval {
 		activatedCount, d.starting = targetCount, append(d.starting, activation{targetCount, now})
 	}
@@ -176,12 +179,12 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 	return d.offers[0].proof
 }
 
-// countReplicas returns the replicas that lookupsPerSecond calls for. A member counts as half a
-// replica, because it also serves its cohort's other topics.
+// countReplicas returns the replicas that lookupsPerSecond calls for. A member counts as half a replica,
+// because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
 	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
-	replicaCount := max(serverCount-o.memberCount/2, 0)
+	replicaCount := min(max(2*serverCount-o.memberCount, 0), serverCount)
 	if o.isBusy {
 		// The other servers may have as little capacity as this one.
 		busyCount := int(lookupsPerSecond * float64(8*lookupLength) / (idleUtilization * float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))))

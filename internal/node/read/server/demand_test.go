@@ -16,8 +16,11 @@ func TestSurgeIsProvisionedQuicklyAndNoiseIsNot(t *testing.T) {
 	observed := observation{weight: 50, population: 500, memberCount: 160, poolSize: 4096}
 	expected := observed.countReplicas(lookupsPerSecond)
 	for elapsed := 0.0; elapsed < 60; elapsed += random.ExpFloat64() * float64(observed.weight) / lookupsPerSecond {
-		reportedCount, activatedCount := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(elapsed*float64(time.Second))))
-		if elapsed < 1 && reportedCount > 0 || elapsed > 2 && reportedCount < expected/2 || activatedCount > expected*3/2 {
+		now := start.Add(time.Duration(elapsed * float64(time.Second)))
+		reportedCount, activatedCount := table.recordRequest(record.TopicID{}, observed, now)
+		estimatedCount := observed.countReplicas(table.getDemand(record.TopicID{}, now).lookupsPerSecond)
+		isSlow := elapsed > 2 && (estimatedCount < expected/2 || reportedCount < surgeReplicaCount) || elapsed > 3 && reportedCount < expected/2
+		if elapsed < 1 && (reportedCount > 0 || activatedCount > surgeReplicaCount) || isSlow || activatedCount > expected*3/2 {
 			t.Fatalf("elapsed=%.2f s: reportedCount=%d, activatedCount=%d, expected about %d", elapsed, reportedCount, activatedCount, expected)
 		}
 	}

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,12 +107,7 @@ func TestCatchUpAfterOutageStartsWithFewShards(t *testing.T) {
 
 func TestFetchReachesNewReplicasWhileMembersAreOverloaded(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
-		const poolSize = readnet.PeerCount - readnet.MemberCount
-		activation := rpc.ActivateReplica.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: poolSize})
-		for index := range 4 * poolSize {
-			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), readnet.MemberCount+index%poolSize, activation)
-		}
-		time.Sleep(3 * time.Second)
+		activatePool(t, network)
 		network.Intercept(func(peerIndex int, request, response []byte) []byte {
 			if rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount {
 				return rpc.EncodeError(rpc.ErrOverloaded)
@@ -119,5 +115,51 @@ func TestFetchReachesNewReplicasWhileMembersAreOverloaded(t *testing.T) {
 			return response
 		})
 		requireSample(t, network.NewSeeker(), network.Topic)
+	})
+}
+
+// activatePool makes every pool peer follow the topic, and returns their addresses.
+func activatePool(t *testing.T, network *readnet.Network) (pool []netip.AddrPort) {
+	const poolSize, claimCount = readnet.PeerCount - readnet.MemberCount, 4
+	activation := rpc.ActivateReplica.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: poolSize})
+	for index := readnet.MemberCount; index < readnet.PeerCount; index++ {
+		pool = append(pool, memnet.GetAddress(index))
+		for range claimCount {
+			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), index, activation)
+		}
+	}
+	time.Sleep(3 * time.Second)
+	return pool
+}
+
+func TestReplicasOfUnsplitTopicPrecedeMembersAndFalseOnesCostOneCall(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 100}, func(t *testing.T, network *readnet.Network) {
+		const seekerCount = 10
+		pool := activatePool(t, network)
+		for areReplicasSilent, expected := range map[bool]int64{false: 0, true: seekerCount} {
+			var memberFetchCount, replicaFetchCount atomic.Int64
+			network.Intercept(func(peerIndex int, request, response []byte) []byte {
+				switch decoded, err := rpc.Pin.DecodeResponse(response); {
+				case rpc.Pin.Matches(request) && err == nil:
+					decoded.Referrals.Replicas, decoded.Referrals.ReplicaCount = pool, uint16(len(pool))
+					return rpc.Pin.EncodeResponse(decoded)
+				case rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount:
+					memberFetchCount.Add(1)
+				case rpc.FetchRanks.Matches(request):
+					replicaFetchCount.Add(1)
+					if areReplicasSilent {
+						return nil
+					}
+				}
+				return response
+			})
+			for range seekerCount {
+				requireSample(t, network.NewSeeker(), network.Topic)
+			}
+			if memberFetchCount.Load() != expected || replicaFetchCount.Load() != seekerCount {
+				t.Errorf("areReplicasSilent=%t: memberFetchCount=%d, replicaFetchCount=%d, expected %d and %d",
+					areReplicasSilent, memberFetchCount.Load(), replicaFetchCount.Load(), expected, seekerCount)
+			}
+		}
 	})
 }
