@@ -26,11 +26,9 @@ func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*mes
 	if err != nil {
 		return err
 	}
-	if request.ReceiptSince != 0 {
-		if receipt := s.core.View().FindReceiptSince(entry, request.ReceiptSince); receipt != nil {
-			reply(&message.SubmitResponse{Receipt: receipt})
-			return nil
-		}
+	if receipt := s.core.View().FindReceiptSince(entry, request.ReceiptSince); receipt != nil {
+		reply(&message.SubmitResponse{Receipt: receipt})
+		return nil
 	}
 	if err := s.core.Submit(now, request.Registration, request.IsEscalated); err != nil {
 		return err
@@ -40,15 +38,16 @@ func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*mes
 		reply(&message.SubmitResponse{})
 		return nil
 	}
-	s.submissions.add(submission{entry, now + SubmitTimeout, reply}, s.core.View())
+	s.submissions.add(submission{entry, request.ReceiptSince, now + SubmitTimeout, reply}, s.core.View())
 	return nil
 }
 
 // submission is a provider's call that waits for a receipt.
 type submission struct {
-	entry     snapshot.Entry
-	expiresAt int64
-	reply     func(*message.SubmitResponse)
+	entry        snapshot.Entry
+	receiptSince int64
+	expiresAt    int64
+	reply        func(*message.SubmitResponse)
 }
 
 // submissionQueue holds one seat's submissions in the order of their expiry.
@@ -62,6 +61,9 @@ type submissionQueue struct {
 // add answers s if view can, and otherwise queues it.
 func (q *submissionQueue) add(s submission, view *seat.View) {
 	receipt := view.FindReceipt(s.entry)
+	if receipt == nil {
+		receipt = view.FindReceiptSince(s.entry, s.receiptSince)
+	}
 	if receipt == nil && !view.IsSealed && q.peer.Now < s.expiresAt {
 		q.waiting = append(q.waiting, s)
 		return

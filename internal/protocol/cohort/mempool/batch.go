@@ -27,6 +27,8 @@ type Batch struct {
 	Entries []snapshot.Entry
 	// IsUrgent is set unless all entries are renewals that can wait for the next slot's checkpoint.
 	IsUrgent bool
+	// DueLength is the bytes of the due entries, as sent.
+	DueLength int
 }
 
 // candidate is a write with its sort key. Lower keys are served first.
@@ -110,7 +112,8 @@ func (p *Pool) SelectBatch(state State, timestamp int64, maxLength int) Batch {
 	optional := builder.addCandidates(slices.Concat(withdrawals, delayed, others), maxLength/minOptionalDivisor)
 	optionalLength := builder.length
 	builder.addCandidates(append(renewals, changes...), maxLength)
-	builder.addCandidates(optional, min(builder.length-optionalLength+maxLength/maxOptionalDivisor, maxLength))
+	builder.DueLength = builder.length - optionalLength
+	builder.addCandidates(optional, min(builder.DueLength+maxLength/maxOptionalDivisor, maxLength))
 	return builder.Batch
 }
 

@@ -80,6 +80,13 @@ func (b *batchBuilder) hasBacklog(state mempool.State, slot int64) bool {
 	return measureEntries(state, b.writes.pool.SelectBatch(state, slot, 4*minProposedLength).Entries) > minProposedLength
 }
 
+// hasFullBatch reports whether state lacks enough due writes for a large batch, and the lane's budget has more
+// than one turn per slot can sustain.
+func (b *batchBuilder) hasFullBatch(state mempool.State, slot int64) bool {
+	return b.budget.getBalance(b.now, b.getProposalLimit()) > maxProposedLength/2 &&
+		b.writes.pool.SelectBatch(state, slot, b.getMaxProposalLength()).DueLength > maxProposedLength/4
+}
+
 // buildBatch stores and returns the next batch after head, or nil. In a backlog it omits the writes that
 // other lanes have claimed. isUrgent is set if a checkpoint that holds the batch should follow at once.
 func (b *batchBuilder) buildBatch(head *lane.Version, claimed claimedState) (batch *lane.Batch, isUrgent bool) {

@@ -89,6 +89,7 @@ func (c *coordinator) advanceRound() {
 	r := c.round
 	if certificate := r.takeCertificate(); certificate != nil {
 		c.quorumDelay = max(r.quorumDelay, 0)
+		c.pacer.ownRoundClosedAt = c.now
 		c.history.addCertificate(certificate)
 		c.publishResult(r)
 	}
@@ -104,13 +105,28 @@ func (c *coordinator) advanceRound() {
 }
 
 // publishResult sends the result of r to all members, by itself or within the request of a follow-up.
+// In a backlog, the lane's next batch takes the place of the follow-up.
 func (c *coordinator) publishResult(r *round) {
+	if c.canContinueBacklog(r) {
+		c.announceCertificate(r.result) // without it, the other coordinators would ignore the next claims
+		head := c.computeHead()
+		c.proposeRound(head, c.summarizeRequests(head), true)
+		return
+	}
 	if r.needsFollowUp() && !c.canLeaveFollowUp(r) {
 		c.startFollowUp()
 	}
 	if c.round == r || c.round == nil {
 		c.announceCertificate(r.result)
 	}
+}
+
+// canContinueBacklog reports whether a full batch can follow r without waiting for a turn. The votes of a
+// fast round show what a probe would: that the members have finished their work.
+func (c *coordinator) canContinueBacklog(r *round) bool {
+	isLeaderTurnDue := c.turn.rank == 0 && c.now >= c.turn.startsAt // only that turn ignores the claims of liars
+	return !c.lifetime.isSealed && !isLeaderTurnDue && r.quorumDelay <= maxFollowUpDelay && c.canAffordFollowUp() &&
+		c.builder.hasFullBatch(c.summarizeRequests(c.computeHead()).state, c.getCurrentSlot())
 }
 
 // volunteerForSeal starts rounds at random times, about one per retry delay in the whole cohort.

@@ -52,6 +52,8 @@ type pacer struct {
 	prober probe.Prober
 	// held records when the store received each batch.
 	held lane.Timeline
+	// ownRoundClosedAt is the earliest start of a probe, which would otherwise take the seat's own round for a queue.
+	ownRoundClosedAt int64
 }
 
 func newPacer(env *environment) *pacer {
@@ -125,5 +127,6 @@ func (p *pacer) awaitRounds(t *turn, preceding precedingRounds, timeout int64, h
 	case freeCount <= preceding.rankCount:
 		waiting.Since = max(t.startsAt, preceding.lastClosedAt+spacing)
 	}
+	waiting.Since = max(waiting.Since, min(p.ownRoundClosedAt, p.now))
 	return p.prober.AwaitMembers(p.now, waiting)
 }

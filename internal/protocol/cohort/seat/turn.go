@@ -64,16 +64,17 @@ func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRou
 	return c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), hasBacklog)
 }
 
-// proposeRound starts the round of the turn. If isCertified is set, it does so only for a batch.
+// proposeRound starts a round for head. If isCertified is set, it does so only for a batch.
 func (c *coordinator) proposeRound(head *lane.Version, others requestSummary, isCertified bool) {
 	var batch *lane.Batch
 	var isUrgent bool
-	// Requests without a batch are equal, so in a stall members sign once for all backups.
-	if !c.lifetime.isSealed && (c.turn.rank == 0 || !c.isStalled() || c.builder.hasHandover()) {
+	// Requests without a batch are equal, so in a stall members sign once for all coordinators. A batch would
+	// also occupy its lane when the stall ends, with few of the writes that are waiting by then.
+	if !c.lifetime.isSealed && (!c.isStalled() || c.builder.hasHandover()) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
-		c.startRound(c.turn.slot, batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
+		c.startRound(c.getCurrentSlot(), batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
 	}
 }
 

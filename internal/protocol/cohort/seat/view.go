@@ -109,8 +109,11 @@ func (v *View) FindReceipt(entry snapshot.Entry) *snapshot.Receipt {
 }
 
 // FindReceiptSince returns a receipt, never a provisional one, for a record that has the content of entry
-// and was issued at since or later. It returns nil if the state has no such record.
+// and was issued at since or later. It returns nil if the state has no such record, or since is 0.
 func (v *View) FindReceiptSince(entry snapshot.Entry, since int64) *snapshot.Receipt {
+	if since == 0 {
+		return nil
+	}
 	_, state := v.GetLatest()
 	stored, found := state.Find(&v.scope.Header.Layout, entry)
 	if !found || stored.Record.IssuedAt() < since || !stored.Record.HasSameContent(entry.Record) {
