@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -50,5 +51,42 @@ func TestRotationIsStaggeredAgainAfterAnOutage(t *testing.T) {
 		for range 16 {
 			expectEqual(t, "created cohort count", len(listCreatedCohorts(c.commitUntilHeader())), 1)
 		}
+	}
+}
+
+// With 16 cohorts, the added one rotates with cohort 0, unless an outage has made that one skip its phase.
+func TestRotationThatRemovesItsOnlyCohortDrawsNoSeats(t *testing.T) {
+	const epochDuration, providersPerTopic = 300_000, 52
+	for cohortCount, outageDuration := range map[int]int64{2: 0, 16: 260_000} {
+		c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {
+			p.CohortCount, p.EpochDuration, p.CohortCapacity = cohortCount, epochDuration, 100
+		})
+		commitTickets := func(unitCount uint8) {
+			var claims []Claim
+			for index, topic := range listTestTopics(cohortCount+1, 0) {
+				claims = append(claims, newTicketClaims(index*providersPerTopic, (index+1)*providersPerTopic, topic, unitCount)...)
+			}
+			for len(claims) > 0 {
+				claims = c.commitClaims(claims)
+			}
+		}
+		c.startNetwork(40)
+		c.commitFor(epochDuration * 2 / 3)
+		commitTickets(1)
+		c.commitUntilHeader()
+		c.advanceTime(outageDuration)
+		header := c.commitUntilHeader()
+		for slices.ContainsFunc(header.Cohorts[:cohortCount], func(info epoch.CohortInfo) bool {
+			return info.Term.EndsAt < header.Cohorts[cohortCount].Term.EndsAt
+		}) {
+			header = c.commitUntilHeader()
+		}
+		commitTickets(0)
+		next := c.commitUntilHeader()
+		expectEqual(t, "cohort count", len(next.Cohorts), cohortCount)
+		for index, info := range next.Cohorts {
+			expectEqual(t, "Descriptor", info.Descriptor, header.Cohorts[index].Descriptor)
+		}
+		c.commitUntilEpoch()
 	}
 }

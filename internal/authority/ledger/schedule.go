@@ -182,7 +182,7 @@ func (l *Ledger) draftShuffle(seed [32]byte) {
 	header.ProtocolVersion = l.Policy().ProtocolVersion
 	header.Seed = seed
 	header.RosterSize = len(shuffle.Roster)
-	if shuffle.Indexes[0] == 0 {
+	if slices.Contains(shuffle.Indexes, 0) {
 		header.Epoch++
 	}
 	if len(shuffle.Indexes) == len(header.Cohorts) {
