@@ -142,7 +142,11 @@ func (r *recovery) adoptVotes(votes []message.SignedBatchID) error {
 		if index := int(vote.ID.Lane); index >= r.laneCount() || !lane.IsSignedBy(r.Header.Network, r.id, &vote, r.Cohort.Members[index].IdentityKey) {
 			return fmt.Errorf("%w: reported vote in lane=%d", record.ErrInvalidSignature, vote.ID.Lane)
 		}
-		r.store.AdoptVote(vote)
+		// An honest status proves the sequence before each of its votes. A later vote would replace a
+		// stored batch, whose certificate can still appear.
+		if vote.ID.Sequence <= r.store.Known()[vote.ID.Lane]+1 {
+			r.store.AdoptVote(vote)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,48 @@
+package seat_test
+
+import (
+	"testing"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
+
+// certifyHiddenBatch returns the certificate of a batch for which members vote. It requires an empty state.
+func (l *liar) certifyHiddenBatch(members ...*node) *snapshot.Certificate {
+	request := l.buildRequest(l.newEntry(0))
+	if voteCount := l.countVotes(request, members...); voteCount != len(members) {
+		l.Fatalf("voteCount=%d, expected %d", voteCount, len(members))
+	}
+	latest, _ := members[0].seat.View().GetLatest()
+	hidden := &snapshot.Certificate{Checkpoint: latest.Checkpoint}
+	hidden.Checkpoint.Timestamp = request.Timestamp
+	hidden.Checkpoint.Batch = request.Batch.ID
+	digest := hidden.Checkpoint.ComputeDigest(l.Network)
+	collector := certificate.NewCollector(l.config.Cohort.Keys, digest[:])
+	for _, signer := range append(members, l.node) {
+		collector.Add(signer.config.SeatIndex, signer.SeatKey.Sign(digest[:]))
+	}
+	hidden.Multisignature, _ = collector.Aggregate()
+	return hidden
+}
+
+// The liar reports a vote far ahead of its lane, and then reveals the certificate of the stored batch.
+// Members that replaced that batch with the reported vote would adopt a lock that none of them can meet.
+func TestReportedVoteDoesNotDiscardStoredBatchAfterPowerLoss(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	l := newLiar(nodes)
+	hidden := l.certifyHiddenBatch(nodes[1], nodes[2])
+	reported := []message.SignedBatchID{lane.SignBatchID(l.Network, l.id, snapshot.BatchID{Sequence: 2}, l.IdentityKey)}
+	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {
+		if to == l.node && body.LaneQuery != nil {
+			status := &message.LaneStatus{Nonce: body.LaneQuery.Nonce, Votes: reported}
+			from.receiveEnvelope(l.node, l.signEnvelope(&message.SeatMessage{LaneStatus: status}))
+			from.receiveEnvelope(l.node, l.signEnvelope(&message.SeatMessage{Certificate: hidden}))
+		}
+		return true
+	}
+	startNodes(nodes[1:]...)
+	nodes[1].waitForTopic(60_000, 1, true)
+}
