@@ -49,3 +49,10 @@ matching ones are unknown.
   forged one. A code review found it. Offers are now verified before the search settles for one.
 - Exponential backoff, added later, could sleep from 2.2 s to the end of the 5 s timeout. The stale
   snapshot was then pinned with no time left, and partial samples were empty. A fault run found it.
+
+## Failure: leases judged before a slow draw
+
+A draw judged leases at its start, and then verified endorsements. With 10,000 providers that each carried four false
+ones, a local sample took 1.96 s and returned, as complete, a lease that had ended 858 ms before (one run). A lookup over
+the network repeated those checks after every fetch. A lookup now verifies each record's endorsements once, and draws
+again if a selected lease has ended by the time of return.

@@ -74,10 +74,13 @@ func (r Record) Endorsements() (endorsements []Endorsement) {
 	return endorsements
 }
 
-// IsEndorsed reports whether one of issuers has validly endorsed the provider at timestamp.
-func (r Record) IsEndorsed(issuers []PublicKey, timestamp int64) bool {
-	return slices.ContainsFunc(r.Endorsements(), func(e Endorsement) bool {
-		return timestamp < e.ExpiresAt && slices.Contains(issuers, e.Issuer) &&
-			e.Issuer.VerifySignature(computeEndorsementDigest(r.Network(), r.Provider(), e.ExpiresAt), e.Signature[:])
-	})
+// ComputeEndorsementExpiry returns the latest expiry of a valid endorsement by one of issuers, or 0.
+func (r Record) ComputeEndorsementExpiry(issuers []PublicKey) (expiresAt int64) {
+	for _, e := range r.Endorsements() {
+		if e.ExpiresAt > expiresAt && slices.Contains(issuers, e.Issuer) &&
+			e.Issuer.VerifySignature(computeEndorsementDigest(r.Network(), r.Provider(), e.ExpiresAt), e.Signature[:]) {
+			expiresAt = e.ExpiresAt
+		}
+	}
+	return expiresAt
 }

@@ -1,6 +1,7 @@
 package sampling
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"example.com/cohortnet/internal/format/record"
@@ -17,6 +18,19 @@ type Filter struct {
 	ExcludedProviders []record.PublicKey `json:"excluded_ids,omitzero"`
 	// Issuers, unless it is empty, requires an unexpired endorsement by any one of these keys.
 	Issuers []record.PublicKey `json:"issuers,omitzero"`
+
+	// endorsementExpiries is indexed by record digest. It is nil without WithCache.
+	endorsementExpiries map[[sha256.Size]byte]int64
+}
+
+// WithCache returns a copy of f that verifies the endorsements of each record once. The copy is not
+// safe for concurrent use.
+func (f *Filter) WithCache() Filter {
+	cached := *f
+	if len(f.Issuers) > 0 {
+		cached.endorsementExpiries = map[[sha256.Size]byte]int64{}
+	}
+	return cached
 }
 
 // IsEmpty reports whether f has no condition.
@@ -30,7 +44,19 @@ func (f *Filter) Accepts(candidate record.Record, timestamp int64) bool {
 		candidate.Capacity() >= f.MinCapacity &&
 		!slices.Contains(f.ExcludedProviders, candidate.Provider()) &&
 		f.acceptsTags(candidate) &&
-		(len(f.Issuers) == 0 || candidate.IsEndorsed(f.Issuers, timestamp))
+		(len(f.Issuers) == 0 || timestamp < f.getEndorsementExpiry(candidate))
+}
+
+func (f *Filter) getEndorsementExpiry(candidate record.Record) int64 {
+	digest := candidate.ComputeDigest()
+	expiresAt, isCached := f.endorsementExpiries[digest]
+	if !isCached {
+		expiresAt = candidate.ComputeEndorsementExpiry(f.Issuers)
+	}
+	if f.endorsementExpiries != nil {
+		f.endorsementExpiries[digest] = expiresAt
+	}
+	return expiresAt
 }
 
 func (f *Filter) acceptsTags(candidate record.Record) bool {

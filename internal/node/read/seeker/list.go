@@ -73,7 +73,7 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 		position := epoch.ComputePosition(last.Topic(), last.Provider())
 		result.NextCursor = cursorPrefix + hex.EncodeToString(position[:])
 	}
-	s.addAccepted(result, selections, options.Filter)
+	s.addAccepted(result, selections, options.Filter.WithCache())
 	return s.finishLookup(result, options.AllowPartial)
 }
 
@@ -176,7 +176,7 @@ func (s *Seeker) fetchPage(ctx context.Context, result *Result, page []fetch.Sel
 func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, filter sampling.Filter) {
 	verifier := s.newRecordVerifier(result.Pin, len(selections))
 	// Signature checks take time, so leases are judged again after them.
-	for isPending := true; isPending; isPending = verifier.verifyPending(selections) {
+	for isPending := true; isPending; isPending = verifier.verifyPending(selections) || s.hasExpiredSelection(&filter, selections) {
 		result.CheckedAt = s.getLeaseHorizon()
 		selections = slices.DeleteFunc(selections, func(selection sampling.Selection) bool {
 			if !selection.Record.IsLive(result.CheckedAt) {

@@ -58,13 +58,12 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	if options.Count < 1 || options.Count > MaxSampleCount {
 		return nil, fmt.Errorf("%w: count=%d, expected 1 to %d", ErrInvalidArgument, options.Count, MaxSampleCount)
 	}
-	query := sampling.Query{Seed: sampling.NewSeed(), Count: options.Count, Filter: options.Filter}
+	query := sampling.Query{Seed: sampling.NewSeed(), Count: options.Count, Filter: options.Filter.WithCache()}
 	if options.Seed != nil {
 		query.Seed = *options.Seed
 	}
 	if local, result := s.getLocalSnapshot(ctx, topic); local != nil && !options.Transcript {
-		result.Providers = local.drawProviders(query, result.CheckedAt, result.trackLapses(local.getRecord))
-		return s.finishLookup(result, false)
+		return s.finishLookup(s.drawLocally(local, query, *result), false)
 	}
 
 	calledAt := time.Now()
@@ -83,6 +82,26 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
 		fetched:   make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
 	})
+}
+
+// drawLocally returns pinned, which describes local, with the sample that query selects at the time of return.
+func (s *Seeker) drawLocally(local *Snapshot, query sampling.Query, pinned Result) *Result {
+	for {
+		result := pinned
+		selections, _ := sampling.Draw(query, local.Pin.ListShardCounts(), result.CheckedAt, result.trackLapses(local.getRecord))
+		if !s.hasExpiredSelection(&query.Filter, selections) {
+			result.Providers = local.listProviders(selections)
+			return &result
+		}
+		pinned.CheckedAt = s.getLeaseHorizon()
+	}
+}
+
+// hasExpiredSelection reports whether a lease or an endorsement has ended since filter accepted selections.
+// Checking the endorsements of a large topic can take seconds.
+func (s *Seeker) hasExpiredSelection(filter *sampling.Filter, selections []sampling.Selection) bool {
+	horizon := s.getLeaseHorizon()
+	return slices.ContainsFunc(selections, func(selection sampling.Selection) bool { return !filter.Accepts(selection.Record, horizon) })
 }
 
 // Resume continues lookup on the same snapshot and ranks. The result is as fresh as one of the
@@ -123,7 +142,7 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 		if len(missing) > 0 && len(failures) == 0 {
 			_, missing = sampling.DrawAhead(l.query, l.shardCounts, result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
 			l.fetchRecords(ctx, s.fetcher, missing, failures)
-		} else if !l.verifier.verifyPending(selections) {
+		} else if !l.verifier.verifyPending(selections) && !s.hasExpiredSelection(&l.query.Filter, selections) {
 			l.completeResult(&result, selections, missing, failures)
 			if s.fetcher.Now() > l.expiresAt {
 				result.addFault(newExpiryFault())
@@ -185,5 +204,6 @@ func (l *Lookup) completeResult(result *Result, selections []sampling.Selection,
 	}
 	if l.options.Transcript {
 		result.Transcript = &Transcript{result.Pin, l.query, result.CheckedAt, slices.Clip(l.proofs)}
+		result.Transcript.Query.Filter = l.options.Filter // without the cache
 	}
 }

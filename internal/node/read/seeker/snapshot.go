@@ -41,15 +41,15 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 
 // Draw returns the sample that query selects, with leases judged at timestamp.
 func (s *Snapshot) Draw(query sampling.Query, timestamp int64) []Provider {
-	return s.drawProviders(query, timestamp, s.getRecord)
+	selections, _ := sampling.Draw(query, s.Pin.ListShardCounts(), timestamp, s.getRecord)
+	return s.listProviders(selections)
 }
 
 func (s *Snapshot) getRecord(position sampling.Position) (record.Record, bool) {
 	return s.Records[position.Shard][position.Rank].Record(), true
 }
 
-func (s *Snapshot) drawProviders(query sampling.Query, timestamp int64, getRecord sampling.RecordSource) []Provider {
-	selections, _ := sampling.Draw(query, s.Pin.ListShardCounts(), timestamp, getRecord)
+func (s *Snapshot) listProviders(selections []sampling.Selection) []Provider {
 	providers := make([]Provider, len(selections))
 	for i, selection := range selections {
 		shard := selection.Position.Shard
