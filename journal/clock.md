@@ -46,3 +46,9 @@ whose round trips all exceed 1 s cannot look up.
 Both appear as a divergence between the wall clock and the monotonic clock, and start a new check.
 Meanwhile a backward step is ignored and a forward step is followed: it may be a suspension, and a clock
 that is ahead only makes a seeker refuse.
+
+## The authorities' share of the allowance
+
+The manual allowed authorities the whole 1 s. With an honest authority 900 ms slow and a liar 950 ms below that, a
+correct clock was set back by 1,375 ms. With the honest one 250 ms slow, the error was 725 ms. No rule can keep a peer
+within 1 s of the true time from sources that are themselves 1 s off, so authorities now need 250 ms.
