@@ -1,6 +1,7 @@
 package registration
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"testing"
@@ -285,4 +286,25 @@ func TestRestartJustAfterEscalationKeepsProviderFlagged(t *testing.T) {
 	}
 	c.linkDelay = 350
 	c.requireIncomplete(90_000)
+}
+
+// The censor returns the receipt for the first record just before the escalation of its renewal is due.
+func TestLateReceiptDoesNotDelayEscalationOfRenewal(t *testing.T) {
+	for _, hasQueuedRequest := range []bool{false, true} {
+		h := newHarness(t, 4)
+		h.requestContent(record.Content{ExpiresAt: 30_000})
+		h.silentCount = 4
+		if hasQueuedRequest {
+			h.requestContent(record.Content{ExpiresAt: 300_000})
+		}
+		escalatesAt := startTime + h.getSchedule(h.signed[0]).GetEscalationAge()
+		h.runUntil(escalatesAt - 250)
+		if err := h.answerCall(h.signed[0], h.signed[0]); err != nil {
+			t.Fatal(err)
+		}
+		h.runUntil(escalatesAt)
+		if renewal := cmp.Or(h.renewal, h.requested); len(renewal.escalations) == 0 || !renewal.entry.Record.HasSameContent(h.signed[0]) {
+			t.Errorf("hasQueuedRequest=%t: no renewal is being escalated", hasQueuedRequest)
+		}
+	}
 }

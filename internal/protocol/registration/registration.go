@@ -34,6 +34,8 @@ const (
 	maxRefreshInterval    = 10_000
 	refreshInterval       = 3_500
 	hintedRefreshInterval = 500
+	// minRefreshLead is the least time to fetch the header and the descriptor of a successor before an escalation.
+	minRefreshLead = 1_000
 )
 
 // Config holds the dependencies of a Registration. All are required.
@@ -267,6 +269,8 @@ func (r *Registration) getRefreshTime(hasOwner bool) int64 {
 		return r.refreshedAt + hintedRefreshInterval
 	case !hasOwner || r.renewal != nil || !r.requested.isSigned():
 		return earliestAt
+	case r.refreshedAt <= r.requested.startedAt:
+		earliestAt = max(min(earliestAt, r.getEscalationTime(r.requested)-minRefreshLead), r.requested.startedAt+hintedRefreshInterval)
 	}
 	return max(earliestAt, min(r.getEscalationTime(r.requested)-refreshInterval, r.refreshedAt+maxRefreshInterval))
 }
@@ -296,7 +300,7 @@ func (r *Registration) getSigningTime(w *write) int64 {
 	signsAt := signed.IssuedAt() + schedule.GetSigningInterval()
 	if index := slices.IndexFunc(r.unrenewed, signed.HasSameContent); index >= 0 {
 		// A running escalation needs the margin to start again with the new record.
-		age := schedule.GetEscalationAge() - min(schedule.GetRenewalTimeout()/2+r.config.Uplink.getLead(), schedule.GetRenewalTimeout())
+		age := schedule.GetEscalationAge() - min(schedule.GetRenewalTimeout()/2+r.getLead(w), schedule.GetRenewalTimeout())
 		signsAt = min(signsAt, r.unrenewed[index].IssuedAt()+age)
 	}
 	if signed.IssuedAt() < r.status.RenewsAt {
@@ -392,7 +396,15 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 	if w.entry.Record.IsWithdrawal() {
 		return Never // Members hold no withdrawals.
 	}
-	return r.getScheduledTime(w) - r.config.Uplink.getLead()
+	return r.getScheduledTime(w) - r.getLead(w)
+}
+
+// getLead returns how long the calls of w can wait for the uplink. Those of a change wait for the renewals.
+func (r *Registration) getLead(w *write) int64 {
+	if w == r.requested && r.isReplacingListed() {
+		return r.config.Uplink.getLead(concurrentWriteCount)
+	}
+	return r.config.Uplink.getLead(1)
 }
 
 // getScheduledTime returns the time of the escalation of w on which the members' timers rely.

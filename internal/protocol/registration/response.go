@@ -134,6 +134,18 @@ func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt
 	if saved.IssuedAt() >= r.contentSince && saved.HasSameContent(r.content.sample) {
 		r.status.IsConfirmed = r.queued == nil
 		r.status.Err = nil
+		r.finishRequestedWrite(saved)
+	}
+}
+
+// finishRequestedWrite keeps a write whose record is later than saved, as its renewal. Advance drops that unless it is
+// due. A new write would be escalated too late if a liar had withheld the receipt.
+func (r *Registration) finishRequestedWrite(saved record.Record) {
+	switch {
+	case !r.requested.isSigned() || !r.requested.entry.Record.Supersedes(saved):
+		r.requested = nil
+	case r.queued != nil:
+		r.renewal = r.requested
 		r.requested = nil
 	}
 }

@@ -18,6 +18,14 @@ const (
 type searchMember struct {
 	*mempool.Pool
 	startedAt, votesAt int64
+	// It sheds all calls before overloadedUntil.
+	overloadedUntil int64
+}
+
+func addPostponed(pool *mempool.Pool, postponed []mempool.Postponed) {
+	for _, e := range postponed {
+		_ = pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated)
+	}
 }
 
 // searchCohort holds the honest seats of one generation.
@@ -65,10 +73,17 @@ func (c *searchCohort) listVoters(now int64) (voters []*mempool.Pool) {
 	return voters
 }
 
+func (c *searchCohort) verifyPostponed(now int64) {
+	for _, member := range c.members {
+		addPostponed(member.Pool, member.TakePostponed(now, c.sealsAt != 0 && now >= c.sealsAt))
+	}
+}
+
 func (c *searchCohort) hasQuorum(now int64) bool { return len(c.listVoters(now)) >= honestQuorumSize }
 
-// countFlags returns the least number of flags in a certificate of c.state. It requires a quorum.
-func (c *searchCohort) countFlags(now int64, computeFlag func(*mempool.Pool, mempool.State, int64) bool) int {
+// countFlags returns the least number of flags in a certificate of state. It requires a quorum.
+func (c *searchCohort) countFlags(now int64, state entryState, computeFlag func(*mempool.Pool, mempool.State, int64) bool) int {
+	c.verifyPostponed(now)
 	flagCount := honestQuorumSize
 	for _, pool := range c.listVoters(now) {
 		if c.inheritedFlagCount > 0 {
@@ -77,19 +92,22 @@ func (c *searchCohort) countFlags(now int64, computeFlag func(*mempool.Pool, mem
 		if c.inheritedFlagCount > 1 {
 			pool.InheritIncomplete()
 		}
-		if !computeFlag(pool, c.state, now) {
+		if !computeFlag(pool, state, now) {
 			flagCount--
 		}
 	}
 	return max(flagCount, 0)
 }
 
-func (c *searchCohort) announceCheckpoint(now int64) {
+func (c *searchCohort) announceCheckpoint(now int64, drawLoss func() bool) {
 	for _, pool := range c.listVoters(now) {
-		if now < c.importsAt {
+		switch {
+		case drawLoss():
+		case now < c.importsAt:
 			pool.ObserveGap(now)
 			pool.ObserveCheckpoint(now, entryState{}, now)
-		} else {
+		default:
+			addPostponed(pool, pool.TakeReclassified(c.state))
 			pool.ObserveCheckpoint(now, c.state, now)
 		}
 	}

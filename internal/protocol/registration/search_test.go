@@ -30,13 +30,18 @@ const (
 
 // censorshipSearch runs a Registration against a censor that makes random choices: which of the provider's
 // records to save and when, whether to return receipts and announce certificates, which seal to import, and
-// when to stall. Handovers and restarts come at random times. now is the time of the members' clocks.
+// when to stall. Handovers, missed headers, overloads and restarts come at random times. now is the time of the members' clocks.
 type censorshipSearch struct {
 	*harness
 	choices *rand.Rand
 	// The mean intervals between random events, in ms.
 	requestInterval, saveInterval, stallInterval, handoverInterval int64
 	providerRestartInterval, memberRestartInterval                 int64
+	receiptInterval, overloadInterval                              int64
+	// Other topics of the provider delay its calls by queueDelay, which is at most maxQueueDelay.
+	queueDelay, maxQueueDelay int64
+	// The active cohort learns of no header from partitionedAt on. Its successors then never get its seal.
+	partitionedAt int64
 	// clockOffset is the provider's time minus now.
 	clockOffset int64
 	// lossPercent applies to acknowledgements and to the announcements of certificates.
@@ -47,6 +52,8 @@ type censorshipSearch struct {
 	cohorts      []*searchCohort
 	active       *searchCohort
 	stalledUntil int64
+	// queuedCalls have yet to leave the provider. Their sentAt is in the future.
+	queuedCalls []sentCall
 	// onNextTick holds the messages in flight.
 	onNextTick []func()
 
@@ -65,18 +72,30 @@ func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
 	s := &censorshipSearch{
 		harness: newHarness(t, searchSeatCount), choices: random, advertisedSince: Never, owedAt: Never,
 		requestInterval:         chooseValue(random, 30_000, 100_000, 300_000, rareInterval),
-		saveInterval:            chooseValue(random, 8_000, 8_000, 25_000, 25_000, 60_000, searchDuration),
+		saveInterval:            chooseValue(random, 3_000, 8_000, 8_000, 25_000, 25_000, 60_000, searchDuration),
 		stallInterval:           chooseValue(random, 60_000, 1_000_000),
 		handoverInterval:        chooseValue(random, 10_000, 60_000, 1_000_000),
 		providerRestartInterval: chooseValue(random, 150_000, rareInterval),
 		memberRestartInterval:   chooseValue(random, 60_000, rareInterval),
+		receiptInterval:         chooseValue(random, searchTick, 3_000, rareInterval),
+		overloadInterval:        chooseValue(random, 60_000, rareInterval),
+		maxQueueDelay:           chooseValue(random, 0, maxSendDuration),
+		partitionedAt:           startTime + random.Int64N(4*searchDuration),
 		clockOffset:             chooseValue(random, -2, 0, 2) * epoch.ClockAllowance,
 		lossPercent:             chooseValue(random, 0, 30),
 		doesLiarAcknowledge:     random.IntN(2) == 0,
 	}
 	s.random = rand.New(rand.NewPCG(seed, 1))
+	if s.maxQueueDelay > 0 {
+		const bitRate = 5_000_000
+		s.config.Uplink = NewUplink(bitRate)
+		s.config.Uplink.SetPassLength(bitRate / ComputeMinBitRate(1))
+	}
+	if random.IntN(2) == 0 {
+		s.SetTicket(s.issueTicket(startTime+s.clockOffset+s.config.Genesis.Parameters.TicketLifetime, 4))
+	}
 	s.active = s.addCohort(s.directory.latest)
-	s.logEvent("clockOffset=%d lossPercent=%d doesLiarAcknowledge=%t", s.clockOffset, s.lossPercent, s.doesLiarAcknowledge)
+	s.logEvent("maxQueueDelay=%d clockOffset=%d lossPercent=%d doesLiarAcknowledge=%t", s.maxQueueDelay, s.clockOffset, s.lossPercent, s.doesLiarAcknowledge)
 	return s
 }
 
@@ -109,12 +128,13 @@ func (s *censorshipSearch) getLatestCohort() *searchCohort { return s.cohorts[le
 func (s *censorshipSearch) findViolation() bool {
 	for ; s.now < startTime+searchDuration; s.now += searchTick {
 		s.advanceProvider()
+		s.active.verifyPostponed(s.now)
 		s.injectFaults()
 		if s.now%slotDuration != 0 {
 			continue
 		}
 		s.activateSuccessor()
-		if sealed := s.sealPredecessor(); sealed != nil && s.lacksOwedProvider(sealed) || s.runRound() && s.lacksOwedProvider(s.active) {
+		if sealed := s.sealPredecessor(); sealed != nil && s.lacksOwedProvider(sealed.state) || s.runRound() {
 			return true
 		}
 	}
@@ -126,7 +146,13 @@ func (s *censorshipSearch) injectFaults() {
 		s.stalledUntil = s.now + s.choices.Int64N(chooseValue(s.choices, 20_000, 60_000))
 		s.logEvent("stall until %d", s.stalledUntil-startTime)
 	}
-	if s.active == s.getLatestCohort() && s.now >= s.active.importsAt+5_000 && s.drawEvent(s.handoverInterval) {
+	if s.drawEvent(s.overloadInterval) {
+		s.overloadMembers()
+	}
+	if s.drawEvent(5_000) {
+		s.queueDelay = chooseValue(s.choices, 0, s.maxQueueDelay)
+	}
+	if s.canAnnounceSuccessor() && s.drawEvent(s.handoverInterval) {
 		s.announceSuccessor()
 	}
 	if s.drawEvent(s.memberRestartInterval) {
@@ -137,10 +163,30 @@ func (s *censorshipSearch) injectFaults() {
 	}
 }
 
+func (s *censorshipSearch) canAnnounceSuccessor() bool {
+	const maxMissedCount = 3
+	latest := s.getLatestCohort()
+	return s.active.sealsAt == 0 && s.now >= max(latest.importsAt, latest.header.ActivatesAt)+5_000 && latest.header.Generation < s.active.header.Generation+maxMissedCount
+}
+
+// drawMembers returns one of the last two cohorts or the active one, and the indexes of some of its members.
+func (s *censorshipSearch) drawMembers() (*searchCohort, []int) {
+	c := []*searchCohort{s.getLatestCohort(), s.cohorts[max(len(s.cohorts)-2, 0)], s.active}[s.choices.IntN(3)]
+	return c, s.choices.Perm(len(c.members))[s.choices.IntN(len(c.members)):]
+}
+
+func (s *censorshipSearch) overloadMembers() {
+	c, indexes := s.drawMembers()
+	until := s.now + s.choices.Int64N(chooseValue(s.choices, 5_000, 60_000))
+	s.logEvent("overload members=%v of generation=%d until %d", indexes, c.header.Generation, until-startTime)
+	for _, index := range indexes {
+		c.members[index].overloadedUntil = until
+	}
+}
+
 func (s *censorshipSearch) restartMembers() {
-	c := s.cohorts[max(len(s.cohorts)-1-s.choices.IntN(2), 0)]
+	c, indexes := s.drawMembers()
 	startsAt := s.now + chooseValue(s.choices, 0, 3_000, 15_000, 40_000)
-	indexes := s.choices.Perm(len(c.members))[s.choices.IntN(len(c.members)):]
 	s.logEvent("restart members=%v of generation=%d at %d", indexes, c.header.Generation, startsAt-startTime)
 	for _, index := range indexes {
 		c.startMember(index, startsAt, true)
@@ -153,7 +199,7 @@ func (s *censorshipSearch) restartProvider() {
 	previous := s.Registration
 	s.Registration = New(s.config)
 	s.ticket, s.random, s.lastIssuedAt = previous.ticket, previous.random, previous.lastIssuedAt
-	s.calls, s.onNextTick = nil, nil
+	s.calls, s.queuedCalls, s.onNextTick = nil, nil, nil
 	s.advertisedSince, s.owedAt = Never, Never
 	for _, stored := range s.active.state {
 		s.SetListed(stored.Record)
@@ -175,10 +221,26 @@ func (s *censorshipSearch) advanceProvider() {
 	if latest := s.getLatestCohort().header; out.NeedsHeaders {
 		s.onNextTick = append(s.onNextTick, func() { s.directory.latest = latest })
 	}
-	s.calls = slices.DeleteFunc(s.calls, func(call sentCall) bool { return s.now >= call.sentAt+CallTimeout })
 	for _, call := range out.Calls {
-		s.calls = append(s.calls, sentCall{call, s.now})
-		s.onNextTick = append(s.onNextTick, func() { s.deliverCall(call) })
+		if call.Request.IsEscalated {
+			s.queuedCalls = append(s.queuedCalls, sentCall{call, s.now + s.queueDelay})
+		} else {
+			s.calls = append(s.calls, sentCall{call, s.now})
+		}
+	}
+	for ; len(s.queuedCalls) > 0 && s.queuedCalls[0].sentAt <= s.now; s.queuedCalls = s.queuedCalls[1:] {
+		call := s.queuedCalls[0].Call
+		s.onNextTick = append(s.onNextTick, func() { s.deliverEscalation(call) })
+	}
+	s.answerSubmissions()
+}
+
+// answerSubmissions lets the censor return a receipt at any time before the call's timeout.
+func (s *censorshipSearch) answerSubmissions() {
+	s.calls = slices.DeleteFunc(s.calls, func(call sentCall) bool { return s.now >= call.sentAt+CallTimeout })
+	if index := slices.IndexFunc(s.calls, func(call sentCall) bool { return s.hasReceipt(call.Call) }); index >= 0 && s.drawEvent(s.receiptInterval) {
+		s.sendReceipt(s.calls[index].Call)
+		s.calls = slices.Delete(s.calls, index, index+1)
 	}
 }
 
@@ -204,22 +266,26 @@ func (s *censorshipSearch) setRequest(content record.Content) {
 	}
 }
 
-func (s *censorshipSearch) deliverCall(call Call) {
+func (s *censorshipSearch) deliverEscalation(call Call) {
 	if call.seatIndex == 0 {
-		if call.Request.IsEscalated && s.doesLiarAcknowledge {
+		if s.doesLiarAcknowledge {
 			s.sendResponse(call, &message.SubmitResponse{})
 		}
 		return
 	}
 	entry, _ := call.Request.Registration.Parse()
 	generation := call.owner.id.Generation
-	switch member := s.cohorts[generation-1].members[call.seatIndex-1]; {
-	case !call.Request.IsEscalated || s.now < member.startedAt:
-	case generation < uint64(len(s.cohorts)) && s.now >= s.cohorts[generation].header.ActivatesAt:
+	c := s.cohorts[generation-1]
+	switch member := c.members[call.seatIndex-1]; {
+	case s.now < member.startedAt:
+	case s.now < member.overloadedUntil:
+		member.ObserveShedWrite(s.now)
+	case c.sealsAt != 0 && s.now >= c.sealsAt:
 		s.sendResponse(call, &message.SubmitResponse{ActiveGeneration: max(s.active.header.Generation, generation+1)})
 	case call.Request.ReceiptSince != 0 && s.hasReceipt(call):
 		s.sendReceipt(call)
-	case member.AdmitEscalation(s.now) == nil && member.Add(s.now, entry, mempool.Escalated) == nil:
+	case member.AdmitEscalation(s.now) == nil && (c == s.active && s.now > c.importsAt && member.Postpone(s.now, entry) || member.Add(s.now, entry, mempool.Escalated) == nil):
+		s.logRecord(fmt.Sprintf("hold generation=%d member=%d", generation, call.seatIndex-1), entry.Record)
 		s.sendResponse(call, &message.SubmitResponse{})
 	}
 }
@@ -261,15 +327,17 @@ func (s *censorshipSearch) isInHandover() bool {
 
 func (s *censorshipSearch) announceSuccessor() {
 	activatesAt := (s.now + chooseValue(s.choices, 3_000, 6_250, 15_000) + slotDuration - 1) / slotDuration * slotDuration
-	s.logEvent("announce generation=%d for %d", len(s.cohorts)+1, activatesAt-startTime)
-	s.active.announceSuccessor(s.now, activatesAt)
+	s.logEvent("announce generation=%d for %d isMissed=%t", len(s.cohorts)+1, activatesAt-startTime, s.now >= s.partitionedAt)
+	if s.now < s.partitionedAt {
+		s.active.announceSuccessor(s.now, activatesAt)
+	}
 	s.addCohort(s.directory.AddGeneration(activatesAt, endTime, nil, s.peers))
 }
 
 // activateSuccessor waits until the active cohort can seal.
 func (s *censorshipSearch) activateSuccessor() {
 	successor := s.getLatestCohort()
-	if successor == s.active || s.now < successor.header.ActivatesAt || !s.active.hasQuorum(s.now) {
+	if s.active.sealsAt == 0 || s.now < successor.header.ActivatesAt || !s.active.hasQuorum(s.now) {
 		return
 	}
 	successor.inherited, successor.state = s.active.state, s.active.state
@@ -289,11 +357,11 @@ func (s *censorshipSearch) sealPredecessor() *searchCohort {
 	if !sealed.hasQuorum(s.now) {
 		return nil
 	}
-	flagCount := sealed.countFlags(s.now, (*mempool.Pool).IsSealIncomplete)
+	flagCount := sealed.countFlags(s.now, sealed.state, (*mempool.Pool).IsSealIncomplete)
 	if !s.isInHandover() {
 		flagCount = max(flagCount, 1) // as in snapshot.Certificate.IsCompleteSeal
 	}
-	sealed.announceCheckpoint(s.now)
+	sealed.announceCheckpoint(s.now, s.drawLoss)
 	if flagCount < successor.inheritedFlagCount {
 		successor.inheritedFlagCount = flagCount
 		s.logEvent("seal flagCount=%d", flagCount)
@@ -304,20 +372,25 @@ func (s *censorshipSearch) sealPredecessor() *searchCohort {
 	return sealed
 }
 
-// runRound reports whether the censor can obtain a complete certificate of the active cohort in the current slot.
-func (s *censorshipSearch) runRound() (isComplete bool) {
+// runRound reports whether the censor can obtain a complete certificate in the current slot that lacks the provider
+// although it is owed a listing. The locks admit the previous state even after the new one is announced.
+func (s *censorshipSearch) runRound() (isViolated bool) {
 	c := s.active
 	if s.now < s.stalledUntil || !c.hasQuorum(s.now) {
 		return false
 	}
+	isViolating := func(state entryState) bool {
+		return s.now >= c.importsAt && c.countFlags(s.now, state, (*mempool.Pool).IsIncomplete) == 0 && s.lacksOwedProvider(state)
+	}
+	previous := c.state
 	if s.now >= c.importsAt {
 		s.updateState()
-		isComplete = c.countFlags(s.now, (*mempool.Pool).IsIncomplete) == 0
 	}
+	isViolated = isViolating(c.state)
 	if !s.drawLoss() {
-		c.announceCheckpoint(s.now)
+		c.announceCheckpoint(s.now, s.drawLoss)
 	}
-	return isComplete
+	return isViolated || isViolating(previous)
 }
 
 func (s *censorshipSearch) updateState() {
@@ -341,8 +414,8 @@ func (s *censorshipSearch) saveRandomRecord() {
 }
 
 // lacksOwedProvider also counts a lease that ends while seekers can use the snapshot.
-func (s *censorshipSearch) lacksOwedProvider(c *searchCohort) bool {
-	return s.now >= s.owedAt && (len(c.state) == 0 || !c.state[0].Record.IsLive(s.now+epoch.ReadHorizon))
+func (s *censorshipSearch) lacksOwedProvider(state entryState) bool {
+	return s.now >= s.owedAt && (len(state) == 0 || !state[0].Record.IsLive(s.now+epoch.ReadHorizon))
 }
 
 func TestCensorshipSearch(t *testing.T) {

@@ -17,7 +17,7 @@ const (
 	// maxSendDuration is the part of mempool.MaxPassDuration, in ms, in which one write of each topic must leave the provider.
 	maxSendDuration = 2_000
 	// sendAllowance is the time, in ms, that mempool.Schedule leaves for sending an escalation.
-	sendAllowance = 350
+	sendAllowance = 250
 )
 
 // Uplink paces the escalations of all topics of one provider. It is safe for concurrent use.
@@ -47,10 +47,10 @@ func ComputeMinBitRate(passLength int) int {
 // SetPassLength takes the sum of ComputePassLength over the provider's topics.
 func (u *Uplink) SetPassLength(passLength int) { u.passLength.Store(int64(passLength)) }
 
-// getLead returns how much earlier than scheduled, in ms, an escalation starts, because all others can be ahead of it.
-func (u *Uplink) getLead() int64 {
-	queuedLength := concurrentOwnerCount*concurrentWriteCount*u.passLength.Load() - uplinkBurstLength
-	duration := min(queuedLength*1_000/int64(u.limiter.Limit()), concurrentWriteCount*maxSendDuration)
+// getLead returns how much earlier than scheduled, in ms, an escalation starts if writeCount writes of each topic can be ahead of it.
+func (u *Uplink) getLead(writeCount int64) int64 {
+	queuedLength := concurrentOwnerCount*writeCount*u.passLength.Load() - uplinkBurstLength
+	duration := min(queuedLength*1_000/int64(u.limiter.Limit()), writeCount*maxSendDuration)
 	return max(duration-sendAllowance, 0)
 }
 

@@ -113,7 +113,7 @@ func (p *Pool) getDiscoveryTime() int64 {
 // mayHideUndiscoveredWrite reports whether the cohort has saved a withheld record that ends a listing, while
 // the write that replaces it can still be waiting in a predecessor only.
 func (p *Pool) mayHideUndiscoveredWrite(state State, timestamp int64) bool {
-	if timestamp >= p.getDiscoveryTime() {
+	if p.overload.getTimerStart(timestamp) >= p.getDiscoveryTime() {
 		return false
 	}
 	for entry := range state.Entries() {

@@ -229,7 +229,7 @@ func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source
 	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
-	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge() {
+	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge()+MaxPassDuration {
 		w.heldAt = p.overload.getTimerStart(now)
 	}
 	return w

@@ -70,7 +70,7 @@ func (s Schedule) GetEscalationAge() int64 {
 // GetSigningInterval returns the age at which a provider replaces an unsaved record.
 func (s Schedule) GetSigningInterval() int64 { return min(s.GetDueAge(), maxSigningInterval) }
 
-// getMaxArrivalAge returns the age above which an escalated record starts no timer.
+// getMaxArrivalAge returns the age above which a provider has replaced an unsaved record.
 func (s Schedule) getMaxArrivalAge() int64 { return s.GetSigningInterval() + deliveryAllowance }
 
 func (s Schedule) getReadHorizon() int64 { return min(s.Lease/3, maxReadHorizon) }

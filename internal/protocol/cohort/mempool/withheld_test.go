@@ -113,3 +113,12 @@ func TestCensoredLargeChangeIsFlaggedByLapseOrRegistrationBound(t *testing.T) {
 		}
 	}
 }
+
+func TestLateSaveIsFlaggedWhileOverloadDelaysDiscovery(t *testing.T) {
+	p := newSuccessorPool()
+	p.config.IsBatched = func(record.Record) bool { return true }
+	p.ObserveShedWrite(startTime - 1_000)
+	if !p.IsIncomplete(newState(newEntry(1, startTime-70_000, 0, 0)), startTime+discoveryPeriod) {
+		t.Error("complete although the lease that follows the withheld withdrawal can have been shed")
+	}
+}
