@@ -57,7 +57,8 @@ func (p *Pool) newCandidate(w *write, stored *snapshot.Entry) candidate {
 			c.round = 1 // It travels with its ticket, so a burst of new tickets would delay many other renewals.
 		}
 	case w.isDue || stored == nil || c.endsLease():
-		c.priority = w.queuedAt / arrivalBucketDuration
+		// An earlier copy of a short lease lapses sooner, and a censor can save that.
+		c.priority = (w.queuedAt + min(w.Record.Lease(), registrationBound)) / arrivalBucketDuration
 	default:
 		c.priority = stored.Record.IssuedAt() / arrivalBucketDuration
 	}

@@ -55,7 +55,11 @@ func (p *Pool) getRenewalStartTime(r *registration, stored *snapshot.Entry) int6
 	}
 	schedule := p.getSchedule(stored.Record)
 	scheduledAt := r.log.findStartTime(stored.Record.IssuedAt()-1) + schedule.GetEscalationAge() - schedule.GetChangeTimeout() - probeAllowance
-	return max(r.log.findRenewalStartTime(stored), min(changedAt, scheduledAt))
+	startedAt := max(r.log.findRenewalStartTime(stored), min(changedAt, scheduledAt))
+	if startedAt <= p.getDiscoveryTime() {
+		return min(startedAt, p.config.ActivatesAt) // The predecessor can have ignored it since it sealed.
+	}
+	return startedAt
 }
 
 // getChangeTime returns the earliest slot that can have a record which p.state lacks. It returns 0 if

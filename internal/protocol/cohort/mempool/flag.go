@@ -110,14 +110,18 @@ func (p *Pool) getDiscoveryTime() int64 {
 	return max(p.config.StartedAt+discoveryPeriod, p.config.ActivatesAt)
 }
 
-// mayHideUndiscoveredWrite reports whether the cohort has saved a withheld record that ends a listing, while
-// the write that replaces it can still be waiting in a predecessor only.
+// mayHideUndiscoveredWrite reports whether a listing has ended since the handover, by a lapse or by a withheld
+// record, while the write that replaces it can still be on its way to a predecessor.
 func (p *Pool) mayHideUndiscoveredWrite(state State, timestamp int64) bool {
 	if p.overload.getTimerStart(timestamp) >= p.getDiscoveryTime() {
 		return false
 	}
 	for entry := range state.Entries() {
-		if timestamp >= max(entry.Record.IssuedAt()+EscalationDelay, p.getLapseTime(&entry)) && p.isBatched(entry.Record) {
+		r, lapsesAt := entry.Record, p.getLapseTime(&entry)
+		if timestamp < lapsesAt {
+			continue
+		}
+		if !r.IsWithdrawal() && lapsesAt >= p.config.ActivatesAt+p.getSchedule(r).getHoldTime() || timestamp >= r.IssuedAt()+EscalationDelay && p.isBatched(r) {
 			return true
 		}
 	}

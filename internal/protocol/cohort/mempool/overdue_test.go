@@ -81,3 +81,23 @@ func TestRandomWritesOfOneKeyDoNotForceFlag(t *testing.T) {
 		}
 	}
 }
+
+// Each key escalates a first record of 30 s, and a lying coordinator then saves an earlier copy that has lapsed.
+func TestLateSavesOfShortLeasesDoNotForceFlagDuringBacklogOfLongOnes(t *testing.T) {
+	const backlogCount, saveDelay = 3_000, 12_500
+	m := newCohortModel(t, nil)
+	for now := int64(startTime + 250); now <= startTime+45_000; now += 250 {
+		keyIndex := int(now-startTime) / 250
+		sendToAllMembers(m, now, keyIndex, newEntry(keyIndex, now, 30_000, 0))
+		if earlierIndex := keyIndex - saveDelay/250; earlierIndex > 0 {
+			m.batched = append(m.batched, newEntry(earlierIndex, now-25_000, 30_000, 0))
+		}
+		for index := m.coordinators[0].Len(); index < backlogCount; index++ {
+			m.sendEntry(m.coordinators, now, newEntry(keyIndex*2*backlogCount+index, now, 300_000, 0), Submitted)
+		}
+		m.runStep(now)
+	}
+	if m.maxCompleteAge > epoch.MaxSnapshotAge {
+		t.Errorf("maxCompleteAge=%d ms, limit is %d", m.maxCompleteAge, epoch.MaxSnapshotAge)
+	}
+}

@@ -122,3 +122,19 @@ func TestLateSaveIsFlaggedWhileOverloadDelaysDiscovery(t *testing.T) {
 		t.Error("complete although the lease that follows the withheld withdrawal can have been shed")
 	}
 }
+
+// The renewal reached the predecessor just after its seal, and the successor was announced only then.
+func TestLapseIsFlaggedWhileProvidersFindSuccessor(t *testing.T) {
+	const lapsesAt = startTime + 3_500
+	p, state := newSuccessorPool(), newState(newEntry(1, lapsesAt-20_000, 30_000, 0))
+	p.config.StartedAt = startTime
+	for now := int64(startTime); now < startTime+15_000; now += 500 {
+		if now == startTime+discoveryPeriod {
+			addEntry(t, p, now, newEntry(1, startTime, 30_000, 0), Escalated)
+		}
+		if actual := p.IsIncomplete(state, now); actual != (now >= lapsesAt) {
+			t.Fatalf("isIncomplete=%t at %d ms after the handover", actual, now-startTime)
+		}
+		p.ObserveCheckpoint(now, state, now)
+	}
+}
