@@ -308,3 +308,22 @@ func TestLateReceiptDoesNotDelayEscalationOfRenewal(t *testing.T) {
 		}
 	}
 }
+
+// One honest member is down, so the provider has no quorum and repeats its passes. Those must not delay its next record.
+func TestRepeatedPassDoesNotDelayNextRecord(t *testing.T) {
+	h := newHarness(t, cohortSize)
+	h.silentCount = 54
+	h.requestContent(record.Content{ExpiresAt: 300_000})
+	h.runUntil(startTime + 125_000)
+	for _, signed := range h.signed[1:] {
+		calledSeats := map[int]bool{}
+		for _, call := range h.listEscalations() {
+			if call.seatIndex >= h.silentCount && call.record.IssuedAt() == signed.IssuedAt() && call.sentAt <= signed.IssuedAt()+5*roundTrip {
+				calledSeats[call.seatIndex] = true
+			}
+		}
+		if len(calledSeats) < cohortSize-h.silentCount {
+			t.Errorf("the record of %d ms reached %d members in five round trips", signed.IssuedAt()-startTime, len(calledSeats))
+		}
+	}
+}

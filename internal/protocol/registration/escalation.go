@@ -67,12 +67,15 @@ func (r *Registration) newEscalation(now int64, target *owner) *escalation {
 }
 
 func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out *Output) {
-	if e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members)) {
+	isAccepted := e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members))
+	if isAccepted {
 		e.acceptedAt = max(e.acceptedAt, now)
 	}
-	// A running pass continues with a new record, because starting again would delay the quorum.
+	// A running pass continues with a new record, because starting again would delay the quorum. Once more than f
+	// members have acknowledged, it only finishes its allowed calls: those members can have restarted since.
+	isRunning := !isAccepted || min(e.allowedCount, e.unsentCount) > 0
 	e.needsRestart = e.updateEntry(w.entry) || e.needsRestart
-	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && !e.hasQuorum() && now < min(restartsAt, e.getRetryTime()) {
+	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && isRunning && now < min(restartsAt, e.getRetryTime()) {
 		out.addDeadline(restartsAt)
 	} else if e.needsRestart {
 		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)))
