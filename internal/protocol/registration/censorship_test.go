@@ -35,7 +35,7 @@ func (s entryState) Entries() iter.Seq[snapshot.Entry] { return slices.Values(s)
 func (entryState) MeasureEntry(entry snapshot.Entry) int { return entry.GetFullLength() }
 
 // censoringCohort connects a Registration to the pools of the honest members. Its liars, which include
-// all coordinators, answer no call, and certify only the state that the test sets.
+// all coordinators, answer no call, and certify only the state that the test sets. Successors only acknowledge.
 type censoringCohort struct {
 	*harness
 	pools     map[int]*mempool.Pool
@@ -75,7 +75,7 @@ func (c *censoringCohort) sendMessage(onArrival func()) {
 func (c *censoringCohort) deliverCall(call Call) {
 	entry, _ := call.Request.Registration.Parse()
 	pool := c.pools[call.seatIndex]
-	if pool != nil && call.Request.Cohort.Generation == 1 && pool.AdmitEscalation(c.now) == nil && pool.Add(c.now, entry, mempool.Escalated) == nil {
+	if pool != nil && (call.Request.Cohort.Generation > 1 || pool.AdmitEscalation(c.now) == nil && pool.Add(c.now, entry, mempool.Escalated) == nil) {
 		c.sendMessage(func() { _ = c.HandleResponse(call, &message.SubmitResponse{}, nil) })
 	}
 }
@@ -99,12 +99,19 @@ func (c *censoringCohort) runFor(duration int64) (completeTimestamps []int64) {
 }
 
 func (c *censoringCohort) certifyState() (isComplete bool) {
+	isComplete = c.isComplete(c.state)
+	for _, pool := range c.pools {
+		pool.ObserveCheckpoint(c.now, c.state, c.now)
+	}
+	return isComplete
+}
+
+func (c *censoringCohort) isComplete(state entryState) bool {
 	flagCount := 0
 	for _, pool := range c.pools {
-		if pool.IsIncomplete(c.state, c.now) {
+		if pool.IsIncomplete(state, c.now) {
 			flagCount++
 		}
-		pool.ObserveCheckpoint(c.now, c.state, c.now)
 	}
 	return flagCount <= certificate.ComputeFaultLimit(cohortSize)
 }

@@ -16,6 +16,9 @@ const (
 	// Each pass starts with mempool.ProbeCount calls, and makes callsPerAck more for each
 	// acknowledgement. It reaches 160 members in three round trips, and costs little in an outage.
 	callsPerAck = 3
+	// A replaced cohort can certify only while a third of it is uninformed. The probes and maxReplacedAckCount
+	// further calls miss that third with a probability below one in a million.
+	maxReplacedAckCount = 24
 	// firstPassRetransmissionDelay, in ms, exceeds the time after which a busy member sheds a request.
 	firstPassRetransmissionDelay = 700
 )
@@ -181,7 +184,9 @@ func (e *escalation) recordAck(seatIndex int, isReplaced bool) {
 	}
 	switch {
 	case isReplaced:
-		e.allowedCount++ // A burst would take the uplink from the escalation to the active owner.
+		if e.countAcks() <= maxReplacedAckCount {
+			e.allowedCount++ // A burst would take the uplink from the escalation to the active owner.
+		}
 	case e.passCount == 1:
 		e.allowedCount = e.unsentCount // The members' timers start with the first pass, so it cannot take more round trips.
 	default:

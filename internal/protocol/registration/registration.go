@@ -370,12 +370,19 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 	} else {
 		r.tracePredecessors(now)
 	}
+	var targets []*owner
 	if now < escalatesAt {
-		w.escalations = nil
 		out.addDeadline(escalatesAt)
-		return
+	} else {
+		targets = []*owner{active, successor}
 	}
-	r.escalateWrite(now, w, append([]*owner{active, successor}, r.owners.listPredecessors()...), out)
+	// The uplink reserves nothing for predecessors, so their calls start once the coordinators have had time to answer.
+	if startsAt := min(max(escalatesAt-maxTraceLead, w.startedAt+CallTimeout), escalatesAt); now < startsAt {
+		out.addDeadline(startsAt)
+	} else {
+		targets = append(targets, r.owners.listPredecessors()...)
+	}
+	r.escalateWrite(now, w, targets, out)
 }
 
 func (r *Registration) isRenewal(w *write) bool {

@@ -58,7 +58,8 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 func (w *write) recordOutcome(call Call, response *message.SubmitResponse, err error) {
 	isAnswered := response != nil
 	for _, e := range w.escalations {
-		if call.Request.IsEscalated && call.owner.id == e.owner.id && call.record.IssuedAt() >= e.ackedSince && isAnswered {
+		isCurrent := call.record.IssuedAt() >= e.ackedSince && call.record.HasSameContent(e.entry.Record)
+		if call.Request.IsEscalated && call.owner.id == e.owner.id && isCurrent && isAnswered {
 			e.recordAck(call.seatIndex, response.ActiveGeneration > e.owner.id.Generation)
 		}
 	}

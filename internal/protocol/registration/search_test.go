@@ -89,7 +89,7 @@ func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
 	if s.maxQueueDelay > 0 {
 		const bitRate = 5_000_000
 		s.config.Uplink = NewUplink(bitRate)
-		s.config.Uplink.SetPassLength(bitRate / ComputeMinBitRate(1))
+		s.config.Uplink.SetPassLength(bitRate / ComputeMinBitRate(1, minDeferrableLease))
 	}
 	if random.IntN(2) == 0 {
 		s.SetTicket(s.issueTicket(startTime+s.clockOffset+s.config.Genesis.Parameters.TicketLifetime, 4))

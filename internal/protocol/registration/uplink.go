@@ -16,6 +16,8 @@ const (
 	concurrentOwnerCount, concurrentWriteCount = 2, 2
 	// maxSendDuration is the part of mempool.MaxPassDuration, in ms, in which one write of each topic must leave the provider.
 	maxSendDuration = 2_000
+	// The change of a lease of at least minDeferrableLease ms has the time to wait for all renewals.
+	minDeferrableLease = 60_000
 	// sendAllowance is the time, in ms, that mempool.Schedule leaves for sending an escalation.
 	sendAllowance = 250
 )
@@ -38,9 +40,12 @@ func ComputePassLength(entryLength, seatCount int) int {
 	return (entryLength + callOverhead) * seatCount
 }
 
-// ComputeMinBitRate returns the least bit/s at which members learn in time of all writes of a provider. passLength is the
-// sum of ComputePassLength over its topics. With a slower Uplink, a complete snapshot can lack the provider.
-func ComputeMinBitRate(passLength int) int {
+// ComputeMinBitRate returns the bit/s that an Uplink needs for a topic with this result of ComputePassLength and this lease.
+// With less than the sum over its topics, members learn of a write too late, and a complete snapshot can lack the provider.
+func ComputeMinBitRate(passLength int, lease int64) int {
+	if lease < minDeferrableLease {
+		passLength *= concurrentWriteCount
+	}
 	return concurrentOwnerCount * passLength * (8 * 1_000 / maxSendDuration)
 }
 

@@ -15,22 +15,34 @@ import (
 func (p *Provider) checkBandwidth(next *intent) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	addedLength := p.computePassLength(next)
+	addedBitRate := p.computeMinBitRate(next)
 	if current := p.operations[next.topicID]; current != nil {
-		addedLength -= p.computePassLength(current.intent)
+		addedBitRate -= p.computeMinBitRate(current.intent)
 	}
-	if addedLength <= 0 {
+	if addedBitRate <= 0 {
 		return nil
 	}
-	return p.checkPassLength(p.sumPassLengths() + addedLength)
+	return p.checkBitRate(addedBitRate)
 }
 
-func (p *Provider) checkPassLength(passLength int) error {
-	if minBitRate := registration.ComputeMinBitRate(passLength); minBitRate > p.config.BandwidthBudget {
-		return fmt.Errorf("%w: bandwidth budget=%d bit/s, but protecting these advertisements from censorship needs %d; raise the budget, or use fewer topics or smaller records",
-			ErrTopicLimit, p.config.BandwidthBudget, minBitRate)
+// checkBitRate returns ErrTopicLimit unless the budget covers all operations and addedBitRate. It requires p.mutex.
+func (p *Provider) checkBitRate(addedBitRate int) error {
+	minBitRate := addedBitRate
+	for _, current := range p.operations {
+		minBitRate += p.computeMinBitRate(current.intent)
+	}
+	if minBitRate > p.config.BandwidthBudget {
+		return fmt.Errorf("%w: bandwidth budget=%d bit/s, but protecting these advertisements from censorship needs %d; "+
+			"raise the budget, or use fewer topics, smaller records or leases of at least 60 s", ErrTopicLimit, p.config.BandwidthBudget, minBitRate)
 	}
 	return nil
+}
+
+func (p *Provider) computeMinBitRate(validated *intent) int {
+	if validated.isWithdrawal() {
+		return 0
+	}
+	return registration.ComputeMinBitRate(p.computePassLength(validated), validated.Advertisement.Lease.Milliseconds())
 }
 
 // sumPassLengths requires p.mutex.

@@ -145,7 +145,7 @@ func New(config Config) (*Provider, error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.checkPassLength(p.sumPassLengths()); err != nil {
+	if err := p.checkBitRate(0); err != nil {
 		config.Logger.Error("complete lookups can lack this node while its topics are censored", "error", err)
 	}
 	return p, nil
