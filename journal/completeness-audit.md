@@ -99,7 +99,7 @@ repeated seals. Before these fixes 55 of 1,000 seeds failed, not counting late s
 | A recovery ended between the handover and the last readable seal, although a sealed member accepts no writes. | A seal judges the recovery at the handover. | A margin of two slots would let 8 s epochs prolong the flag. |
 | A recent renewal bypassed the bound on a reclassified change's hold time. | The earlier of both times applies. | |
 
-One case remains, and the search exempts it: a censor saves an old change with a lease under 60 s, and the waiting copy gets a renewal's hold time.
+One case remained until [the timer log](timer-log.md), and the search exempted it: a censor saves an old change with a lease under 60 s, and the waiting copy gets a renewal's hold time.
 Members cannot tell its provider from an attacker whose change waits in a backlog. Without that hold time, a backlog of 4 s would force the flag.
 
 ## The flag after a restart

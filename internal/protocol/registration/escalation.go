@@ -136,7 +136,9 @@ func (e *escalation) getRetryTime() int64 {
 	if e.hasQuorum() {
 		return Never
 	}
-	if e.isStalled() {
+	// If the last pass was accepted but its acknowledgements were lost, a new short lease cannot wait for that long.
+	isUrgent := e.ackedSince > e.passStartedAt && e.entry.Record.Lease() < minDeferrableLease
+	if e.isStalled() && !isUrgent {
 		return max(e.retryAt, e.passStartedAt+mempool.MaxProbeInterval)
 	}
 	return e.retryAt

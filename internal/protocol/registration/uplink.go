@@ -16,7 +16,7 @@ const (
 	concurrentOwnerCount, concurrentWriteCount = 2, 2
 	// maxSendDuration is the part of mempool.MaxPassDuration, in ms, in which one write of each topic must leave the provider.
 	maxSendDuration = 2_000
-	// The change of a lease of at least minDeferrableLease ms has the time to wait for all renewals.
+	// A new record with a lease of at least minDeferrableLease ms has the time to wait for other calls, or for the next probe.
 	minDeferrableLease = 60_000
 	// sendAllowance is the time, in ms, that mempool.Schedule leaves for sending an escalation.
 	sendAllowance = 250
