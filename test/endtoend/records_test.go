@@ -111,7 +111,12 @@ func TestTwoNetworksRejectEachOther(t *testing.T) {
 	t.Parallel()
 	home, foreign := testnet.Start(t, testnet.Options{PeerCount: 4}), testnet.Start(t, testnet.Options{PeerCount: 4})
 	visitor, submission := addRecordedProvider(t, foreign, 0)
-	if _, err := rpc.Submit.Call(t.Context(), visitor.Client(), home.Peers[0].Address(), submission); !errors.Is(err, rpc.ErrWrongNetwork) {
+	var err error
+	testnet.WaitUntil(t, testnet.Timeout, "the peer does not shed the request", func() bool {
+		_, err = rpc.Submit.Call(t.Context(), visitor.Client(), home.Peers[0].Address(), submission)
+		return !errors.Is(err, transport.ErrOverloaded)
+	})
+	if !errors.Is(err, rpc.ErrWrongNetwork) {
 		t.Errorf("foreign peer: err=%v", err)
 	}
 	if receiptCount := broadcastSubmission(t, home, submission); receiptCount > 0 || sampleLaterSnapshot(t, home, 1).Population > 0 {
