@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -56,10 +57,12 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 
 // planVerifiedPass asks random members of the descriptor, because hints may lead only to liars.
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
-	if s.stalePassCount == verifiedPassCount {
+	if s.stalePassCount == verifiedPassCount || time.Now().After(s.settleAt) {
 		return nil
 	}
 	c := s.client
+	ctx, cancel := context.WithDeadline(ctx, s.settleAt)
+	defer cancel()
 	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
 	s.route = c.planRoute(s.topic)
 	planned := c.buildPinRequest(s.route, false)
@@ -73,7 +76,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
 	pass.IsFree = true
 	if s.stalePassCount > 0 {
-		pass.Delay = request.AddJitter(c.getRoundInterval())
+		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt))
 	}
 	s.stalePassCount++
 	return pass

@@ -56,6 +56,8 @@ type pinSearch struct {
 
 	pin    *Pin
 	offers []offer
+	// With an offer, no pass starts after settleAt, which leaves time to fetch its records.
+	settleAt time.Time
 	// clockErr ends the search.
 	clockErr error
 
@@ -66,12 +68,12 @@ type pinSearch struct {
 
 // findPin returns a complete snapshot, or else the best other one.
 func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
-	settleAt := time.Now().Add(limitToHalf(ctx, s.client.config.Options.Timeout/2))
+	s.settleAt = time.Now().Add(limitToHalf(ctx, s.client.config.Options.Timeout/2))
 	if err := s.locateServers(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
 	s.client.prober.reportLookup(s.route)
-	err := s.askServers(ctx, settleAt)
+	err := s.askServers(ctx)
 	if s.pin != nil {
 		// The search may have found new holders, or lost near ones.
 		s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
@@ -107,12 +109,10 @@ func (s *pinSearch) hasUsableRoute() bool {
 	return r != nil && c.Now() < r.header.ExpiresAt && (len(r.listPinServers()) > 0 || len(c.config.Resolver.ListServers()) > 0)
 }
 
-// askServers runs passes until s.pin is set. With an offer, it ends by settleAt, which leaves time to fetch its records.
-func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
+// askServers runs passes until s.pin is set, or planPass settles for an offer.
+func (s *pinSearch) askServers(ctx context.Context) error {
 	ctx, cancel := reserveFetchTime(ctx)
 	defer cancel()
-	deadline := time.AfterFunc(time.Hour, cancel)
-	defer deadline.Stop()
 	first := s.planHintedPass(ctx)
 	policy := request.Policy{
 		InitialCount: first.InitialCount, MaxCallCount: first.MaxCallCount, HedgeCount: maxPinWidth - 1,
@@ -122,8 +122,6 @@ func (s *pinSearch) askServers(ctx context.Context, settleAt time.Time) error {
 		err := s.handleResponse(ctx, server, response)
 		if s.clockErr != nil {
 			cancel()
-		} else if len(s.offers) > 0 {
-			deadline.Reset(time.Until(settleAt))
 		}
 		return err
 	})
