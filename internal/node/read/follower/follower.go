@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -32,8 +31,6 @@ import (
 const (
 	// versionRetention is the freshness window plus the longest lookup.
 	versionRetention = epoch.MaxSnapshotAge*time.Millisecond + fetch.MaxTimeout
-	// certificationDelay is the usual time from a checkpoint's timestamp until members hold its certificate.
-	certificationDelay = 300 * time.Millisecond
 	// updateTimeout bounds an incremental update. A first download may take fetch.MaxTimeout.
 	updateTimeout = 3 * time.Second
 	// timeoutPerRecord extends it for each record that the topic gains or loses: one takes that long at 2 Mbit/s.
@@ -69,6 +66,7 @@ type Follower struct {
 	loading     *semaphore.Weighted // held while a version is downloaded
 	base        *Version            // the result of the latest download, even a failed one; requires loading
 	loadLimiter *rate.Limiter
+	schedule    pollSchedule
 	feeders     atomic.Pointer[[]netip.AddrPort]
 
 	mutex    sync.RWMutex
@@ -84,6 +82,7 @@ func Start(config Config) *Follower {
 		config: config, cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
 		loading: semaphore.NewWeighted(1), loadLimiter: rate.NewLimiter(loadsPerSecond, loadsPerSecond),
 	}
+	f.schedule.interval = time.Duration(config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	go f.runUpdates(ctx)
 	return f
 }
@@ -177,7 +176,7 @@ func (f *Follower) runUpdates(ctx context.Context) {
 		f.mutex.Lock()
 		f.lastErr = err
 		f.mutex.Unlock()
-		if request.Sleep(ctx, f.computePollDelay()) != nil {
+		if request.Sleep(ctx, f.schedule.computePollDelay(f.config.Client.Now())) != nil {
 			return
 		}
 		if err != nil {
@@ -245,18 +244,6 @@ func (f *Follower) WaitForVersion(ctx context.Context, timestamp int64) *Version
 	}
 }
 
-// computePollDelay returns the time until the next certificate is due. Once it is overdue, polls
-// are frequent at first and slow down to one per round during an outage.
-func (f *Follower) computePollDelay() time.Duration {
-	interval := time.Duration(f.config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
-	var untilDue time.Duration
-	if latest := f.GetState().Latest; latest != nil {
-		age := time.Duration(f.config.Client.Now()-latest.Pin.Proof.Certificate.Checkpoint.Timestamp) * time.Millisecond
-		untilDue = interval + certificationDelay - age
-	}
-	return min(max(untilDue, -untilDue/16, interval/8), interval) + rand.N(interval/16)
-}
-
 // loadOnce adds the version of bundle, unless it is held already.
 func (f *Follower) loadOnce(ctx context.Context, bundle fetch.Bundle) error {
 	pin := bundle.Pin
@@ -267,6 +254,7 @@ func (f *Follower) loadOnce(ctx context.Context, bundle fetch.Bundle) error {
 	if f.holdsProof(pin.Proof) {
 		return nil
 	}
+	pinnedAt := f.config.Client.Now()
 	ctx, cancel := context.WithTimeout(ctx, f.computeLoadTimeout(pin))
 	defer cancel()
 	version, err := loadShards(ctx, f.config.Client, bundle, f.base, fetch.SourceMembers)
@@ -277,6 +265,7 @@ func (f *Follower) loadOnce(ctx context.Context, bundle fetch.Bundle) error {
 	if err == nil {
 		version.certificateDigest = pin.Proof.Certificate.ComputeDigest()
 		f.addVersion(version)
+		f.schedule.recordCertificate(pin.Proof.Certificate.Checkpoint.Timestamp, pinnedAt)
 	}
 	return err
 }
