@@ -33,13 +33,17 @@ func newTestCohort(t testing.TB) (c testCohort) {
 	return c
 }
 
-// signClaim returns a quorum claim that the first signerCount seats signed.
-func (c testCohort) signClaim(message string, signerCount int) certificate.Claim {
+func (c testCohort) collectSignatures(message string, signerCount int) *certificate.Collector {
 	collector := certificate.NewCollector(c.keys, []byte(message))
 	for seat := range signerCount {
 		collector.Add(seat, c.privateKeys[seat].Sign([]byte(message)))
 	}
-	multisignature, _ := collector.Aggregate()
+	return collector
+}
+
+// signClaim returns a quorum claim that the first signerCount seats signed.
+func (c testCohort) signClaim(message string, signerCount int) certificate.Claim {
+	multisignature, _ := c.collectSignatures(message, signerCount).Aggregate()
 	return certificate.Claim{Keys: c.keys, Message: []byte(message), Multisignature: multisignature, MinSignerCount: c.keys.QuorumSize()}
 }
 

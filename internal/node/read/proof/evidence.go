@@ -38,7 +38,9 @@ type evidence[Body any] struct {
 
 func newDocument[Body any](kind Kind, topic string, chain *trustChain, rules *Rules, body Body) *Document {
 	document := chain.deriveClaims(kind, topic, rules)
-	document.Evidence = codec.Encode(evidence[Body]{Chain: *chain, Body: body})
+	content := evidence[Body]{Chain: *chain, Body: body}
+	content.Chain.Index.Certificate.Multisignature.Witness = nil // A hint is no evidence.
+	document.Evidence = codec.Encode(content)
 	return document
 }
 

@@ -90,6 +90,9 @@ func (t *tally) aggregate() *snapshot.Certificate {
 	if !t.hasQuorum() {
 		return nil
 	}
+	if result.Incomplete == nil {
+		result.Multisignature.Witness = t.complete.ComputeWitness()
+	}
 	return result
 }
 
