@@ -3,7 +3,6 @@ package authority
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -52,7 +51,7 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		response.Announcements = a.publisher.listAnnouncements(seatAddress, request, now)
 	}
 	response.Timestamp = time.Now().UnixMilli()
-	response.Signature = ed25519.Sign(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
+	response.Signature = record.SignMessage(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
 	return response, err
 }
 

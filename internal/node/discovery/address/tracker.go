@@ -69,7 +69,7 @@ func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey) {
 		return &from, nil
 	})
 	rpc.AttestAddress.Handle(mux, func(_ context.Context, from netip.AddrPort, query *message.AddressRequest) (*message.AddressResponse, error) {
-		return &message.AddressResponse{Address: from, Signature: ed25519.Sign(key, query.ComputeDigest(network, from))}, nil
+		return &message.AddressResponse{Address: from, Signature: record.SignMessage(key, query.ComputeDigest(network, from))}, nil
 	})
 }
 

@@ -25,7 +25,7 @@ const (
 func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, now func() time.Time) {
 	rpc.GetTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error) {
 		timestamp := now().UnixMilli()
-		return &message.TimestampResponse{Timestamp: timestamp, Signature: ed25519.Sign(key, request.ComputeDigest(network, timestamp))}, nil
+		return &message.TimestampResponse{Timestamp: timestamp, Signature: record.SignMessage(key, request.ComputeDigest(network, timestamp))}, nil
 	})
 }
 

@@ -2,7 +2,6 @@ package enrollment
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ func (c *Client) exchangeCheckIn(ctx context.Context, authority epoch.Authority,
 
 	// An authority reads no signature without a cookie.
 	if request.Cookie != (message.Cookie{}) {
-		copy(request.Signature[:], ed25519.Sign(c.config.IdentityKey, request.ComputeDigest(network, authority.Key)))
+		copy(request.Signature[:], record.SignMessage(c.config.IdentityKey, request.ComputeDigest(network, authority.Key)))
 	}
 	finishClockReading := func(record.PublicKey, int64) {}
 	if c.config.StartClockReading != nil {

@@ -10,7 +10,6 @@
 package manifest
 
 import (
-	"crypto/ed25519"
 	"fmt"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -32,7 +31,7 @@ func signMessage(s local.Seat, m message.ManifestMessage) *message.HostRequest {
 	m.Cohort = s.ID
 	m.Sender = s.SeatIndex
 	digest := m.ComputeDigest(s.Peer.Network)
-	m.Signature = ed25519.Sign(s.Peer.IdentityKey, digest[:])
+	m.Signature = record.SignMessage(s.Peer.IdentityKey, digest[:])
 	return &message.HostRequest{Manifest: &m}
 }
 
