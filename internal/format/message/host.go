@@ -88,7 +88,7 @@ type ManifestProposal struct {
 func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
 	reports = slices.Clone(reports)
 	for i := range reports {
-		reports[i].Certificate.Multisignature.Witness = nil
+		reports[i] = reports[i].OmitWitness()
 	}
 	var buffer bytes.Buffer
 	writer, _ := flate.NewWriter(&buffer, flate.DefaultCompression) // the level is valid, and a Buffer never fails

@@ -132,6 +132,7 @@ func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
 			NeedsMembers:  r.lacksMembers() || needsCandidates && !r.isSplit,
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
+			OmitsWitness:  !c.engine.IsTransferFast(typicalSampleLength),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
 		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),

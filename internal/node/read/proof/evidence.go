@@ -39,7 +39,7 @@ type evidence[Body any] struct {
 func newDocument[Body any](kind Kind, topic string, chain *trustChain, rules *Rules, body Body) *Document {
 	document := chain.deriveClaims(kind, topic, rules)
 	content := evidence[Body]{Chain: *chain, Body: body}
-	content.Chain.Index.Certificate.Multisignature.Witness = nil // A hint is no evidence.
+	content.Chain.Index = chain.Index.OmitWitness()
 	document.Evidence = codec.Encode(content)
 	return document
 }
