@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -21,8 +22,8 @@ const (
 	tagNeighbor        // key, digest, weight as a uvarint: the leaf found instead of an absent key
 )
 
-// proofBytesPerLeaf is a capacity hint that fits ten pruned siblings.
-const proofBytesPerLeaf = 360
+// proofBytesPerSibling is the length of a branch and its pruned child.
+const proofBytesPerSibling = 36
 
 func appendPruned[V any](proof []byte, n *node[V]) []byte {
 	if n == nil {
@@ -41,7 +42,7 @@ func (t Tree[V]) ProveRanks(ranks []uint32) ([]*Leaf[V], []byte, error) {
 		}
 	}
 	leaves := make([]*Leaf[V], 0, len(ranks))
-	proof := make([]byte, 0, min(len(ranks), 64)*proofBytesPerLeaf)
+	proof := make([]byte, 0, min(len(ranks), 64)*proofBytesPerSibling*bits.Len(uint(t.Len()/max(len(ranks), 1))))
 	var visit func(n *node[V], firstRank uint32, ranks []uint32)
 	visit = func(n *node[V], firstRank uint32, ranks []uint32) {
 		switch {

@@ -21,28 +21,40 @@ type SignatureCache struct {
 	rotatedAt         time.Time
 }
 
-func (c *SignatureCache) containsRecord(r Record) bool {
+// selectUnchecked returns the records that c lacks and, unless c is nil, their digests.
+func (c *SignatureCache) selectUnchecked(records []Record) (unchecked []Record, digests [][sha256.Size]byte) {
 	if c == nil {
-		return false
+		return records, nil
 	}
-	digest := r.ComputeDigest()
+	unchecked = make([]Record, 0, len(records))
+	digests = make([][sha256.Size]byte, 0, len(records))
+	for _, r := range records {
+		if digest := r.ComputeDigest(); !c.containsDigest(digest) {
+			unchecked = append(unchecked, r)
+			digests = append(digests, digest)
+		}
+	}
+	return unchecked, digests
+}
+
+func (c *SignatureCache) containsDigest(digest [sha256.Size]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.current[digest] || c.previous[digest]
 }
 
-func (c *SignatureCache) addRecords(records []Record) {
+func (c *SignatureCache) addDigests(digests [][sha256.Size]byte) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	for _, r := range records {
+	for _, digest := range digests {
 		if now.Sub(c.rotatedAt) >= cacheRetention || len(c.current) == cacheGenerationLength {
-			c.previous, c.current = c.current, make(map[[sha256.Size]byte]bool, min(len(records), cacheGenerationLength))
+			c.previous, c.current = c.current, make(map[[sha256.Size]byte]bool, min(len(digests), cacheGenerationLength))
 			c.rotatedAt = now
 		}
-		c.current[r.ComputeDigest()] = true
+		c.current[digest] = true
 	}
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"testing"
@@ -16,7 +17,7 @@ func TestSignatureCacheAcceptsOnlyIdenticalRecordsInScope(t *testing.T) {
 		t.Fatal(err)
 	}
 	var cache SignatureCache
-	if _, err := cache.VerifyAll(NetworkID{}, TopicID{}, []Record{genuine}); err != nil || !cache.containsRecord(genuine) {
+	if _, err := cache.VerifyAll(NetworkID{}, TopicID{}, []Record{genuine}); err != nil || !cache.containsDigest(genuine.ComputeDigest()) {
 		t.Fatalf("err=%v, expected a cached record", err)
 	}
 	if _, err := cache.VerifyAll(NetworkID{}, TopicID{1}, []Record{genuine}); !errors.Is(err, ErrWrongScope) {
@@ -30,7 +31,7 @@ func TestSignatureCacheAcceptsOnlyIdenticalRecordsInScope(t *testing.T) {
 		}
 	}
 	for index := range 3 * cacheGenerationLength {
-		cache.addRecords([]Record{{[]byte{byte(index), byte(index >> 8)}}})
+		cache.addDigests([][sha256.Size]byte{{byte(index), byte(index >> 8)}})
 	}
 	if entryCount := len(cache.current) + len(cache.previous); entryCount > 2*cacheGenerationLength {
 		t.Errorf("entryCount=%d, limit is %d", entryCount, 2*cacheGenerationLength)
@@ -41,7 +42,7 @@ func TestSignatureCacheForgetsOldRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cache SignatureCache
 		for index := range byte(10) {
-			cache.addRecords([]Record{{[]byte{index}}})
+			cache.addDigests([][sha256.Size]byte{{index}})
 			time.Sleep(cacheRetention)
 		}
 		if entryCount := len(cache.current) + len(cache.previous); entryCount != 2 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/sync/errgroup"
@@ -71,21 +72,18 @@ func VerifyAll(network NetworkID, topic TopicID, records []Record) ([]Verified, 
 
 // VerifyAll is the function VerifyAll, except that it does not check a cached record's signature again.
 func (c *SignatureCache) VerifyAll(network NetworkID, topic TopicID, records []Record) ([]Verified, error) {
-	unchecked := make([]Record, 0, len(records))
 	verified := make([]Verified, len(records))
 	for i, r := range records {
 		if r.Network() != network || r.Topic() != topic {
 			return nil, fmt.Errorf("%w: network=%s, topic=%s", ErrWrongScope, r.Network(), r.Topic())
 		}
-		if !c.containsRecord(r) {
-			unchecked = append(unchecked, r)
-		}
 		verified[i] = Verified{r}
 	}
+	unchecked, digests := c.selectUnchecked(records)
 	if err := verifySignatures(unchecked); err != nil {
 		return nil, err
 	}
-	c.addRecords(unchecked)
+	c.addDigests(digests)
 	return verified, nil
 }
 
@@ -105,8 +103,13 @@ func verifySignatures(records []Record) error {
 	return group.Wait()
 }
 
+// idleVerifiers lends memory for one call of verifyBatch.
+var idleVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+
 func verifyBatch(records []Record) error {
-	batch := NewBatch(len(records))
+	verifier, _ := idleVerifiers.Get().(*ed25519.BatchVerifier)
+	defer idleVerifiers.Put(verifier)
+	batch := Batch{verifier: verifier.Reset().ForceNoPublicKeyExpansion()}
 	for _, r := range records {
 		batch.AddRecord(r)
 	}

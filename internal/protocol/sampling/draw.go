@@ -108,31 +108,56 @@ type RecordSource func(Position) (record.Record, bool)
 // A position that getRecord does not hold is reported in missing and counts as accepted. The
 // selections are thus always a subset of the full sample, and equal to it if missing is empty.
 func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
-	return DrawAhead(query, shardCounts, timestamp, getRecord, 0)
+	return NewSampler(query, shardCounts).Draw(timestamp, getRecord, 0)
 }
 
-// DrawAhead is Draw continued along the same sequence for extraCount more records. Its missing
-// positions are the ones to prefetch in case the filter rejects earlier ones.
-func DrawAhead(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
+// Sampler repeats the draw of one query, and generates its sequence only once. It is not safe for concurrent use.
+type Sampler struct {
+	query    Query
+	sequence *Sequence
+	// candidates holds the positions of sequence so far, without those that query.TagRanks excludes.
+	candidates []Position
+	selections []Selection
+	missing    []Position
+}
+
+// NewSampler returns the sampler of query for shards with the populations shardCounts.
+func NewSampler(query Query, shardCounts []uint64) *Sampler {
 	stratifiedCount := 0
 	if query.Filter.IsEmpty() {
 		stratifiedCount = query.Count
 	}
+	const spareDivisor = 8 // leaves room for prefetched positions
 	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
-	selections = make([]Selection, 0, len(sequence.stratified))
-	for len(selections)+len(missing) < query.Count+extraCount {
-		position, ok := sequence.Next()
-		if !ok {
+	capacity := len(sequence.stratified) + len(sequence.stratified)/spareDivisor
+	return &Sampler{query, sequence, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
+}
+
+// Draw is the function Draw, continued along the same sequence for extraCount more records. Those can be
+// prefetched in case the filter rejects earlier ones. The next call overwrites both results.
+func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
+	s.selections, s.missing = s.selections[:0], s.missing[:0]
+	for index := 0; len(s.selections)+len(s.missing) < s.query.Count+extraCount; index++ {
+		if index == len(s.candidates) && !s.addCandidate() {
 			break
 		}
-		if query.Filter.Excludes(query.TagRanks, position) {
-			continue
-		}
+		position := s.candidates[index]
 		if candidate, isHeld := getRecord(position); !isHeld {
-			missing = append(missing, position)
-		} else if query.Filter.Accepts(candidate, timestamp) {
-			selections = append(selections, Selection{position, candidate})
+			s.missing = append(s.missing, position)
+		} else if s.query.Filter.Accepts(candidate, timestamp) {
+			s.selections = append(s.selections, Selection{position, candidate})
 		}
 	}
-	return selections, missing
+	return s.selections, s.missing
+}
+
+// addCandidate reports false at the end of the sequence.
+func (s *Sampler) addCandidate() bool {
+	for position, ok := s.sequence.Next(); ok; position, ok = s.sequence.Next() {
+		if !s.query.Filter.Excludes(s.query.TagRanks, position) {
+			s.candidates = append(s.candidates, position)
+			return true
+		}
+	}
+	return false
 }

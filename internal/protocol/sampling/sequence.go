@@ -46,7 +46,7 @@ func NewSequence(seed Seed, shardCounts []uint64, stratifiedCount int) *Sequence
 // the result, so that the order of a sample does not depend on prefixes.
 func (s *Sequence) drawStratified(shardCounts []uint64, population, sampleSize uint64) {
 	s.stratified = make([]uint64, 0, sampleSize)
-	var ranks permutation
+	ranks := permutation{moved: make(map[uint64]uint64, sampleSize/uint64(len(shardCounts)))}
 	for shard, drawCount := range allocateSample(&s.random, shardCounts, population, sampleSize) {
 		ranks.reset(shardCounts[shard])
 		shardStart := s.shardEnds[shard] - shardCounts[shard]

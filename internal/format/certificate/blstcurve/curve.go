@@ -81,14 +81,19 @@ func SumG1(points []*G1) *G1 {
 
 // SumG2 returns the sum of added, less the sum of subtracted.
 func SumG2(added, subtracted []*G2) *G2 {
-	var sum blst.P2
-	for _, p := range added {
-		sum.AddAssign(&p.point)
+	return &G2{*addInBulk(added).SubAssign(addInBulk(subtracted)).ToAffine()}
+}
+
+// addInBulk takes one cgo call, whose additions share their inversions.
+func addInBulk(points []*G2) *blst.P2 {
+	if len(points) == 0 {
+		return new(blst.P2)
 	}
-	for _, p := range subtracted {
-		sum.SubAssign(&p.point)
+	affinePoints := make([]*blst.P2Affine, len(points))
+	for i, p := range points {
+		affinePoints[i] = &p.point
 	}
-	return &G2{*sum.ToAffine()}
+	return blst.P2AffinesAdd(affinePoints)
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).

@@ -44,11 +44,11 @@ type Lookup struct {
 	// pinned describes the snapshot as it was judged when the lookup started.
 	pinned Result
 	// expiresAt ends the ResumeWindow, in Unix milliseconds.
-	expiresAt   int64
-	shardCounts []uint64
-	fetched     map[sampling.Position]record.Record
-	verifier    recordVerifier
-	proofs      []ShardProof
+	expiresAt int64
+	sampler   *sampling.Sampler
+	fetched   map[sampling.Position]record.Record
+	verifier  recordVerifier
+	proofs    []ShardProof
 }
 
 // Sample returns options.Count providers of topic, drawn uniformly without replacement. Without a
@@ -78,7 +78,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	}
 	query.TagRanks = s.fetchTagRanks(ctx, pinned, &query.Filter)
 	return s.runLookup(ctx, &Lookup{
-		options: options, query: query, pinned: *pinned, shardCounts: pinned.Pin.ListShardCounts(),
+		options: options, query: query, pinned: *pinned, sampler: sampling.NewSampler(query, pinned.Pin.ListShardCounts()),
 		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
 		fetched:   make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
 	})
@@ -138,9 +138,9 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 		result := l.pinned
 		result.Faults = slices.Clone(result.Faults)
 		result.CheckedAt = s.getLeaseHorizon()
-		selections, missing := sampling.Draw(l.query, l.shardCounts, result.CheckedAt, result.trackLapses(l.getRecord))
+		selections, missing := l.sampler.Draw(result.CheckedAt, result.trackLapses(l.getRecord), 0)
 		if len(missing) > 0 && len(failures) == 0 {
-			_, missing = sampling.DrawAhead(l.query, l.shardCounts, result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
+			_, missing = l.sampler.Draw(result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
 			l.fetchRecords(ctx, s.fetcher, missing, failures)
 		} else if !l.verifier.verifyPending(selections) && !s.hasExpiredSelection(&l.query.Filter, selections) {
 			l.completeResult(&result, selections, missing, failures)
@@ -170,7 +170,7 @@ func (l *Lookup) countPrefetch(acceptedCount int) int {
 
 // fetchRecords adds the records at positions to l.fetched, and the other positions to failures.
 func (l *Lookup) fetchRecords(ctx context.Context, fetcher *fetch.Client, positions []sampling.Position, failures map[sampling.Position]error) {
-	selections := make([]fetch.Selection, len(l.shardCounts))
+	selections := make([]fetch.Selection, len(l.pinned.Pin.Shards))
 	for _, position := range positions {
 		selections[position.Shard].Ranks = append(selections[position.Shard].Ranks, uint32(position.Rank))
 	}

@@ -23,7 +23,7 @@ func (s *Seeker) newRecordVerifier(pin *Pin, capacity int) recordVerifier {
 
 // verifyPending checks the selections that have no outcome yet, and reports whether there were any.
 func (v recordVerifier) verifyPending(selections []sampling.Selection) bool {
-	var pending []sampling.Selection
+	pending := make([]sampling.Selection, 0, max(len(selections)-len(v.outcomes), 0))
 	for _, selection := range selections {
 		if _, isChecked := v.outcomes[selection.Position]; !isChecked {
 			pending = append(pending, selection)
