@@ -17,6 +17,9 @@ import (
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
+// deferralRetryAfter, in milliseconds, is about the time in which the directory relieves a cohort.
+const deferralRetryAfter = 5_000
+
 // handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
 func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
 	now := time.Now()
@@ -122,7 +125,15 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
 		}
 		return a.claims.addClaim(queued)
+	case response.Outcome == message.OutcomeDeferred:
+		response.RetryAfter = deferralRetryAfter
+		return nil
 	case response.Outcome == message.OutcomeGranted && claim.Topic != nil && !claim.IsRelease():
+		if delay := l.GetIssueTime(claim) - time.Now().UnixMilli(); delay > 0 {
+			response.Outcome = message.OutcomeDeferred
+			response.RetryAfter = uint16(min(delay, maxRetryAfter))
+			return nil
+		}
 		response.Ticket = l.GetTicket(claim)
 		return a.signTicket(l, claim, response.Ticket)
 	default:

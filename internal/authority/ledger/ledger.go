@@ -37,8 +37,9 @@ type state struct {
 	Succession  succession
 	Governance  governance
 
-	Members map[record.PublicKey]*member
-	SweptAt int64
+	Members      map[record.PublicKey]*member
+	SweptAt      int64
+	TicketQueues ticketQueues
 
 	Import      *pendingImport // nil once it is finished
 	SeedKeys    rules.SeedKeys
@@ -91,12 +92,13 @@ type Ledger struct {
 // New returns the ledger before the first block.
 func New(genesis *epoch.Genesis) *Ledger {
 	initial := state{
-		Authorities: slices.Clone(genesis.Authorities),
-		Governance:  newGovernance(genesis),
-		Members:     make(map[record.PublicKey]*member),
-		SeedKeys:    rules.NewSeedKeys(len(genesis.Authorities)),
-		Import:      &pendingImport{Drafts: make(map[int]*epoch.Header)},
-		Descriptors: make(map[merkle.Hash][]byte),
+		Authorities:  slices.Clone(genesis.Authorities),
+		Governance:   newGovernance(genesis),
+		Members:      make(map[record.PublicKey]*member),
+		TicketQueues: make(ticketQueues),
+		SeedKeys:     rules.NewSeedKeys(len(genesis.Authorities)),
+		Import:       &pendingImport{Drafts: make(map[int]*epoch.Header)},
+		Descriptors:  make(map[merkle.Hash][]byte),
 	}
 	for range genesis.Authorities {
 		initial.Voters = append(initial.Voters, newVoter())

@@ -161,7 +161,7 @@ func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
 		peerCount, cohortCount, providerCount, ticketCount int
 		topics                                             []record.TopicID
 		unitCount                                          uint8
-		// All tickets are requested within arrivalDuration, and must be granted maxDelay after it.
+		// All tickets are requested within arrivalDuration, and must be issued maxDelay after it.
 		arrivalDuration, maxDelay int64
 	}{
 		"one topic in a minute":              {200, 16, 30_000, 30_000, listTestTopics(1, 0), 1, 60_000, 0},
@@ -203,7 +203,7 @@ func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
 }
 
 // requestTickets lets claims arrive evenly within duration, and repeats each until it is granted. It
-// returns the time that this takes beyond duration, and the most units that an active cohort had.
+// returns how long after duration the last ticket is issued, and the most units that an active cohort had.
 func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, peakUnitCount int) {
 	var waiting []Claim
 	startedAt, arrivedCount := c.now, 0
@@ -214,7 +214,13 @@ func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, pea
 		active := c.listUpcomingHeaders()[0]
 		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohorts(active.Layout).unitCounts))
 	}
-	return c.now - startedAt - duration, peakUnitCount
+	endsAt := c.now
+	for index := range claims {
+		if c.EvaluateClaim(&claims[index]) == message.OutcomeGranted {
+			endsAt = max(endsAt, c.GetIssueTime(&claims[index]))
+		}
+	}
+	return endsAt - startedAt - duration, peakUnitCount
 }
 
 func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {

@@ -35,6 +35,8 @@ type topicSlot struct {
 	IsReleased bool
 	// Origin is that of the latest claim that added units. It does not follow a key that moves.
 	Origin origin
+	// IssuesAt is the result of queueTicket for the first ticket.
+	IssuesAt int64
 }
 
 func (s topicSlot) isVacant() bool { return s.UnitCount == 0 }
@@ -125,7 +127,7 @@ func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 	case m.countUnits()+addedCount > l.getKeyUnitLimit(m):
 		return message.OutcomeUnitLimit
 	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount),
-		l.exceedsOriginShare(claim, addedCount):
+		l.exceedsOriginShare(claim, addedCount), slot.isVacant() && l.isTicketQueueFull(claim):
 		return message.OutcomeDeferred
 	default:
 		return message.OutcomePending
@@ -172,9 +174,13 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 	if index == len(m.Slots) {
 		m.Slots = append(m.Slots, topicSlot{})
 	}
+	if slot.isVacant() {
+		slot.IssuesAt = l.queueTicket(claim)
+	}
 	// A later ticket triples the length of a compressed renewal, so a key must not obtain one for each renewal.
 	if now >= slot.RenewsAt {
-		slot.ExpiresAt = max(slot.ExpiresAt, now+lifetime)
+		slot.ExpiresAt = max(slot.ExpiresAt, max(now, slot.IssuesAt)+lifetime)
+		m.ExpiresAt = max(m.ExpiresAt, slot.ExpiresAt)
 		slot.RenewsAt = now + lifetime/4
 	}
 	// The previous ticket stays valid, so the units of a slot never decrease.

@@ -137,7 +137,7 @@ const (
 	OutcomeBanned
 	// OutcomeUnitLimit means that the key has as many units as the network's spare capacity allows.
 	OutcomeUnitLimit
-	// OutcomeDeferred means that the ticket waits until its cohort has been relieved.
+	// OutcomeDeferred means that the ticket waits for its issue time, or until its cohort has been relieved.
 	OutcomeDeferred
 )
 
@@ -147,7 +147,7 @@ type CheckInResponse struct {
 	Outcome         Outcome
 	Cookie          Cookie
 	ObservedAddress netip.AddrPort
-	// RetryAfter estimates, in milliseconds, how long a pending request waits in the authority's queue.
+	// RetryAfter estimates, in milliseconds, how long a pending or deferred request waits.
 	RetryAfter uint16
 	// ExpiresAt is the end of the key's admission.
 	ExpiresAt int64

@@ -146,7 +146,7 @@ func (d *directory) issueTickets() {
 	d.ticketRequests = nil
 	for _, request := range requests {
 		claim := &request.claim
-		if d.ledger.EvaluateClaim(claim) != message.OutcomeGranted {
+		if d.ledger.EvaluateClaim(claim) != message.OutcomeGranted || d.now < d.ledger.GetIssueTime(claim) {
 			d.ticketRequests = append(d.ticketRequests, request)
 			continue
 		}

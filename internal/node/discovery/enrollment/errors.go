@@ -15,7 +15,7 @@ var (
 	ErrKeyLimit = errors.New("key limit reached")
 	// ErrTopicLimit reports that a key's topic slots or units are used up. A retry succeeds after a withdrawal or a ticket's expiry.
 	ErrTopicLimit = errors.New("topic limit reached")
-	// ErrDeferred reports that a topic's cohort is full. A retry succeeds once the directory has relieved it.
+	// ErrDeferred reports that a topic's cohort is full or has a queue of new providers. A later retry succeeds.
 	ErrDeferred = errors.New("ticket deferred")
 	// ErrInvalidInvitation reports a missing, malformed, foreign or expired invitation.
 	ErrInvalidInvitation = errors.New("invalid invitation")
@@ -37,7 +37,7 @@ func explainRefusal(outcome message.Outcome, parameters *epoch.Parameters) error
 	case message.OutcomeInvitationInvalid:
 		return fmt.Errorf("%w: the authorities report that it is missing, has expired or has too few of their signatures", ErrInvalidInvitation)
 	case message.OutcomeDeferred:
-		return fmt.Errorf("%w: the topic's cohort holds twice cohort_capacity=%d units; the network needs more reachable peers if this persists", ErrDeferred, parameters.CohortCapacity)
+		return fmt.Errorf("%w: the topic's cohort has a queue of new providers or holds twice cohort_capacity=%d units; the network needs more reachable peers if this persists", ErrDeferred, parameters.CohortCapacity)
 	case message.OutcomeUnitLimit:
 		return fmt.Errorf("%w: the network is short of capacity and this key has its share; use longer leases, smaller records or fewer topics", ErrTopicLimit)
 	case message.OutcomeTopicLimit:
