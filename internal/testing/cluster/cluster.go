@@ -116,18 +116,18 @@ func (t *Testbed) startFlooder(config node.Config, topicName string) (*node.Peer
 		return nil, err
 	}
 	var started atomic.Pointer[node.Peer]
-	flooder := t.Coalition.NewFlooder(config.Keys.Identity, topic, func(id epoch.CohortID) *epoch.Cohort {
+	findCohort := func(id epoch.CohortID) *epoch.Cohort {
 		if peer := started.Load(); peer != nil {
 			return peer.Resolver().FindCachedCohort(id)
 		}
 		return nil
-	})
+	}
 	wrapInner := config.WrapNetwork
 	config.WrapNetwork = func(network transport.Network) transport.Network {
 		if wrapInner != nil {
 			network = wrapInner(network)
 		}
-		return flooder.WrapNetwork(network)
+		return t.Coalition.NewFlooder(network, topic, findCohort)
 	}
 	peer, err := node.New(config)
 	started.Store(peer)
