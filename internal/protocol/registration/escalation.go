@@ -81,7 +81,7 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && isRunning && now < min(restartsAt, e.getRetryTime()) {
 		out.addDeadline(restartsAt)
 	} else if e.needsRestart {
-		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)))
+		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)), isAccepted)
 	}
 	if e.hasQuorum() && e.unsentCount == 0 {
 		return
@@ -105,13 +105,13 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	out.addDeadline(e.getRetryTime())
 }
 
-// restartPasses makes the escalation send a new record to the seats in seatIndexes.
-func (e *escalation) restartPasses(now int64, seatIndexes []int) {
+// restartPasses makes the escalation send a new record to the seats in seatIndexes. Unless more than f have
+// accepted the previous one, those that acknowledged it come last: they can be liars that only provoke more calls.
+func (e *escalation) restartPasses(now int64, seatIndexes []int, isAccepted bool) {
 	if e.hasQuorum() {
 		e.backoff.Reset()
 	}
-	if e.isStalled() {
-		// Honest members refuse during a stall, so seats that acknowledged would only provoke more calls.
+	if !isAccepted {
 		acknowledged := slices.DeleteFunc(seatIndexes, func(seatIndex int) bool { return slices.Contains(e.unacknowledged, seatIndex) })
 		seatIndexes = slices.Concat(e.unacknowledged, acknowledged)
 	}

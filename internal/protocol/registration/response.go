@@ -70,7 +70,7 @@ func (w *write) recordOutcome(call Call, response *message.SubmitResponse, err e
 		s.retryCount = 0
 	case hasFailed:
 		s.replaceCall()
-	case errors.Is(err, errNoReceipt) && s.responder == nil:
+	case errors.Is(err, errNoReceipt) && s.responder == nil && (!s.isBacklogged() || response.AckCount >= s.owner.cohort.Keys.QuorumSize()):
 		s.responder = &call.seatIndex
 	}
 }

@@ -30,7 +30,7 @@ type submission struct {
 	// retryCount counts the retries since the last receipt, which can be a provisional one.
 	retryCount int
 	// responder is the first coordinator that has answered without a receipt since the last retry, or nil.
-	// It is asked again at once, because the retry can have reached only silent ones.
+	// It is asked again at once, because the retry can have reached only silent ones. In a backlog, it must report a quorum.
 	responder        *int
 	isResponderAsked bool
 }
@@ -64,7 +64,7 @@ func (s *submission) startAttempt(fanOut int, retryAt int64) {
 		s.dueCount = 1
 	}
 	s.responder = nil
-	s.isResponderAsked = s.isBacklogged()
+	s.isResponderAsked = false
 	s.retryAt = retryAt
 }
 
