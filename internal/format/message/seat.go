@@ -65,8 +65,8 @@ type VoteRequest struct {
 	Timestamp int64
 	// Attempt distinguishes the sender's requests for one timestamp. A member answers each attempt once.
 	Attempt uint8
-	// IsRelayed asks the relays of this attempt to pass the envelope on to their groups.
-	IsRelayed bool
+	// Relays holds the seats that pass the envelope on, each to the group with its index.
+	Relays []int
 	IsSeal    bool
 	Vector    snapshot.Vector
 	// Certificates holds the certificates of the batches in Vector that members may not have seen.

@@ -90,7 +90,7 @@ func (c *coalition) observeEnvelope(envelope *message.Envelope, body *message.Se
 		return
 	}
 	responders := target.lyingSeats
-	if body.Request == nil || !body.Request.IsRelayed {
+	if body.Request == nil || len(body.Request.Relays) == 0 {
 		responders = slices.DeleteFunc(slices.Clone(responders), func(seat int) bool { return !slices.Contains(recipients, target.Members[seat].Address) })
 	}
 	if len(responders) > 0 {

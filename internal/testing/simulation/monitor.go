@@ -111,6 +111,8 @@ func (m *monitor) observeMessage(envelope *message.Envelope, body *message.SeatM
 		m.observeRequest(cohort, envelope.Sender, body.Request)
 	case body.Vote != nil:
 		m.observeVote(cohort, envelope.Sender, body.Vote.Checkpoint, body.Vote.IsIncomplete)
+	case body.Certificate != nil:
+		m.recordEvent("announcement", "seat=%d %v", envelope.Sender, cohort.candidates[body.Certificate.Checkpoint.ComputeDigest(cohort.header.Network)])
 	case body.LaneQuery != nil:
 		m.checkRestartDelay(cohort, envelope.Sender)
 	case body.Refusal != nil && !cohort.nodes[envelope.Sender].isLiar:

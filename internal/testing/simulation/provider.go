@@ -175,7 +175,11 @@ func (p *provider) sendCall(call registration.Call) {
 	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
 	isReliable := call.RetransmissionDelay < registration.CallTimeout
 	s.coalition.observeWrite(sent)
-	s.network.transmit(p.endpoint, server.endpoint, packet{kind: "submit", length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
+	kind := "submission"
+	if call.Request.IsEscalated {
+		kind = "escalation"
+	}
+	s.network.transmit(p.endpoint, server.endpoint, packet{kind: kind, length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
 		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
 				if s.now <= deadline && !p.isStopped {
@@ -195,7 +199,7 @@ func (p *provider) escalateRecord(request message.SubmitRequest) {
 	p.escalated = sent.Record
 	request.IsEscalated = true
 	for _, server := range s.directory.cohorts[request.Cohort].nodes {
-		s.network.transmit(p.endpoint, server.endpoint, packet{kind: "submit", length: len(sent.Record) + len(sent.Ticket)}, func() {
+		s.network.transmit(p.endpoint, server.endpoint, packet{kind: "flood", length: len(sent.Record) + len(sent.Ticket)}, func() {
 			server.serveSubmit(&request, func(*message.SubmitResponse) {})
 		})
 	}

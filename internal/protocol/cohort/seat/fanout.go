@@ -42,12 +42,12 @@ func (e *environment) countFirstCopies() int {
 	if !e.mayUseRelays(e.SeatIndex) {
 		return e.seatCount()
 	}
-	return relaysPerGroup * countRelayGroups(e.seatCount())
+	return countRelays(e.seatCount())
 }
 
 // sendRequest sends request to seats, or through relays to all members if direct copies would take longer
 // than maxDuration. It returns the time that the bytes take on the uplinks.
-func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDuration int) (duration int64) {
+func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDuration int, isResponsive func(seat int) bool) (duration int64) {
 	length, rate := len(codec.Encode(&request))+datagramOverhead, f.getUplinkRate()
 	if len(seats) <= f.countFirstCopies()+epoch.CoordinatorCount || len(seats)*length <= maxDuration*rate {
 		f.sendAttempt(request, seats)
@@ -55,7 +55,7 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 	}
 	// The other coordinators start rounds of their own unless they learn of this one soon.
 	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex && request.Batch == nil })
-	request.IsRelayed = true
+	request.Relays = f.drawRelays(isResponsive)
 	f.sendAttempt(request, append(coordinators, f.SeatIndex))
 	groupSize := f.seatCount() / countRelayGroups(f.seatCount())
 	return int64((len(coordinators)+f.countFirstCopies())*length/rate + groupSize*length/memberUplinkRate)
@@ -81,9 +81,7 @@ func (f *fanOut) sendAttempt(request message.VoteRequest, seats []int) {
 	}
 	request.Attempt = uint8(f.attemptCount)
 	f.attemptCount++
-	if request.IsRelayed {
-		seats = append(seats, selectSeats(f.seatCount(), newRelayPlan(f.seatCount(), f.SeatIndex, &request).isRelay)...)
-	}
+	seats = append(seats, request.Relays...)
 	envelope := f.signEnvelope(&message.SeatMessage{Request: &request})
 	if request.Batch == nil || request.IsNotice {
 		f.send(envelope, seats...)

@@ -184,6 +184,12 @@ func (h *history) findLatestUnsealed() *snapshot.Certificate {
 	return nil
 }
 
+// lacksSpareSigners reports whether no retained certificate has more complete votes than a quorum. A round
+// then probably needs every honest member, so one lost message or one early clock delays it.
+func (h *history) lacksSpareSigners() bool {
+	return !slices.ContainsFunc(h.certified, func(c certifiedState) bool { return c.Incomplete == nil && c.CountSigners() > h.quorumSize() })
+}
+
 // findSeal returns the earliest seal whose state the seat holds, a complete one if possible, or nil.
 func (h *history) findSeal() (seal *snapshot.Certificate) {
 	for _, c := range h.certified {

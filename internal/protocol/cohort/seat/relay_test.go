@@ -1,24 +1,25 @@
 package seat
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 )
 
 func TestEachSeatHasTwoRelaysThatShareFewOtherSeats(t *testing.T) {
 	for seatCount := minRelayedSeatCount; seatCount <= epoch.MaxCohortSize; seatCount += 24 {
-		plan := newRelayPlan(seatCount, 0, &message.VoteRequest{Timestamp: int64(seatCount)})
+		drawn := rand.New(rand.NewPCG(1, 0)).Perm(seatCount)[:countRelays(seatCount)]
 		relaysBySeat := make([][]int, seatCount)
-		for _, relay := range selectSeats(seatCount, plan.isRelay) {
-			for _, seat := range plan.listGroup(relay) {
+		for _, relay := range drawn {
+			for _, seat := range listRelayGroup(seatCount, drawn, relay) {
 				relaysBySeat[seat] = append(relaysBySeat[seat], relay)
 			}
 		}
 		seatCountByPair := map[[relaysPerGroup]int]int{}
 		for seat, relays := range relaysBySeat {
-			if plan.isRelay(seat) && seat >= epoch.CoordinatorCount {
+			if slices.Contains(drawn, seat) {
 				continue
 			}
 			if len(relays) != relaysPerGroup || seatCountByPair[[relaysPerGroup]int(relays)] == 2 {

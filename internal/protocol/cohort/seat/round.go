@@ -27,8 +27,14 @@ const (
 	voteIdleTimeout = 100
 )
 
-// maxRepeatedLength is the length, in bytes, up to which a repeated request includes its batch.
-const maxRepeatedLength = 1_000
+const (
+	// maxRepeatedLength is the length, in bytes, up to which a repeated request includes its batch.
+	maxRepeatedLength = 1_000
+	// A repeated request is duplicated for at most 1/duplicatedSeatDivisor of the seats. Loss explains no more.
+	duplicatedSeatDivisor = 8
+	// The votes of 1/earlyVoteDivisor of the seats show that the members are not busy. The others can have late clocks.
+	earlyVoteDivisor = 4
+)
 
 // round is one seat's effort to certify a checkpoint for one timestamp. It raises its vector until
 // that covers the locks of a quorum.
@@ -90,7 +96,7 @@ func (r *round) propose() bool {
 		if r.batch != nil {
 			r.sendNotice(&r.request, r.batch)
 		}
-		r.lastDeliveredAt = r.now + r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration)
+		r.lastDeliveredAt = r.now + r.sendRequest(r.request, selectSeats(r.seatCount(), r.getTally().isAwaited), maxDirectDuration, r.isResponsive)
 	} else {
 		r.repeatRequest()
 	}
@@ -160,12 +166,12 @@ func (r *round) sendDueRequests() {
 	}
 }
 
-// getRepeatTime returns when the missing votes count as lost. If most are missing, the members are more
+// getRepeatTime returns when the missing votes count as lost. If few have arrived, the members are more
 // likely busy, so the delays double. Otherwise the round repeats as soon as votes stop, because clock
 // differences can leave only 1 s in which all members vote.
 func (r *round) getRepeatTime() int64 {
 	repeatsAt := r.lastDeliveredAt + 2*repeatDelay + (r.lastDeliveredAt - r.deliveredAt)
-	if r.getTally().hasMajority() {
+	if earlyVoteDivisor*r.getTally().countVotes() > r.seatCount() {
 		delay := max(repeatDelay, r.lastDeliveredAt-r.lastVoteAt) // grows while repeats bring no vote
 		return min(repeatsAt, max(r.lastDeliveredAt+delay, r.lastVoteAt+voteIdleTimeout))
 	}
@@ -181,8 +187,23 @@ func (r *round) repeatRequest() {
 		r.presumeLostContent()
 	}
 	seats := selectSeats(r.seatCount(), func(seat int) bool { return r.getTally().isAwaited(seat) && !r.lacksContent.Contains(seat) })
-	duration := r.sendRequest(request, seats, maxDirectRepeatDuration)
+	duration := r.resendRequest(request, seats)
 	r.lastDeliveredAt = r.now + duration + r.sendContent()
+}
+
+// resendRequest returns the time that it takes to send request to seats. If few of those are responsive, they
+// get two attempts, because the voting window may not have the time for another repeat.
+func (r *round) resendRequest(request message.VoteRequest, seats []int) (duration int64) {
+	responsive := slices.DeleteFunc(slices.Clone(seats), func(seat int) bool { return !r.isResponsive(seat) })
+	if r.history.lacksSpareSigners() && len(responsive) <= r.seatCount()/duplicatedSeatDivisor {
+		duration = r.sendRequest(request, responsive, maxDirectRepeatDuration, r.isResponsive)
+	}
+	return duration + r.sendRequest(request, seats, maxDirectRepeatDuration, r.isResponsive)
+}
+
+// isResponsive reports whether seat has voted recently.
+func (r *round) isResponsive(seat int) bool {
+	return r.hasSignedLatest(seat) || r.tallies[0].voters.Contains(seat)
 }
 
 // presumeLostContent spares a round trip for the few members that signed the last checkpoint and have not
@@ -222,7 +243,7 @@ func (r *round) hasSignedLatest(seat int) bool {
 
 // sendContent sends the whole request to the members that asked for it, and returns the time that takes.
 func (r *round) sendContent() (duration int64) {
-	duration = r.sendRequest(r.request, selectSeats(r.seatCount(), r.lacksContent.Contains), maxDirectRepeatDuration)
+	duration = r.resendRequest(r.request, selectSeats(r.seatCount(), r.lacksContent.Contains))
 	clear(r.lacksContent)
 	return duration
 }

@@ -74,8 +74,20 @@ func (c *coordinator) proposeRound(head *lane.Version, others requestSummary, is
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
-		c.startRound(c.getCurrentSlot(), batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
+		c.startRound(c.selectTimestamp(), batch, isUrgent && (len(batch.Images) > 0 || others.batchCount < crowdedBatchCount) && c.canAffordFollowUp())
 	}
+}
+
+// selectTimestamp returns the current slot, or the next one if the round needs members whose voting window can end
+// before the request arrives. Members hold an early request.
+func (c *coordinator) selectTimestamp() int64 {
+	slot := c.getCurrentSlot()
+	nextSlot, isLate := slot+c.slotDuration(), c.now+repeatDelay > slot+votingWindow-maxClockDifference
+	needsAllVotes := c.history.lacksSpareSigners() && (len(c.history.certified) > 0 || c.isStalled())
+	if isLate && needsAllVotes && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
+		return nextSlot
+	}
+	return slot
 }
 
 // awaitImport keeps the turn of rank 0 until its import is ready. Its result is that of takeTurn.

@@ -11,6 +11,9 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
+// From minDuplicatingSeatCount seats, a round that needs every vote would often lose one, so members send theirs twice.
+const minDuplicatingSeatCount = 40
+
 // voter answers vote requests. It holds the rules on which safety depends.
 type voter struct {
 	*environment
@@ -65,9 +68,7 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 		return nil
 	}
 	r.lastSignature = envelope.Signature
-	if request.IsRelayed {
-		v.relayRequest(r, envelope, request)
-	}
+	v.relayRequest(r, envelope, request.Relays)
 	if err := v.history.acceptCertificates(request.Certificates); err != nil {
 		return err
 	}
@@ -81,10 +82,9 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	return nil
 }
 
-func (v *voter) relayRequest(r *requester, envelope *message.Envelope, request *message.VoteRequest) {
-	plan := newRelayPlan(v.seatCount(), r.seat, request)
-	if plan.isRelay(v.SeatIndex) && r.relayBudget.trySpend(v.now, v.getRelayLimit(), len(envelope.Body)) {
-		v.sendDeferrable(envelope, plan.listGroup(v.SeatIndex)...)
+func (v *voter) relayRequest(r *requester, envelope *message.Envelope, relays []int) {
+	if slices.Contains(relays, v.SeatIndex) && r.relayBudget.trySpend(v.now, v.getRelayLimit(), len(envelope.Body)) {
+		v.sendDeferrable(envelope, listRelayGroup(v.seatCount(), relays, v.SeatIndex)...)
 	}
 }
 
@@ -225,6 +225,9 @@ func (v *voter) sendVote(r *requester) {
 	}
 	if vote := v.ballots[key]; vote != nil {
 		v.sendAfterSync(vote, r.seat)
+		if v.seatCount() >= minDuplicatingSeatCount && v.history.lacksSpareSigners() {
+			v.sendAfterSync(vote, r.seat)
+		}
 	}
 }
 
