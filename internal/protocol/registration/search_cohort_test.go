@@ -3,6 +3,7 @@ package registration
 import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
@@ -20,6 +21,8 @@ type searchMember struct {
 	startedAt, votesAt int64
 	// It sheds all calls before overloadedUntil.
 	overloadedUntil int64
+	// watermarks holds what the member has logged, in order.
+	watermarks []lane.Watermark
 }
 
 func addPostponed(pool *mempool.Pool, postponed []mempool.Postponed) {
@@ -44,9 +47,13 @@ type searchCohort struct {
 }
 
 func (c *searchCohort) startMember(index int, startedAt int64, isRestart bool) {
-	c.members[index] = searchMember{startedAt: startedAt, votesAt: startedAt, Pool: mempool.New(mempool.Config{
+	watermarks := c.members[index].watermarks
+	if len(watermarks) == 0 {
+		watermarks = []lane.Watermark{{}}
+	}
+	c.members[index] = searchMember{startedAt: startedAt, votesAt: startedAt, watermarks: watermarks, Pool: mempool.New(mempool.Config{
 		Parameters: c.parameters, SeatIndex: index + 1, CoordinatorCount: 1,
-		StartedAt: startedAt, ActivatesAt: max(c.header.ActivatesAt, startTime), IsRestart: isRestart,
+		StartedAt: startedAt, ActivatesAt: max(c.header.ActivatesAt, startTime), IsRestart: isRestart, Watermark: watermarks[len(watermarks)-1],
 		IsBatched: func(r record.Record) bool { return len(c.inherited) == 0 || r.Supersedes(c.inherited[0].Record) },
 	})}
 	if isRestart {
@@ -76,6 +83,14 @@ func (c *searchCohort) listVoters(now int64) (voters []*mempool.Pool) {
 func (c *searchCohort) verifyPostponed(now int64) {
 	for _, member := range c.members {
 		addPostponed(member.Pool, member.TakePostponed(now, c.sealsAt != 0 && now >= c.sealsAt))
+	}
+}
+
+func (c *searchCohort) logWatermarks(now int64) {
+	for index := range c.members {
+		if member := &c.members[index]; now >= member.startedAt {
+			member.watermarks = append(member.watermarks, member.ComputeWatermark(now))
+		}
 	}
 }
 

@@ -133,6 +133,9 @@ func (s *censorshipSearch) findViolation() bool {
 		if s.now%slotDuration != 0 {
 			continue
 		}
+		for _, c := range s.cohorts[max(len(s.cohorts)-4, 0):] {
+			c.logWatermarks(s.now)
+		}
 		s.activateSuccessor()
 		if sealed := s.sealPredecessor(); sealed != nil && s.lacksOwedProvider(sealed.state) || s.runRound() {
 			return true
@@ -189,6 +192,9 @@ func (s *censorshipSearch) restartMembers() {
 	startsAt := s.now + chooseValue(s.choices, 0, 3_000, 15_000, 40_000)
 	s.logEvent("restart members=%v of generation=%d at %d", indexes, c.header.Generation, startsAt-startTime)
 	for _, index := range indexes {
+		if member := &c.members[index]; s.choices.IntN(4) == 0 {
+			member.watermarks = member.watermarks[:s.choices.IntN(len(member.watermarks))] // The disk is old or empty.
+		}
 		c.startMember(index, startsAt, true)
 	}
 }

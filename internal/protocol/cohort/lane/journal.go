@@ -15,6 +15,8 @@ const (
 	logVersion = 2
 	// A log is rewritten when it exceeds twice its rewritten length by rewriteSlack bytes.
 	rewriteSlack = 2 << 20
+	// A watermark alone causes a write only once it has advanced by watermarkInterval milliseconds.
+	watermarkInterval = 6_000
 )
 
 // logEntry has Version and one other field. Replay turns each into one call of the Store, and an entry
@@ -30,6 +32,7 @@ type logEntry struct {
 	Certificate *snapshot.Certificate  `cbor:"15,keyasint,omitempty"`
 	AdoptedVote *message.SignedBatchID `cbor:"16,keyasint,omitempty"`
 	IsSealed    bool                   `cbor:"17,keyasint,omitempty"`
+	Watermark   *Watermark             `cbor:"18,keyasint,omitempty"`
 }
 
 type loggedPage struct {
@@ -55,6 +58,14 @@ type SealState struct {
 	Seal *snapshot.Certificate
 }
 
+// Watermark states that a seat had no unsaved escalation from before HeldSince, and had missed none. That stays true,
+// so an old watermark is only a cautious one, and a seat can use it whatever the age of its disk. The zero value states nothing.
+type Watermark struct {
+	_ struct{} `cbor:",toarray"`
+	// StartedAt is when the seat first began to accept writes.
+	StartedAt, HeldSince int64
+}
+
 // Journal encodes the changes of a Store as log entries. The zero value starts with a rewrite.
 type Journal struct {
 	isValid                 bool
@@ -65,15 +76,16 @@ type Journal struct {
 	votes     [epoch.CoordinatorCount]lastVote
 	images    []merkle.Hash
 	sealState SealState
+	watermark Watermark
 	entries   [][]byte
 }
 
 // Invalidate makes the next Flush a rewrite. A failed write requires it.
 func (j *Journal) Invalidate() { j.isValid = false }
 
-// Flush returns the entries that bring the log up to date with store and sealState. If isRewrite is set,
-// they replace the log.
-func (j *Journal) Flush(store *Store, sealState SealState) (entries [][]byte, isRewrite bool) {
+// Flush returns the entries that bring the log up to date with store, sealState and watermark. If isRewrite
+// is set, they replace the log.
+func (j *Journal) Flush(store *Store, sealState SealState, watermark Watermark) (entries [][]byte, isRewrite bool) {
 	isRewrite = !j.isValid || !j.held.Covers(store.base.Vector) || j.length > 2*j.rewrittenLength+rewriteSlack
 	if isRewrite {
 		j.restart(store)
@@ -93,6 +105,7 @@ func (j *Journal) Flush(store *Store, sealState SealState) (entries [][]byte, is
 		j.appendEntry(logEntry{Certificate: sealState.Seal})
 	}
 	j.sealState = sealState
+	j.appendWatermark(watermark)
 	if isRewrite {
 		j.rewrittenLength = j.length
 	}
@@ -128,6 +141,13 @@ func (j *Journal) appendLane(store *Store, lane int) {
 		}
 	}
 	j.votes[lane] = vote
+}
+
+func (j *Journal) appendWatermark(watermark Watermark) {
+	if progress := watermark.HeldSince - j.watermark.HeldSince; progress >= watermarkInterval || progress > 0 && len(j.entries) > 0 {
+		j.watermark = watermark
+		j.appendEntry(logEntry{Watermark: &watermark})
+	}
 }
 
 func (j *Journal) appendBatch(batch *Batch, logged loggedBatch) {

@@ -11,7 +11,8 @@ import (
 
 // Replayed is what a log holds besides the content of a Store.
 type Replayed struct {
-	IsSealed bool
+	IsSealed  bool
+	Watermark Watermark
 	// Certificates holds every logged certificate.
 	Certificates []*snapshot.Certificate
 }
@@ -63,6 +64,8 @@ func (r *replayer) applyEntry(encoded []byte) (err error) {
 		r.store.AdoptVote(*entry.AdoptedVote)
 	case entry.IsSealed:
 		r.IsSealed = true
+	case entry.Watermark != nil:
+		r.Watermark = *entry.Watermark
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ func TestReplayRestoresStoreFromLogAndFromEveryTornWrite(t *testing.T) {
 		for range 1 + m.random.IntN(3) {
 			m.runStep()
 		}
-		entries, isRewrite := journal.Flush(m.store, lane.SealState{IsSealed: step > 150})
+		entries, isRewrite := journal.Flush(m.store, lane.SealState{IsSealed: step > 150}, lane.Watermark{})
 		if m.random.IntN(10) == 0 {
 			journal.Invalidate()
 			continue

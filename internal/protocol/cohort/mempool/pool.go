@@ -22,6 +22,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
 const (
@@ -75,6 +76,8 @@ type Config struct {
 	StartedAt, ActivatesAt int64
 	// IsRestart is set if the seat may have held writes before StartedAt.
 	IsRestart bool
+	// Watermark is any result of ComputeWatermark before that restart.
+	Watermark lane.Watermark
 	// IsBatched reports whether the cohort saved a record that no complete seal of a predecessor holds. The pool
 	// calls it only shortly after ActivatesAt. If it is nil, all records count as inherited.
 	IsBatched func(record.Record) bool
@@ -96,6 +99,8 @@ type Pool struct {
 	certifiedAt int64
 	// getFirstLapse caches findFirstLapse for state.
 	getFirstLapse func() int64
+	// firstStartedAt is since when the timers and the overload account for every escalation to the seat.
+	firstStartedAt int64
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// importEndsAt ends the period in which a renewal can seem a first record, because state lacks the stored one.
@@ -114,19 +119,20 @@ type Pool struct {
 // New returns an empty pool.
 func New(config Config) *Pool {
 	p := &Pool{
-		config:        config,
-		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
-		registrations: map[registrationKey]*registration{},
-		state:         emptyState{},
-		certifiedAt:   config.ActivatesAt,
-		getFirstLapse: func() int64 { return math.MaxInt64 },
-		importEndsAt:  max(config.StartedAt, config.ActivatesAt) + importPeriod,
-		announcedAt:   math.MaxInt64,
-		sealsAt:       math.MaxInt64,
+		config:         config,
+		random:         rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
+		registrations:  map[registrationKey]*registration{},
+		state:          emptyState{},
+		certifiedAt:    config.ActivatesAt,
+		getFirstLapse:  func() int64 { return math.MaxInt64 },
+		firstStartedAt: config.StartedAt,
+		importEndsAt:   max(config.StartedAt, config.ActivatesAt) + importPeriod,
+		announcedAt:    math.MaxInt64,
+		sealsAt:        math.MaxInt64,
 	}
 	p.forwarder = newForwarder(config, p.random)
 	if config.IsRestart {
-		p.recoversAt = config.StartedAt + maxEscalationInterval
+		p.accountForRestart()
 	}
 	return p
 }

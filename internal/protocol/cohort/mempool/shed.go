@@ -17,11 +17,17 @@ type overload struct{ startedAt, firstShedAt, refusesUntil, retriedAt int64 }
 func (p *Pool) ObserveShedWrite(now int64) {
 	o := &p.overload
 	if now >= o.retriedAt {
-		*o = overload{startedAt: min(now-maxShedDelay, p.certifiedAt), firstShedAt: now}
+		o.startedAt = p.getShedTime(now)
+	}
+	if now >= o.refusesUntil+stallRecoveryPeriod {
+		o.firstShedAt = now
 	}
 	o.refusesUntil = now + min(now-o.firstShedAt, maxShedRefusal)
-	o.retriedAt = o.refusesUntil + stallRecoveryPeriod
+	o.retriedAt = max(o.retriedAt, o.refusesUntil+stallRecoveryPeriod)
 }
+
+// getShedTime returns the earliest arrival of a write whose loss the seat has not learned of by now.
+func (p *Pool) getShedTime(now int64) int64 { return min(now-maxShedDelay, p.certifiedAt) }
 
 // getTimerStart returns the time from which a write that arrives at now counts as held.
 func (o overload) getTimerStart(now int64) int64 {

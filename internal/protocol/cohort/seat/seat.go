@@ -126,7 +126,7 @@ func New(now int64, config Config) (*Seat, error) {
 	}
 	s := &Seat{environment: env}
 	s.lifetime = newLifetime(env, replayed.IsSealed)
-	s.writes = newWriteQueue(env)
+	s.writes = newWriteQueue(env, replayed.Watermark)
 	s.history = newHistory(env, s.lifetime, s.writes)
 	s.images = newImageFetcher(env)
 	s.syncer = newSyncer(env, s.history, s.images)
@@ -198,7 +198,8 @@ func (s *Seat) Advance(now int64) Output {
 
 	if len(s.output.AfterSync) > 0 || s.needsFlush {
 		s.needsFlush = false
-		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, lane.SealState{IsSealed: s.lifetime.isSealed, Seal: s.history.findSeal()})
+		sealState := lane.SealState{IsSealed: s.lifetime.isSealed, Seal: s.history.findSeal()}
+		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, sealState, s.writes.pool.ComputeWatermark(now))
 	}
 	output := s.output
 	s.output = Output{}

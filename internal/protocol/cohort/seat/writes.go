@@ -55,7 +55,7 @@ type writeQueue struct {
 	forwardBudgets map[int]*tokenBucket
 }
 
-func newWriteQueue(env *environment) *writeQueue {
+func newWriteQueue(env *environment, watermark lane.Watermark) *writeQueue {
 	pool := mempool.New(mempool.Config{
 		Parameters:       env.scope.Parameters,
 		SeatIndex:        env.SeatIndex,
@@ -64,6 +64,7 @@ func newWriteQueue(env *environment) *writeQueue {
 		StartedAt:        env.now,
 		ActivatesAt:      env.startsAt,
 		IsRestart:        env.isCatchingUp,
+		Watermark:        watermark,
 		IsBatched:        newBatchedRecords(env).containsRecord,
 	})
 	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}

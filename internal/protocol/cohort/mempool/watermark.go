@@ -1,0 +1,33 @@
+package mempool
+
+import "example.com/cohortnet/internal/protocol/cohort/lane"
+
+// ComputeWatermark returns the value for Config.Watermark after a restart. It takes time linear in the pool's size.
+func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
+	heldSince := p.overload.getTimerStart(p.getShedTime(now))
+	if len(p.postponed) > 0 {
+		heldSince = min(heldSince, p.overload.getTimerStart(p.postponed[0].ArrivedAt))
+	}
+	for _, r := range p.registrations {
+		if r.log != nil {
+			heldSince = min(heldSince, r.log.findStartTime(getIssueTime(r.stored)))
+		}
+	}
+	if heldSince <= p.recoversAt {
+		return lane.Watermark{}
+	}
+	return lane.Watermark{StartedAt: p.firstStartedAt, HeldSince: heldSince}
+}
+
+// accountForRestart covers the lost timers until every waiting provider has escalated again. With a watermark,
+// that is as if the seat had shed all later writes. Without one, any of them can be overdue.
+func (p *Pool) accountForRestart() {
+	startedAt, watermark := p.config.StartedAt, p.config.Watermark
+	retriedAt := startedAt + maxEscalationInterval
+	if watermark.HeldSince == 0 || watermark.HeldSince > startedAt {
+		p.recoversAt = retriedAt
+		return
+	}
+	p.firstStartedAt = watermark.StartedAt
+	p.overload = overload{startedAt: watermark.HeldSince, retriedAt: retriedAt}
+}
