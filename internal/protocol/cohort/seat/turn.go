@@ -60,7 +60,8 @@ func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRou
 	if c.turn.rank == 0 && preceding.openCount == 0 && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
 		return 0
 	}
-	hasBacklog := !c.lifetime.isSealed && c.builder.hasBacklog(others.state, c.turn.slot)
+	// A batch with an import has no writes, so parallel ones would be equal.
+	hasBacklog := !c.lifetime.isSealed && !c.builder.hasHandover() && c.builder.hasBacklog(others.state, c.turn.slot)
 	return c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), hasBacklog)
 }
 
