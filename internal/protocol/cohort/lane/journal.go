@@ -15,8 +15,6 @@ const (
 	logVersion = 2
 	// A log is rewritten when it exceeds twice its rewritten length by rewriteSlack bytes.
 	rewriteSlack = 2 << 20
-	// A watermark alone causes a write only once it has advanced by watermarkInterval milliseconds.
-	watermarkInterval = 6_000
 )
 
 // logEntry has Version and one other field. Replay turns each into one call of the Store, and an entry
@@ -76,7 +74,6 @@ type Journal struct {
 	votes     [epoch.CoordinatorCount]lastVote
 	images    []merkle.Hash
 	sealState SealState
-	watermark Watermark
 	entries   [][]byte
 }
 
@@ -105,7 +102,9 @@ func (j *Journal) Flush(store *Store, sealState SealState, watermark Watermark) 
 		j.appendEntry(logEntry{Certificate: sealState.Seal})
 	}
 	j.sealState = sealState
-	j.appendWatermark(watermark)
+	if len(j.entries) > 0 && watermark.HeldSince != 0 { // An idle seat writes nothing.
+		j.appendEntry(logEntry{Watermark: &watermark})
+	}
 	if isRewrite {
 		j.rewrittenLength = j.length
 	}
@@ -141,13 +140,6 @@ func (j *Journal) appendLane(store *Store, lane int) {
 		}
 	}
 	j.votes[lane] = vote
-}
-
-func (j *Journal) appendWatermark(watermark Watermark) {
-	if progress := watermark.HeldSince - j.watermark.HeldSince; progress >= watermarkInterval || progress > 0 && len(j.entries) > 0 {
-		j.watermark = watermark
-		j.appendEntry(logEntry{Watermark: &watermark})
-	}
 }
 
 func (j *Journal) appendBatch(batch *Batch, logged loggedBatch) {

@@ -104,10 +104,11 @@ func (p *Pool) extendRecovery(until int64) { p.recoversAt = max(p.recoversAt, un
 
 // getDiscoveryTime returns when the seat holds every write that was waiting in a predecessor.
 func (p *Pool) getDiscoveryTime() int64 {
-	if p.firstStartedAt >= p.config.ActivatesAt+MinStallDuration-maxClockDifference {
-		return p.firstStartedAt + stallRecoveryPeriod // Providers take such a late start for a stall.
+	startedAt := p.getFirstStartTime()
+	if startedAt >= p.config.ActivatesAt+MinStallDuration-maxClockDifference {
+		return startedAt + stallRecoveryPeriod // Providers take such a late start for a stall.
 	}
-	return max(p.firstStartedAt+discoveryPeriod, p.config.ActivatesAt)
+	return max(startedAt+discoveryPeriod, p.config.ActivatesAt)
 }
 
 // mayHideUndiscoveredWrite reports whether a listing has ended since the handover, by a lapse or by a withheld

@@ -99,8 +99,6 @@ type Pool struct {
 	certifiedAt int64
 	// getFirstLapse caches findFirstLapse for state.
 	getFirstLapse func() int64
-	// firstStartedAt is since when the timers and the overload account for every escalation to the seat.
-	firstStartedAt int64
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
 	// importEndsAt ends the period in which a renewal can seem a first record, because state lacks the stored one.
@@ -119,16 +117,15 @@ type Pool struct {
 // New returns an empty pool.
 func New(config Config) *Pool {
 	p := &Pool{
-		config:         config,
-		random:         rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
-		registrations:  map[registrationKey]*registration{},
-		state:          emptyState{},
-		certifiedAt:    config.ActivatesAt,
-		getFirstLapse:  func() int64 { return math.MaxInt64 },
-		firstStartedAt: config.StartedAt,
-		importEndsAt:   max(config.StartedAt, config.ActivatesAt) + importPeriod,
-		announcedAt:    math.MaxInt64,
-		sealsAt:        math.MaxInt64,
+		config:        config,
+		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
+		registrations: map[registrationKey]*registration{},
+		state:         emptyState{},
+		certifiedAt:   config.ActivatesAt,
+		getFirstLapse: func() int64 { return math.MaxInt64 },
+		importEndsAt:  max(config.StartedAt, config.ActivatesAt) + importPeriod,
+		announcedAt:   math.MaxInt64,
+		sealsAt:       math.MaxInt64,
 	}
 	p.forwarder = newForwarder(config, p.random)
 	if config.IsRestart {

@@ -1,6 +1,10 @@
 package mempool
 
-import "example.com/cohortnet/internal/protocol/cohort/lane"
+import (
+	"cmp"
+
+	"example.com/cohortnet/internal/protocol/cohort/lane"
+)
 
 // ComputeWatermark returns the value for Config.Watermark after a restart. It takes time linear in the pool's size.
 func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
@@ -16,7 +20,7 @@ func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
 	if heldSince <= p.recoversAt {
 		return lane.Watermark{}
 	}
-	return lane.Watermark{StartedAt: p.firstStartedAt, HeldSince: heldSince}
+	return lane.Watermark{StartedAt: p.getFirstStartTime(), HeldSince: heldSince}
 }
 
 // accountForRestart covers the lost timers until every waiting provider has escalated again. With a watermark,
@@ -25,9 +29,14 @@ func (p *Pool) accountForRestart() {
 	startedAt, watermark := p.config.StartedAt, p.config.Watermark
 	retriedAt := startedAt + maxEscalationInterval
 	if watermark.HeldSince == 0 || watermark.HeldSince > startedAt {
+		p.config.Watermark = lane.Watermark{}
 		p.recoversAt = retriedAt
 		return
 	}
-	p.firstStartedAt = watermark.StartedAt
 	p.overload = overload{startedAt: watermark.HeldSince, retriedAt: retriedAt}
+}
+
+// getFirstStartTime returns since when the timers and the overload account for every escalation to the seat.
+func (p *Pool) getFirstStartTime() int64 {
+	return cmp.Or(p.config.Watermark.StartedAt, p.config.StartedAt)
 }
