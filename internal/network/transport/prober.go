@@ -138,7 +138,7 @@ func (p *prober) trimHistory(now time.Time) {
 	for expiredCount < len(p.history) && now.Sub(p.history[expiredCount].at) > historyDuration {
 		expiredCount++
 	}
-	p.history = slices.Delete(p.history, 0, expiredCount)
+	p.history = p.history[expiredCount:]
 }
 
 func (p *prober) countRecentBytes() int64 {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,9 +38,9 @@ type offloadConn struct {
 type receivedBatch struct {
 	buffer            *scratchBuffer
 	size, controlSize int
-	from              syscall.Sockaddr
+	from              socketAddress
 	hasBufferSpace    bool
-	err               error
+	errno             unix.Errno
 }
 
 func newOffloadConn(conn *net.UDPConn) BatchConn {
@@ -72,7 +71,7 @@ func (c *offloadConn) WriteBatch(datagrams []byte, datagramSize int, to Route) e
 func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Route) error {
 	control := encodeSourceControl(to.Local)
 	if len(datagrams) > datagramSize && !c.gsoUnsupported.Load() {
-		_, _, err := c.WriteMsgUDPAddrPort(datagrams, appendSegmentControl(control, datagramSize), to.Remote)
+		err := c.sendMessage(datagrams, appendSegmentControl(control, datagramSize), to.Remote)
 		if err == nil {
 			return nil
 		}
@@ -81,11 +80,26 @@ func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Rout
 		}
 	}
 	for datagram := range slices.Chunk(datagrams, datagramSize) {
-		if _, _, err := c.WriteMsgUDPAddrPort(datagram, control, to.Remote); err != nil {
+		if err := c.sendMessage(datagram, control, to.Remote); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *offloadConn) sendMessage(data, control []byte, to netip.AddrPort) error {
+	errno := unix.EAGAIN
+	if to.Addr().Zone() == "" {
+		_ = c.rawConn.Control(func(descriptor uintptr) {
+			_, _, errno = transferMessage(unix.SYS_SENDMSG, descriptor, new(encodeSocketAddress(to)), data, control)
+		})
+	}
+	if errno == 0 {
+		return nil
+	}
+	// Package net resolves zones, waits for buffer space and describes errors.
+	_, _, err := c.WriteMsgUDPAddrPort(data, control, to)
+	return err
 }
 
 func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
@@ -95,14 +109,14 @@ func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	batch := c.batch
 	c.batch = receivedBatch{}
 	defer scratchBuffers.Put(batch.buffer)
-	if batch.err != nil {
-		return batch.err
+	if batch.errno != 0 {
+		return batch.errno
 	}
 	now := time.Now()
 	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: now}
 	metadata.decodeControl(c.control[:batch.controlSize])
 	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount, batch.hasBufferSpace})
-	from := Route{Remote: convertSocketAddress(batch.from), Local: metadata.localAddress}
+	from := Route{Remote: decodeSocketAddress(&batch.from), Local: metadata.localAddress}
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
 		deliver(datagram, from, metadata.arrivedAt)
 	}
@@ -117,30 +131,14 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	}
 	batch := receivedBatch{buffer: acquireScratchBuffer()}
-	// unix.Recvmsg would add a getsockopt system call per datagram.
-	batch.size, batch.controlSize, _, batch.from, batch.err = syscall.Recvmsg(int(descriptor), batch.buffer.bytes[:], c.control[:], 0)
-	if errors.Is(batch.err, unix.EAGAIN) {
+	batch.size, batch.controlSize, batch.errno = transferMessage(unix.SYS_RECVMSG, descriptor, &batch.from, batch.buffer.bytes[:], c.control[:])
+	if batch.errno == unix.EAGAIN {
 		scratchBuffers.Put(batch.buffer)
 		return false
 	}
 	batch.hasBufferSpace = c.hasBufferSpace(int(descriptor))
 	c.batch = batch
 	return true
-}
-
-func convertSocketAddress(address syscall.Sockaddr) netip.AddrPort {
-	switch address := address.(type) {
-	case *syscall.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
-	case *syscall.SockaddrInet6:
-		ip := netip.AddrFrom16(address.Addr).Unmap()
-		if address.ZoneId != 0 {
-			ip = ip.WithZone(strconv.Itoa(int(address.ZoneId)))
-		}
-		return netip.AddrPortFrom(ip, uint16(address.Port))
-	default:
-		return netip.AddrPort{}
-	}
 }
 
 // getReceiveBufferSize returns the size that the kernel granted to conn, or zero if that is unknown.
