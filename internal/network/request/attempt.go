@@ -23,6 +23,8 @@ type attempt struct {
 	dueAt time.Time
 	// isLastResort is set if no other candidate was left.
 	isLastResort bool
+	// isHedge is set if another call was in flight.
+	isHedge bool
 
 	mutex                   sync.Mutex
 	firstDataAt, lastDataAt time.Time

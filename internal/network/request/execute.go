@@ -220,6 +220,7 @@ func (e *execution[Response]) startCall(ctx context.Context, address netip.AddrP
 	started := &attempt{address: address, startedAt: time.Now(), dueAt: time.Now().Add(time.Duration(float64(hedgeDelay) * growth))}
 	e.candidates.takeAddress(address)
 	started.isLastResort = !e.candidates.hasUntaken() || e.candidates.remainingCount == 0 && e.policy.PlanPass == nil
+	started.isHedge = len(e.pending) > 0
 	e.pending = append(e.pending, started)
 	e.callCount++
 	e.engine.callCount.Add(1)
@@ -231,7 +232,7 @@ func (e *execution[Response]) startCall(ctx context.Context, address netip.AddrP
 
 // runCall reports the outcome of one call, unless the request ended first: a cancellation says nothing about the peer.
 func (e *execution[Response]) runCall(ctx context.Context, started *attempt) {
-	callCtx := transport.WithSupervision(ctx, transport.Supervision{OnProgress: started.addProgress, IsReplaceable: started.isReplaceable})
+	callCtx := transport.WithSupervision(ctx, transport.Supervision{OnProgress: started.addProgress, IsReplaceable: started.isReplaceable, IsHedge: started.isHedge})
 	if e.policy.CallTimeout > 0 {
 		var cancel context.CancelFunc
 		callCtx, cancel = context.WithTimeout(callCtx, e.policy.CallTimeout)

@@ -16,17 +16,23 @@ import (
 	"example.com/cohortnet/internal/testing/netem"
 )
 
+// startMeteredServer returns a server that answers capacity requests per second if it has core to itself.
+func (n *virtualNetwork) startMeteredServer(core netem.VirtualCore, capacity int) *transport.Endpoint {
+	config := configureServer()
+	config.Conn = core.WrapConn(n.emulator.Wrap(n.memory.Listen(getLoopbackAddress(serverPort))), 20*time.Microsecond)
+	config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
+		core.SpendTime(time.Second / time.Duration(capacity))
+		return []byte{}
+	}
+	return startEndpoint(n.t, config)
+}
+
 func TestOverloadedCPUKeepsGoodputAndRounds(t *testing.T) {
 	const duration, capacity = 10 * time.Second, 200
 	for _, loadFactor := range []float64{2, 4, 10} {
 		runVirtualTest(t, fmt.Sprint(loadFactor), func(t *testing.T) {
-			network, core, config := newVirtualNetwork(t, 0), netem.NewVirtualCore(), configureServer()
-			config.Conn = core.WrapConn(network.emulator.Wrap(network.memory.Listen(getLoopbackAddress(serverPort))), 20*time.Microsecond)
-			config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
-				core.SpendTime(time.Second / capacity)
-				return []byte{}
-			}
-			server, clients := startEndpoint(t, config), network.startClients(100, 100, transport.Config{})
+			network := newVirtualNetwork(t, 0)
+			server, clients := network.startMeteredServer(netem.NewVirtualCore(), capacity), network.startClients(100, 100, transport.Config{})
 			waitForLookups := workload{clients, server, transport.ClassLookup, 0, loadFactor * capacity, duration}.startCalls(t)
 			votes := workload{clients, server, transport.ClassRound, 0, 10, duration}.startCalls(t)()
 			goodputShare := float64(len(waitForLookups().latencies)) / duration.Seconds() / capacity
@@ -37,6 +43,58 @@ func TestOverloadedCPUKeepsGoodputAndRounds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLookupsUseTheCPUBetweenBurstsOfRounds(t *testing.T) {
+	const capacity, roundCount, roundInterval, stepCount, stepDuration = 200, 20, 2 * time.Second, 3, 200 * time.Millisecond
+	const duration, remainingCapacity = roundCount * roundInterval, capacity * float64(roundInterval-stepCount*stepDuration) / float64(roundInterval)
+	synctest.Test(t, func(t *testing.T) {
+		network, core := newVirtualNetwork(t, 0), netem.NewVirtualCore()
+		server, clients := network.startMeteredServer(core, capacity), network.startClients(100, 100, transport.Config{})
+		waitForLookups := workload{clients, server, transport.ClassLookup, 0, 4 * remainingCapacity, duration}.startCalls(t)
+		for range roundCount {
+			nextRound := time.After(roundInterval)
+			for range stepCount {
+				core.SpendTime(stepDuration)
+			}
+			<-nextRound
+		}
+		goodputShare := float64(len(waitForLookups().latencies)) / duration.Seconds() / remainingCapacity
+		t.Logf("goodputShare=%.2f", goodputShare)
+		if goodputShare < 0.78 {
+			t.Error("expected goodputShare=0.78")
+		}
+	})
+}
+
+func TestOverloadedCPUShedsHedgesForRecords(t *testing.T) {
+	const duration, capacity, callCount = 10 * time.Second, 200, 50
+	synctest.Test(t, func(t *testing.T) {
+		network := newVirtualNetwork(t, 0)
+		server, clients := network.startMeteredServer(netem.NewVirtualCore(), capacity), network.startClients(100, 100, transport.Config{})
+		defer workload{clients, server, transport.ClassLookup, 0, 10 * capacity, duration}.startCalls(t)()
+		time.Sleep(duration / 2)
+		countResponses := func(isHedge bool) int64 {
+			ctx := transport.WithCallProfile(t.Context(), transport.ClassRecords, transport.MaxResponseSize)
+			ctx, cancel := context.WithTimeout(transport.WithSupervision(ctx, transport.Supervision{IsHedge: isHedge}), 2*time.Second)
+			defer cancel()
+			var responseCount atomic.Int64
+			var calls sync.WaitGroup
+			for _, client := range clients[:callCount] {
+				calls.Go(func() {
+					if _, err := client.Call(ctx, server.Address(), makeClassRequest(transport.ClassRecords, 0)); err == nil {
+						responseCount.Add(1)
+					}
+				})
+				time.Sleep(time.Second / callCount)
+			}
+			calls.Wait()
+			return responseCount.Load()
+		}
+		if firstCount, hedgeCount := countResponses(false), countResponses(true); firstCount != callCount || hedgeCount > callCount*2/3 {
+			t.Errorf("firstCount=%d, hedgeCount=%d, expected %d and at most two thirds of that", firstCount, hedgeCount, callCount)
+		}
+	})
 }
 
 func TestOneHostWithManyPortsCannotStarveOthers(t *testing.T) {

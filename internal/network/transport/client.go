@@ -66,6 +66,9 @@ func (c *datagramClient) runCalls(ctx context.Context, recipients []netip.AddrPo
 		timer: time.NewTimer(datagramCallTimeout), wakeAt: math.MaxInt64,
 	}
 	defer group.timer.Stop()
+	if group.class == ClassRecords && group.options.IsHedge { // Under overload, the earlier call is probably about to be served.
+		group.class = ClassLookup
+	}
 	for index, to := range recipients {
 		group.calls[index] = pendingCall{call: call{request: request, options: &group.options}, group: group, index: index, to: unmapAddress(to)}
 		c.startCall(ctx, &group.calls[index])

@@ -32,6 +32,8 @@ type Supervision struct {
 	OnProgress func(receivedBytes, totalBytes int)
 	// While IsReplaceable returns true, a request that has had no reply is not retransmitted.
 	IsReplaceable func() bool
+	// IsHedge is set if another call for the same response is in flight.
+	IsHedge bool
 }
 
 type callOptionsKey struct{}

@@ -94,8 +94,8 @@ func (s *datagramServer) restoreRequest(x *exchange) {
 // admitExchange starts or rejects x, or leaves it deferred. It requires s.mutex.
 func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	profile := s.endpoint.config.GetProfile(x.request[:min(len(x.request), ProfilePrefixSize)])
-	if x.latest.isLookup && profile.Class == ClassReplication { // A seeker uses a method of replicas.
-		profile.Class = ClassLookup
+	if x.latest.isLookup && profile.Class <= ClassReplication { // A seeker hedges, or uses a method of replicas.
+		profile.Class = min(profile.Class, ClassLookup)
 	}
 	if profile.Class <= ClassLookup && s.endpoint.admission.waits.getFilter().dropsCall(x.callID) {
 		s.endpoint.counters.overloads.Add(1)

@@ -16,25 +16,26 @@ const (
 	// overloadHoldTime without a long mean wait ends the overload.
 	overloadHoldTime = time.Second
 
-	// Every filterInterval, the logarithm of the share that passes the filter changes by filterGain times the
-	// relative error of the wait, and decays by filterDecay. The decay equalizes peers that share a CPU.
-	filterInterval = 250 * time.Millisecond
-	filterGain     = 0.4
-	filterDecay    = 0.95
+	// Every filterInterval, the logarithm of the share that passes the filter falls by integralGain times the error,
+	// and by proportionalGain times its change. It also decays by filterDecay, which equalizes peers that share a CPU.
+	filterInterval   = 250 * time.Millisecond
+	integralGain     = 0.25
+	proportionalGain = 0.2
+	filterDecay      = 0.96
 	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
-	filteredWait = 35 * time.Millisecond
-	// While at most minLookupCount lookups per interval pass, they are hardly its cause, and the aim is sparseLookupWait.
-	minLookupCount   = 2
-	sparseLookupWait = 2 * targetWait
-	// minDecreaseFactor bounds the effect of one stall.
-	minDecreaseFactor = 0.4
+	filteredWait = 25 * time.Millisecond
+	// The fewer lookups pass, the less of the wait they explain. Without any, the aim is sparseLookupWait longer.
+	sparseLookupWait = 50 * time.Millisecond
+	// maxWaitRatio bounds the ratio of the wait and its aim, in both directions.
+	maxWaitRatio = 8.0
 	// From minPassShare, the filter opens within 3 s.
 	minPassShare = 1.0 / 256
 )
 
-// waitController sets the share of lookups that a server reads at all, so that requests wait about
-// filteredWait for the CPU. It uses the mean wait and not the least, as CoDel would, because under a
-// CPU quota some requests never wait. It is safe for concurrent use.
+// waitController is a proportional-integral controller of the share of lookups that a server reads at all.
+// Its error is the logarithm of each interval's mean wait for the CPU, relative to filteredWait. Idle intervals
+// then outweigh the bursts of rounds, which no shedding would shorten. It does not use the least wait,
+// as CoDel would, because under a CPU quota some requests never wait. It is safe for concurrent use.
 type waitController struct {
 	conn BatchConn
 
@@ -43,10 +44,11 @@ type waitController struct {
 	sampledAt, overloadedUntil time.Time
 
 	// timer is nil unless the filter is being adjusted.
-	timer     *time.Timer
-	secret    uint32
-	passShare float64
-	filter    LookupFilter
+	timer                *time.Timer
+	secret               uint32
+	passShare, waitError float64
+	// socketFilter drops a subset of what filter drops.
+	filter, socketFilter LookupFilter
 	// totalWait is the sum of sampleCount waits since the last adjustment, lookupCount of which had passed the filter.
 	totalWait                time.Duration
 	sampleCount, lookupCount int
@@ -82,32 +84,32 @@ func (c *waitController) startFiltering() {
 	if c.timer == nil {
 		c.secret = rand.Uint32()
 		c.passShare = 1
+		c.waitError = 0
 		c.timer = time.AfterFunc(filterInterval, c.adjustFilter)
 	}
 }
 
-// computeFactor returns the change of passShare that the last interval calls for. It requires c.mutex.
-func (c *waitController) computeFactor() float64 {
-	if c.sampleCount == 0 {
-		return 1 / minDecreaseFactor
-	}
-	meanWait, allowedWait := c.totalWait/time.Duration(c.sampleCount), filteredWait
-	if c.lookupCount <= minLookupCount {
-		allowedWait = sparseLookupWait
-	}
-	relativeWait := meanWait.Seconds() / allowedWait.Seconds()
-	return max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
+// computeWaitError returns the error of the last interval. It requires c.mutex.
+func (c *waitController) computeWaitError() float64 {
+	meanWait := c.totalWait / time.Duration(max(c.sampleCount, 1))
+	allowedWait := filteredWait + sparseLookupWait/time.Duration(1+c.lookupCount)
+	return math.Log(min(max(meanWait.Seconds()/allowedWait.Seconds(), 1/maxWaitRatio), maxWaitRatio))
 }
 
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.passShare = min(max(c.computeFactor()*math.Pow(c.passShare, filterDecay), minPassShare), 1)
+	waitError := c.computeWaitError()
+	factor := math.Exp(-integralGain*waitError - proportionalGain*(waitError-c.waitError))
+	c.passShare = min(max(factor*math.Pow(c.passShare, filterDecay), minPassShare), 1)
+	c.waitError = waitError
 	c.totalWait = 0
 	c.sampleCount = 0
 	c.lookupCount = 0
-	if filter := newLookupFilter(c.secret, c.passShare); filter != c.filter {
-		c.filter = filter
+	c.filter = newLookupFilter(c.secret, c.passShare)
+	// The kernel compiles each new filter, so its share is rounded up to a power of two.
+	if filter := newLookupFilter(c.secret, math.Exp2(math.Ceil(math.Log2(c.passShare)))); filter != c.socketFilter {
+		c.socketFilter = filter
 		c.conn.SetLookupFilter(filter)
 	}
 	if c.passShare < 1 {
@@ -129,12 +131,12 @@ func (c *waitController) isOverloaded(now time.Time) bool {
 	return now.Before(c.overloadedUntil) || c.filter != LookupFilter{}
 }
 
-// getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload keep
-// the filter from oscillating.
+// getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload protect
+// the rounds until the filter has adjusted.
 func (c *waitController) getMaxWait(class Class, now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Before(c.overloadedUntil) && (c.lookupCount >= minLookupCount || c.meanWait > sparseLookupWait) {
+	if now.Before(c.overloadedUntil) {
 		return class.getPolicy().maxOverloadWait
 	}
 	return class.getPolicy().maxWait

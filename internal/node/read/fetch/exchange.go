@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
@@ -120,7 +121,7 @@ var errHoldersOverloaded = fmt.Errorf("more than one %w", rpc.ErrOverloaded)
 
 // locateMoreReplicas returns r with the replicas that overloaded servers start, if it can find any.
 func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
-	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
+	ctx, cancel := context.WithTimeout(transport.WithMaxClass(ctx, transport.ClassLookup), limitToHalf(ctx, repairTimeout))
 	defer cancel()
 	if replicaCount := r.countReplicasToLocate(true); c.locateTopic(ctx, r.topic, replicaCount) != nil {
 		return r
