@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 // The tests of packages seeker and replica exercise the network behavior of this package.
@@ -46,6 +48,21 @@ func TestBatchesAreBoundedAndKeepEveryRank(t *testing.T) {
 	for shard, selection := range selections {
 		if !slices.Equal(joined[shard], selection.Ranks) {
 			t.Errorf("shard=%d: ranks=%v, expected %v", shard, joined[shard], selection.Ranks)
+		}
+	}
+}
+
+func TestWaveIsShortOnlyAfterSeveralNearReplies(t *testing.T) {
+	for paths, expected := range map[transport.Paths]int{
+		{}:                                      12,
+		{PeerCount: 2, Mean: nearRoundTrip}:     12,
+		{PeerCount: 4, Mean: nearRoundTrip}:     4,
+		{PeerCount: 7, Mean: nearRoundTrip}:     3,
+		{PeerCount: 4, Mean: 2 * nearRoundTrip}: 12,
+		{PeerCount: 8, Mean: nearRoundTrip}:     12,
+	} {
+		if length := computeWaveLength(request.Paths{Paths: paths}, targetNearCount); length != expected {
+			t.Errorf("paths=%+v: length=%d, expected %d", paths, length, expected)
 		}
 	}
 }

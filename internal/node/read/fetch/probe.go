@@ -71,6 +71,16 @@ func computeWaveInterval(paths request.Paths) time.Duration {
 	return min(cmp.Or(paths.Nearest, nearRoundTrip), cmp.Or(computeProbeWait(paths)/2, probeTimeout/2)) + nearRoundTrip/4
 }
 
+// computeWaveLength returns the probes that find missingCount near servers. If several peers have
+// answered and were near, the probes that can confirm isUniform suffice.
+func computeWaveLength(paths request.Paths, missingCount int) int {
+	length := probesPerNearServer * missingCount
+	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean <= nearRoundTrip {
+		return min(length, max(minPathCount-paths.PeerCount, missingCount))
+	}
+	return length
+}
+
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
 // is, it waits briefly for the first.
 func (p *prober) findNearServers(ctx context.Context, r *route) {
@@ -135,8 +145,9 @@ func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmea
 // claimWave returns the next servers to probe, and marks them in isProbing.
 func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), targetNearCount-nearCount), maxCount)
 	for _, server := range unmeasured {
-		if len(wave) >= min(probesPerNearServer*(targetNearCount-nearCount), maxCount) {
+		if len(wave) >= maxCount {
 			break
 		}
 		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
