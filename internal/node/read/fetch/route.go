@@ -91,15 +91,15 @@ func (c *Client) listAllHolders(r *route) []netip.AddrPort {
 }
 
 // prefersReplicas reports whether an unsplit topic has enough replicas to spare its members, through
-// which every new seeker passes. The count is unverified, so members still get every other call.
+// which every new seeker passes. The count is unverified, so a member still gets the first hedge.
 func (r *route) prefersReplicas() bool {
 	return !r.isSplit && 2*r.hints.replicas.Count >= r.header.FindCohortInfo(r.cohort).Size && len(r.hints.replicas.Addresses) >= message.MaxReferralCount
 }
 
-// listHolderTiers orders the holders. Unless replicas are preferred, quota of them precede any later tier.
+// listHolderTiers orders the holders, with quota as in request.Tier. Preferred replicas get half of it, or 1.
 func (r *route) listHolderTiers(quota int) []request.Tier {
 	if r.prefersReplicas() {
-		return []request.Tier{newRankedTier(r.hints.listReplicas(), 1), newRankedTier(r.members, 1)}
+		return []request.Tier{newRankedTier(r.hints.listReplicas(), max(quota/2, 1)), newRankedTier(r.members, 1)}
 	}
 	return []request.Tier{newRankedTier(r.holders, quota)}
 }

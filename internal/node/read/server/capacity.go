@@ -114,7 +114,9 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, weight, c
 	}
 	readyCount, targetCount := s.demand.recordRequest(topic, observed, time.Now())
 	if targetCount > 0 {
-		recipients := resolver.SampleAddresses(resolver.ListReplicas(cohort, topic, targetCount)[readyCount:], maxActivationCount)
+		// The running replicas activate too, so a small step needs few messages from each.
+		added := resolver.ListReplicas(cohort, topic, targetCount)[readyCount:]
+		recipients := resolver.SampleAddresses(added, max(maxActivationCount*len(added)/targetCount, 1))
 		rpc.ActivateReplica.Send(s.fetcher.Config().Client, &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(targetCount)}, recipients...)
 	}
 	return readyCount
