@@ -44,7 +44,7 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	if response.Proof != nil && request.OmitsWitness {
 		response.Proof = new(response.Proof.OmitWitness())
 	}
-	s.attachHeaders(request, response)
+	s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
 	s.attachReferrals(&view, request, response)
 	s.servedAt.Store(s.fetcher.Now())
@@ -72,7 +72,7 @@ func (s *Service) handlePoll(ctx context.Context, client netip.AddrPort, request
 // completePoll adds what verifies the proof of response, and the latest header, which names the
 // cohorts that a follower will need next.
 func (s *Service) completePoll(request *message.PinRequest, response *message.PinResponse) {
-	s.attachHeaders(request, response)
+	s.attachHeaders(request, response, false)
 	s.attachKeys(request, response)
 	latest := s.config.Resolver.GetSignedHeader(s.config.Resolver.GetLatestGeneration())
 	if len(response.Headers) == 0 && latest != nil && latest.Header.Generation > request.KnownGeneration {
@@ -98,7 +98,8 @@ func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapsho
 
 // attachHeaders adds a header for each root cohort of the topic that the client does not know: the one
 // of the proof, and any later one. Other cohorts' rotations therefore cost the client nothing.
-func (s *Service) attachHeaders(request *message.PinRequest, response *message.PinResponse) {
+// If isBusy, it omits a header that is only announced, because all clients lack that at the same moment.
+func (s *Service) attachHeaders(request *message.PinRequest, response *message.PinResponse, isBusy bool) {
 	knownGeneration := request.KnownGeneration
 	if response.Proof != nil {
 		id := response.Proof.Certificate.Checkpoint.Cohort
@@ -108,7 +109,8 @@ func (s *Service) attachHeaders(request *message.PinRequest, response *message.P
 		}
 	}
 	for _, signed := range s.config.Resolver.ListTopicHeaders(request.Topic) {
-		if signed.Header.FindOwner(epoch.GetRootShard(request.Topic)).Generation > knownGeneration {
+		isDeferred := isBusy && signed.Header.ActivatesAt > s.fetcher.Now()
+		if !isDeferred && signed.Header.FindOwner(epoch.GetRootShard(request.Topic)).Generation > knownGeneration {
 			response.Headers = append(response.Headers, *signed)
 		}
 	}
