@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -51,6 +53,26 @@ func TestGoodputHoldsUnderOverloadAndRecoversAfterIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBusyServersOmitAnnouncedHeader(t *testing.T) {
+	runWithReplicas(t, readnet.Options{ProviderCount: 300, Depth: 1, PoolSize: 1, Links: newLimitedLinks()}, func(t *testing.T, network *readnet.Network) {
+		network.AnnounceEpoch(1, time.Minute)
+		pin := &message.PinRequest{Topic: network.Topic, KnownGeneration: 1, KnownCohorts: []message.KnownCohort{{Generation: 1}}}
+		frame := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), pin)
+		clients := network.NewLinkedSeekers(60, 4)
+		for _, test := range []struct{ lookupsPerSecond, expected int }{{0, 1}, {20, 0}} {
+			waitForLookups := measureGoodput(network, clients, test.lookupsPerSecond, 3*time.Second)
+			response, err := rpc.Pin.DecodeResponse(network.ServeRequest(t.Context(), readnet.MemberCount, frame))
+			waitForLookups()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(response.Headers) != test.expected {
+				t.Errorf("lookupsPerSecond=%d: headerCount=%d, expected %d", test.lookupsPerSecond, len(response.Headers), test.expected)
+			}
+		}
+	})
 }
 
 // The seekers' own region has a quarter of the replicas, whose budgets cover half of the load.
