@@ -54,8 +54,8 @@ type Config struct {
 	BootstrapAddresses []string
 	// Invitation admits the node to a network that requires one.
 	Invitation string
-	// BandwidthBudget limits all that a node in ModeServe sends, in bit/s. In every mode it also limits the number
-	// and size of the advertisements: the default allows 7 small ones with cohorts of 160. Zero selects the default.
+	// BandwidthBudget limits all that a node in ModeServe sends, in bit/s. In every mode, Advertise fails for
+	// more than one topic per 700,000. Zero selects the default, which unsaved writes of over 7 topics can exceed.
 	BandwidthBudget int
 	// MaxFlowCount bounds the distinct peers contacted per minute, and thus the entries in a
 	// NAT router's table. Zero means no bound, which suits servers. See journal/transport.md.

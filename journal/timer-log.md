@@ -27,7 +27,7 @@ checkpoint was then 33 s old. Serving short leases first brought that under the 
 | Exclusion | Chosen | Rejected |
 |---|---|---|
 | An attacker behind the provider's address spent its allowance with five forgeries per second. | Escalations have their own account without penalties, and wait behind other hosts' instead of being refused. A refusal counts as shed. | Counting the existing refusals: one burst of 333 requests per 10 s would hold a member's flag (computed). Accounts per port or key: the attacker has any number of ports, and can name the victim's key. |
-| Many topics shared 1 Mbit/s. | The bandwidth budget paces them, they start earlier by their queue time, and further topics are refused. | Members that relay an escalation amplify floods. Sharing one timer among a key's topics still needs a pass per cohort. |
+| Many topics shared 1 Mbit/s. | They get the rate that they need, and start earlier by their queue time. | Refusing what the default budget cannot carry left 7 topics of the released 64. Members that relay an escalation amplify floods. Sharing one timer among a key's topics still needs a pass per cohort. |
 | A cohort missed two handovers. | Providers trace all unexpired owners, unless a coordinator shows a certificate that is not provisional. | A hint in the acknowledgements arrives after the time to escalate. |
 
 ## What the stricter tests found
@@ -46,3 +46,18 @@ per member, and a second certificate with the previous vector. Another test runs
 | The acknowledgement of a change counted for the renewal, which then reached 99 of 160 members. | eight topics | It counts only for its own content. |
 | Changes of 30 s leases waited too long behind their renewals. | eight topics | Such a lease reserves twice the uplink. |
 | Without a quorum, a repeated pass delayed the next record by up to 3 s, which a restart's 15 s do not cover. | reading 240bc80 | Only unsent calls delay it. |
+
+Seeds 20,000 to 50,000 found the late search for a successor twice more, for a renewal beside a change.
+
+## The audit of this design
+
+A reader who had not written it found these, each with a failing test.
+
+| Problem | Fix | Rejected |
+|---|---|---|
+| A provider does not sign its ticket. A liar paired a renewal with the previous ticket, or saved a change with the next one, and the renewal counted as a change: 24 s. | Timers and kinds ignore tickets. The flood model now charges a renewal with another ticket as the seats do, not in full. | The highest grant per timer fixes only the first case. |
+| A provisional receipt ended a renewal that a running predecessor never got. No seat lied. | It only defers the escalation to the successor. | |
+| A successor's members lost their disks before its activation, and did not count as restarted: 57 s. | Their discovery period covers 15 s from the start of the process. | A full recovery would flag complete seals too. |
+| Two requests missed a successor's header, and the write got a new hold time. | Requests every 1.5 s while members hold the write. Three misses now pass. | A longer inherited flag would prolong itself over short epochs. |
+| Suspended members read the probes 18 s late. | After 5 s without a certificate, timers count from the last one. | |
+| In a cohort's first 30 s, 64 keys flagged half of the slots. | The exemption for changes applies from the import on. | |

@@ -40,6 +40,13 @@ func (c *Client) GetEgress() transport.Egress {
 	return c.endpoint.GetEgress()
 }
 
+// ExtendBudget calls that method of the peer's endpoint, if it has one.
+func (c *Client) ExtendBudget(size int) {
+	if c.endpoint != nil {
+		c.endpoint.ExtendBudget(size)
+	}
+}
+
 // GetShedWriteCount returns transport.Statistics.ShedWrites of the peer's endpoint.
 func (c *Client) GetShedWriteCount() uint64 {
 	if c.endpoint == nil {

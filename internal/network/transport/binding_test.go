@@ -55,3 +55,31 @@ func TestBindingRequestIsHandledOrCountedDespiteFloodFromItsHost(t *testing.T) {
 		})
 	}
 }
+
+func TestExtendedBudgetCarriesWritesBeyondBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, countPerTick, tickCount = 1_000, 20, 500 // 16 Mbit/s for 5 s
+		var handledCount atomic.Int64
+		network, config := newVirtualNetwork(t, 0), configureServer()
+		client := network.startEndpoint(clientPort, config)
+		config.GetProfile = func([]byte) transport.RequestProfile {
+			return transport.RequestProfile{Class: transport.ClassControl, Cost: time.Microsecond, MaxSize: size}
+		}
+		config.Handler = func(context.Context, netip.AddrPort, []byte) []byte {
+			handledCount.Add(1)
+			return []byte{}
+		}
+		server := network.startEndpoint(serverPort, config)
+		for range tickCount {
+			client.ExtendBudget(countPerTick * size)
+			for range countPerTick {
+				client.Send(server.Address(), make([]byte, size), transport.ClassControl)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(roundTripTime)
+		if count := handledCount.Load(); count != countPerTick*tickCount {
+			t.Errorf("handledCount=%d, expected %d", count, countPerTick*tickCount)
+		}
+	})
+}

@@ -256,3 +256,10 @@ func (s *scheduler) Close() {
 		s.timer.Stop()
 	}
 }
+
+// ExtendBudget lets the endpoint send size bytes beyond Config.BudgetBitsPerSecond, if it does so at once.
+func (e *Endpoint) ExtendBudget(size int) {
+	e.scheduler.mutex.Lock()
+	defer e.scheduler.mutex.Unlock()
+	e.scheduler.shaper.budget.ReserveN(time.Now(), -size)
+}

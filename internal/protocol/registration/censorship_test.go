@@ -82,6 +82,10 @@ func (c *censoringCohort) deliverCall(call Call) {
 
 // runFor returns the timestamps of the checkpoints that too few honest members flagged to prevent a complete certificate.
 func (c *censoringCohort) runFor(duration int64) (completeTimestamps []int64) {
+	return c.runWithDelivery(duration, c.deliverCall)
+}
+
+func (c *censoringCohort) runWithDelivery(duration int64, deliverCall func(Call)) (completeTimestamps []int64) {
 	for until := c.now + duration; c.now < until; c.now += tickDuration {
 		for _, handleEvent := range c.events[c.now] {
 			handleEvent()
@@ -89,7 +93,7 @@ func (c *censoringCohort) runFor(duration int64) (completeTimestamps []int64) {
 		out := c.Advance(c.now + c.clockOffset)
 		c.signed = append(c.signed, out.Signed...)
 		for _, call := range out.Calls {
-			c.sendMessage(func() { c.deliverCall(call) })
+			c.sendMessage(func() { deliverCall(call) })
 		}
 		if !c.isStalled && c.now%c.config.Genesis.Parameters.RoundInterval == 0 && c.certifyState() {
 			completeTimestamps = append(completeTimestamps, c.now)

@@ -70,7 +70,7 @@ func (r *Registration) newEscalation(now int64, target *owner) *escalation {
 }
 
 func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out *Output) {
-	isAccepted := e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members))
+	isAccepted := e.isAccepted()
 	if isAccepted {
 		e.acceptedAt = max(e.acceptedAt, now)
 	}
@@ -153,6 +153,10 @@ func (e *escalation) countAcks() int {
 		return 0
 	}
 	return len(e.owner.cohort.Members) - len(e.unacknowledged)
+}
+
+func (e *escalation) isAccepted() bool {
+	return e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members))
 }
 
 func (e *escalation) hasQuorum() bool { return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() }

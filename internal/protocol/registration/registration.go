@@ -34,6 +34,8 @@ const (
 	maxRefreshInterval    = 10_000
 	refreshInterval       = 3_500
 	hintedRefreshInterval = 500
+	// heldRefreshInterval applies while members hold the write. A successor must get it in time although some requests miss its header.
+	heldRefreshInterval = 1_500
 	// minRefreshLead is the least time to fetch the header and the descriptor of a successor before an escalation.
 	minRefreshLead = 1_000
 )
@@ -100,6 +102,8 @@ type Registration struct {
 	contentSince    int64
 	// listed is the latest record that the cohort is known to hold, or nil.
 	listed *record.Record
+	// provisional is the record of the latest provisional receipt for the running request, or nil.
+	provisional *record.Record
 	// unrenewed holds, in order, the later records that r has signed no due renewal of. The cohort can hold any of them.
 	unrenewed []record.Record
 	// lastIssuedAt is the latest issue time, and so sequence number, that the key is known to have used.
@@ -151,6 +155,7 @@ func (r *Registration) startQueuedRequest() {
 		return
 	}
 	r.queued = nil
+	r.provisional = nil
 	r.content = next
 	r.contentSince = r.lastIssuedAt + 1
 	if r.requested != nil {
@@ -158,7 +163,7 @@ func (r *Registration) startQueuedRequest() {
 	}
 }
 
-// isAwaitingReceipt reports whether the latest record of the running request lacks even a provisional receipt.
+// isAwaitingReceipt reports whether the latest record of the running request lacks a receipt.
 func (r *Registration) isAwaitingReceipt() bool {
 	return r.requested != nil && r.requested.isSigned() && (r.listed == nil || r.requested.entry.Record.Supersedes(*r.listed))
 }
@@ -263,16 +268,23 @@ func (r *Registration) scheduleRefresh(now int64, hasOwner bool, out *Output) {
 }
 
 func (r *Registration) getRefreshTime(hasOwner bool) int64 {
-	earliestAt := r.refreshedAt + refreshInterval
+	refreshesAt := r.refreshedAt + refreshInterval
 	switch {
 	case r.hasHeaderHint:
 		return r.refreshedAt + hintedRefreshInterval
-	case !hasOwner || r.renewal != nil || !r.requested.isSigned():
-		return earliestAt
-	case r.refreshedAt <= r.requested.startedAt:
-		earliestAt = max(min(earliestAt, r.getEscalationTime(r.requested)-minRefreshLead), r.requested.startedAt+hintedRefreshInterval)
+	case hasOwner && r.renewal == nil && r.requested.isSigned():
+		refreshesAt = max(refreshesAt, min(r.getEscalationTime(r.requested)-refreshInterval, r.refreshedAt+maxRefreshInterval))
 	}
-	return max(earliestAt, min(r.getEscalationTime(r.requested)-refreshInterval, r.refreshedAt+maxRefreshInterval))
+	for _, w := range []*write{r.renewal, r.requested} {
+		switch {
+		case w == nil || !w.isSigned():
+		case slices.ContainsFunc(w.escalations, (*escalation).isAccepted):
+			refreshesAt = min(refreshesAt, r.refreshedAt+heldRefreshInterval)
+		case r.refreshedAt <= w.startedAt:
+			refreshesAt = min(refreshesAt, max(r.getEscalationTime(w)-minRefreshLead, w.startedAt+hintedRefreshInterval))
+		}
+	}
+	return refreshesAt
 }
 
 // signWrites replaces the records that are due for it. The requested record is always the latest,
@@ -371,8 +383,8 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 		r.tracePredecessors(now)
 	}
 	var targets []*owner
-	if now < escalatesAt {
-		out.addDeadline(escalatesAt)
+	if startsAt := max(escalatesAt, r.getProvisionalEscalationTime(w)); now < startsAt {
+		out.addDeadline(startsAt)
 	} else {
 		targets = []*owner{active, successor}
 	}
@@ -404,6 +416,15 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 		return Never // Members hold no withdrawals.
 	}
 	return r.getScheduledTime(w) - r.getLead(w)
+}
+
+// getProvisionalEscalationTime returns when w must be escalated to the cohorts that hold r.provisional, or 0 if that does not defer it.
+func (r *Registration) getProvisionalEscalationTime(w *write) int64 {
+	saved := r.provisional
+	if saved == nil || !r.status.IsConfirmed || !saved.HasSameContent(w.entry.Record) {
+		return 0
+	}
+	return saved.IssuedAt() + r.getSchedule(*saved).GetEscalationAge() - r.getLead(w)
 }
 
 // getLead returns how long the calls of w can wait for the uplink. Those of a change wait for the renewals.

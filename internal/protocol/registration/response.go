@@ -108,11 +108,13 @@ func (r *Registration) applyReceipt(call Call, receipt *snapshot.Receipt) error 
 	if saved.IssuedAt() > r.lastIssuedAt || r.requested.isSigned() && saved.Supersedes(r.requested.entry.Record) {
 		return r.overtakeRecord(saved)
 	}
-	r.SetListed(saved)
-	if err == nil {
-		r.confirmRecord(saved, call.owner, receipt)
+	if err != nil {
+		r.provisional = &saved // An earlier owner can still certify snapshots that lack it.
+		return err
 	}
-	return err
+	r.SetListed(saved)
+	r.confirmRecord(saved, call.owner, receipt)
+	return nil
 }
 
 // overtakeRecord makes the next record supersede saved, which another run of the provider signed.

@@ -316,10 +316,11 @@ func (s *censorshipSearch) sendReceipt(call Call) {
 			return
 		}
 		s.logEvent("receipt issuedAt=%d isProvisional=%t", saved.IssuedAt()-startTime, isProvisional)
-		s.SetListed(saved)
 		if isProvisional {
+			s.provisional = &saved
 			return
 		}
+		s.SetListed(saved)
 		s.confirmRecord(saved, call.owner, &snapshot.Receipt{})
 		if saved.IssuedAt() >= s.advertisedSince {
 			s.owedAt = min(s.owedAt, s.now)

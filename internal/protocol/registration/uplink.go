@@ -49,6 +49,11 @@ func ComputeMinBitRate(passLength int, lease int64) int {
 	return concurrentOwnerCount * passLength * (8 * 1_000 / maxSendDuration)
 }
 
+// SetBitRate replaces the argument of NewUplink.
+func (u *Uplink) SetBitRate(now int64, bitsPerSecond int) {
+	u.limiter.SetLimitAt(time.UnixMilli(now), rate.Limit(bitsPerSecond)/8)
+}
+
 // SetPassLength takes the sum of ComputePassLength over the provider's topics.
 func (u *Uplink) SetPassLength(passLength int) { u.passLength.Store(int64(passLength)) }
 

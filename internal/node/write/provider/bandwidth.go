@@ -10,7 +10,7 @@ import (
 	"example.com/cohortnet/internal/protocol/registration"
 )
 
-// checkBandwidth returns ErrTopicLimit if next makes the escalations of all topics together exceed
+// checkBandwidth returns ErrTopicLimit if next makes the escalations of all topics together exceed a fixed
 // Config.BandwidthBudget, or exceed it further.
 func (p *Provider) checkBandwidth(next *intent) error {
 	p.mutex.Lock()
@@ -19,23 +19,27 @@ func (p *Provider) checkBandwidth(next *intent) error {
 	if current := p.operations[next.topicID]; current != nil {
 		addedBitRate -= p.computeMinBitRate(current.intent)
 	}
-	if addedBitRate <= 0 {
-		return nil
-	}
-	return p.checkBitRate(addedBitRate)
-}
-
-// checkBitRate returns ErrTopicLimit unless the budget covers all operations and addedBitRate. It requires p.mutex.
-func (p *Provider) checkBitRate(addedBitRate int) error {
-	minBitRate := addedBitRate
-	for _, current := range p.operations {
-		minBitRate += p.computeMinBitRate(current.intent)
-	}
-	if minBitRate > p.config.BandwidthBudget {
+	minBitRate := p.sumIntents(p.computeMinBitRate) + addedBitRate
+	if p.config.IsBudgetFixed && addedBitRate > 0 && minBitRate > p.config.BandwidthBudget {
 		return fmt.Errorf("%w: bandwidth budget=%d bit/s, but protecting these advertisements from censorship needs %d; "+
 			"raise the budget, or use fewer topics, smaller records or leases of at least 60 s", ErrTopicLimit, p.config.BandwidthBudget, minBitRate)
 	}
 	return nil
+}
+
+// updateUplink gives the escalations the bit rate that they need, also beyond the budget. It requires p.mutex.
+func (p *Provider) updateUplink() {
+	bitRate := max(p.sumIntents(p.computeMinBitRate), p.config.BandwidthBudget)
+	p.uplink.SetBitRate(p.config.Clock.Now().UnixMilli(), bitRate)
+	p.uplink.SetPassLength(p.sumIntents(p.computePassLength))
+	p.exceedsBudget.Store(bitRate > p.config.BandwidthBudget)
+}
+
+// extendBudget keeps the transport's budget from delaying calls, which share a request.
+func (p *Provider) extendBudget(calls []registration.Call) {
+	if request := calls[0].Request; request.IsEscalated && p.exceedsBudget.Load() {
+		p.config.Client.ExtendBudget(registration.ComputePassLength(len(request.Registration.Record)+len(request.Registration.Ticket), len(calls)))
+	}
 }
 
 func (p *Provider) computeMinBitRate(validated *intent) int {
@@ -45,12 +49,12 @@ func (p *Provider) computeMinBitRate(validated *intent) int {
 	return registration.ComputeMinBitRate(p.computePassLength(validated), validated.Advertisement.Lease.Milliseconds())
 }
 
-// sumPassLengths requires p.mutex.
-func (p *Provider) sumPassLengths() (passLength int) {
+// sumIntents requires p.mutex.
+func (p *Provider) sumIntents(computeValue func(*intent) int) (sum int) {
 	for _, current := range p.operations {
-		passLength += p.computePassLength(current.intent)
+		sum += computeValue(current.intent)
 	}
-	return passLength
+	return sum
 }
 
 // computePassLength returns the bytes of one escalation of the validated intent.

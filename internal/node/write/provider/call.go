@@ -37,6 +37,7 @@ func (w *worker) performCalls(core *registration.Registration, calls []registrat
 	options := transport.CallOptions{SmallResponse: calls[0].Request.IsEscalated, MinTimeout: time.Duration(calls[0].RetransmissionDelay) * time.Millisecond}
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(w.ctx, options), callTimeout)
 	defer cancel()
+	w.provider.extendBudget(calls)
 	rpc.Submit.CallEach(ctx, w.provider.config.Client, recipients, calls[0].Request, func(index int, response *message.SubmitResponse, err error) {
 		w.queueCompletion(func() { w.reportOutcome(calls[index], core.HandleResponse(calls[index], response, err)) })
 	})

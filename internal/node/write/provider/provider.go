@@ -77,8 +77,9 @@ type Config struct {
 	Client   *rpc.Client
 	Resolver *resolver.Resolver
 	Clock    *clock.Clock
-	// BandwidthBudget, in bit/s, paces the escalations, and so limits the number of topics.
+	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
+	IsBudgetFixed   bool
 	// RequestTicket and ReleaseTicket are the methods of enrollment.Client.
 	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
@@ -96,16 +97,17 @@ type Config struct {
 
 // Provider is safe for concurrent use. It has one worker per topic.
 type Provider struct {
-	config       Config
-	store        store
-	directory    *directoryCache
-	uplink       *registration.Uplink
-	ticketLength int
-	startedAt    time.Time
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	tasks        sync.WaitGroup
-	counters     counters
+	config        Config
+	store         store
+	directory     *directoryCache
+	uplink        *registration.Uplink
+	ticketLength  int
+	startedAt     time.Time
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	tasks         sync.WaitGroup
+	counters      counters
+	exceedsBudget atomic.Bool
 	// releaseCount is the number of topic slots that are being released.
 	releaseCount atomic.Int64
 
@@ -142,11 +144,6 @@ func New(config Config) (*Provider, error) {
 		resumed := newOperation(stored)
 		resumed.isResumed = true
 		p.startOperation(resumed)
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err := p.checkBitRate(0); err != nil {
-		config.Logger.Error("complete lookups can lack this node while its topics are censored", "error", err)
 	}
 	return p, nil
 }
@@ -255,7 +252,7 @@ func (p *Provider) startOperation(next *operation) {
 		previous.finish(errSuperseded)
 	}
 	p.operations[topic] = next
-	p.uplink.SetPassLength(p.sumPassLengths())
+	p.updateUplink()
 	if p.workers[topic] == nil {
 		p.workers[topic] = newWorker(p, topic)
 		p.tasks.Go(p.workers[topic].run)

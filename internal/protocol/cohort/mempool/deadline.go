@@ -54,7 +54,11 @@ func (p *Pool) getRenewalStartTime(r *registration, stored *snapshot.Entry) int6
 		changedAt = p.getChangeTime()
 	}
 	schedule := p.getSchedule(stored.Record)
-	scheduledAt := r.log.findStartTime(stored.Record.IssuedAt()-1) + schedule.GetEscalationAge() - schedule.GetChangeTimeout() - probeAllowance
+	arrivedAt := r.log.findStartTime(stored.Record.IssuedAt() - 1)
+	if arrivedAt <= max(p.recoversAt, p.getDiscoveryTime()) {
+		changedAt = 0 // stored can have been escalated long before it arrived.
+	}
+	scheduledAt := arrivedAt + schedule.GetEscalationAge() - schedule.GetChangeTimeout() - probeAllowance
 	startedAt := max(r.log.findRenewalStartTime(stored), min(changedAt, scheduledAt))
 	if startedAt <= p.getDiscoveryTime() {
 		return min(startedAt, p.config.ActivatesAt) // The predecessor can have ignored it since it sealed.
@@ -65,7 +69,7 @@ func (p *Pool) getRenewalStartTime(r *registration, stored *snapshot.Entry) int6
 // getChangeTime returns the earliest slot that can have a record which p.state lacks. It returns 0 if
 // the seat may have yet to import that record.
 func (p *Pool) getChangeTime() int64 {
-	if p.certifiedAt < p.importEndsAt {
+	if p.certifiedAt <= p.importedAt {
 		return 0
 	}
 	return p.certifiedAt + p.config.Parameters.RoundInterval

@@ -17,8 +17,6 @@ const (
 	// minSealHoldTime keeps writes that arrive just before a seal from making it incomplete. Their
 	// providers escalate to the announced successor as well.
 	minSealHoldTime = discoveryPeriod
-	// importPeriod is how long after its start or a gap a seat may still lack the records that its cohort stores.
-	importPeriod = 30_000
 )
 
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
@@ -87,7 +85,7 @@ func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }
 // ObserveGap records that the seat may lack inherited records until a checkpoint with timestamp. If their
 // state has deleted a record by then, its overdue renewal would pass for a first record with time left.
 func (p *Pool) ObserveGap(timestamp int64) {
-	p.importEndsAt = max(p.importEndsAt, timestamp+importPeriod)
+	p.importedAt = max(p.importedAt, timestamp)
 	if timestamp >= p.config.ActivatesAt+snapshot.RetentionMargin {
 		p.extendRecovery(timestamp - p.getMinRetention())
 	}
@@ -108,7 +106,7 @@ func (p *Pool) getDiscoveryTime() int64 {
 	if startedAt >= p.config.ActivatesAt+MinStallDuration-maxClockDifference {
 		return startedAt + stallRecoveryPeriod // Providers take such a late start for a stall.
 	}
-	return max(startedAt+discoveryPeriod, p.config.ActivatesAt)
+	return max(startedAt+discoveryPeriod, p.config.ActivatesAt, p.config.MemoryLostAt+maxEscalationInterval)
 }
 
 // mayHideUndiscoveredWrite reports whether a listing has ended since the handover, by a lapse or by a withheld

@@ -61,6 +61,9 @@ func (s mapState) MeasureEntry(entry snapshot.Entry) int {
 	if found && stored.Grant == entry.Grant && (entry.Record.IsWithdrawal() || entry.Record.HasSameContent(stored.Record)) {
 		return compressedLength
 	}
+	if found && entry.Record.HasSameContent(stored.Record) {
+		return compressedLength + entry.GetFullLength() - len(entry.Record.Bytes()) // as in snapshot.State.MeasureEntry
+	}
 	return entry.GetFullLength()
 }
 

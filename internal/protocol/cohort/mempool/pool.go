@@ -78,6 +78,8 @@ type Config struct {
 	IsRestart bool
 	// Watermark is any result of ComputeWatermark before that restart.
 	Watermark lane.Watermark
+	// MemoryLostAt, unless it is 0, is when a successor's seat that has never voted can have lost the writes that it held.
+	MemoryLostAt int64
 	// IsBatched reports whether the cohort saved a record that no complete seal of a predecessor holds. The pool
 	// calls it only shortly after ActivatesAt. If it is nil, all records count as inherited.
 	IsBatched func(record.Record) bool
@@ -101,8 +103,10 @@ type Pool struct {
 	getFirstLapse func() int64
 	// recoversAt ends a period in which the seat cannot know which providers are waiting.
 	recoversAt int64
-	// importEndsAt ends the period in which a renewal can seem a first record, because state lacks the stored one.
-	importEndsAt int64
+	// importedAt is the latest timestamp whose state can lack inherited records.
+	importedAt int64
+	// pause is the latest period in which the members can have been suspended.
+	pause stall
 	// lastStall is the latest period of MinStallDuration or more without a certificate.
 	lastStall        stall
 	drain            drain
@@ -123,7 +127,7 @@ func New(config Config) *Pool {
 		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
 		getFirstLapse: func() int64 { return math.MaxInt64 },
-		importEndsAt:  max(config.StartedAt, config.ActivatesAt) + importPeriod,
+		importedAt:    max(config.StartedAt, config.ActivatesAt),
 		announcedAt:   math.MaxInt64,
 		sealsAt:       math.MaxInt64,
 	}
@@ -233,7 +237,7 @@ func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
 	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge()+MaxPassDuration {
-		w.heldAt = p.overload.getTimerStart(now)
+		w.heldAt = min(p.overload.getTimerStart(now), p.getPauseStart(now))
 	}
 	return w
 }
@@ -262,6 +266,7 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 		return
 	}
 	changedAt := p.getChangeTime()
+	p.pause = p.findPause(now)
 	p.updateStall(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp

@@ -18,11 +18,11 @@ const (
 	maxTimerCount = 32
 )
 
-// timer records when a lease was first escalated to the seat. No checkpoint changes it.
+// timer records when a lease was first escalated to the seat. No checkpoint changes it. It ignores the
+// ticket, because anyone can pair a record with another ticket of its provider.
 type timer struct {
 	issuedAt, startedAt int64
 	contentHash         uint64
-	grant               snapshot.Grant
 }
 
 // timerLog holds the timers of one topic and provider. The flag depends on these, and not on the pooled writes.
@@ -47,7 +47,7 @@ func (p *Pool) startTimer(r *registration, w *write) {
 	l := r.log
 	l.endedAt = never
 	l.earliestDeadline = min(l.earliestDeadline, p.getEarliestDeadline(w.receivedAt, w.Grant))
-	l.addTimer(timer{w.Record.IssuedAt(), w.heldAt, w.Record.HashContent(l.seed), w.Grant}, r.stored)
+	l.addTimer(timer{w.Record.IssuedAt(), w.heldAt, w.Record.HashContent(l.seed)}, r.stored)
 }
 
 func (l *timerLog) addTimer(added timer, stored *snapshot.Entry) {
@@ -88,7 +88,7 @@ func (l *timerLog) findStartTime(issuedAt int64) int64 {
 func (l *timerLog) findRenewalStartTime(stored *snapshot.Entry) int64 {
 	startedAt := int64(never)
 	for _, t := range l.listTimersAfter(getRenewalThreshold(stored) - 1) {
-		if t.startedAt < startedAt && t.grant.Compare(stored.Grant) >= 0 && t.contentHash == stored.Record.HashContent(l.seed) {
+		if t.startedAt < startedAt && t.contentHash == stored.Record.HashContent(l.seed) {
 			startedAt = t.startedAt
 		}
 	}

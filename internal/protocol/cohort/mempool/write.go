@@ -21,8 +21,7 @@ const (
 type kind int
 
 const (
-	// kindRenewal repeats the content of the stored record, with the same or a later ticket. Another
-	// ticket prevents compression, so a provider must not gain priority by alternating between two.
+	// kindRenewal repeats the content of the stored record, with any ticket.
 	kindRenewal kind = iota
 	// kindChange is a first record, or one with other content.
 	kindChange
@@ -39,7 +38,7 @@ func classifyWrite(entry snapshot.Entry, stored *snapshot.Entry) (_ kind, isDue 
 		return kindWithdrawal, false
 	case stored == nil:
 		return kindChange, true
-	case r.HasSameContent(stored.Record) && entry.Grant.Compare(stored.Grant) >= 0:
+	case r.HasSameContent(stored.Record):
 		return kindRenewal, r.IssuedAt() >= getRenewalThreshold(stored)
 	}
 	return kindChange, r.Supersedes(stored.Record) && r.IssuedAt() >= getChangeThreshold(r, stored)

@@ -185,7 +185,11 @@ func (n *node) GetLatestHeader() *epoch.Header {
 func (n *node) getLocalTime() int64 { return n.now + n.clockOffset }
 
 func (n *node) start() {
+	const enrollmentAge = 60_000
 	n.config.ProcessStartedAt = n.getLocalTime()
+	if n.config.GetUplinkRate == nil && n.getLocalTime() < n.config.Header.ActivatesAt-2*epoch.ClockAllowance {
+		n.config.ProcessStartedAt -= enrollmentAge // The first process was running before its seat was drawn.
+	}
 	n.config.Log = n.log
 	n.config.RandomSeed = codec.ComputeDigest("seed", n.random.Uint64())
 	n.config.GetUplinkRate = func() int64 { return int64(1_000 * cmp.Or(n.uplinkRate, 1e6)) }

@@ -56,6 +56,10 @@ type writeQueue struct {
 }
 
 func newWriteQueue(env *environment, watermark lane.Watermark) *writeQueue {
+	var memoryLostAt int64
+	if !env.isCatchingUp && len(env.ancestry.InitialGaps()) > 0 {
+		memoryLostAt = env.ProcessStartedAt
+	}
 	pool := mempool.New(mempool.Config{
 		Parameters:       env.scope.Parameters,
 		SeatIndex:        env.SeatIndex,
@@ -65,6 +69,7 @@ func newWriteQueue(env *environment, watermark lane.Watermark) *writeQueue {
 		ActivatesAt:      env.startsAt,
 		IsRestart:        env.isCatchingUp,
 		Watermark:        watermark,
+		MemoryLostAt:     memoryLostAt,
 		IsBatched:        newBatchedRecords(env).containsRecord,
 	})
 	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}

@@ -1,0 +1,116 @@
+package seat_test
+
+import (
+	"testing"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+func submitToNodes(nodes []*node, entry snapshot.Entry, isEscalated bool) {
+	for _, n := range nodes {
+		n.submitEntry(entry, isEscalated)
+	}
+}
+
+// The successor's members acknowledge an overdue write, and restart with a restored disk before their cohort activates.
+func TestRestartBeforeActivationKeepsProviderFlagged(t *testing.T) {
+	t.Parallel()
+	c, nodes := newRunningCluster(t, 37)
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }
+	const activatesAt, restartLead = startTime + 90_000, 2_500
+	p, recipients := c.newProvider(0), nodes[12:]
+	const firstEscalationAt = activatesAt - restartLead - 200 - 6*12_000
+	for index := range int64(14) {
+		c.schedule(firstEscalationAt+12_000*index, func() { submitToNodes(recipients, p.signEntry(c.now, lease), true) })
+	}
+	c.runUntil(activatesAt - 15_000)
+	successors := c.addCohort(activatesAt, 37)
+	recipients = append(recipients[:25:25], successors[12:]...)
+	submitToNodes(recipients, p.signEntry(c.now, lease), true)
+	c.runUntil(activatesAt - restartLead)
+	if restartLead > 0 {
+		for _, n := range successors[12:25] {
+			n.log = nil
+		}
+		startNodes(successors[12:25]...)
+	}
+	c.runUntil(activatesAt)
+	var completeOffsets []int64
+	for c.now < activatesAt+65_000 {
+		c.runFor(slotDuration)
+		if successors[0].servesTopic(0, true) {
+			completeOffsets = append(completeOffsets, c.now-activatesAt)
+		}
+	}
+	if len(completeOffsets) > 0 {
+		t.Errorf("complete snapshots lack the provider at %v ms after the activation", completeOffsets)
+	}
+}
+
+// All seats are honest. Each key escalates a renewal with its earlier ticket while the stored record has the later one,
+// and then submits a lapsed copy with the earlier ticket.
+func TestKeysWithTwoTicketsCannotForceFlag(t *testing.T) {
+	const period, keyCount = 12_000, 64
+	t.Parallel()
+	c, nodes := newRunningCluster(t, 37)
+	c.runUntil(startTime + 36_000)
+	for index := range keyCount {
+		earlier, later := c.newProvider(index), c.newProvider(index)
+		ticket := epoch.Ticket{ExpiresAt: startTime + 10*headerLifetime + 1, UnitCount: 30}
+		ticket.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(0, c.Key, ticket.ComputeDigest(c.Network, record.GetPublicKey(later.key), testTopic))}
+		later.ticket = codec.Encode(&ticket)
+		for cycle := range int64(3) {
+			escalatesAt := c.now + 4_500 + 1_000 + cycle*period + int64(index/8)*slotDuration
+			if index%8 == 7 {
+				escalatesAt -= 100 // This write takes the slot's regular offer just before the others qualify for it.
+			}
+			c.schedule(escalatesAt-4_500, func() { submitToNodes(nodes[:12], later.signEntry(escalatesAt-19_999, 30_000), false) })
+			c.schedule(escalatesAt, func() { submitToNodes(nodes[12:], earlier.signEntry(escalatesAt-8_000, 30_000), true) })
+			c.schedule(escalatesAt+3_250+int64(index%8)*250, func() { submitToNodes(nodes[:12], earlier.signEntry(escalatesAt-19_998, 30_000), false) })
+		}
+	}
+	c.runFor(10_400)
+	flaggedCount, partialCount := 0, 0
+	for range 20 {
+		c.runFor(slotDuration)
+		if latest, _ := nodes[20].seat.View().GetLatest(); !latest.IsComplete() {
+			flaggedCount++
+		}
+		if _, isComplete := nodes[20].readTopic(); !isComplete {
+			partialCount++
+		}
+	}
+	if flaggedCount > 0 {
+		t.Errorf("of 20 slots, %d are flagged and %d have no fresh complete snapshot", flaggedCount, partialCount)
+	}
+}
+
+// Each key escalates a first record, and then submits an earlier, lapsed copy.
+func TestKeysCannotForceFlagInNewCohort(t *testing.T) {
+	t.Parallel()
+	c, nodes := newRunningCluster(t, 37)
+	c.runUntil(startTime + 3_000)
+	for index := range 64 {
+		p, escalatesAt := c.newProvider(index), c.now+1_000+int64(index/4)*slotDuration
+		c.schedule(escalatesAt, func() { submitToNodes(nodes[12:25], p.signEntry(escalatesAt-8_000, 30_000), true) })
+		c.schedule(escalatesAt+3_250+int64(index%4)*250, func() { submitToNodes(nodes[:12], p.signEntry(escalatesAt-20_000, 30_000), false) })
+	}
+	c.runFor(4_400)
+	flaggedCount, partialCount := 0, 0
+	for range 16 {
+		c.runFor(slotDuration)
+		if latest, _ := nodes[20].seat.View().GetLatest(); !latest.IsComplete() {
+			flaggedCount++
+		}
+		if _, isComplete := nodes[20].readTopic(); !isComplete {
+			partialCount++
+		}
+	}
+	if flaggedCount > 0 {
+		t.Errorf("of 16 slots, %d are flagged and %d have no fresh complete snapshot", flaggedCount, partialCount)
+	}
+}
