@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/testing/scenario"
@@ -89,12 +90,32 @@ func (c *Config) listWorkers(role Role) []WorkerID {
 }
 
 // selectPeers returns the elements of peers, the result of PlanPeers, that worker contains.
-func (c *Config) selectPeers(peers []scenario.Peer, worker WorkerID) []scenario.Peer {
-	var selected []scenario.Peer
-	for index := worker.Index; worker.Role == RolePeer && index < len(peers); index += c.PeerProcessCount {
-		selected = append(selected, peers[index])
+func (c *Config) selectPeers(peers []scenario.Peer, worker WorkerID) (selected []scenario.Peer) {
+	regularCount := divideRoundingUp(c.PeerProcessCount, countProcessGroups(c.Scenario))
+	var regularIndex, flooderIndex int
+	for _, peer := range peers {
+		var processIndex int
+		if peer.Unreachable && peer.FloodedTopic != "" && regularCount < c.PeerProcessCount {
+			processIndex = regularCount + flooderIndex%(c.PeerProcessCount-regularCount)
+			flooderIndex++
+		} else {
+			processIndex = regularIndex % regularCount
+			regularIndex++
+		}
+		if worker == (WorkerID{RolePeer, processIndex}) {
+			selected = append(selected, peer)
+		}
 	}
 	return selected
+}
+
+// countProcessGroups returns 2 if the unreachable providers of a flood get half of the peer processes. A Go runtime
+// serves its goroutines in turn, so the members would otherwise wait behind thousands of those providers.
+func countProcessGroups(s *scenario.Scenario) int {
+	if slices.ContainsFunc(s.Topics, func(group scenario.TopicGroup) bool { return group.Floods }) {
+		return 2
+	}
+	return 1
 }
 
 // location is a worker's host and its exclusive range of ports.

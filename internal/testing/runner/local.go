@@ -67,7 +67,7 @@ func RunLocally(ctx context.Context, options Options, logger *slog.Logger) (hist
 // choosePeerProcessCount leaves room for process faults, and stays far below the limit on open files.
 func choosePeerProcessCount(s *scenario.Scenario) int {
 	const minProcessCount, maxPeersPerProcess = 8, 1250
-	return max(minProcessCount, divideRoundingUp(s.PeerCount+s.UnreachablePeerCount, maxPeersPerProcess))
+	return countProcessGroups(s) * max(minProcessCount, divideRoundingUp(s.PeerCount+s.UnreachablePeerCount, maxPeersPerProcess))
 }
 
 func chooseSeekerProcessCount(s *scenario.Scenario) int {

@@ -34,7 +34,7 @@ func RunHost(ctx context.Context, config Config, hostIndex int, logger *slog.Log
 	if hostIndex < 0 || hostIndex >= len(config.Hosts) {
 		return fmt.Errorf("hostIndex=%d, expected 0 to %d", hostIndex, len(config.Hosts)-1)
 	}
-	config.PeerProcessCount = cmp.Or(config.PeerProcessCount, len(config.Hosts))
+	config.PeerProcessCount = cmp.Or(config.PeerProcessCount, countProcessGroups(config.Scenario)*len(config.Hosts))
 	config.SeekerProcessCount = cmp.Or(config.SeekerProcessCount, len(config.Hosts))
 	return superviseHosts(ctx, &config, []int{hostIndex}, logger)
 }

@@ -85,7 +85,7 @@ func (c *coordinator) selectTimestamp() int64 {
 	slot := c.getCurrentSlot()
 	nextSlot, isLate := slot+c.slotDuration(), c.now+repeatDelay > slot+votingWindow-maxClockDifference
 	needsAllVotes := c.history.lacksSpareSigners() && (len(c.history.certified) > 0 || c.isStalled())
-	if isLate && needsAllVotes && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
+	if isLate && (needsAllVotes || c.failedRoundCount > 0) && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
 		return nextSlot
 	}
 	return slot
