@@ -33,17 +33,13 @@ func newTestCohort(t testing.TB) (c testCohort) {
 	return c
 }
 
-func (c testCohort) collectSignatures(message string, signerCount int) *certificate.Collector {
+// signClaim returns a quorum claim that the first signerCount seats signed.
+func (c testCohort) signClaim(message string, signerCount int) certificate.Claim {
 	collector := certificate.NewCollector(c.keys, []byte(message))
 	for seat := range signerCount {
 		collector.Add(seat, c.privateKeys[seat].Sign([]byte(message)))
 	}
-	return collector
-}
-
-// signClaim returns a quorum claim that the first signerCount seats signed.
-func (c testCohort) signClaim(message string, signerCount int) certificate.Claim {
-	multisignature, _ := c.collectSignatures(message, signerCount).Aggregate()
+	multisignature, _ := collector.Aggregate()
 	return certificate.Claim{Keys: c.keys, Message: []byte(message), Multisignature: multisignature, MinSignerCount: c.keys.QuorumSize()}
 }
 

@@ -1,7 +1,5 @@
 package certificate
 
-import "example.com/cohortnet/internal/format/certificate/residue"
-
 // Collector aggregates the members' signatures of one message. It verifies their sum, and looks
 // at individual signatures only if the sum is invalid. It is not safe for concurrent use.
 type Collector struct {
@@ -10,8 +8,7 @@ type Collector struct {
 	received   Bitmap
 	unverified []share
 	signers    Bitmap   // seats whose signatures are in sum
-	sum        *g1Point // valid under signersKey
-	signersKey *g2Point
+	sum        *g1Point // valid under the sum of the signers' keys
 }
 
 type share struct {
@@ -23,12 +20,11 @@ type share struct {
 // NewCollector returns a collector for signatures of message by members of keys.
 func NewCollector(keys *KeySet, message []byte) *Collector {
 	return &Collector{
-		keys:       keys,
-		message:    hashMessage(message, signatureDomain),
-		received:   NewBitmap(len(keys.keys)),
-		signers:    NewBitmap(len(keys.keys)),
-		sum:        sumG1(nil),
-		signersKey: sumG2(nil, nil),
+		keys:     keys,
+		message:  hashMessage(message, signatureDomain),
+		received: NewBitmap(len(keys.keys)),
+		signers:  NewBitmap(len(keys.keys)),
+		sum:      sumG1(nil),
 	}
 }
 
@@ -55,12 +51,6 @@ func (c *Collector) Aggregate() (result Multisignature, invalidSeats []int) {
 	return Multisignature{Signers: append(Bitmap(nil), c.signers...), Signature: c.sum.Compress()}, invalidSeats
 }
 
-// ComputeWitness returns the Multisignature.Witness for the last result of Aggregate. It costs about
-// as much as it saves 15 verifiers.
-func (c *Collector) ComputeWitness() *residue.Witness {
-	return computeWitness(c.sum, c.message, c.signersKey)
-}
-
 func (c *Collector) verifyShares(shares []share, isKnownInvalid bool) (invalidSeats []int) {
 	if len(shares) == 0 || !isKnownInvalid && c.acceptShares(shares) {
 		return nil
@@ -78,14 +68,13 @@ func (c *Collector) acceptShares(shares []share) bool {
 		signatures[i] = s.signature
 		keys[i] = s.key
 	}
-	signature, key := sumG1(signatures), sumG2(keys, nil)
-	if !checkEquations(equation{message: c.message, signature: signature, key: key}) {
+	signature := sumG1(signatures)
+	if !checkEquations(equation{c.message, signature, sumG2(keys, nil)}) {
 		return false
 	}
 	for _, s := range shares {
 		c.signers.Add(s.seat)
 	}
 	c.sum = sumG1([]*g1Point{c.sum, signature})
-	c.signersKey = sumG2([]*g2Point{c.signersKey, key}, nil)
 	return true
 }

@@ -14,6 +14,5 @@ var (
 	decodeG1, decodeG2, deserializeG2 = blstcurve.DecodeG1, blstcurve.DecodeG2, blstcurve.DeserializeG2
 	sumG1, sumG2                      = blstcurve.SumG1, blstcurve.SumG2
 	hashMessage, checkPairing         = blstcurve.HashToG1, blstcurve.CheckPairing
-	computeWitness                    = blstcurve.ComputeWitness
 	newSecretKey                      = blstcurve.NewSecretKey
 )

@@ -14,6 +14,5 @@ var (
 	decodeG1, decodeG2, deserializeG2 = gocurve.DecodeG1, gocurve.DecodeG2, gocurve.DeserializeG2
 	sumG1, sumG2                      = gocurve.SumG1, gocurve.SumG2
 	hashMessage, checkPairing         = gocurve.HashToG1, gocurve.CheckPairing
-	computeWitness                    = gocurve.ComputeWitness
 	newSecretKey                      = gocurve.NewSecretKey
 )

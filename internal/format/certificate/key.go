@@ -76,7 +76,7 @@ func VerifyPossessions(keys []PublicKey, proofs []Signature) error {
 		if point == nil || !point.IsInSubgroup() {
 			return fmt.Errorf("%w: key=%x is not in G2", ErrInvalidSignature, key[:8])
 		}
-		equations[i] = equation{message: hashMessage(key[:], possessionDomain), signature: proofs[i].decompress(), key: point}
+		equations[i] = equation{hashMessage(key[:], possessionDomain), proofs[i].decompress(), point}
 	}
 	if !checkEquations(equations...) {
 		return fmt.Errorf("%w: proof of possession in a batch of %d", ErrInvalidSignature, len(keys))

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 	"sync/atomic"
-
-	"example.com/cohortnet/internal/format/certificate/residue"
 )
 
 // Verification failures.
@@ -47,9 +45,6 @@ type Multisignature struct {
 	_         struct{} `cbor:",toarray"`
 	Signers   Bitmap
 	Signature Signature
-	// Witness makes the verification of a single claim cheaper. It is optional and needs no trust:
-	// it never changes the result.
-	Witness *residue.Witness
 }
 
 // AggregateKeys returns the sum of keys.
@@ -153,7 +148,7 @@ func (c Claim) buildEquation() (equation, error) {
 		}
 	}
 	key := sumG2([]*g2Point{aggregateKey}, absentKeys)
-	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key, c.Multisignature.Witness}, nil
+	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key}, nil
 }
 
 // Verify checks all claims in one batch. An error does not identify the invalid claim.

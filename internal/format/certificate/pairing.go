@@ -1,17 +1,12 @@
 package certificate
 
-import (
-	"crypto/rand"
-
-	"example.com/cohortnet/internal/format/certificate/residue"
-)
+import "crypto/rand"
 
 // equation is the claim e(signature, generator) = e(message, key).
 type equation struct {
 	message   *g1Point
 	signature *g1Point // nil if the encoding was invalid
 	key       *g2Point
-	witness   *residue.Witness // optional
 }
 
 // checkEquations reports whether all equations hold. It scales all but the first by random 128-bit
@@ -33,8 +28,5 @@ func checkEquations(equations ...equation) bool {
 		messages = append(messages, e.message)
 		keys = append(keys, e.key)
 	}
-	if len(equations) == 1 {
-		return checkPairing(signatures[0], messages, keys, equations[0].witness)
-	}
-	return checkPairing(sumG1(signatures), messages, keys, nil)
+	return checkPairing(sumG1(signatures), messages, keys)
 }

@@ -9,8 +9,3 @@ func IsArray(data []byte) bool {
 	const arrayMajorType = 4
 	return len(data) > 0 && data[0]>>5 == arrayMajorType
 }
-
-// IsArrayOf reports whether data starts a CBOR array of length elements, which must be below 24.
-func IsArrayOf(data []byte, length byte) bool {
-	return len(data) > 0 && data[0] == majorArray<<5|length
-}

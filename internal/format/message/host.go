@@ -5,7 +5,6 @@ import (
 	"compress/flate"
 	"fmt"
 	"io"
-	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -84,12 +83,8 @@ type ManifestProposal struct {
 	Compressed []byte
 }
 
-// NewManifestProposal returns the proposal of reports. Members verify them in one batch, which uses no witness.
+// NewManifestProposal returns the proposal of reports.
 func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
-	reports = slices.Clone(reports)
-	for i := range reports {
-		reports[i] = reports[i].OmitWitness()
-	}
 	var buffer bytes.Buffer
 	writer, _ := flate.NewWriter(&buffer, flate.DefaultCompression) // the level is valid, and a Buffer never fails
 	_, _ = writer.Write(codec.Encode(reports))

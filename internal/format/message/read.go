@@ -37,8 +37,6 @@ type PinRequest struct {
 	KnownCohorts    []KnownCohort
 	// NeedsMembers asks for referrals to the cohorts, and NeedsReplicas for referrals to the topic's replicas.
 	NeedsMembers, NeedsReplicas bool
-	// OmitsWitness asks for a certificate without its witness, which a slow link takes longer to carry than it saves.
-	OmitsWitness bool
 	// ReplicaCount is the number of pool peers that the client expects to follow the topic.
 	// A server among them starts following it.
 	ReplicaCount uint16

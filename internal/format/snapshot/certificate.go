@@ -45,7 +45,7 @@ func (c *Certificate) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (c *Certificate) UnmarshalCBOR(data []byte) error {
 	*c = Certificate{}
-	if codec.IsArrayOf(data, 2) {
+	if isArrayOf(data, 2) {
 		return codec.Decode(data, c.getUnflaggedFields())
 	}
 	return codec.Decode(data, (*certificateFields)(c))

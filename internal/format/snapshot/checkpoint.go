@@ -75,10 +75,16 @@ func (c *Checkpoint) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (c *Checkpoint) UnmarshalCBOR(data []byte) error {
 	*c = Checkpoint{}
-	if codec.IsArrayOf(data, version1FieldCount) {
+	if isArrayOf(data, version1FieldCount) {
 		return c.decodeVersion1(data)
 	}
 	return codec.Decode(data, (*checkpointFields)(c))
+}
+
+// isArrayOf reports whether data is a CBOR array of length elements, which must be below 24.
+func isArrayOf(data []byte, length byte) bool {
+	const arrayType = 0x80
+	return len(data) > 0 && data[0] == arrayType|length
 }
 
 // ComputeDigest identifies c. It is also the message that members with the complete flag sign.

@@ -73,13 +73,6 @@ type IndexProof struct {
 	Path        []byte
 }
 
-// OmitWitness returns a shallow copy of p whose certificate has no witness.
-func (p *IndexProof) OmitWitness() IndexProof {
-	plain := *p
-	plain.Certificate.Multisignature.Witness = nil
-	return plain
-}
-
 // Verify checks that the cohort which owns shard under header certified p as a readable snapshot.
 // Age and completeness are left to the caller; see ListEntries.
 func (p *IndexProof) Verify(header *epoch.Header, cohort *epoch.Cohort, shard epoch.ShardID) error {
@@ -175,7 +168,7 @@ func (q Quality) IsBetterThan(other Quality) bool {
 
 // EstimateIndexProofLength returns the typical size in bytes of the proof of a topic with shardCount shards.
 func EstimateIndexProofLength(shardCount int) int {
-	const fixedLength, entryLength = 900, 56
+	const fixedLength, entryLength = 600, 56
 	return fixedLength + entryLength*shardCount
 }
 

@@ -2,13 +2,7 @@
 
 package blstcurve
 
-import (
-	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	blst "github.com/supranational/blst/bindings/go"
-
-	"example.com/cohortnet/internal/format/certificate/residue"
-)
+import blst "github.com/supranational/blst/bindings/go"
 
 // G1 is a point on the curve of signatures and hashed messages.
 type G1 struct{ point blst.P1Affine }
@@ -97,40 +91,16 @@ func addInBulk(points []*G2) *blst.P2 {
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).
-// witness can be nil or invalid. Unlike blst's own Verify functions, it starts no goroutines.
-func CheckPairing(signature *G1, messages []*G1, keys []*G2, witness *residue.Witness) bool {
-	product := computeMillerProduct(signature, messages, keys)
-	if witness != nil && witness.ProvesPairing(convertElement(product)) {
-		return true
-	}
-	product.FinalExp()
-	return product.Equals(new(blst.Fp12One()))
-}
-
-// ComputeWitness returns the witness for CheckPairing with one message.
-func ComputeWitness(signature, message *G1, key *G2) *residue.Witness {
-	return residue.ComputeWitness(convertElement(computeMillerProduct(signature, []*G1{message}, []*G2{key})))
-}
-
-func computeMillerProduct(signature *G1, messages []*G1, keys []*G2) *blst.Fp12 {
+// Unlike blst's own Verify functions, it starts no goroutines.
+func CheckPairing(signature *G1, messages []*G1, keys []*G2) bool {
 	pairing := blst.PairingCtx(false, nil)
 	for i, key := range keys {
 		blst.PairingRawAggregate(pairing, &key.point, &messages[i].point)
 	}
 	blst.PairingRawAggregate(pairing, blst.P2Generator().ToAffine(), new(blst.P1).SubAssign(&signature.point).ToAffine())
-	return blst.PairingAsFp12(pairing)
-}
-
-// convertElement relies on both libraries using the same tower of extension fields.
-func convertElement(element *blst.Fp12) *gnark.E12 {
-	encoded, converted := element.ToBendian(), new(gnark.E12)
-	low, high := &converted.C0, &converted.C1
-	for _, coefficient := range []*gnark.E2{&low.B0, &high.B0, &low.B1, &high.B1, &low.B2, &high.B2} {
-		coefficient.A0.SetBytes(encoded[:fp.Bytes])
-		coefficient.A1.SetBytes(encoded[fp.Bytes : 2*fp.Bytes])
-		encoded = encoded[2*fp.Bytes:]
-	}
-	return converted
+	product, one := blst.PairingAsFp12(pairing), blst.Fp12One()
+	product.FinalExp()
+	return product.Equals(&one)
 }
 
 // SecretKey signs in constant time.

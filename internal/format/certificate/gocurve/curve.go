@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
-
-	"example.com/cohortnet/internal/format/certificate/residue"
 )
 
 // G1 is a point on the curve of signatures and hashed messages.
@@ -96,24 +94,13 @@ func SumG2(added, subtracted []*G2) *G2 {
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).
-// witness can be nil or invalid.
-func CheckPairing(signature *G1, messages []*G1, keys []*G2, witness *residue.Witness) bool {
-	product := computeMillerProduct(signature, messages, keys)
-	return witness.ProvesPairing(product) || new(gnark.FinalExponentiation(product)).IsOne()
-}
-
-// ComputeWitness returns the witness for CheckPairing with one message.
-func ComputeWitness(signature, message *G1, key *G2) *residue.Witness {
-	return residue.ComputeWitness(computeMillerProduct(signature, []*G1{message}, []*G2{key}))
-}
-
-func computeMillerProduct(signature *G1, messages []*G1, keys []*G2) *gnark.E12 {
+func CheckPairing(signature *G1, messages []*G1, keys []*G2) bool {
 	_, _, _, generator := gnark.Generators()
 	left, right := []gnark.G1Affine{*new(gnark.G1Affine).Neg(&signature.point)}, []gnark.G2Affine{generator}
 	for i, key := range keys {
 		left = append(left, messages[i].point)
 		right = append(right, key.point)
 	}
-	product, _ := gnark.MillerLoop(left, right) // fails only for empty or unequal lists
-	return &product
+	isOne, err := gnark.PairingCheck(left, right)
+	return err == nil && isOne
 }

@@ -32,17 +32,14 @@ func TestOperationsMatchBlst(t *testing.T) {
 		requireEqual(t, "SumG1", SumG1([]*G1{hash, hash}).Compress(), blstcurve.SumG1([]*blstcurve.G1{expectedHash, expectedHash}).Compress())
 		requireEqual(t, "empty SumG1", SumG1(nil).Compress(), blstcurve.SumG1(nil).Compress())
 		requireEqual(t, "DeserializeG2", DeserializeG2(expectedKey.Serialize()).Serialize(), expectedKey.Serialize())
-		witness := ComputeWitness(DecodeG1(signature), hash, key)
-		requireEqual(t, "ComputeWitness", *witness, *blstcurve.ComputeWitness(blstcurve.DecodeG1(signature), expectedHash, expectedKey))
 
 		// The sums are the identity, the signer's key and its double.
 		keys, expectedKeys := []*G2{key, key, key}, []*blstcurve.G2{expectedKey, expectedKey, expectedKey}
 		for addedCount := 1; addedCount <= len(keys); addedCount++ {
 			sum, expectedSum := SumG2(keys[:addedCount], keys[:1]), blstcurve.SumG2(expectedKeys[:addedCount], expectedKeys[:1])
 			requireEqual(t, "SumG2", sum.Compress(), expectedSum.Compress())
-			isValid := CheckPairing(DecodeG1(signature), []*G1{hash}, []*G2{sum}, nil)
-			requireEqual(t, "CheckPairing", isValid, blstcurve.CheckPairing(blstcurve.DecodeG1(signature), []*blstcurve.G1{expectedHash}, []*blstcurve.G2{expectedSum}, nil))
-			requireEqual(t, "ProvesPairing", witness.ProvesPairing(computeMillerProduct(DecodeG1(signature), []*G1{hash}, []*G2{sum})), isValid)
+			isValid := CheckPairing(DecodeG1(signature), []*G1{hash}, []*G2{sum})
+			requireEqual(t, "CheckPairing", isValid, blstcurve.CheckPairing(blstcurve.DecodeG1(signature), []*blstcurve.G1{expectedHash}, []*blstcurve.G2{expectedSum}))
 			if isValid != (addedCount == 2) {
 				t.Fatalf("CheckPairing: addedCount=%d, isValid=%t", addedCount, isValid)
 			}

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -122,12 +121,6 @@ type pinRequest struct {
 	lacksNearServers bool
 }
 
-// isLinkFast judges by the transfer rate or, since that takes a large response, by the round trips.
-func (c *Client) isLinkFast() bool {
-	paths := c.engine.GetPaths()
-	return c.engine.IsTransferFast(typicalSampleLength) || cmp.Or(paths.Nearest, paths.Mean) <= nearRoundTrip
-}
-
 func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 	// A client without keys typically lacks those of an eighth of the seats.
 	const provedKeyLength, absentDivisor = 300, 8
@@ -139,7 +132,6 @@ func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
 			NeedsMembers:  r.lacksMembers() || needsCandidates && !r.isSplit,
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
-			OmitsWitness:  !c.isLinkFast(),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
 		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),

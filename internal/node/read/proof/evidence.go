@@ -38,9 +38,7 @@ type evidence[Body any] struct {
 
 func newDocument[Body any](kind Kind, topic string, chain *trustChain, rules *Rules, body Body) *Document {
 	document := chain.deriveClaims(kind, topic, rules)
-	content := evidence[Body]{Chain: *chain, Body: body}
-	content.Chain.Index = chain.Index.OmitWitness()
-	document.Evidence = codec.Encode(content)
+	document.Evidence = codec.Encode(evidence[Body]{Chain: *chain, Body: body})
 	return document
 }
 

@@ -81,7 +81,6 @@ func BenchmarkRoofline(b *testing.B) {
 			collector.Add(seat, peer.SeatKey.Sign(claims[i].Message))
 		}
 		claims[i].Multisignature, _ = collector.Aggregate()
-		claims[i].Multisignature.Witness = collector.ComputeWitness()
 	}
 	claim, iteration := claims[0], 0
 	runBenchmark(b, "certificate", func() error {

@@ -41,9 +41,6 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	case view.isFromSeat && view.replicaCount > 0:
 		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
 	}
-	if response.Proof != nil && request.OmitsWitness {
-		response.Proof = new(response.Proof.OmitWitness())
-	}
 	s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
 	s.attachReferrals(&view, request, response)

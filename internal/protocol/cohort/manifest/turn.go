@@ -91,7 +91,6 @@ func (t *turn) publishDecision() {
 	decision, _ := t.collector.Aggregate()
 	if t.countMissingVotes() <= 0 {
 		t.isDecided = true
-		decision.Witness = t.collector.ComputeWitness()
 		request := signMessage(t.seat, message.ManifestMessage{Timestamp: t.getTimestamp(), Decision: &decision})
 		t.seat.Peer.Send(t.seat.Cohort, local.ListOtherSeats(t.seat.Cohort, nil), request)
 	}

@@ -90,9 +90,6 @@ func (t *tally) aggregate() *snapshot.Certificate {
 	if !t.hasQuorum() {
 		return nil
 	}
-	if result.Incomplete == nil {
-		result.Multisignature.Witness = t.complete.ComputeWitness()
-	}
 	return result
 }
 

@@ -9,8 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
-
-	"example.com/cohortnet/internal/format/certificate/residue"
 )
 
 const (
@@ -104,16 +102,13 @@ func SumG2(added, subtracted []*G2) *G2 {
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).
-func CheckPairing(signature *G1, messages []*G1, keys []*G2, _ *residue.Witness) bool {
+func CheckPairing(signature *G1, messages []*G1, keys []*G2) bool {
 	var sum logarithm
 	for i, key := range keys {
 		sum = (sum + key.multiply(messages[i].logarithm)) % groupOrder
 	}
 	return sum == signature.logarithm
 }
-
-// ComputeWitness returns a witness that only has the size of a real one.
-func ComputeWitness(_, _ *G1, _ *G2) *residue.Witness { return new(residue.Witness) }
 
 // SecretKey is a private key.
 type SecretKey struct{ publicKey G2 }

@@ -168,7 +168,6 @@ func (n *Network) signCheckpoint(checkpoint snapshot.Checkpoint) *snapshot.Certi
 		collector.Add(seat, n.peers[member.Address.Port()-1].SeatKey.Sign(digest[:]))
 	}
 	multisignature, _ := collector.Aggregate()
-	multisignature.Witness = collector.ComputeWitness()
 	return &snapshot.Certificate{Checkpoint: checkpoint, Multisignature: multisignature}
 }
 
