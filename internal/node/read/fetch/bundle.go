@@ -44,6 +44,9 @@ func (c *Client) FetchBundle(ctx context.Context, feeders []netip.AddrPort, curr
 		if bundle.Pin == nil {
 			return cmp.Or(err, errNoProof)
 		}
+		if len(bundle.Pin.Shards) == 1 {
+			bundle.Pin.feeders = []netip.AddrPort{feeder}
+		}
 		bundle.Shards, err = c.applyBundle(bundle.Pin, shards, response.Pages)
 		return request.MarkInvalid(err)
 	}

@@ -43,6 +43,13 @@ func (p *prober) reportLookup(r *route) {
 	}
 }
 
+// reportLookupToReplica follows a report that could reach only a member. Replicas would otherwise see none of
+// the new clients' load, and send their own clients back to the members.
+func (p *prober) reportLookupToReplica(r route) {
+	r.members = nil
+	p.reportLookup(&r)
+}
+
 // computeNearLimit returns the longest round trip that is about as good as the shortest one.
 func computeNearLimit(paths request.Paths) time.Duration {
 	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)

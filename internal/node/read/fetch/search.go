@@ -73,10 +73,15 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
 	s.client.prober.reportLookup(s.route)
+	knewReplicas := s.route.hints.replicas.Count > 0
 	err := s.askServers(ctx)
 	if s.pin != nil {
 		// The search may have found new holders, or lost near ones.
-		s.client.prober.findNearServers(ctx, s.client.planRouteUnder(s.pin.Header, s.topic))
+		finalRoute := s.client.planRouteUnder(s.pin.Header, s.topic)
+		if !knewReplicas {
+			s.client.prober.reportLookupToReplica(*finalRoute)
+		}
+		s.client.prober.findNearServers(ctx, finalRoute)
 	} else if s.clockErr == nil {
 		s.pin = s.settleForOffer(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
@@ -64,6 +65,26 @@ func TestLateShardKeepsReplicasWithTheirFeeders(t *testing.T) {
 		}
 		if perRound := int(deltaCount.Load()) / roundCount / network.CountReplicas(); perRound > shardCount/2 {
 			t.Errorf("deltaCount=%d per replica and round, expected at most %d", perRound, shardCount/2)
+		}
+	})
+}
+
+func TestFeedersOfUnsplitTopicSupplyDeltaThatExceedsBundle(t *testing.T) {
+	const providerCount = 300
+	runWithReplicas(t, readnet.Options{ProviderCount: 1, PoolSize: 150}, func(t *testing.T, network *readnet.Network) {
+		pool := activatePool(t, network)
+		var downloadCount atomic.Int64
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if delta, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && delta.Start == (merkle.Key{}) && peerIndex < readnet.MemberCount {
+				downloadCount.Add(1)
+			}
+			return response
+		})
+		renewForOneRound(network, providerCount)
+		time.Sleep(7 * time.Second)
+		requireCurrentReplicas(t, network)
+		if actual := int(downloadCount.Load()); actual > len(pool)/2 {
+			t.Errorf("downloadCount=%d at the members, expected at most %d", actual, len(pool)/2)
 		}
 	})
 }

@@ -120,9 +120,10 @@ func TestFetchReachesNewReplicasWhileMembersAreOverloaded(t *testing.T) {
 
 // activatePool makes every pool peer follow the topic, and returns their addresses.
 func activatePool(t *testing.T, network *readnet.Network) (pool []netip.AddrPort) {
-	const poolSize, claimCount = readnet.PeerCount - readnet.MemberCount, 4
-	activation := rpc.ActivateReplica.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: poolSize})
-	for index := readnet.MemberCount; index < readnet.PeerCount; index++ {
+	const claimCount = 4
+	claim := &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: uint16(len(network.Services) - readnet.MemberCount)}
+	activation := rpc.ActivateReplica.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), claim)
+	for index := readnet.MemberCount; index < len(network.Services); index++ {
 		pool = append(pool, memnet.GetAddress(index))
 		for range claimCount {
 			network.ServeRequestFrom(t.Context(), memnet.GetAddress(1000), index, activation)
@@ -137,8 +138,11 @@ func TestReplicasOfUnsplitTopicPrecedeMembersAndFalseOnesCostOneCall(t *testing.
 		const seekerCount = 10
 		pool := activatePool(t, network)
 		for areReplicasSilent, expected := range map[bool]int64{false: 0, true: seekerCount} {
-			var memberFetchCount, replicaFetchCount atomic.Int64
+			var memberFetchCount, replicaFetchCount, reportCount atomic.Int64
 			network.Intercept(func(peerIndex int, request, response []byte) []byte {
+				if probe, err := rpc.ProbeServer.DecodeRequest(request); err == nil && probe.Weight > 0 && peerIndex >= readnet.MemberCount {
+					reportCount.Add(1)
+				}
 				switch decoded, err := rpc.Pin.DecodeResponse(response); {
 				case rpc.Pin.Matches(request) && err == nil:
 					decoded.Referrals.Replicas, decoded.Referrals.ReplicaCount = pool, uint16(len(pool))
@@ -155,6 +159,9 @@ func TestReplicasOfUnsplitTopicPrecedeMembersAndFalseOnesCostOneCall(t *testing.
 			})
 			for range seekerCount {
 				requireSample(t, network.NewSeeker(), network.Topic)
+			}
+			if reportCount.Load() != seekerCount {
+				t.Errorf("reportCount=%d at the replicas, expected %d", reportCount.Load(), seekerCount)
 			}
 			if memberFetchCount.Load() != expected || replicaFetchCount.Load() != seekerCount {
 				t.Errorf("areReplicasSilent=%t: memberFetchCount=%d, replicaFetchCount=%d, expected %d and %d",
