@@ -5,13 +5,8 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
-// Durations in milliseconds.
-const (
-	// From volunteerDelay after the seal order, any member collects a seal. Coordinators stop taking turns at
-	// maxSealingDuration, which keeps a cohort without a quorum cheap.
-	volunteerDelay     = 10_000
-	maxSealingDuration = 30_000
-)
+// From volunteerDelay milliseconds after the seal order, any member collects a seal.
+const volunteerDelay = 10_000
 
 // coordinator decides when the seat runs a round. A seat without a lane runs only rounds for a seal.
 type coordinator struct {
@@ -153,7 +148,7 @@ func (c *coordinator) takesTurns() bool {
 	case !c.lifetime.isSealed:
 		return c.now < c.info.ExpiresAt
 	}
-	return c.now < c.sealingSince+maxSealingDuration && (!c.lifetime.isLateSeal(c.getCurrentSlot()) || c.history.findSeal() == nil)
+	return !c.lifetime.isLateSeal(c.getCurrentSlot()) || c.history.findSeal() == nil
 }
 
 func (c *coordinator) advanceTurn() {
