@@ -21,7 +21,7 @@ const (
 	contendedUtilization             = 0.5
 	// So is ClassTransfer beyond this share, because the members of a cohort can spend their bursts together.
 	transferShare, transferBurst = 0.5, 0.1
-	// Up to this share, the responses of lookups are sent in ClassControl, so that no wave of writes starves them.
+	// Up to this share, the responses of lookups are sent in ClassRound, so that no wave of writes starves them.
 	lookupShare, lookupBurst = 0.1, 0.2
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
@@ -174,7 +174,7 @@ func (a *admission) hasLookupReserve(class Class) bool {
 func (a *admission) spendLookupReserve(entry *outgoing) {
 	if a.hasLookupReserve(entry.class) && a.scheduler.getAdmissionDelay(entry.class) > 0 {
 		a.lookupReserve.Charge(ClassLookup, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
-		entry.class = ClassControl
+		entry.class = ClassRound
 	}
 }
 

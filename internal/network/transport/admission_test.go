@@ -262,10 +262,12 @@ func TestLookupsKeepTheirShareOfASaturatedEgress(t *testing.T) {
 			const duration, responseSize = 12 * time.Second, 1_100
 			network := newVirtualNetwork(t, 0)
 			server, seekers := network.startServer(netem.AccessLink{}), network.startClients(100, 20, transport.Config{})
-			defer workload{network.startClients(1000, 200, transport.Config{}), server, class, responseSize, budgetBitsPerSecond / 8 / responseSize, duration}.startCalls(t)()
+			workload{seekers, server, transport.ClassLookup, 0, 200, time.Second}.startCalls(t)() // The seekers obtain tokens.
+			defer workload{network.startClients(1000, 200, transport.Config{}), server, class, responseSize, 2 * budgetBitsPerSecond / 8 / responseSize, duration}.startCalls(t)()
 			time.Sleep(duration / 4)
-			if lookups := (workload{seekers, server, transport.ClassRecords, sampleSize, 2, duration / 2}).startCalls(t)(); lookups.countFailures() > 0 {
-				t.Errorf("%d of %d lookups failed, expected none", lookups.countFailures(), lookups.callCount)
+			lookups := workload{seekers, server, transport.ClassRecords, sampleSize, 1, duration / 2}.startCalls(t)()
+			if lookups.countFailures() > 0 || lookups.getPercentile(50) > time.Second/2 {
+				t.Errorf("%d of %d lookups failed, latencies=%v; expected no failure and a median of 500 ms", lookups.countFailures(), lookups.callCount, lookups.latencies)
 			}
 		})
 	}
