@@ -302,10 +302,16 @@ func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) 
 		if w == nil || isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
 			continue
 		}
+		wasDue := w.isDue
 		if isReplaced {
 			w.kind, w.isDue = classifyWrite(w.Entry, stored)
 			w.queuedAt = now
 			w.offerCount = 0
+		}
+		// The receipt for an earlier copy ends the provider's write. Saving the later ones would double a backlog.
+		if wasDue && !w.isDue && w.kind == kindRenewal && !w.isHeld() {
+			p.received.removeEntry(w.Entry)
+			continue
 		}
 		r.putWrite(w)
 	}

@@ -26,6 +26,13 @@ func (s *receivedSet) rotateGenerations(now int64) {
 	}
 }
 
+// removeEntry lets the coordinator request entry again from a member that holds it.
+func (s *receivedSet) removeEntry(entry snapshot.Entry) {
+	fingerprint := message.ComputeFingerprint(entry)
+	delete(s.current, fingerprint)
+	delete(s.previous, fingerprint)
+}
+
 // MarkReceived keeps a coordinator from requesting entry again. Add calls it for each entry that it accepts.
 func (p *Pool) MarkReceived(now int64, entry snapshot.Entry) {
 	if p.isCoordinator() {
