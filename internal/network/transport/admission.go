@@ -21,7 +21,7 @@ const (
 	contendedUtilization             = 0.5
 	// So is ClassTransfer beyond this share, because the members of a cohort can spend their bursts together.
 	transferShare, transferBurst = 0.5, 0.1
-	// Up to this share, the responses of lookups are sent in ClassRound, so that no wave of writes starves them.
+	// Up to this share, the responses of lookups are sent in a higher class, so that no wave of writes starves them.
 	lookupShare, lookupBurst = 0.1, 0.2
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
@@ -172,9 +172,13 @@ func (a *admission) hasLookupReserve(class Class) bool {
 
 // spendLookupReserve raises the class of entry, a response, if it would have to wait although lookups are within their share.
 func (a *admission) spendLookupReserve(entry *outgoing) {
-	if a.hasLookupReserve(entry.class) && a.scheduler.getAdmissionDelay(entry.class) > 0 {
-		a.lookupReserve.Charge(ClassLookup, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
-		entry.class = ClassRound
+	if !a.hasLookupReserve(entry.class) || a.scheduler.getAdmissionDelay(entry.class) <= 0 {
+		return
+	}
+	a.lookupReserve.Charge(ClassLookup, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
+	entry.class = ClassControl
+	if a.scheduler.getAdmissionDelay(ClassControl) > 0 {
+		entry.class = ClassRound // This can delay a vote, so it is only for a backlog of receipts.
 	}
 }
 
