@@ -10,13 +10,13 @@ import (
 // waits for its ticket costs the cohort nothing. So each cohort's new tickets are issued in the order of their
 // grants, at the rate at which it saves first records. Durations are in milliseconds.
 const (
-	// ticketInterval takes three quarters of the byte rate of nine honest lanes, with typical records.
-	ticketInterval = 5
+	// ticketInterval is the time in which nine honest lanes carry a record of 400 bytes with its ticket.
+	ticketInterval = 6
 	// The tickets of ticketBurstDuration are issued at once. Their records are saved before they are escalated.
-	ticketBurstDuration = 4_000
+	ticketBurstDuration = 2_400
 	// Claims are deferred while a new ticket would wait for longer than maxTicketDelay. The queue then holds
 	// more than the default cohort_capacity, so the cohort is relieved before most of its writes arrive.
-	maxTicketDelay = 20_000
+	maxTicketDelay = 24_000
 )
 
 // ticketQueues holds, by cohort index, the issue time of the last new ticket as if there were no burst.

@@ -14,7 +14,7 @@ func TestNewTicketsOfACohortAreIssuedInOrderAtItsRate(t *testing.T) {
 		p.CohortCount, p.CohortCapacity, p.SplitThreshold = 1, 8192, 8192
 	})
 	c.startNetwork(8)
-	claims := newTicketClaims(0, 6000, getTestTopic(), 1)
+	claims := newTicketClaims(0, 5000, getTestTopic(), 1)
 	c.commitClaims(slices.Clone(claims[:burstCount+1]))
 	startedAt := c.now
 	for waiting := slices.Clone(claims); c.EvaluateClaim(&waiting[0]) != message.OutcomeDeferred; {
