@@ -81,14 +81,16 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 
 // fetchBatch completes each element of batch. isSpread is as in exchange.
 func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, isSpread bool) {
-	e, r := c.newRankExchange(pin, batch), c.planRouteUnder(pin.Header, pin.Topic)
+	r := c.planRouteUnder(pin.Header, pin.Topic)
+	// A member follows each preferred replica, so a proof that came only with the second call would reach no replica.
+	e := c.newRankExchange(pin, batch, r.prefersReplicas())
 	e.isSpread = isSpread
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
 	}
 	holderErr := e.askHolders(ctx, r)
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
-		shard := c.newRankExchange(pin, batch[i:i+1])
+		shard := c.newRankExchange(pin, batch[i:i+1], false)
 		// Holders that merely lag are no sign of liars.
 		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
 		shard.policy.IsPrepaid = len(r.holders) == 0 || !areHoldersLagging && c.sweepReserve.Allow()
@@ -127,7 +129,7 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !c.startsNear(newRankedTier(r.holders, 0))
 }
 
-func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message.FetchRanksResponse] {
+func (c *Client) newRankExchange(pin *Pin, batch []RankResult, startsWithProof bool) exchange[*message.FetchRanksResponse] {
 	shards, responseLength := make([]message.ShardRanks, len(batch)), 0
 	for i, result := range batch {
 		entry := &pin.Shards[result.Shard]
@@ -140,6 +142,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult) exchange[*message
 	}
 	// Padding and the proof each take several datagrams, which are wasted if all servers fail.
 	var wasOverloaded, needsProof atomic.Bool
+	needsProof.Store(startsWithProof)
 	var callCount, unavailableCount atomic.Int32
 	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
 		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}

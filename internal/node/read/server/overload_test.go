@@ -151,6 +151,9 @@ func TestReplicasOfUnsplitTopicPrecedeMembersAndFalseOnesCostOneCall(t *testing.
 					memberFetchCount.Add(1)
 				case rpc.FetchRanks.Matches(request):
 					replicaFetchCount.Add(1)
+					if ranks, _ := rpc.FetchRanks.DecodeRequest(request); ranks.Proof == nil {
+						t.Error("the request lacks the proof with which a replica loads a missed version")
+					}
 					if areReplicasSilent {
 						return nil
 					}
