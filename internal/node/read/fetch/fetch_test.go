@@ -60,6 +60,8 @@ func TestWaveIsShortOnlyAfterSeveralNearReplies(t *testing.T) {
 		{PeerCount: 7, Mean: nearRoundTrip}:     3,
 		{PeerCount: 4, Mean: 2 * nearRoundTrip}: 12,
 		{PeerCount: 8, Mean: nearRoundTrip}:     12,
+
+		{PeerCount: 4, Mean: nearRoundTrip, Deviation: nearRoundTrip / 2}: 12,
 	} {
 		if length := computeWaveLength(request.Paths{Paths: paths}, targetNearCount); length != expected {
 			t.Errorf("paths=%+v: length=%d, expected %d", paths, length, expected)

@@ -79,10 +79,10 @@ func computeWaveInterval(paths request.Paths) time.Duration {
 }
 
 // computeWaveLength returns the probes that find missingCount near servers. If several peers have
-// answered and were near, the probes that can confirm isUniform suffice.
+// answered and were all near, the probes that can confirm isUniform suffice.
 func computeWaveLength(paths request.Paths, missingCount int) int {
 	length := probesPerNearServer * missingCount
-	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean <= nearRoundTrip {
+	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean+paths.Deviation <= nearRoundTrip {
 		return min(length, max(minPathCount-paths.PeerCount, missingCount))
 	}
 	return length
