@@ -67,8 +67,8 @@ type VoteRequest struct {
 	Attempt uint8
 	// Relays holds the seats that pass the envelope on, each to the group with its index.
 	Relays []int
-	IsSeal    bool
-	Vector    snapshot.Vector
+	IsSeal bool
+	Vector snapshot.Vector
 	// Certificates holds the certificates of the batches in Vector that members may not have seen.
 	Certificates []snapshot.Certificate
 	// Batch is the next batch of the sender's lane, or nil.
