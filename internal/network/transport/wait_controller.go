@@ -20,14 +20,14 @@ const (
 	// and by proportionalGain times its change. It also decays by filterDecay, which equalizes peers that share a CPU.
 	filterInterval   = 250 * time.Millisecond
 	integralGain     = 0.25
-	proportionalGain = 0.2
+	proportionalGain = 0.1
 	filterDecay      = 0.96
 	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
-	filteredWait = 25 * time.Millisecond
-	// The fewer lookups pass, the less of the wait they explain. Without any, the aim is sparseLookupWait longer.
-	sparseLookupWait = 50 * time.Millisecond
+	filteredWait = 30 * time.Millisecond
 	// maxWaitRatio bounds the ratio of the wait and its aim, in both directions.
 	maxWaitRatio = 8.0
+	// idleFactor multiplies the share after an interval without any sample.
+	idleFactor = 4
 	// From minPassShare, the filter opens within 3 s.
 	minPassShare = 1.0 / 256
 )
@@ -47,8 +47,7 @@ type waitController struct {
 	timer                *time.Timer
 	secret               uint32
 	passShare, waitError float64
-	// socketFilter drops a subset of what filter drops.
-	filter, socketFilter LookupFilter
+	filter               LookupFilter
 	// totalWait is the sum of sampleCount waits since the last adjustment, lookupCount of which had passed the filter.
 	totalWait                time.Duration
 	sampleCount, lookupCount int
@@ -89,27 +88,31 @@ func (c *waitController) startFiltering() {
 	}
 }
 
-// computeWaitError returns the error of the last interval. It requires c.mutex.
-func (c *waitController) computeWaitError() float64 {
-	meanWait := c.totalWait / time.Duration(max(c.sampleCount, 1))
-	allowedWait := filteredWait + sparseLookupWait/time.Duration(1+c.lookupCount)
-	return math.Log(min(max(meanWait.Seconds()/allowedWait.Seconds(), 1/maxWaitRatio), maxWaitRatio))
+// updateError returns the factor by which the last interval changes passShare. It requires c.mutex.
+func (c *waitController) updateError() float64 {
+	meanWait, previousError := c.totalWait/time.Duration(max(c.sampleCount, 1)), c.waitError
+	c.waitError = math.Log(min(max(meanWait.Seconds()/filteredWait.Seconds(), 1/maxWaitRatio), maxWaitRatio))
+	factor := math.Exp(-integralGain*c.waitError - proportionalGain*(c.waitError-previousError))
+	switch {
+	case c.sampleCount == 0:
+		return idleFactor
+	case c.lookupCount == 0: // A stricter filter would save nothing, and the kernel compiles each one.
+		return max(factor, 1)
+	default:
+		return factor
+	}
 }
 
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	waitError := c.computeWaitError()
-	factor := math.Exp(-integralGain*waitError - proportionalGain*(waitError-c.waitError))
+	factor := c.updateError()
 	c.passShare = min(max(factor*math.Pow(c.passShare, filterDecay), minPassShare), 1)
-	c.waitError = waitError
 	c.totalWait = 0
 	c.sampleCount = 0
 	c.lookupCount = 0
-	c.filter = newLookupFilter(c.secret, c.passShare)
-	// The kernel compiles each new filter, so its share is rounded up to a power of two.
-	if filter := newLookupFilter(c.secret, math.Exp2(math.Ceil(math.Log2(c.passShare)))); filter != c.socketFilter {
-		c.socketFilter = filter
+	if filter := newLookupFilter(c.secret, c.passShare); filter != c.filter {
+		c.filter = filter
 		c.conn.SetLookupFilter(filter)
 	}
 	if c.passShare < 1 {
