@@ -96,7 +96,8 @@ Rejected without being built:
 - Ed25519 votes, of which a seeker checks a random few. A certificate just short of a quorum would pass.
 - Schnorr multisignatures. A liar can abort their second round.
 - A witness that replaces the final exponentiation, x coordinates for Ed25519 points, and AVX-512 IFMA. The libraries
-  that we use expose none of them, so each would be our own cryptography.
+  that we use expose none of them, so each would be our own cryptography. We later built and removed the witness:
+  see [lookup-cpu.md](lookup-cpu.md).
 
 ## Roofline
 
