@@ -22,6 +22,7 @@ type SubmitRequest struct {
 type SubmitResponse struct {
 	_ struct{} `cbor:",toarray"`
 	// Receipt is nil if no certificate covered the record within 3 s, or if the seat has sealed.
+	// Its Key.Record is empty if that is the record of the request.
 	Receipt *snapshot.Receipt
 	// ActiveGeneration is an unverified hint. If it exceeds the request's, the seat has sealed.
 	ActiveGeneration uint64

@@ -91,6 +91,9 @@ func (r *Registration) checkResponse(call Call, response *message.SubmitResponse
 }
 
 func (r *Registration) applyReceipt(call Call, receipt *snapshot.Receipt) error {
+	if len(receipt.Key.Record) == 0 {
+		receipt.Key.Record = call.record.Bytes()
+	}
 	saved, err := record.Parse(receipt.Key.Record)
 	if err != nil || saved.Provider() != record.GetPublicKey(r.config.Key) || saved.Topic() != r.config.Topic {
 		return fmt.Errorf("%w: it is for another topic or provider", ErrInvalidReceipt)

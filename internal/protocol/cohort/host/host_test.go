@@ -75,7 +75,10 @@ func TestHeldCallReturnsTheReceiptOfAnEarlierCopy(t *testing.T) {
 	h.completeWrites(batchWrites)
 	h.runFor(SubmitTimeout)
 	if len(receipts) != 2 || receipts[1] == nil || !bytes.Equal(receipts[1].Key.Record, earlier.Record.Bytes()) {
-		t.Errorf("receiptCount=%d, expected 2 receipts for the earlier record", len(receipts))
+		t.Fatalf("receiptCount=%d, expected 2 receipts for the earlier record", len(receipts))
+	}
+	if length := len(receipts[0].Key.Record); length > 0 {
+		t.Errorf("the first receipt repeats %d bytes of the submitted record", length)
 	}
 }
 

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"bytes"
+
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/local"
@@ -27,7 +29,7 @@ func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*mes
 		return err
 	}
 	if receipt := s.core.View().FindReceiptSince(entry, request.ReceiptSince); receipt != nil {
-		reply(&message.SubmitResponse{Receipt: receipt})
+		reply(&message.SubmitResponse{Receipt: omitSubmittedRecord(receipt, entry)})
 		return nil
 	}
 	if err := s.core.Submit(now, request.Registration, request.IsEscalated); err != nil {
@@ -40,6 +42,14 @@ func (h *Host) Submit(now int64, request *message.SubmitRequest, reply func(*mes
 	}
 	s.submissions.add(submission{entry, request.ReceiptSince, now + SubmitTimeout, reply}, s.core.View())
 	return nil
+}
+
+// omitSubmittedRecord removes from receipt, which can be nil, the record that its provider has just sent.
+func omitSubmittedRecord(receipt *snapshot.Receipt, submitted snapshot.Entry) *snapshot.Receipt {
+	if receipt != nil && bytes.Equal(receipt.Key.Record, submitted.Record.Bytes()) {
+		receipt.Key.Record = nil
+	}
+	return receipt
 }
 
 // submission is a provider's call that waits for a receipt.
@@ -68,7 +78,7 @@ func (q *submissionQueue) add(s submission, view *seat.View) {
 		q.waiting = append(q.waiting, s)
 		return
 	}
-	response := &message.SubmitResponse{Receipt: receipt, AckCount: view.AckCount}
+	response := &message.SubmitResponse{Receipt: omitSubmittedRecord(receipt, s.entry), AckCount: view.AckCount}
 	if receipt == nil {
 		response.Certificate, _ = view.GetLatest()
 	}
