@@ -59,5 +59,7 @@ A reader who had not written it found these, each with a failing test.
 | A provisional receipt ended a renewal that a running predecessor never got. No seat lied. | It only defers the escalation to the successor. | |
 | A successor's members lost their disks before its activation, and did not count as restarted: 57 s. | Their discovery period covers 15 s from the start of the process. | A full recovery would flag complete seals too. |
 | Two requests missed a successor's header, and the write got a new hold time. | Requests every 1.5 s while members hold the write. Three misses now pass. | A longer inherited flag would prolong itself over short epochs. |
-| Suspended members read the probes 18 s late. | After 5 s without a certificate, timers count from the last one. | |
+| Suspended members read the probes 18 s late. | A suspension of 3 s counts as an overload. | Inferring it from a gap in the certificates was a second mechanism, and the next reader found two cases in which the two did not compose. |
 | In a cohort's first 30 s, 64 keys flagged half of the slots. | The exemption for changes applies from the import on. | |
+| A provider with a quorum repeats a shed call only after 12 s, but the member waited for 10 s. | It waits for 15 s. | |
+| A new overload replaced the one in which a postponed escalation had arrived. | The previous period is kept. | |

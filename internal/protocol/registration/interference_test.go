@@ -73,29 +73,6 @@ func TestChangeSavedWithNextTicketIsFlagged(t *testing.T) {
 	}
 }
 
-// The members are paused from 9 s to 27 s after the first attempt. The calls wait in their sockets, and none is lost.
-func TestPausedMembersFlagFirstRecordInTime(t *testing.T) {
-	c := newCensoringCohort(newHarness(t, cohortSize), 32, 50)
-	first := c.requestLease(300_000)
-	c.runFor(9_000)
-	c.isStalled = true
-	var queued []Call
-	c.runWithDelivery(18_000, func(call Call) { queued = append(queued, call) })
-	c.isStalled = false
-	for _, call := range queued {
-		if pool := c.pools[call.seatIndex]; pool != nil && pool.AdmitEscalation(c.now) == nil {
-			entry, _ := call.Request.Registration.Parse()
-			_ = pool.Add(c.now, entry, mempool.Escalated)
-			c.sendMessage(func() { _ = c.HandleResponse(call, &message.SubmitResponse{}, nil) })
-		}
-	}
-	for _, timestamp := range c.runFor(90_000) {
-		if age := timestamp - first.IssuedAt(); age >= registrationBound {
-			t.Errorf("the complete checkpoint %d ms after the first attempt lacks the provider", age)
-		}
-	}
-}
-
 // A censored first record is overdue when a successor is announced. Liars answer the provider's first missCount refreshes.
 func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
 	template := newHarness(t, cohortSize)

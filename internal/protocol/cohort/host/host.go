@@ -76,6 +76,9 @@ type Write struct {
 	complete func(error)
 }
 
+// A host with a seat asks to be called within maxIdleDuration ms. After minSuspensionDuration without a call, its process was suspended.
+const maxIdleDuration, minSuspensionDuration = 2_000, 3_000
+
 // Host is not safe for concurrent use.
 type Host struct {
 	config         Config
@@ -163,7 +166,7 @@ func (h *Host) Advance(now int64) Output {
 	for isPending := true; isPending; isPending = h.routeCalls() {
 		h.output.Deadline = h.assignments.startSeats(h.startSeat)
 		for _, s := range h.seats {
-			h.output.Deadline = min(h.output.Deadline, s.advance(&h.output))
+			h.output.Deadline = min(h.output.Deadline, s.advance(&h.output), now+maxIdleDuration)
 		}
 		for _, sealer := range h.sealers {
 			h.output.Deadline = min(h.output.Deadline, sealer.Advance())
@@ -179,6 +182,11 @@ func (h *Host) Advance(now int64) Output {
 func (h *Host) setTime(now int64) {
 	if now < h.peer.Now { // deadlines from before a backward clock step are too late
 		h.markSeatsDue()
+	}
+	if now-h.peer.Now >= minSuspensionDuration {
+		for _, s := range h.seats {
+			s.core.ObserveSuspension(h.peer.Now, now)
+		}
 	}
 	h.peer.Now = now
 	if h.config.GetUptime != nil {

@@ -102,3 +102,18 @@ func TestLastingSheddingMakesCheckpointsIncompleteForALimitedTime(t *testing.T) 
 	requireCompleteness(8_000, false)
 	requireCompleteness(11_000, true)
 }
+
+// Suspensions that overlap with their retry periods can hide a first record for longer than its deadline.
+func TestRepeatedSuspensionsMakeCheckpointsIncomplete(t *testing.T) {
+	for suspensionDuration, expected := range map[int64]bool{maxIdleDuration: true, minSuspensionDuration: false} {
+		h := startTestHost(t)
+		h.runFor(15_000)
+		for range 6 {
+			h.now += suspensionDuration
+			h.runFor(6_000)
+		}
+		if latest, _ := h.View().Seats[0].GetLatest(); latest.IsComplete() != expected {
+			t.Errorf("suspensionDuration=%d: isComplete=%t", suspensionDuration, !expected)
+		}
+	}
+}

@@ -105,8 +105,6 @@ type Pool struct {
 	recoversAt int64
 	// importedAt is the latest timestamp whose state can lack inherited records.
 	importedAt int64
-	// pause is the latest period in which the members can have been suspended.
-	pause stall
 	// lastStall is the latest period of MinStallDuration or more without a certificate.
 	lastStall        stall
 	drain            drain
@@ -237,7 +235,7 @@ func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source
 	w.kind, w.isDue = classifyWrite(entry, r.stored)
 	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
 	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge()+MaxPassDuration {
-		w.heldAt = min(p.overload.getTimerStart(now), p.getPauseStart(now))
+		w.heldAt = p.overload.getTimerStart(now)
 	}
 	return w
 }
@@ -266,7 +264,6 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 		return
 	}
 	changedAt := p.getChangeTime()
-	p.pause = p.findPause(now)
 	p.updateStall(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp

@@ -10,15 +10,33 @@ const (
 
 // overload is a period in which the seat's peer shed writes unread. Their providers got no acknowledgement,
 // and try again by retriedAt. Until then, the seat acts as if any write had arrived at startedAt.
-type overload struct{ startedAt, firstShedAt, refusesUntil, retriedAt int64 }
+type overload struct {
+	startedAt, firstShedAt, refusesUntil, retriedAt int64
+	// The previous period still applies to the postponed escalations that arrived in it.
+	previousStartedAt, previousRetriedAt int64
+}
+
+// addLoss accounts for the writes from since until now. A provider that has its quorum repeats a write only with its next record.
+func (o *overload) addLoss(since, now int64, isNewPeriod bool) {
+	if isNewPeriod {
+		o.previousStartedAt = o.startedAt
+		o.previousRetriedAt = o.retriedAt
+		o.startedAt = since
+	}
+	o.retriedAt = max(o.retriedAt, now+maxEscalationInterval)
+}
+
+// ObserveSuspension records that the seat's process did not run from since until now. It reads a provider's
+// probes late, and the provider calls the other members only then.
+func (p *Pool) ObserveSuspension(since, now int64) {
+	p.overload.addLoss(since, now, since >= p.overload.retriedAt)
+}
 
 // ObserveShedWrite records that overload kept a write, which may have been due, from reaching Add. If that
 // recurs, the seat refuses all escalations for a time, because each acknowledgement causes more calls.
 func (p *Pool) ObserveShedWrite(now int64) {
 	o := &p.overload
-	if now >= o.retriedAt {
-		o.startedAt = p.getShedTime(now)
-	}
+	o.addLoss(p.getShedTime(now), now, now >= o.retriedAt)
 	if now >= o.refusesUntil+stallRecoveryPeriod {
 		o.firstShedAt = now
 	}
@@ -31,8 +49,11 @@ func (p *Pool) getShedTime(now int64) int64 { return min(now-maxShedDelay, p.cer
 
 // getTimerStart returns the time from which a write that arrives at now counts as held.
 func (o overload) getTimerStart(now int64) int64 {
-	if now < o.retriedAt {
-		return o.startedAt
+	switch {
+	case now < o.previousRetriedAt:
+		return min(now, o.previousStartedAt)
+	case now < o.retriedAt:
+		return min(now, o.startedAt)
 	}
 	return now
 }

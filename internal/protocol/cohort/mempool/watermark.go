@@ -8,7 +8,7 @@ import (
 
 // ComputeWatermark returns the value for Config.Watermark after a restart. It takes time linear in the pool's size.
 func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
-	heldSince := min(p.overload.getTimerStart(p.getShedTime(now)), p.getPauseStart(now))
+	heldSince := min(p.overload.getTimerStart(p.getShedTime(now)), p.overload.getTimerStart(now))
 	if len(p.postponed) > 0 {
 		heldSince = min(heldSince, p.overload.getTimerStart(p.postponed[0].ArrivedAt))
 	}

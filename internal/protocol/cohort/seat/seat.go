@@ -160,6 +160,9 @@ func (s *Seat) ObserveHeaders(now int64) {
 // ReportLogFailure tells the seat that a write failed. Its next Output with a Log is a rewrite.
 func (s *Seat) ReportLogFailure() { s.journal.Invalidate() }
 
+// ObserveSuspension tells the seat that its process did not run from since until now.
+func (s *Seat) ObserveSuspension(since, now int64) { s.writes.pool.ObserveSuspension(since, now) }
+
 // ObserveShedWrite tells the seat that its peer discarded a write unread.
 func (s *Seat) ObserveShedWrite(now int64) { s.writes.pool.ObserveShedWrite(now) }
 
