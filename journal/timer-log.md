@@ -63,3 +63,5 @@ A reader who had not written it found these, each with a failing test.
 | In a cohort's first 30 s, 64 keys flagged half of the slots. | The exemption for changes applies from the import on. | |
 | A provider with a quorum repeats a shed call only after 12 s, but the member waited for 10 s. | It waits for 15 s. | |
 | A new overload replaced the one in which a postponed escalation had arrived. | The previous period is kept. | |
+| A write that a restart had delayed counted as new in the next seal: 3 s. | A write from the discovery period is never new, and a seal within that period is flagged. | |
+| A large change replaces a pooled short lease, whose timer remains. 900 keys left 6 of 30 slots without a complete snapshot, and 400 keys none. | None: it costs only availability. | |

@@ -21,6 +21,9 @@ type searchMember struct {
 	startedAt, votesAt int64
 	// It sheds all calls before overloadedUntil.
 	overloadedUntil int64
+	// It is suspended from suspendedAt until resumesAt, which is 0 while it runs. queuedCalls wait in its socket.
+	suspendedAt, resumesAt int64
+	queuedCalls            []Call
 	// watermarks holds what the member has logged, in order.
 	watermarks []lane.Watermark
 }
@@ -73,7 +76,7 @@ func (c *searchCohort) announceSuccessor(now, sealsAt int64) {
 
 func (c *searchCohort) listVoters(now int64) (voters []*mempool.Pool) {
 	for _, member := range c.members {
-		if now >= member.votesAt {
+		if now >= member.votesAt && member.resumesAt == 0 {
 			voters = append(voters, member.Pool)
 		}
 	}

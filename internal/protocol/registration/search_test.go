@@ -127,6 +127,7 @@ func (s *censorshipSearch) getLatestCohort() *searchCohort { return s.cohorts[le
 // findViolation reports whether a complete snapshot lacked the provider although it was owed a listing.
 func (s *censorshipSearch) findViolation() bool {
 	for ; s.now < startTime+searchDuration; s.now += searchTick {
+		s.resumeMembers()
 		s.advanceProvider()
 		s.active.verifyPostponed(s.now)
 		s.injectFaults()
@@ -151,6 +152,9 @@ func (s *censorshipSearch) injectFaults() {
 	}
 	if s.drawEvent(s.overloadInterval) {
 		s.overloadMembers()
+	}
+	if s.drawEvent(s.overloadInterval) {
+		s.suspendMembers()
 	}
 	if s.drawEvent(5_000) {
 		s.queueDelay = chooseValue(s.choices, 0, s.maxQueueDelay)
@@ -184,6 +188,35 @@ func (s *censorshipSearch) overloadMembers() {
 	s.logEvent("overload members=%v of generation=%d until %d", indexes, c.header.Generation, until-startTime)
 	for _, index := range indexes {
 		c.members[index].overloadedUntil = until
+	}
+}
+
+func (s *censorshipSearch) suspendMembers() {
+	c, indexes := s.drawMembers()
+	until := s.now + 3_000 + s.choices.Int64N(25_000)
+	s.logEvent("suspend members=%v of generation=%d until %d", indexes, c.header.Generation, until-startTime)
+	for _, index := range indexes {
+		if member := &c.members[index]; member.resumesAt == 0 && s.now >= member.startedAt {
+			member.suspendedAt = s.now
+			member.resumesAt = until
+		}
+	}
+}
+
+func (s *censorshipSearch) resumeMembers() {
+	for _, c := range s.cohorts {
+		for index := range c.members {
+			member := &c.members[index]
+			if member.resumesAt == 0 || s.now < member.resumesAt {
+				continue
+			}
+			member.ObserveSuspension(member.suspendedAt, s.now)
+			member.resumesAt = 0
+			for _, call := range member.queuedCalls {
+				s.deliverEscalation(call)
+			}
+			member.queuedCalls = nil
+		}
 	}
 }
 
@@ -282,8 +315,10 @@ func (s *censorshipSearch) deliverEscalation(call Call) {
 	entry, _ := call.Request.Registration.Parse()
 	generation := call.owner.id.Generation
 	c := s.cohorts[generation-1]
-	switch member := c.members[call.seatIndex-1]; {
+	switch member := &c.members[call.seatIndex-1]; {
 	case s.now < member.startedAt:
+	case member.resumesAt != 0:
+		member.queuedCalls = append(member.queuedCalls, call)
 	case s.now < member.overloadedUntil:
 		member.ObserveShedWrite(s.now)
 	case c.sealsAt != 0 && s.now >= c.sealsAt:

@@ -28,7 +28,7 @@ func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag
 // also covers the deadlines that would pass before those of the successor.
 func (p *Pool) IsSealIncomplete(state State, timestamp int64) bool {
-	if min(timestamp, p.sealsAt) < max(p.recoversAt, p.overload.retriedAt) {
+	if min(timestamp, p.sealsAt) < max(p.recoversAt, p.overload.retriedAt, p.getDiscoveryTime()) {
 		return true // A sealed seat accepts no writes, so it never learns which providers are waiting.
 	}
 	return p.IsIncomplete(state, timestamp) || p.hasWaitingProvider(state, timestamp, p.isTooLateForSuccessor)
@@ -51,7 +51,7 @@ func (p *Pool) isOverdue(r *registration, stored *snapshot.Entry, timestamp int6
 // isTooLateForSuccessor reports whether the timers of a successor can expire after the deadline of r.
 func (p *Pool) isTooLateForSuccessor(r *registration, stored *snapshot.Entry, timestamp int64) bool {
 	deadline := p.getDeadline(r, stored, timestamp)
-	if r.log.findStartTime(getIssueTime(stored)) <= timestamp-minSealHoldTime && deadline <= timestamp+inheritedHoldTime {
+	if r.log.findStartTime(getIssueTime(stored)) <= max(timestamp-minSealHoldTime, p.getDiscoveryTime()) && deadline <= timestamp+inheritedHoldTime {
 		return true
 	}
 	if stored == nil || r.log.findRenewalStartTime(stored) == never {

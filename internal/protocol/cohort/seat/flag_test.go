@@ -114,3 +114,48 @@ func TestKeysCannotForceFlagInNewCohort(t *testing.T) {
 		t.Errorf("of 16 slots, %d are flagged and %d have no fresh complete snapshot", flaggedCount, partialCount)
 	}
 }
+
+// The first seal is rightly complete. A third of the second cohort restarts before its activation, and seals before the provider's next record.
+func TestSealCoversWriteThatRestartDelayed(t *testing.T) {
+	t.Parallel()
+	c, nodes := newRunningCluster(t, 37)
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
+		if body.Vote != nil && from.config.SeatIndex >= 25 && c.now >= startTime+105_000 {
+			return false // The lying coordinators select the signers.
+		}
+		// The lying coordinators collect a seal only in the first slot of each handover.
+		return body.Writes == nil && (body.Request == nil || !body.Request.IsSeal || (body.Request.Timestamp-startTime)%15_000 == 0)
+	}
+	const activatesAt, requestedAt = startTime + 90_000, startTime + 90_000 - 26_700
+	p, recipients := c.newProvider(0), nodes[12:]
+	c.schedule(requestedAt+10_000, func() { submitToNodes(recipients, p.signEntry(requestedAt, lease), true) })
+	for index := range int64(8) {
+		c.schedule(requestedAt+12_000*(index+1), func() { submitToNodes(recipients, p.signEntry(c.now, lease), true) })
+	}
+	announceCohort := func(at int64) []*node {
+		added := c.addCohort(at, 37)
+		recipients = append(recipients[:len(recipients):len(recipients)], added[12:]...)
+		submitToNodes(added[12:], p.signEntry(p.content.IssuedAt, lease), true)
+		return added
+	}
+	c.runUntil(activatesAt - 15_000)
+	second := announceCohort(activatesAt)
+	c.runUntil(activatesAt - 2_500)
+	for _, n := range second[12:25] {
+		n.log = nil
+	}
+	startNodes(second[12:25]...)
+	c.runUntil(activatesAt + 9_000)
+	third := announceCohort(activatesAt + 15_000)
+	c.runUntil(requestedAt + 60_000)
+	var completeOffsets []int64
+	for range 15 {
+		c.runFor(slotDuration)
+		if latest, _ := third[0].seat.View().GetLatest(); latest.IsComplete() && latest.Checkpoint.RecordCount == 0 && latest.Checkpoint.Timestamp >= requestedAt+60_000 {
+			completeOffsets = append(completeOffsets, latest.Checkpoint.Timestamp-requestedAt)
+		}
+	}
+	if len(completeOffsets) > 0 {
+		t.Errorf("complete checkpoints lack the provider at %v", completeOffsets)
+	}
+}
