@@ -115,7 +115,7 @@ func (p *prober) startWaves(r *route, maxProbeCount int, stopWaiting func()) boo
 	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, wave, stopWaiting) })
 	interval := computeWaveInterval(p.client.Engine().GetPaths())
 	return p.tasks.startTask(probeTimeout, func(ctx context.Context) {
-		if request.Sleep(ctx, interval) == nil {
+		if request.Sleep(ctx, interval) == nil && !isUniform(p.client.Engine().GetPaths()) {
 			p.startWaves(r, maxProbeCount-len(wave), stopWaiting)
 		}
 	})
