@@ -97,3 +97,14 @@ func TestRestoreDiscardsChangesAfterBackup(t *testing.T) {
 		t.Errorf("files=%q, err=%v, expected %q", files, err, original)
 	}
 }
+
+func TestFloodersShareNoProcessWithServingPeers(t *testing.T) {
+	s := &scenario.Scenario{Topics: []scenario.TopicGroup{{Floods: true}}}
+	config := &Config{Options: Options{Scenario: s, PeerProcessCount: 2}}
+	peers := []scenario.Peer{{Index: 0, Unreachable: true, FloodedTopic: "flood"}, {Index: 1, FloodedTopic: "flood"}}
+	for processIndex, expectedIndex := range []int{1, 0} {
+		if selected := config.selectPeers(peers, WorkerID{RolePeer, processIndex}); len(selected) != 1 || selected[0].Index != expectedIndex {
+			t.Errorf("processIndex=%d has peers=%v, expected only index=%d", processIndex, selected, expectedIndex)
+		}
+	}
+}
