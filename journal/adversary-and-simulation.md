@@ -96,6 +96,43 @@ Seed 6146 of `fifth` is the expired renewal above, and passes at 345ff04 with th
 missed header. The simulation only models the header cache, so real members may learn a header in more ways. Providers now also escalate
 to a replaced cohort that they have used, until a quorum of it names a later header. The seed passes at 75229f3 with that change.
 
+## Rounds that need every honest vote
+
+Both violations in the first 1,000 or so seeds of `limit` from 20,001 at 635a366 (20754 and 20797) had the worst links. With this `-plan`, 12 of 150 seeds
+failed at that commit, and 1 at 177c4b9:
+
+```json
+{"UplinkRate":250,"MaxLinkDelay":150,"LossRate":0.02,"FaultCount":0,"CohortCount":1,"CohortCapacity":4096,"SplitThreshold":2048,
+ "EpochDuration":18000,"Duration":31000,"FloodKeyCount":0,"DestroysPeers":false}
+```
+
+A ninth of the members had two lying relays, and each attempt loses 4% of the votes. With clocks 2 s apart, all members vote during only 1 s,
+which a backup with a slow clock misses. The table adds `"MaxClockOffset":1000`. It has 120 seeds per row, so a difference of a few failures is noise.
+
+| Variant | Failures | Mean of each run's oldest snapshot, and of its longest save |
+|---|---|---|
+| before | 25 | 4.52 s, 10.4 s |
+| all eight changes | 4 | 3.85 s, 8.7 s |
+| without duplicate votes (kept) | 7 | 4.09 s, 9.3 s |
+| without the next slot for late rounds (kept) | 7 | 4.01 s, 8.9 s |
+| without duplicate repeats (kept) | 7 | 3.86 s, 8.9 s |
+| without repeats from a quarter of the votes (kept) | 4 | 4.04 s, 8.6 s |
+| without relays for short requests (dropped) | 4 | 3.82 s, 8.7 s |
+| without a limit on batch copies for silent seats (dropped) | 5 | 3.83 s, 8.7 s |
+| without sending batch copies before repeats (dropped) | 5 | 3.85 s, 8.5 s |
+
+The eighth change, drawing relays from recent voters, alone gave 4 failures instead of 15 in 60 seeds. The kept ones gave 7 of 120 on a later base.
+Liars can turn them off by certifying empty checkpoints with spare signers, so a late retry of a batch now takes the next slot regardless: 3 of 120.
+Repeating beyond the coordinator's own voting window, tried together with more duplicates, gave 8 of 60 instead of 5.
+
+In the remaining seeds a round takes 2 s, and a write meets a handover or refusals keep raising the vector. A longer voting window should help;
+it was not tried, because the restart delay, the seal and the fence depend on it.
+
+For `fifth`, 480 flood keys on 5 seats with the same delays and clocks failed in 1 of 30 seeds at 635a366, and in none at 177c4b9. The longest recovery
+fell from 69 to 41 s. Backlogs drain faster since 975681f, but the cause of that gain was not isolated.
+
+At 7786b0f, 600 seeds of each profile from seed 2,001 had no violation.
+
 ## Real sockets
 
 These are single runs on a shared, busy 32-core machine. None had a checker violation.
@@ -107,7 +144,7 @@ These are single runs on a shared, busy 32-core machine. None had a checker viol
 | `key-flood` | 7.2% | 19.96% (20.00%) | 22 cores, machine saturated |
 | `key-flood` with 64 seats and keys that arrive over 100 s | 27.5% | | |
 
-`key-flood` misses its target of 99.9%. One machine verifies each escalation 160 times, but it is not shown that CPU is the
+`key-flood` misses its target of 99.9%; [a later entry](key-flood.md) has the cause. One machine verifies each escalation 160 times, but it is not shown that CPU is the
 only cause. A simulated flood of 16,000 keys on 20 seats timed out after 26 virtual seconds, with lookups still complete.
 
 ## Wrong guesses and failures
