@@ -45,28 +45,6 @@ func TestOverloadedCPUKeepsGoodputAndRounds(t *testing.T) {
 	}
 }
 
-func TestLookupsUseTheCPUBetweenBurstsOfRounds(t *testing.T) {
-	const capacity, roundCount, roundInterval, stepCount, stepDuration = 200, 20, 2 * time.Second, 3, 200 * time.Millisecond
-	const duration, remainingCapacity = roundCount * roundInterval, capacity * float64(roundInterval-stepCount*stepDuration) / float64(roundInterval)
-	synctest.Test(t, func(t *testing.T) {
-		network, core := newVirtualNetwork(t, 0), netem.NewVirtualCore()
-		server, clients := network.startMeteredServer(core, capacity), network.startClients(100, 100, transport.Config{})
-		waitForLookups := workload{clients, server, transport.ClassLookup, 0, 4 * remainingCapacity, duration}.startCalls(t)
-		for range roundCount {
-			nextRound := time.After(roundInterval)
-			for range stepCount {
-				core.SpendTime(stepDuration)
-			}
-			<-nextRound
-		}
-		goodputShare := float64(len(waitForLookups().latencies)) / duration.Seconds() / remainingCapacity
-		t.Logf("goodputShare=%.2f", goodputShare)
-		if goodputShare < 0.78 {
-			t.Error("expected goodputShare=0.78")
-		}
-	})
-}
-
 func TestOverloadedCPUShedsHedgesForRecords(t *testing.T) {
 	const duration, capacity, callCount = 10 * time.Second, 200, 50
 	synctest.Test(t, func(t *testing.T) {

@@ -43,8 +43,8 @@ type classPolicy struct {
 
 var classPolicies = [classCount]classPolicy{
 	{100 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 0.85, 4}, // ClassBackground
-	{500 * time.Millisecond, 2 * targetWait, 100 * time.Millisecond, 0.6, 4},        // ClassLookup
-	{500 * time.Millisecond, 6 * targetWait, 200 * time.Millisecond, 0.5, 4},        // ClassRecords
+	{500 * time.Millisecond, targetWait, 100 * time.Millisecond, 0.6, 4},            // ClassLookup
+	{500 * time.Millisecond, 4 * targetWait, 200 * time.Millisecond, 0.5, 4},        // ClassRecords
 	{time.Second, time.Second, 500 * time.Millisecond, 0.42, 3},                     // ClassReplication
 	{time.Second, time.Second, 500 * time.Millisecond, 0.35, 2},                     // ClassTransfer
 	{2 * time.Second, time.Second, time.Second, 0.05, 1},                            // ClassControl

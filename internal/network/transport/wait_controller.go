@@ -16,26 +16,25 @@ const (
 	// overloadHoldTime without a long mean wait ends the overload.
 	overloadHoldTime = time.Second
 
-	// Every filterInterval, the logarithm of the share that passes the filter falls by integralGain times the error,
-	// and by proportionalGain times its change. It also decays by filterDecay, which equalizes peers that share a CPU.
-	filterInterval   = 250 * time.Millisecond
-	integralGain     = 0.25
-	proportionalGain = 0.1
-	filterDecay      = 0.96
+	// Every filterInterval, the logarithm of the share that passes the filter changes by filterGain times the
+	// relative error of the wait, and decays by filterDecay. The decay equalizes peers that share a CPU.
+	filterInterval = 250 * time.Millisecond
+	filterGain     = 0.4
+	filterDecay    = 0.95
 	// filteredWait is the wait for which the filter aims. It is short, because each step of a round waits that long.
-	filteredWait = 30 * time.Millisecond
-	// maxWaitRatio bounds the ratio of the wait and its aim, in both directions.
-	maxWaitRatio = 8.0
-	// idleFactor multiplies the share after an interval without any sample.
-	idleFactor = 4
+	filteredWait = 35 * time.Millisecond
+	// While at most minLookupCount lookups per interval pass, they are hardly its cause, and the aim is sparseLookupWait.
+	minLookupCount   = 2
+	sparseLookupWait = 2 * targetWait
+	// minDecreaseFactor bounds the effect of one stall.
+	minDecreaseFactor = 0.4
 	// From minPassShare, the filter opens within 3 s.
 	minPassShare = 1.0 / 256
 )
 
-// waitController is a proportional-integral controller of the share of lookups that a server reads at all.
-// Its error is the logarithm of each interval's mean wait for the CPU, relative to filteredWait. Idle intervals
-// then outweigh the bursts of rounds, which no shedding would shorten. It does not use the least wait,
-// as CoDel would, because under a CPU quota some requests never wait. It is safe for concurrent use.
+// waitController sets the share of lookups that a server reads at all, so that requests wait about
+// filteredWait for the CPU. It uses the mean wait and not the least, as CoDel would, because under a
+// CPU quota some requests never wait. It is safe for concurrent use.
 type waitController struct {
 	conn BatchConn
 
@@ -44,10 +43,10 @@ type waitController struct {
 	sampledAt, overloadedUntil time.Time
 
 	// timer is nil unless the filter is being adjusted.
-	timer                *time.Timer
-	secret               uint32
-	passShare, waitError float64
-	filter               LookupFilter
+	timer     *time.Timer
+	secret    uint32
+	passShare float64
+	filter    LookupFilter
 	// totalWait is the sum of sampleCount waits since the last adjustment, lookupCount of which had passed the filter.
 	totalWait                time.Duration
 	sampleCount, lookupCount int
@@ -83,31 +82,27 @@ func (c *waitController) startFiltering() {
 	if c.timer == nil {
 		c.secret = rand.Uint32()
 		c.passShare = 1
-		c.waitError = 0
 		c.timer = time.AfterFunc(filterInterval, c.adjustFilter)
 	}
 }
 
-// updateError returns the factor by which the last interval changes passShare. It requires c.mutex.
-func (c *waitController) updateError() float64 {
-	meanWait, previousError := c.totalWait/time.Duration(max(c.sampleCount, 1)), c.waitError
-	c.waitError = math.Log(min(max(meanWait.Seconds()/filteredWait.Seconds(), 1/maxWaitRatio), maxWaitRatio))
-	factor := math.Exp(-integralGain*c.waitError - proportionalGain*(c.waitError-previousError))
-	switch {
-	case c.sampleCount == 0:
-		return idleFactor
-	case c.lookupCount == 0: // A stricter filter would save nothing, and the kernel compiles each one.
-		return max(factor, 1)
-	default:
-		return factor
+// computeFactor returns the change of passShare that the last interval calls for. It requires c.mutex.
+func (c *waitController) computeFactor() float64 {
+	if c.sampleCount == 0 {
+		return 1 / minDecreaseFactor
 	}
+	meanWait, allowedWait := c.totalWait/time.Duration(c.sampleCount), filteredWait
+	if c.lookupCount <= minLookupCount {
+		allowedWait = sparseLookupWait
+	}
+	relativeWait := meanWait.Seconds() / allowedWait.Seconds()
+	return max(math.Exp(filterGain*(1-relativeWait)), minDecreaseFactor)
 }
 
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	factor := c.updateError()
-	c.passShare = min(max(factor*math.Pow(c.passShare, filterDecay), minPassShare), 1)
+	c.passShare = min(max(c.computeFactor()*math.Pow(c.passShare, filterDecay), minPassShare), 1)
 	c.totalWait = 0
 	c.sampleCount = 0
 	c.lookupCount = 0
@@ -134,12 +129,12 @@ func (c *waitController) isOverloaded(now time.Time) bool {
 	return now.Before(c.overloadedUntil) || c.filter != LookupFilter{}
 }
 
-// getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload protect
-// the rounds until the filter has adjusted.
+// getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload keep
+// the filter from oscillating.
 func (c *waitController) getMaxWait(class Class, now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Before(c.overloadedUntil) {
+	if now.Before(c.overloadedUntil) && (c.lookupCount >= minLookupCount || c.meanWait > sparseLookupWait) {
 		return class.getPolicy().maxOverloadWait
 	}
 	return class.getPolicy().maxWait
