@@ -60,7 +60,7 @@ batches and replies of the replication class, which includes the providers' head
 |---|---|
 | Reserve a tenth of the egress, in the control class | 99.68, 99.84 and 100% on 8 shared cores. A response could still wait for over a second behind receipts. |
 | Always in the class of rounds | On a slow link with a long queue, the p90 of votes rose to 253 ms and failed its test. |
-| In the class of rounds only behind a backlog of receipts | Chosen. 99.84% on 16 shared cores. |
+| In the class of rounds only behind a backlog of receipts | Chosen. 99.84% on 16 shared cores. With shorter receipts and the day's other changes (2d677cb), 100% on 8. |
 
 ## The flag after a restart
 
@@ -74,7 +74,9 @@ A restarted member flagged for 15 s, because it had lost its timers. That was 43
 | Log a watermark, and treat the restart as an overload since then | Chosen. An older watermark is only more cautious. |
 
 `faults-short` rose from 77.7 to 85.7% complete, and its restart of all peers recovers in 7 s instead of about 15. That build also logged a watermark every 6 s while idle. An idle member must
-write nothing, so a cohort without a batch for about 25 s now flags as before. The search passes 3,000 seeds with old and empty disks, and fails in 19 of 300 if the watermark ignores the timers.
+write nothing, so a cohort without a batch for about 25 s now flags as before.
+At 2d677cb the scenario was 93.1% complete, and the restart took 3 s. Its power loss at a handover set no flag in that run, probably because the seal came first.
+The search passes 3,000 seeds with old and empty disks, and fails in 19 of 300 if the watermark ignores the timers.
 
 A restart across a handover still takes 16 to 19 s. The seal is then late, a late seal proves nothing about held writes, and so the successor treats
 every write that it can have lost as overdue. A late seal could be judged by the watermark too. We did not build that, because it changes which seals count as complete in the model as well.
@@ -97,3 +99,15 @@ That restart fell between two headers that each replaced every cohort. Rounds to
 The loss of half of the peers cannot end within the scenario. No fence is possible, and the directory draws cohorts from the old roster for about 30 s more. The last
 of those expires 150 s later, and its gap lasts another 130 s. Holding back draws while many check-ins are late would save about 25 s of those 310. We did not build it:
 with the default lifetimes it would save a few of 70 minutes.
+
+## Other scenarios
+
+The first three ran at once on 8 cores, with the watermark. None had a violation.
+
+| Scenario | Result |
+|---|---|
+| `quorum-loss` | Receipts resumed 36 s after the epoch's end, and lookups were complete 64.5 s later: a lease of 60 s and the gap's margin. |
+| `clean-departure`, `authority-outage` | 100% complete |
+| `write-throughput` at 0e2896c | It saturated 20 cores during the ramp, at batches of about 490 entries/s. Escalations then kept them saturated, and no lookup was complete. |
+
+In virtual time, `BenchmarkCohort` delivers receipts for 497 of 500 renewals/s over links that lose 0.5%, within 3.3 Mbit/s and in p99 4.7 s.
