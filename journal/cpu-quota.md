@@ -77,8 +77,51 @@ The figures for 4,000 omit the step's last 5 s, whose lookups finish after the l
 
 The last two rows are a trade-off. We chose the faster recovery, which also tells a seeker why it was refused.
 
+## Decision: hedges are shed first
+
+A pause of the quota outlasts a seeker's hedge delay, so servers sent the records of one lookup up to 1.5 times. The
+filter never saw those calls. A hedge for records now has the class of a new lookup.
+
+| Case | With | Without |
+|---|---|---|
+| Modelled core in virtual time, 50, 100 and 250 offered | 29.8, 31.0, 31.8 | 27.7, 27.2, 26.6, at an earlier commit |
+| Uplinks in virtual time | 34.9, 36.9, 36.1 | 31.2, 33.1, 32.1, likewise |
+| `goodput-cpu.json` from 800 offered, scaled quota, the controller below, one run each | 492, 559, 526 | 308, 464, 514 |
+
+**The machine's speed decides these scenarios.** A signature check took 60 µs at best and 105 to 128 µs in the median during the following runs,
+so a quota bought about half of its nominal work. No run had a quiet machine. The larger quotas compensate roughly.
+
+| Scenario, code of ca5cffc | Quota | Complete lookups/s at each step | From 5 s after the load | Unsaved |
+|---|---|---|---|---|
+| `goodput-cpu.json` | 0.3 | 291, 162, 189, 245; 283, 171, 98, 264; 316, 212, 437, 266 | 40, 92, 100% | 0 |
+| | 0.5 | 396, 571, 543, 572; 396, 422, 542, 556; 396, 557, 556, 577 | 100% | 0 |
+| `overload-cpu.json` | 0.4 | 144, 175, 189, 46 | at most 16% | 54 |
+| | 0.7 | 151, 300, 581, 496; 151, 299, 590, 333; 151, 300, 594, 557 | worst window 96.4, 100, 100% | 0 |
+
+**The target is missed at the nominal quotas, and in one run of three at the larger ones.** What limits it:
+
+- **Renewals.** During their wave, members and providers take 51% of the profile of `goodput-cpu.json`, before their share of the transport and the collector. In the last
+  step of `overload-cpu.json`, which is also its wave, lookups get about a fifth. Lookups have only the remainder, so a small change of speed halves them.
+- **Late rounds cost more.** From waits of about 200 ms, members fetch certificates 60 to 150 times per second instead of 4, and providers submit up to 800 times
+  instead of 90. That state persists with the filters closed, and 635a366 enters it too.
+- **The budget.** The 16 members of `goodput-cpu.json` can send about 560 samples per second, which is the peak at 0.5 cores.
+
+## Rejected controllers
+
+These are single runs, with the quota scaled continuously to the measured time of a signature check. That removed only part of the noise.
+
+| Option | Result |
+|---|---|
+| A proportional-integral controller on the logarithm of the wait, aiming at 30 ms, with deadlines of 100 and 300 ms (2cff99a) | It used 0.85 instead of 0.76 of a virtual core between bursts of rounds. With a generous quota and shed hedges, three runs of `goodput-cpu.json` stayed at 521 to 582 from 800 offered, against 466 to 522 for 635a366. At the nominal quota, two of three left 34 and 110 writes unsaved, so we reverted it. |
+| The same, aiming at 60 ms | Rounds were late: `overload-cpu.json` ended at 334 instead of 626. |
+| A longer aim for servers with few lookups | Likewise, side by side: 170 instead of 289, and failures for 25 s after the load. |
+| First calls pass the filter eight times as often as retries | 400 instead of 472 at 800 offered. |
+| A seeker remembers for 20 s that two servers were late, and hedges later | Side by side, 322 instead of 371. |
+| The kernel's filter changes only at powers of two | Attaching filters still took 1% of the profile. |
+
 ## Wrong guesses
 
+- **The filter wastes the quota, so a longer wait would fill it.** It fills it with the repairs of late rounds.
 - **A few lookups per second are never the cause.** Where 50 servers share a core, they are. Passing eight per second and server
   regardless of the wait held `goodput-cpu.json` at 43 to 105 lookups/s, and four renewals were not saved.
 - **The kernel's drop count means a full buffer.** It includes filtered datagrams, which would have made members report shed writes.

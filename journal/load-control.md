@@ -63,7 +63,11 @@ round. It now restores only a rate that a probe had confirmed. While a foreign q
 
 ![Goodput against offered load](load-control.svg)
 
-`goodput-links.json` completed 94, 92, 102 and 113 lookups/s at 1, 2, 4 and 10 times its nominal capacity, and saved every renewal
+The plot shows ca5cffc, and for two runs on links 7c20f59. Those three completed 75 to 79, 78 to 86, 78 to 88 and 83 to 98 lookups/s on a saturated machine.
+In one, rounds were late and 9,233 lookups stale; a run of 635a366 had 2,466. We did not find the cause. With the lookups' reserved
+share of the egress disabled on slow links, two runs completed 103, 112, 113, 118 and 62, 84, 108, 119. That variant's effect on waves of writes is unmeasured.
+
+Earlier, `goodput-links.json` completed 94, 92, 102 and 113 lookups/s at 1, 2, 4 and 10 times its nominal capacity, and saved every renewal
 (one run, shared machine). The estimate of 130 counts only records. The uplinks were over 90% busy, also with snapshots,
 refusals, writes and hedged copies. 60% of the lookups in the first 5 s after the overload were complete, because earlier ones were still
 retrying, and all of them afterwards. [cpu-quota.md](cpu-quota.md) has the CPU quota.

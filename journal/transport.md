@@ -33,6 +33,26 @@ our own code is the token hash, 5%. We stopped there: a large call is now about 
 endpoint that has served a call holds 7 kB, because it borrows its 71 kB receive buffer only while the socket is
 readable and starts QUIC only on first use.
 
+## Wakeups
+
+The benchmark above keeps one core busy, but most peers are idle between two datagrams. There a request costs 170 µs, mostly
+for waking threads. The figures are CPU time per call, in µs, of one process with 100 servers and one with 200 clients: four threads each, a
+call per millisecond, both variants side by side, three runs on a saturated Xeon virtual machine.
+
+| System calls | Server, 100 B | Server, 16 kB | Client, 100 B | Client, 16 kB |
+|---|---|---|---|---|
+| Through the runtime, which wakes its monitor thread | 161, 174, 176 | 213, 230, 292 | 251, 258, 261 | 271, 310, 438 |
+| **Raw** | 126, 145, 150 | 180, 181, 236 | 240, 241, 248 | 263, 274, 343 |
+
+The gain in a whole scenario was not measured, and is smaller, because pairings wake the monitor too.
+
+Starting the handler's goroutine wakes a second thread: with one thread the server took 72 and 97 µs instead of 108 and 146. The reader could run
+lookups itself, but a handler that waits for a lock would then hold up the rounds in the socket. For an estimated 0.13 ms per lookup, we did not build it.
+
+The transport cannot close the gap to the CPU targets. In `compare-saturation.json` at 1,000 lookups/s, it took about 16% of the peers' and of the
+seekers' time, a third of that in system calls, and the rest spread over many functions. In `meshwork-20k.json` with 5,000 peers, the emulator
+took about 2.5% of the peers' time besides the system calls, so we left it.
+
 ## Latency under loss
 
 `go test -v -run 'Redundancy|StreamsAreReleased' ./internal/network/transport`: sequential calls with a 25 kB response at
