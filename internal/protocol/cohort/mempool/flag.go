@@ -51,7 +51,7 @@ func (p *Pool) isOverdue(r *registration, stored *snapshot.Entry, timestamp int6
 // isTooLateForSuccessor reports whether the timers of a successor can expire after the deadline of r.
 func (p *Pool) isTooLateForSuccessor(r *registration, stored *snapshot.Entry, timestamp int64) bool {
 	deadline := p.getDeadline(r, stored, timestamp)
-	if r.log.findStartTime(getIssueTime(stored)) <= max(timestamp-minSealHoldTime, p.getDiscoveryTime()) && deadline <= timestamp+inheritedHoldTime {
+	if r.log.findStartTime(getIssueTime(stored)) <= max(timestamp-minSealHoldTime, p.getDiscoveryTime(), p.recoversAt) && deadline <= timestamp+inheritedHoldTime {
 		return true
 	}
 	if stored == nil || r.log.findRenewalStartTime(stored) == never {

@@ -17,7 +17,8 @@ func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
 			heldSince = min(heldSince, r.log.findStartTime(getIssueTime(r.stored)))
 		}
 	}
-	if heldSince <= p.recoversAt {
+	// A watermark records neither of these periods, whose writes can have waited before they arrived.
+	if heldSince <= max(p.recoversAt, p.config.MemoryLostAt+maxEscalationInterval) {
 		return lane.Watermark{}
 	}
 	return lane.Watermark{StartedAt: p.getFirstStartTime(), HeldSince: heldSince}
