@@ -36,7 +36,7 @@ func (p *Pool) ObserveSuspension(since, now int64) {
 // recurs, the seat refuses all escalations for a time, because each acknowledgement causes more calls.
 func (p *Pool) ObserveShedWrite(now int64) {
 	o := &p.overload
-	o.addLoss(p.getShedTime(now), now, now >= o.retriedAt)
+	o.addLoss(p.getShedTime(now), now, now-maxShedDelay >= o.retriedAt)
 	if now >= o.refusesUntil+stallRecoveryPeriod {
 		o.firstShedAt = now
 	}
