@@ -36,7 +36,10 @@ func listMutants() []mutant {
 			overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
 				var hasTimedOut bool
 				l.fetchRecords(context.WithValue(ctx, "hasTimedOut", &hasTimedOut), s.fetcher, missing, failures)
-				if hasTimedOut { l.query.Seed = sampling.NewSeed() }`),
+				if hasTimedOut {
+					l.query.Seed = sampling.NewSeed()
+					l.sampler = sampling.NewSampler(l.query, l.pinned.Pin.ListShardCounts())
+				}`),
 		},
 		// Seekers select servers at random. Otherwise they soon avoid the liars, and few samples are redrawn.
 		stimulus:  []overlay.Edit{overlay.PrependStatements("internal/network/request", "costModel.computeCost", "if m.length > 0 { return import0.N(time.Second) }", "math/rand/v2")},
