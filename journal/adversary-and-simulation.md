@@ -132,6 +132,8 @@ For `fifth`, 480 flood keys on 5 seats with the same delays and clocks failed in
 fell from 69 to 41 s. Backlogs drain faster since 975681f, but the cause of that gain was not isolated.
 
 At 7786b0f, 600 seeds of each profile from seed 2,001 had no violation.
+At 0623cbe, seeds 1 to 10,000 of `fifth` had none. Those of `limit` had nine late receipts, where we had estimated one:
+524, 1440, 4888, 7627, 8524, 8790, 8962 and 9546 (`availability`), and 4894 (`recovery`).
 
 ## Real sockets
 

@@ -90,3 +90,10 @@ CPU and completed 89% of its lookups.
 `BenchmarkOperations` runs 640 seats in one process, which spends about 60 ms of CPU per record. With 2,000
 submissions in flight on 3 cores it failed again. With 150 it saved 68 records per second on 4 cores and passed a
 split, but at that rate the first leases end before the import does. I stopped it at 8,000.
+
+## The leak test's noise
+
+`TestMemoryLevelsOffWithShortLivedTopics` failed once at 862 bytes per topic, against a limit of 800. We first blamed the buffers of running calls and
+took the least of 30 readings. Two of six runs on a busy machine still failed. Profiles of four batches showed no steady growth, but steps of up to 1 MB
+from the peak capacity of maps and slices and from the runtime's threads. With 3,000 topics instead of 1,000 and the same limit per topic, six runs
+gave −210 to 335 bytes, and a planted leak of 1,000 bytes failed. The test now takes 190 s instead of 105 s.

@@ -65,3 +65,13 @@ A reader who had not written it found these, each with a failing test.
 | A new overload replaced the one in which a postponed escalation had arrived. | The previous period is kept. | |
 | A write that a restart had delayed counted as new in the next seal: 3 s. | A write from the discovery period is never new, and a seal within that period is flagged. | |
 | A large change replaces a pooled short lease, whose timer remains. 900 keys left 6 of 30 slots without a complete snapshot, and 400 keys none. | None: it costs only availability. | |
+
+## A third audit
+
+Each of these had a test that failed before its fix. No reader has audited the fixes.
+
+| Problem | Chosen |
+|---|---|
+| A third of a successor started without a log and then restarted. The watermark lost the inherited deadline for 21 s. | No watermark is logged for a write from that period. |
+| A renewal that a stall had delayed flagged no seal, so the successor flagged its lapse three slots late. | A seal also covers the writes that arrived during the recovery. |
+| A shed write that was reported 3 s late started a new overload period, which discarded the backdating: 42 s. | The period continues if the write can have arrived in it. Bursts 20 s apart now prolong it, instead of 15 s. |
