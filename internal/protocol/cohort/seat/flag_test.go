@@ -74,19 +74,7 @@ func TestKeysWithTwoTicketsCannotForceFlag(t *testing.T) {
 		}
 	}
 	c.runFor(10_400)
-	flaggedCount, partialCount := 0, 0
-	for range 20 {
-		c.runFor(slotDuration)
-		if latest, _ := nodes[20].seat.View().GetLatest(); !latest.IsComplete() {
-			flaggedCount++
-		}
-		if _, isComplete := nodes[20].readTopic(); !isComplete {
-			partialCount++
-		}
-	}
-	if flaggedCount > 0 {
-		t.Errorf("of 20 slots, %d are flagged and %d have no fresh complete snapshot", flaggedCount, partialCount)
-	}
+	requireUnflaggedSlots(t, c, nodes[20], 20)
 }
 
 // Each key escalates a first record, and then submits an earlier, lapsed copy.
@@ -100,19 +88,7 @@ func TestKeysCannotForceFlagInNewCohort(t *testing.T) {
 		c.schedule(escalatesAt+3_250+int64(index%4)*250, func() { submitToNodes(nodes[:12], p.signEntry(escalatesAt-20_000, 30_000), false) })
 	}
 	c.runFor(4_400)
-	flaggedCount, partialCount := 0, 0
-	for range 16 {
-		c.runFor(slotDuration)
-		if latest, _ := nodes[20].seat.View().GetLatest(); !latest.IsComplete() {
-			flaggedCount++
-		}
-		if _, isComplete := nodes[20].readTopic(); !isComplete {
-			partialCount++
-		}
-	}
-	if flaggedCount > 0 {
-		t.Errorf("of 16 slots, %d are flagged and %d have no fresh complete snapshot", flaggedCount, partialCount)
-	}
+	requireUnflaggedSlots(t, c, nodes[20], 16)
 }
 
 // The first seal is rightly complete. A third of the second cohort restarts before its activation, and seals before the provider's next record.
@@ -147,11 +123,38 @@ func TestSealCoversWriteThatRestartDelayed(t *testing.T) {
 	startNodes(second[12:25]...)
 	c.runUntil(activatesAt + 9_000)
 	third := announceCohort(activatesAt + 15_000)
-	c.runUntil(requestedAt + 60_000)
-	var completeOffsets []int64
-	for range 15 {
+	requireFlagForMissingProvider(t, c, third[0], requestedAt, 15, 0)
+}
+
+// requireUnflaggedSlots runs slotCount slots, and fails t if the latest checkpoint of observer is flagged in any of them.
+func requireUnflaggedSlots(t *testing.T, c *cluster, observer *node, slotCount int) {
+	t.Helper()
+	flaggedCount, partialCount := 0, 0
+	for range slotCount {
 		c.runFor(slotDuration)
-		if latest, _ := third[0].seat.View().GetLatest(); latest.IsComplete() && latest.Checkpoint.RecordCount == 0 && latest.Checkpoint.Timestamp >= requestedAt+60_000 {
+		if latest, _ := observer.seat.View().GetLatest(); !latest.IsComplete() {
+			flaggedCount++
+		}
+		if _, isComplete := observer.readTopic(); !isComplete {
+			partialCount++
+		}
+	}
+	if flaggedCount > 0 {
+		t.Errorf("of %d slots, %d are flagged and %d have no fresh complete snapshot", slotCount, flaggedCount, partialCount)
+	}
+}
+
+// requireFlagForMissingProvider runs slotCount slots from 60 s after requestedAt. It fails t if observer
+// then has a complete checkpoint with only the otherRecordCount records of other providers.
+func requireFlagForMissingProvider(t *testing.T, c *cluster, observer *node, requestedAt int64, slotCount, otherRecordCount int) {
+	t.Helper()
+	owedAt := requestedAt + 60_000
+	c.runUntil(owedAt)
+	var completeOffsets []int64
+	for range slotCount {
+		c.runFor(slotDuration)
+		latest, _ := observer.seat.View().GetLatest()
+		if latest.IsComplete() && int(latest.Checkpoint.RecordCount) == otherRecordCount && latest.Checkpoint.Timestamp >= owedAt {
 			completeOffsets = append(completeOffsets, latest.Checkpoint.Timestamp-requestedAt)
 		}
 	}

@@ -30,15 +30,5 @@ func TestSecondRestartKeepsInheritedDeadline(t *testing.T) {
 	c.runUntil(activatesAt + 15_000)
 	successors[0].saveEntry(c.newEntry(1), 3_000) // A watermark is logged only with other entries.
 	startNodes(successors[12:25]...)
-	c.runUntil(requestedAt + 60_000)
-	var completeOffsets []int64
-	for range 16 {
-		c.runFor(slotDuration)
-		if latest, _ := successors[0].seat.View().GetLatest(); latest.IsComplete() && latest.Checkpoint.RecordCount == 1 && latest.Checkpoint.Timestamp >= requestedAt+60_000 {
-			completeOffsets = append(completeOffsets, latest.Checkpoint.Timestamp-requestedAt)
-		}
-	}
-	if len(completeOffsets) > 0 {
-		t.Errorf("complete checkpoints lack the provider at %v", completeOffsets)
-	}
+	requireFlagForMissingProvider(t, c, successors[0], requestedAt, 16, 1)
 }
