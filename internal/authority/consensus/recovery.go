@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// stallTimeout is the time without a block after which the engine asks for a snapshot.
+	// stallTimeout is the lateness of a block after which the engine asks for a snapshot.
 	stallTimeout = 3 * time.Second
 	// restartTimeout is the time without a block after which the engine restarts the node. CometBFT
 	// stops its consensus goroutine for good after a failed write.
@@ -40,14 +40,15 @@ const (
 
 // monitorProgress recovers the node whenever no block arrives, until ctx ends.
 func (e *Engine) monitorProgress(ctx context.Context) {
-	for progressAt := time.Now(); ; {
+	for progressAt, timeout := time.Now(), stallTimeout; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.Committed():
-			progressAt = time.Now()
+			progressAt, timeout = time.Now(), idleBlockInterval+stallTimeout
 			continue
-		case <-time.After(stallTimeout):
+		case <-time.After(timeout):
+			timeout = stallTimeout
 		}
 		err := e.installNewerSnapshot(ctx)
 		if time.Since(progressAt) > restartTimeout {

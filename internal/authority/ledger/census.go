@@ -35,11 +35,11 @@ type KeyGroup struct {
 const newKeyAge = 3_600_000
 
 // TakeCensus visits every member.
-func (l *Ledger) TakeCensus() Census {
+func (a *admissionTable) TakeCensus() Census {
 	census := Census{Versions: make(map[int]int)}
 	subnets, networks, invitations := keyGroups[netip.Prefix]{}, keyGroups[netip.Prefix]{}, keyGroups[record.PublicKey]{}
-	for _, m := range l.state.Members {
-		counts := l.countKey(m)
+	for _, m := range a.members {
+		counts := a.countKey(m)
 		if counts.RosterSize > 0 {
 			census.Versions[m.Versions.GetNewest()]++
 		}
@@ -55,16 +55,16 @@ func (l *Ledger) TakeCensus() Census {
 	return census
 }
 
-func (l *Ledger) countKey(m *member) KeyGroup {
+func (a *admissionTable) countKey(m *member) KeyGroup {
 	counts := KeyGroup{KeyCount: 1}
-	if l.state.Time-m.AdmittedAt < newKeyAge {
+	if a.block.Time-m.AdmittedAt < newKeyAge {
 		counts.NewKeyCount = 1
 	}
-	if l.findAgreedPort(m) != 0 {
+	if a.roster.findAgreedPort(m) != 0 {
 		counts.RosterSize = 1
 	}
 	for _, slot := range m.Slots {
-		if slot.ExpiresAt > l.state.Time {
+		if slot.ExpiresAt > a.block.Time {
 			counts.TicketCount++
 		}
 	}

@@ -45,17 +45,17 @@ func (c Check) markFailed(fix, format string, arguments ...any) Check {
 
 // RunChecks implements Service.
 func (l *Local) RunChecks(ctx context.Context) (*CheckReport, error) {
-	var directory directoryProbe
+	var directory authorityPings
 	var headerErr, admissionErr error
-	var probes sync.WaitGroup
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	var requests sync.WaitGroup
+	requestContext, cancel := context.WithTimeout(ctx, diagnosticTimeout)
 	defer cancel()
-	probes.Go(func() { directory = l.peer.ProbeAuthorities(probeContext) })
-	probes.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(probeContext) })
+	requests.Go(func() { directory = l.peer.PingAuthorities(requestContext) })
+	requests.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(requestContext) })
 	if l.peer.Status().Mode != node.ModeSeek {
-		probes.Go(func() { admissionErr = l.peer.CheckAdmission(probeContext) })
+		requests.Go(func() { admissionErr = l.peer.CheckAdmission(requestContext) })
 	}
-	probes.Wait()
+	requests.Wait()
 
 	hasHeader := headerErr == nil
 	clock, cohorts := l.checkClock(ctx, hasHeader), l.checkCohorts(ctx, hasHeader)

@@ -9,8 +9,8 @@ import (
 	"example.com/cohortnet/internal/node/health"
 )
 
-// probeTimeout bounds each network request of a diagnostic operation.
-const probeTimeout = 5 * time.Second
+// diagnosticTimeout bounds each network request of a diagnostic operation.
+const diagnosticTimeout = 5 * time.Second
 
 // CohortList holds all cohorts of the active generation, in index order.
 type CohortList struct {
@@ -26,6 +26,8 @@ type Cohort struct {
 	SignerCount     int    `json:"signer_count"`
 	RecordCount     uint32 `json:"record_count"`
 	AgeMilliseconds int64  `json:"age_ms"`
+
+	certifiedAt int64
 }
 
 // ListCohorts implements Service.
@@ -35,16 +37,20 @@ func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
 		return nil, err
 	}
 	cohorts := make([]Cohort, header.Layout.CohortCount)
-	var probes sync.WaitGroup
+	var requests sync.WaitGroup
 	for index := range cohorts {
-		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, len(cohorts)) })
+		requests.Go(func() { cohorts[index] = l.describeCohort(ctx, index, len(cohorts)) })
 	}
-	probes.Wait()
+	requests.Wait()
+	// The slowest lookup can have taken seconds.
+	for index := range cohorts {
+		cohorts[index].AgeMilliseconds = computeAge(cohorts[index].certifiedAt, l.peer.Now())
+	}
 	return &CohortList{Cohorts: cohorts}, nil
 }
 
 func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, diagnosticTimeout)
 	defer cancel()
 	header, err := l.peer.Resolver().ResolveActiveHeader(ctx)
 	if err != nil {
@@ -53,19 +59,19 @@ func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
 	return header, nil
 }
 
-func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort {
-	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, health.GetProbeTopic(index, cohortCount))
+func (l *Local) describeCohort(ctx context.Context, index, cohortCount int) Cohort {
+	result, err := l.peer.DiagnosticSeeker().DescribeTopic(ctx, health.GetCheckTopic(index, cohortCount))
 	if err != nil {
 		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error()}
 	}
 	certificate := &result.Pin.Proof.Certificate
 	cohort := Cohort{
-		Index:           index,
-		Status:          Status(result.Status),
-		Size:            result.Pin.CountSeats(),
-		SignerCount:     certificate.Multisignature.Signers.Count(),
-		RecordCount:     certificate.Checkpoint.RecordCount,
-		AgeMilliseconds: computeAge(certificate.Checkpoint.Timestamp, l.peer.Now()),
+		Index:       index,
+		Status:      Status(result.Status),
+		Size:        result.Pin.CountSeats(),
+		SignerCount: certificate.Multisignature.Signers.Count(),
+		RecordCount: certificate.Checkpoint.RecordCount,
+		certifiedAt: certificate.Checkpoint.Timestamp,
 	}
 	if len(result.Faults) > 0 {
 		cohort.Reason = result.Faults[0].Detail

@@ -8,7 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/spelling"
+	"example.com/cohortnet/internal/format/spelling"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -29,7 +29,7 @@ func NewLocal(p *node.Peer) *Local {
 }
 
 // List implements Service.
-func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Result, error) {
+func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*LookupResponse, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Resul
 }
 
 // FindProvider implements Service.
-func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*Result, error) {
+func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*LookupResponse, error) {
 	id, topicErr := record.NewTopicID(topic)
 	key, keyErr := record.ParsePublicKey(providerID)
 	if err := errors.Join(topicErr, keyErr); err != nil {
@@ -94,7 +94,7 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 		warnings := spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 		for event := range l.peer.Seeker().Watch(ctx, id, filter) {
 			converted := newEvent(event)
-			converted.Warnings = warnings
+			converted.Time, converted.Warnings = convertTime(l.peer.Now().UnixMilli()), warnings
 			warnings = nil
 			if !yield(converted, nil) {
 				return
@@ -105,11 +105,11 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 }
 
 // completeLookup converts the result of a lookup, and remembers the name of a topic that has providers.
-func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *Result {
+func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *LookupResponse {
 	if source.Population > 0 {
 		l.AddTopicName(topic)
 	}
-	result := newResult(source, l.peer.Now())
+	result := newLookupResponse(source, l.peer.Now())
 	result.Warnings = spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 	return result
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 func newAuthorityStatusCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newAuthorityStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		overview, err := authority.LoadOverview(dataDirectory)
 		if err == nil {
-			err = output.writeResult(command, overview, func(text *textBuilder) { formatOverview(text, overview) })
+			err = output.writeResult(command, overview, func(text *terminal.Text) { formatOverview(text, overview) })
 		}
 		if err == nil && overview.Problem != "" {
 			return errors.New(overview.Problem)
@@ -38,22 +39,22 @@ func newAuthorityStatusCommand() *cobra.Command {
 	return command
 }
 
-func formatOverview(text *textBuilder, o *authority.Overview) {
-	text.addRow("Key:", o.Key)
-	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
-	text.addRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
-	text.addRow("Protocol version:", o.ProtocolVersion)
+func formatOverview(text *terminal.Text, o *authority.Overview) {
+	text.AddRow("Key:", o.Key)
+	text.AddRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
+	text.AddRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
+	text.AddRow("Protocol version:", o.ProtocolVersion)
 	if o.Generation == 0 {
-		text.addRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
+		text.AddRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
 	} else {
-		text.addRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
+		text.AddRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
 	}
 	if excess := o.BannedProviderCount - epoch.MaxBannedKeyCount; excess > 0 {
-		text.addRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
+		text.AddRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
 	}
 	addHeading(text, "AUTHORITY", "ADDRESS")
 	for _, member := range o.Authorities {
-		text.addRow(member.Key, ledger.FormatAddress(member))
+		text.AddRow(member.Key, ledger.FormatAddress(member))
 	}
 	formatParameters(text, &o.Parameters)
 	formatCensus(text, &o.Census)
@@ -62,36 +63,36 @@ func formatOverview(text *textBuilder, o *authority.Overview) {
 		addHeading(text, "PENDING CHANGE", "VOTES", "OBJECTION")
 	}
 	for _, pending := range o.PendingApprovals {
-		text.addRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
+		text.AddRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
 	}
 }
 
-func addHeading(text *textBuilder, cells ...any) {
-	text.addRow()
-	text.addRow(cells...)
+func addHeading(text *terminal.Text, cells ...any) {
+	text.AddRow()
+	text.AddRow(cells...)
 }
 
-func formatParameters(text *textBuilder, parameters *epoch.Parameters) {
+func formatParameters(text *terminal.Text, parameters *epoch.Parameters) {
 	var values map[string]json.RawMessage
 	encoded, _ := json.Marshal(parameters) // integers and booleans always convert
 	_ = json.Unmarshal(encoded, &values)
 	addHeading(text, "PARAMETER", "VALUE")
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		text.addRow(name, string(values[name]))
+		text.AddRow(name, string(values[name]))
 	}
 }
 
-func formatCensus(text *textBuilder, census *ledger.Census) {
+func formatCensus(text *terminal.Text, census *ledger.Census) {
 	addHeading(text, "NEWEST VERSION", "ROSTER")
 	for _, version := range slices.Sorted(maps.Keys(census.Versions)) {
-		text.addRow(version, census.Versions[version])
+		text.AddRow(version, census.Versions[version])
 	}
 	addGroups := func(heading string, groups []ledger.KeyGroup) {
 		if len(groups) > 0 {
 			addHeading(text, heading, "KEYS", "NEW IN 1 H", "ROSTER", "TICKETS")
 		}
 		for _, group := range groups {
-			text.addRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
+			text.AddRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
 		}
 	}
 	addGroups("NETWORK", census.Networks)
@@ -99,17 +100,17 @@ func formatCensus(text *textBuilder, census *ledger.Census) {
 	addGroups("INVITATION", census.Invitations)
 }
 
-func formatBans(text *textBuilder, policy *ledger.Policy) {
+func formatBans(text *terminal.Text, policy *ledger.Policy) {
 	if len(policy.BannedKeys)+len(policy.BannedSubnets)+len(policy.RevokedInvitations) == 0 {
 		return
 	}
 	addHeading(text, "BANNED", "ID")
 	for _, subnet := range policy.BannedSubnets {
-		text.addRow("subnet", subnet)
+		text.AddRow("subnet", subnet)
 	}
 	addKeys := func(kind string, keys map[record.PublicKey]bool) {
 		for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
-			text.addRow(kind, key)
+			text.AddRow(kind, key)
 		}
 	}
 	addKeys("key", policy.BannedKeys)

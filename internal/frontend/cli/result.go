@@ -8,23 +8,24 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/terminal"
 )
 
-func formatProviders(text *textBuilder, providers []api.Provider) {
+func formatProviders(text *terminal.Text, providers []api.Provider) {
 	if len(providers) == 0 {
 		return
 	}
-	text.addRow("PROVIDER", "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
+	text.AddRow("PROVIDER", "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
 	for _, provider := range providers {
-		text.addRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
+		text.AddRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
 			formatTime(provider.ExpiresAt), formatList(provider.Addresses), formatList(provider.Tags))
 	}
-	text.addRow()
+	text.AddRow()
 }
 
-func formatResult(text *textBuilder, result *api.Result) {
+func formatResult(text *terminal.Text, result *api.LookupResponse) {
 	formatProviders(text, result.Providers)
-	text.addLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
+	text.AddLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
 }
 
 func formatSnapshot(topic *api.Topic) string {

@@ -23,10 +23,10 @@ func (e *Endpoint) OpenStalledStream(ctx context.Context, to netip.AddrPort) (io
 	return stream, err
 }
 
-// IsProbe reports whether datagram is a probe or its echo.
-func IsProbe(datagram []byte) bool {
+// IsPing reports whether datagram is a ping or its echo.
+func IsPing(datagram []byte) bool {
 	p, ok := decodePacket(datagram)
-	return ok && p.kind >= kindProbe
+	return ok && p.kind >= kindPing
 }
 
 // SetConnectionCapacity lowers the limit on outbound QUIC connections before the first call.

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // quicQueueLength bounds the datagrams between the read loop and quic-go.
@@ -25,7 +27,7 @@ type quicPacketConn struct {
 	closed    chan struct{}
 
 	mutex sync.Mutex
-	peers rotatingCache[netip.AddrPort, quicPeer]
+	peers *simplelru.LRU[netip.AddrPort, quicPeer]
 }
 
 // quicPeer determines how the packets to one remote socket are sent.
@@ -38,7 +40,7 @@ type quicPeer struct {
 
 func newQUICPacketConn(scheduler *scheduler) *quicPacketConn {
 	conn := &quicPacketConn{scheduler: scheduler, queue: make(chan *queuedDatagram, quicQueueLength), closed: make(chan struct{})}
-	conn.peers.costLimit = maxInboundConnections + maxOutboundConnections
+	conn.peers = newCache[netip.AddrPort, quicPeer](2*(maxInboundConnections+maxOutboundConnections), nil)
 	return conn
 }
 
@@ -52,9 +54,9 @@ func (c *quicPacketConn) setClass(remote netip.AddrPort, class Class) {
 func (c *quicPacketConn) updatePeer(remote netip.AddrPort, update func(*quicPeer)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	peer, _ := c.peers.getValue(remote)
+	peer, _ := c.peers.Get(remote)
 	update(&peer)
-	c.peers.setValue(remote, peer, 1)
+	c.peers.Add(remote, peer)
 }
 
 func (c *quicPacketConn) enqueueDatagram(datagram []byte, from Route) {
@@ -83,7 +85,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 func (c *quicPacketConn) WriteTo(datagram []byte, to net.Addr) (int, error) {
 	remote := ConvertAddress(to)
 	c.mutex.Lock()
-	peer, _ := c.peers.getValue(remote)
+	peer, _ := c.peers.Get(remote)
 	c.mutex.Unlock()
 	err := c.scheduler.sendEntry(&outgoing{quicPacket: datagram, to: Route{remote, peer.local}, class: peer.class, isUnvalidated: !peer.hasStream})
 	if errors.Is(err, ErrOverloaded) { // An error would close the connection.

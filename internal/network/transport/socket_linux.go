@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,22 +25,29 @@ type offloadConn struct {
 	*net.UDPConn
 	rawConn        syscall.RawConn
 	gsoUnsupported atomic.Bool
-	hasFiltered    atomic.Bool
 	overflows      overflowMonitor
+
+	sendMutex    sync.Mutex
+	sendCallback func(descriptor uintptr) // Sends c.unsent. It is allocated once.
+	unsent       unsentMessage
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
 	isGROEnabled    bool
-	bufferSize      int
 	control         [maxControlSize]byte
 	batch           receivedBatch
+}
+
+type unsentMessage struct {
+	data, control []byte
+	to            socketAddress
+	errno         unix.Errno
 }
 
 type receivedBatch struct {
 	buffer            *scratchBuffer
 	size, controlSize int
 	from              socketAddress
-	hasBufferSpace    bool
 	errno             unix.Errno
 }
 
@@ -55,6 +63,9 @@ func newOffloadConn(conn *net.UDPConn) BatchConn {
 	}
 	c := &offloadConn{UDPConn: conn, rawConn: rawConn}
 	c.receiveCallback = c.receiveBatch
+	c.sendCallback = func(descriptor uintptr) {
+		_, _, c.unsent.errno = transferMessage(unix.SYS_SENDMSG, descriptor, &c.unsent.to, c.unsent.data, c.unsent.control)
+	}
 	return c
 }
 
@@ -88,12 +99,14 @@ func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Rout
 }
 
 func (c *offloadConn) sendMessage(data, control []byte, to netip.AddrPort) error {
-	errno := unix.EAGAIN
+	c.sendMutex.Lock()
+	c.unsent = unsentMessage{data, control, encodeSocketAddress(to), unix.EAGAIN}
 	if to.Addr().Zone() == "" {
-		_ = c.rawConn.Control(func(descriptor uintptr) {
-			_, _, errno = transferMessage(unix.SYS_SENDMSG, descriptor, new(encodeSocketAddress(to)), data, control)
-		})
+		_ = c.rawConn.Control(c.sendCallback) // A failure leaves EAGAIN.
 	}
+	errno := c.unsent.errno
+	c.unsent = unsentMessage{}
+	c.sendMutex.Unlock()
 	if errno == 0 {
 		return nil
 	}
@@ -115,7 +128,7 @@ func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	now := time.Now()
 	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: now}
 	metadata.decodeControl(c.control[:batch.controlSize])
-	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount, batch.hasBufferSpace})
+	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount})
 	from := Route{Remote: decodeSocketAddress(&batch.from), Local: metadata.localAddress}
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
 		deliver(datagram, from, metadata.arrivedAt)
@@ -136,7 +149,6 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 		scratchBuffers.Put(batch.buffer)
 		return false
 	}
-	batch.hasBufferSpace = c.hasBufferSpace(int(descriptor))
 	c.batch = batch
 	return true
 }

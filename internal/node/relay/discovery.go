@@ -44,24 +44,24 @@ func (b *Bridge) Run(ctx context.Context) {
 func (b *Bridge) discoverRelays(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	cohort, err := b.config.ResolveCohort(ctx)
+	_, cohort, err := b.config.ResolveCohort(ctx)
 	if err != nil {
 		return // the next discovery retries
 	}
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
-	var probes sync.WaitGroup
+	var pings sync.WaitGroup
 	for _, seatIndex := range rand.Perm(len(cohort.Members))[:min(len(cohort.Members), maxMemberRelayCount)] {
-		probes.Go(func() {
-			if address, err := b.probeMember(ctx, &cohort.Members[seatIndex]); err == nil {
+		pings.Go(func() {
+			if address, err := b.pingMember(ctx, &cohort.Members[seatIndex]); err == nil {
 				b.routes.addMemberRelay(*address)
 			}
 		})
 	}
-	probes.Wait()
+	pings.Wait()
 }
 
-// probeMember returns the relay address of member, once a peer has answered there.
-func (b *Bridge) probeMember(ctx context.Context, member *epoch.Member) (*netip.AddrPort, error) {
+// pingMember returns the relay address of member, once a peer has answered there.
+func (b *Bridge) pingMember(ctx context.Context, member *epoch.Member) (*netip.AddrPort, error) {
 	frame, err := b.callMember(ctx, member, rpc.GetRelayAddress.EncodeRequest(b.client, &rpc.Empty{}))
 	if err != nil {
 		return nil, err

@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/rpc"
 )
 
 var (
 	// ErrInvalidReceipt reports a receipt that no honest seat sends.
 	ErrInvalidReceipt = errors.New("invalid receipt")
+	// ErrOverloaded is what the driver wraps around a call's error if the recipient is busy.
+	ErrOverloaded = errors.New("seat is busy")
+	// ErrUnavailable is the same for a recipient that has no such seat.
+	ErrUnavailable = errors.New("seat is not running")
 
 	errNoReceipt   = errors.New("no coordinator returned a receipt")
 	errCohortEnded = errors.New("the cohort has been replaced")
@@ -37,7 +41,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 		return nil
 	}
 	if err == nil && response.ActiveGeneration > call.owner.id.Generation {
-		r.owners.recordInformedSeat(call)
+		r.owners.recordInformedSeat(call, response.Certificate)
 	}
 	if err == nil {
 		err = r.checkResponse(call, response)
@@ -51,7 +55,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 		r.status.Err = err
 	}
 	// The seats of a retired cohort have forgotten it, and so cannot name its successor.
-	r.hasHeaderHint = r.hasHeaderHint || errors.Is(err, rpc.ErrUnavailable) && !call.Request.IsEscalated
+	r.hasHeaderHint = r.hasHeaderHint || errors.Is(err, ErrUnavailable) && !call.Request.IsEscalated
 	return err
 }
 
@@ -62,14 +66,19 @@ func (w *write) recordOutcome(call Call, response *message.SubmitResponse, err e
 		if call.Request.IsEscalated && call.owner.id == e.owner.id && isCurrent && isAnswered {
 			e.recordAck(call.seatIndex, response.ActiveGeneration > e.owner.id.Generation)
 		}
+		if call.Request.IsEscalated && call.owner.id == e.owner.id && errors.Is(err, ErrOverloaded) {
+			e.refusalExcess++
+		}
 	}
-	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)
+	if isAnswered {
+		w.waivers.addCertificate(response.Certificate)
+	}
 	switch s := w.submission; {
-	case s == nil || call.Request.IsEscalated || !s.isOriginOf(call):
+	case s == nil || call.Request.IsEscalated || call.seatIndex >= len(s.seatIndexes) || !s.isOriginOf(call):
 	case errors.Is(err, snapshot.ErrProvisional):
 		s.retryCount = 0
-	case hasFailed:
-		s.replaceCall()
+	case isAnswered && isWaiver(response.Certificate):
+		s.retryCount = max(s.retryCount, backlogRetryCount)
 	case errors.Is(err, errNoReceipt) && s.responder == nil && (!s.isBacklogged() || response.AckCount >= s.owner.cohort.Keys.QuorumSize()):
 		s.responder = &call.seatIndex
 	}
@@ -82,7 +91,7 @@ func (r *Registration) checkResponse(call Call, response *message.SubmitResponse
 	case response.ActiveGeneration > r.config.Directory.GetLatestHeader().Generation:
 		r.hasHeaderHint = true
 		return errCohortEnded
-	case call.Request.IsEscalated:
+	case call.Request.IsEscalated || call.seatIndex >= epoch.CoordinatorCount:
 		return nil
 	}
 	r.owners.applyCertificate(call.owner, response.Certificate)
@@ -150,7 +159,7 @@ func (r *Registration) finishRequestedWrite(saved record.Record) {
 	switch {
 	case !r.requested.isSigned() || !r.requested.entry.Record.Supersedes(saved):
 		r.requested = nil
-	case r.queued != nil:
+	case r.queued != nil && !r.queued.sample.HasSameContent(saved):
 		r.renewal = r.requested
 		r.requested = nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -25,7 +26,10 @@ type coalition struct {
 	attackers map[epoch.CohortID]*attack.Attacker
 	keys      []admittedKey
 	// observedWrites holds the writes of honest providers, which the coalition replays.
-	observedWrites []snapshot.Registration
+	observedWrites   []snapshot.Registration
+	requestedWaivers map[merkle.Hash]*requestedWaiver
+	// waivers holds the latest certified one of each cohort.
+	waivers map[epoch.CohortID]*snapshot.Certificate
 }
 
 type admittedKey struct {
@@ -35,7 +39,10 @@ type admittedKey struct {
 }
 
 func newCoalition(s *simulation) *coalition {
-	c := &coalition{simulation: s, attackers: map[epoch.CohortID]*attack.Attacker{}}
+	c := &coalition{
+		simulation: s, attackers: map[epoch.CohortID]*attack.Attacker{},
+		requestedWaivers: map[merkle.Hash]*requestedWaiver{}, waivers: map[epoch.CohortID]*snapshot.Certificate{},
+	}
 	for index := range attackerKeyCount {
 		key, topic := fixture.DeriveKey("attacker", index), s.topics[index%len(s.topics)]
 		history := s.monitor.addHistory(fmt.Sprint("attacker=", index), key, topic)
@@ -62,6 +69,9 @@ func (c *coalition) addCohort(target *cohort) {
 	})
 	attacker.Tactics = c.plan.Strategy.Tactics
 	c.attackers[target.id] = attacker
+	if c.plan.UsesWaivers {
+		c.requestWaivers(target)
+	}
 }
 
 func (c *coalition) observeWrite(write snapshot.Registration) {

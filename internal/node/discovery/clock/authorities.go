@@ -43,7 +43,7 @@ func (c *Clock) queryAuthorities(ctx context.Context) error {
 			answerCount++
 			c.addAuthorityReading(*r)
 		}
-		if c.IsSynchronized() {
+		if c.hasMeasurement(renewalAge) {
 			return nil
 		}
 	}

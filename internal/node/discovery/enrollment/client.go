@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
@@ -51,11 +52,12 @@ type Client struct {
 	config Config
 	header atomic.Pointer[epoch.Header] // the latest, or nil
 
-	mutex        sync.Mutex
-	template     message.CheckInRequest // the fields common to all requests
-	authorities  epoch.AuthoritySet
-	replacements []epoch.Replacement
-	sessions     []*session // by authority index
+	mutex         sync.Mutex
+	template      message.CheckInRequest // the fields common to all requests
+	authorities   epoch.AuthoritySet
+	replacements  []epoch.Replacement
+	sessions      []*session // by authority index
+	nextCheckInAt time.Time
 	// configuration ends when sessions or puzzle_bits changes.
 	configuration    context.Context
 	endConfiguration context.CancelFunc

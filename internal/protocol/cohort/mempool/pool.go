@@ -1,9 +1,8 @@
 // Package mempool holds the writes that a seat has received and its cohort has not yet saved.
 //
-// It has three jobs. It orders a coordinator's batches, so that no flood displaces a renewal. It
-// offers the coordinators the writes that providers escalated to a member. And it decides the
-// member's flag: a checkpoint is incomplete if it lacks an escalated write past that write's deadline.
-// A provider escalates to a quorum, so each complete certificate has an honest signer that holds the write.
+// It orders a coordinator's batches, so that no flood displaces a renewal. It holds the writes that providers
+// escalate to a member, reports them to the member's overdue.Tracker, and offers them to the coordinators.
+// While the cohort is congested, it refuses escalations instead.
 //
 // The package performs no I/O and checks no signature. Times are Unix milliseconds, and equal
 // inputs give equal outputs.
@@ -11,30 +10,22 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
-const (
-	// maxPoolLength bounds the bytes of pooled entries. The tickets of one cohort allow under a third
-	// of it. Writes that are not due can fill half. Due renewals are exempt: the state bounds them.
-	maxPoolLength = 32 << 20
-	// maxClockDifference is how far, in ms, an honest provider's clock can be ahead of a member's.
-	maxClockDifference = 2 * epoch.ClockAllowance
-	// lockDelay is how long, in ms, after the timestamp of a certified checkpoint the members' locks can
-	// still admit a smaller vector: the signing window and their clock errors.
-	lockDelay = 3_000 + maxClockDifference
-)
+// maxPoolLength bounds the bytes of pooled entries. The tickets of one cohort allow under a third
+// of it. Writes that are not due can fill half. Due renewals are exempt: the state bounds them.
+const maxPoolLength = 32 << 20
 
 // Errors of Pool.Add. A later retry can succeed.
 var (
@@ -44,10 +35,7 @@ var (
 
 // State is an immutable set of stored entries.
 type State interface {
-	// Find returns the stored entry, live or not, that has the topic and provider of r.
-	Find(r record.Record) (snapshot.Entry, bool)
-	// Entries yields every stored entry.
-	Entries() iter.Seq[snapshot.Entry]
+	overdue.State
 	// MeasureEntry returns the bytes that entry takes in a message for a holder of this state.
 	MeasureEntry(entry snapshot.Entry) int
 }
@@ -56,64 +44,40 @@ type State interface {
 type Source int
 
 const (
-	// Submitted is from a provider to a coordinator.
+	// Submitted is from a provider or another seat to a coordinator.
 	Submitted Source = iota
 	// Escalated is from a provider that lacks a receipt to any member.
 	Escalated
-	// Forwarded is from another seat to a coordinator.
-	Forwarded
 )
 
 // Config describes the seat that owns a Pool.
 type Config struct {
-	Parameters *epoch.Parameters
-	SeatIndex  int
+	overdue.Config
+	SeatIndex int
 	// CoordinatorCount is at most epoch.CoordinatorCount.
 	CoordinatorCount int
 	// Seed must be unknown to other peers.
 	Seed uint64
-	// StartedAt is when the seat began to accept writes, and ActivatesAt is when its cohort activates.
-	StartedAt, ActivatesAt int64
-	// IsRestart is set if the seat may have held writes before StartedAt.
-	IsRestart bool
-	// Watermark is any result of ComputeWatermark before that restart.
-	Watermark lane.Watermark
-	// MemoryLostAt, unless it is 0, is when a successor's seat that has never voted can have lost the writes that it held.
-	MemoryLostAt int64
-	// IsBatched reports whether the cohort saved a record that no complete seal of a predecessor holds. The pool
-	// calls it only shortly after ActivatesAt. If it is nil, all records count as inherited.
-	IsBatched func(record.Record) bool
 }
 
 // Pool is the mempool of one seat. It is not safe for concurrent use.
 type Pool struct {
+	// Flag decides the seat's flag. The pool passes it every escalation, refusal, checkpoint and ban.
+	Flag *overdue.Tracker
+
 	config        Config
 	random        *rand.Rand
-	registrations map[registrationKey]*registration
-	// length is the bytes of the pooled writes, and pooledCount the number of registrations that have one.
-	length, pooledCount int
-	// postponed is ordered by arrival.
-	postponed []Postponed
+	registrations map[overdue.Key]*registration
+	// length is the bytes of the pooled writes.
+	length int
+	// fingerprints has those of the pooled writes, and of the writes that the latest checkpoint saved.
+	fingerprints map[message.Fingerprint]bool
 
-	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. Only such
-	// a state can end a timer: a certified batch may stay outside every later vector.
+	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. It is nil at first.
 	state       State
 	certifiedAt int64
-	// getFirstLapse caches findFirstLapse for state.
-	getFirstLapse func() int64
-	// recoversAt ends a period in which the seat cannot know which providers are waiting.
-	recoversAt int64
-	// importedAt is the latest timestamp whose state can lack inherited records.
-	importedAt int64
-	// lastStall is the latest period of MinStallDuration or more without a certificate.
-	lastStall        stall
-	drain            drain
-	overload         overload
-	hasInheritedFlag bool
-	// announcedAt is when the seat learned of its successors, and sealsAt is their first slot. Until then both are math.MaxInt64.
-	announcedAt, sealsAt int64
-	forwarder            forwarder
-	received             receivedSet
+	congestion  congestion
+	forwarder   forwarder
 }
 
 // New returns an empty pool.
@@ -121,37 +85,29 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config:        config,
 		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
-		registrations: map[registrationKey]*registration{},
-		state:         emptyState{},
+		registrations: map[overdue.Key]*registration{},
+		fingerprints:  map[message.Fingerprint]bool{},
 		certifiedAt:   config.ActivatesAt,
-		getFirstLapse: func() int64 { return math.MaxInt64 },
-		importedAt:    max(config.StartedAt, config.ActivatesAt),
-		announcedAt:   math.MaxInt64,
-		sealsAt:       math.MaxInt64,
+		Flag:          overdue.New(config.Config),
 	}
 	p.forwarder = newForwarder(config, p.random)
-	if config.IsRestart {
-		p.accountForRestart()
-	}
 	return p
 }
 
 // Len returns the number of (topic, provider) pairs that have a pooled write.
-func (p *Pool) Len() int { return p.pooledCount }
+func (p *Pool) Len() int { return len(p.registrations) }
 
 // Contains reports whether the pool holds entry, whose signatures are therefore valid.
 func (p *Pool) Contains(entry snapshot.Entry) bool {
-	r := p.registrations[getRegistrationKey(entry.Record)]
+	r := p.registrations[overdue.GetKey(entry.Record)]
 	return r != nil && slices.ContainsFunc(r.writes[:], func(w *write) bool { return w != nil && w.Equals(entry) })
 }
 
 // FindByTicket returns a pooled entry with the topic, the provider and the ticket of entry, or the zero value.
 func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
-	if r := p.registrations[getRegistrationKey(entry.Record)]; r != nil {
-		for _, w := range r.writes {
-			if w != nil && bytes.Equal(w.Ticket, entry.Ticket) {
-				return w.Entry
-			}
+	for w := range p.registrations[overdue.GetKey(entry.Record)].iterateWrites {
+		if bytes.Equal(w.Ticket, entry.Ticket) {
+			return w.Entry
 		}
 	}
 	return snapshot.Entry{}
@@ -160,16 +116,8 @@ func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
 // Add pools entry, which must belong to the cohort, and be valid if NeedsVerification. It ignores an entry that is
 // saved or obsolete. A seat that is no coordinator keeps only escalated leases.
 func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
-	err := p.addEntry(now, entry, source)
-	if err == nil {
-		p.MarkReceived(now, entry)
-	}
-	return err
-}
-
-func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
-	if err := checkIssueTime(entry.Record, now); err != nil {
-		return err
+	if lead := entry.Record.IssuedAt() - now; lead > epoch.MaxClockDifference {
+		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, epoch.MaxClockDifference)
 	}
 	r, w := p.prepareWrite(now, entry, source)
 	if w == nil {
@@ -178,34 +126,40 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
 		if w.isHeld() {
-			p.extendRecovery(now + maxEscalationInterval)
+			p.Flag.RecordLoss(now, now)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
 	if w.isHeld() {
-		p.startTimer(r, w)
+		p.Flag.StartTimer(now, entry, r.stored)
+		p.forwarder.hasHeldWrites = true
 	}
 	p.countWrites(r, -1)
+	if p.isCoordinator() {
+		w.fingerprints = []message.Fingerprint{message.ComputeFingerprint(entry)}
+	}
 	r.putWrite(w)
 	p.countWrites(r, 1)
-	p.registrations[getRegistrationKey(entry.Record)] = r
-	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
+	p.registrations[overdue.GetKey(entry.Record)] = r
 	return nil
 }
 
-// countWrites adds the writes of r, multiplied by sign, to the pool's totals.
+// countWrites adds the writes of r to the pool's length and fingerprints if sign is 1, and removes them if it is -1.
 func (p *Pool) countWrites(r *registration, sign int) {
-	if length := r.getLength(); length > 0 {
-		p.length += sign * length
-		p.pooledCount += sign
+	for w := range r.iterateWrites {
+		p.length += sign * (len(w.Record.Bytes()) + len(w.Ticket))
+		p.markFingerprints(w, sign > 0)
 	}
 }
 
-func checkIssueTime(r record.Record, now int64) error {
-	if lead := r.IssuedAt() - now; lead > maxClockDifference {
-		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
+func (p *Pool) markFingerprints(w *write, isKnown bool) {
+	for _, fingerprint := range w.fingerprints {
+		if isKnown {
+			p.fingerprints[fingerprint] = true
+		} else {
+			delete(p.fingerprints, fingerprint)
+		}
 	}
-	return nil
 }
 
 // NeedsVerification reports whether Add would pool entry, and the pool does not hold it yet.
@@ -216,28 +170,21 @@ func (p *Pool) NeedsVerification(now int64, entry snapshot.Entry, source Source)
 
 // prepareWrite returns entry as a write with its registration, or nil if the seat ignores it.
 func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*registration, *write) {
-	r := p.registrations[getRegistrationKey(entry.Record)]
-	if r == nil {
-		r = &registration{stored: findEntry(p.state, entry.Record)}
+	r := cmp.Or(p.registrations[overdue.GetKey(entry.Record)], &registration{})
+	if r.stored == nil && p.state != nil {
+		r.stored = p.state.Find(entry.Record)
 	}
-	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
-		return nil, nil
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now, earliestStart: entry.Record.IssuedAt(), obsoleteAt: entry.Record.ExpiresAt()}
+	if w.kind, w.isDue = classifyWrite(entry, r.stored); w.kind == kindWithdrawal {
+		w.obsoleteAt = entry.Record.IssuedAt() + p.config.Parameters.MaxLease // Every lease that it ends has then expired.
 	}
-	w := p.newWrite(now, entry, r, source)
-	if !w.isHeld() && !p.isCoordinator() {
+	if source == Escalated && p.Flag.NeedsTimer(now, entry.Record) {
+		w.heldAt = now
+	}
+	if overdue.IsCovered(entry.Record, r.stored) || now >= w.obsoleteAt || !w.isHeld() && !p.isCoordinator() {
 		return nil, nil
 	}
 	return r, w
-}
-
-func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
-	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
-	w.kind, w.isDue = classifyWrite(entry, r.stored)
-	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
-	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge()+MaxPassDuration {
-		w.heldAt = p.overload.getTimerStart(now)
-	}
-	return w
 }
 
 func (p *Pool) hasCapacity(w *write) bool {
@@ -249,8 +196,9 @@ func (p *Pool) hasCapacity(w *write) bool {
 
 // RemoveProviders drops the writes of the keys that isBanned selects. No coordinator would save them.
 func (p *Pool) RemoveProviders(isBanned func(record.PublicKey) bool) {
+	p.Flag.RemoveProviders(isBanned)
 	for key, r := range p.registrations {
-		if isBanned(key.provider) {
+		if isBanned(key.Provider) {
 			p.countWrites(r, -1)
 			delete(p.registrations, key)
 		}
@@ -263,40 +211,36 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	if timestamp < p.certifiedAt {
 		return
 	}
-	changedAt := p.getChangeTime()
-	p.updateStall(now, state, timestamp)
+	p.observeStall(now)
+	p.Flag.ObserveCheckpoint(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
-	p.getFirstLapse = sync.OnceValue(func() int64 { return p.findFirstLapse(state, timestamp) })
-	p.received.rotateGenerations(now)
+	clear(p.fingerprints)
 	for key, r := range p.registrations {
 		p.countWrites(r, -1)
-		p.refreshRegistration(now, r, changedAt)
+		p.refreshRegistration(now, r)
 		p.countWrites(r, 1)
-		p.expireLog(r)
-		if r.log == nil && r.getLength() == 0 {
+		if cmp.Or(r.writes[:]...) == nil {
 			delete(p.registrations, key)
 		}
 	}
 }
 
 // refreshRegistration classifies the writes of r against p.state, and drops those that need no saving.
-func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) {
-	stored := findEntry(p.state, r.getAnyRecord())
-	isReplaced := stored != nil && !isCovered(stored.Record, r.stored)
+func (p *Pool) refreshRegistration(now int64, r *registration) {
+	stored := p.state.Find(cmp.Or(r.writes[:]...).Record)
+	isReplaced := stored != nil && !overdue.IsCovered(stored.Record, r.stored)
 	if isReplaced {
-		if r.log != nil {
-			r.log.overdueIssuedAt = p.findOverdueIssueTime(r, p.certifiedAt)
-		}
-		if r.isChangedBy(stored) {
-			r.changedAt = changedAt
-		}
 		r.stored = stored
 	}
 	writes := r.writes
 	clear(r.writes[:])
 	for _, w := range writes {
-		if w == nil || isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
+		if w == nil || now >= w.obsoleteAt {
+			continue
+		}
+		if overdue.IsCovered(w.Record, r.stored) {
+			p.markFingerprints(w, true) // Offers that preceded the checkpoint are still in flight.
 			continue
 		}
 		wasDue := w.isDue
@@ -307,7 +251,6 @@ func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) 
 		}
 		// The receipt for an earlier copy ends the provider's write. Saving the later ones would double a backlog.
 		if wasDue && !w.isDue && w.kind == kindRenewal && !w.isHeld() {
-			p.received.removeEntry(w.Entry)
 			continue
 		}
 		r.putWrite(w)
@@ -316,45 +259,17 @@ func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) 
 
 func (p *Pool) isCoordinator() bool { return p.config.SeatIndex < p.config.CoordinatorCount }
 
-// isObsolete reports whether r has expired or, if it is a withdrawal, whether all that it ends has.
-func (p *Pool) isObsolete(r record.Record, now int64) bool {
-	if r.IsWithdrawal() {
-		return now >= r.IssuedAt()+p.config.Parameters.MaxLease
-	}
-	return !r.IsLive(now)
-}
-
-func (p *Pool) getSchedule(r record.Record) Schedule {
-	return Schedule{Lease: r.Lease(), SlotDuration: p.config.Parameters.RoundInterval}
-}
-
-func (p *Pool) getSaveDuration() int64 {
-	return Schedule{SlotDuration: p.config.Parameters.RoundInterval}.getSaveDuration()
+func (p *Pool) getSchedule(r record.Record) overdue.Schedule {
+	return overdue.NewSchedule(p.config.Parameters, r)
 }
 
 // iterateWrites yields each write with the stored record of its registration, in no fixed order.
 func (p *Pool) iterateWrites(yield func(*write, *snapshot.Entry) bool) {
 	for _, r := range p.registrations {
-		for _, w := range r.writes {
-			if w != nil && !yield(w, r.stored) {
+		for w := range r.iterateWrites {
+			if !yield(w, r.stored) {
 				return
 			}
 		}
 	}
 }
-
-func findEntry(state State, r record.Record) *snapshot.Entry {
-	if entry, found := state.Find(r); found {
-		return &entry
-	}
-	return nil
-}
-
-// emptyState stands for the state until the seat has seen a certified checkpoint.
-type emptyState struct{}
-
-func (emptyState) Find(record.Record) (snapshot.Entry, bool) { return snapshot.Entry{}, false }
-
-func (emptyState) Entries() iter.Seq[snapshot.Entry] { return slices.Values([]snapshot.Entry(nil)) }
-
-func (emptyState) MeasureEntry(entry snapshot.Entry) int { return entry.GetFullLength() }

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
@@ -56,13 +58,13 @@ type imageJob struct {
 
 // imageFetcher runs the seat's downloads, one per image.
 type imageFetcher struct {
-	*environment
+	*membership
+	*clock
+	*outbox
+	store  *lane.Store
+	random *rand.Rand
 	jobs   []*imageJob
 	caches map[epoch.CohortID]*transfer.Cache
-}
-
-func newImageFetcher(env *environment) *imageFetcher {
-	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*transfer.Cache{}}
 }
 
 // requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
@@ -125,7 +127,7 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 
 func (f *imageFetcher) openCache(source epoch.CohortID) *transfer.Cache {
 	if f.caches[source] == nil {
-		f.caches[source] = transfer.NewCache(f.computeHead().State)
+		f.caches[source] = transfer.NewCache(f.store.ComputeHead(f.getCurrentSlot()).State)
 	}
 	return f.caches[source]
 }

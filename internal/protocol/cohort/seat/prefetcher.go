@@ -1,6 +1,8 @@
 package seat
 
 import (
+	"math/rand/v2"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -30,19 +32,20 @@ type prefetch struct {
 // prefetcher fills the caches of the image fetcher before the cohort starts, so that an import transfers
 // only the last seconds of changes.
 type prefetcher struct {
-	*environment
+	*membership
+	*clock
+	*outbox
+	random     *rand.Rand
 	images     *imageFetcher
 	prefetches []*prefetch
 }
 
-func newPrefetcher(env *environment, images *imageFetcher) *prefetcher {
-	p := &prefetcher{environment: env, images: images}
-	for _, gap := range env.ancestry.InitialGaps() {
+func (p *prefetcher) scheduleFirstPasses() {
+	for _, gap := range p.ancestry.InitialGaps() {
 		f := &prefetch{source: gap.Source}
 		p.schedulePass(f, firstPassLead)
 		p.prefetches = append(p.prefetches, f)
 	}
-	return p
 }
 
 func (p *prefetcher) schedulePass(f *prefetch, lead int64) {

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -29,7 +30,11 @@ type importingBatch struct {
 // syncer fetches the certified batches that the store lacks. If the other members have compacted them,
 // it downloads a certified state instead.
 type syncer struct {
-	*environment
+	*membership
+	*clock
+	*outbox
+	store   *lane.Store
+	random  *rand.Rand
 	history *history
 	images  *imageFetcher
 
@@ -41,10 +46,6 @@ type syncer struct {
 	importing   [epoch.CoordinatorCount]*importingBatch
 	// restoring certifies the state that is being downloaded, or is nil.
 	restoring *snapshot.Certificate
-}
-
-func newSyncer(env *environment, history *history, images *imageFetcher) *syncer {
-	return &syncer{environment: env, history: history, images: images}
 }
 
 // acceptCertificates adds certificates, and fetches the batches that they reveal from sender.

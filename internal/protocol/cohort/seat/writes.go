@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -8,11 +9,13 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
+	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 // ErrBanned reports a write by a key that the authorities have banned.
@@ -25,17 +28,17 @@ const (
 	forwardBurstCount = 150
 )
 
-// maxVerifiedCount bounds the postponed entries that one forgery makes a seat verify individually.
-const maxVerifiedCount = 64
-
 // poolState implements mempool.State.
 type poolState struct {
 	state  snapshot.State
 	layout *epoch.Layout
 }
 
-func (s poolState) Find(r record.Record) (snapshot.Entry, bool) {
-	return s.state.Find(s.layout, snapshot.Entry{Record: r})
+func (s poolState) Find(r record.Record) *snapshot.Entry {
+	if entry, found := s.state.Find(s.layout, snapshot.Entry{Record: r}); found {
+		return &entry
+	}
+	return nil
 }
 
 func (s poolState) Entries() iter.Seq[snapshot.Entry] { return s.state.Entries() }
@@ -46,7 +49,9 @@ func (s poolState) MeasureEntry(entry snapshot.Entry) int {
 
 // writeQueue verifies the writes that reach the seat, and connects its mempool to the other seats.
 type writeQueue struct {
-	*environment
+	*membership
+	*clock
+	*outbox
 	pool *mempool.Pool
 	// certified is the state of the latest certificate.
 	certified snapshot.State
@@ -55,24 +60,22 @@ type writeQueue struct {
 	forwardBudgets map[int]*tokenBucket
 }
 
-func newWriteQueue(env *environment, watermark lane.Watermark) *writeQueue {
+func newPool(now int64, m *membership, store *lane.Store, watermark lane.Watermark, seed uint64) *mempool.Pool {
 	var memoryLostAt int64
-	if !env.isCatchingUp && len(env.ancestry.InitialGaps()) > 0 {
-		memoryLostAt = env.ProcessStartedAt
+	if !m.mayHaveVotedBefore() && len(m.ancestry.InitialGaps()) > 0 {
+		memoryLostAt = m.ProcessStartedAt
 	}
-	pool := mempool.New(mempool.Config{
-		Parameters:       env.scope.Parameters,
-		SeatIndex:        env.SeatIndex,
-		CoordinatorCount: env.laneCount(),
-		Seed:             env.random.Uint64(),
-		StartedAt:        env.now,
-		ActivatesAt:      env.startsAt,
-		IsRestart:        env.isCatchingUp,
-		Watermark:        watermark,
-		MemoryLostAt:     memoryLostAt,
-		IsBatched:        newBatchedRecords(env).containsRecord,
-	})
-	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}
+	batched := &batchedRecords{membership: m, store: store, digests: map[merkle.Hash]bool{}}
+	return mempool.New(mempool.Config{SeatIndex: m.SeatIndex, CoordinatorCount: m.laneCount(), Seed: seed, Config: overdue.Config{
+		Parameters:      m.scope.Parameters,
+		ProtocolVersion: m.Header.ProtocolVersion,
+		StartedAt:       now,
+		ActivatesAt:     m.startsAt,
+		IsRestart:       m.mayHaveVotedBefore(),
+		Watermark:       watermark,
+		MemoryLostAt:    memoryLostAt,
+		IsBatched:       batched.containsRecord,
+	}})
 }
 
 func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolState{state, q.layout()} }
@@ -80,14 +83,13 @@ func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolSta
 func (q *writeQueue) observeCheckpoint(version *lane.Version) {
 	q.reportGap(version)
 	q.hasInheritance = q.hasInheritance || len(version.Gaps) == 0
-	q.addPostponed(q.pool.TakeReclassified(q.adaptState(version.State)))
 	q.certified = version.State
 	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
 }
 
 func (q *writeQueue) reportGap(version *lane.Version) {
 	if !q.hasInheritance {
-		q.pool.ObserveGap(version.Timestamp)
+		q.pool.Flag.ObserveGap(version.Timestamp)
 	}
 }
 
@@ -97,9 +99,9 @@ type batchedState struct {
 	head snapshot.State
 }
 
-func (s batchedState) Find(r record.Record) (snapshot.Entry, bool) {
+func (s batchedState) Find(r record.Record) *snapshot.Entry {
 	if entry := (snapshot.Entry{Record: r}); !s.head.Covers(s.layout, entry) {
-		return entry, true
+		return &entry
 	}
 	return s.poolState.Find(r)
 }
@@ -113,16 +115,15 @@ func (q *writeQueue) awaitsFollowUp(head *lane.Version) bool {
 func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
 	q.reportGap(version)
 	if version.Inheritance.LacksCompleteSeal() {
-		q.pool.InheritOverdueWrites()
+		q.pool.Flag.InheritOverdueWrites()
 	}
 	if version.Inheritance.HasIncompleteSeal() {
-		q.pool.InheritIncomplete()
+		q.pool.Flag.InheritIncomplete()
 	}
-	q.addPostponed(q.pool.TakePostponed(q.now, isSeal))
 	if isSeal {
-		return q.pool.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
+		return q.pool.Flag.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
 	}
-	return q.pool.IsIncomplete(q.adaptState(version.State), version.Timestamp)
+	return q.pool.Flag.IsIncomplete(q.adaptState(version.State), version.Timestamp)
 }
 
 // checkScope rejects a write that no state of the cohort can hold. It would stay due forever.
@@ -146,7 +147,9 @@ func (q *writeQueue) verifyEntries(entries ...snapshot.Entry) error {
 	return batch.Verify()
 }
 
-func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool) error {
+// submit refuses no escalation if hasWaiver is set, because only an acknowledgement can carry the waiver.
+// A coordinator pools even a refused one, which tells it of the backlog.
+func (q *writeQueue) submit(registration snapshot.Registration, isEscalated, hasWaiver bool) error {
 	entry, err := registration.Parse()
 	if err != nil {
 		return err
@@ -155,37 +158,22 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool
 		return err
 	}
 	source := mempool.Submitted
+	var refusal error
 	if isEscalated {
 		source = mempool.Escalated
-		if err := q.pool.AdmitEscalation(q.now); err != nil {
-			return err
-		}
-		if q.hasInheritance && q.pool.Postpone(q.now, entry) {
-			return nil
-		}
+	}
+	if isEscalated && !hasWaiver {
+		refusal = q.pool.AdmitEscalation(q.now)
+	}
+	if refusal != nil && !q.isCoordinator(q.SeatIndex) {
+		return refusal
 	}
 	if q.pool.NeedsVerification(q.now, entry, source) {
 		if err := q.verifyEntries(entry); err != nil {
 			return err
 		}
 	}
-	return q.pool.Add(q.now, entry, source)
-}
-
-// addPostponed pools the valid elements of postponed.
-func (q *writeQueue) addPostponed(postponed []mempool.Postponed) {
-	for group := range slices.Chunk(postponed, maxVerifiedCount) {
-		var entries []snapshot.Entry
-		for _, e := range group {
-			entries = append(entries, e.Entry)
-		}
-		err := q.verifyEntries(entries...)
-		for _, e := range group {
-			if q.checkScope(e.Entry) == nil && (err == nil || q.verifyEntries(e.Entry) == nil) {
-				_ = q.pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated) // a full pool sets the flag
-			}
-		}
-	}
+	return cmp.Or(q.pool.Add(q.now, entry, source), refusal)
 }
 
 func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
@@ -215,16 +203,11 @@ func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) 
 	return nil
 }
 
-// dropRedundant returns the entries that are new to the seat. It will not request the others again.
-func (q *writeQueue) dropRedundant(entries []snapshot.Entry) (remaining []snapshot.Entry) {
-	for _, entry := range entries {
-		if q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry) {
-			q.pool.MarkReceived(q.now, entry)
-		} else {
-			remaining = append(remaining, entry)
-		}
-	}
-	return remaining
+// dropRedundant returns the entries that are new to the seat.
+func (q *writeQueue) dropRedundant(entries []snapshot.Entry) []snapshot.Entry {
+	return slices.DeleteFunc(entries, func(entry snapshot.Entry) bool {
+		return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
+	})
 }
 
 // expandRenewals omits the renewals whose previous record the certified state lacks.
@@ -247,7 +230,7 @@ func (q *writeQueue) addForwarded(entries []snapshot.Entry) error {
 	err := q.verifyEntries(entries...)
 	for _, entry := range entries {
 		if err == nil || q.verifyEntries(entry) == nil {
-			_ = q.pool.Add(q.now, entry, mempool.Forwarded) // the sender repeats a write that it holds
+			_ = q.pool.Add(q.now, entry, mempool.Submitted) // the sender repeats a write that it holds
 		}
 	}
 	return err
@@ -266,24 +249,21 @@ func (q *writeQueue) sendWrites(recipient int, writes *message.ForwardedWrites) 
 }
 
 func (q *writeQueue) forwardWrites(coordinator int, requested []message.Fingerprint) {
-	forward, writes := q.pool.ForwardWrites(q.now, coordinator, requested), &message.ForwardedWrites{}
-	for _, entry := range forward.Entries {
-		writes.Registrations = append(writes.Registrations, entry.Registration())
-	}
-	for _, entry := range forward.Renewals {
-		writes.Renewals = append(writes.Renewals, message.NewForwardedRenewal(entry))
-	}
-	if len(writes.Registrations)+len(writes.Renewals) > 0 {
-		q.sendWrites(coordinator, writes)
+	if entries := q.pool.ForwardWrites(q.now, coordinator, requested); len(entries) > 0 {
+		q.sendWrites(coordinator, newForwardedWrites(entries))
 	}
 }
 
-// advance verifies the postponed escalations, and offers the held writes to the coordinators.
-func (q *writeQueue) advance() {
-	q.addPostponed(q.pool.TakePostponed(q.now, false))
-	if verifyAt, ok := q.pool.GetVerificationTime(); ok {
-		q.wakeAt(verifyAt)
+func newForwardedWrites(entries []snapshot.Entry) *message.ForwardedWrites {
+	writes := &message.ForwardedWrites{}
+	for _, entry := range entries {
+		writes.Registrations = append(writes.Registrations, entry.Registration())
 	}
+	return writes
+}
+
+// advance offers the held writes to the coordinators.
+func (q *writeQueue) advance() {
 	if offer, ok := q.pool.OfferWrites(q.now); ok {
 		q.sendWrites(offer.SeatIndex, &message.ForwardedWrites{Offered: offer.Fingerprints})
 	}

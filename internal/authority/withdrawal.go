@@ -1,0 +1,19 @@
+package authority
+
+import (
+	"context"
+	"net/netip"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+)
+
+func (a *Authority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
+	var response message.FindWithdrawalResponse
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		response.WithdrawnAt, response.LedgerTime = l.FindWithdrawal(request.Key, request.Topic), l.Time()
+	})
+	response.Signature = record.SignMessage(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
+	return &response, nil
+}

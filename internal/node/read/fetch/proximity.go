@@ -1,0 +1,239 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// See journal/near-servers.md.
+const (
+	// nearRoundTrip covers one region. Within it, a hedge or an extra round trip costs little.
+	nearRoundTrip = 65 * time.Millisecond
+	// Behind a queue of more than maxQueueDelay, near servers would look distant. One late reply cannot raise the estimate that far.
+	maxQueueDelay = 40 * time.Millisecond
+	// targetNearCount near servers allow two hedges.
+	targetNearCount = 3
+	// A wave has queriesPerNearServer capacity queries for each near server that is missing.
+	queriesPerNearServer = 4
+	// A server that was busy is ranked as if its uplink had busyBitsPerSecond, until it has delivered again.
+	// Seekers thus move to new replicas for good, but still prefer a busy near server to a distant one.
+	busyBitsPerSecond = 2_500_000
+	// minPathCount round trips show whether some servers are nearer than others.
+	minPathCount         = 8
+	capacityQueryTimeout = 600 * time.Millisecond
+)
+
+// serverFinder finds the near servers among a topic's. It measures instead of trusting any claim, so a liar
+// can look near only by being near.
+type serverFinder struct {
+	client *rpc.Client
+	cache  *resolver.Resolver
+	tasks  *taskGroup
+	// isQueried is set for each server with a capacity query in flight.
+	isQueried sync.Map
+}
+
+// reportLookup tells one random server of a lookup, from which all servers estimate the topic's load.
+// The requests themselves cannot show it, because each client stays with its own few servers.
+func (f *serverFinder) reportLookup(r *route) {
+	if server, serverCount := r.drawDemandSample(); serverCount > 0 {
+		rpc.QueryCapacity.Send(f.client, &message.CapacityQuery{Topic: r.topic, Weight: uint16(serverCount), ReplicaCount: uint16(r.hints.replicas.Count)}, server)
+	}
+}
+
+// reportLookupToReplica follows a report that could reach only a member. Replicas would otherwise see none of
+// the new clients' load, and send their own clients back to the members.
+func (f *serverFinder) reportLookupToReplica(r route) {
+	r.members = nil
+	f.reportLookup(&r)
+}
+
+// hasEnoughNear accepts one near member less than targetNearCount, because each epoch replaces them all.
+func (r *route) hasEnoughNear(nearCount int) bool {
+	return nearCount >= targetNearCount || nearCount == targetNearCount-1 && r.hints.replicas.Count == 0
+}
+
+// startResample asks the server of pin for other replicas in the background if too few of those of r turn out to be near.
+// The next lookup then starts with near ones.
+func (c *Client) startResample(r *route, pin *Pin) {
+	if len(r.hints.replicas.Addresses) >= r.hints.replicas.Count || r.hints.resampleCount >= maxResampleCount {
+		return
+	}
+	c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, 2*capacityQueryTimeout) != nil || !c.serverFinder.needsCandidates(c.planRoute(r.topic)) {
+			return
+		}
+		query := c.buildPoll(r.topic, r.cohort, pin)
+		query.NeedsReplicas, query.ReplicaCount = true, uint16(r.hints.replicas.Count)
+		if response, err := callServer(ctx, c, rpc.Pin, pin.server, query); err == nil {
+			c.hints.setReplicas(r.topic, resolver.ParseReplicas(pin.server, &response.Referrals))
+			c.serverFinder.startWaves(c.planRoute(r.topic), message.MaxReferralCount, func() {})
+		}
+	})
+}
+
+// computeNearLimit returns the longest round trip that is about as good as the shortest one.
+func computeNearLimit(paths request.Paths) time.Duration {
+	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
+}
+
+// isUniform reports whether any server is near enough.
+func isUniform(paths request.Paths) bool {
+	return paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths)
+}
+
+// isUseful reports whether capacity queries can find better servers.
+func (f *serverFinder) isUseful() bool {
+	return !isUniform(f.client.Engine().GetPaths()) && f.client.Engine().GetQueueDelay() <= maxQueueDelay
+}
+
+// computeWaveWait returns how long a lookup gains by waiting for its first near server.
+func computeWaveWait(paths request.Paths) time.Duration {
+	if paths.Nearest <= nearRoundTrip || paths.PeerCount < minPathCount && paths.Deviation > nearRoundTrip/4 {
+		return 2 * nearRoundTrip
+	}
+	return 0
+}
+
+// computeWaveInterval returns the time within which the near servers of a wave answer.
+func computeWaveInterval(paths request.Paths) time.Duration {
+	return min(cmp.Or(paths.Nearest, nearRoundTrip), cmp.Or(computeWaveWait(paths)/2, capacityQueryTimeout/2)) + nearRoundTrip/4
+}
+
+// computeWaveLength returns the capacity queries that find missingCount near servers. If several peers have
+// answered and were all near, the capacity queries that can confirm isUniform suffice.
+func computeWaveLength(paths request.Paths, missingCount int) int {
+	length := queriesPerNearServer * missingCount
+	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean+paths.Deviation <= nearRoundTrip {
+		return min(length, max(minPathCount-paths.PeerCount, missingCount))
+	}
+	return length
+}
+
+// findNearServers measures the servers of r in the background while too few are known to be near. If none
+// is, it waits briefly for the first. It reports whether it has started a wave.
+func (f *serverFinder) findNearServers(ctx context.Context, r *route) (isStarted bool) {
+	if !f.isUseful() {
+		return false
+	}
+	nearCount, _ := f.classifyServers(r)
+	if r.hasEnoughNear(nearCount) {
+		return false
+	}
+	ctx, stopWaiting := context.WithTimeout(ctx, computeWaveWait(f.client.Engine().GetPaths()))
+	defer stopWaiting()
+	if isStarted = f.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
+		<-ctx.Done()
+	}
+	return isStarted
+}
+
+// startWaves sends one wave of capacity queries, and the next once the near servers have had time to answer.
+// It reports false if there is nothing to measure.
+func (f *serverFinder) startWaves(r *route, maxQueryCount int, stopWaiting func()) bool {
+	wave := f.claimWave(r, maxQueryCount)
+	if len(wave) == 0 {
+		return false
+	}
+	f.tasks.startTask(capacityQueryTimeout, func(ctx context.Context) { f.sendWave(ctx, r, wave, stopWaiting) })
+	interval := computeWaveInterval(f.client.Engine().GetPaths())
+	return f.tasks.startTask(capacityQueryTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, interval) == nil && !isUniform(f.client.Engine().GetPaths()) {
+			f.startWaves(r, maxQueryCount-len(wave), stopWaiting)
+		}
+	})
+}
+
+// needsCandidates reports whether the servers of r have been measured, and too few of them are near.
+func (f *serverFinder) needsCandidates(r *route) bool {
+	if !f.isUseful() {
+		return false
+	}
+	nearCount, unmeasured := f.classifyServers(r)
+	return !r.hasEnoughNear(nearCount) && len(unmeasured) == 0
+}
+
+// classifyServers ignores the servers whose last response failed. In the lookup that learns of new replicas, a busy one does not count as near.
+func (f *serverFinder) classifyServers(r *route) (nearCount int, unmeasured []netip.AddrPort) {
+	// A small sample can miss the client's own region, so only a large one makes a distant server near.
+	nearLimit := nearRoundTrip
+	if paths := f.client.Engine().GetPaths(); paths.PeerCount >= message.MaxReferralCount {
+		nearLimit = computeNearLimit(paths)
+	}
+	hasGrown := time.Since(r.hints.grownAt) < DefaultTimeout/2
+	for _, server := range r.listPinServers() {
+		switch state := f.client.Engine().GetPeer(server); {
+		case state.HasFailed && (state.SuccessCount == 0 || state.IsAvoided()), state.IsAvoided() && state.RoundTrip == 0:
+		case state.RoundTrip == 0:
+			unmeasured = append(unmeasured, server)
+		case state.RoundTrip <= nearLimit && (!hasGrown || state.ByteTime < 8*time.Second/busyBitsPerSecond):
+			nearCount++
+		}
+	}
+	return nearCount, unmeasured
+}
+
+// claimWave returns the next servers to measure, and marks them in isQueried.
+func (f *serverFinder) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
+	nearCount, unmeasured := f.classifyServers(r)
+	if r.hasEnoughNear(nearCount) {
+		return nil
+	}
+	maxCount = min(computeWaveLength(f.client.Engine().GetPaths(), targetNearCount-nearCount), maxCount)
+	for _, server := range unmeasured {
+		if len(wave) >= maxCount {
+			break
+		}
+		if _, isClaimed := f.isQueried.LoadOrStore(server, nil); !isClaimed {
+			wave = append(wave, server)
+		}
+	}
+	return wave
+}
+
+// sendWave records the outcome of one wave, and calls stopWaiting once a near server has capacity or several have none.
+func (f *serverFinder) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, stopWaiting func()) {
+	replyCount := 0
+	engine, sentAt := f.client.Engine(), time.Now()
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
+	query := &message.CapacityQuery{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
+	rpc.QueryCapacity.CallEach(ctx, f.client, wave, query, func(index int, capacity *message.Capacity, err error) {
+		server := wave[index]
+		defer f.isQueried.Delete(server)
+		if err != nil {
+			engine.RecordFailure(server, err)
+			return
+		}
+		engine.RecordReplyTime(server, time.Since(sentAt))
+		if len(r.holders) > 0 {
+			recordCapacity(engine, server, capacity)
+		}
+		if time.Since(sentAt) > nearRoundTrip {
+			return // The next wave may still find a near server.
+		}
+		f.cache.AddServer(server) // It can refer to the members of other topics.
+		replyCount++
+		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
+			stopWaiting()
+		}
+	})
+}
+
+// recordCapacity lowers the rank of a holder that is busy or slow, so that its clients spill over to others.
+func recordCapacity(engine *request.Engine, server netip.AddrPort, capacity *message.Capacity) {
+	if !capacity.ServesRecords {
+		engine.RecordBusy(server)
+	}
+	if capacity.BitsPerSecond > 0 {
+		engine.RecordBandwidth(server, int(capacity.BitsPerSecond))
+	}
+}

@@ -1,0 +1,31 @@
+package seat_test
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+)
+
+// The forgery has the ticket of another provider.
+func TestForgedEscalationIsRejectedOnArrivalAndNeverFlagged(t *testing.T) {
+	const registrationBound = 60_000
+	c, nodes := newRunningCluster(t, 19)
+	genuine, forged := c.newEntry(0), c.newEntry(1)
+	forged.Ticket = genuine.Ticket
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }
+	for _, member := range nodes[epoch.CoordinatorCount:] {
+		if err := member.seat.Submit(c.now, forged.Registration(), true); !errors.Is(err, record.ErrInvalidSignature) {
+			t.Fatalf("err=%v, expected ErrInvalidSignature", err)
+		}
+		member.submitEntry(genuine, true)
+	}
+	c.runFor(registrationBound)
+	if _, isComplete := nodes[0].readTopic(); isComplete {
+		t.Fatal("a snapshot without the genuine record is complete")
+	}
+	c.isDelivered = nil
+	nodes[0].waitForTopic(8_000, 1, true)
+}
