@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [acceptance, long, mutation]
+  build-tags: [acceptance, mutation]
   allow-parallel-runners: true
 linters:
   default: standard

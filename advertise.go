@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cohortnet/internal/format/spelling"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node/write/provider"
 )
 

@@ -1,7 +1,6 @@
 package cohortnet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -37,18 +36,19 @@ func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, fi
 }
 
 // Draw selects Providers from the result of Node.DownloadSnapshot with publicSeed. It judges leases
-// at the snapshot's time, so the members may have left since. If too few providers match, it returns
-// ErrShortDraw together with the proof of that.
+// at the snapshot's time, so the members may have left since.
 func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
 	return proof.Draw(genesis, snapshot, publicSeed)
 }
 
 // VerifyDraw checks that draw.Providers is what publicSeed selects from the snapshot with digest.
 // The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones.
-// A genuine draw with fewer than Rules.Count providers yields ErrShortDraw.
 func VerifyDraw(genesis *Genesis, draw *Proof, digest, publicSeed string) error {
 	if _, err := proof.Verify(genesis, draw); err != nil {
 		return err
 	}
-	return cmp.Or(draw.CheckDigest(digest), draw.CheckSeed(publicSeed), draw.CheckCount())
+	if err := draw.CheckDigest(digest); err != nil {
+		return err
+	}
+	return draw.CheckSeed(publicSeed)
 }

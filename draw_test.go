@@ -28,12 +28,6 @@ func TestPublicDrawVerifiesOnlyWithItsDigestAndSeed(t *testing.T) {
 	if len(received.Providers) != 5 {
 		t.Errorf("providerCount=%d, expected 5", len(received.Providers))
 	}
-	oversized, err := node.DownloadSnapshot(t.Context(), hotTopic, 20, cohortnet.Filter{ExcludedIDs: received.Providers})
-	requireNoError(t, err)
-	shortDraw, err := cohortnet.Draw(network.Genesis, oversized, "beacon")
-	if verifyErr := cohortnet.VerifyDraw(network.Genesis, shortDraw, oversized.Digest, "beacon"); !errors.Is(err, cohortnet.ErrShortDraw) || !errors.Is(verifyErr, cohortnet.ErrShortDraw) {
-		t.Errorf("15 of 20 providers: err=%v, verifyErr=%v, expected ErrShortDraw", err, verifyErr)
-	}
 	for description, err := range map[string]error{
 		"another seed":   cohortnet.VerifyDraw(network.Genesis, received, snapshot.Digest, "other"),
 		"another digest": cohortnet.VerifyDraw(network.Genesis, received, "00", "beacon"),

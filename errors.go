@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"example.com/cohortnet/internal/node"
-	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
 )
@@ -13,16 +12,12 @@ import (
 var (
 	// ErrRefused matches every *RefusedError: the lookup could not be completed. See Node.Resume.
 	ErrRefused = seeker.ErrRefused
-	// ErrShortDraw reports a draw with fewer providers than its count, because no more match its filter.
-	ErrShortDraw = proof.ErrShortDraw
 	// ErrNotFound reports the proven absence of a provider.
 	ErrNotFound = errors.New("provider is not registered")
 	// ErrNotSaved matches every *NotSavedError: a write ended without a receipt.
 	ErrNotSaved = provider.ErrNotSaved
 	// ErrTopicLimit reports that the node has no free topic slot, or that Config.BandwidthBudget is too small for its advertisements.
 	ErrTopicLimit = provider.ErrTopicLimit
-	// ErrBanned reports a write of a node whose key, subnet or invitation the authorities have banned.
-	ErrBanned = provider.ErrBanned
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly
 	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.

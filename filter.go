@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/spelling"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 

@@ -40,9 +40,20 @@ func (n *Node) Watch(ctx context.Context, topic string, filter Filter) (<-chan E
 	if err != nil {
 		return nil, err
 	}
-	return seeker.WatchAs(ctx, n.peer.Seeker(), parsed.topic, parsed.filter, func(event seeker.Event) Event {
-		return Event{event.Kind, Provider{event.Provider}, event.Population, event.Reason}
-	}), nil
+	source, events := n.peer.Seeker().Watch(ctx, parsed.topic, parsed.filter), make(chan Event)
+	go func() {
+		defer close(events)
+		for event := range source {
+			select {
+			case events <- Event{event.Kind, Provider{event.Provider}, event.Population, event.Reason}:
+			case <-ctx.Done():
+				return
+			case <-n.peer.Done():
+				return
+			}
+		}
+	}()
+	return events, nil
 }
 
 // WaitForProviders blocks until at least count providers of topic match filter, or ctx ends.

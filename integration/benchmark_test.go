@@ -128,9 +128,9 @@ func (w *workload) timeListing(b *testing.B, fetchPage func(cursor string) (prov
 
 func (w *workload) timeHTTP(b *testing.B) {
 	ctx, client := b.Context(), w.client
-	timeOperation(b, "sample", func() (*api.LookupResponse, error) { return client.Sample(ctx, w.topic, api.SampleQuery{Count: 50}) }, w.expectProviders(50))
+	timeOperation(b, "sample", func() (*api.Result, error) { return client.Sample(ctx, w.topic, api.SampleQuery{Count: 50}) }, w.expectProviders(50))
 	timeOperation(b, "topic", func() (any, error) { return client.DescribeTopic(ctx, w.topic) }, nil)
-	timeOperation(b, "find", func() (*api.LookupResponse, error) { return client.FindProvider(ctx, w.topic, w.providerID) }, w.expectProviders(1))
+	timeOperation(b, "find", func() (*api.Result, error) { return client.FindProvider(ctx, w.topic, w.providerID) }, w.expectProviders(1))
 	w.timeListing(b, func(cursor string) (int, string) {
 		page := must(client.List(ctx, w.topic, api.ListQuery{Cursor: cursor}))
 		return len(page.Providers), page.NextCursor
@@ -148,13 +148,13 @@ func (w *workload) timeHTTP(b *testing.B) {
 	timeOperation(b, "withdraw", func() (any, error) { return client.Withdraw(ctx, w.topic) }, nil)
 }
 
-func (w *workload) expectProviders(count int) func(*api.LookupResponse) bool {
-	return func(result *api.LookupResponse) bool { return w.hasCount(len(result.Providers), count) }
+func (w *workload) expectProviders(count int) func(*api.Result) bool {
+	return func(result *api.Result) bool { return w.hasCount(len(result.Providers), count) }
 }
 
 func (w *workload) timeCommands(b *testing.B, serviceFlag string, identityFlags ...string) {
 	timeCommand := func(name string, providerCount int, arguments ...string) {
-		timeOperation(b, name, func() (int, error) { return w.runCommand(b, arguments...) }, func(count int) bool { return w.hasCount(count, providerCount) })
+		timeOperation(b, name, func() (int, error) { return w.runCommand(arguments...) }, func(count int) bool { return w.hasCount(count, providerCount) })
 	}
 	timeCommand("sample", 50, "sample", w.topic, serviceFlag)
 	timeCommand("topic", 0, "topic", w.topic, serviceFlag)
@@ -166,7 +166,7 @@ func (w *workload) timeCommands(b *testing.B, serviceFlag string, identityFlags 
 	var snapshotPath string
 	timeOperation(b, "snapshot", func() (int, error) {
 		snapshotPath = filepath.Join(b.TempDir(), "snapshot.json")
-		return w.runCommand(b, "snapshot", w.topic, serviceFlag, "--output", snapshotPath, "--count", fmt.Sprint(min(50, w.population)))
+		return w.runCommand("snapshot", w.topic, serviceFlag, "--output", snapshotPath)
 	}, nil)
 	if drawPath := snapshotPath + ".draw"; serviceFlag == w.genesisFlag {
 		timeCommand("draw", 50, "draw", snapshotPath, w.genesisFlag, "--seed=1", "--proof", drawPath)
@@ -177,11 +177,8 @@ func (w *workload) timeCommands(b *testing.B, serviceFlag string, identityFlags 
 	}
 }
 
-// runCommand does not time the parsing of the output.
-func (w *workload) runCommand(b *testing.B, arguments ...string) (providerCount int, _ error) {
+func (w *workload) runCommand(arguments ...string) (providerCount int, _ error) {
 	output, err := exec.Command(w.binary, append(arguments, "--json")...).Output()
-	b.StopTimer()
-	defer b.StartTimer()
 	var result struct{ Providers []json.RawMessage }
 	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
 		return 0, fmt.Errorf("%w: %.500s", err, output)

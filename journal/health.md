@@ -55,11 +55,3 @@ authorities may be down, filtered or of version 1.
 Two nodes with one key cannot be found by reading their record: the last one to renew sees its own, and they may
 advertise different topics. Source addresses fail behind a NAT pool. Each check-in therefore carries a random run ID,
 and an authority reports a key whose previous run has returned.
-
-## A peer that knows only the failed cohort
-
-`TestIdleNodesOfALargeNetworkReportOneCohortsOutage/silent` failed in 13 of 40 runs. The first guess was the sum of the intervals: a member's
-verdict 5 s old, a query of 1.25 s, 5 s until the next check and its timeout of 5 s make 16.25 s. Checks are now 4 s apart, but the test still failed.
-
-A trace of each query showed the cause. A new seeker trusts only the members of the one cohort that its introduction names. If that cohort is silent,
-nobody names a suspect, and the check passed. Now a member that does not answer makes its own cohort a suspect.

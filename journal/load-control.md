@@ -122,43 +122,3 @@ Load control costs CPU time. On a busy machine, two runs each, one core for both
 In a profile at 300 lookups/s, system calls took 8% of all CPU time, the runtime's scheduler 6% and CBOR 5%, so we did not
 batch system calls further. Under a burst of writes, polls for held requests and their replies took an eighth; a busy server is
 now polled once per second instead of every 400 ms. A one-way message of one datagram keeps no state.
-
-## Lost certificates on a 1 Mbit/s uplink
-
-`TestOverloadKeepsGoodputRoundsAndLeases/links` failed at random. A trace of every drop and echo showed that the uplink's queue overflowed for
-seconds at the start of the load and after each renewal of the references, and dropped a certificate's announcement. There were three causes.
-
-| change, cumulative unless rejected | drops per run in the load's first 10 s | later drops | failed runs |
-|---|---|---|---|
-| none | 515 | 84 | 4 of 48 |
-| rejected: clear the history after each pause | 399 | 27 | 0 of 16, but votes waited 160 ms behind a queue of 1 s, which a pause does not empty |
-| echoes bypass the pacer. Their wait had counted as a CPU stall, which discounted the whole queue | 383 | 69 | 0 of 16 |
-| ping all references after a pause, and trim the history at an empty queue. Bases had included the queue | 302 | 3 | 0 of 16 |
-| halve the rate if a ping was lost. The drain rate had included dropped bytes | 342; from the fifth second on 16 instead of 31 | 4, in runs that were 24 s shorter | 1 of 64 |
-
-The remaining failure is a drop in the first second of the load, before any echo has returned. One response of 36 kB overflows that queue, and a
-lower initial rate would slow every sample. The test is unchanged.
-
-## Wasted work under overload
-
-We counted the members' datagrams by class and their responses by method, with one peer process on a shared machine.
-
-In `goodput-links.json`, the uplinks are full. Members computed 120 to 145 responses with records per second for 78 to 117 complete lookups.
-A tenth of the bytes overtook the queue through the lookups' reserve, hedges included, because only such responses count against it.
-
-| Complete lookups/s in each 5 s from 260 offered, without the last window | Worst and best, three runs side by side |
-|---|---|
-| Unchanged | 88 and 131, 84 and 114, 93 and 130 |
-| All responses count: [lookup-reserve.patch](lookup-reserve.patch) | 94 and 130, 97 and 133, 95 and 128 |
-
-That gain is small, and a test of the transport in virtual time showed no change in latency, so the patch was not adopted.
-Shorter egress queues, of 30 and 80 ms, gained about 8% by themselves and nothing without the reserve, in runs that a lack of memory later disturbed.
-
-**The worst window is 67 to 74% of the best.** A lookup counts in the window of its scheduled time, and a complete one takes 1.2 s in the median, mostly in retries.
-Those before a step lose to the larger load after it, so the windows alternate. By their end times, the unchanged runs have 96 to 118, 86 to 103 and 99 to 116, or 81 to 85%.
-
-In three of those six runs, some lookups were refused as stale. In one traced run, a member was behind from the start of the load, and its snapshot aged to 46 s,
-although its fetches were being answered. Less than half of those bytes were sent. A large response counts against its host's share of the egress, which is 1.5 kB/s there, but we did not isolate that cause.
-
-In `goodput-cpu.json`, nearly every response completes a lookup. The worst windows, 308 of 600 and 259 of 593, are those in which all providers renew within the same quota.
-With 10-minute leases, the windows have 462 to 670, or 514 to 616 by end times.

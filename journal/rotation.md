@@ -35,7 +35,7 @@ p99 of 12 to 26 ms (one run, busy machine, 50 lookups per window, no window with
   that a small roster gives some peers more seats than others.
 - **Each step starts a term**, whose witnesses are the first cohorts of that header. A term ends when no
   header lists it, so one lost cohort can be fenced while the others continue. In a directory outage,
-  up to 16 terms need extensions instead of one. `test/endtoend/rotation_long_test.go` covers both cases.
+  up to 16 terms need extensions instead of one. `test/endtoend/rotation_test.go` covers both cases.
 - **A term ends 30 s after its planned rotation.** Witnesses start to sign extensions that early, so
   otherwise every step would cost a round of extensions.
 - **Headers come 16 times as often**, and have about 4 kB. [Their distribution](header-distribution.md) therefore sends each peer

@@ -56,19 +56,3 @@ A draw judged leases at its start, and then verified endorsements. With 10,000 p
 ones, a local sample took 1.96 s and returned, as complete, a lease that had ended 858 ms before (one run). A lookup over
 the network repeated those checks after every fetch. A lookup now verifies each record's endorsements once, and draws
 again if a selected lease has ended by the time of return.
-
-## Lapsed leases in a small split topic
-
-An audit found a shard's share 1.3 points too high when half of its leases had lapsed in a topic of 8 records. The stratified
-positions give every record the same chance. But a live record that was not among them makes it likelier that its shard's lapsed
-ones were, so it sees more replacement draws. For a shard with M records, l of them lapsed, in a topic of N with L live, the error
-is about l(M−l) / ((M−1)·L·N) times the other shards' share, which is at most about 1/(4N).
-
-| Option | Result |
-|---|---|
-| Replace within the shard | keeps the certified share, which is the wrong one: 25% instead of 14.3% |
-| Redraw without strata after a lapse | the draws without a lapse keep their excess: 19.6% |
-| No strata in small topics | exact, but gives up the tolerance per sample |
-| **Examine all records of a split topic of at most 112, and stratify by the live counts** | exact, in one request. Above 112 the error is below 0.25 points |
-
-The first two figures are calculated. Without a lapse the selection is the same as before, so stored draws are unaffected.

@@ -13,8 +13,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/discovery"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/format/cidtopic"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 )
 
 const (

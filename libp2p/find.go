@@ -11,7 +11,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"example.com/cohortnet"
-	"example.com/cohortnet/internal/format/cidtopic"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node/read/seeker"
 )
 

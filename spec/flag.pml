@@ -1,221 +1,129 @@
-/* No complete checkpoint excludes a provider that is trying, although no coordinator ever saves its write.
- * flag.md states the rules, and package overdue implements them.
+/* No complete snapshot excludes a provider that is trying, although no coordinator ever saves its
+ * write. A first record is excluded after 60 s. A renewal is excluded if its lease ends while
+ * seekers still use the snapshot.
  *
- * A quorum has acknowledged the write or signed a waiver, so every complete certificate has an honest signer
- * from that quorum. The model follows that signer through any MAX_FAULT_COUNT faults, which can overlap.
- * A tick is about 3 s. A pass reaches the member within PASS_DURATION, which includes the clock errors. */
-#define MAX_FAULT_COUNT 3
-#define START 10 /* the provider's first attempt, or the issue time of its stored lease */
-#define END (START + 29)
-#define UNKNOWN 0
-#define NONE 200
-
-#define PASS_DURATION 1
-#define PASS_INTERVAL 2
-#define SIGNING_INTERVAL 4
-#define RETRY_PERIOD (PASS_INTERVAL + PASS_DURATION)
-#define SIGNING_PERIOD (SIGNING_INTERVAL + PASS_DURATION)
-#define DISCOVERY_PERIOD 2
-#define REGISTRATION_BOUND 20
-#define MAX_HOLD_TIME 16
-#define MAX_INHERITED_AGE 8
-#define RETENTION 7 /* from the lapse of the longest lease to its deletion */
+ * A quorum holds the escalated write, so every complete certificate has an honest signer that holds
+ * it, and the model follows that signer. Either a handover or an outage can happen at any time.
+ * Times are in ticks of 250 ms since the provider's first attempt, or since the lease began. */
+#define SECOND 4
+#define CLOCK_ERROR SECOND
+#define DELIVERY_ALLOWANCE (2 * CLOCK_ERROR + 3)
+#define READ_HORIZON (10 * SECOND)
+#define REGISTRATION_BOUND (60 * SECOND)
+#define ESCALATION_DELAY (10 * SECOND)
+#define PROBE_ALLOWANCE 2
+#define MAX_PROBE_INTERVAL (7 * SECOND)
+/* A pass that starts with probes reaches all members within this time. */
+#define PASS_DURATION (3 * SECOND)
+#define MAX_HOLD_TIME (REGISTRATION_BOUND - ESCALATION_DELAY - PROBE_ALLOWANCE - DELIVERY_ALLOWANCE)
+#define INHERITED_HOLD_TIME (MAX_HOLD_TIME / 2)
+/* A waiting provider reaches a successor within this time of its announcement. */
+#define DISCOVERY_PERIOD (6 * SECOND)
+#define MIN_STALL_DURATION (10 * SECOND)
+#define MAX_STALL_DURATION (20 * SECOND)
+#define STALL_RECOVERY_PERIOD (10 * SECOND)
+#define MAX_DRAIN_DURATION (45 * SECOND)
+#define NEVER 9999
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
-/* A change is not due until the censor saves an earlier withdrawal of its provider. */
-mtype = { first_record, renewal, change };
-mtype kind;
-byte now = START, fault_count;
+bool is_renewal;
+/* No checkpoint from excluded_at on may be complete. */
+short escalated_at, hold_time, excluded_at;
+short held_at, event_at, timestamp;
 
-/* The state. */
-byte lapses_at, hold_time;
-bool is_unvouched, is_successor;
-#define is_deleted (kind == renewal && now >= lapses_at + RETENTION)
-#define is_excluded (now >= lapses_at && (kind == renewal || now >= START + REGISTRATION_BOUND))
+#define get_lapse_time (is_renewal -> excluded_at : 0)
+#define get_deadline(since) max((since) + hold_time, get_lapse_time)
 
-/* The provider. Its pass of passes_at has yet to arrive. */
-byte escalated_at, passes_at;
-bool has_quorum;
-
-/* The member. It keeps the timer's start, and the latest interval of each of its two loss logs. */
-byte started_at = NONE, since, until, general_since, general_until;
-bool has_lost_memory, is_missing_calls;
-#define is_open (now < until)
-#define deadline max(started_at + hold_time, lapses_at)
-
-inline merge_interval(log_since, log_until, from, to) {
-  log_since = (from <= log_until -> min(log_since, from) : from);
-  log_until = max(log_until, to)
+inline select_write(renews, escalation, hold, exclusion) {
+  is_renewal = renews;
+  escalated_at = escalation;
+  hold_time = hold;
+  excluded_at = exclusion
 }
 
-inline add_loss(from, to, is_general) {
-#ifdef WITHOUT_MERGING
-  until = 0;
+/* The seal has the timestamp event_at, which is also the successor's activation. */
+inline check_handover(announcement_lead) {
+  short discovered_at = event_at - announcement_lead + DISCOVERY_PERIOD;
+  bool is_seal_incomplete = get_deadline(held_at) <= event_at;
+  short successor_held_at = max(held_at, discovered_at);
+  short successor_deadline = get_deadline(successor_held_at);
+#ifndef WITHOUT_STRICT_SEAL_FLAG
+  is_seal_incomplete = is_seal_incomplete ||
+    held_at <= event_at - DISCOVERY_PERIOD && get_deadline(held_at) <= event_at + INHERITED_HOLD_TIME;
 #endif
-  merge_interval(since, until, from, to);
+#ifndef WITHOUT_LATE_ANNOUNCEMENT_FLAG
+  is_seal_incomplete = is_seal_incomplete ||
+    is_renewal && held_at <= event_at && get_deadline(held_at) < discovered_at + min(hold_time, INHERITED_HOLD_TIME);
+#endif
+#ifndef WITHOUT_INHERITED_HOLD_TIME
   if
-  :: is_general -> merge_interval(general_since, general_until, from, to)
+  :: successor_held_at <= max(discovered_at, event_at) -> successor_deadline = min(successor_deadline, max(event_at + INHERITED_HOLD_TIME, get_lapse_time))
   :: else
-  fi
-}
-
-inline record_missed_calls() {
-#ifdef WITHOUT_SIGNING_PERIOD
-  has_lost_memory = false;
-#endif
-#ifndef WITHOUT_LOSS_OF_MISSED_CALLS
-  if
-  :: has_lost_memory -> add_loss(now, now + SIGNING_PERIOD, true)
-  :: else -> add_loss(now, now + RETRY_PERIOD, true)
   fi;
 #endif
-  skip
-}
-
-inline restart_member() {
-  byte watermark = now;
-#ifndef WITHOUT_WATERMARK_OF_TIMERS
-  watermark = min(watermark, started_at);
-#endif
-#ifndef WITHOUT_WATERMARK_OF_LOSS
-  watermark = (now <= until -> min(watermark, since) : watermark);
-#endif
-  started_at = NONE; until = 0; general_until = 0; has_lost_memory = true;
-  add_loss(watermark, now + SIGNING_PERIOD, true);
-  watermark = 0
-}
-
-/* The provider relies on the waiver, so the model continues with one of its signers, which can know nothing else. */
-inline sign_waiver(from, is_general) {
-  started_at = NONE; until = 0; general_until = 0; has_lost_memory = false; has_quorum = false;
-#ifndef WITHOUT_LOSS_OF_WAIVER
-  add_loss(from, now + SIGNING_PERIOD, is_general);
-#endif
-  passes_at = now + SIGNING_PERIOD - PASS_DURATION
-}
-
-/* The cohort seals now. The provider finds the successor by discovered_at. */
-inline hand_over(discovered_at) {
-  bool is_seal_incomplete = is_incomplete;
-#ifndef WITHOUT_SEAL_FLAG_FOR_LOSS
-  is_seal_incomplete = is_seal_incomplete || is_open;
-#endif
-#ifndef WITHOUT_SEAL_FLAG_FOR_TIMER
-  is_seal_incomplete = is_seal_incomplete || started_at <= now - MAX_INHERITED_AGE && deadline <= now + MAX_HOLD_TIME - MAX_INHERITED_AGE;
-#endif
-#ifdef WITHOUT_INHERITED_FLAG
-  is_seal_incomplete = false;
-#endif
-  started_at = NONE; until = 0; general_until = 0;
-  has_lost_memory = false; has_quorum = false; is_unvouched = false; is_successor = true;
-#ifdef WITHOUT_INHERITED_AGE
-  add_loss((is_seal_incomplete -> UNKNOWN : now), discovered_at, true);
-#else
-  add_loss((is_seal_incomplete -> UNKNOWN : now - MAX_INHERITED_AGE), discovered_at, true);
-#endif
-  passes_at = max(escalated_at, discovered_at - PASS_DURATION);
-  is_seal_incomplete = false
-}
-
-inline deliver_call() {
+#ifndef WITHOUT_INHERITED_FLAG
   if
-  :: is_missing_calls
-  :: else -> has_quorum = true;
-#ifdef WITHOUT_BACKDATING
-    started_at = min(started_at, now)
-#else
-    started_at = min(started_at, (now <= until -> since : now))
-#endif
+  :: is_seal_incomplete && successor_held_at <= max(discovered_at, event_at) -> successor_deadline = get_lapse_time
+  :: else
   fi;
-  passes_at = passes_at + (has_quorum -> SIGNING_INTERVAL : PASS_INTERVAL)
+#endif
+  /* A renewal that is escalated after the seal, but before the provider knows the successor, starts its timer that much later. */
+  assert(successor_deadline <= max(excluded_at, event_at) + (is_renewal && held_at > event_at -> successor_held_at - held_at : 0))
 }
 
-inline compute_flag() {
-  is_incomplete = false;
-#ifndef WITHOUT_TIMER
-  is_incomplete = is_incomplete || deadline <= now;
+/* Nothing is certified or delivered from event_at to timestamp, and members lose their timers. */
+inline check_outage() {
+  bool has_stalled = false;
+  short next_timestamp = timestamp;
+#ifndef WITHOUT_LAPSE_DETECTION
+  has_stalled = is_renewal && timestamp - event_at >= MIN_STALL_DURATION && get_lapse_time < timestamp + STALL_RECOVERY_PERIOD;
 #endif
-#ifndef WITHOUT_UNVOUCHED_TIMER
-  is_incomplete = is_incomplete || is_unvouched && started_at != NONE;
+#ifndef WITHOUT_STALL_DETECTION
+  has_stalled = has_stalled || timestamp - event_at >= MAX_STALL_DURATION;
 #endif
-#ifndef WITHOUT_LOST_FIRST_RECORD
-  is_incomplete = is_incomplete || now < general_until && now >= general_since + MAX_HOLD_TIME;
+  /* Members refuse escalations until drained_at. The provider's next pass must arrive within the recovery period. */
+  short drained_at, recovers_at;
+  if
+  :: drained_at = timestamp
+  :: has_stalled -> drained_at = timestamp + MAX_DRAIN_DURATION
+  fi;
+  recovers_at = drained_at + STALL_RECOVERY_PERIOD;
+#ifdef WITHOUT_RECOVERY_AFTER_DRAIN
+  recovers_at = timestamp + STALL_RECOVERY_PERIOD;
 #endif
-#ifndef WITHOUT_LOST_RENEWAL
-  is_incomplete = is_incomplete || is_open && kind == renewal && !is_deleted && now >= lapses_at && escalated_at + PASS_DURATION >= since;
+  has_stalled = has_stalled && drained_at + MAX_PROBE_INTERVAL + PASS_DURATION <= recovers_at;
+  held_at = max(held_at, drained_at + MAX_PROBE_INTERVAL + PASS_DURATION);
+#ifdef WITHOUT_RECOVERY_UNTIL_SAVED
+  next_timestamp = held_at;
+  has_stalled = false;
 #endif
-#ifndef WITHOUT_LOST_RENEWAL_OF_DELETED_RECORD
-  is_incomplete = is_incomplete || is_open && kind == renewal && now >= since + hold_time + RETENTION;
-#endif
-#ifndef WITHOUT_LOST_UNVOUCHED_TIMER
-  is_incomplete = is_incomplete || is_open && is_unvouched;
-#endif
-}
-
-inline select_write(selected_kind, escalation_age, selected_hold_time, lapse_time) {
-  kind = selected_kind; escalated_at = START + escalation_age; hold_time = selected_hold_time; lapses_at = lapse_time
+  assert(timestamp < excluded_at || has_stalled || get_deadline(held_at) <= next_timestamp)
 }
 
 active proctype run_member() {
-  bool is_incomplete;
   if
-  :: select_write(first_record, 3, MAX_HOLD_TIME, 0)
-  :: select_write(change, 3, MAX_HOLD_TIME, NONE)
-  :: select_write(renewal, 5, 1, START + 7) /* a lease of 30 s */
-  :: select_write(renewal, 13, 3, START + 17) /* 60 s */
-  :: select_write(renewal, 3, MAX_HOLD_TIME, START + 20) /* the last minute of a long lease */
+  :: select_write(false, ESCALATION_DELAY + PROBE_ALLOWANCE, MAX_HOLD_TIME, REGISTRATION_BOUND)
+  :: select_write(true, 55, 14, 30 * SECOND - READ_HORIZON)
+  :: select_write(true, 147 + PROBE_ALLOWANCE, 40, 60 * SECOND - READ_HORIZON)
+  :: select_write(true, 240 * SECOND + PROBE_ALLOWANCE, MAX_HOLD_TIME, 300 * SECOND - READ_HORIZON)
+#ifdef WITHOUT_SHORT_HOLD_TIME
+  :: select_write(true, 14 * SECOND, 10 * SECOND, 30 * SECOND - READ_HORIZON)
+#endif
   fi;
-  passes_at = escalated_at;
-  do
-  :: now == END -> break
-  :: atomic { now < END ->
-    if /* a stall, refusals, shed writes or a suspension */
-    :: is_missing_calls -> is_missing_calls = false
-    :: !is_missing_calls && fault_count < MAX_FAULT_COUNT -> fault_count++; is_missing_calls = true
-    :: skip
-    fi;
-    if
-    :: is_missing_calls -> record_missed_calls()
-    :: else
-    fi;
-    if
-    :: now >= passes_at -> deliver_call()
-    :: now < passes_at + PASS_DURATION
-    fi;
-    if
-    :: lapses_at == NONE -> lapses_at = 0; is_unvouched = is_successor
-    :: skip
-    fi;
-    compute_flag();
-    assert(is_incomplete || !is_excluded);
-    if
-    :: fault_count < MAX_FAULT_COUNT -> fault_count++;
-      if
-      :: restart_member()
-      :: hand_over(now + 1)
-      :: hand_over(now + DISCOVERY_PERIOD)
-      :: now >= escalated_at -> sign_waiver(escalated_at, true)
-      :: now >= escalated_at && kind == renewal -> sign_waiver(escalated_at, false)
-#ifdef WITHOUT_WAIVER_AGE_CHECK
-      :: now >= escalated_at -> sign_waiver(now, true)
+#ifdef WITHOUT_ESCALATION
+  held_at = NEVER;
+#else
+  select (held_at : (escalated_at - 2 * CLOCK_ERROR) .. (escalated_at + DELIVERY_ALLOWANCE));
 #endif
-#ifdef WITHOUT_WAIVER_SCOPE_CHECK
-      :: now >= escalated_at -> sign_waiver(escalated_at, false)
-#endif
-      fi
-    :: skip
-    fi;
-    now++; is_incomplete = false;
-    if /* closed intervals no longer matter */
-    :: now > until -> since = 0; until = 0; has_lost_memory = false
-    :: else
-    fi;
-    if
-    :: now > general_until -> general_since = 0; general_until = 0
-    :: else
-    fi
-  }
-  od
+  select (event_at : (max(excluded_at - 70 * SECOND, 0)) .. (excluded_at + READ_HORIZON));
+  if
+  :: assert(get_deadline(held_at) <= excluded_at)
+  :: check_handover(3 * SECOND)
+  :: check_handover(15 * SECOND)
+  /* A provider that a shorter outage delays does not count as connected. */
+  :: select (timestamp : (event_at + (is_renewal -> MIN_STALL_DURATION : MAX_STALL_DURATION)) .. (event_at + MAX_STALL_DURATION + SECOND));
+    check_outage()
+  fi
 }

@@ -33,10 +33,6 @@ func (f *checkFlags) configureCommand(command *cobra.Command, outputUsage string
 
 func (f *checkFlags) registerOptions(command *cobra.Command) {
 	command.Flags().BoolVar(&f.options.LostHistories, "lost-histories", false, "the histories of some hosts are missing")
-	command.Flags().Func("faults", "JSON `file` with the name, start and end of each fault that was caused outside the runner", func(path string) (err error) {
-		f.options.ExternalFaults, err = checker.ReadFaults(path)
-		return err
-	})
 }
 
 func (f *checkFlags) registerTruth(command *cobra.Command) {

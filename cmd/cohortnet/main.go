@@ -4,22 +4,9 @@ package main
 import (
 	"os"
 
-	"github.com/spf13/cobra"
-
 	"example.com/cohortnet/internal/frontend/cli"
-	"example.com/cohortnet/internal/node/tuning"
 )
 
-func init() {
-	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "authority") {
-		tuning.RestartWithTimerSlack()
-	}
-}
-
 func main() {
-	os.Exit(cli.Main(newRootCommand()))
-}
-
-func newRootCommand() *cobra.Command {
-	return cli.NewRootCommand(newDemoCommand(), newDevnetCommand(), newDevnetWorkerCommand())
+	os.Exit(cli.Main(cli.NewRootCommand()))
 }

@@ -31,7 +31,7 @@ func TestEachSeatReceivesOneCopyOfHeader(t *testing.T) {
 	const authorityCount, seatCount = 4, 40
 	for _, runningCount := range []int{authorityCount, 1} {
 		synctest.Test(t, func(t *testing.T) {
-			network := memnet.New(t)
+			var network memnet.Network
 			var copyCounts [seatCount]atomic.Int32
 			for index := range seatCount {
 				mux := rpc.NewMux(record.NetworkID{})
@@ -46,7 +46,7 @@ func TestEachSeatReceivesOneCopyOfHeader(t *testing.T) {
 			g := newTestGeneration(1, seatCount)
 			var publishers sync.WaitGroup
 			for index := range runningCount {
-				p := &publisher{client: network.NewClient(record.NetworkID{})}
+				p := &publisher{client: rpc.NewClient(&network, record.NetworkID{})}
 				recipients := listRecipients([]*generation{g}, make(epoch.AuthoritySet, authorityCount), index)
 				publishers.Go(func() { p.sendAnnouncements(t.Context(), g, recipients) })
 			}

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,9 +18,6 @@ const (
 	// approvalLifetime keeps a forgotten approval from completing a quorum long afterwards.
 	approvalLifetime      = 7 * 24 * time.Hour
 	approvalDirectoryName = "approvals"
-
-	approvalLockTimeout       = 10 * time.Second
-	approvalLockRetryInterval = 10 * time.Millisecond
 )
 
 // approval is an operator's consent to a proposal. Each is a file that is named after its subject.
@@ -36,29 +32,10 @@ func getApprovalPath(directory string, proposal *ledger.Proposal) string {
 	return filepath.Join(directory, approvalDirectoryName, fmt.Sprintf("%x.json", digest[:16]))
 }
 
-// lockApprovals excludes reads of the approvals in directory while a command saves several. A vote for
-// only some of them could apply those first, and the rest would then cause a second draw of all cohorts.
-func lockApprovals(directory string) (io.Closer, error) {
-	return storage.LockDirectory(filepath.Join(directory, approvalDirectoryName))
-}
-
-// SaveApprovals makes the authority in directory vote for all proposals at once, without a restart. Each
-// supersedes an approval with the same subject.
-func SaveApprovals(directory string, proposals ...ledger.Proposal) error {
-	lock, err := lockApprovals(directory)
-	for deadline := time.Now().Add(approvalLockTimeout); errors.Is(err, storage.ErrLocked) && time.Now().Before(deadline); {
-		time.Sleep(approvalLockRetryInterval)
-		lock, err = lockApprovals(directory)
-	}
-	if err != nil {
-		return err
-	}
-	for _, proposal := range proposals {
-		if err = saveJSON(getApprovalPath(directory, &proposal), approval{newFileVersion(), proposal, time.Now().UTC()}); err != nil {
-			break
-		}
-	}
-	return errors.Join(err, lock.Close())
+// SaveApproval makes the authority in directory vote for proposal, without a restart. It supersedes
+// an approval with the same subject.
+func SaveApproval(directory string, proposal ledger.Proposal) error {
+	return saveJSON(getApprovalPath(directory, &proposal), approval{newFileVersion(), proposal, time.Now().UTC()})
 }
 
 // removeApproval removes the file of ended, unless the operator has superseded it since it was loaded.
@@ -99,12 +76,7 @@ func listApprovalPaths(directory string) (paths []string, _ error) {
 }
 
 // loadApprovals returns the readable approvals, in the same order on every authority.
-// During SaveApprovals, it returns storage.ErrLocked.
 func loadApprovals(directory string) (approvals []approval, _ error) {
-	lock, err := lockApprovals(directory)
-	if err != nil {
-		return nil, err
-	}
 	paths, err := listApprovalPaths(directory)
 	for _, path := range paths {
 		var loaded approval
@@ -114,7 +86,7 @@ func loadApprovals(directory string) (approvals []approval, _ error) {
 			err = errors.Join(err, loadErr)
 		}
 	}
-	return approvals, errors.Join(err, lock.Close())
+	return approvals, err
 }
 
 // prepareApprovals creates the directory of approvals, and moves the single approval of release 1 into it.
@@ -129,7 +101,7 @@ func prepareApprovals(directory string) error {
 	path := filepath.Join(directory, "replacement.json")
 	err := loadJSON(path, &replacement)
 	if err == nil {
-		err = SaveApprovals(directory, ledger.Proposal{Action: ledger.ActionReplace, Key: replacement.Predecessor, Successor: replacement.Authority})
+		err = SaveApproval(directory, ledger.Proposal{Action: ledger.ActionReplace, Key: replacement.Predecessor, Successor: replacement.Authority})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -153,7 +153,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.presence = newPresenceTable(config.Genesis, probeClient)
 	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
-	a.publisher = newPublisher(config.Genesis, a.signer.SigningKey, client, mux, config.Logger)
+	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
 	a.engine, err = consensus.Start(consensus.Config{
 		Genesis:            config.Genesis,
 		SigningKey:         a.signer.SigningKey,
@@ -172,7 +172,6 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
-	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	a.serveRelay(client, mux)
 	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"crypto/rand"
+	"os"
 	"slices"
 	"testing"
 
@@ -60,6 +61,23 @@ func TestGenerationsContinueAfterAllAuthoritiesRestart(t *testing.T) {
 	}
 }
 
+func TestAuthorityWithEmptyDiskCatchesUpAfterPruning(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	peer := n.startPeers(4)[0]
+	waitUntil(t, "the first blocks were pruned", func() bool { return n.authorities[0].Status().Height > 2*n.configs[0].SnapshotInterval })
+
+	n.stopAuthorities(3)
+	requireSuccess(t, os.RemoveAll(n.configs[3].Directory))
+	n.startAuthorities(3)
+	waitUntil(t, "the authority caught up", func() bool { return n.authorities[3].Status().Height >= n.authorities[0].Status().Height })
+
+	n.stopAuthorities(0, 3) // the restored authority is now needed for a quorum
+	n.startAuthorities(3)
+	peer.waitForGeneration(t, n.authorities[1].Status().Generation+1)
+}
+
 func TestSuccessorReplacesAuthorityWithoutNewGenesis(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
@@ -79,7 +97,7 @@ func TestSuccessorReplacesAuthorityWithoutNewGenesis(t *testing.T) {
 	requireSuccess(t, authority.SaveAuthority(config.Directory, config.Secret, successor))
 	n.startAuthorities(1)
 	for _, index := range []int{0, 2, 3} {
-		requireSuccess(t, authority.SaveApprovals(n.configs[index].Directory,
+		requireSuccess(t, authority.SaveApproval(n.configs[index].Directory,
 			ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[1].Key, Successor: successor}))
 	}
 	waitUntil(t, "the successor joined", func() bool { return n.authorities[1].Status().Index == 1 })

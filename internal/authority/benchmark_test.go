@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 // BenchmarkJoin starts all peers at once against four real authorities, and waits until each is on
@@ -84,7 +84,7 @@ func BenchmarkCheckIn(b *testing.B) {
 }
 
 // BenchmarkSeekerStart starts seekers that know only the genesis, open loop and each on its own socket,
-// and times how long the authorities take to introduce them. Run it with -benchtime=1x.
+// and times how long the authorities take to supply headers and referrals. Run it with -benchtime=1x.
 func BenchmarkSeekerStart(b *testing.B) {
 	const durationSeconds = 10
 	n := newNetwork(b, 4, func(p *epoch.Parameters) {
@@ -127,7 +127,8 @@ func bootstrapSeeker(ctx context.Context, genesis *epoch.Genesis, receivedBytes 
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	_, err = rpc.Introduce.Call(ctx, rpc.NewClient(endpoint, genesis.NetworkID()), genesis.Authorities[rand.N(len(genesis.Authorities))].Address, &message.IntroductionRequest{})
+	cache := resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Client: rpc.NewClient(endpoint, genesis.NetworkID())})
+	_, err = cache.LocateTopic(ctx, record.TopicID{}, 0)
 	receivedBytes.Add(endpoint.Statistics().ReceivedBytes)
 	return errors.Join(err, endpoint.Close())
 }

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -33,4 +34,31 @@ func TestDepartureNoticesStartAnEarlyEpoch(t *testing.T) {
 	if size := peers[6].waitForGeneration(t, 2).GetMinCohortSize(); size != 5 {
 		t.Errorf("cohort size=%d, expected 5", size)
 	}
+}
+
+func TestTopicMergesAfterItsProvidersStopCheckingIn(t *testing.T) {
+	t.Parallel()
+	const splitThreshold = 4
+	n := newNetwork(t, 1, func(p *epoch.Parameters) {
+		p.SplitThreshold = splitThreshold
+		p.MinLease, p.DefaultLease, p.MaxLease = 4_000, 4_000, 4_000
+	})
+	n.startAuthorities(0)
+	remainingTopic, abandonedTopic := record.TopicID{1}, record.TopicID{2}
+	remaining := n.startPeers(splitThreshold + 1)
+	var leaving []*testPeer
+	for _, p := range remaining {
+		p.newEntry(t, remainingTopic)
+		leaving = append(leaving, n.startPeer(peerOptions{isSeatless: true}))
+	}
+	for _, p := range leaving {
+		p.newEntry(t, abandonedTopic)
+	}
+	remaining[0].waitForHeader(t, "both topics were split", func(h *epoch.Header) bool { return len(h.Layout.ListSplitTopics()) == 2 })
+	for _, p := range leaving {
+		p.stop()
+	}
+	remaining[0].waitForHeader(t, "only the abandoned topic was merged", func(h *epoch.Header) bool {
+		return slices.Equal(h.Layout.ListSplitTopics(), []record.TopicID{remainingTopic})
+	})
 }

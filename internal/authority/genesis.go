@@ -34,9 +34,7 @@ func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Au
 			return nil, fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
 		}
 	}
-	genesis := &epoch.Genesis{
-		Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters, ProtocolVersion: epoch.ProtocolVersion,
-	}
+	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters}
 	if err := genesis.Finalize(); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,15 +13,10 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/storage"
 )
 
-const (
-	// reviewInterval is the time between reads of the operator's approvals.
-	reviewInterval = 250 * time.Millisecond
-	// upgradeGracePeriod is how long outdated peers, which may be lying, delay a new protocol version.
-	upgradeGracePeriod = 72 * time.Hour
-)
+// reviewInterval is the time between reads of the operator's approvals.
+const reviewInterval = 250 * time.Millisecond
 
 // review is the authority's assessment of one of its operator's approvals.
 type review struct {
@@ -33,15 +28,11 @@ type review struct {
 // reviewApprovals maintains a.reviews until ctx ends.
 func (a *Authority) reviewApprovals(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
-	var upgradePossibleAt time.Time
 	for request.Sleep(ctx, reviewInterval) == nil {
 		if !a.Status().Current {
 			continue // an old ledger could show an approval as in force
 		}
 		approvals, err := loadApprovals(a.config.Directory)
-		if errors.Is(err, storage.ErrLocked) {
-			continue
-		}
 		var reviews []review
 		for _, approved := range approvals {
 			objection := a.findObjection(ctx, &approved.Proposal)
@@ -52,11 +43,6 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 				reviews = append(reviews, review{approved.Proposal, objection})
 			}
 		}
-		if proposal, isDue := a.planUpgrade(&upgradePossibleAt); isDue && !slices.ContainsFunc(reviews, func(r review) bool {
-			return r.proposal.GetSubject() == proposal.GetSubject()
-		}) {
-			reviews = append(reviews, review{proposal: proposal})
-		}
 		a.reviews.Store(&reviews)
 		if err != nil {
 			warning.Do(func() { a.config.Logger.Warn("approvals not processed", "error", err) })
@@ -64,38 +50,28 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 	}
 }
 
-// planUpgrade returns the proposal that activates this release's protocol version, and whether to vote
-// for it without an approval. possibleAt keeps the time since which all authorities run that version.
-func (a *Authority) planUpgrade(possibleAt *time.Time) (proposal ledger.Proposal, isDue bool) {
-	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		var isPossible bool
-		if proposal, isPossible = l.ProposeUpgrade(); !isPossible || possibleAt.IsZero() {
-			*possibleAt = time.Now()
-		}
-		isDue = isPossible && (time.Since(*possibleAt) > upgradeGracePeriod || l.IsAdopted(epoch.ProtocolVersion))
-	})
-	return proposal, isDue
-}
-
 // findObjection adds to the ledger's checks those whose result differs between authorities.
 func (a *Authority) findObjection(ctx context.Context, proposal *ledger.Proposal) (objection error) {
 	var successors epoch.AuthoritySet
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		objection = cmp.Or(l.CheckProposal(proposal), l.Policy().CheckHeaderLifetime(proposal), checkVersionSupport(proposal), l.CheckAuthorityVersions(proposal.GetProtocolVersion()))
+		objection = l.CheckProposal(proposal)
 		if objection == nil && proposal.ChangesAuthorities() {
 			replacement, _ := l.BuildReplacement(proposal) // checked
 			successors = l.Authorities().ApplyReplacement(replacement)
 		}
 	})
-	if successors != nil && !a.engine.PingQuorum(ctx, successors) {
+	if successors != nil && !a.engine.ProbeQuorum(ctx, successors) {
 		return fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer",
 			ledger.ErrNotReady, successors.QuorumSize(), len(successors))
 	}
-	return objection
+	return cmp.Or(objection, checkVersionSupport(proposal))
 }
 
 func checkVersionSupport(proposal *ledger.Proposal) error {
-	return epoch.CheckProtocolVersion(proposal.GetProtocolVersion())
+	if version, err := strconv.Atoi(proposal.Value); err == nil && proposal.Name == ledger.ProtocolVersionName {
+		return epoch.CheckProtocolVersion(version)
+	}
+	return nil
 }
 
 // addBallot adds the authority's votes to batch, unless l has them.

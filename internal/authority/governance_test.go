@@ -48,7 +48,7 @@ func (n *network) startCandidate(host string) (int, epoch.Authority) {
 
 func (n *network) approve(proposal ledger.Proposal, indexes ...int) {
 	for _, index := range indexes {
-		requireSuccess(n.t, authority.SaveApprovals(n.configs[index].Directory, proposal))
+		requireSuccess(n.t, authority.SaveApproval(n.configs[index].Directory, proposal))
 	}
 }
 
@@ -67,6 +67,44 @@ func (n *network) waitForBlocks(index int) {
 	waitUntil(n.t, "the authority was healthy", func() bool { return n.authorities[index].Status().Problem == "" })
 	height := n.authorities[index].Status().Height
 	waitUntil(n.t, "further blocks were decided", func() bool { return n.authorities[index].Status().Height > height+2 })
+}
+
+func TestRunningAuthoritiesAreReplacedWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	running := []int{0, 1, 2}
+	n.startAuthorities(running...)
+	for predecessor := range 3 {
+		index, successor := n.startCandidate("")
+		n.enact(ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[predecessor].Key, Successor: successor}, running...)
+		running = append(running[1:], index)
+		n.waitForBlocks(running[0])
+		n.stopAuthorities(predecessor)
+	}
+
+	// No authority of the first genesis file runs any more.
+	current, err := authority.LoadCurrentGenesis(n.configs[running[0]].Directory)
+	requireSuccess(t, err)
+	if current.NetworkID() != n.genesis.NetworkID() {
+		t.Fatalf("network=%s, expected %s", current.NetworkID(), n.genesis.NetworkID())
+	}
+	n.genesis = current
+	requireSuccess(t, n.startPeer(peerOptions{}).WaitAdmitted(newTestContext(t)))
+}
+
+func TestAuthorityThatInstalledASnapshotSuppliesIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2)
+	waitUntil(t, "the first blocks were pruned", func() bool { return n.authorities[0].Status().Height > 2*n.configs[0].SnapshotInterval+1 })
+	n.stopAuthorities(2) // the chain halts
+	n.startAuthorities(3)
+	waitUntil(t, "the snapshot was installed", func() bool { return n.authorities[3].Status().Height > 0 })
+
+	n.stopAuthorities(1)
+	n.configs[2].Directory = t.TempDir()
+	n.startAuthorities(2)
+	n.waitForBlocks(2)
 }
 
 func TestChangeThatWouldHaltTheDirectoryWaits(t *testing.T) {

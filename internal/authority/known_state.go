@@ -1,9 +1,7 @@
 package authority
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
@@ -34,7 +32,7 @@ func (s *KnownState) IsInForce(proposal *ledger.Proposal) bool {
 func (s *KnownState) CheckProposals(proposals []ledger.Proposal) error {
 	var assignments []ledger.Proposal
 	for _, proposal := range proposals {
-		err := cmp.Or(checkVersionSupport(&proposal), s.CheckHeaderLifetime(&proposal))
+		err := checkVersionSupport(&proposal)
 		if proposal.Action == ledger.ActionSet {
 			assignments = append(assignments, proposal)
 		} else if !s.IsInForce(&proposal) {
@@ -45,19 +43,6 @@ func (s *KnownState) CheckProposals(proposals []ledger.Proposal) error {
 		}
 	}
 	return s.CheckAssignments(assignments...)
-}
-
-// PreviewProposals returns the parameters and the authorities that would follow from proposals, which CheckProposals accepts.
-func (s *KnownState) PreviewProposals(proposals []ledger.Proposal) (epoch.Parameters, epoch.AuthoritySet) {
-	parameters, chain := s.Parameters, slices.Clone(s.genesis.Replacements)
-	for _, proposal := range proposals {
-		if proposal.Action == ledger.ActionSet {
-			_ = parameters.SetValue(proposal.Name, proposal.Value) // fails only for protocol_version
-		} else if replacement, err := ledger.BuildReplacement(s.genesis, chain, &proposal); err == nil {
-			chain = append(chain, *replacement)
-		}
-	}
-	return parameters, s.genesis.ListAuthoritySets(chain)[len(chain)]
 }
 
 func (s *KnownState) checkProposal(proposal *ledger.Proposal) error {

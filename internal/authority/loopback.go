@@ -32,7 +32,7 @@ func FindLoopbackAddresses(authorityCount int) ([]Addresses, error) {
 }
 
 func reserveAddress(address netip.AddrPort) error {
-	// A child process would keep a tested port bound from its fork until its exec.
+	// A child process would keep a probed port bound from its fork until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	endReservation, err := bindSocket(syscall.SOCK_STREAM, netip.AddrPortFrom(address.Addr(), address.Port()+loopbackPortCount))
@@ -40,9 +40,9 @@ func reserveAddress(address netip.AddrPort) error {
 		return err
 	}
 	for _, socketType := range []int{syscall.SOCK_STREAM, syscall.SOCK_DGRAM} {
-		closeSocket, err := bindSocket(socketType, address)
+		closeProbe, err := bindSocket(socketType, address)
 		if err == nil {
-			err = closeSocket()
+			err = closeProbe()
 		}
 		if err != nil {
 			return errors.Join(err, endReservation())

@@ -93,10 +93,6 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 		if len(l.Replacements()) > len(genesis.Replacements) {
 			genesis.Replacements = l.Replacements()
 		}
-		genesis.CurrentAuthorities = nil
-		if len(genesis.Replacements) > 0 && l.Policy().HasVersion3() { // Nodes of version 2 refuse a file with this field.
-			genesis.CurrentAuthorities = genesis.ListAuthorities(nil)
-		}
 	})
 	// The overview is not synced, because the next one restores it.
 	path := filepath.Join(w.config.Directory, overviewFileName)
@@ -107,7 +103,7 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 }
 
 func (w *overviewWriter) saveGenesis(genesis *epoch.Genesis) error {
-	if w.savedGenesis != nil && len(genesis.Replacements) <= len(w.savedGenesis.Replacements) && len(genesis.CurrentAuthorities) == len(w.savedGenesis.CurrentAuthorities) {
+	if w.savedGenesis != nil && len(genesis.Replacements) <= len(w.savedGenesis.Replacements) {
 		return nil
 	}
 	if err := SaveGenesis(filepath.Join(w.config.Directory, CurrentGenesisFileName), genesis); err != nil {

@@ -2,7 +2,6 @@ package authority
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -14,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
@@ -46,15 +44,8 @@ type publisher struct {
 	generations []*generation // the most recent ones, ascending
 }
 
-func newPublisher(genesis *epoch.Genesis, key ed25519.PrivateKey, client *rpc.Client, mux *rpc.Mux, logger *slog.Logger) *publisher {
-	p := &publisher{client: client}
-	batcher := &clock.Batcher{Network: genesis.NetworkID(), Key: key, Client: client, GetAuthorities: func() epoch.AuthoritySet {
-		return genesis.ListAuthorities(p.resolver.GetLatestHeader())
-	}}
-	p.resolver = resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Mux: mux, Logger: logger})
-	p.resolver.ServeIntroductions()
-	batcher.ServeProofs(mux)
-	return p
+func newPublisher(genesis *epoch.Genesis, client *rpc.Client, mux *rpc.Mux, logger *slog.Logger) *publisher {
+	return &publisher{client: client, resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Mux: mux, Logger: logger})}
 }
 
 // publishHeaders follows the ledger until ctx ends.

@@ -10,10 +10,6 @@ import (
 const (
 	// batchInterval is the longest time that a vote waits when no batch is in flight.
 	batchInterval = 100 * time.Millisecond
-	// A ledger that is not idle gets a block after busyBlockInterval. Each further authority waits
-	// busyBlockStagger longer, so that one batch usually suffices.
-	busyBlockInterval = 800 * time.Millisecond
-	busyBlockStagger  = 250 * time.Millisecond
 	// batchTimeout is the time after which a batch in flight counts as lost.
 	batchTimeout = 5 * time.Second
 )
@@ -53,7 +49,7 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 		return nil
 	}
 	batch := s.buildBatch(l, index, now)
-	if batch.IsEmpty() && !s.needsBlock(l, index) {
+	if batch.IsEmpty() {
 		return nil
 	}
 	if s.config.RewriteBatch != nil {
@@ -61,12 +57,6 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	}
 	s.sequence, s.submittedAt = l.GetSequence(index)+1, now
 	return s.signer.SignBatch(l, batch)
-}
-
-// needsBlock reports whether the authority at index must advance the time of l with an empty batch.
-func (s *submitter) needsBlock(l *ledger.Ledger, index int) bool {
-	now := s.engine.Now()
-	return now.Sub(time.UnixMilli(l.Time())) > busyBlockInterval+time.Duration(index)*busyBlockStagger && !l.IsIdle(now.UnixMilli())
 }
 
 func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledger.Batch {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -15,9 +14,6 @@ import (
 
 // suspensionThreshold is the gap in wall time that shows that the machine was suspended.
 const suspensionThreshold = 30 * time.Second
-
-// A peer without a registration looks for a suspension idleChecksPerCheckIn times per check-in interval.
-const idleChecksPerCheckIn = 5
 
 func (p *Peer) startAdmission() (err error) {
 	config := &p.config
@@ -61,11 +57,6 @@ func (p *Peer) findAdmissionProblem() error {
 	return nil
 }
 
-func (p *Peer) mayBeBanned() bool {
-	header := p.resolver.GetLatestHeader()
-	return header != nil && header.IsBanned(p.ID()) || errors.Is(p.admission.Status().Err, enrollment.ErrBanned)
-}
-
 func (p *Peer) getPublicAddress() netip.AddrPort {
 	if p.config.PublicAddress.IsValid() {
 		return p.config.PublicAddress
@@ -74,13 +65,9 @@ func (p *Peer) getPublicAddress() netip.AddrPort {
 	return netip.AddrPortFrom(observed.Addr(), cmp.Or(p.admission.GetPublicPort(), observed.Port()))
 }
 
-// maintainAdmission makes the peer check in early after a suspension or an address change, and tells the provider, until ctx ends.
+// maintainAdmission makes the peer check in early after a suspension or an address change, until ctx ends.
 func (p *Peer) maintainAdmission(ctx context.Context) {
-	for wallTime, interval := p.config.Now().Round(0), address.CheckInterval; request.Sleep(ctx, interval) == nil; {
-		interval = address.CheckInterval
-		if !p.provider.CheckConditions() {
-			interval = min(max(interval, p.config.Genesis.Parameters.GetCheckInInterval()/idleChecksPerCheckIn), suspensionThreshold/2)
-		}
+	for wallTime := p.config.Now().Round(0); request.Sleep(ctx, address.CheckInterval) == nil; {
 		previous := wallTime
 		wallTime = p.config.Now().Round(0)
 		if wallTime.Sub(previous) > suspensionThreshold {
@@ -92,7 +79,6 @@ func (p *Peer) maintainAdmission(ctx context.Context) {
 		if err := p.addressTracker.CheckAddress(ctx); err != nil {
 			p.config.Logger.Debug("cannot check the external address", "error", err)
 		}
-		p.provider.CheckConditions()
 	}
 }
 

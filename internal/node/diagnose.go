@@ -14,31 +14,31 @@ import (
 )
 
 const (
-	diskCheckFile = "disk-check"
-	// diskCheckSize exceeds what a file system can store without allocating blocks.
-	diskCheckSize = 64 << 10
+	diskProbeFile = "disk-probe"
+	// diskProbeSize exceeds what a file system can store without allocating blocks.
+	diskProbeSize = 64 << 10
 )
 
-// AuthorityPing is the outcome of one request to an authority.
-type AuthorityPing struct {
+// AuthorityProbe is the outcome of one request to an authority.
+type AuthorityProbe struct {
 	Address netip.AddrPort
 	Err     error
 }
 
-// PingAuthorities sends one request to each of the latest known authorities.
-func (p *Peer) PingAuthorities(ctx context.Context) []AuthorityPing {
+// ProbeAuthorities sends one request to each of the latest known authorities.
+func (p *Peer) ProbeAuthorities(ctx context.Context) []AuthorityProbe {
 	authorities := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
 	query := &message.ResolveRequest{KnownGeneration: p.resolver.GetLatestGeneration()}
-	pings := make([]AuthorityPing, len(authorities))
+	probes := make([]AuthorityProbe, len(authorities))
 	var calls sync.WaitGroup
 	for index, authority := range authorities {
 		calls.Go(func() {
 			_, err := rpc.Resolve.Call(ctx, p.client, authority.Address, query)
-			pings[index] = AuthorityPing{authority.Address, err}
+			probes[index] = AuthorityProbe{authority.Address, err}
 		})
 	}
 	calls.Wait()
-	return pings
+	return probes
 }
 
 // CheckAdmission asks the authorities whether they admit the peer now, and checks that its invitation can
@@ -55,10 +55,10 @@ func (p *Peer) CheckAdmission(ctx context.Context) error {
 
 // CheckDisk writes and removes a file in the data directory. It requires a mode other than ModeSeek.
 func (p *Peer) CheckDisk() error {
-	p.diskCheckMutex.Lock()
-	defer p.diskCheckMutex.Unlock()
-	path := p.config.getPath(diskCheckFile)
-	if err := storage.WriteFile(p.config.FS, path, make([]byte, diskCheckSize)); err != nil {
+	p.diskProbeMutex.Lock()
+	defer p.diskProbeMutex.Unlock()
+	path := p.config.getPath(diskProbeFile)
+	if err := storage.WriteFile(p.config.FS, path, make([]byte, diskProbeSize)); err != nil {
 		return err
 	}
 	return p.config.FS.Remove(path)

@@ -47,18 +47,17 @@ type Peer struct {
 	// isStarted keeps requests away from parts that New has not yet connected.
 	isStarted atomic.Bool
 
-	mux            *rpc.Mux // nil outside ModeServe
-	endpoint       *transport.Endpoint
-	client         *rpc.Client
-	hostnames      *hostname.Table
-	bootstrapPeers *hostname.PeerList
-	resolver       *resolver.Resolver
-	clock          *clock.Clock
-	seeker         *seeker.Seeker
+	mux       *rpc.Mux // nil outside ModeServe
+	endpoint  *transport.Endpoint
+	client    *rpc.Client
+	hostnames *hostname.Table
+	resolver  *resolver.Resolver
+	clock     *clock.Clock
+	seeker    *seeker.Seeker
 
-	diagnosticSeeker *seeker.Seeker
-	monitor          *health.Monitor
-	diskCheckMutex   sync.Mutex
+	probeSeeker    *seeker.Seeker
+	monitor        *health.Monitor
+	diskProbeMutex sync.Mutex
 
 	forwarder     *relay.Forwarder
 	relaySelector relay.Selector
@@ -187,8 +186,8 @@ func (p *Peer) Now() time.Time { return p.clock.Now() }
 // Seeker returns the part that answers lookups.
 func (p *Peer) Seeker() *seeker.Seeker { return p.seeker }
 
-// DiagnosticSeeker returns the seeker for diagnostic lookups, which count in no statistics.
-func (p *Peer) DiagnosticSeeker() *seeker.Seeker { return p.diagnosticSeeker }
+// ProbeSeeker returns the seeker for diagnostic lookups, which count in no statistics.
+func (p *Peer) ProbeSeeker() *seeker.Seeker { return p.probeSeeker }
 
 // Resolver returns the peer's cache of headers and descriptors.
 func (p *Peer) Resolver() *resolver.Resolver { return p.resolver }

@@ -47,7 +47,6 @@ func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
 // maintainRoles supports the peer's seats and replicas until ctx ends.
 func (p *Peer) maintainRoles(ctx context.Context) {
 	var assignedAt time.Time // inspectRoles sees a new seat only once its descriptor has arrived
-	var savedGenerations []uint64
 	for ctx.Err() == nil {
 		changed, seats, interval := p.resolver.Changed(), p.inspectRoles(), idleInterval
 		if len(seats) > 0 || time.Since(assignedAt) < idleInterval {
@@ -59,10 +58,6 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 		case <-p.seatAssigned:
 			assignedAt = time.Now()
 		case <-time.After(interval/2 + rand.N(interval)):
-			if generations := p.listSeatGenerations(seats); !slices.Equal(generations, savedGenerations) {
-				p.resolver.SaveCache()
-				savedGenerations = generations
-			}
 			p.maintainSeats(ctx, seats)
 		}
 	}
@@ -91,24 +86,10 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	return seats
 }
 
-// listSeatGenerations returns values that change when a header creates or ends one of seats. A restart without
-// authorities needs those headers on disk, and finds any other on the disks of the members that it concerns.
-func (p *Peer) listSeatGenerations(seats []*epoch.Cohort) (generations []uint64) {
-	for _, cohort := range seats {
-		if latest := p.resolver.GetLatestHeader(); cohort.Index < len(latest.Cohorts) {
-			generations = append(generations, latest.Cohorts[cohort.Index].Generation)
-			if successor, _ := p.resolver.GetCachedCohort(latest, cohort.Index); successor == nil {
-				generations = append(generations, 0) // its descriptor is saved on arrival
-			}
-		}
-	}
-	slices.Sort(generations)
-	return slices.Compact(generations)
-}
-
-// maintainSeats keeps the clock checked, and fetches the descriptor
+// maintainSeats stores what a restart needs, keeps the clock checked, and fetches the descriptor
 // of each seat's successor, for which providers and seekers will ask this peer first.
 func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
+	p.resolver.SaveCache()
 	// A seat without recent certificates may have missed the end of its generation.
 	if p.member.Stats().CertificateAge.Milliseconds() > 2*p.config.Genesis.Parameters.RoundInterval {
 		p.resolver.PollHeaders(ctx)

@@ -22,13 +22,13 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 	remembersPort := address.Port() == 0 && c.Mode == ModeServe
 	if remembersPort {
 		if port := c.loadPort(portFile); port != 0 {
-			if conn, err := c.listenUDP(netip.AddrPortFrom(address.Addr(), port)); err == nil {
+			if conn, err := transport.ListenUDP(netip.AddrPortFrom(address.Addr(), port)); err == nil {
 				return conn, nil
 			}
 		}
 	}
 
-	conn, err := c.listenUDP(address)
+	conn, err := transport.ListenUDP(address)
 	if err != nil {
 		return nil, err
 	}
@@ -38,19 +38,8 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 	return conn, nil
 }
 
-func (c *Config) listenUDP(address netip.AddrPort) (*net.UDPConn, error) {
-	conn, err := transport.ListenUDP(address)
-	if err == nil && c.Mode != ModeSeek {
-		preferStableSource(conn)
-	}
-	return conn, err
-}
-
 func (p *Peer) startTransport() (err error) {
 	config := &p.config
-	if p.bootstrapPeers, err = hostname.NewPeerList(net.DefaultResolver, config.BootstrapAddresses, config.BootstrapNames); err != nil {
-		return fmt.Errorf("%w: bootstrapNames: %w", ErrInvalidConfig, err)
-	}
 	if config.Conn == nil {
 		config.hasOwnSocket = true
 		if config.Conn, err = config.openSocket(); err != nil {
@@ -86,7 +75,7 @@ func (p *Peer) configureEndpoint() transport.Config {
 	config := &p.config
 	endpoint := transport.Config{
 		Conn: config.Conn, MaxFlowCount: config.MaxFlowCount, Secret: config.Keys.Identity,
-		IsDialable: newDialGuard(config.Genesis, p.bootstrapPeers.ListAddresses),
+		IsDialable: newDialGuard(config.Genesis, config.BootstrapAddresses),
 	}
 	if config.Mode != ModeServe {
 		return endpoint

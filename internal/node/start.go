@@ -77,10 +77,8 @@ func (p *Peer) startSeeker() (err error) {
 	p.resolver = resolver.New(resolver.Config{
 		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
-		ListBootstrapPeers: p.bootstrapPeers.ListAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
-		IsSeeker: config.Mode == ModeSeek, RequestTimeProof: p.clock.RequestProof,
+		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
-	p.addCloser(p.clock.Close)
 	p.addCloser(p.resolver.SaveCache)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
@@ -94,16 +92,16 @@ func (p *Peer) startSeeker() (err error) {
 }
 
 func (p *Peer) startMonitor() (err error) {
-	if p.diagnosticSeeker, err = seeker.New(*p.seeker.Fetcher().Config()); err != nil {
+	if p.probeSeeker, err = seeker.New(*p.seeker.Fetcher().Config()); err != nil {
 		return err
 	}
-	// A closed seeker still looks up, but does not search for near servers.
-	p.diagnosticSeeker.Close()
-	checker := &health.Checker{Client: p.client, Resolver: p.resolver, HasSeat: p.hasSeat, Seeker: p.diagnosticSeeker, TakeFailedTopic: p.seeker.TakeFailedTopic}
-	p.monitor = health.NewMonitor(checker.RunCheck)
+	// A closed seeker still looks up, but sends no probes to find near servers.
+	p.probeSeeker.Close()
+	prober := &health.Prober{Client: p.client, Resolver: p.resolver, HasSeat: p.hasSeat, Seeker: p.probeSeeker, TakeFailedTopic: p.seeker.TakeFailedTopic}
+	p.monitor = health.NewMonitor(prober.RunProbe)
 	p.addCloser(p.monitor.Close)
 	if p.config.Mode == ModeServe {
-		health.ServeSuspects(p.mux, p.monitor, checker)
+		health.ServeSuspects(p.mux, p.monitor, prober)
 	}
 	return nil
 }
@@ -147,9 +145,8 @@ func (p *Peer) startProvider() (err error) {
 	}
 	p.provider, err = provider.New(provider.Config{
 		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
-		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket, FindWithdrawal: p.admission.FindWithdrawal,
-		MayBeBanned: p.mayBeBanned,
-		FindRecord:  p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
+		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket,
+		FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
 		BandwidthBudget: cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget), IsBudgetFixed: config.BandwidthBudget != 0,
 		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
 	})

@@ -24,7 +24,7 @@ type Status struct {
 	// RelayCount is the number of relays through which the peer calls, or 0 if it calls directly.
 	RelayCount int `json:"relay_count"`
 
-	// Ready is set if the peer knows an active header, no recent health check has failed, and the
+	// Ready is set if the peer knows an active header, no recent health probe has failed, and the
 	// authorities are not known to withhold its admission. Otherwise Problem says why not.
 	Ready    bool   `json:"ready"`
 	Problem  string `json:"problem,omitempty"`
@@ -64,10 +64,10 @@ type Status struct {
 // network only after CheckHealth has found it.
 func (p *Peer) Status() Status { return p.buildStatus(p.monitor.GetFailure()) }
 
-// CheckHealth is Status after a recent health check, for which it can wait as long as a lookup takes.
+// CheckHealth is Status after a recent health probe, for which it can wait as long as a lookup takes.
 func (p *Peer) CheckHealth(ctx context.Context) Status { return p.buildStatus(p.monitor.Check(ctx)) }
 
-func (p *Peer) buildStatus(checkErr error) Status {
+func (p *Peer) buildStatus(probeErr error) Status {
 	status := Status{
 		ID:                p.FormatID(),
 		Mode:              p.config.Mode,
@@ -92,7 +92,7 @@ func (p *Peer) buildStatus(checkErr error) Status {
 
 	now := p.Now()
 	header := p.resolver.GetActiveHeader(now.UnixMilli())
-	status.Problem = p.findProblem(header, checkErr)
+	status.Problem = p.findProblem(header, probeErr)
 	status.Ready = status.Problem == ""
 	if header == nil {
 		header = p.resolver.GetLatestHeader()
@@ -105,14 +105,14 @@ func (p *Peer) buildStatus(checkErr error) Status {
 	return status
 }
 
-func (p *Peer) findProblem(activeHeader *epoch.Header, checkErr error) string {
+func (p *Peer) findProblem(activeHeader *epoch.Header, probeErr error) string {
 	switch admissionErr := p.findAdmissionProblem(); {
 	case admissionErr != nil:
 		return fmt.Sprintf("the node is not admitted: %v", admissionErr)
 	case activeHeader == nil:
 		return "no active header is known"
-	case checkErr != nil:
-		return fmt.Sprintf("lookups fail: %v", checkErr)
+	case probeErr != nil:
+		return fmt.Sprintf("lookups fail: %v", probeErr)
 	default:
 		return ""
 	}

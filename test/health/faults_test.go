@@ -240,7 +240,7 @@ func TestProbeOfACohortFitsTwoDatagrams(t *testing.T) {
 		first := observed.CheckHealth(t.Context())
 		last := first
 		for range probeCount {
-			time.Sleep(health.CheckInterval)
+			time.Sleep(health.ProbeInterval)
 			last = observed.CheckHealth(t.Context())
 		}
 		byteCount := (last.Traffic.SentBytes + last.Traffic.ReceivedBytes - first.Traffic.SentBytes - first.Traffic.ReceivedBytes) / (probeCount * cohortCount)

@@ -60,9 +60,6 @@ func newNetwork(t *testing.T) *network {
 		n.disks[config.Directory] = disk
 		n.clockOffsets[config.Directory] = clockOffset
 		config.FS = disk
-		if config.Mode == node.ModeServe {
-			config.Keys = node.Keys{} // Some faults affect the key files.
-		}
 		config.Conn = emulator.Wrap(config.Conn)
 		config.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 	}

@@ -1,11 +1,17 @@
 package memory
 
 import (
+	"context"
+	"fmt"
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/testnet"
 )
@@ -17,6 +23,17 @@ func measureMemory() (heapBytes, stackBytes int64) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc), int64(stats.StackInuse)
+}
+
+// measureRetainedHeap returns the smallest live heap of many readings, in bytes. A leak is in all of them,
+// whereas the buffers of a round or a call in progress are only in some.
+func measureRetainedHeap() int64 {
+	readings := make([]int64, 30)
+	for index := range readings {
+		readings[index], _ = measureMemory()
+		time.Sleep(50 * time.Millisecond)
+	}
+	return slices.Min(readings)
 }
 
 func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
@@ -39,5 +56,46 @@ func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
 	t.Logf("per peer: heap=%d KiB, stack=%d KiB", heap>>10, stack>>10)
 	if 2*heap+stack > budget { // the garbage collector lets the heap double
 		t.Errorf("a peer exceeds budget=%d bytes", budget)
+	}
+}
+
+func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
+	// The peak capacity of maps and slices, and the runtime's threads, vary by about 1 MB with the machine's load.
+	// topicCount makes a leak of one record per topic and member more than twice that.
+	const topicCount, peerCount = 3000, 4
+	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 20 s more.
+	const retention = (4 + 10 + 20 + 2) * time.Second
+	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
+		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
+		p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
+	}})
+	p := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
+	runBatch := func(batch int) (heapBytes int64) {
+		group, batchContext := errgroup.WithContext(t.Context())
+		group.SetLimit(200)
+		for index := range topicCount {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(batchContext, testnet.Timeout)
+				defer cancel()
+				name := fmt.Sprintf("job-%d-%d", batch, index)
+				saved, err := p.Advertise(ctx, name, provider.Advertisement{})
+				if err == nil {
+					_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
+					_, err = p.Withdraw(ctx, name)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(retention)
+		return measureRetainedHeap()
+	}
+	first, second := runBatch(0), runBatch(1)
+	t.Logf("heap after each batch: %d KiB, %d KiB", first>>10, second>>10)
+	const recordLength = 200
+	if growth := (second - first) / topicCount; growth > peerCount*recordLength {
+		t.Errorf("the heap grew by %d bytes per topic", growth)
 	}
 }

@@ -49,7 +49,7 @@ func listMutants() []mutant {
 		name:  "stale snapshot is complete",
 		edits: []overlay.Edit{ignoreSnapshotAge},
 		// The cohort stalls for 15 s of every 25 s.
-		stimulus: []overlay.Edit{overlay.PrependStatements(cohortPath+"seat", "fanOut.sendAttempt", "if f.timers.now%25_000 < 15_000 { return }")},
+		stimulus: []overlay.Edit{overlay.PrependStatements(cohortPath+"seat", "fanOut.sendAttempt", "if f.now%25_000 < 15_000 { return }")},
 		// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
 		overrides: []string{"parameters.split_threshold=2048"},
 		expected:  checker.CheckStaleSnapshot,
@@ -82,7 +82,7 @@ func listMutants() []mutant {
 		expected:  checker.CheckSupersededRecord,
 	}, {
 		name:  "censorship is not flagged",
-		edits: []overlay.Edit{overlay.PrependStatements(cohortPath+"overdue", "Tracker.IsIncomplete", "return false")},
+		edits: []overlay.Edit{overlay.PrependStatements(cohortPath+"mempool", "Pool.IsIncomplete", "return false")},
 		// No coordinator proposes the records of an eighth of the providers.
 		stimulus:  []overlay.Edit{overlay.PrependStatements(cohortPath+"mempool", "Pool.isSelectable", "if w.Record.Provider()[0] < 32 { return false }")},
 		overrides: []string{"timing.duration=60s", "parameters.split_threshold=2048"},

@@ -3,7 +3,6 @@
 package mutation
 
 import (
-	"bytes"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -48,56 +47,59 @@ func attackWith(fields ...string) string {
 	return `, "Strategy": {` + colluding + `, "Tactics": [` + strings.Join(tactics, ",") + `]}`
 }
 
-func overrideFunction(packageName, function, statements string) overlay.Edit {
-	return overlay.PrependStatements(cohortPath+packageName, function, statements)
-}
-
 func listRules() []rule {
+	override := func(packageName, function, statements string) overlay.Edit {
+		return overlay.PrependStatements(cohortPath+packageName, function, statements)
+	}
 	equivocation := attackWith(`"Content": "record", "CertificateRecipients": ""`, `"Content": "conflicting", "Age": 1, "Delay": 700, "CertificateRecipients": ""`)
 	return []rule{
-		{"a vote covers the lock", overrideFunction("seat", "voter.coversLock", "return true"), noFaults + attackWith(`"Age": 4000`)},
-		{"a seal covers the final lock", overrideFunction("lane", "Timeline.GetLatest", "return t.floor"), noFaults + "," + handovers + attackWith(`"Age": 1500`)},
-		{"no vote precedes its timestamp", overrideFunction("seat", "voter.hasWindowStarted", "return true"), noFaults + attackWith(`"SlotOffset": 1`)},
-		{"no vote follows its window", overrideFunction("seat", "voter.hasWindowEnded", "return false"), noFaults + attackWith(`"SlotOffset": -4, "Age": 4000`)},
-		{"one batch per sequence", overrideFunction("lane", "Store.MayVote", "return true"), noFaults + equivocation},
-		{"records are verified", overrideFunction("seat", "validator.checkRecords", "return nil"), noFaults + attackWith(`"Content": "forged"`)},
-		{"votes wait for fsync", overrideFunction("seat", "outbox.sendAfterSync", "o.send(envelope, seats...); return"), `"FaultCount": 8, "FaultKinds": ["slow disk", "full disk"]`},
+		{"a vote covers the lock", override("seat", "voter.coversLock", "return true"), noFaults + attackWith(`"Age": 4000`)},
+		{"a seal covers the final lock", override("lane", "Timeline.GetLatest", "return t.floor"), noFaults + "," + handovers + attackWith(`"Age": 1500`)},
+		{"no vote precedes its timestamp", override("seat", "voter.hasWindowStarted", "return true"), noFaults + attackWith(`"SlotOffset": 1`)},
+		{"no vote follows its window", override("seat", "voter.hasWindowEnded", "return false"), noFaults + attackWith(`"SlotOffset": -4, "Age": 4000`)},
+		{"one batch per sequence", override("lane", "Store.MayVote", "return true"), noFaults + equivocation},
+		{"records are verified", override("seat", "validator.checkRecords", "return nil"), noFaults + attackWith(`"Content": "forged"`)},
+		{"votes wait for fsync", override("seat", "environment.sendAfterSync", "e.send(envelope, seats...); return"), `"FaultCount": 8, "FaultKinds": ["slow disk", "full disk"]`},
 
-		{"a restarted seat catches up", overrideFunction("seat", "membership.mayHaveVotedBefore", "return false"), rollbacks + attackWith(`"Age": 12000`)},
-		{"it waits before it asks", overrideFunction("seat", "recovery.getQueryTime", "return r.ProcessStartedAt"), rollbacks},
-		{"it adopts a lock", overrideFunction("seat", "recovery.adoptLock", "return"), rollbacks + attackWith(`"Age": 12000`)},
-		{"it adopts the last votes", overrideFunction("seat", "recovery.adoptVotes", "return nil"), rollbacks + attackWith(`"Content": "conflicting", "Age": 1, "CertificateRecipients": ""`)},
-		{"it adopts the seal order", overrideFunction("seat", "recovery.lacksSealingHeader", "return false"), ""},
+		{"a restarted seat catches up", override("seat", "environment.mayHaveVotedBefore", "return false"), rollbacks + attackWith(`"Age": 12000`)},
+		{"it waits before it asks", override("seat", "recovery.getQueryTime", "return r.ProcessStartedAt"), rollbacks},
+		{"it adopts a lock", override("seat", "recovery.adoptLock", "return"), rollbacks + attackWith(`"Age": 12000`)},
+		{"it adopts the last votes", override("seat", "recovery.adoptVotes", "return nil"), rollbacks + attackWith(`"Content": "conflicting", "Age": 1, "CertificateRecipients": ""`)},
+		{"it adopts the seal order", override("seat", "recovery.lacksSealingHeader", "return false"), ""},
 
-		{"a sealed seat signs only seals", overrideFunction("seat", "lifetime.isUnsealed", "return true"), noFaults + "," + handovers + attackWith(`"IgnoresHandover": true, "Content": "record"`)},
-		{"a late seal is no snapshot", overrideFunction("seat", "lifetime.isLateSeal", "return false"), noFaults + "," + handovers + attackWith(`"Age": 0`)},
-		{"no receipts during a handover", overrideFunction("seat", "lifetime.isInHandover", "return false"), noFaults + "," + handovers + attackWith(`"Age": 0`)},
+		{"a sealed seat signs only seals", override("seat", "lifetime.isUnsealed", "return true"), noFaults + "," + handovers + attackWith(`"IgnoresHandover": true, "Content": "record"`)},
+		{"a late seal is no snapshot", override("seat", "lifetime.isLateSeal", "return false"), noFaults + "," + handovers + attackWith(`"Age": 0`)},
+		{"no receipts during a handover", override("seat", "lifetime.isInHandover", "return false"), noFaults + "," + handovers + attackWith(`"Age": 0`)},
 		{"a gap is incomplete", overlay.PrependStatements(snapshotPath, "Certificate.IsComplete", "return c.Incomplete == nil"), noFaults + "," + handovers + attackWith(`"Age": 0`)},
-		{"imported certificates are verified", overrideFunction("seat", "validator.checkCertificate", "return nil"), noFaults + "," + handovers + attackWith(`"Content": "forged-seal"`)},
-		{"gaps are inherited", overrideFunction("handover", "Ancestry.selectRelevantGaps", "return nil, nil"), lostCohort},
-		{"a gap outlasts its leases", overrideFunction("handover", "Ancestry.getGapEnd", "return gap.FencedAt"), lostCohort + `, "HeaderLifetime": 60000, "MaxLease": 60000`},
-		{"seats retire after the import", overrideFunction("seat", "retirement.isConfirmed", "return true"), lostCohort},
+		{"imported certificates are verified", override("seat", "validator.checkCertificate", "return nil"), noFaults + "," + handovers + attackWith(`"Content": "forged-seal"`)},
+		{"gaps are inherited", override("handover", "Ancestry.selectRelevantGaps", "return nil, nil"), lostCohort},
+		{"a gap outlasts its leases", override("handover", "Ancestry.getGapEnd", "return gap.FencedAt"), lostCohort + `, "HeaderLifetime": 60000, "MaxLease": 60000`},
+		{"seats retire after the import", override("seat", "retirement.isConfirmed", "return true"), lostCohort},
 
-		{"no receipts before the fence", overrideFunction("seat", "hasUnfencedGap", "return false"), splitBrain},
-		{"imported fences are verified", overrideFunction("fence", "Agent.VerifyFence", "return 0, nil"), ""},
-		{"a term needs extensions", overrideFunction("fence", "Agent.IsExtended", "return true"), ""},
-		{"extensions intersect fences", overrideFunction("fence", "computeExtensionSize", "return seatCount - faultLimit"), ""},
-		{"no extension follows a fence", overrideFunction("fence", "witness.mayExtend", "return true"), ""},
-		{"no fence precedes an extension", overrideFunction("fence", "witness.getHighestExtension", "return 0"), ""},
-		{"a fence is synced", overrideFunction("fence", "witness.recordPromise", "return nil"), ""},
+		{"no receipts before the fence", override("seat", "hasUnfencedGap", "return false"), splitBrain},
+		{"imported fences are verified", override("fence", "Agent.VerifyFence", "return 0, nil"), ""},
+		{"a term needs extensions", override("fence", "Agent.IsExtended", "return true"), ""},
+		{"extensions intersect fences", override("fence", "computeExtensionSize", "return seatCount - faultLimit"), ""},
+		{"no extension follows a fence", override("fence", "witness.mayExtend", "return true"), ""},
+		{"no fence precedes an extension", override("fence", "witness.getHighestExtension", "return 0"), ""},
+		{"a fence is synced", override("fence", "witness.recordPromise", "return nil"), ""},
 
-		{"shard reports are verified", overrideFunction("manifest", "reportPool.verifyReports", "return nil"), noFaults + `, "SplitThreshold": 4, "TopicCount": 1` + attackWith(`"Action": "manifest", "Content": "forged"`)},
-		{"an overdue write is flagged", overrideFunction("overdue", "Tracker.IsIncomplete", "return false"), censorship},
+		{"shard reports are verified", override("manifest", "reportPool.verifyReports", "return nil"), noFaults + `, "SplitThreshold": 4, "TopicCount": 1` + attackWith(`"Action": "manifest", "Content": "forged"`)},
+		{"an overdue write is flagged", override("mempool", "Pool.IsIncomplete", "return false"), censorship},
 		{"providers escalate", overlay.PrependStatements("internal/protocol/registration", "Registration.escalateWrite", "return"), censorship},
-		{"a shed write is flagged", overrideFunction("mempool", "Pool.ObserveShedWrite", "return"), overload},
-		{"overdue writes are inherited", overrideFunction("handover", "Inheritance.hasCompleteSeal", "return true"), handovers + "," + censorship},
+		{"a stall is flagged", override("mempool", "Pool.hasStalled", "return false"), ""},
+		{"a shed write is flagged", override("mempool", "Pool.ObserveShedWrite", "return"), overload},
+		{"refusals are flagged", override("mempool", "Pool.updateStall", "p.lastStall = p.findStall(timestamp); return"), ""},
+		{"a late import is flagged", override("mempool", "Pool.ObserveGap", "return"), ""},
+		{"a seal's flag is inherited", override("mempool", "Pool.InheritIncomplete", "return"), ""},
+		{"overdue writes are inherited", override("handover", "Inheritance.hasCompleteSeal", "return true"), handovers + "," + censorship},
 	}
 }
 
 func TestRemovingAnyRuleFailsCheck(t *testing.T) {
 	t.Parallel()
 	controlPath := buildSimulation(t)
-	for _, r := range append(listRules(), listFlagRules()...) {
+	for _, r := range listRules() {
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
 			if r.plan == "" {
@@ -112,10 +114,6 @@ func TestRemovingAnyRuleFailsCheck(t *testing.T) {
 func expectTestFailure(t *testing.T, r rule) {
 	arguments := []string{"test", "-vet=off", "-failfast", "-overlay", writeOverlay(t, []overlay.Edit{r.edit}), r.edit.Package()}
 	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput() // the exit code cannot tell a failed test from a failed build
-	if strings.HasSuffix(r.edit.Package(), "/overdue") && !bytes.Contains(output, []byte("--- FAIL")) {
-		arguments[len(arguments)-1] = "../../" + registrationPath // its tests connect the flag to a provider
-		output, _ = exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
-	}
 	failure := regexp.MustCompile(`--- FAIL: \S+`).Find(output)
 	if failure == nil {
 		t.Fatalf("expected a failed test, output:\n%s", output)
@@ -143,7 +141,7 @@ func buildSimulation(t *testing.T, edits ...overlay.Edit) string {
 
 // runSimulation stops at the first violation. It uses one core, so the same seed ends every run.
 func runSimulation(t *testing.T, binaryPath, plan, firstSeed, seedCount string) (output string, _ error) {
-	plan = `{"FloodKeyCount": 0, "MachineCount": 0, "UsesWaivers": false, "DestroysPeers": false, "AwaitsRetirement": false, ` + plan + `}`
+	plan = `{"FloodKeyCount": 0, "DestroysPeers": false, "AwaitsRetirement": false, ` + plan + `}`
 	command := exec.CommandContext(t.Context(), binaryPath, "-test.run=TestSeeds", "-test.cpu=1", "-max-violations=1", "-seed", firstSeed, "-seeds", seedCount, "-plan", plan)
 	combined, err := command.CombinedOutput()
 	return string(combined), err

@@ -1,5 +1,3 @@
-//go:build long
-
 package overload
 
 import (
@@ -34,7 +32,7 @@ func measureLookupCost(network *readnet.Network, seekers []readnet.LinkedSeeker,
 	cost := lookupCost{requestCounts: map[string]float64{}}
 	weight := 1 / float64(len(seekers))
 	methods := map[string]func([]byte) bool{
-		rpc.Pin.Name: rpc.Pin.Matches, rpc.FetchRanks.Name: rpc.FetchRanks.Matches, rpc.QueryCapacity.Name: rpc.QueryCapacity.Matches, rpc.Resolve.Name: rpc.Resolve.Matches,
+		rpc.Pin.Name: rpc.Pin.Matches, rpc.FetchRanks.Name: rpc.FetchRanks.Matches, rpc.ProbeServer.Name: rpc.ProbeServer.Matches, rpc.Resolve.Name: rpc.Resolve.Matches,
 	}
 	network.Intercept(func(peerIndex int, request, response []byte) []byte {
 		for name, matches := range methods {
@@ -123,7 +121,7 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 
 				network.SetCondition(test.condition)
 				network.GetEmulator().SetPartition(func(_, to netip.AddrPort) bool {
-					return test.isPartitioned && to.Addr() != network.Genesis.Authorities[0].Address.Addr() // Only seekers have other IP addresses.
+					return test.isPartitioned && int(to.Port()) > len(network.Services)+1
 				})
 				time.Sleep(visibilityBound)
 				failing := measureLookupCost(network, seekers, test.rewrite)

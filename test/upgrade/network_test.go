@@ -24,24 +24,12 @@ const (
 var updatesTestdata = flag.Bool("update", false, "rewrite testdata with the files of the released binary")
 
 func TestRestartedNetworkKeepsItsIdentitiesAndRegistrations(t *testing.T) {
-	t.Parallel()
-	for _, releasedCommit := range []string{version1Commit, version2Commit} {
-		t.Run(releasedCommit, func(t *testing.T) { checkRestart(t, releasedCommit) })
-	}
-}
-
-// startReleasedNetwork returns a network with registrations, withdrawals and documents, and its listings by topic.
-func startReleasedNetwork(t *testing.T, releasedCommit string) (n *processNetwork, providerIDs []string, listings map[string]listing) {
-	n = newProcessNetwork(t, buildReleasedBinary(t, releasedCommit))
-	providerIDs = n.startProcesses(nodeCount)
+	n := newProcessNetwork(t, obtainReleasedBinary(t))
+	providerIDs := n.startProcesses(nodeCount)
 	n.registerProviders()
-	return n, providerIDs, map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
-}
-
-func checkRestart(t *testing.T, releasedCommit string) {
-	n, providerIDs, expected := startReleasedNetwork(t, releasedCommit)
+	expected := map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
 	n.stopProcesses()
-	if *updatesTestdata && releasedCommit == version1Commit {
+	if *updatesTestdata {
 		n.saveTestdata(expected)
 	}
 

@@ -79,21 +79,16 @@ func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch
 		if connections.Peers().Has(id) {
 			continue
 		}
-		for _, address := range target.ResolveAddresses(ctx) {
-			err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address)))
-			if err == nil {
-				target.ReportSuccess(address)
-			}
-			if connections.Peers().Has(id) || ctx.Err() != nil {
-				break
-			}
+		address := target.ResolveAddress(ctx)
+		if err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address))); err != nil {
+			target.ReportFailure(address)
 			e.config.Logger.Debug("authority not connected", "address", address, "error", err)
 		}
 	}
 }
 
-// PingQuorum reports whether more than two thirds of authorities are running.
-func (e *Engine) PingQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
+// ProbeQuorum reports whether more than two thirds of authorities are running.
+func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
 	e.config.Hostnames.AddAuthorities(authorities)
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// stallTimeout is the lateness of a block after which the engine asks for a snapshot.
+	// stallTimeout is the time without a block after which the engine asks for a snapshot.
 	stallTimeout = 3 * time.Second
 	// restartTimeout is the time without a block after which the engine restarts the node. CometBFT
 	// stops its consensus goroutine for good after a failed write.
@@ -40,15 +40,14 @@ const (
 
 // monitorProgress recovers the node whenever no block arrives, until ctx ends.
 func (e *Engine) monitorProgress(ctx context.Context) {
-	for progressAt, timeout := time.Now(), stallTimeout; ; {
+	for progressAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.Committed():
-			progressAt, timeout = time.Now(), idleBlockInterval+stallTimeout
+			progressAt = time.Now()
 			continue
-		case <-time.After(timeout):
-			timeout = stallTimeout
+		case <-time.After(stallTimeout):
 		}
 		err := e.installNewerSnapshot(ctx)
 		if time.Since(progressAt) > restartTimeout {

@@ -14,9 +14,6 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 )
 
-// idleBlockInterval is long because each block costs several disk syncs. A ledger that needs one sooner gets an empty batch.
-const idleBlockInterval = 5 * time.Second
-
 // newCometConfig returns the settings of a node that has no RPC server, peer exchange or indexer.
 func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometconfig.Config {
 	c := cometconfig.DefaultConfig().SetRoot(chainDirectory)
@@ -37,7 +34,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	c.P2P.FlushThrottleTimeout = 5 * time.Millisecond
 
 	// A block follows a transaction at once. Empty blocks only keep the ledger's time current.
-	c.Consensus.CreateEmptyBlocksInterval = idleBlockInterval
+	c.Consensus.CreateEmptyBlocksInterval = time.Second
 	c.Consensus.TimeoutCommit = minBlockInterval
 	// Short timeouts limit the cost of a stopped proposer. They grow with each failed round.
 	c.Consensus.TimeoutPropose = time.Second

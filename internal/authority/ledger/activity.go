@@ -14,16 +14,16 @@ type ActivityVote struct {
 }
 
 // HasInactivityVote reports whether the authority at index holds key to be inactive.
-func (t *ticketAllocator) HasInactivityVote(index int, key record.PublicKey) bool {
-	m := t.members[key]
+func (l *Ledger) HasInactivityVote(index int, key record.PublicKey) bool {
+	m := l.state.Members[key]
 	return m != nil && m.InactivityVotes[index]
 }
 
 // IterateActiveProviders yields, in no particular order, the keys with tickets that the authority at
 // index does not hold to be inactive.
-func (t *ticketAllocator) IterateActiveProviders(index int) iter.Seq[record.PublicKey] {
+func (l *Ledger) IterateActiveProviders(index int) iter.Seq[record.PublicKey] {
 	return func(yield func(record.PublicKey) bool) {
-		for key, m := range t.members {
+		for key, m := range l.state.Members {
 			if m.countUnits() > 0 && !m.InactivityVotes[index] && !yield(key) {
 				return
 			}
@@ -31,33 +31,33 @@ func (t *ticketAllocator) IterateActiveProviders(index int) iter.Seq[record.Publ
 	}
 }
 
-func (t *ticketAllocator) applyActivityVote(sender int, vote ActivityVote) {
-	if m := t.members[vote.Key]; m != nil {
-		t.updateActivity(vote.Key, m, func() { m.InactivityVotes[sender] = vote.IsInactive })
+func (l *Ledger) applyActivityVote(sender int, vote ActivityVote) {
+	if m := l.state.Members[vote.Key]; m != nil {
+		l.updateActivity(vote.Key, m, func() { m.InactivityVotes[sender] = vote.IsInactive })
 	}
 }
 
 // updateActivity calls changeVotes, and recounts the tickets of key's member m if that changes its activity.
-func (t *ticketAllocator) updateActivity(key record.PublicKey, m *member, changeVotes func()) {
-	wasActive := t.isActive(m)
+func (l *Ledger) updateActivity(key record.PublicKey, m *member, changeVotes func()) {
+	wasActive := l.isActive(m)
 	changeVotes()
-	if t.isActive(m) == wasActive {
+	if l.isActive(m) == wasActive {
 		return
 	}
 	for _, slot := range m.Slots {
-		t.demand.countSlot(key, slot, wasActive, -1)
-		t.demand.countSlot(key, slot, !wasActive, 1)
+		l.demand.countSlot(key, slot, wasActive, -1)
+		l.demand.countSlot(key, slot, !wasActive, 1)
 	}
 }
 
 // isActive is false once a quorum of authorities holds m to be inactive. With that threshold f liars
 // can neither hide a provider nor retain one that has left.
-func (t *ticketAllocator) isActive(m *member) bool {
+func (l *Ledger) isActive(m *member) bool {
 	voteCount := 0
 	for _, isInactive := range m.InactivityVotes {
 		if isInactive {
 			voteCount++
 		}
 	}
-	return voteCount < t.authorities.Authorities().QuorumSize()
+	return voteCount < l.state.Authorities.QuorumSize()
 }

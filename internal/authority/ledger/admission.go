@@ -53,134 +53,99 @@ type member struct {
 	InactivityVotes []bool
 }
 
-type memberMap = map[record.PublicKey]*member
-
-// admissionTable decides claims. It alone adds and removes members.
-type admissionTable struct {
-	members   memberMap
-	keyCounts rules.KeyCounts
-
-	block       *blockState
-	policy      *Policy
-	authorities *authorityRegistry
-	bans        *banList
-	roster      *roster
-	tickets     *ticketAllocator
-}
-
 func isEqualOptional[Value comparable](a, b *Value) bool {
 	return a == b || a != nil && b != nil && *a == *b
 }
 
 // EvaluateClaim returns OutcomeGranted if the state satisfies claim and needs no renewal yet,
 // OutcomePending if f+1 votes would make it so, and otherwise the refusal.
-func (a *admissionTable) EvaluateClaim(claim *Claim) message.Outcome {
-	parameters, m := &a.policy.Parameters, a.members[claim.Key]
+func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
+	parameters, m := l.Parameters(), l.state.Members[claim.Key]
 	switch {
-	case m != nil && a.satisfiesClaim(m, claim):
+	case m != nil && l.satisfiesClaim(m, claim):
 		return message.OutcomeGranted
-	case a.bans.isBanned(claim):
+	case l.isBanned(claim):
 		return message.OutcomeBanned
 	case claim.Invitation == nil && parameters.RequireInvitation,
-		claim.Invitation != nil && !a.hasValidInvitation(m, claim):
+		claim.Invitation != nil && !l.hasValidInvitation(m, claim):
 		return message.OutcomeInvitationInvalid
-	case m == nil && len(a.members) >= MaxMemberCount:
+	case m == nil && len(l.state.Members) >= MaxMemberCount:
 		return message.OutcomeDirectoryFull
 	}
-	if outcome := a.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() {
+	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() {
 		return outcome
 	}
-	return a.tickets.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
+	return l.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
 }
 
-func (a *admissionTable) satisfiesClaim(m *member, claim *Claim) bool {
-	lifetime := a.policy.Parameters.TicketLifetime
+func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
+	lifetime := l.Parameters().TicketLifetime
 	if m.Address != claim.Address || m.Versions != claim.Versions || !isEqualOptional(m.SeatKey, claim.SeatKey) || !isEqualOptional(m.Invitation, claim.Invitation) {
 		return false
 	}
 	if claim.Topic == nil {
-		return m.ExpiresAt-a.block.Time > lifetime/2
+		return m.ExpiresAt-l.state.Time > lifetime/2
 	}
-	return a.tickets.satisfiesTicketClaim(m, claim)
+	return l.satisfiesTicketClaim(m, claim)
 }
 
-func (a *admissionTable) applyClaimVote(sender int, claim *Claim) {
-	if claim.Address.IsValid() && a.EvaluateClaim(claim) == message.OutcomePending && a.authorities.addClaimVote(sender, claim) {
-		a.grantClaim(claim)
+func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
+	if !claim.Address.IsValid() || l.EvaluateClaim(claim) != message.OutcomePending {
+		return
+	}
+	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
+	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim, l.state.Time) {
+		l.grantClaim(claim)
 	}
 }
 
-func (a *admissionTable) grantClaim(claim *Claim) {
-	m := a.members[claim.Key]
+func (l *Ledger) grantClaim(claim *Claim) {
+	m := l.state.Members[claim.Key]
 	if m == nil {
-		authorityCount := len(a.authorities.Authorities())
-		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: a.block.Time}
-		a.members[claim.Key] = m
+		authorityCount := len(l.state.Authorities)
+		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: l.state.Time}
+		l.state.Members[claim.Key] = m
 	} else {
-		a.countMember(claim.Key, m, -1)
+		l.countMember(claim.Key, m, -1)
 	}
 	if m.Address != claim.Address || claim.SeatKey == nil {
 		clear(m.Ports)
 	}
 	m.Address, m.SeatKey, m.Invitation = claim.Address, claim.SeatKey, claim.Invitation
 	m.Versions = claim.Versions
-	m.ExpiresAt = max(m.ExpiresAt, a.block.Time+a.policy.Parameters.TicketLifetime)
-	a.countMember(claim.Key, m, 1)
-	a.tickets.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
+	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
+	l.countMember(claim.Key, m, 1)
+	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
-		a.tickets.grantTicketClaim(m, claim)
-		a.tickets.trackWithdrawal(claim)
+		l.grantTicketClaim(m, claim)
 	}
 }
 
 // countMember adds key's member m to the derived counts if delta is 1, and removes it if delta is -1.
-func (a *admissionTable) countMember(key record.PublicKey, m *member, delta int) {
-	a.keyCounts.CountKey(a.policy.listQuotas(m.Address, m.Invitation), delta)
-	a.roster.countReachability(key, m, delta)
+func (l *Ledger) countMember(key record.PublicKey, m *member, delta int) {
+	l.keyCounts.CountKey(l.listQuotas(m.Address, m.Invitation), delta)
+	l.countReachability(key, m, delta)
 }
 
-// recountMembers rebuilds the counts that are derived from the members, the authorities and the parameters.
-func (a *admissionTable) recountMembers() {
-	a.keyCounts = make(rules.KeyCounts)
-	a.roster.resetCounts()
-	for key, m := range a.members {
-		a.countMember(key, m, 1)
+func (l *Ledger) removeExpired() {
+	s := &l.state
+	if s.Time < s.SweptAt+sweepInterval {
+		return
 	}
-	a.tickets.recountTickets()
-}
-
-// reindexVotes converts the members' votes from the indexes of previous to those of the current authorities.
-func (a *admissionTable) reindexVotes(previous epoch.AuthoritySet) {
-	current := a.authorities.Authorities()
-	for _, m := range a.members {
-		m.Ports = reindexByAuthority(m.Ports, previous, current, 0)
-		m.InactivityVotes = reindexByAuthority(m.InactivityVotes, previous, current, false)
-	}
-	a.recountMembers()
-}
-
-func (a *admissionTable) removeExpiredMembers() {
-	for key, m := range a.members {
-		a.tickets.vacateExpiredSlots(key, m)
-		if m.ExpiresAt <= a.block.Time {
-			a.countMember(key, m, -1)
-			delete(a.members, key)
+	s.SweptAt = s.Time
+	l.removeEndedExclusions()
+	s.TicketQueues.removeIdle(s.Time)
+	for key, m := range s.Members {
+		l.vacateExpiredSlots(key, m)
+		if m.ExpiresAt <= s.Time {
+			l.countMember(key, m, -1)
+			delete(s.Members, key)
 		}
 	}
-}
-
-// removeBannedMembers ends the admission of the members that the policy bans, and recounts the others.
-func (a *admissionTable) removeBannedMembers() {
-	for key, m := range a.members {
-		if a.policy.isBanned(key, m.Address, m.Invitation) {
-			delete(a.members, key)
-			if len(m.Slots) > 0 {
-				a.bans.excludeMember(key, m)
-			}
-		}
+	for _, v := range s.Voters {
+		v.Claims.RemoveExpired(s.Time)
 	}
-	a.recountMembers()
 }
 
 // Admission is the committed state of one key. It is zero for a key that is not admitted.
@@ -191,24 +156,9 @@ type Admission struct {
 }
 
 // GetAdmission returns the state of key.
-func (a *admissionTable) GetAdmission(key record.PublicKey) Admission {
-	if m := a.members[key]; m != nil {
-		return Admission{ExpiresAt: m.ExpiresAt, SeatKey: m.SeatKey, Reachable: a.roster.findAgreedPort(m) != 0}
+func (l *Ledger) GetAdmission(key record.PublicKey) Admission {
+	if m := l.state.Members[key]; m != nil {
+		return Admission{ExpiresAt: m.ExpiresAt, SeatKey: m.SeatKey, Reachable: l.findAgreedPort(m) != 0}
 	}
 	return Admission{}
-}
-
-// MemberCount returns the number of admitted keys.
-func (a *admissionTable) MemberCount() int { return len(a.members) }
-
-// HasSolvedPuzzle reports whether key is admitted without an invitation.
-func (a *admissionTable) HasSolvedPuzzle(key record.PublicKey) bool {
-	m := a.members[key]
-	return m != nil && m.Invitation == nil
-}
-
-// hasValidInvitation checks the invitation of claim. The issuers matter only when a key first presents it.
-func (a *admissionTable) hasValidInvitation(m *member, claim *Claim) bool {
-	isKnown := m != nil && isEqualOptional(m.Invitation, claim.Invitation)
-	return claim.Invitation.ExpiresAt > a.block.Time && (isKnown || a.authorities.includesHonestAuthority(claim.Issuers))
 }

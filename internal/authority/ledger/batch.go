@@ -36,9 +36,25 @@ func (b *Batch) IsEmpty() bool {
 		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil && b.Import == nil
 }
 
+// GetSequence returns the number of batches that the authority at index has had applied.
+func (l *Ledger) GetSequence(index int) uint64 { return l.state.Voters[index].Sequence }
+
+// CheckTransaction returns the index of the sender if encoded can be part of the next block.
+func (l *Ledger) CheckTransaction(encoded []byte) (senderIndex int, _ error) {
+	t, err := l.newVerifier().VerifyTransaction(encoded)
+	if err != nil {
+		return 0, err
+	}
+	return int(t.Authority), nil
+}
+
+func (l *Ledger) newVerifier() rules.Verifier {
+	return rules.Verifier{Version: formatVersion, Network: l.genesis.NetworkID(), Authorities: l.state.Authorities, GetSequence: l.GetSequence}
+}
+
 func (l *Ledger) applyTransaction(t *rules.Transaction) {
-	sender := int(t.Authority)
-	l.recordTransaction(t)
+	s, sender := &l.state, int(t.Authority)
+	s.Voters[sender].Sequence = t.Sequence
 	var batch Batch
 	if codec.Decode(t.Batch, &batch) != nil {
 		return
@@ -53,6 +69,11 @@ func (l *Ledger) applyTransaction(t *rules.Transaction) {
 		l.applyActivityVote(sender, batch.Activity[i])
 	}
 	l.applyImport(sender, batch.Import)
-	l.applyContributions(sender, &batch)
+	s.SeedKeys.AddDeal(s.Authorities, sender, batch.Deal)
+	s.SeedKeys.AddAcknowledgements(s.Authorities, sender, batch.AcknowledgedDeals)
+	if s.Shuffle != nil {
+		s.Shuffle.AddShares(&s.SeedKeys, sender, batch.SeedShares)
+	}
+	rules.AddHeaderSignature(s.Authorities, s.Draft, sender, batch.HeaderSignature)
 	l.applyBallot(sender, batch.Ballot)
 }

@@ -35,11 +35,11 @@ type KeyGroup struct {
 const newKeyAge = 3_600_000
 
 // TakeCensus visits every member.
-func (a *admissionTable) TakeCensus() Census {
+func (l *Ledger) TakeCensus() Census {
 	census := Census{Versions: make(map[int]int)}
 	subnets, networks, invitations := keyGroups[netip.Prefix]{}, keyGroups[netip.Prefix]{}, keyGroups[record.PublicKey]{}
-	for _, m := range a.members {
-		counts := a.countKey(m)
+	for _, m := range l.state.Members {
+		counts := l.countKey(m)
 		if counts.RosterSize > 0 {
 			census.Versions[m.Versions.GetNewest()]++
 		}
@@ -55,16 +55,16 @@ func (a *admissionTable) TakeCensus() Census {
 	return census
 }
 
-func (a *admissionTable) countKey(m *member) KeyGroup {
+func (l *Ledger) countKey(m *member) KeyGroup {
 	counts := KeyGroup{KeyCount: 1}
-	if a.block.Time-m.AdmittedAt < newKeyAge {
+	if l.state.Time-m.AdmittedAt < newKeyAge {
 		counts.NewKeyCount = 1
 	}
-	if a.roster.findAgreedPort(m) != 0 {
+	if l.findAgreedPort(m) != 0 {
 		counts.RosterSize = 1
 	}
 	for _, slot := range m.Slots {
-		if slot.ExpiresAt > a.block.Time {
+		if slot.ExpiresAt > l.state.Time {
 			counts.TicketCount++
 		}
 	}

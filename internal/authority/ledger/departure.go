@@ -19,13 +19,13 @@ const (
 // with notice. A member gives notice by checking in without its seat key. Silence alone does not
 // count, because it can mean that the authorities are partitioned from honest peers, and a draw at
 // that moment would favor the liars.
-func (r *roster) isDepleted(cohort *epoch.Cohort) bool {
+func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
 	departedCount, absentCount := 0, 0
 	for seat := range cohort.Members {
-		switch m := r.members[cohort.Members[seat].IdentityKey]; {
+		switch m := l.state.Members[cohort.Members[seat].IdentityKey]; {
 		case m != nil && m.SeatKey == nil:
 			departedCount++
-		case m == nil || r.findAgreedPort(m) == 0:
+		case m == nil || l.findAgreedPort(m) == 0:
 			absentCount++
 		}
 	}
@@ -33,32 +33,33 @@ func (r *roster) isDepleted(cohort *epoch.Cohort) bool {
 	return departedCount+absentCount >= faultLimit && 2*departedCount >= faultLimit
 }
 
-// findDepletedCohorts sets depletedCohorts to those that are running, announced or handing over.
-func (s *scheduler) findDepletedCohorts() {
-	s.depletedCohorts = nil
-	latest := s.headers.GetLatestHeader()
-	for digest, cohort := range s.headers.cohorts {
-		hasEnded := s.block.Time >= latest.ActivatesAt+minGenerationDuration && latest.FindDescriptor(digest) < 0
-		if !hasEnded && s.roster.isDepleted(cohort) {
-			s.depletedCohorts = append(s.depletedCohorts, cohort)
+// listDepletedCohorts returns the depleted cohorts that are running, announced or handing over.
+func (l *Ledger) listDepletedCohorts() (depleted []*epoch.Cohort) {
+	latest := l.GetLatestHeader()
+	for digest, cohort := range l.cohorts {
+		hasEnded := l.state.Time >= latest.ActivatesAt+minGenerationDuration && latest.FindDescriptor(digest) < 0
+		if !hasEnded && l.isDepleted(cohort) {
+			depleted = append(depleted, cohort)
 		}
 	}
+	return depleted
 }
 
 // replaceDepletedCohorts requests an early epoch if latest lists a depleted cohort and the rate limit allows one.
-func (s *scheduler) replaceDepletedCohorts(latest *epoch.Header) {
+func (l *Ledger) replaceDepletedCohorts(latest *epoch.Header) {
+	s := &l.state
 	isListed := func(cohort *epoch.Cohort) bool { return latest.FindDescriptor(cohort.Digest) >= 0 }
-	isAllowed := s.state.EarlyEpochsPaidAt <= s.block.Time+(earlyEpochBurst-1)*earlyEpochInterval
-	if isAllowed && !s.state.IsEpochRequested && slices.ContainsFunc(s.depletedCohorts, isListed) {
-		s.state.EarlyEpochsPaidAt = max(s.state.EarlyEpochsPaidAt, s.block.Time) + earlyEpochInterval
-		s.startEpochEarly()
+	isAllowed := s.EarlyEpochsPaidAt <= s.Time+(earlyEpochBurst-1)*earlyEpochInterval
+	if isAllowed && !s.IsEpochRequested && slices.ContainsFunc(l.depletedCohorts, isListed) {
+		s.EarlyEpochsPaidAt = max(s.EarlyEpochsPaidAt, s.Time) + earlyEpochInterval
+		l.startEpochEarly()
 	}
 }
 
 // IsSeatNeeded reports whether key sits in a depleted cohort that the directory can replace. The
 // cohort may need that member to seal.
-func (s *scheduler) IsSeatNeeded(key record.PublicKey) bool {
-	return s.canDrawSeats() && slices.ContainsFunc(s.depletedCohorts, func(cohort *epoch.Cohort) bool {
+func (l *Ledger) IsSeatNeeded(key record.PublicKey) bool {
+	return l.canDrawSeats() && slices.ContainsFunc(l.depletedCohorts, func(cohort *epoch.Cohort) bool {
 		return slices.ContainsFunc(cohort.Members, func(m epoch.Member) bool { return m.IdentityKey == key })
 	})
 }

@@ -1,10 +1,21 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+)
+
+const (
+	// maxVoteCount bounds a ballot. An authority's further approvals follow as earlier ones apply.
+	maxVoteCount  = 256
+	maxVoteLength = 1024
 )
 
 // ErrNotReady reports a proposal that is valid, but must wait for more peers or authorities.
@@ -12,14 +23,31 @@ var ErrNotReady = errors.New("not ready")
 
 // governance is the state that proposals change.
 type governance struct {
-	Policy Policy
-	banState
-	// RevertedVersion is the newest protocol version from which the operators returned to an older one.
-	RevertedVersion int `cbor:",omitempty"`
+	Policy     Policy
+	Exclusions map[record.PublicKey]exclusion
+	// HasUnpublishedBans reports that no header lists the newest exclusions. Cohorts need one at once.
+	HasUnpublishedBans bool
 }
 
 func newGovernance(genesis *epoch.Genesis) governance {
-	return governance{Policy: newPolicy(genesis), banState: banState{Exclusions: make(map[record.PublicKey]exclusion)}}
+	return governance{Policy: newPolicy(genesis), Exclusions: make(map[record.PublicKey]exclusion)}
+}
+
+// Vote is an authority's approval of a proposal.
+type Vote struct {
+	_        struct{} `cbor:",toarray"`
+	Proposal Proposal
+	// Signature signs the epoch.Replacement of a proposal that changes the authorities.
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Ballot holds all votes of one authority. It supersedes that authority's previous ballot.
+type Ballot = []Vote
+
+// Tally is a proposal with the indexes of the authorities that vote for it, in ascending order.
+type Tally struct {
+	Proposal Proposal
+	Votes    []epoch.AuthoritySignature
 }
 
 // Policy returns the decisions in force. Cohorts follow them from the next epoch.
@@ -43,10 +71,93 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	return l.checkRemainingRoster(&changed)
 }
 
+// checkRemainingRoster keeps a stricter seat policy from handing the cohorts to the few peers that meet it first.
+func (l *Ledger) checkRemainingRoster(changed *Policy) error {
+	var minSize int
+	switch {
+	case changed.ProtocolVersion != l.Policy().ProtocolVersion:
+		minSize = (3*l.RosterSize() + 3) / 4 // 20% liars can neither withhold it nor become a third
+	case changed.Parameters.RequireSeatInvitation && !l.Parameters().RequireSeatInvitation:
+		minSize = min(l.RosterSize(), changed.Parameters.CohortSize)
+	default:
+		return nil
+	}
+	size := 0
+	for _, m := range l.state.Members {
+		if changed.allowsSeat(m) && l.findAgreedPort(m) != 0 {
+			size++
+		}
+	}
+	if size < minSize {
+		return fmt.Errorf("%w: %d of %d peers would stay on the roster, expected at least %d", ErrNotReady, size, l.RosterSize(), minSize)
+	}
+	return nil
+}
+
+func (p *Policy) allowsSeat(m *member) bool {
+	return m.Versions.Contains(p.ProtocolVersion) && (m.Invitation != nil || !p.Parameters.RequireSeatInvitation)
+}
+
+// AddBallot adds to batch the signer's votes for proposals, unless l already has exactly those.
+func (s *Signer) AddBallot(l *Ledger, batch *Batch, proposals []Proposal) {
+	index, ballot := s.FindIndex(l), Ballot{}
+	for _, proposal := range proposals[:min(len(proposals), maxVoteCount)] {
+		if !proposal.ChangesAuthorities() {
+			ballot = append(ballot, Vote{Proposal: proposal})
+		} else if replacement, err := l.BuildReplacement(&proposal); err == nil {
+			signature := epoch.SignAsAuthority(index, s.SigningKey, l.computeReplacementDigest(replacement))
+			ballot = append(ballot, Vote{Proposal: proposal, Signature: signature.Signature})
+		}
+	}
+	if !slices.Equal(ballot, l.state.Voters[index].Ballot) {
+		batch.Ballot = &ballot
+	}
+}
+
+func (l *Ledger) applyBallot(sender int, ballot *Ballot) {
+	if ballot != nil && len(*ballot) <= maxVoteCount {
+		l.state.Voters[sender].Ballot = slices.DeleteFunc(*ballot, func(vote Vote) bool { return !l.isValidVote(sender, &vote) })
+	}
+}
+
+func (l *Ledger) isValidVote(sender int, vote *Vote) bool {
+	if len(codec.Encode(vote)) > maxVoteLength {
+		return false
+	}
+	if !vote.Proposal.ChangesAuthorities() {
+		return true
+	}
+	replacement, err := l.BuildReplacement(&vote.Proposal)
+	if err != nil {
+		return false
+	}
+	digest := l.computeReplacementDigest(replacement)
+	return l.state.Authorities[sender].Key.VerifySignature(digest[:], vote.Signature[:])
+}
+
+// ListTallies returns the proposals that have votes, in an order that is the same on all replicas.
+func (l *Ledger) ListTallies() (tallies []*Tally) {
+	byProposal := make(map[Proposal]*Tally)
+	for index, v := range l.state.Voters {
+		for _, vote := range v.Ballot {
+			tally := byProposal[vote.Proposal]
+			if tally == nil {
+				tally = &Tally{Proposal: vote.Proposal}
+				byProposal[vote.Proposal] = tally
+				tallies = append(tallies, tally)
+			}
+			if _, hasVoted := rules.FindSignature(tally.Votes, index); !hasVoted {
+				tally.Votes = append(tally.Votes, epoch.AuthoritySignature{Authority: uint8(index), Signature: vote.Signature})
+			}
+		}
+	}
+	return tallies
+}
+
 // applyAgreedProposals must not run while a shuffle or a draft is pending, whose inputs it changes.
 func (l *Ledger) applyAgreedProposals() {
 	var replacement *Tally
-	hasPolicyChanged, previousVersion := false, l.Policy().ProtocolVersion
+	hasPolicyChanged := false
 	for _, tally := range l.ListTallies() {
 		switch {
 		case len(tally.Votes) < l.state.Authorities.QuorumSize() || l.CheckProposal(&tally.Proposal) != nil:
@@ -58,9 +169,6 @@ func (l *Ledger) applyAgreedProposals() {
 			hasPolicyChanged = true
 		}
 	}
-	if l.Policy().ProtocolVersion < previousVersion {
-		l.state.Governance.RevertedVersion = max(l.state.Governance.RevertedVersion, previousVersion)
-	}
 	if hasPolicyChanged {
 		l.enforcePolicy()
 	}
@@ -69,27 +177,35 @@ func (l *Ledger) applyAgreedProposals() {
 	}
 }
 
+func (l *Ledger) discardVotes(isObsolete func(Vote) bool) {
+	for i := range l.state.Voters {
+		l.state.Voters[i].Ballot = slices.DeleteFunc(l.state.Voters[i].Ballot, isObsolete)
+	}
+}
+
+// publishDecisions adds the authorities and the bans to header, whose Seed must be final.
+func (l *Ledger) publishDecisions(header *epoch.Header) {
+	header.Replacements = l.Replacements()
+	l.setTicketSigners(header)
+	header.SetBannedKeys(l.listExcludedKeys())
+	l.state.Governance.HasUnpublishedBans = false
+}
+
 // enforcePolicy applies a changed policy to the members, and starts the epoch that applies it to the cohorts.
 func (l *Ledger) enforcePolicy() {
 	memberCount, latest := l.MemberCount(), l.GetLatestHeader()
 	previousRosterSize := l.RosterSize()
-	l.removeBannedMembers()
-	l.lowerExpectedRoster(max(previousRosterSize-l.RosterSize(), 0))
+	l.excludeBannedMembers()
+	l.recountMembers()
+	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
 	affectsKeys := l.MemberCount() != memberCount
 	if affectsKeys || latest != nil && (latest.Parameters != *l.Parameters() || latest.ProtocolVersion != l.Policy().ProtocolVersion) {
 		l.startEpochEarly()
 	}
 }
 
-// applyReplacement requires that tally has a quorum and that CheckProposal accepts its proposal.
-func (l *Ledger) applyReplacement(tally *Tally) {
-	previous, ticketsExpireAt := l.Authorities(), int64(0)
-	for _, m := range l.state.Members {
-		ticketsExpireAt = max(ticketsExpireAt, m.ExpiresAt)
-	}
-	l.changeAuthorities(tally, ticketsExpireAt)
-	if tally.Proposal.Action != ActionMove {
-		l.resetSeedKeys()
-		l.reindexVotes(previous)
-	}
+// HasSolvedPuzzle reports whether key is admitted without an invitation.
+func (l *Ledger) HasSolvedPuzzle(key record.PublicKey) bool {
+	m := l.state.Members[key]
+	return m != nil && m.Invitation == nil
 }

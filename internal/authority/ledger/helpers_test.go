@@ -51,11 +51,7 @@ func newSingleAuthorityChain(t testing.TB, configure func(*epoch.Parameters)) *c
 }
 
 func newChainOfSize(t testing.TB, authorityCount int, configure func(*epoch.Parameters)) *chain {
-	return newChainOfVersion(t, epoch.ProtocolVersion, authorityCount, configure)
-}
-
-func newChainOfVersion(t testing.TB, protocolVersion, authorityCount int, configure func(*epoch.Parameters)) *chain {
-	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Parameters: epoch.DefaultParameters(), ProtocolVersion: protocolVersion}
+	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Parameters: epoch.DefaultParameters()}
 	p := &genesis.Parameters
 	p.CohortSize, p.CohortCount, p.MinRosterSize, p.EpochDuration, p.SplitThreshold = 4, 2, 4, 60_000, 100
 	if configure != nil {
@@ -138,7 +134,7 @@ func deriveSeatKey(key record.PublicKey) *certificate.PrivateKey {
 // newClaim returns the claim of a peer that takes no seat and is alone in its subnet.
 func newClaim(peerIndex int) Claim {
 	address := [4]byte(binary.BigEndian.AppendUint32(nil, uint32(1<<16+peerIndex)<<8|1))
-	return Claim{Key: codec.ComputeDigest("peer", peerIndex), Address: netip.AddrFrom4(address), Versions: epoch.GetSupportedVersions()}
+	return Claim{Key: codec.ComputeDigest("peer", peerIndex), Address: netip.AddrFrom4(address)}
 }
 
 func addPeer(batch *Batch, claim Claim, seatKey certificate.PublicKey) {
@@ -176,11 +172,4 @@ func (c *chain) getCohort(header *epoch.Header, index int) *epoch.Cohort {
 	cohort, err := header.VerifyDescriptor(index, c.GetDescriptors(header)[index])
 	requireSuccess(c.t, err)
 	return cohort
-}
-
-func expectAtMost(t testing.TB, name string, actual, limit int) {
-	t.Helper()
-	if actual > limit {
-		t.Errorf("%s=%d, limit is %d", name, actual, limit)
-	}
 }

@@ -12,66 +12,98 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
 )
 
 // formatVersion starts every transaction and every encoded state.
 const formatVersion = 2
 
-// blockState describes the latest block.
-type blockState struct {
+// state is everything that a snapshot holds.
+type state struct {
 	Height int64
-	// Time is the latest block's time, which more than two thirds of the authorities' clocks have reached.
+	// Time is the latest block's time: the median of the authorities' clocks at the block before it.
 	Time int64
 	// Hash commits to all applied batches and to the headers that they produced.
 	Hash merkle.Hash
-	// SweptAt is the time of the latest removal of expired entries.
-	SweptAt int64
+
+	Authorities epoch.AuthoritySet
+	Voters      []voter // by authority index
+	Succession  succession
+	Governance  governance
+
+	Members      map[record.PublicKey]*member
+	SweptAt      int64
+	TicketQueues ticketQueues
+
+	Import      *pendingImport // nil once it is finished
+	SeedKeys    rules.SeedKeys
+	Shuffle     *pendingShuffle
+	Draft       *epoch.SignedHeader    // lacks a quorum of signatures
+	Headers     []epoch.SignedHeader   // ascending
+	Descriptors map[merkle.Hash][]byte // those of Headers and Draft, encoded, by digest
+
+	// RotationOrigin is rotation.origin.
+	RotationOrigin int64
+	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.
+	ExpectedRosterSize int
+	// No seats are drawn before DrawsResumeAt, which follows an outage, or RosterRecoversAt, which follows a collapse.
+	RosterRecoversAt int64
+	DrawsResumeAt    int64
+	IsEpochRequested bool
+	// EarlyEpochsPaidAt is the time at which the rate limit of early epochs is back at its full burst.
+	EarlyEpochsPaidAt int64
+	// PlannedAt is the time at which a layout was last planned between rotations.
+	PlannedAt int64
 }
 
-// state is everything that a snapshot holds. The embedded structs are encoded as one map.
-type state struct {
-	blockState
-	authorityState
-	headerState
-	ticketState
-	scheduleState
-	Governance governance
-	Members    memberMap
+// voter is what the ledger records of one authority.
+type voter struct {
+	// Sequence is that of the latest applied batch.
+	Sequence uint64
+	Claims   rules.OpenVotes
+	Ballot   Ballot
 }
+
+func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }
 
 // Ledger is one replica of the state machine. ExecuteBlock needs exclusive access; the other
 // methods only read. Callers must not modify what they return.
-//
-// It consists of parts that each own some of the state, and use only the parts listed before them.
-// Ledger's own methods apply what spans several: blocks and the authorities' decisions.
 type Ledger struct {
 	genesis *epoch.Genesis
-	state   *state
+	state   state
 
-	*authorityRegistry
-	*headerChain
-	*banList
-	*roster
-	*ticketAllocator
-	*admissionTable
-	*scheduler
+	// Derived from state.
+	keyCounts          rules.KeyCounts
+	reachableKeyCounts map[host]int
+	reachable          reachableList
+	demand             *demand
+	// sharedUnitCount sums the units that keys have beyond their reserved ones.
+	sharedUnitCount int
+	cohorts         map[merkle.Hash]*epoch.Cohort // of the two latest headers, by descriptor digest
+	depletedCohorts []*epoch.Cohort               // in no particular order
 }
 
 // New returns the ledger before the first block.
 func New(genesis *epoch.Genesis) *Ledger {
-	return newFromState(genesis, &state{
-		authorityState: newAuthorityState(genesis),
-		headerState:    headerState{Import: &pendingImport{Drafts: make(map[int]*epoch.Header)}, Descriptors: make(map[merkle.Hash][]byte)},
-		ticketState:    ticketState{TicketQueues: make(ticketQueues)},
-		scheduleState:  scheduleState{SeedKeys: rules.NewSeedKeys(len(genesis.Authorities))},
-		Governance:     newGovernance(genesis),
-		Members:        make(memberMap),
-	})
+	initial := state{
+		Authorities:  slices.Clone(genesis.Authorities),
+		Governance:   newGovernance(genesis),
+		Members:      make(map[record.PublicKey]*member),
+		TicketQueues: make(ticketQueues),
+		SeedKeys:     rules.NewSeedKeys(len(genesis.Authorities)),
+		Import:       &pendingImport{Drafts: make(map[int]*epoch.Header)},
+		Descriptors:  make(map[merkle.Hash][]byte),
+	}
+	for range genesis.Authorities {
+		initial.Voters = append(initial.Voters, newVoter())
+	}
+	return newFromState(genesis, initial)
 }
 
 // Decode restores a ledger from the result of Encode, which must come from a trusted source.
@@ -83,69 +115,53 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 	if err := codec.Decode(encoded[1:], &decoded); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
-	return newFromState(genesis, &decoded), nil
+	return newFromState(genesis, decoded), nil
 }
 
-func newFromState(genesis *epoch.Genesis, s *state) *Ledger {
-	block, policy := &s.blockState, &s.Governance.Policy
-	authorities := &authorityRegistry{state: &s.authorityState, genesis: genesis, block: block, policy: policy}
-	headers := &headerChain{state: &s.headerState, genesis: genesis, block: block, policy: policy, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
-	bans := &banList{state: &s.Governance.banState, block: block, policy: policy, headers: headers}
-	hosts := &roster{members: s.Members, policy: policy, authorities: authorities}
-	tickets := &ticketAllocator{state: &s.ticketState, members: s.Members, block: block, policy: policy, authorities: authorities, headers: headers, roster: hosts}
-	admissions := &admissionTable{members: s.Members, block: block, policy: policy, authorities: authorities, bans: bans, roster: hosts, tickets: tickets}
-	schedule := &scheduler{
-		state: &s.scheduleState, genesis: genesis, block: block, policy: policy,
-		authorities: authorities, headers: headers, bans: bans, roster: hosts, tickets: tickets,
+func newFromState(genesis *epoch.Genesis, s state) *Ledger {
+	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
+	l.recountMembers()
+	l.decodeRecentCohorts()
+	return l
+}
+
+// recountMembers rebuilds the counts that are derived from the members and the parameters.
+func (l *Ledger) recountMembers() {
+	l.keyCounts = make(rules.KeyCounts)
+	l.reachableKeyCounts = make(map[host]int)
+	l.reachable = reachableList{changedKeys: make(map[record.PublicKey]bool)}
+	l.demand = newDemand(l.Parameters())
+	l.sharedUnitCount = 0
+	for key, m := range l.state.Members {
+		l.countMember(key, m, 1)
+		l.countSharedUnits(m, 1)
+		for _, slot := range m.Slots {
+			l.demand.countSlot(key, slot, l.isActive(m), 1)
+		}
 	}
-	admissions.recountMembers()
-	headers.decodeRecentCohorts()
-	return &Ledger{genesis, s, authorities, headers, bans, hosts, tickets, admissions, schedule}
+	l.demand.trackHeaders(l.listUpcomingHeaders())
 }
 
 // Encode returns the state. The bytes are the same on every replica at the same height.
-func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.Encode(l.state)...) }
+func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.Encode(&l.state)...) }
 
 // ExecuteBlock applies the next block. It skips invalid transactions.
 func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
-	s := l.state
+	s := &l.state
 	s.Height++
 	l.postponeDrawsAfterOutage(blockTime)
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 
 	digests := l.newVerifier().ApplyBlock(transactions, l.applyTransaction)
-	l.findDepletedCohorts()
-	l.postponeDrawsForRoster()
-	// A proposal can change the signers, the seed keys and the parameters, so it waits for a pending header.
-	if wasPending := l.advancePendingHeader(); !wasPending {
-		l.applyAgreedProposals()
-		l.startGeneration()
-	}
-	l.trackHeaders()
+	l.depletedCohorts = l.listDepletedCohorts()
+	l.advanceSchedule()
+	l.demand.trackHeaders(l.listUpcomingHeaders())
 
 	// An empty block keeps the hash, because CometBFT follows every change with another block.
 	if len(digests) > 0 {
 		s.Hash = codec.ComputeDigest("cohortnet/ledger/1", s.Hash, s.Time, digests, len(s.Members), s.Draft)
 	}
-}
-
-func (l *Ledger) removeExpired() {
-	if l.state.Time < l.state.SweptAt+sweepInterval {
-		return
-	}
-	l.state.SweptAt = l.state.Time
-	if hasLiftedBan := l.removeEndedExclusions(); hasLiftedBan {
-		l.startEpochEarly()
-	}
-	l.removeIdleQueues()
-	l.removeExpiredMembers()
-	l.removeExpiredVotes()
-}
-
-// IsIdle reports whether an empty block at time now can wait, because it would start or continue no header.
-func (l *Ledger) IsIdle(now int64) bool {
-	return !l.hasPendingWork(now) && len(l.ListTallies()) == 0 && !l.hasUnpublishedBans()
 }
 
 // Height returns the number of executed blocks.
@@ -156,3 +172,12 @@ func (l *Ledger) Time() int64 { return l.state.Time }
 
 // Hash returns the value by which replicas detect divergence.
 func (l *Ledger) Hash() merkle.Hash { return l.state.Hash }
+
+// Authorities returns the current authorities.
+func (l *Ledger) Authorities() epoch.AuthoritySet { return l.state.Authorities }
+
+// MemberCount returns the number of admitted keys.
+func (l *Ledger) MemberCount() int { return len(l.state.Members) }
+
+// RosterSize returns the number of hosts with a member that f+1 authorities can reach.
+func (l *Ledger) RosterSize() int { return len(l.reachableKeyCounts) }

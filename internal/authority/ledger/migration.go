@@ -48,7 +48,7 @@ type pendingImport struct {
 // NewMigrated returns the ledger before the first block of the chain that follows migration.
 func NewMigrated(genesis *epoch.Genesis, migration *Migration) *Ledger {
 	l := New(genesis)
-	s := l.state
+	s := &l.state
 	for i, replacement := range migration.Replacements {
 		s.Authorities = s.Authorities.ApplyReplacement(&replacement)
 		s.Succession.Replacements = append(s.Succession.Replacements, replacement)
@@ -70,12 +70,12 @@ func (p *pendingImport) needsHeader(generation uint64) bool {
 }
 
 // collectMissingDescriptors returns the digests that the pending import lists and the state lacks.
-func (h *headerChain) collectMissingDescriptors() map[merkle.Hash]bool {
-	digests := collectDescriptorDigests(h.state.Import.Headers)
-	for _, draft := range h.state.Import.Drafts {
+func (l *Ledger) collectMissingDescriptors() map[merkle.Hash]bool {
+	digests := collectDescriptorDigests(l.state.Import.Headers)
+	for _, draft := range l.state.Import.Drafts {
 		maps.Copy(digests, collectDescriptorDigests([]epoch.SignedHeader{{Header: *draft}}))
 	}
-	maps.DeleteFunc(digests, func(digest merkle.Hash, _ bool) bool { return h.state.Descriptors[digest] != nil })
+	maps.DeleteFunc(digests, func(digest merkle.Hash, _ bool) bool { return l.state.Descriptors[digest] != nil })
 	return digests
 }
 
@@ -107,13 +107,13 @@ func (s *Signer) SelectImport(l *Ledger, history *History) *History {
 	return selected
 }
 
-func (h *headerChain) applyImport(sender int, history *History) {
-	pending := h.state.Import
+func (l *Ledger) applyImport(sender int, history *History) {
+	pending := l.state.Import
 	if pending == nil || history == nil {
 		return
 	}
 	for _, signed := range history.Headers[:min(len(history.Headers), MaxImportedHeaderCount)] {
-		if _, err := h.genesis.VerifyHeader(&signed); err == nil && signed.Header.IsVersion1() && pending.needsHeader(signed.Header.Generation) {
+		if _, err := l.genesis.VerifyHeader(&signed); err == nil && signed.Header.IsVersion1() && pending.needsHeader(signed.Header.Generation) {
 			position, _ := pending.findHeader(signed.Header.Generation)
 			pending.Headers = slices.Insert(pending.Headers, position, signed)
 			pending.Headers = pending.Headers[max(len(pending.Headers)-MaxImportedHeaderCount, 0):]
@@ -122,41 +122,43 @@ func (h *headerChain) applyImport(sender int, history *History) {
 	if draft := history.Draft; draft != nil && draft.IsVersion1() && len(draft.Cohorts) <= epoch.MaxCohortCount && pending.Drafts[sender] == nil {
 		pending.Drafts[sender] = draft
 	}
-	isMissing := h.collectMissingDescriptors()
+	isMissing := l.collectMissingDescriptors()
 	for _, encoded := range history.Descriptors {
 		if digest := epoch.HashDescriptor(encoded); isMissing[digest] && len(encoded) <= maxImportLength {
-			h.state.Descriptors[digest] = encoded
+			l.state.Descriptors[digest] = encoded
 		}
 	}
 }
 
-func (h *headerChain) lacksDescriptor(header *epoch.Header) bool {
-	return slices.ContainsFunc(h.GetDescriptors(header), func(encoded []byte) bool { return encoded == nil })
+func (l *Ledger) lacksDescriptor(header *epoch.Header) bool {
+	return slices.ContainsFunc(l.GetDescriptors(header), func(encoded []byte) bool { return encoded == nil })
 }
 
-func (h *headerChain) isImporting() bool { return h.state.Import != nil }
-
 // finishImport makes the imported headers the ledger's own, so that generations keep counting.
-func (h *headerChain) finishImport(authorities epoch.AuthoritySet) {
-	h.state.Headers = slices.DeleteFunc(h.state.Import.Headers, func(signed epoch.SignedHeader) bool { return h.lacksDescriptor(&signed.Header) })
-	if draft := h.findImportedDraft(authorities); draft != nil {
-		h.setDraft(draft)
+func (l *Ledger) finishImport() {
+	s := &l.state
+	s.Headers = slices.DeleteFunc(s.Import.Headers, func(signed epoch.SignedHeader) bool { return l.lacksDescriptor(&signed.Header) })
+	if draft := l.findImportedDraft(); draft != nil {
+		s.Draft = &epoch.SignedHeader{Header: *draft}
 	}
-	h.state.Import = nil
-	h.decodeRecentCohorts()
+	s.Import = nil
+	s.ExpectedRosterSize = l.getPreviousHeader().RosterSize
+	s.RosterRecoversAt = s.Time + l.Parameters().GetAbsenceTimeout().Milliseconds()
+	l.decodeRecentCohorts()
+	l.startEpochEarly()
 }
 
 // findImportedDraft returns the draft of the next generation that f+1 authorities submitted, or nil.
-func (h *headerChain) findImportedDraft(authorities epoch.AuthoritySet) *epoch.Header {
+func (l *Ledger) findImportedDraft() *epoch.Header {
 	voteCounts := make(map[merkle.Hash]int)
-	for index := range authorities {
-		draft := h.state.Import.Drafts[index]
-		if draft == nil || draft.Generation != h.getPreviousHeader().Generation+1 || h.lacksDescriptor(draft) {
+	for index := range l.state.Authorities {
+		draft := l.state.Import.Drafts[index]
+		if draft == nil || draft.Generation != l.getPreviousHeader().Generation+1 || l.lacksDescriptor(draft) {
 			continue
 		}
 		digest := draft.ComputeDigest()
 		voteCounts[digest]++
-		if voteCounts[digest] == authorities.WeakQuorumSize() {
+		if voteCounts[digest] == l.state.Authorities.WeakQuorumSize() {
 			return draft
 		}
 	}

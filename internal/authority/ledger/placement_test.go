@@ -156,6 +156,73 @@ func listTestTopics(count int, prefixLength int) []record.TopicID {
 	return topics
 }
 
+func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerCount, cohortCount, providerCount, ticketCount int
+		topics                                             []record.TopicID
+		unitCount                                          uint8
+		// All tickets are requested within arrivalDuration, and must be issued maxDelay after it.
+		arrivalDuration, maxDelay int64
+	}{
+		"one topic in a minute":              {200, 16, 30_000, 30_000, listTestTopics(1, 0), 1, 60_000, 0},
+		"one topic at once, short leases":    {400, 1, 30_000, 30_000, listTestTopics(1, 0), 4, testBlockInterval, 45_000},
+		"16 topics per key, small roster":    {16, 1, 320, 5120, listTestTopics(16, 0), 4, 50_000, 0},
+		"topics with a chosen 2-byte prefix": {400, 16, 16_000, 16_000, listTestTopics(16_000, 2), 4, 10_000, 45_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {
+				*p = epoch.DefaultParameters()
+				p.CohortSize, p.CohortCount, p.MinRosterSize, p.ReplicaPoolSize = 4, test.cohortCount, test.peerCount, 0
+				p.TicketLifetime = 1_200_000
+			})
+			c.startNetwork(test.peerCount)
+			c.commitFor(minGenerationDuration)
+			claims := make([]Claim, test.ticketCount)
+			for i := range claims {
+				claims[i] = newTicketClaim(i*test.providerCount/test.ticketCount, test.topics[i%len(test.topics)], test.unitCount)
+			}
+			delay, peakUnitCount := c.requestTickets(claims, test.arrivalDuration)
+			c.commitFor(2 * minGenerationDuration)
+			header, capacity := c.GetLatestHeader(), c.Parameters().CohortCapacity
+			t.Logf("delay=%d ms, peakUnitCount=%d, headerCount=%d, cohortCount=%d, splitCount=%d, headerLength=%d",
+				delay, peakUnitCount, header.Generation-1, len(header.Cohorts), len(header.Layout.Splits), len(codec.Encode(header)))
+			if fullest := slices.Max(c.ListCohortLoads()); delay > test.maxDelay || peakUnitCount > deferralFactor*capacity || fullest > capacity {
+				t.Errorf("delay=%d, limit is %d; peakUnitCount=%d and final unitCount=%d with capacity=%d", delay, test.maxDelay, peakUnitCount, fullest, capacity)
+			}
+
+			for range 10 {
+				c.advanceTime(c.Parameters().EpochDuration)
+				c.startNetwork(test.peerCount) // renews the admissions of the seat holders
+			}
+			expectEqual(t, "cohort count after the tickets expired", len(c.GetLatestHeader().Cohorts), test.cohortCount)
+			expectEqual(t, "split count after the tickets expired", len(c.GetLatestHeader().Layout.Splits), 0)
+			expectEqual(t, "demand entries after the tickets expired", len(c.demand.shards)+len(c.demand.topics)+c.sharedUnitCount, 0)
+			c.checkHandovers(claims)
+		})
+	}
+}
+
+// requestTickets lets claims arrive evenly within duration, and repeats each until it is granted. It
+// returns how long after duration the last ticket is issued, and the most units that an active cohort had.
+func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, peakUnitCount int) {
+	var waiting []Claim
+	startedAt, arrivedCount := c.now, 0
+	for (arrivedCount < len(claims) || len(waiting) > 0) && c.now < startedAt+c.Parameters().EpochDuration {
+		dueCount := min(int((c.now+testBlockInterval-startedAt)*int64(len(claims))/duration), len(claims))
+		waiting = c.commitClaims(append(waiting, claims[arrivedCount:dueCount]...))
+		arrivedCount = dueCount
+		active := c.listUpcomingHeaders()[0]
+		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohorts(active.Layout).unitCounts))
+	}
+	endsAt := c.now
+	for index := range claims {
+		if c.EvaluateClaim(&claims[index]) == message.OutcomeGranted {
+			endsAt = max(endsAt, c.GetIssueTime(&claims[index]))
+		}
+	}
+	return endsAt - startedAt - duration, peakUnitCount
+}
+
 func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 16, 300_000 })
 	c.startNetwork(8)
@@ -210,25 +277,4 @@ func TestKeysChosenForOneLeafDeferNoOtherShard(t *testing.T) {
 	expectEqual(t, "outcome in the flooded leaf", c.EvaluateClaim(&waiting[0]), message.OutcomeDeferred)
 	deferred := slices.DeleteFunc(others, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomePending })
 	expectEqual(t, "deferred claims of other shards", len(deferred), 0)
-}
-
-// requestTickets lets claims arrive evenly within duration, and repeats each until it is granted. It
-// returns how long after duration the last ticket is issued, and the most units that an active cohort had.
-func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, peakUnitCount int) {
-	var waiting []Claim
-	startedAt, arrivedCount := c.now, 0
-	for (arrivedCount < len(claims) || len(waiting) > 0) && c.now < startedAt+c.Parameters().EpochDuration {
-		dueCount := min(int((c.now+testBlockInterval-startedAt)*int64(len(claims))/duration), len(claims))
-		waiting = c.commitClaims(append(waiting, claims[arrivedCount:dueCount]...))
-		arrivedCount = dueCount
-		active := c.listUpcomingHeaders()[0]
-		peakUnitCount = max(peakUnitCount, slices.Max(c.demand.sumCohorts(active.Layout).unitCounts))
-	}
-	endsAt := c.now
-	for index := range claims {
-		if c.EvaluateClaim(&claims[index]) == message.OutcomeGranted {
-			endsAt = max(endsAt, c.GetIssueTime(&claims[index]))
-		}
-	}
-	return endsAt - startedAt - duration, peakUnitCount
 }

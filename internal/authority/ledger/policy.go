@@ -26,7 +26,7 @@ type Policy struct {
 
 func newPolicy(genesis *epoch.Genesis) Policy {
 	return Policy{
-		ProtocolVersion:    max(genesis.ProtocolVersion, epoch.MinProtocolVersion),
+		ProtocolVersion:    epoch.MinProtocolVersion,
 		Parameters:         genesis.Parameters,
 		BannedKeys:         make(map[record.PublicKey]bool),
 		BannedSubnets:      []netip.Prefix{},
@@ -132,8 +132,4 @@ func (p *Policy) applyProposal(proposal *Proposal) {
 func (p *Policy) isBanned(key record.PublicKey, address netip.Addr, invitation *rules.Invitation) bool {
 	return p.BannedKeys[key] || invitation != nil && p.RevokedInvitations[invitation.Key] ||
 		slices.ContainsFunc(p.BannedSubnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
-}
-
-func (p *Policy) allowsSeat(m *member) bool {
-	return m.Versions.Contains(p.ProtocolVersion) && (m.Invitation != nil || !p.Parameters.RequireSeatInvitation)
 }

@@ -9,8 +9,8 @@ import (
 	"example.com/cohortnet/internal/format/message"
 )
 
-func (p *Policy) listQuotas(address netip.Addr, invitation *rules.Invitation) []rules.Quota {
-	return rules.ListQuotas(&p.Parameters, address, invitation)
+func (l *Ledger) listQuotas(address netip.Addr, invitation *rules.Invitation) []rules.Quota {
+	return rules.ListQuotas(l.Parameters(), address, invitation)
 }
 
 // origin is the fingerprint of a key's widest rules.Scope.
@@ -19,8 +19,8 @@ type origin uint64
 // uncappedOrigin belongs to the keys that count against no cap.
 const uncappedOrigin origin = 0
 
-func (t *ticketAllocator) computeOrigin(claim *Claim) origin {
-	quotas := t.policy.listQuotas(claim.Address, claim.Invitation)
+func (l *Ledger) computeOrigin(claim *Claim) origin {
+	quotas := l.listQuotas(claim.Address, claim.Invitation)
 	if len(quotas) == 0 {
 		return uncappedOrigin
 	}
@@ -30,10 +30,10 @@ func (t *ticketAllocator) computeOrigin(claim *Claim) origin {
 }
 
 // evaluateQuotas returns OutcomePending unless claim would exceed a cap. m is nil for a new key.
-func (a *admissionTable) evaluateQuotas(m *member, claim *Claim) message.Outcome {
+func (l *Ledger) evaluateQuotas(m *member, claim *Claim) message.Outcome {
 	var current []rules.Quota
 	if m != nil {
-		current = a.policy.listQuotas(m.Address, m.Invitation)
+		current = l.listQuotas(m.Address, m.Invitation)
 	}
-	return a.keyCounts.EvaluateQuotas(current, a.policy.listQuotas(claim.Address, claim.Invitation))
+	return l.keyCounts.EvaluateQuotas(current, l.listQuotas(claim.Address, claim.Invitation))
 }

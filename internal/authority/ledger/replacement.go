@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -59,17 +60,15 @@ func ValidateAuthorities(authorities epoch.AuthoritySet) error {
 }
 
 // Replacements returns the chain that leads from the genesis authorities to the current ones.
-func (a *authorityRegistry) Replacements() []epoch.Replacement {
-	return a.state.Succession.Replacements
-}
+func (l *Ledger) Replacements() []epoch.Replacement { return l.state.Succession.Replacements }
 
-func (a *authorityRegistry) computeReplacementDigest(r *epoch.Replacement) merkle.Hash {
-	return r.ComputeDigest(a.genesis.NetworkID(), len(a.Replacements()))
+func (l *Ledger) computeReplacementDigest(r *epoch.Replacement) merkle.Hash {
+	return r.ComputeDigest(l.genesis.NetworkID(), len(l.Replacements()))
 }
 
 // BuildReplacement returns the unsigned replacement that applies proposal to the current authorities.
-func (a *authorityRegistry) BuildReplacement(proposal *Proposal) (*epoch.Replacement, error) {
-	return BuildReplacement(a.genesis, a.Replacements(), proposal)
+func (l *Ledger) BuildReplacement(proposal *Proposal) (*epoch.Replacement, error) {
+	return BuildReplacement(l.genesis, l.Replacements(), proposal)
 }
 
 // BuildReplacement returns the unsigned replacement that applies proposal after the verified chain.
@@ -108,17 +107,31 @@ func hasSameKeys(a, b epoch.Authority) bool {
 	return a.Key == b.Key && a.ConsensusKey == b.ConsensusKey && a.EncryptionKey == b.EncryptionKey
 }
 
-// changeAuthorities applies the proposal of tally. The tickets of the present authorities last until ticketsExpireAt.
-func (a *authorityRegistry) changeAuthorities(tally *Tally, ticketsExpireAt int64) {
-	replacement, _ := a.BuildReplacement(&tally.Proposal) // checked
-	replacement.Signatures = tally.Votes[:a.state.Authorities.QuorumSize()]
-	history := &a.state.Succession
-	history.Replacements = append(history.Replacements, *replacement)
-	history.Retirements = append(history.Retirements, retirement{RetiredAt: a.block.Time, Height: a.block.Height, TicketsExpireAt: ticketsExpireAt})
-	a.discardVotes(func(vote Vote) bool { return vote.Proposal.ChangesAuthorities() }) // they sign the previous chain
-	previous := a.state.Authorities
-	a.state.Authorities = previous.ApplyReplacement(replacement)
-	a.state.Voters = reindexByAuthority(a.state.Voters, previous, a.state.Authorities, newVoter())
+// applyReplacement requires that tally has a quorum and that CheckProposal accepts its proposal.
+func (l *Ledger) applyReplacement(tally *Tally) {
+	s := &l.state
+	replacement, _ := l.BuildReplacement(&tally.Proposal)
+	replacement.Signatures = tally.Votes[:s.Authorities.QuorumSize()]
+	retired := retirement{RetiredAt: s.Time, Height: s.Height}
+	for _, m := range s.Members {
+		retired.TicketsExpireAt = max(retired.TicketsExpireAt, m.ExpiresAt)
+	}
+	s.Succession.Replacements = append(s.Succession.Replacements, *replacement)
+	s.Succession.Retirements = append(s.Succession.Retirements, retired)
+	l.discardVotes(func(vote Vote) bool { return vote.Proposal.ChangesAuthorities() }) // they sign the previous chain
+
+	previous := s.Authorities
+	s.Authorities = previous.ApplyReplacement(replacement)
+	if tally.Proposal.Action == ActionMove {
+		return
+	}
+	s.SeedKeys = rules.NewSeedKeys(len(s.Authorities))
+	s.Voters = reindexByAuthority(s.Voters, previous, s.Authorities, newVoter())
+	for _, m := range s.Members {
+		m.Ports = reindexByAuthority(m.Ports, previous, s.Authorities, 0)
+		m.InactivityVotes = reindexByAuthority(m.InactivityVotes, previous, s.Authorities, false)
+	}
+	l.recountMembers()
 }
 
 // reindexByAuthority converts values from the indexes of previous to those of current. A new authority gets initial.
@@ -133,31 +146,31 @@ func reindexByAuthority[Value any](values []Value, previous, current epoch.Autho
 }
 
 // listRecentSets returns the former authority sets that isRecent selects, oldest first, and then the current one.
-func (a *authorityRegistry) listRecentSets(isRecent func(retirement) bool) (recent []epoch.AuthoritySet) {
-	sets := a.genesis.ListAuthoritySets(a.Replacements())
-	for i, retired := range a.state.Succession.Retirements {
+func (l *Ledger) listRecentSets(isRecent func(retirement) bool) (recent []epoch.AuthoritySet) {
+	sets := l.genesis.ListAuthoritySets(l.Replacements())
+	for i, retired := range l.state.Succession.Retirements {
 		if isRecent(retired) {
 			recent = append(recent, sets[i])
 		}
 	}
-	return append(recent, a.state.Authorities)
+	return append(recent, l.state.Authorities)
 }
 
 // ListAuthoritiesSince returns the authorities of all blocks from height on, oldest first and with repetitions.
-func (a *authorityRegistry) ListAuthoritiesSince(height int64) epoch.AuthoritySet {
-	return slices.Concat(a.listRecentSets(func(retired retirement) bool { return retired.Height >= height })...)
+func (l *Ledger) ListAuthoritiesSince(height int64) epoch.AuthoritySet {
+	return slices.Concat(l.listRecentSets(func(retired retirement) bool { return retired.Height >= height })...)
 }
 
 // setTicketSigners makes header accept the tickets of each authority set while any cohort can hold a
-// record that they admitted. latest precedes header, or is nil.
-func (a *authorityRegistry) setTicketSigners(header, latest *epoch.Header) {
-	parameters := &a.policy.Parameters
-	sets := a.listRecentSets(func(retired retirement) bool {
+// record that they admitted.
+func (l *Ledger) setTicketSigners(header *epoch.Header) {
+	parameters, latest := l.Parameters(), l.GetLatestHeader()
+	sets := l.listRecentSets(func(retired retirement) bool {
 		ticketsExpireAt := max(retired.TicketsExpireAt, retired.RetiredAt+parameters.TicketLifetime)
 		return latest == nil || latest.ActivatesAt <= ticketsExpireAt+2*parameters.MaxLease+sweepInterval
 	})
 	header.TicketQuorumSize = slices.MinFunc(sets, func(a, b epoch.AuthoritySet) int { return len(a) - len(b) }).WeakQuorumSize()
-	header.TicketSigners = a.genesis.ListTicketSigners(a.Replacements())
+	header.TicketSigners = l.genesis.ListTicketSigners(l.Replacements())
 	signers := slices.Concat(sets...)
 	for i, key := range header.TicketSigners {
 		if signers.FindIndex(key) < 0 {
@@ -166,13 +179,19 @@ func (a *authorityRegistry) setTicketSigners(header, latest *epoch.Header) {
 	}
 }
 
+// hasValidInvitation checks the invitation of claim. The issuers matter only when a key first presents it.
+func (l *Ledger) hasValidInvitation(m *member, claim *Claim) bool {
+	isKnown := m != nil && isEqualOptional(m.Invitation, claim.Invitation)
+	return claim.Invitation.ExpiresAt > l.state.Time && (isKnown || l.includesHonestAuthority(claim.Issuers))
+}
+
 // includesHonestAuthority reports whether keys holds f+1 authorities of the current or a recent set.
 // Banned keys do not count, which is how the authorities disown a leaked one.
-func (a *authorityRegistry) includesHonestAuthority(keys []record.PublicKey) bool {
-	for _, set := range a.listRecentSets(func(retired retirement) bool { return a.block.Time < retired.RetiredAt+formerIssuerPeriod }) {
+func (l *Ledger) includesHonestAuthority(keys []record.PublicKey) bool {
+	for _, set := range l.listRecentSets(func(retired retirement) bool { return l.state.Time < retired.RetiredAt+formerIssuerPeriod }) {
 		issuerCount := 0
 		for _, authority := range set {
-			if slices.Contains(keys, authority.Key) && !a.policy.BannedKeys[authority.Key] {
+			if slices.Contains(keys, authority.Key) && !l.Policy().BannedKeys[authority.Key] {
 				issuerCount++
 			}
 		}

@@ -27,8 +27,8 @@ type rotation struct {
 	origin int64
 }
 
-func (s *scheduler) getRotation(header *epoch.Header) rotation {
-	return rotation{s.genesis.GetParameters(header).EpochDuration, s.state.RotationOrigin}
+func (l *Ledger) getRotation(header *epoch.Header) rotation {
+	return rotation{l.genesis.GetParameters(header).EpochDuration, l.state.RotationOrigin}
 }
 
 // getStepBitCount returns the base-2 logarithm of the number of phases.

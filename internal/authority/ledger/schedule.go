@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/cohortnet/internal/authority/rules"
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
@@ -20,8 +20,6 @@ const (
 	minGenerationDuration = 8_000
 	// replanningDelay follows a plan that could not relieve an overloaded cohort.
 	replanningDelay = 4_000
-	// A time of header_lifetime_ms / outageDivisor without a block is an outage.
-	outageDivisor = 4
 	// A roster below minRosterPercentage of the previous one more likely shows authorities that are
 	// partitioned from the network than peers that left. At this bound, 20% liars that all remain
 	// reachable are half of the roster, which is no quorum.
@@ -30,165 +28,105 @@ const (
 	restoredRosterPercentage = 90
 )
 
-type scheduleState struct {
-	SeedKeys rules.SeedKeys
-	Shuffle  *pendingShuffle
-	// RotationOrigin is rotation.origin.
-	RotationOrigin int64
-	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.
-	ExpectedRosterSize int
-	// No seats are drawn before DrawsResumeAt, which follows an outage, or RosterRecoversAt, which follows a collapse.
-	RosterRecoversAt int64
-	DrawsResumeAt    int64
-	IsEpochRequested bool
-	// EarlyEpochsPaidAt is the time at which the rate limit of early epochs is back at its full burst.
-	EarlyEpochsPaidAt int64
-	// PlannedAt is the time at which a layout was last planned between rotations.
-	PlannedAt int64
-}
-
-// scheduler decides when cohorts are drawn or changed, and drafts their headers.
-type scheduler struct {
-	state           *scheduleState
-	depletedCohorts []*epoch.Cohort // in no particular order
-
-	genesis     *epoch.Genesis
-	block       *blockState
-	policy      *Policy
-	authorities *authorityRegistry
-	headers     *headerChain
-	bans        *banList
-	roster      *roster
-	tickets     *ticketAllocator
-}
-
-// advancePendingHeader takes at most one step with a header that is being imported, drawn or signed.
-func (s *scheduler) advancePendingHeader() (wasPending bool) {
-	switch draft := s.headers.getDraft(); {
-	case s.headers.isImporting() && s.hasSeedKeys():
-		s.headers.finishImport(s.authorities.Authorities())
-		s.state.ExpectedRosterSize = s.headers.getPreviousHeader().RosterSize
-		s.state.RosterRecoversAt = s.block.Time + s.policy.Parameters.GetAbsenceTimeout().Milliseconds()
-		s.startEpochEarly()
-	case draft != nil:
-		if len(draft.Signatures) >= s.authorities.Authorities().QuorumSize() {
-			s.headers.publishDraft()
+// advanceSchedule takes at most one step towards the next header.
+func (l *Ledger) advanceSchedule() {
+	s := &l.state
+	l.postponeDrawsForRoster()
+	switch {
+	case s.Import != nil && l.hasSeedKeys():
+		l.finishImport()
+	case s.Draft != nil:
+		if len(s.Draft.Signatures) >= s.Authorities.QuorumSize() {
+			l.publishDraft()
 		}
-	case s.state.Shuffle != nil:
-		if seed, ok := s.state.Shuffle.RecoverSeed(&s.state.SeedKeys); ok {
-			s.draftShuffle(seed)
+	case s.Shuffle != nil:
+		if seed, ok := s.Shuffle.RecoverSeed(&s.SeedKeys); ok {
+			l.draftShuffle(seed)
 		}
 	default:
-		return false
+		// A proposal can change the signers, the seed keys and the parameters, so it waits for the cases above.
+		l.applyAgreedProposals()
+		l.startGeneration()
 	}
-	return true
 }
-
-// hasPendingWork reports whether the schedule needs a block at time now. So does postponeDrawsAfterOutage, to tell an idle directory from a stopped one.
-func (s *scheduler) hasPendingWork(now int64) bool {
-	latest := s.headers.GetLatestHeader()
-	if latest == nil || s.headers.getDraft() != nil || s.state.Shuffle != nil || s.state.IsEpochRequested || len(s.depletedCohorts) > 0 {
-		return true
-	}
-	return len(s.getRotation(latest).listDueCohorts(latest, now)) > 0 || s.tickets.demand.exceedsLayout(latest) ||
-		len(s.authorities.Replacements()) > len(latest.Replacements) || now-s.block.Time > s.policy.Parameters.HeaderLifetime/(2*outageDivisor)
-}
-
-// applyContributions applies what Signer.AddContributions added to the batch of sender.
-func (s *scheduler) applyContributions(sender int, batch *Batch) {
-	authorities := s.authorities.Authorities()
-	s.state.SeedKeys.AddDeal(authorities, sender, batch.Deal)
-	s.state.SeedKeys.AddAcknowledgements(authorities, sender, batch.AcknowledgedDeals)
-	if s.state.Shuffle != nil {
-		s.state.Shuffle.AddShares(&s.state.SeedKeys, sender, batch.SeedShares)
-	}
-	rules.AddHeaderSignature(authorities, s.headers.getDraft(), sender, batch.HeaderSignature)
-}
-
-// resetSeedKeys makes changed authorities generate new ones.
-func (s *scheduler) resetSeedKeys() {
-	s.state.SeedKeys = rules.NewSeedKeys(len(s.authorities.Authorities()))
-}
-
-// lowerExpectedRoster keeps removedCount hosts that the policy removed from counting as a collapse.
-func (s *scheduler) lowerExpectedRoster(removedCount int) { s.state.ExpectedRosterSize -= removedCount }
 
 // startEpochEarly makes the next header redraw all cohorts, without waiting for their terms to end.
-func (s *scheduler) startEpochEarly() { s.state.IsEpochRequested = true }
+func (l *Ledger) startEpochEarly() { l.state.IsEpochRequested = true }
 
-func (s *scheduler) canDrawSeats() bool {
-	return s.hasSeedKeys() && s.block.Time >= max(s.state.DrawsResumeAt, s.state.RosterRecoversAt)
+func (l *Ledger) canDrawSeats() bool {
+	return l.hasSeedKeys() && l.state.Time >= max(l.state.DrawsResumeAt, l.state.RosterRecoversAt)
 }
 
-func (s *scheduler) startGeneration() {
-	parameters, latest := &s.policy.Parameters, s.headers.GetLatestHeader()
+func (l *Ledger) startGeneration() {
+	parameters, latest := l.Parameters(), l.GetLatestHeader()
 	switch {
 	case latest == nil:
-		if s.hasSeedKeys() && s.roster.RosterSize() >= parameters.MinRosterSize {
-			s.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})
+		if l.hasSeedKeys() && l.RosterSize() >= parameters.MinRosterSize {
+			l.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})
 		}
-	case s.block.Time < latest.ActivatesAt+epoch.ClockAllowance:
-		if s.bans.hasUnpublishedBans() && !latest.IsVersion1() {
-			s.draftAmendment(latest.Layout)
+	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
+		if l.state.Governance.HasUnpublishedBans && !latest.IsVersion1() {
+			l.draftAmendment(latest.Layout)
 		}
-	case s.canDrawSeats():
-		s.replaceDepletedCohorts(latest)
-		if s.state.IsEpochRequested {
-			s.startEpoch(latest.Layout)
-		} else if dueIndexes := s.getRotation(latest).listDueCohorts(latest, s.block.Time); len(dueIndexes) > 0 {
-			s.startRotation(latest, dueIndexes)
+	case l.canDrawSeats():
+		l.replaceDepletedCohorts(latest)
+		if l.state.IsEpochRequested {
+			l.startEpoch(latest.Layout)
+		} else if dueIndexes := l.getRotation(latest).listDueCohorts(latest, l.state.Time); len(dueIndexes) > 0 {
+			l.startRotation(latest, dueIndexes)
 		} else {
-			s.amendHeader(latest, s.roster.getMaxCohortCount())
+			l.amendHeader(latest, l.getMaxCohortCount())
 		}
 	case !latest.IsVersion1():
-		s.amendHeader(latest, latest.Layout.CohortCount)
+		l.amendHeader(latest, latest.Layout.CohortCount)
 	}
 }
 
 // startEpoch draws all cohorts as soon as possible.
-func (s *scheduler) startEpoch(current epoch.Layout) {
-	s.state.IsEpochRequested = false
-	s.state.ExpectedRosterSize = max(s.state.ExpectedRosterSize, s.roster.RosterSize())
-	layout := s.tickets.demand.planLayout(current, layoutLimits{maxCohortCount: s.roster.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
-	s.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
+func (l *Ledger) startEpoch(current epoch.Layout) {
+	s := &l.state
+	s.IsEpochRequested = false
+	s.ExpectedRosterSize = max(s.ExpectedRosterSize, l.RosterSize())
+	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
+	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
 }
 
 // startRotation redraws the cohorts at dueIndexes, and makes the changes of their shards that could wait.
-func (s *scheduler) startRotation(latest *epoch.Header, dueIndexes []int) {
-	timetable := s.getRotation(latest)
+func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
+	s, timetable := &l.state, l.getRotation(latest)
 	if dueIndexes[0] == 0 {
-		s.state.ExpectedRosterSize = s.roster.RosterSize()
+		s.ExpectedRosterSize = l.RosterSize()
 	}
-	layout := s.tickets.demand.planLayout(latest.Layout, layoutLimits{
-		maxCohortCount:  s.roster.getMaxCohortCount(),
+	layout := l.demand.planLayout(latest.Layout, layoutLimits{
+		maxCohortCount:  l.getMaxCohortCount(),
 		rotatingIndexes: dueIndexes,
 		// The ledger does not know the tickets of version 1, which providers replace within a lease.
-		canShrink: !s.headers.Headers()[0].Header.IsVersion1(),
+		canShrink: !s.Headers[0].Header.IsVersion1(),
 	})
 	plannedAt := timetable.getRotationTime(latest.Cohorts[dueIndexes[0]].Term)
 	indexes := slices.DeleteFunc(dueIndexes, func(index int) bool { return index >= layout.CohortCount })
 	indexes = append(indexes, listIndexes(latest.Layout.CohortCount, layout.CohortCount)...)
-	s.freezeRoster(&pendingShuffle{Layout: layout, Indexes: indexes, Lead: timetable.getLead(), PlannedAt: plannedAt})
+	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: indexes, Lead: timetable.getLead(), PlannedAt: plannedAt})
 }
 
 // amendHeader starts a header between rotations if the demand, a ban or a change of authorities needs one.
-func (s *scheduler) amendHeader(latest *epoch.Header, maxCohortCount int) {
-	layout, hasLayoutChanged := latest.Layout, false
-	if s.block.Time >= s.state.PlannedAt+replanningDelay && s.tickets.demand.exceedsLayout(latest) {
-		s.state.PlannedAt = s.block.Time
-		layout = s.tickets.demand.planLayout(layout, layoutLimits{maxCohortCount: maxCohortCount})
+func (l *Ledger) amendHeader(latest *epoch.Header, maxCohortCount int) {
+	s, layout, hasLayoutChanged := &l.state, latest.Layout, false
+	if s.Time >= s.PlannedAt+replanningDelay && l.demand.exceedsLayout(latest) {
+		s.PlannedAt = s.Time
+		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: maxCohortCount})
 		hasLayoutChanged = len(layout.ListChangedCohorts(&latest.Layout)) > 0
 	}
 	if addedIndexes := listIndexes(latest.Layout.CohortCount, layout.CohortCount); len(addedIndexes) > 0 {
-		s.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: urgentLead})
-	} else if hasLayoutChanged || s.bans.hasUnpublishedBans() || len(s.authorities.Replacements()) > len(latest.Replacements) {
-		s.draftAmendment(layout)
+		l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: urgentLead})
+	} else if hasLayoutChanged || s.Governance.HasUnpublishedBans || len(l.Replacements()) > len(latest.Replacements) {
+		l.draftAmendment(layout)
 	}
 }
 
 // draftAmendment drafts a header that draws no seats, and therefore keeps the parameters.
-func (s *scheduler) draftAmendment(layout epoch.Layout) {
-	s.draftHeader(s.headers.newHeader(layout, &s.headers.GetLatestHeader().Parameters, s.block.Time+signingAllowance+urgentLead))
+func (l *Ledger) draftAmendment(layout epoch.Layout) {
+	l.draftHeader(l.newHeader(layout, &l.GetLatestHeader().Parameters, l.state.Time+signingAllowance+urgentLead))
 }
 
 // listIndexes returns the integers in [start, end).
@@ -206,57 +144,58 @@ func getEarliestExpiry(header *epoch.Header) int64 {
 
 // postponeDrawsForRoster waits after a collapse of the roster: an absence timeout, or less the more of it is back.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
-func (s *scheduler) postponeDrawsForRoster() {
-	parameters, latest := &s.policy.Parameters, s.headers.GetLatestHeader()
+func (l *Ledger) postponeDrawsForRoster() {
+	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
 	if latest == nil {
 		return
 	}
-	isExpiring := s.block.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
-	if s.roster.RosterSize() == 0 || !isExpiring && 100*s.roster.RosterSize() < minRosterPercentage*s.state.ExpectedRosterSize {
-		s.state.RosterRecoversAt = s.block.Time + parameters.GetAbsenceTimeout().Milliseconds()
+	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
+	if l.RosterSize() == 0 || !isExpiring && 100*l.RosterSize() < minRosterPercentage*s.ExpectedRosterSize {
+		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
 		return
 	}
-	missingPercentage := max(restoredRosterPercentage-100*s.roster.RosterSize()/max(s.state.ExpectedRosterSize, 1), 0)
+	missingPercentage := max(restoredRosterPercentage-100*l.RosterSize()/max(s.ExpectedRosterSize, 1), 0)
 	delay := parameters.GetAbsenceTimeout().Milliseconds() * int64(missingPercentage) / (restoredRosterPercentage - minRosterPercentage)
-	s.state.RosterRecoversAt = min(s.state.RosterRecoversAt, s.block.Time+delay)
+	s.RosterRecoversAt = min(s.RosterRecoversAt, s.Time+delay)
 }
 
 // postponeDrawsAfterOutage lets the authorities remove the peers that left while no block was decided.
 // Cohorts drawn from the old roster could lack a quorum, and would then delay their successors' writes.
 // Cohorts that are still running are replaced before they expire.
-func (s *scheduler) postponeDrawsAfterOutage(blockTime int64) {
-	parameters, latest := &s.policy.Parameters, s.headers.GetLatestHeader()
-	if latest == nil || blockTime-s.block.Time < parameters.HeaderLifetime/outageDivisor {
+func (l *Ledger) postponeDrawsAfterOutage(blockTime int64) {
+	s, parameters, latest := &l.state, l.Parameters(), l.GetLatestHeader()
+	if latest == nil || blockTime-s.Time < parameters.HeaderLifetime/4 {
 		return
 	}
 	resumesAt := blockTime + parameters.GetAbsenceTimeout().Milliseconds()*5/4
 	if expiresAt := getEarliestExpiry(latest); blockTime < expiresAt {
 		resumesAt = min(resumesAt, expiresAt-parameters.EpochDuration)
 	}
-	s.state.DrawsResumeAt = max(s.state.DrawsResumeAt, resumesAt)
+	s.DrawsResumeAt = max(s.DrawsResumeAt, resumesAt)
 }
 
-// draftHeader recreates, with their members and terms, the cohorts that header affects, and
-// asks the authorities to sign it. A draft is never revised, even if it is signed late: its first
-// signatures are already public.
-func (s *scheduler) draftHeader(header *epoch.Header) {
-	for _, index := range s.listAffectedCohorts(header) {
-		info := &header.Cohorts[index]
-		info.Generation = header.Generation
-		info.ActivatesAt = header.ActivatesAt
-		info.ExpiresAt = header.ExpiresAt
+// draftShuffle draws the cohorts of the pending shuffle with seed and drafts their header.
+func (l *Ledger) draftShuffle(seed [32]byte) {
+	s, shuffle := &l.state, l.state.Shuffle
+	s.Shuffle = nil
+	header := l.newHeader(shuffle.Layout, l.Parameters(), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
+	header.ProtocolVersion = l.Policy().ProtocolVersion
+	header.Seed = seed
+	header.RosterSize = len(shuffle.Roster)
+	if slices.Contains(shuffle.Indexes, 0) {
+		header.Epoch++
 	}
-	header.Replacements = s.authorities.Replacements()
-	s.authorities.setTicketSigners(header, s.headers.GetLatestHeader())
-	s.bans.publishBans(header)
-	s.headers.setDraft(header)
-}
-
-// listAffectedCohorts returns the cohorts whose shards header changes, or all of them after a ban. A state
-// follows only its cohort's own header, so until then a lying coordinator can renew banned records.
-func (s *scheduler) listAffectedCohorts(header *epoch.Header) []int {
-	if s.bans.hasUnpublishedBans() {
-		return listIndexes(0, len(header.Cohorts))
+	if len(shuffle.Indexes) == len(header.Cohorts) {
+		s.RotationOrigin = header.ActivatesAt
 	}
-	return header.Layout.ListChangedCohorts(&cmp.Or(s.headers.GetLatestHeader(), header).Layout)
+	previous := make([]*epoch.Cohort, len(header.Cohorts))
+	for index := range header.Cohorts {
+		previous[index] = l.cohorts[header.Cohorts[index].Descriptor]
+	}
+	for _, descriptor := range buildDescriptors(header, shuffle, previous) {
+		info := epoch.NewCohortInfo(header, l.getRotation(header).planTerm(header, descriptor.Index), descriptor)
+		header.Cohorts[descriptor.Index] = info
+		s.Descriptors[info.Descriptor] = codec.Encode(descriptor)
+	}
+	l.draftHeader(header)
 }

@@ -187,29 +187,3 @@ func TestReplicaPoolsOutlastEpochs(t *testing.T) {
 	}
 	expectEqual(t, "distinct replica count", len(isHolder), poolSize)
 }
-
-// Authorities decide an empty block only every few seconds unless the ledger asks for one.
-func TestBlocksThatAnIdleLedgerSkipsChangeNoHeader(t *testing.T) {
-	listActivations := func(skipsIdleBlocks bool) (activations []int64, height int64) {
-		c := newSingleAuthorityChain(t, nil)
-		c.startNetwork(8)
-		for step := range 400 {
-			switch {
-			case step == 3, step == 150: // a split, first while a header is announced
-				c.commitClaims(newTicketClaims(0, 101+4*step, getTestTopic(), 1))
-			case skipsIdleBlocks && c.IsIdle(c.now+testBlockInterval):
-				c.now += testBlockInterval
-			default:
-				c.commitBlock(Batch{})
-			}
-		}
-		for _, signed := range c.Headers() {
-			activations = append(activations, signed.Header.ActivatesAt)
-		}
-		return activations, c.Height()
-	}
-	expected, fullHeight := listActivations(false)
-	actual, height := listActivations(true)
-	expectEqual(t, "activation times", fmt.Sprint(actual), fmt.Sprint(expected))
-	expectAtMost(t, "height", int(height), int(fullHeight/4))
-}

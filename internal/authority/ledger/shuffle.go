@@ -22,16 +22,14 @@ type pendingShuffle struct {
 	rules.SeedRound
 }
 
-func (s *scheduler) hasSeedKeys() bool {
-	return s.state.SeedKeys.IsComplete(s.authorities.Authorities())
-}
+func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state.Authorities) }
 
 // freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
-func (s *scheduler) freezeRoster(shuffle *pendingShuffle) {
-	shuffle.Roster = s.roster.buildRoster()
-	network, generation := s.genesis.NetworkID(), s.headers.getPreviousHeader().Generation+1
-	shuffle.SeedRound = s.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
-	s.state.Shuffle = shuffle
+func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
+	shuffle.Roster = l.buildRoster()
+	network, generation := l.genesis.NetworkID(), l.getPreviousHeader().Generation+1
+	shuffle.SeedRound = l.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
+	l.state.Shuffle = shuffle
 }
 
 // buildDescriptors returns the descriptors that shuffle draws for header. previous holds, for each cohort
@@ -56,30 +54,4 @@ func buildDescriptors(header *epoch.Header, shuffle *pendingShuffle, previous []
 		descriptors = append(descriptors, descriptor)
 	}
 	return descriptors
-}
-
-// draftShuffle draws the cohorts of the pending shuffle with seed and drafts their header.
-func (s *scheduler) draftShuffle(seed [32]byte) {
-	shuffle := s.state.Shuffle
-	s.state.Shuffle = nil
-	header := s.headers.newHeader(shuffle.Layout, &s.policy.Parameters, max(s.block.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
-	header.ProtocolVersion = s.policy.ProtocolVersion
-	header.Seed = seed
-	header.RosterSize = len(shuffle.Roster)
-	if slices.Contains(shuffle.Indexes, 0) {
-		header.Epoch++
-	}
-	if len(shuffle.Indexes) == len(header.Cohorts) {
-		s.state.RotationOrigin = header.ActivatesAt
-	}
-	previous := make([]*epoch.Cohort, len(header.Cohorts))
-	for index := range header.Cohorts {
-		previous[index] = s.headers.cohorts[header.Cohorts[index].Descriptor]
-	}
-	for _, descriptor := range buildDescriptors(header, shuffle, previous) {
-		info := epoch.NewCohortInfo(header, s.getRotation(header).planTerm(header, descriptor.Index), descriptor)
-		header.Cohorts[descriptor.Index] = info
-		s.headers.addDescriptor(codec.Encode(descriptor))
-	}
-	s.draftHeader(header)
 }

@@ -82,80 +82,52 @@ func (m *member) countUnits() (unitCount int) {
 	return unitCount
 }
 
-type ticketState struct {
-	TicketQueues   ticketQueues
-	WaitingTickets waitingTickets `cbor:",omitempty"`
-	Withdrawals    withdrawalSet  `cbor:",omitempty"`
-}
-
-// ticketAllocator divides the cohorts' capacity among the members. It owns member.Slots and member.InactivityVotes.
-type ticketAllocator struct {
-	state   *ticketState
-	members memberMap
-	demand  *demand
-	// sharedUnitCount sums the units that keys have beyond their reserved ones.
-	sharedUnitCount int
-
-	block       *blockState
-	policy      *Policy
-	authorities *authorityRegistry
-	headers     *headerChain
-	roster      *roster
-}
-
-// recountTickets rebuilds the demand from the members and the parameters.
-func (t *ticketAllocator) recountTickets() {
-	t.demand, t.sharedUnitCount = newDemand(&t.policy.Parameters), 0
-	for key, m := range t.members {
-		t.countSharedUnits(m, 1)
-		for _, slot := range m.Slots {
-			t.demand.countSlot(key, slot, t.isActive(m), 1)
-		}
-	}
-	t.trackHeaders()
-}
-
-func (t *ticketAllocator) trackHeaders() { t.demand.trackHeaders(t.headers.listUpcomingHeaders()) }
-
 // getReservedUnitCount returns the units that every key can have: those of the most demanding record.
-func (t *ticketAllocator) getReservedUnitCount() int {
-	return epoch.CountUnits(record.MaxLength, t.policy.Parameters.MinLease)
+func (l *Ledger) getReservedUnitCount() int {
+	return epoch.CountUnits(record.MaxLength, l.Parameters().MinLease)
+}
+
+// getMaxCohortCount returns the number of cohorts that the roster can fill.
+func (l *Ledger) getMaxCohortCount() int {
+	parameters := l.Parameters()
+	return min(max(maxSeatsPerHost*l.RosterSize()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
 }
 
 // getSharedUnitLimit returns the units that all keys together can have beyond their reserved ones.
-func (t *ticketAllocator) getSharedUnitLimit() int {
-	capacity := t.policy.Parameters.CohortCapacity
-	return min(sharedCohortCount*capacity, t.roster.getMaxCohortCount()*deferralFactor*capacity*maxSharedPercentage/100)
+func (l *Ledger) getSharedUnitLimit() int {
+	capacity := l.Parameters().CohortCapacity
+	return min(sharedCohortCount*capacity, l.getMaxCohortCount()*deferralFactor*capacity*maxSharedPercentage/100)
 }
 
 // getRequestedUnitCount returns the units of claim, which no record needs more of than the reserved ones.
-func (t *ticketAllocator) getRequestedUnitCount(claim *Claim) uint8 {
-	return uint8(min(int(claim.UnitCount), t.getReservedUnitCount()))
+func (l *Ledger) getRequestedUnitCount(claim *Claim) uint8 {
+	return uint8(min(int(claim.UnitCount), l.getReservedUnitCount()))
 }
 
-func (t *ticketAllocator) satisfiesTicketClaim(m *member, claim *Claim) bool {
+func (l *Ledger) satisfiesTicketClaim(m *member, claim *Claim) bool {
 	slot := m.getSlot(*claim.Topic)
 	if claim.IsRelease() {
-		return !slot.isBound(t.block.Time)
+		return !slot.isBound(l.state.Time)
 	}
-	return !slot.IsReleased && t.block.Time < slot.RenewsAt && slot.UnitCount >= t.getRequestedUnitCount(claim)
+	return !slot.IsReleased && l.state.Time < slot.RenewsAt && slot.UnitCount >= l.getRequestedUnitCount(claim)
 }
 
 // evaluateTicketClaim returns OutcomePending unless the ticket that claim asks for would exceed a limit.
 // The renewal of a bound slot is never refused.
-func (t *ticketAllocator) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
-	parameters, now, slot := &t.policy.Parameters, t.block.Time, m.getSlot(*claim.Topic)
+func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
+	parameters, now, slot := l.Parameters(), l.state.Time, m.getSlot(*claim.Topic)
 	if !slot.isBound(now) && (m.countBoundSlots(now) >= parameters.TopicSlotCount ||
 		m.chooseSlot(*claim.Topic, now) >= releasedSlotFactor*parameters.TopicSlotCount) {
 		return message.OutcomeTopicLimit
 	}
-	addedCount := int(t.getRequestedUnitCount(claim)) - int(slot.UnitCount)
+	addedCount := int(l.getRequestedUnitCount(claim)) - int(slot.UnitCount)
 	switch {
 	case addedCount <= 0:
 		return message.OutcomePending
-	case t.exceedsUnitLimit(m, claim, addedCount):
+	case m.countUnits()+addedCount > l.getKeyUnitLimit(m):
 		return message.OutcomeUnitLimit
-	case t.isCohortFull(m, claim, addedCount), t.exceedsOriginShare(claim, addedCount), slot.isVacant() && t.isTicketQueueFull(claim):
+	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount),
+		l.exceedsOriginShare(claim, addedCount), slot.isVacant() && l.isTicketQueueFull(claim):
 		return message.OutcomeDeferred
 	default:
 		return message.OutcomePending
@@ -164,32 +136,32 @@ func (t *ticketAllocator) evaluateTicketClaim(m *member, claim *Claim) message.O
 
 // exceedsOriginShare reports whether claim's origin has used its share of a full shard that cannot split.
 // Keys that are chosen for that shard could otherwise take all the units of its cohort.
-func (t *ticketAllocator) exceedsOriginShare(claim *Claim, addedCount int) bool {
+func (l *Ledger) exceedsOriginShare(claim *Claim, addedCount int) bool {
 	shard := getDeepestShard(*claim.Topic, epoch.ComputePosition(*claim.Topic, claim.Key))
-	if t.demand.shards[shard].unitCount+addedCount <= t.policy.Parameters.CohortCapacity {
+	if l.demand.shards[shard].unitCount+addedCount <= l.Parameters().CohortCapacity {
 		return false
 	}
-	return t.demand.origins[t.computeOrigin(claim)][shard]+addedCount > t.getReservedUnitCount()
+	return l.demand.origins[shardOrigin{shard, l.computeOrigin(claim)}]+addedCount > l.getReservedUnitCount()
 }
 
-// getKeyUnitLimit returns the units that m can have under protocol version 2, given those that other keys have.
-func (t *ticketAllocator) getKeyUnitLimit(m *member) int {
-	reservedCount, sharedLimit := t.getReservedUnitCount(), t.getSharedUnitLimit()
-	limit := max(m.countUnits(), reservedCount) + max(sharedLimit-t.sharedUnitCount, 0)
-	if 2*t.sharedUnitCount >= sharedLimit {
+// getKeyUnitLimit returns the units that m can have, given those that other keys have.
+func (l *Ledger) getKeyUnitLimit(m *member) int {
+	reservedCount, sharedLimit := l.getReservedUnitCount(), l.getSharedUnitLimit()
+	limit := max(m.countUnits(), reservedCount) + max(sharedLimit-l.sharedUnitCount, 0)
+	if 2*l.sharedUnitCount >= sharedLimit {
 		return min(limit, scarceUnitFactor*reservedCount)
 	}
 	return limit
 }
 
 // grantTicketClaim binds, renews or releases the slot of claim's topic.
-func (t *ticketAllocator) grantTicketClaim(m *member, claim *Claim) {
-	parameters, now := &t.policy.Parameters, t.block.Time
+func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
+	parameters, now := l.Parameters(), l.state.Time
 	index, slot := m.chooseSlot(*claim.Topic, now), m.getSlot(*claim.Topic)
 	if claim.IsRelease() {
 		if !slot.isVacant() {
 			slot.IsReleased = true
-			t.setSlot(claim.Key, m, index, slot)
+			l.setSlot(claim.Key, m, index, slot)
 		}
 		return
 	}
@@ -203,7 +175,7 @@ func (t *ticketAllocator) grantTicketClaim(m *member, claim *Claim) {
 		m.Slots = append(m.Slots, topicSlot{})
 	}
 	if slot.isVacant() {
-		slot.IssuesAt = t.queueTicket(claim)
+		slot.IssuesAt = l.queueTicket(claim)
 	}
 	// A later ticket triples the length of a compressed renewal, so a key must not obtain one for each renewal.
 	if now >= slot.RenewsAt {
@@ -212,47 +184,47 @@ func (t *ticketAllocator) grantTicketClaim(m *member, claim *Claim) {
 		slot.RenewsAt = now + lifetime/4
 	}
 	// The previous ticket stays valid, so the units of a slot never decrease.
-	if unitCount := t.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
+	if unitCount := l.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
 		slot.UnitCount = unitCount
-		slot.Origin = t.computeOrigin(claim)
+		slot.Origin = l.computeOrigin(claim)
 	}
 	slot.Topic = *claim.Topic
 	slot.IsReleased = false
-	t.setSlot(claim.Key, m, index, slot)
+	l.setSlot(claim.Key, m, index, slot)
 }
 
 // setSlot replaces a slot of key's member m and updates the derived counts.
-func (t *ticketAllocator) setSlot(key record.PublicKey, m *member, index int, slot topicSlot) {
-	t.countSharedUnits(m, -1)
-	t.demand.countSlot(key, m.Slots[index], t.isActive(m), -1)
+func (l *Ledger) setSlot(key record.PublicKey, m *member, index int, slot topicSlot) {
+	l.countSharedUnits(m, -1)
+	l.demand.countSlot(key, m.Slots[index], l.isActive(m), -1)
 	m.Slots[index] = slot
-	t.demand.countSlot(key, slot, t.isActive(m), 1)
-	t.countSharedUnits(m, 1)
+	l.demand.countSlot(key, slot, l.isActive(m), 1)
+	l.countSharedUnits(m, 1)
 }
 
-func (t *ticketAllocator) countSharedUnits(m *member, delta int) {
-	t.sharedUnitCount += delta * max(m.countUnits()-t.getReservedUnitCount(), 0)
+func (l *Ledger) countSharedUnits(m *member, delta int) {
+	l.sharedUnitCount += delta * max(m.countUnits()-l.getReservedUnitCount(), 0)
 }
 
-func (t *ticketAllocator) vacateExpiredSlots(key record.PublicKey, m *member) {
+func (l *Ledger) vacateExpiredSlots(key record.PublicKey, m *member) {
 	for index, slot := range m.Slots {
-		if !slot.isVacant() && slot.ExpiresAt <= t.block.Time {
-			t.setSlot(key, m, index, topicSlot{})
+		if !slot.isVacant() && slot.ExpiresAt <= l.state.Time {
+			l.setSlot(key, m, index, topicSlot{})
 		}
 	}
 }
 
 // GetTicket returns the unsigned ticket for a claim that asks for one and evaluates to OutcomeGranted.
-func (t *ticketAllocator) GetTicket(claim *Claim) *epoch.Ticket {
-	m := t.members[claim.Key]
+func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
+	m := l.state.Members[claim.Key]
 	index := m.findSlot(*claim.Topic)
 	return &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: m.Slots[index].UnitCount}
 }
 
 // ListCohortLoads returns the planned units of each cohort of the latest header.
-func (t *ticketAllocator) ListCohortLoads() []int {
-	if latest := t.headers.GetLatestHeader(); latest != nil {
-		return slices.Clone(t.demand.layouts[latest.Generation].loads)
+func (l *Ledger) ListCohortLoads() []int {
+	if latest := l.GetLatestHeader(); latest != nil {
+		return slices.Clone(l.demand.layouts[latest.Generation].loads)
 	}
 	return nil
 }

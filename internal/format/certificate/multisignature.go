@@ -1,14 +1,10 @@
 package certificate
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync/atomic"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 // Verification failures.
@@ -65,9 +61,6 @@ func AggregateKeys(keys []PublicKey) (PublicKey, error) {
 	return sumG2(points, nil).Compress(), nil
 }
 
-// validClaimCount exceeds the rounds during which a certificate is fresh.
-const validClaimCount = 8
-
 // KeySet verifies the multisignatures of one cohort. It derives the signers' key by subtracting
 // the other members from the aggregate key, so it decompresses only those, each once.
 // It also remembers its last valid claims, because one peer meets a certificate in several roles.
@@ -76,21 +69,18 @@ type KeySet struct {
 	keys         []PublicKey
 	aggregateKey PublicKey
 	points       []atomic.Pointer[g2Point] // one per seat, then the aggregate key
-	validClaims  *lru.Cache[claimDigest, struct{}]
+	valid        recentClaims
 }
 
 // NewKeySet returns the set of keys, indexed by seat, and retains the slice. The caller vouches
 // for every proof of possession and for aggregateKey being the sum of keys.
 func NewKeySet(keys []PublicKey, aggregateKey PublicKey) *KeySet {
-	set := NewPartialKeySet(len(keys), aggregateKey)
-	set.keys = keys
-	return set
+	return &KeySet{keys: keys, aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], len(keys)+1)}
 }
 
 // NewPartialKeySet returns a set of seatCount keys that knows only their sum until AddKeys supplies them.
 func NewPartialKeySet(seatCount int, aggregateKey PublicKey) *KeySet {
-	validClaims, _ := lru.New[claimDigest, struct{}](validClaimCount) // fails only for a size below 1
-	return &KeySet{aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], seatCount+1), validClaims: validClaims}
+	return &KeySet{aggregateKey: aggregateKey, points: make([]atomic.Pointer[g2Point], seatCount+1)}
 }
 
 // SeatCount returns the number of keys.
@@ -128,13 +118,6 @@ type Claim struct {
 	Message        []byte
 	Multisignature Multisignature
 	MinSignerCount int
-}
-
-type claimDigest [sha256.Size]byte
-
-// computeDigest is injective among claims that passed checkSigners, since only Message varies in length.
-func (c Claim) computeDigest() claimDigest {
-	return sha256.Sum256(slices.Concat(c.Multisignature.Signature[:], c.Multisignature.Signers, c.Message))
 }
 
 func (c Claim) checkSigners() error {
@@ -176,7 +159,7 @@ func Verify(claims ...Claim) error {
 		if err := claim.checkSigners(); err != nil {
 			return err
 		}
-		if claim.Keys.validClaims.Contains(claim.computeDigest()) {
+		if claim.Keys.valid.containsClaim(claim) {
 			continue
 		}
 		built, err := claim.buildEquation()
@@ -189,7 +172,7 @@ func Verify(claims ...Claim) error {
 		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, len(claims))
 	}
 	for _, claim := range unverified {
-		claim.Keys.validClaims.Add(claim.computeDigest(), struct{}{})
+		claim.Keys.valid.addClaim(claim)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ package epoch
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
@@ -23,13 +22,8 @@ type Genesis struct {
 	Name        string      `json:"name"`
 	Authorities []Authority `json:"authorities"`
 	Parameters  Parameters  `json:"parameters"`
-	// ProtocolVersion is the version at which the network starts. 0 means MinProtocolVersion and is
-	// not encoded, so a genesis without the field keeps its network ID.
-	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
 	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
-	// CurrentAuthorities, unless it is empty, shows a reader the result of Replacements, and must equal it.
-	CurrentAuthorities AuthoritySet `json:"current_authorities,omitempty" cbor:"-"`
 
 	networkID record.NetworkID
 }
@@ -54,9 +48,6 @@ func (g *Genesis) Finalize() error {
 	if g.Version != GenesisVersion {
 		return fmt.Errorf("%w: genesis version=%d, expected %d", codec.ErrMalformed, g.Version, GenesisVersion)
 	}
-	if g.ProtocolVersion != 0 && g.ProtocolVersion < MinProtocolVersion {
-		return fmt.Errorf("%w: genesis protocol_version=%d, expected at least %d", codec.ErrMalformed, g.ProtocolVersion, MinProtocolVersion)
-	}
 	if count := len(g.Authorities); count < 1 || count > MaxAuthorityCount {
 		return fmt.Errorf("%w: genesis has %d authorities, expected 1 to %d", codec.ErrMalformed, count, MaxAuthorityCount)
 	}
@@ -71,10 +62,7 @@ func (g *Genesis) Finalize() error {
 		return err
 	}
 	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
-	current, err := g.ApplyReplacements(g.Replacements)
-	if err == nil && len(g.CurrentAuthorities) > 0 && !slices.Equal(g.CurrentAuthorities, current) {
-		return fmt.Errorf("%w: genesis current_authorities differs from the result of its replacements", codec.ErrMalformed)
-	}
+	_, err := g.ApplyReplacements(g.Replacements)
 	return err
 }
 

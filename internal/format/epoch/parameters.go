@@ -13,8 +13,6 @@ import (
 const (
 	// ClockAllowance is the assumed bound on an honest node's clock error.
 	ClockAllowance = 1_000
-	// MaxClockDifference is how far two honest clocks can be apart.
-	MaxClockDifference = 2 * ClockAllowance
 	// MaxSnapshotAge is the oldest snapshot that yields a complete result: the promised 10 s of
 	// visibility, less the clock errors of a member and of the seeker.
 	MaxSnapshotAge = 10_000 - 2*ClockAllowance
@@ -38,8 +36,6 @@ const (
 	MaxSplitCount      = 2048
 	// MaxTopicSlotCount bounds the directory's state per key.
 	MaxTopicSlotCount = 4096
-	// DefaultMaxKeysPerSubnet is also the least key count for which the ledger sizes a subnet's ticket units.
-	DefaultMaxKeysPerSubnet = 256
 )
 
 // Parameters are the settings on which all nodes of a network agree.
@@ -120,7 +116,7 @@ func DefaultParameters() Parameters {
 		TopicSlotCount:    64,
 		PuzzleBits:        22,
 		MaxKeysPerAddress: 16,
-		MaxKeysPerSubnet:  DefaultMaxKeysPerSubnet,
+		MaxKeysPerSubnet:  256,
 	}
 }
 

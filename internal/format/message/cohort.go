@@ -28,7 +28,6 @@ type SubmitResponse struct {
 	ActiveGeneration uint64
 	// AckCount is an unverified hint: the number of votes for the seat's latest proposal.
 	AckCount int
-	// Certificate, in place of a receipt, is a valid waiver, or else the coordinator's latest certificate, or nil.
-	// The latter can prove that the earlier owners have stopped.
+	// Certificate, in place of a receipt, is the coordinator's latest one, or nil. It can prove that the earlier owners have stopped.
 	Certificate *snapshot.Certificate
 }

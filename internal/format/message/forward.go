@@ -11,6 +11,9 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
+// ForwardedRenewalOverhead is the encoded length of a ForwardedRenewal without its ticket, in bytes.
+const ForwardedRenewalOverhead = 147
+
 // FingerprintLength makes a collision between two records of an attacker cost 2^48 signatures.
 const FingerprintLength = 12
 
@@ -55,8 +58,9 @@ type ForwardedWrites struct {
 	Offered, Requested Fingerprints
 }
 
-// ForwardedRenewal is a registration without the content that it shares with the stored record. Only members
-// of protocol version 2 send it.
+// ForwardedRenewal is a registration without the content that it shares with the stored record, so its
+// length does not depend on the record's. It keeps the ticket, which a coordinator needs if the state
+// changes while its batch is pending.
 type ForwardedRenewal struct {
 	_         struct{} `cbor:",toarray"`
 	Topic     record.TopicID
@@ -64,6 +68,14 @@ type ForwardedRenewal struct {
 	IssuedAt  int64
 	Signature [ed25519.SignatureSize]byte
 	Ticket    []byte
+}
+
+// NewForwardedRenewal returns the forwarded form of entry.
+func NewForwardedRenewal(entry snapshot.Entry) ForwardedRenewal {
+	r := entry.Record
+	return ForwardedRenewal{
+		Topic: r.Topic(), Provider: r.Provider(), IssuedAt: r.IssuedAt(), Signature: [ed25519.SignatureSize]byte(r.Signature()), Ticket: entry.Ticket,
+	}
 }
 
 // Expand returns the unverified entry that r stands for if it renews stored.

@@ -5,7 +5,6 @@ import (
 	"compress/flate"
 	"fmt"
 	"io"
-	"sync"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
@@ -84,26 +83,10 @@ type ManifestProposal struct {
 	Compressed []byte
 }
 
-// compressors and decompressors lend DEFLATE state, of about 1 MB and 40 kB, for one call.
-var (
-	compressors = sync.Pool{New: func() any {
-		writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // the level is valid
-		return writer
-	}}
-	decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
-)
-
-type decompressor interface {
-	io.Reader
-	flate.Resetter
-}
-
 // NewManifestProposal returns the proposal of reports.
 func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
 	var buffer bytes.Buffer
-	writer, _ := compressors.Get().(*flate.Writer)
-	defer compressors.Put(writer)
-	writer.Reset(&buffer) // a Buffer never fails
+	writer, _ := flate.NewWriter(&buffer, flate.DefaultCompression) // the level is valid, and a Buffer never fails
 	_, _ = writer.Write(codec.Encode(reports))
 	_ = writer.Close()
 	return &ManifestProposal{Compressed: buffer.Bytes()}
@@ -111,10 +94,7 @@ func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
 
 // DecodeReports fails if the encoded reports exceed maxLength bytes, or if p is padded. Relays would forward the padding.
 func (p *ManifestProposal) DecodeReports(maxLength int) (reports []snapshot.IndexProof, _ error) {
-	reader, _ := decompressors.Get().(decompressor)
-	defer decompressors.Put(reader)
-	_ = reader.Reset(bytes.NewReader(p.Compressed), nil) // never fails
-	encoded, err := io.ReadAll(io.LimitReader(reader, int64(maxLength)))
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(p.Compressed)), int64(maxLength)))
 	if err != nil {
 		return nil, fmt.Errorf("%w: manifest proposal: %w", codec.ErrMalformed, err)
 	}

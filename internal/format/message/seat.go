@@ -46,7 +46,7 @@ func (e *Envelope) computeDigest(network record.NetworkID) merkle.Hash {
 	return codec.ComputeDigest("cohortnet/envelope/2", network[:], e.Cohort, e.Sender, e.Body)
 }
 
-// SeatMessage has exactly one field set, apart from WaivedSince.
+// SeatMessage has exactly one field set.
 type SeatMessage struct {
 	Request *VoteRequest `cbor:"1,keyasint,omitempty"`
 	Vote    *Vote        `cbor:"2,keyasint,omitempty"`
@@ -57,10 +57,6 @@ type SeatMessage struct {
 	Writes     *ForwardedWrites `cbor:"5,keyasint,omitempty"`
 	LaneQuery  *LaneQuery       `cbor:"6,keyasint,omitempty"`
 	LaneStatus *LaneStatus      `cbor:"7,keyasint,omitempty"`
-	// Waiver asks for a Vote for a checkpoint of snapshot.KindWaiver.
-	Waiver *snapshot.Checkpoint `cbor:"8,keyasint,omitempty"`
-	// WaivedSince accompanies a LaneStatus. It is the sender's watermark if that accounts for a waiver, and otherwise nil.
-	WaivedSince *int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // VoteRequest asks for a signature of the checkpoint that each member computes from Timestamp and Vector.

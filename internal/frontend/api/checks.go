@@ -45,17 +45,17 @@ func (c Check) markFailed(fix, format string, arguments ...any) Check {
 
 // RunChecks implements Service.
 func (l *Local) RunChecks(ctx context.Context) (*CheckReport, error) {
-	var directory authorityPings
+	var directory directoryProbe
 	var headerErr, admissionErr error
-	var requests sync.WaitGroup
-	requestContext, cancel := context.WithTimeout(ctx, diagnosticTimeout)
+	var probes sync.WaitGroup
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	requests.Go(func() { directory = l.peer.PingAuthorities(requestContext) })
-	requests.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(requestContext) })
+	probes.Go(func() { directory = l.peer.ProbeAuthorities(probeContext) })
+	probes.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(probeContext) })
 	if l.peer.Status().Mode != node.ModeSeek {
-		requests.Go(func() { admissionErr = l.peer.CheckAdmission(requestContext) })
+		probes.Go(func() { admissionErr = l.peer.CheckAdmission(probeContext) })
 	}
-	requests.Wait()
+	probes.Wait()
 
 	hasHeader := headerErr == nil
 	clock, cohorts := l.checkClock(ctx, hasHeader), l.checkCohorts(ctx, hasHeader)

@@ -21,33 +21,33 @@ const (
 	directoryFix = "The fault is not on this host. The operators find its cause with 'cohortnet authority status'."
 )
 
-// authorityPings holds one request's outcome for each authority.
-type authorityPings []node.AuthorityPing
+// directoryProbe holds one request's outcome for each authority.
+type directoryProbe []node.AuthorityProbe
 
 // countOutcomes returns the number of requests whose error matches target, which can be nil.
-func (d authorityPings) countOutcomes(target error) (count int) {
-	for _, ping := range d {
-		if errors.Is(ping.Err, target) {
+func (d directoryProbe) countOutcomes(target error) (count int) {
+	for _, probe := range d {
+		if errors.Is(probe.Err, target) {
 			count++
 		}
 	}
 	return count
 }
 
-func (d authorityPings) hasQuorum() bool {
+func (d directoryProbe) hasQuorum() bool {
 	return d.countOutcomes(nil) >= certificate.ComputeQuorumSize(len(d))
 }
 
-func (d authorityPings) listFailedAddresses() (addresses []netip.AddrPort) {
-	for _, ping := range d {
-		if ping.Err != nil {
-			addresses = append(addresses, ping.Address)
+func (d directoryProbe) listFailedAddresses() (addresses []netip.AddrPort) {
+	for _, probe := range d {
+		if probe.Err != nil {
+			addresses = append(addresses, probe.Address)
 		}
 	}
 	return addresses
 }
 
-func (d authorityPings) checkAuthorities(genesis *epoch.Genesis, reachesCohorts bool) Check {
+func (d directoryProbe) checkAuthorities(genesis *epoch.Genesis, reachesCohorts bool) Check {
 	check, answerCount := Check{Name: "authorities"}, d.countOutcomes(nil)
 	switch {
 	case d.hasQuorum():
@@ -69,7 +69,7 @@ func (d authorityPings) checkAuthorities(genesis *epoch.Genesis, reachesCohorts 
 	}
 }
 
-func (l *Local) checkBootstrap(headerErr error, directory authorityPings) Check {
+func (l *Local) checkBootstrap(headerErr error, directory directoryProbe) Check {
 	check, latest := Check{Name: "bootstrap"}, l.peer.Resolver().GetLatestHeader()
 	switch {
 	case headerErr == nil:
@@ -105,7 +105,7 @@ func (l *Local) checkClock(ctx context.Context, hasHeader bool) Check {
 	if !hasHeader {
 		return check.markSkipped("no peers are known to compare with")
 	}
-	ctx, cancel := context.WithTimeout(ctx, diagnosticTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	switch offset, err := l.peer.CheckClock(ctx); {
 	case err != nil:

@@ -11,7 +11,7 @@ import (
 )
 
 // checkTicket judges admissionErr, the result of node.Peer.CheckAdmission.
-func checkTicket(status *node.Status, admissionErr error, directory authorityPings) Check {
+func checkTicket(status *node.Status, admissionErr error, directory directoryProbe) Check {
 	const invitationFix = "Ask the network's operators for an invitation, and pass it with --invitation."
 	check := Check{Name: "ticket"}
 	switch {
@@ -62,7 +62,7 @@ func (l *Local) checkDisk(status *node.Status) Check {
 	return check.markPassed("the data directory is writable")
 }
 
-func (l *Local) checkReachability(status *node.Status, directory authorityPings) Check {
+func (l *Local) checkReachability(status *node.Status, directory directoryProbe) Check {
 	check := Check{Name: "reachability"}
 	switch addressErr := l.peer.CheckPublicAddress(); {
 	case addressErr != nil:

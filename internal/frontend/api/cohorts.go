@@ -9,8 +9,8 @@ import (
 	"example.com/cohortnet/internal/node/health"
 )
 
-// diagnosticTimeout bounds each network request of a diagnostic operation.
-const diagnosticTimeout = 5 * time.Second
+// probeTimeout bounds each network request of a diagnostic operation.
+const probeTimeout = 5 * time.Second
 
 // CohortList holds all cohorts of the active generation, in index order.
 type CohortList struct {
@@ -26,8 +26,6 @@ type Cohort struct {
 	SignerCount     int    `json:"signer_count"`
 	RecordCount     uint32 `json:"record_count"`
 	AgeMilliseconds int64  `json:"age_ms"`
-
-	certifiedAt int64
 }
 
 // ListCohorts implements Service.
@@ -37,20 +35,16 @@ func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
 		return nil, err
 	}
 	cohorts := make([]Cohort, header.Layout.CohortCount)
-	var requests sync.WaitGroup
+	var probes sync.WaitGroup
 	for index := range cohorts {
-		requests.Go(func() { cohorts[index] = l.describeCohort(ctx, index, len(cohorts)) })
+		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, len(cohorts)) })
 	}
-	requests.Wait()
-	// The slowest lookup can have taken seconds.
-	for index := range cohorts {
-		cohorts[index].AgeMilliseconds = computeAge(cohorts[index].certifiedAt, l.peer.Now())
-	}
+	probes.Wait()
 	return &CohortList{Cohorts: cohorts}, nil
 }
 
 func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, diagnosticTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	header, err := l.peer.Resolver().ResolveActiveHeader(ctx)
 	if err != nil {
@@ -59,19 +53,19 @@ func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
 	return header, nil
 }
 
-func (l *Local) describeCohort(ctx context.Context, index, cohortCount int) Cohort {
-	result, err := l.peer.DiagnosticSeeker().DescribeTopic(ctx, health.GetCheckTopic(index, cohortCount))
+func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort {
+	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, health.GetProbeTopic(index, cohortCount))
 	if err != nil {
 		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error()}
 	}
 	certificate := &result.Pin.Proof.Certificate
 	cohort := Cohort{
-		Index:       index,
-		Status:      Status(result.Status),
-		Size:        result.Pin.CountSeats(),
-		SignerCount: certificate.Multisignature.Signers.Count(),
-		RecordCount: certificate.Checkpoint.RecordCount,
-		certifiedAt: certificate.Checkpoint.Timestamp,
+		Index:           index,
+		Status:          Status(result.Status),
+		Size:            result.Pin.CountSeats(),
+		SignerCount:     certificate.Multisignature.Signers.Count(),
+		RecordCount:     certificate.Checkpoint.RecordCount,
+		AgeMilliseconds: computeAge(certificate.Checkpoint.Timestamp, l.peer.Now()),
 	}
 	if len(result.Faults) > 0 {
 		cohort.Reason = result.Faults[0].Detail

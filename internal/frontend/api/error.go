@@ -6,7 +6,6 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/node"
-	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
 )
@@ -25,14 +24,12 @@ const (
 const (
 	// StatusRefused means that the node could not obtain a complete result.
 	StatusRefused Status = "refused"
-	// StatusNotSaved means that no quorum acknowledged a write in time. The node keeps trying one that it has begun.
+	// StatusNotSaved means that no quorum acknowledged a write in time. The node keeps trying.
 	StatusNotSaved Status = "not_saved"
 	// StatusInvalid means that a parameter is malformed or out of range.
 	StatusInvalid Status = "invalid"
-	// StatusConflict means that the node's mode, its topic limit or a ban rules out the write.
+	// StatusConflict means that the node's mode or its topic limit rules out the write.
 	StatusConflict Status = "conflict"
-	// StatusShort means that a draw has fewer providers than its rules ask for.
-	StatusShort Status = "short"
 	// StatusNotFound means that the node has no such registration.
 	StatusNotFound Status = "not_found"
 	// StatusDenied means that the request failed access control.
@@ -70,10 +67,8 @@ func ClassifyError(err error) *Error {
 		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault)}
 	}
 	switch notSaved, isNotSaved := errors.AsType[*provider.NotSavedError](err); {
-	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit), errors.Is(err, provider.ErrBanned):
+	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit):
 		return &Error{Status: StatusConflict, Reason: err.Error()}
-	case errors.Is(err, proof.ErrShortDraw):
-		return &Error{Status: StatusShort, Reason: err.Error()}
 	case errors.Is(err, provider.ErrNotAdvertised):
 		return &Error{Status: StatusNotFound, Reason: err.Error()}
 	case isNotSaved:

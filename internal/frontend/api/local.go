@@ -8,7 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/spelling"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -29,7 +29,7 @@ func NewLocal(p *node.Peer) *Local {
 }
 
 // List implements Service.
-func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*LookupResponse, error) {
+func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Result, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Looku
 }
 
 // FindProvider implements Service.
-func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*LookupResponse, error) {
+func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*Result, error) {
 	id, topicErr := record.NewTopicID(topic)
 	key, keyErr := record.ParsePublicKey(providerID)
 	if err := errors.Join(topicErr, keyErr); err != nil {
@@ -94,7 +94,7 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 		warnings := spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 		for event := range l.peer.Seeker().Watch(ctx, id, filter) {
 			converted := newEvent(event)
-			converted.Time, converted.Warnings = convertTime(l.peer.Now().UnixMilli()), warnings
+			converted.Warnings = warnings
 			warnings = nil
 			if !yield(converted, nil) {
 				return
@@ -105,11 +105,11 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 }
 
 // completeLookup converts the result of a lookup, and remembers the name of a topic that has providers.
-func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *LookupResponse {
+func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *Result {
 	if source.Population > 0 {
 		l.AddTopicName(topic)
 	}
-	result := newLookupResponse(source, l.peer.Now())
+	result := newResult(source, l.peer.Now())
 	result.Warnings = spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 	return result
 }

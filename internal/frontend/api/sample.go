@@ -19,7 +19,7 @@ const (
 )
 
 // Sample implements Service.
-func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*LookupResponse, error) {
+func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error) {
 	sample, err := l.runSample(ctx, topic, query)
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
 		failure := ClassifyError(err)

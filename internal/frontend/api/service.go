@@ -24,11 +24,11 @@ type Service interface {
 	// Withdraw returns once the withdrawal is saved.
 	Withdraw(ctx context.Context, topic string) (*Confirmation, error)
 	// Sample draws providers uniformly, without replacement.
-	Sample(ctx context.Context, topic string, query SampleQuery) (*LookupResponse, error)
+	Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error)
 	// List returns one page of all providers.
-	List(ctx context.Context, topic string, query ListQuery) (*LookupResponse, error)
+	List(ctx context.Context, topic string, query ListQuery) (*Result, error)
 	// FindProvider returns one provider. A complete result without providers proves its absence.
-	FindProvider(ctx context.Context, topic, providerID string) (*LookupResponse, error)
+	FindProvider(ctx context.Context, topic, providerID string) (*Result, error)
 	// DescribeTopic returns the leaf shards of topic.
 	DescribeTopic(ctx context.Context, topic string) (*Topic, error)
 	// DownloadSnapshot returns all records of topic, committed to a later draw with rules.
@@ -70,7 +70,7 @@ type SampleQuery struct {
 	Count        int
 	Filter       sampling.Filter
 	AllowPartial bool
-	// IncludeProof requests LookupResponse.Proof, which only a complete result has.
+	// IncludeProof requests Result.Proof, which only a complete result has.
 	IncludeProof bool
 	// ResumeToken continues a refused or partial lookup on the same snapshot and ranks.
 	// The other fields then keep the values of that lookup.

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/cohortnet/internal/format/cidtopic"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 )
@@ -48,7 +48,6 @@ const (
 	StateSaved       RegistrationState = "saved"
 	StateLagging     RegistrationState = "lagging" // the renewal is so late that the lease is at risk
 	StateWithdrawing RegistrationState = "withdrawing"
-	StateBanned      RegistrationState = "banned"
 )
 
 // Registration is a topic that the node advertises or is withdrawing from.
@@ -95,8 +94,6 @@ func newRegistration(status provider.RegistrationStatus) Registration {
 	switch {
 	case status.Withdrawing:
 		registration.State = StateWithdrawing
-	case status.Banned:
-		registration.State = StateBanned
 	case status.Lagging:
 		registration.State = StateLagging
 	case status.Saved:

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/cohortnet/internal/format/cidtopic"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 )
 
 const maxTopicNameCount = 64

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -18,8 +17,6 @@ type Verification struct {
 	Population  uint64    `json:"population,omitzero"`
 	SignerCount int       `json:"signer_count"`
 	ExpiresAt   time.Time `json:"expires_at,omitzero"`
-	// Shortfall is the number of requested providers that a sample lacks because no more matched.
-	Shortfall int `json:"shortfall,omitzero"`
 	// Committed is set for a draw that matches both an expected digest and an expected seed.
 	Committed bool   `json:"committed"`
 	Meaning   string `json:"meaning"`
@@ -34,9 +31,6 @@ func VerifyDocument(genesis *epoch.Genesis, document *proof.Document, expected C
 	if err == nil && expected.Seed != nil {
 		err = document.CheckSeed(*expected.Seed)
 	}
-	if err == nil {
-		err = document.CheckCount()
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +41,7 @@ func VerifyDocument(genesis *epoch.Genesis, document *proof.Document, expected C
 func (l *Local) VerifyDocument(document *proof.Document, expected Commitment) (*Verification, error) {
 	verification, err := VerifyDocument(l.peer.Genesis(), document, expected)
 	if err != nil {
-		return nil, ClassifyDocumentError(err)
+		return nil, NewError(StatusInvalid, "%v", err)
 	}
 	return verification, nil
 }
@@ -56,22 +50,14 @@ func (l *Local) VerifyDocument(document *proof.Document, expected Commitment) (*
 func (l *Local) CreateDraw(snapshot *proof.Document, seed string) (*proof.Document, error) {
 	draw, err := proof.Draw(l.peer.Genesis(), snapshot, seed)
 	if err != nil {
-		return nil, ClassifyDocumentError(err)
+		return nil, NewError(StatusInvalid, "%v", err)
 	}
 	return draw, nil
 }
 
-// ClassifyDocumentError returns StatusShort for a short draw, and StatusInvalid for any other err.
-func ClassifyDocumentError(err error) *Error {
-	if errors.Is(err, proof.ErrShortDraw) {
-		return ClassifyError(err)
-	}
-	return NewError(StatusInvalid, "%v", err)
-}
-
 func newVerification(document *proof.Document, report *proof.Report, isCommitted bool) *Verification {
 	v := &Verification{Valid: true, Document: *document, Population: report.Population, SignerCount: report.SignerCount, Committed: isCommitted}
-	v.Evidence, v.Shortfall = nil, document.CountShortfall()
+	v.Evidence = nil
 	const drawLabel = "This is a draw on a past snapshot, not a live lookup: leases were judged at the snapshot time. "
 	switch {
 	case document.Kind == proof.KindSample:

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/cohortnet/internal/format/spelling"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/write/provider"
 )

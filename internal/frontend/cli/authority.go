@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/node/tuning"
+	"example.com/cohortnet/internal/testing/process"
 )
 
 // authorityFlags locates the files of an existing authority.
@@ -56,7 +56,7 @@ func newAuthorityCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.TextVar(&f.config.ListenHost, "listen-host", netip.Addr{}, "local `IP` address, if the public one is on no interface")
 	flags.TextVar(&f.config.ProbeHost, "probe-host", netip.Addr{}, "second local `IP` address for probes, which detects more kinds of NAT")
-	flags.Var(newBootstrapValue(command, &f.config.BootstrapAddresses, nil), "bootstrap",
+	flags.Var(newBootstrapValue(command, &f.config.BootstrapAddresses), "bootstrap",
 		"`host:port` of a current authority, if none of the genesis remains (repeatable)")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "", "`host:port` at which to serve /metrics and /healthz")
 	command.AddCommand(newKeygenCommand(), newAddressCommand(), newInviteCommand(), newAuthorityStatusCommand(), newCancelCommand())
@@ -76,14 +76,14 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, authority.Close()) }()
-	go tuning.TuneAuthorityRuntime(command.Context())
+	go process.TuneAuthorityRuntime(command.Context())
 	if f.metricsAddress == "" {
 		<-command.Context().Done()
 		return nil
 	}
 	listener, err := net.Listen("tcp", f.metricsAddress)
 	if err != nil {
-		return NewUsageError("metrics-listen=%q: %w", f.metricsAddress, err)
+		return newUsageError("metrics-listen=%q: %w", f.metricsAddress, err)
 	}
 	return authority.ServeMetrics(command.Context(), listener)
 }

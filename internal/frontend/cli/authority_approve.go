@@ -10,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
@@ -69,7 +68,7 @@ func newApprovalCommand(action ledger.Action, argumentName, summary string, pars
 		for _, argument := range arguments {
 			proposal, err := parse(action, argument)
 			if err != nil {
-				return NewUsageError("%w", err)
+				return newUsageError("%w", err)
 			}
 			proposals = append(proposals, proposal)
 		}
@@ -89,7 +88,7 @@ func newReplaceCommand() *cobra.Command {
 			proposal.Successor, err = authority.LoadDescription(successorPath)
 		}
 		if err != nil {
-			return NewUsageError("%w", err)
+			return newUsageError("%w", err)
 		}
 		return approveProposals(command, dataDirectory, proposal)
 	}
@@ -107,25 +106,24 @@ func approveProposals(command *cobra.Command, dataDirectory string, proposals ..
 		return err
 	}
 	if err := state.CheckProposals(proposals); err != nil {
-		return NewUsageError("%w", err)
+		return newUsageError("%w", err)
 	}
-	// A proposal that is in force is saved too, because it withdraws a contrary approval.
-	if err := authority.SaveApprovals(dataDirectory, proposals...); err != nil {
-		return err
-	}
-	var text terminal.Text
-	formatEffects(&text, state, proposals)
+	var text textBuilder
 	for _, proposal := range proposals {
+		// A proposal that is in force is saved too, because it withdraws a contrary approval.
+		if err := authority.SaveApproval(dataDirectory, proposal); err != nil {
+			return err
+		}
 		if state.IsInForce(&proposal) {
-			text.AddLine("Nothing to change: %s", proposal)
+			text.addLine("Nothing to change: %s", proposal)
 		} else {
-			text.AddLine("Approved: %s (applies once %d of %d authorities approve)", proposal, state.Authorities.QuorumSize(), len(state.Authorities))
+			text.addLine("Approved: %s (applies once %d of %d authorities approve)", proposal, state.Authorities.QuorumSize(), len(state.Authorities))
 		}
 	}
 	if state.Problem != "" {
-		text.AddLine("Warning: %s", state.Problem)
+		text.addLine("Warning: %s", state.Problem)
 	}
-	return text.Print(command.OutOrStdout())
+	return text.writeTo(command.OutOrStdout())
 }
 
 func newCancelCommand() *cobra.Command {

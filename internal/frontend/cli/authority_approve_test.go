@@ -71,15 +71,4 @@ func TestApprovalsAreCheckedAndShownInStatus(t *testing.T) {
 	if message := runAuthority(exitFailure, "status"); !strings.Contains(message, "not running") {
 		t.Errorf("message=%q, expected a stopped authority", message)
 	}
-	for expected, arguments := range map[string][]string{
-		"then 1 seat, of which 0 may fail or lie":      {"set", "cohort_size=1"},
-		"then 0.978 per epoch":                         {"set", "cohort_size=1"},
-		"unlimited keys per subnet":                    {"set", "max_keys_per_subnet=0", "max_keys_per_address=1"},
-		"then cohorts outlast the authorities by 5h":   {"set", "header_lifetime_ms=18000000"},
-		"then 2, of which 0 may fail or lie; quorum 2": {"add", strangerPath},
-	} {
-		if output := runAuthority(exitSuccess, arguments...); !strings.Contains(output, expected) {
-			t.Errorf("%q: output=%s, expected %q", arguments, output, expected)
-		}
-	}
 }

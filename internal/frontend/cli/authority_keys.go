@@ -13,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 // authorityAddressFlags says where an authority is reached.
@@ -27,10 +26,10 @@ func (f *authorityAddressFlags) register(command *cobra.Command) {
 
 func (f *authorityAddressFlags) resolveAddresses() (addresses authority.Addresses, err error) {
 	if addresses.PeerHost, addresses.Peer, err = resolveNamedAddress(f.peerAddress); err != nil {
-		return addresses, NewUsageError("address=%q: %w", f.peerAddress, err)
+		return addresses, newUsageError("address=%q: %w", f.peerAddress, err)
 	}
 	if addresses.ConsensusHost, addresses.Consensus, err = resolveNamedAddress(cmp.Or(f.consensusAddress, f.peerAddress)); err != nil {
-		return addresses, NewUsageError("consensus-address=%q: %w", f.consensusAddress, err)
+		return addresses, newUsageError("consensus-address=%q: %w", f.consensusAddress, err)
 	}
 	return addresses, nil
 }
@@ -41,10 +40,6 @@ func resolveNamedAddress(hostPort string) (name string, _ netip.AddrPort, _ erro
 		name, _, _ = net.SplitHostPort(strings.ToLower(hostPort)) // resolveAddress reports the error
 	}
 	address, err := resolveAddress(hostPort)
-	isLocalhost := name == "localhost" || strings.HasSuffix(name, ".localhost")
-	if err == nil && name != "" && !isLocalhost && address.Addr().IsLoopback() {
-		err = fmt.Errorf("the name resolves to the loopback address %s; correct it in this machine's hosts file", address.Addr())
-	}
 	return name, address, err
 }
 
@@ -99,10 +94,10 @@ func newKeygenCommand() *cobra.Command {
 		if err := authority.SaveAuthority(dataDirectory, secret, description); err != nil {
 			return err
 		}
-		return output.writeResult(command, description, func(text *terminal.Text) {
-			text.AddRow("Key:", description.Key)
-			text.AddRow("Public description:", authority.GetDescriptionPath(dataDirectory))
-			text.AddLine("Back up %s and keep it private.", authority.SecretFileName)
+		return output.writeResult(command, description, func(text *textBuilder) {
+			text.addRow("Key:", description.Key)
+			text.addRow("Public description:", authority.GetDescriptionPath(dataDirectory))
+			text.addLine("Back up %s and keep it private.", authority.SecretFileName)
 		})
 	}
 	requireAuthorityDirectory(command, &dataDirectory)

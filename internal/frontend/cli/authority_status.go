@@ -13,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 func newAuthorityStatusCommand() *cobra.Command {
@@ -27,7 +26,7 @@ func newAuthorityStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		overview, err := authority.LoadOverview(dataDirectory)
 		if err == nil {
-			err = output.writeResult(command, overview, func(text *terminal.Text) { formatOverview(text, overview) })
+			err = output.writeResult(command, overview, func(text *textBuilder) { formatOverview(text, overview) })
 		}
 		if err == nil && overview.Problem != "" {
 			return errors.New(overview.Problem)
@@ -39,22 +38,22 @@ func newAuthorityStatusCommand() *cobra.Command {
 	return command
 }
 
-func formatOverview(text *terminal.Text, o *authority.Overview) {
-	text.AddRow("Key:", o.Key)
-	text.AddRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
-	text.AddRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
-	text.AddRow("Protocol version:", o.ProtocolVersion)
+func formatOverview(text *textBuilder, o *authority.Overview) {
+	text.addRow("Key:", o.Key)
+	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
+	text.addRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
+	text.addRow("Protocol version:", o.ProtocolVersion)
 	if o.Generation == 0 {
-		text.AddRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
+		text.addRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
 	} else {
-		text.AddRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
+		text.addRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
 	}
 	if excess := o.BannedProviderCount - epoch.MaxBannedKeyCount; excess > 0 {
-		text.AddRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
+		text.addRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
 	}
 	addHeading(text, "AUTHORITY", "ADDRESS")
 	for _, member := range o.Authorities {
-		text.AddRow(member.Key, ledger.FormatAddress(member))
+		text.addRow(member.Key, ledger.FormatAddress(member))
 	}
 	formatParameters(text, &o.Parameters)
 	formatCensus(text, &o.Census)
@@ -63,36 +62,36 @@ func formatOverview(text *terminal.Text, o *authority.Overview) {
 		addHeading(text, "PENDING CHANGE", "VOTES", "OBJECTION")
 	}
 	for _, pending := range o.PendingApprovals {
-		text.AddRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
+		text.addRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
 	}
 }
 
-func addHeading(text *terminal.Text, cells ...any) {
-	text.AddRow()
-	text.AddRow(cells...)
+func addHeading(text *textBuilder, cells ...any) {
+	text.addRow()
+	text.addRow(cells...)
 }
 
-func formatParameters(text *terminal.Text, parameters *epoch.Parameters) {
+func formatParameters(text *textBuilder, parameters *epoch.Parameters) {
 	var values map[string]json.RawMessage
 	encoded, _ := json.Marshal(parameters) // integers and booleans always convert
 	_ = json.Unmarshal(encoded, &values)
 	addHeading(text, "PARAMETER", "VALUE")
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		text.AddRow(name, string(values[name]))
+		text.addRow(name, string(values[name]))
 	}
 }
 
-func formatCensus(text *terminal.Text, census *ledger.Census) {
+func formatCensus(text *textBuilder, census *ledger.Census) {
 	addHeading(text, "NEWEST VERSION", "ROSTER")
 	for _, version := range slices.Sorted(maps.Keys(census.Versions)) {
-		text.AddRow(version, census.Versions[version])
+		text.addRow(version, census.Versions[version])
 	}
 	addGroups := func(heading string, groups []ledger.KeyGroup) {
 		if len(groups) > 0 {
 			addHeading(text, heading, "KEYS", "NEW IN 1 H", "ROSTER", "TICKETS")
 		}
 		for _, group := range groups {
-			text.AddRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
+			text.addRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
 		}
 	}
 	addGroups("NETWORK", census.Networks)
@@ -100,17 +99,17 @@ func formatCensus(text *terminal.Text, census *ledger.Census) {
 	addGroups("INVITATION", census.Invitations)
 }
 
-func formatBans(text *terminal.Text, policy *ledger.Policy) {
+func formatBans(text *textBuilder, policy *ledger.Policy) {
 	if len(policy.BannedKeys)+len(policy.BannedSubnets)+len(policy.RevokedInvitations) == 0 {
 		return
 	}
 	addHeading(text, "BANNED", "ID")
 	for _, subnet := range policy.BannedSubnets {
-		text.AddRow("subnet", subnet)
+		text.addRow("subnet", subnet)
 	}
 	addKeys := func(kind string, keys map[record.PublicKey]bool) {
 		for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
-			text.AddRow(kind, key)
+			text.addRow(kind, key)
 		}
 	}
 	addKeys("key", policy.BannedKeys)

@@ -9,16 +9,15 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func TestBootstrapKeepsNameThatDoesNotResolve(t *testing.T) {
+func TestBootstrapSkipsNameThatDoesNotResolve(t *testing.T) {
 	var addresses []netip.AddrPort
-	var names []string
 	var stderr strings.Builder
 	command := &cobra.Command{}
 	command.SetErr(&stderr)
-	value := newBootstrapValue(command, &addresses, &names)
+	value := newBootstrapValue(command, &addresses)
 	// A name with an empty label fails without a DNS query.
 	err := errors.Join(value.Set("a..b:7410"), value.Set("127.0.0.1:7410"))
-	if err != nil || len(names) != 1 || value.String() != "[127.0.0.1:7410]" || !strings.Contains(stderr.String(), "a..b") || value.Set("127.0.0.1") == nil {
-		t.Errorf("addresses=%s, stderr=%q, error=%v, expected one address, one name, a warning, and an error only without a port", value, stderr.String(), err)
+	if err != nil || value.String() != "[127.0.0.1:7410]" || !strings.Contains(stderr.String(), "a..b") || value.Set("127.0.0.1") == nil {
+		t.Errorf("addresses=%s, stderr=%q, error=%v, expected one address, a warning, and an error only without a port", value, stderr.String(), err)
 	}
 }

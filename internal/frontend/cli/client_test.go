@@ -39,7 +39,7 @@ func TestRegistrationLifecycleThroughANode(t *testing.T) {
 	startCommand(t, "withdraw", "workers", apiFlag, "--receipt", receiptPath).requireExit(exitSuccess, "saved")
 	startCommand(t, "verify", receiptPath, genesis).requireExit(exitSuccess, "withdrawal")
 	testnet.WaitUntil(t, time.Minute, "the provider has left the event stream and the local replica within its lease", func() bool {
-		return strings.Contains(watch.stdout.String(), "removed") && len(runForJSON[api.LookupResponse](t, "sample", "workers", apiFlag).Providers) == 0
+		return strings.Contains(watch.stdout.String(), "removed") && len(runForJSON[api.Result](t, "sample", "workers", apiFlag).Providers) == 0
 	})
 }
 
@@ -55,7 +55,7 @@ func TestQuorumSelection(t *testing.T) {
 	endorsement := runForText(t, "issuer", "endorse", endorsed, genesis, "--key", getPath("issuer.key"))
 	runForText(t, "advertise", "voters", genesis, "--dir", getPath("data"), "--endorsement="+endorsement)
 	testnet.WaitUntil(t, testnet.Timeout, "only the endorsed provider is sampled", func() bool {
-		found := runForJSON[api.LookupResponse](t, "sample", "voters", genesis, "--issuer", issuer).Providers
+		found := runForJSON[api.Result](t, "sample", "voters", genesis, "--issuer", issuer).Providers
 		return len(found) == 1 && found[0].ProviderID == endorsed
 	})
 
@@ -66,7 +66,7 @@ func TestQuorumSelection(t *testing.T) {
 	startCommand(t, "sample", "voters", genesis, "--tag=even", "--min-capacity=6", "--exclude-id", providers[8].FormatID(), "--proof", getPath("sample")).
 		requireExit(exitSuccess, "complete: 1 of 11", providers[6].FormatID(), "smaller than --count=50")
 	sample := runForJSON[api.Verification](t, "verify", getPath("sample"), genesis)
-	if sample.Committed || sample.Shortfall != 49 || !strings.Contains(sample.Meaning, "the seeker chose the seed") {
+	if sample.Committed || !strings.Contains(sample.Meaning, "the seeker chose the seed") {
 		t.Errorf("a live sample verifies as %+v", sample)
 	}
 	startCommand(t, "verify", getPath("sample"), genesis, "--digest", sample.Digest, "--seed", sample.Seed).requireExit(exitFailure, "requires a draw")
@@ -86,9 +86,6 @@ func TestQuorumSelection(t *testing.T) {
 
 	startCommand(t, "issuer", "create", getPath("issuer.key")).requireExit(exitFailure, "exists")
 	startCommand(t, "snapshot", "voters", genesis, "--output", getPath("snapshot")).requireExit(exitFailure, "exists")
-	startCommand(t, "snapshot", "voters", genesis, "--count=50", "--output", getPath("oversized")).requireExit(exitSuccess)
-	startCommand(t, "draw", getPath("oversized"), genesis, "--seed=1", "--proof", getPath("short")).requireExit(exitPartial, "short draw", "count=50")
-	startCommand(t, "verify", getPath("short"), genesis).requireExit(exitPartial, "short draw", "count=50")
 	startCommand(t, "draw", getPath("snapshot"), genesis, "--seed=1", "--proof", getPath("snapshot")).requireExit(exitUsage, "overwrite")
 }
 
@@ -155,10 +152,10 @@ func TestRiskFollowsTheReachableHosts(t *testing.T) {
 }
 
 func TestAPartialPageMakesTheListingPartial(t *testing.T) {
-	listing := &api.LookupResponse{Topic: api.Topic{Status: api.StatusComplete}, NextCursor: "1"}
+	listing := &api.Result{Topic: api.Topic{Status: api.StatusComplete}, NextCursor: "1"}
 	partial := api.Topic{Status: api.StatusPartial, Faults: []api.Fault{{Prefix: "2"}}}
 	for _, topic := range []api.Topic{partial, partial, listing.Topic} {
-		appendPage(listing, &api.LookupResponse{Topic: topic, Providers: make([]api.Provider, 2)})
+		appendPage(listing, &api.Result{Topic: topic, Providers: make([]api.Provider, 2)})
 	}
 	if listing.Status != api.StatusPartial || len(listing.Faults) != 1 || len(listing.Providers) != 6 || listing.NextCursor != "" {
 		t.Errorf("listing=%+v", listing)

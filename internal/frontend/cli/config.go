@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -106,14 +105,14 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 
 // printSettings prints the flags that the command line or the config file has set.
 func printSettings(command *cobra.Command, network fmt.Stringer) error {
-	var text terminal.Text
-	text.AddRow("network", network)
+	var text textBuilder
+	text.addRow("network", network)
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if flag.Name == "invitation" || flag.Name == "relay" {
-			text.AddRow(flag.Name, "(redacted)")
+			text.addRow(flag.Name, "(redacted)")
 		} else {
-			text.AddRow(flag.Name, flag.Value)
+			text.addRow(flag.Name, flag.Value)
 		}
 	})
-	return text.Print(command.OutOrStdout())
+	return text.writeTo(command.OutOrStdout())
 }

@@ -10,10 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/spelling"
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/httpapi"
-	"example.com/cohortnet/internal/frontend/terminal"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/storage"
 )
@@ -50,7 +49,7 @@ func (f *clientFlags) bindCommand(command *cobra.Command, run serviceFunc) *cobr
 	f.registerRemote(command)
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "", "run without a node, on the network of this genesis `file`")
-	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses, &f.standalone.BootstrapNames), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringArrayVar(&f.standalone.RelayURLs, "relay", nil, "with --genesis: `URL` of an untrusted node that carries lookups instead of UDP (repeatable)")
 	command.MarkFlagsMutuallyExclusive("api", "genesis")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -91,7 +90,7 @@ func (f *clientFlags) registerIdentity(command *cobra.Command) {
 func (f *clientFlags) runRemote(command *cobra.Command, run serviceFunc) error {
 	for _, name := range []string{"bootstrap", "dir", "invitation", "relay", "renew"} {
 		if command.Flags().Changed(name) {
-			return NewUsageError("--%s requires --genesis", name)
+			return newUsageError("--%s requires --genesis", name)
 		}
 	}
 	token, err := readToken(f.tokenPath)
@@ -126,11 +125,11 @@ func readToken(path string) (string, error) {
 	}
 	contents, err := storage.ReadLimitedFile(path, maxSettingsSize)
 	if err != nil {
-		return "", NewUsageError("read api-token-file: %w", err)
+		return "", newUsageError("read api-token-file: %w", err)
 	}
 	token := bytes.TrimSpace(bytes.TrimPrefix(contents, []byte("\ufeff")))
 	if len(token) == 0 || bytes.ContainsFunc(token, func(character rune) bool { return character < '!' || character > '~' }) {
-		return "", NewUsageError("api-token-file=%s must contain one word of ASCII text", path)
+		return "", newUsageError("api-token-file=%s must contain one word of ASCII text", path)
 	}
 	return string(token), nil
 }
@@ -143,8 +142,6 @@ func assignExitCode(err error) error {
 	switch api.ClassifyError(err).Status {
 	case api.StatusRefused:
 		return &exitError{code: exitRefused, cause: err}
-	case api.StatusShort:
-		return &exitError{code: exitPartial, cause: err}
 	case api.StatusInvalid:
 		return &exitError{code: exitUsage, cause: err}
 	default:
@@ -154,5 +151,5 @@ func assignExitCode(err error) error {
 
 // reportFailure returns err. With --json it also prints the error object of the HTTP API.
 func (f *clientFlags) reportFailure(command *cobra.Command, err error) error {
-	return errors.Join(err, f.writeResult(command, api.ClassifyError(err), func(*terminal.Text) {}))
+	return errors.Join(err, f.writeResult(command, api.ClassifyError(err), func(*textBuilder) {}))
 }

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
@@ -21,7 +19,6 @@ func newDrawCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "draw SNAPSHOT_FILE",
 		Short:   "Select providers from a snapshot file with a public seed, offline",
-		Long:    "Select providers from a snapshot file with a public seed, offline.\nExit code: 0 drawn, 3 fewer providers match than the snapshot's count, 2 usage error, 1 other failure.",
 		Example: `  cohortnet draw snapshot.json --genesis genesis.json --seed "$BEACON_VALUE" --proof draw.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return f.run(command, arguments[0]) },
@@ -36,7 +33,7 @@ func newDrawCommand() *cobra.Command {
 
 func (f *drawFlags) run(command *cobra.Command, snapshotPath string) error {
 	if isSameFile(snapshotPath, f.proofPath) {
-		return NewUsageError("--proof=%s would overwrite the snapshot", f.proofPath)
+		return newUsageError("--proof=%s would overwrite the snapshot", f.proofPath)
 	}
 	genesis, err := loadGenesis(f.genesisPath)
 	if err != nil {
@@ -47,15 +44,15 @@ func (f *drawFlags) run(command *cobra.Command, snapshotPath string) error {
 		return err
 	}
 	draw, err := proof.Draw(genesis, source, f.seed)
-	if err != nil && !errors.Is(err, proof.ErrShortDraw) {
+	if err != nil {
 		return assignExitCode(err)
-	}
-	if err := writeDocument(f.proofPath, draw); err != nil {
-		return err
 	}
 	verification, err := api.VerifyDocument(genesis, draw, api.Commitment{})
 	if err != nil {
-		return f.writeRejection(command, err)
+		return err
+	}
+	if err := writeDocument(f.proofPath, draw); err != nil {
+		return err
 	}
 	return f.writeVerification(command, verification)
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/node/evidence"
 )
 
@@ -64,13 +63,13 @@ func inspectEvidence(genesisPath, reportPath string) (*evidenceResult, error) {
 	return result, nil
 }
 
-func (r *evidenceResult) formatText(text *terminal.Text) {
-	text.AddRow("Signed by:", r.PeerID)
-	text.AddRow("Cohort:", r.Cohort)
-	text.AddRow("Reported reason:", r.ReportedReason)
+func (r *evidenceResult) formatText(text *textBuilder) {
+	text.addRow("Signed by:", r.PeerID)
+	text.addRow("Cohort:", r.Cohort)
+	text.addRow("Reported reason:", r.ReportedReason)
 	if r.Message == nil {
-		text.AddLine("The signed message is malformed.")
+		text.addLine("The signed message is malformed.")
 	} else {
-		text.AddLine("The reason is not checked. --json prints the signed message.")
+		text.addLine("The reason is not checked. --json prints the signed message.")
 	}
 }

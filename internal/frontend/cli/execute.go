@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 // Process exit codes.
@@ -31,8 +29,8 @@ type exitError struct {
 func (e *exitError) Error() string { return e.cause.Error() }
 func (e *exitError) Unwrap() error { return e.cause }
 
-// NewUsageError returns an error about the command line, which exits with exitUsage.
-func NewUsageError(format string, arguments ...any) error {
+// newUsageError returns an error about the command line, which exits with exitUsage.
+func newUsageError(format string, arguments ...any) error {
 	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}
 }
 
@@ -60,7 +58,7 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	} else if !hasStarted {
 		code = exitUsage
 	}
-	command.PrintErrf("%s: %s\n", root.Name(), terminal.EscapeLines(err.Error()))
+	command.PrintErrf("%s: %s\n", root.Name(), escapeLines(err.Error()))
 	if code == exitUsage {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}
@@ -87,7 +85,7 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 		Use:   name,
 		Short: summary,
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return NewUsageError("%s requires a subcommand", name) },
+		RunE:  func(*cobra.Command, []string) error { return newUsageError("%s requires a subcommand", name) },
 	}
 	parent.AddCommand(children...)
 	return parent

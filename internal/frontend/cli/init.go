@@ -13,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/protocol/risk"
 	"example.com/cohortnet/internal/storage"
 )
@@ -58,7 +57,7 @@ Without it, the network is for this machine only, and init also creates the auth
 	flags.StringVar(&f.name, "name", "cohortnet", "network name")
 	flags.StringArrayVar(&f.descriptionPaths, "authority", nil, "an authority's public authority.json `file` (repeatable)")
 	flags.IntVar(&f.authorityCount, "authority-count", 4, "number of loopback authorities to create")
-	flags.Var((*FractionValue)(&f.liarShare), "liar-share", "share of lying hosts to survive, which determines cohort_size")
+	flags.Var((*fractionValue)(&f.liarShare), "liar-share", "share of lying hosts to survive, which determines cohort_size")
 	registerReachableShare(command, &f.reachableShare)
 	flags.StringArrayVar(&f.assignments, "set", nil, "genesis parameter as `name=value`, such as cohort_size=16 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("authority", "authority-count")
@@ -73,7 +72,7 @@ func (f *initFlags) run(command *cobra.Command) error {
 	}
 	genesis, secrets, err := f.buildGenesis()
 	if err != nil {
-		return NewUsageError("%w", err)
+		return newUsageError("%w", err)
 	}
 	authorities := epoch.AuthoritySet(genesis.Authorities)
 	result.Network, result.MinRosterSize = genesis.NetworkID().String(), genesis.Parameters.MinRosterSize
@@ -81,7 +80,7 @@ func (f *initFlags) run(command *cobra.Command) error {
 	model := f.getRiskModel(&genesis.Parameters)
 	result.Cohort.SeatLiarShare = model.LiarShare
 	if result.Cohort.CohortRisk, err = model.ComputeRisk(genesis.Parameters.CohortSize); err != nil {
-		return NewUsageError("%w", err)
+		return newUsageError("%w", err)
 	}
 	if err := (storage.OS{}).MkdirAll(f.outputDirectory); err != nil {
 		return err
@@ -174,20 +173,20 @@ func (f *initFlags) getRiskModel(parameters *epoch.Parameters) risk.Cohorts {
 	return model.ApplyReachability(f.reachableShare)
 }
 
-func (r *initResult) formatText(text *terminal.Text) {
-	text.AddRow("Genesis:", r.GenesisPath)
-	text.AddRow("Network:", r.Network)
-	text.AddRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
-	text.AddRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
-	text.AddRow("Stall risk:", fmt.Sprintf("%s if %s of the reachable hosts lie", formatProbability(r.Cohort.AnyStallProbability, "epochs"), formatShare(r.Cohort.SeatLiarShare)))
+func (r *initResult) formatText(text *textBuilder) {
+	text.addRow("Genesis:", r.GenesisPath)
+	text.addRow("Network:", r.Network)
+	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
+	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
+	text.addRow("Stall risk:", fmt.Sprintf("%s if %s of the reachable hosts lie", formatProbability(r.Cohort.AnyStallProbability, "epochs"), formatShare(r.Cohort.SeatLiarShare)))
 	if r.MinRosterSize < r.Cohort.Size {
-		text.AddRow("At launch:", fmt.Sprintf("%s; the risk above applies from %d hosts", formatCohortSize(r.MinRosterSize), r.Cohort.Size))
+		text.addRow("At launch:", fmt.Sprintf("%s; the risk above applies from %d hosts", formatCohortSize(r.MinRosterSize), r.Cohort.Size))
 	}
 	if len(r.AuthorityDirectories) > 0 {
-		text.AddLine("")
-		text.AddLine("Start the authorities:")
+		text.addLine("")
+		text.addLine("Start the authorities:")
 	}
 	for _, path := range r.AuthorityDirectories {
-		text.AddLine("  cohortnet authority --genesis %q --dir %q", r.GenesisPath, path)
+		text.addLine("  cohortnet authority --genesis %q --dir %q", r.GenesisPath, path)
 	}
 }

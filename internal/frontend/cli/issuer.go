@@ -46,13 +46,13 @@ func newEndorseCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if lifetime <= 0 {
-				return NewUsageError("--valid-for=%s, expected a positive duration", lifetime)
+				return newUsageError("--valid-for=%s, expected a positive duration", lifetime)
 			}
 			provider, providerErr := record.ParsePublicKey(arguments[0])
 			genesis, genesisErr := loadGenesis(genesisPath)
 			key, keyErr := readIssuerKey(keyPath)
 			if err := errors.Join(providerErr, genesisErr, keyErr); err != nil {
-				return NewUsageError("%w", err)
+				return newUsageError("%w", err)
 			}
 			text, err := record.Endorse(key, genesis.NetworkID(), provider, time.Now().Add(lifetime).UnixMilli()).MarshalText()
 			if err == nil {

@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
-	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 type listFlags struct {
@@ -39,27 +36,26 @@ func (f *listFlags) run(command *cobra.Command, service api.Service, topic strin
 	if err != nil {
 		return f.reportFailure(command, err)
 	}
-	if err := f.writeResult(command, result, func(text *terminal.Text) { formatResult(text, result) }); err != nil {
+	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err
 	}
 	return checkCompleteness(&result.Topic)
 }
 
 // fetchProviders joins all pages. The result describes the snapshot of the first, the oldest.
-func (f *listFlags) fetchProviders(command *cobra.Command, service api.Service, topic string) (*api.LookupResponse, error) {
+func (f *listFlags) fetchProviders(command *cobra.Command, service api.Service, topic string) (*api.Result, error) {
 	if f.providerID != "" {
 		return service.FindProvider(command.Context(), topic, f.providerID)
 	}
 	var providerCount atomic.Int64
-	defer terminal.StartProgress(command, func() string { return fmt.Sprintf("%d providers verified", providerCount.Load()) })()
-	startedAt := time.Now()
+	defer startProgress(command, func() string { return fmt.Sprintf("%d providers verified", providerCount.Load()) })()
 	listing, err := service.List(command.Context(), topic, f.query)
 	if err != nil {
 		return nil, err
 	}
 	for listing.NextCursor != "" {
 		providerCount.Store(int64(len(listing.Providers)))
-		f.query.Cursor, f.query.Limit, startedAt = listing.NextCursor, choosePageLimit(time.Since(startedAt)), time.Now()
+		f.query.Cursor = listing.NextCursor
 		page, err := service.List(command.Context(), topic, f.query)
 		if err != nil {
 			return nil, err
@@ -69,16 +65,7 @@ func (f *listFlags) fetchProviders(command *cobra.Command, service api.Service, 
 	return listing, nil
 }
 
-// choosePageLimit returns the largest limit while pages are so fast that it stays far from a lookup's timeout.
-func choosePageLimit(lastPageDuration time.Duration) int {
-	const maxFastPageDuration = 200 * time.Millisecond
-	if lastPageDuration < maxFastPageDuration {
-		return seeker.MaxListLimit
-	}
-	return seeker.DefaultListLimit
-}
-
-func appendPage(listing, page *api.LookupResponse) {
+func appendPage(listing, page *api.Result) {
 	listing.Providers = append(listing.Providers, page.Providers...)
 	listing.NextCursor = page.NextCursor
 	if page.Status != api.StatusComplete {

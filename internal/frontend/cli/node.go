@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/spelling"
 	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
-	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/storage"
+	"example.com/cohortnet/internal/testing/process"
 )
 
 const (
@@ -57,7 +57,7 @@ func newNodeCommand() *cobra.Command {
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
 	flags.BoolVar(&f.peer.DisablePortMapping, "no-port-mapping", false, "do not ask the router for a port with NAT-PMP or UPnP")
 	flags.StringArrayVar(&f.peer.RelayURLs, "relay", nil, "with --mode seek: `URL` of an untrusted node to use instead of UDP (repeatable)")
-	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses, &f.peer.BootstrapNames), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
 	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on all that a serving node sends, in `bit/s`; if set, it also limits the advertised topics (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
@@ -77,7 +77,7 @@ func (f *nodeFlags) run(command *cobra.Command) error {
 	}
 	if f.checksOnly {
 		if err := node.CheckConfig(f.peer); err != nil {
-			return NewUsageError("%w", err)
+			return newUsageError("%w", err)
 		}
 		return printSettings(command, f.peer.Genesis.NetworkID())
 	}
@@ -101,10 +101,10 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 	if f.apiAddress != "" {
 		address, err := net.ResolveTCPAddr("tcp", f.apiAddress)
 		if err := cmp.Or(err, node.CheckListenAddress(f.apiAddress)); err != nil {
-			return NewUsageError("api-listen=%q: %w", f.apiAddress, err)
+			return newUsageError("api-listen=%q: %w", f.apiAddress, err)
 		}
 		if err := f.server.Validate(address); err != nil {
-			return NewUsageError("%w; see --api-token-file", err)
+			return newUsageError("%w; see --api-token-file", err)
 		}
 	}
 	return loadPeerConfig(command, f.genesisPath, &f.peer)
@@ -130,7 +130,7 @@ func (f *nodeFlags) serve(ctx context.Context, node *node.Peer) error {
 		return nil
 	})
 	services.Go(func() error {
-		tuning.TuneNodeRuntime(ctx)
+		process.TuneNodeRuntime(ctx)
 		return nil
 	})
 	if f.apiAddress != "" {

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
 
 	"github.com/spf13/cobra"
-
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 // outputFlags selects between text for people and JSON for programs.
@@ -16,15 +21,64 @@ func (f *outputFlags) register(command *cobra.Command) {
 }
 
 // writeResult prints value as one line of JSON, or else the text that format builds.
-func (f *outputFlags) writeResult(command *cobra.Command, value any, format func(*terminal.Text)) error {
+func (f *outputFlags) writeResult(command *cobra.Command, value any, format func(*textBuilder)) error {
 	if f.isJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(value)
 	}
-	var text terminal.Text
+	var text textBuilder
 	format(&text)
-	return text.Print(command.OutOrStdout())
+	return text.writeTo(command.OutOrStdout())
+}
+
+// textBuilder collects lines and table rows. It escapes all values, which can come from any peer.
+type textBuilder struct{ buffer strings.Builder }
+
+func (t *textBuilder) addLine(format string, arguments ...any) {
+	t.addRow(fmt.Sprintf(format, arguments...))
+}
+
+// addRow appends cells that are aligned with those of adjacent rows.
+func (t *textBuilder) addRow(cells ...any) {
+	escaped := make([]string, len(cells))
+	for i, cell := range cells {
+		escaped[i] = escapeText(fmt.Sprint(cell))
+	}
+	t.buffer.WriteString(strings.Join(escaped, "\t") + "\n")
+}
+
+func (t *textBuilder) writeTo(output io.Writer) error {
+	const cellPadding = 2
+	var aligned bytes.Buffer // tabwriter writes each cell and each padding separately
+	table := tabwriter.NewWriter(&aligned, 0, 0, cellPadding, ' ', 0)
+	_, _ = io.WriteString(table, t.buffer.String()) // a bytes.Buffer never fails
+	_ = table.Flush()
+	_, err := aligned.WriteTo(output)
+	return err
+}
+
+// escapeText replaces the characters that can control a terminal, such as ESC and bidirectional
+// overrides, with Go escape sequences.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// escapeLines is escapeText for text whose line breaks are preserved.
+func escapeLines(text string) string {
+	lines := strings.Split(strings.ReplaceAll(text, "\t", "  "), "\n")
+	for i, line := range lines {
+		lines[i] = escapeText(line)
+	}
+	return strings.Join(lines, "\n")
 }
 
 func printWarning(command *cobra.Command, warning string) {
-	command.PrintErrln("warning:", terminal.EscapeText(warning))
+	command.PrintErrln("warning:", escapeText(warning))
 }

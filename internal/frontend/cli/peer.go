@@ -22,7 +22,7 @@ func requireGenesisFlag(command *cobra.Command, path *string) {
 func loadGenesis(path string) (*epoch.Genesis, error) {
 	genesis, err := node.LoadGenesis(path)
 	if err != nil {
-		return nil, NewUsageError("%w", err)
+		return nil, newUsageError("%w", err)
 	}
 	return genesis, nil
 }
@@ -40,7 +40,7 @@ func loadPeerConfig(command *cobra.Command, genesisPath string, config *node.Con
 	}
 	userDirectory, err := os.UserConfigDir()
 	if err != nil {
-		return NewUsageError("--dir is required: %w", err)
+		return newUsageError("--dir is required: %w", err)
 	}
 	config.Directory = filepath.Join(userDirectory, "cohortnet", config.Genesis.NetworkID().String()[:16])
 	return nil
@@ -52,7 +52,7 @@ func startPeer(config node.Config) (*node.Peer, error) {
 	case errors.Is(err, storage.ErrLocked):
 		err = fmt.Errorf("%w\nA node runs there. Reach it with --api URL, or select another --dir", err)
 	case errors.Is(err, node.ErrInvalidConfig):
-		err = NewUsageError("%w", err)
+		err = newUsageError("%w", err)
 	}
 	return started, err
 }

@@ -8,24 +8,23 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
-func formatProviders(text *terminal.Text, providers []api.Provider) {
+func formatProviders(text *textBuilder, providers []api.Provider) {
 	if len(providers) == 0 {
 		return
 	}
-	text.AddRow("PROVIDER", "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
+	text.addRow("PROVIDER", "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
 	for _, provider := range providers {
-		text.AddRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
+		text.addRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
 			formatTime(provider.ExpiresAt), formatList(provider.Addresses), formatList(provider.Tags))
 	}
-	text.AddRow()
+	text.addRow()
 }
 
-func formatResult(text *terminal.Text, result *api.LookupResponse) {
+func formatResult(text *textBuilder, result *api.Result) {
 	formatProviders(text, result.Providers)
-	text.AddLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
+	text.addLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
 }
 
 func formatSnapshot(topic *api.Topic) string {

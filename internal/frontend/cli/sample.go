@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 type sampleFlags struct {
@@ -41,7 +40,7 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)
 		return f.reportFailure(command, err)
 	}
-	if err := f.writeResult(command, result, func(text *terminal.Text) { formatResult(text, result) }); err != nil {
+	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err
 	}
 	if err := checkCompleteness(&result.Topic); err != nil {
@@ -60,6 +59,6 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 // suggestResume prints token unless it belongs to a standalone peer, which ends with the command.
 func (f *sampleFlags) suggestResume(command *cobra.Command, token string) {
 	if token != "" && f.genesisPath == "" {
-		command.PrintErrf("To retry without drawing new ranks, add --resume %s\n", terminal.EscapeText(token))
+		command.PrintErrf("To retry without drawing new ranks, add --resume %s\n", escapeText(token))
 	}
 }

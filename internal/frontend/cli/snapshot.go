@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/node/read/proof"
 )
 
@@ -32,7 +31,7 @@ future round of a randomness beacon. When the seed appears, run 'cohortnet draw'
 }
 
 func (f *snapshotFlags) run(command *cobra.Command, service api.Service, topic string) error {
-	stopProgress := terminal.StartProgress(command, func() string { return "downloading and verifying records" })
+	stopProgress := startProgress(command, func() string { return "downloading and verifying records" })
 	document, err := service.DownloadSnapshot(command.Context(), topic, f.rules)
 	stopProgress()
 	if err != nil {
@@ -46,9 +45,9 @@ func (f *snapshotFlags) run(command *cobra.Command, service api.Service, topic s
 		return err
 	}
 	document.Evidence = nil
-	return f.writeResult(command, document, func(text *terminal.Text) {
+	return f.writeResult(command, document, func(text *textBuilder) {
 		formatClaims(text, document)
-		text.AddRow()
-		text.AddLine("Publish the digest before the seed exists. Keep %s: the network does not retain snapshots.", f.outputPath)
+		text.addRow()
+		text.addLine("Publish the digest before the seed exists. Keep %s: the network does not retain snapshots.", f.outputPath)
 	})
 }

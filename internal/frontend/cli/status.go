@@ -8,7 +8,6 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -30,7 +29,7 @@ func (f *clientFlags) printStatus(command *cobra.Command, service api.Service) e
 	if err != nil {
 		return f.reportFailure(command, err)
 	}
-	if err := f.writeResult(command, status, func(text *terminal.Text) { formatStatus(text, status) }); err != nil {
+	if err := f.writeResult(command, status, func(text *textBuilder) { formatStatus(text, status) }); err != nil {
 		return err
 	}
 	if !status.Ready {
@@ -39,35 +38,35 @@ func (f *clientFlags) printStatus(command *cobra.Command, service api.Service) e
 	return nil
 }
 
-func formatStatus(text *terminal.Text, status *api.NodeStatus) {
-	text.AddRow("Network:", fmt.Sprintf("%s (%.16s)", status.NetworkName, status.NetworkID))
-	text.AddRow("Mode:", status.Mode)
-	text.AddRow("Ready:", status.Ready)
+func formatStatus(text *textBuilder, status *api.NodeStatus) {
+	text.addRow("Network:", fmt.Sprintf("%s (%.16s)", status.NetworkName, status.NetworkID))
+	text.addRow("Mode:", status.Mode)
+	text.addRow("Ready:", status.Ready)
 	if !status.Ready {
-		text.AddRow("Problem:", status.Problem)
+		text.addRow("Problem:", status.Problem)
 	}
 	if status.ProviderID != "" {
-		text.AddRow("Provider ID:", status.ProviderID)
+		text.addRow("Provider ID:", status.ProviderID)
 	}
-	text.AddRow("Listen address:", status.ListenAddress)
+	text.addRow("Listen address:", status.ListenAddress)
 	if status.PublicAddress.IsValid() {
-		text.AddRow("Public address:", status.PublicAddress)
+		text.addRow("Public address:", status.PublicAddress)
 	}
-	text.AddRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "reachable host")))
+	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "reachable host")))
 	if status.CohortSize > 0 {
-		text.AddRow("Cohort size:", formatCohortSize(status.CohortSize))
+		text.addRow("Cohort size:", formatCohortSize(status.CohortSize))
 	}
-	text.AddRow("Cohort seats:", status.SeatCount)
-	text.AddRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
+	text.addRow("Cohort seats:", status.SeatCount)
+	text.addRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
 	for _, warning := range status.Warnings {
-		text.AddRow("Warning:", warning)
+		text.addRow("Warning:", warning)
 	}
 	if len(status.Registrations) > 0 {
-		text.AddRow()
-		text.AddRow("TOPIC", "STATE", "EXPIRES", "LAST ERROR")
+		text.addRow()
+		text.addRow("TOPIC", "STATE", "EXPIRES", "LAST ERROR")
 	}
 	for _, registration := range status.Registrations {
-		text.AddRow(registration.Topic, registration.State, formatTime(registration.ExpiresAt), registration.LastError)
+		text.addRow(registration.Topic, registration.State, formatTime(registration.ExpiresAt), registration.LastError)
 	}
 }
 

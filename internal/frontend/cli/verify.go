@@ -3,13 +3,11 @@ package cli
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/node/read/proof"
 )
 
@@ -31,7 +29,7 @@ func newVerifyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			result, err := f.verifyFile(command, arguments[0])
 			if err != nil {
-				return f.writeRejection(command, err)
+				return errors.Join(err, f.writeResult(command, map[string]any{"valid": false, "reason": err.Error()}, func(*textBuilder) {}))
 			}
 			return f.writeVerification(command, result)
 		},
@@ -62,50 +60,38 @@ func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*api.Veri
 	return api.VerifyDocument(genesis, document, expected)
 }
 
-// writeRejection reports cause, the reason why a document is not accepted. A short draw exits with exitPartial.
-func (f *outputFlags) writeRejection(command *cobra.Command, cause error) error {
-	status := api.ClassifyDocumentError(cause).Status
-	if status == api.StatusShort {
-		cause = assignExitCode(cause)
-	}
-	return errors.Join(cause, f.writeResult(command, map[string]any{"valid": false, "status": status, "reason": cause.Error()}, func(*terminal.Text) {}))
-}
-
 func (f *outputFlags) writeVerification(command *cobra.Command, verification *api.Verification) error {
-	return f.writeResult(command, verification, func(text *terminal.Text) { formatVerification(text, verification) })
+	return f.writeResult(command, verification, func(text *textBuilder) { formatVerification(text, verification) })
 }
 
-func formatVerification(text *terminal.Text, v *api.Verification) {
+func formatVerification(text *textBuilder, v *api.Verification) {
 	for _, id := range v.Providers {
-		text.AddLine("%s", id)
+		text.addLine("%s", id)
 	}
-	text.AddRow()
-	text.AddLine("valid %s, certified by %d cohort members", v.Kind, v.SignerCount)
+	text.addRow()
+	text.addLine("valid %s, certified by %d cohort members", v.Kind, v.SignerCount)
 	formatClaims(text, &v.Document)
 	if v.Kind != proof.KindReceipt {
-		text.AddRow("Population:", v.Population)
-	}
-	if v.Shortfall > 0 {
-		text.AddRow("Shortfall:", fmt.Sprintf("%d of %d, because no further provider matched", v.Shortfall, v.Rules.Count))
+		text.addRow("Population:", v.Population)
 	}
 	if !v.ExpiresAt.IsZero() {
-		text.AddRow("Lease ends:", formatTime(v.ExpiresAt))
+		text.addRow("Lease ends:", formatTime(v.ExpiresAt))
 	}
-	text.AddRow()
+	text.addRow()
 	for sentence := range strings.SplitAfterSeq(v.Meaning, ". ") {
-		text.AddLine("%s", strings.TrimSpace(sentence))
+		text.addLine("%s", strings.TrimSpace(sentence))
 	}
 }
 
-func formatClaims(text *terminal.Text, document *proof.Document) {
-	text.AddRow("Topic:", document.Topic)
-	text.AddRow("Snapshot time:", formatTime(document.SnapshotTime))
+func formatClaims(text *textBuilder, document *proof.Document) {
+	text.addRow("Topic:", document.Topic)
+	text.addRow("Snapshot time:", formatTime(document.SnapshotTime))
 	if document.Rules != nil {
 		rules, _ := json.Marshal(document.Rules) // no field of Rules fails to encode
-		text.AddRow("Rules:", string(rules))
-		text.AddRow("Digest:", document.Digest)
+		text.addRow("Rules:", string(rules))
+		text.addRow("Digest:", document.Digest)
 	}
 	if document.Seed != "" {
-		text.AddRow("Seed:", document.Seed)
+		text.addRow("Seed:", document.Seed)
 	}
 }

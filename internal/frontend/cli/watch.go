@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
@@ -58,7 +57,7 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 	isSynchronized := false
 	for event, err := range service.Watch(ctx, topic, f.filter) {
 		if err == nil {
-			err = f.writeResult(command, event, func(text *terminal.Text) { formatEvent(text, event) })
+			err = f.writeResult(command, event, func(text *textBuilder) { formatEvent(text, event) })
 		}
 		if err != nil {
 			return population, err
@@ -72,13 +71,13 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 	return population, nil
 }
 
-func formatEvent(text *terminal.Text, event api.Event) {
+func formatEvent(text *textBuilder, event api.Event) {
 	switch provider := event.Provider; {
 	case provider != nil:
-		text.AddLine("%-12s  %s  %s  %s", event.Kind, provider.ProviderID, formatList(provider.Addresses), formatList(provider.Tags))
+		text.addLine("%-12s  %s  %s  %s", event.Kind, provider.ProviderID, formatList(provider.Addresses), formatList(provider.Tags))
 	case event.Kind == seeker.EventStale:
-		text.AddLine("%-12s  %s", event.Kind, event.Reason)
+		text.addLine("%-12s  %s", event.Kind, event.Reason)
 	default:
-		text.AddLine("%-12s  %s", event.Kind, formatCount(event.Population, "provider"))
+		text.addLine("%-12s  %s", event.Kind, formatCount(event.Population, "provider"))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/frontend/terminal"
 )
 
 // writeFlags holds what advertise and withdraw have in common.
@@ -20,17 +19,17 @@ func (f *writeFlags) registerWriteFlags(command *cobra.Command) {
 
 // runWrite calls write, prints its confirmation and stores its receipt.
 func (f *writeFlags) runWrite(command *cobra.Command, description string, write func() (*api.Confirmation, error)) error {
-	stopProgress := terminal.StartProgress(command, func() string { return "waiting for a quorum to save the " + description })
+	stopProgress := startProgress(command, func() string { return "waiting for a quorum to save the " + description })
 	confirmation, err := write()
 	stopProgress()
 	if err != nil {
 		return f.reportFailure(command, err)
 	}
-	err = f.writeResult(command, confirmation, func(text *terminal.Text) {
-		text.AddLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
-		text.AddRow("Provider:", confirmation.ProviderID)
+	err = f.writeResult(command, confirmation, func(text *textBuilder) {
+		text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
+		text.addRow("Provider:", confirmation.ProviderID)
 		if !confirmation.ExpiresAt.IsZero() {
-			text.AddRow("Lease ends:", formatTime(confirmation.ExpiresAt))
+			text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
 		}
 	})
 	if err != nil {

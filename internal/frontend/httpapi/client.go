@@ -3,19 +3,19 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"strings"
 
-	// It decodes a listing in a tenth of the time of encoding/json. See journal/listing-speed.md.
-	"github.com/segmentio/encoding/json"
-
-	"example.com/cohortnet/internal/format/cidtopic"
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 // ErrUnreachable reports that no node answered at the client's URL.
@@ -51,18 +51,18 @@ func (c *Client) Withdraw(ctx context.Context, topic string) (*api.Confirmation,
 }
 
 // Sample implements api.Service.
-func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery) (*api.LookupResponse, error) {
-	return getResource[api.LookupResponse](ctx, c, buildTopicPath(topic)+"/sample?"+bindSampleQuery(&query).encode())
+func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery) (*api.Result, error) {
+	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/sample?"+bindSampleQuery(&query).encode())
 }
 
 // List implements api.Service.
-func (c *Client) List(ctx context.Context, topic string, query api.ListQuery) (*api.LookupResponse, error) {
-	return getResource[api.LookupResponse](ctx, c, buildTopicPath(topic)+"/providers?"+bindListQuery(&query).encode())
+func (c *Client) List(ctx context.Context, topic string, query api.ListQuery) (*api.Result, error) {
+	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/providers?"+bindListQuery(&query).encode())
 }
 
 // FindProvider implements api.Service.
-func (c *Client) FindProvider(ctx context.Context, topic, providerID string) (*api.LookupResponse, error) {
-	return getResource[api.LookupResponse](ctx, c, buildTopicPath(topic)+"/providers/"+escapeSegment(providerID))
+func (c *Client) FindProvider(ctx context.Context, topic, providerID string) (*api.Result, error) {
+	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/providers/"+escapeSegment(providerID))
 }
 
 // DescribeTopic implements api.Service.
@@ -90,6 +90,28 @@ func (c *Client) RunChecks(ctx context.Context) (*api.CheckReport, error) {
 	return getResource[api.CheckReport](ctx, c, "/v1/checks")
 }
 
+// Watch implements api.Service.
+func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		body, err := c.sendRequest(ctx, http.MethodGet, buildTopicPath(topic)+"/events?"+parameters{}.addFilter(&filter).encode(), nil)
+		if err != nil {
+			yield(api.Event{}, err)
+			return
+		}
+		defer closeBody(body)
+		for decoder := json.NewDecoder(body); ; {
+			var event api.Event
+			if err := decoder.Decode(&event); err != nil {
+				yield(api.Event{}, fmt.Errorf("event stream of %s ended: %w", c.baseURL, err))
+				return
+			}
+			if !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
 func buildTopicPath(topic string) string {
 	if topic == "/" { // http.ServeMux takes the segment %2F for a trailing slash
 		topic = cidtopic.HashNamespace(topic)
@@ -113,11 +135,7 @@ func callEndpoint[Result any](ctx context.Context, c *Client, method, path strin
 	}
 	defer closeBody(body)
 	var result Result
-	encoded, err := io.ReadAll(io.LimitReader(body, proof.MaxLength)) // A json.Decoder would scan its buffer again whenever that grows.
-	if err == nil {
-		err = json.Unmarshal(encoded, &result)
-	}
-	if err != nil {
+	if err := json.NewDecoder(io.LimitReader(body, proof.MaxLength)).Decode(&result); err != nil {
 		return nil, fmt.Errorf("decode response of %s: %w", c.baseURL, err)
 	}
 	return &result, nil

@@ -64,7 +64,7 @@ func getStatusCode(status api.Status) int {
 		return http.StatusForbidden
 	case api.StatusNotFound:
 		return http.StatusNotFound
-	case api.StatusConflict, api.StatusShort:
+	case api.StatusConflict:
 		return http.StatusConflict
 	case api.StatusRefused, api.StatusNotSaved:
 		return http.StatusServiceUnavailable

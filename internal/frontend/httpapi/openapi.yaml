@@ -172,7 +172,7 @@ paths:
     post:
       operationId: verifyDocument
       summary: Check a draw, snapshot, sample proof or receipt
-      description: A document that fails a check is a 400 error, and a genuine draw with too few providers a 409 error.
+      description: A document that fails a check is a 400 error.
       parameters:
         - { name: digest, in: query, description: Require the digest that the organizer published., schema: { type: string } }
         - { name: seed, in: query, description: Require this exact seed., schema: { type: string } }
@@ -320,8 +320,7 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
     Error:
       description: >-
-        400 `invalid`; 401 or 403 `denied`; 404 `not_found`; 409 `conflict`, or `short` for a draw with fewer
-        providers than its count; 500 `failed`; 503 `refused` for a lookup,
+        400 `invalid`; 401 or 403 `denied`; 404 `not_found`; 409 `conflict`; 500 `failed`; 503 `refused` for a lookup,
         or `not_saved` for a write, which the node keeps trying.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
@@ -361,7 +360,7 @@ components:
       required: [topic, state]
       properties:
         topic: { type: string }
-        state: { type: string, enum: [pending, saved, lagging, withdrawing, banned] }
+        state: { type: string, enum: [pending, saved, lagging, withdrawing] }
         expires_at: { $ref: "#/components/schemas/Time" }
         last_error: { type: string }
 
@@ -406,7 +405,6 @@ components:
         population: { type: integer }
         signer_count: { type: integer }
         expires_at: { $ref: "#/components/schemas/Time" }
-        shortfall: { type: integer, description: The requested providers that a sample lacks because no more matched. }
         committed: { type: boolean, description: The draw matches both a given digest and a given seed. }
         meaning: { type: string }
 
@@ -487,10 +485,6 @@ components:
         event: { type: string, enum: [added, updated, removed, synchronized, stale] }
         provider: { $ref: "#/components/schemas/Provider" }
         population: { type: integer, description: The number of matching providers after the event. }
-        time:
-          type: string
-          format: date-time
-          description: The node's time. Events can be delayed, so drop a provider at its `expires_at` without waiting for `removed`.
         reason: { type: string }
         warnings: { $ref: "#/components/schemas/Warnings" }
 
@@ -561,7 +555,7 @@ components:
       type: object
       required: [status, reason]
       properties:
-        status: { type: string, enum: [refused, not_saved, invalid, not_found, conflict, short, denied, failed] }
+        status: { type: string, enum: [refused, not_saved, invalid, not_found, conflict, denied, failed] }
         reason: { type: string }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
         resume_token: { type: string }

@@ -24,11 +24,7 @@ func TestDrawAndVerification(t *testing.T) {
 	snapshot := must(organizer.DownloadSnapshot(t.Context(), "voters", proof.Rules{Count: 2}))
 	expected := must(proof.Draw(network.Genesis, snapshot, "beacon")).Providers
 	_, draw := organizer.send(t, exchange{"POST /v1/draws?seed=beacon " + encodeJSON(snapshot), "", 200, encodeJSON(expected)})
-	oversized := must(organizer.DownloadSnapshot(t.Context(), "voters", proof.Rules{Count: 50}))
-	shortDraw, _ := proof.Draw(network.Genesis, oversized, "beacon")
 	auditor.sendAll(t, []exchange{
-		{"POST /v1/draws?seed=beacon " + encodeJSON(oversized), "", 409, `"status":"short"`},
-		{"POST /v1/verifications " + encodeJSON(shortDraw), "", 409, "matchingCount=5"},
 		{"POST /v1/verifications?seed=beacon&digest=" + snapshot.Digest + " " + draw, "", 200, `"committed":true`},
 		{"POST /v1/verifications " + draw, "", 200, `"committed":false`},
 		{"POST /v1/verifications?seed=other " + draw, "", 400, "seed"},

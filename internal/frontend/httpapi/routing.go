@@ -12,8 +12,8 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 	"github.com/munnerz/goautoneg"
 
-	"example.com/cohortnet/internal/format/cidtopic"
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 )
 
 const (

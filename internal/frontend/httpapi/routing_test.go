@@ -57,8 +57,8 @@ func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 // unboundedTopic is a service whose samples always have the requested size.
 type unboundedTopic struct{ api.Service }
 
-func (unboundedTopic) Sample(_ context.Context, _ string, query api.SampleQuery) (*api.LookupResponse, error) {
-	return &api.LookupResponse{Providers: make([]api.Provider, query.Count)}, nil
+func (unboundedTopic) Sample(_ context.Context, _ string, query api.SampleQuery) (*api.Result, error) {
+	return &api.Result{Providers: make([]api.Provider, query.Count)}, nil
 }
 
 func TestAcceptHeaderSelectsFormatAndSize(t *testing.T) {

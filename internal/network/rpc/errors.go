@@ -32,7 +32,7 @@ var statusErrors = [...]error{ErrRejected, codec.ErrMalformed, ErrUnavailable, E
 
 // EncodeError returns the response frame for err.
 func EncodeError(err error) []byte {
-	index := slices.IndexFunc(statusErrors[:], func(sentinel error) bool { return errors.Is(err, sentinel) || IsOverload(sentinel) && IsOverload(err) })
+	index := slices.IndexFunc(statusErrors[:], func(sentinel error) bool { return errors.Is(err, sentinel) })
 	text := err.Error()
 	return append([]byte{byte(max(index, 0) + 1)}, text[:min(len(text), maxErrorTextLength)]...)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
@@ -88,8 +87,6 @@ func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
-func FuzzProveTime(f *testing.F)       { fuzzMethod(f, rpc.ProveTime) }
-func FuzzIntroduce(f *testing.F)       { fuzzMethod(f, rpc.Introduce) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
 func FuzzSeatMessage(f *testing.F)     { fuzzMethod(f, rpc.SeatMessage) }
 func FuzzSeatTransfer(f *testing.F)    { fuzzMethod(f, rpc.SeatTransfer) }
@@ -97,21 +94,3 @@ func FuzzManifest(f *testing.F)        { fuzzMethod(f, rpc.Manifest) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
 func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }
-
-func benchmarkCodec[Body any](b *testing.B) {
-	body := new(Body)
-	populateValue(reflect.ValueOf(body).Elem())
-	b.ReportAllocs()
-	for b.Loop() {
-		if err := codec.Decode(codec.Encode(body), new(Body)); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
-// BenchmarkCodec encodes and decodes the most frequent messages.
-func BenchmarkCodec(b *testing.B) {
-	b.Run("PinRequest", benchmarkCodec[message.PinRequest])
-	b.Run("PinResponse", benchmarkCodec[message.PinResponse])
-	b.Run("VoteRequest", benchmarkCodec[message.VoteRequest])
-}

@@ -11,19 +11,18 @@ import (
 
 // Read methods, which members and replicas answer alike.
 var (
-	Pin           = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup, IsShort: true}
-	QueryCapacity = Method[message.CapacityQuery, message.Capacity]{Kind: 6, Name: "query-capacity", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond, IsShort: true}
-	FetchRanks    = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond, IsShort: true}
-	FetchKey      = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128, Class: transport.ClassRecords, IsShort: true}
-	FetchTag      = Method[message.FetchTagRequest, message.FetchTagResponse]{Kind: 15, Name: "fetch-tag", MaxRequestLength: 4 << 10, Class: transport.ClassRecords, Cost: 100 * time.Microsecond}
+	Pin         = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup}
+	ProbeServer = Method[message.ServerProbe, message.Capacity]{Kind: 6, Name: "probe-server", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
+	FetchRanks  = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond}
+	FetchKey    = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128, Class: transport.ClassRecords}
+	FetchTag    = Method[message.FetchTagRequest, message.FetchTagResponse]{Kind: 15, Name: "fetch-tag", MaxRequestLength: 4 << 10, Class: transport.ClassRecords, Cost: 100 * time.Microsecond}
 
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
-	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication, IsShort: true}
-	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication, IsShort: true}
-	// FetchBundle is answered a round later, so its admission must not depend on the egress. Its handler lowers all but children.
-	FetchBundle = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond}
-	// ActivateReplica is called by a server whose topic needs more replicas. It fails until the replica runs.
-	ActivateReplica = Method[message.ReplicaActivation, Empty]{Kind: 5, Name: "activate-replica", MaxRequestLength: 64, Class: transport.ClassReplication, IsShort: true}
+	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
+	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
+	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
+	// ActivateReplica is sent one-way by a server whose topic needs more replicas.
+	ActivateReplica = Method[message.ReplicaActivation, Empty]{Kind: 5, Name: "activate-replica", MaxRequestLength: 64, Class: transport.ClassReplication}
 )
 
 const (

@@ -27,6 +27,8 @@ const (
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
 	// Validated and unvalidated sources each have this allowance for replies without data.
 	noticeShare, noticeBurst = 0.05, 0.1
+	// idleNoticeFactor enlarges it while the egress is idle. A client without a refusal retransmits, which costs CPU time.
+	idleNoticeFactor = 5
 
 	// maxUrgentSize is the size of the largest response that keeps ClassControl or ClassRound.
 	maxUrgentSize = 3 * maxFragmentSize
@@ -79,6 +81,7 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 	return &admission{
 		scheduler:   scheduler,
 		counters:    counters,
+		waits:       waitController{conn: scheduler.conn},
 		hostCPU:     limit.NewKeyed[account](hostCPUShare, hostCPUBurst, maxHostCount),
 		hostEgress:  limit.NewKeyed[account](hostEgressShare, hostEgressBurst, maxHostCount),
 		unvalidated: limit.NewKeyed[Class](unvalidatedShare, unvalidatedBurst, classCount),
@@ -88,15 +91,6 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 
 		lookupReserve: limit.NewKeyed[Class](lookupShare, lookupBurst, 1),
 	}
-}
-
-// dropsLookup reports whether a request of ClassLookup or below with callID gets no reply, for lack of CPU time.
-func (a *admission) dropsLookup(callID uint64) bool {
-	isDropped := a.waits.dropsLookup(callID)
-	if isDropped {
-		a.counters.overloads.Add(1)
-	}
-	return isDropped
 }
 
 // admitRequest bills request to its source and may lower its class. It fails with an OverloadError or errNeedsToken.
@@ -113,6 +107,7 @@ func (a *admission) admitRequest(request *requestContext, cost time.Duration) er
 	}
 	switch {
 	case !payer.isValidated && !a.unvalidated.Allow(request.class, cost.Seconds()):
+		a.scheduler.recordDemand()
 		return errNeedsToken
 	case payer.isValidated && !a.hostCPU.Allow(payer, cost.Seconds()):
 		return a.refuseRequest(a.hostCPU.GetDelay(payer))
@@ -139,7 +134,7 @@ func (a *admission) admitBindingRequest(request *requestContext, cost time.Durat
 func (a *admission) assignClass(request *requestContext, class Class) (err error) {
 	now := time.Now()
 	if wait := now.Sub(request.arrivedAt); wait > a.waits.getMaxWait(class, now) {
-		a.waits.addSample(wait, class, now)
+		a.recordWait(request, class, now)
 		return a.shedRequest(request, class)
 	}
 	if !request.isOneWay && class < ClassControl {
@@ -149,6 +144,13 @@ func (a *admission) assignClass(request *requestContext, class Class) (err error
 		request.class = class
 	}
 	return err
+}
+
+// recordWait omits the waits that the flood of one host causes only for that host.
+func (a *admission) recordWait(request *requestContext, class Class, now time.Time) {
+	if !request.isExcess {
+		a.waits.addSample(now.Sub(request.arrivedAt), class, now)
+	}
 }
 
 // admitResponse returns the class in which a response of class can be sent to recipient, or an OverloadError.
@@ -226,8 +228,15 @@ func (a *admission) chargeEgress(payer source, class Class, size int) {
 }
 
 // sendNotice sends a reply without data, unless too many were sent recently. Its loss costs the client a timeout.
-func (a *admission) sendNotice(notice transmission, class Class, to Route, isValidated bool) (isSent bool) {
-	entry := outgoing{transmission: notice, to: to, class: class, isUnvalidated: true}
+func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) (isSent bool) {
+	entry := outgoing{transmission: notice, to: to, class: ClassControl, isUnvalidated: true}
 	cost := a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds()
-	return a.notices.Allow(isValidated, cost) && a.scheduler.sendEntry(&entry) == nil
+	if a.scheduler.getAdmissionDelay(ClassBackground) == 0 {
+		cost /= idleNoticeFactor
+	}
+	if a.notices.Allow(isValidated, cost) {
+		return a.scheduler.sendEntry(&entry) == nil
+	}
+	a.scheduler.recordDemand()
+	return false
 }

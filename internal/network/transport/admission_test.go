@@ -126,13 +126,12 @@ func TestPenaltyRefusesHostAndDefersUnvalidatedMessages(t *testing.T) {
 			transport.Charge(ctx, 2*time.Second)
 			return request
 		})
-		var err error
 		for index, expected := range []error{nil, nil, transport.ErrOverloaded} {
-			if _, err = client.Call(t.Context(), server.Address(), nil); !errors.Is(err, expected) {
+			if _, err := client.Call(t.Context(), server.Address(), nil); !errors.Is(err, expected) {
 				t.Errorf("call %d: error=%v, expected %v", index, err, expected)
 			}
 		}
-		if delay := transport.GetRetryAfter(err); delay < time.Second {
+		if delay := time.Until(client.Peers().Get(server.Address()).RetryAt); delay < time.Second {
 			t.Errorf("retryAfter=%v, expected at least 1s", delay)
 		}
 		network.startEndpoint(3, transport.Config{}).Send(server.Address(), nil, transport.ClassRound)
@@ -250,31 +249,4 @@ func TestLookupsKeepTheirShareOfASaturatedEgress(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTransfersToAWholeCohortLeaveCapacityForReplication(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const duration, pageSize = 12 * time.Second, 48_000
-		network := newVirtualNetwork(t, 0)
-		server := network.startServer(netem.AccessLink{})
-		defer workload{network.startClients(1000, 160, transport.Config{}), server, transport.ClassTransfer, pageSize, 40, duration}.startCalls(t)()
-		updates := workload{network.startClients(100, 20, transport.Config{}), server, transport.ClassReplication, 3000, 20, duration}.startCalls(t)()
-		if updates.countFailures() > updates.callCount/10 {
-			t.Errorf("%d of %d updates failed, expected at most a tenth", updates.countFailures(), updates.callCount)
-		}
-	})
-}
-
-func TestRefusalsLeaveCapacityForLookups(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const duration = 8 * time.Second
-		network, config := newVirtualNetwork(t, 0), configureServer()
-		config.BudgetBitsPerSecond = 1_000_000
-		server := network.startEndpoint(serverPort, config)
-		defer workload{network.startClients(1000, 4, transport.Config{}), server, transport.ClassBackground, sampleSize, 2000, duration}.startCalls(t)()
-		lookups := workload{network.startClients(100, 50, transport.Config{}), server, transport.ClassRecords, 2000, 15, duration}.startCalls(t)()
-		if lookups.countFailures() > lookups.callCount/10 {
-			t.Errorf("%d of %d lookups failed, expected at most a tenth", lookups.countFailures(), lookups.callCount)
-		}
-	})
 }

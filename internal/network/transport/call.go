@@ -73,7 +73,11 @@ func (c *call) startCall(share windowShare, now time.Duration) transmission {
 	if c.options.IsRedundant {
 		c.timeout = max(c.timeout, redundantCallTimeout)
 	}
-	return c.makeRequest(now, computeLayout(len(c.request)).selectBurst(0, 0))
+	layout := computeLayout(len(c.request))
+	if c.options.DuplicateRequest {
+		return c.makeRequest(now, layout.getAllFragments())
+	}
+	return c.makeRequest(now, layout.selectBurst(0, 0))
 }
 
 func (c *call) handleTimeout(now time.Duration) callAction {

@@ -64,9 +64,6 @@ type RequestProfile struct {
 	Class Class
 	// Cost is the handler's typical CPU time.
 	Cost time.Duration
-	// IsShort lets the goroutine that reads the socket run the handler. Before such a handler blocks on
-	// anything but its context, it must call ReleaseReader.
-	IsShort bool
 	// MaxSize is the size of the largest valid request, in bytes. The body of a larger stream request is not read.
 	MaxSize int
 	// IsExpendable exempts a datagram request of ClassControl from Statistics.ShedWrites.

@@ -60,9 +60,8 @@ func (g *callGroup) scheduleWake(deadline, now time.Duration) {
 
 // runCalls performs one datagram exchange with each recipient, and passes each to handleFinished.
 func (c *datagramClient) runCalls(ctx context.Context, recipients []netip.AddrPort, request []byte, handleFinished func(*pendingCall)) {
-	settings := getCallSettings(ctx)
 	group := &callGroup{
-		options: settings.CallOptions, class: settings.class,
+		options: getCallOptions(ctx), class: getCallProfile(ctx).class,
 		calls: make([]pendingCall, len(recipients)), finished: make(chan *pendingCall, len(recipients)),
 		timer: time.NewTimer(datagramCallTimeout), wakeAt: math.MaxInt64,
 	}
@@ -181,7 +180,11 @@ func (c *datagramClient) handleReply(reply *packet, from netip.AddrPort, arrived
 	if !pending.hasReply {
 		pending.path = peers.recordReply(pending.to, reply.token, measureRoundTrip(reply, now-pending.startedAt, now))
 	}
-	c.performAction(pending, pending.handleReply(reply, arrivedAt, now), now)
+	action := pending.handleReply(reply, arrivedAt, now)
+	if reply.kind == kindOverloaded {
+		peers.recordOverload(pending.to, GetRetryAfter(pending.err))
+	}
+	c.performAction(pending, action, now)
 }
 
 // performAction treats a failed write like a lost datagram. It requires c.mutex.
@@ -225,6 +228,6 @@ func (c *datagramClient) handleLateReply(reply *packet, from netip.AddrPort, now
 	}
 	if isOneWay && reply.kind == kindValidate {
 		header := envelope{callID: reply.callID, token: reply.token}
-		endpoint.admission.sendNotice(makeControlTransmission(header, kindPoll, fragmentSet(0).encodeBitmap()), ClassControl, Route{Remote: from}, true)
+		endpoint.admission.sendNotice(makeControlTransmission(header, kindPoll, fragmentSet(0).encodeBitmap()), Route{Remote: from}, true)
 	}
 }

@@ -221,27 +221,3 @@ func TestReplicationRecoversSoonAfterDisturbance(t *testing.T) {
 		}
 	}
 }
-
-func TestIdlePeerForgetsAFormerlySlowUplink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newVirtualNetwork(t, 0)
-		server, clients := network.startServer(netem.AccessLink{UplinkBitsPerSecond: 1e6}), network.startClients(100, 20, transport.Config{})
-		workload{clients, server, transport.ClassRecords, sampleSize, 10, 10 * time.Second}.startCalls(t)()
-		measured := server.GetEgress()
-		workload{clients, server, transport.ClassLookup, 100, 0.1, 15 * time.Minute}.startCalls(t)()
-		if later := server.GetEgress(); !measured.IsLinkLimited || later.IsLinkLimited {
-			t.Errorf("egress=%+v, then %+v, expected IsLinkLimited only at first", measured, later)
-		}
-	})
-}
-
-func TestLinkWithSpareCapacityIsRarelyPinged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newVirtualNetwork(t, 0)
-		server := network.startServer(netem.AccessLink{})
-		result := workload{network.startClients(100, 5, transport.Config{}), server, transport.ClassRecords, sampleSize, 5, time.Minute}.startCalls(t)()
-		if count := int(server.Statistics().ReceivedDatagrams); count > result.callCount*3/2 {
-			t.Errorf("the server received %d datagrams for %d calls, expected at most 1.5 per call", count, result.callCount)
-		}
-	})
-}

@@ -82,8 +82,8 @@ func TestSpuriousTimeoutDoesNotRepeatResponse(t *testing.T) {
 		checkCall(t, client.Call, server, 4, 0)
 		checkCall(t, client.Call, server, 4, 25000)
 		time.Sleep(time.Second)
-		const pingCount = 2
-		const expected = 1 + 23 + 1 + pingCount
+		const probeCount = 2
+		const expected = 1 + 23 + 1 + probeCount
 		if sentCount := server.Statistics().SentDatagrams; client.Statistics().Retransmissions != 1 || sentCount != expected {
 			t.Errorf("client=%+v, server sent %d datagrams, expected %d", client.Statistics(), sentCount, expected)
 		}
@@ -104,15 +104,28 @@ func TestCallsSurviveHeavyLoss(t *testing.T) {
 	})
 }
 
-// With seed 1 the run is deterministic. Of 4,000 calls, 0.5% are expected to be delayed, nearly all by the loss
-// of the request; another seed would miss a bound with probability below 1e-4.
+// With seed 1 the run is deterministic. Of 4,000 calls, 0.02% are expected to be delayed with both kinds of
+// redundancy, and 0.5% with parity alone; another seed would miss a bound with probability below 1e-4.
 func TestRedundancyAvoidsRetransmissions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, server := newVirtualNetwork(t, 0.005).startPair(answerRequest)
-		if delayedCount := measureCalls(t, client.Call, server, 4000); delayedCount < 4 || delayedCount > 45 {
-			t.Errorf("delayedCount=%d, expected 4 to 45", delayedCount)
-		}
-	})
+	for name, test := range map[string]struct {
+		duplicateRequest       bool
+		minDelayed, maxDelayed int
+	}{
+		"parity":                       {false, 4, 45},
+		"parity and duplicate request": {true, 0, 8},
+	} {
+		runVirtualTest(t, name, func(t *testing.T) {
+			network := newVirtualNetwork(t, 0.005)
+			client := network.startEndpoint(clientPort, transport.Config{})
+			server := network.startEndpoint(serverPort, transport.Config{Handler: answerRequest})
+			call := func(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+				return client.Call(transport.WithCallOptions(ctx, transport.CallOptions{DuplicateRequest: test.duplicateRequest}), to, request)
+			}
+			if delayedCount := measureCalls(t, call, server, 4000); delayedCount < test.minDelayed || delayedCount > test.maxDelayed {
+				t.Errorf("delayedCount=%d, expected %d to %d", delayedCount, test.minDelayed, test.maxDelayed)
+			}
+		})
+	}
 }
 
 // measureCalls logs the latency of 25 kB responses and returns how many took more than one round trip.

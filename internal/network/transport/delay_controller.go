@@ -11,23 +11,21 @@ const (
 	// bytes of this endpoint. The second condition keeps a share of a link whose queue a TCP flow fills.
 	congestedDelay   = 30 * time.Millisecond
 	congestedBacklog = 16 << 10
-	// decreaseFactor of the measured rate lets the queue drain. lossyDecreaseFactor applies if the queue has also
-	// dropped a ping, because the measured rate then includes dropped bytes.
-	decreaseFactor      = 0.9
-	lossyDecreaseFactor = 0.5
+	// decreaseFactor of the measured rate lets the queue drain.
+	decreaseFactor = 0.9
 	// The rate grows once per round trip, by increaseStep times the number of consecutive round trips
 	// below emptyQueueDelay, up to maxStepCount.
 	emptyQueueDelay = 5 * time.Millisecond
 	increaseStep    = 0.01
 	maxStepCount    = 25
-	// Few uplinks are slower than lowLinkRate, 1.5 Mbit/s.
+	// Few uplinks are slower than lowLinkRate, 1.5 Mbit/s. Below it the rate at most halves at a time, and only while it is used up.
 	lowLinkRate = 187_500
 	// A rate doubles after staleRateAge without a change, or after staleLowRateAge if it is below lowLinkRate.
 	staleRateAge    = 5 * time.Minute
 	staleLowRateAge = 5 * time.Second
 	// A queue that outlasts the endpoint's decreases for foreignQueueTime is not its own. When it ends, so do they.
 	foreignQueueTime = 4 * time.Second
-	// maxSpacingExponent bounds the doubling of the ping spacing on a link with spare capacity.
+	// maxSpacingExponent bounds the doubling of the probe spacing on a link with spare capacity.
 	maxSpacingExponent = 4
 )
 
@@ -40,7 +38,6 @@ type delayController struct {
 	// congestedCount is the number of consecutive samples with congestion, and drainRate their greatest.
 	congestedCount  int
 	drainRate       float64
-	hasLostPing     bool
 	stepCount       int
 	spacingExponent int
 	latestSample    delaySample
@@ -68,15 +65,14 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	c.spacingExponent = 0
 	c.congestedCount++
 	c.drainRate = max(c.drainRate, sample.drainRate)
-	c.hasLostPing = c.hasLostPing || sample.followsLoss
 	if c.congestedCount < referenceCount {
 		return false
 	}
-	factor := decreaseFactor
-	if c.hasLostPing {
-		factor = lossyDecreaseFactor
+	floor := min(c.rate, lowLinkRate)
+	if c.isLimiting {
+		floor = min(c.rate/2, lowLinkRate)
 	}
-	c.setRate(min(c.rate, factor*c.drainRate), now)
+	c.setRate(min(c.rate, max(decreaseFactor*c.drainRate, floor)), now)
 	c.resetCongestion()
 	c.decreasedAt = now
 	c.stepCount = 0
@@ -139,19 +135,17 @@ func (c *delayController) setRate(rate float64, now time.Time) {
 func (c *delayController) resetCongestion() {
 	c.congestedCount = 0
 	c.drainRate = 0
-	c.hasLostPing = false
 }
 
-// estimateBacklogDelay returns the longest time in which the endpoint's own bytes leave a queue that is not congested.
-// It is zero unless the uplink is busy and was measured to be slow.
+// estimateBacklogDelay returns the time in which the endpoint's own bytes leave a queue that is not congested.
 func (c *delayController) estimateBacklogDelay(now time.Time) time.Duration {
-	if now.Sub(c.latestSample.sentAt) > pingTimeout || c.rate >= initialLinkRate {
+	if now.Sub(c.latestSample.sentAt) > probeTimeout {
 		return 0
 	}
-	return min(computeTransferTime(congestedBacklog, c.rate), maxPause)
+	return min(max(c.latestSample.queueDelay, 0), computeTransferTime(congestedBacklog, c.rate), maxPause)
 }
 
-// getPingSpacing returns the number of bytes between two pings.
-func (c *delayController) getPingSpacing() int {
-	return max(minPingSpacing, int(c.rate*emptyQueueDelay.Seconds())) << c.spacingExponent
+// getProbeSpacing returns the number of bytes between two probes.
+func (c *delayController) getProbeSpacing() int {
+	return max(minProbeSpacing, int(c.rate*emptyQueueDelay.Seconds())) << c.spacingExponent
 }

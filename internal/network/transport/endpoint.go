@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"example.com/cohortnet/internal/network/limit"
 )
 
@@ -34,6 +32,7 @@ type Endpoint struct {
 	scheduler   *scheduler
 	admission   *admission
 	peers       *PeerTable
+	flows       *flowTable
 	client      *datagramClient
 	server      *datagramServer // Nil without a handler.
 	connections *connectionCache
@@ -47,8 +46,6 @@ type Endpoint struct {
 	// mutex orders the start of goroutines and of quicStack before the cancellation of lifetime.
 	mutex     sync.Mutex
 	quicStack *quicStack // Nil until QUIC is first used.
-	// flows holds the uptime of each destination's last use. It is nil without Config.MaxFlowCount.
-	flows *simplelru.LRU[netip.AddrPort, time.Duration]
 }
 
 var _ Network = (*Endpoint)(nil)
@@ -65,15 +62,13 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		startedAt:  time.Now(),
 		key:        generateEndpointKey(),
 		peers:      NewPeerTable(),
+		flows:      newFlowTable(config.MaxFlowCount),
 		sendMemory: limit.NewSemaphore[netip.AddrPort](maxRequestMemory),
 	}
 	e.scheduler = newScheduler(e.conn, config.BudgetBitsPerSecond, &e.counters)
 	e.admission = newAdmission(e.scheduler, &e.counters)
 	e.client = &datagramClient{endpoint: e, calls: map[uint64]*pendingCall{}}
 	e.connections = newConnectionCache(e)
-	if config.MaxFlowCount > 0 {
-		e.flows = newCache[netip.AddrPort, time.Duration](config.MaxFlowCount, nil)
-	}
 	if config.Handler != nil {
 		e.server = newDatagramServer(e)
 	}
@@ -209,7 +204,7 @@ func (e *Endpoint) checkMessage(to netip.AddrPort, message []byte) error {
 	if len(message) > MaxRequestSize {
 		return fmt.Errorf("%w: size=%d, limit=%d", ErrMessageTooLarge, len(message), MaxRequestSize)
 	}
-	return e.addFlow(to)
+	return e.flows.addDestination(to, e.getUptime())
 }
 
 // generateCallID gives each call another start time.
@@ -239,12 +234,11 @@ func (e *Endpoint) startGoroutine(task func()) bool {
 	return true
 }
 
-// runReadLoop reads the socket until it closes, or until a handler has passed that job to another goroutine.
 func (e *Endpoint) runReadLoop() {
 	dispatchDatagram := e.dispatchDatagram
 	for e.lifetime.Err() == nil {
 		err := e.conn.ReadBatch(dispatchDatagram)
-		if e.server != nil && !e.server.dispatcher.serveInline() || errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil { // Windows reports an oversized datagram as a read error.
@@ -265,8 +259,8 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from Route, arrivedAt time.
 	switch p, ok := decodePacket(datagram); {
 	case !ok:
 		e.counters.malformedDatagrams.Add(1)
-	case p.kind == kindPing:
-		e.answerPing(&p, from, arrivedAt)
+	case p.kind == kindProbe:
+		e.answerProbe(&p, from, arrivedAt)
 	case p.kind == kindEcho:
 		e.scheduler.handleEcho(&p, arrivedAt)
 	case !p.kind.isFromClient():
@@ -276,12 +270,11 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from Route, arrivedAt time.
 	}
 }
 
-// answerPing keeps an endpoint without a handler invisible to all but its servers.
-func (e *Endpoint) answerPing(ping *packet, from Route, arrivedAt time.Time) {
+// answerProbe keeps an endpoint without a handler invisible to all but its servers.
+func (e *Endpoint) answerProbe(probe *packet, from Route, arrivedAt time.Time) {
 	if e.server != nil || e.peers.hasRepliedWithin(from.Remote, tokenPeriod) {
-		header := envelope{callID: ping.callID, timestamp: uint32(time.Since(arrivedAt).Microseconds())}
-		// In a lower class the echo would wait for the pacer. Its receiver takes that for a CPU stall, and discounts its own queue.
-		e.admission.sendNotice(makeControlTransmission(header, kindEcho, nil), ClassRound, from, false)
+		header := envelope{callID: probe.callID, timestamp: uint32(time.Since(arrivedAt).Microseconds())}
+		e.admission.sendNotice(makeControlTransmission(header, kindEcho, nil), from, false)
 	}
 }
 

@@ -54,7 +54,7 @@ func TestSendDeliversOnceAndReceivesOnlyOneToken(t *testing.T) {
 				t.Fatalf("size=%d: the message was not delivered exactly once and intact", size)
 			}
 			if size <= transport.MaxDatagramMessageSize && server.Statistics().SentDatagrams > 3 {
-				t.Errorf("size=%d: server=%+v, expected only a token and the echoes of two pings", size, server.Statistics())
+				t.Errorf("size=%d: server=%+v, expected only a token and the echoes of two probes", size, server.Statistics())
 			}
 		}
 	})

@@ -32,15 +32,13 @@ type exchange struct {
 	isOneWay bool
 	// hadToken is set if the first datagram had a valid token.
 	hadToken bool
-	// usedAt and storedSize belong to the exchangeTable.
-	usedAt     time.Duration
-	storedSize int
 
 	state    exchangeState
 	assembly assembly
 	// request and context belong to the handler during stateRunning.
 	request       []byte
 	context       requestContext
+	backlogCost   int
 	response      []byte
 	responseClass Class
 	retryAfter    time.Duration

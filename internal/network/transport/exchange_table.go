@@ -1,19 +1,14 @@
 package transport
 
-import (
-	"math"
-	"net/netip"
-	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-)
+import "net/netip"
 
 const (
-	// exchangeRetention is how long an unused exchange suppresses duplicates and keeps its response,
-	// memory permitting. It exceeds the longest gap between the datagrams of a client that gets replies.
-	exchangeRetention = 3 * maxRetransmissionTimeout
-	// Memory limits in bytes. They are separate, so spoofed traffic cannot evict the exchanges of clients that had a token.
-	validatedTableSize, unvalidatedTableSize = 32 << 20, 8 << 20
+	// exchangeRetention is how long, at least, an unused exchange suppresses duplicates and keeps
+	// its response, memory permitting. It exceeds the longest gap between the datagrams of a client that gets replies.
+	exchangeRetention = 2 * maxRetransmissionTimeout
+	// Memory limits of one cache generation in bytes.
+	validatedGenerationSize   = 16 << 20
+	unvalidatedGenerationSize = 4 << 20
 )
 
 type exchangeKey struct {
@@ -21,37 +16,40 @@ type exchangeKey struct {
 	callID uint64
 }
 
-// exchangeTable holds recent exchanges within a memory limit. Times are endpoint uptimes. It is not safe for concurrent use.
+// exchangeTable holds a server's recent exchanges. It is not safe for concurrent use.
 type exchangeTable struct {
-	exchanges *simplelru.LRU[exchangeKey, *exchange]
-	freeSize  int
+	// Spoofed traffic cannot evict the exchanges of clients that had a token.
+	validated, unvalidated rotatingCache[exchangeKey, *exchange]
 }
 
-func newExchangeTable(maxSize int) *exchangeTable {
-	t := &exchangeTable{freeSize: maxSize}
-	t.exchanges = newCache(math.MaxInt, func(_ exchangeKey, x *exchange) { t.freeSize += x.storedSize })
-	return t
+func newExchangeTable() (table exchangeTable) {
+	table.validated.costLimit = validatedGenerationSize
+	table.unvalidated.costLimit = unvalidatedGenerationSize
+	return table
 }
 
-// findExchange returns nil if there is none.
-func (t *exchangeTable) findExchange(key exchangeKey, now time.Duration) *exchange {
-	expireEntries(t.exchanges, now-exchangeRetention, func(x *exchange) time.Duration { return x.usedAt })
-	x, found := t.exchanges.Get(key)
-	if found {
-		x.usedAt = now
+func (t *exchangeTable) findExchange(from netip.AddrPort, callID uint64) (*exchange, bool) {
+	if x, found := t.validated.getValue(exchangeKey{from, callID}); found {
+		return x, true
 	}
-	return x
+	return t.unvalidated.getValue(exchangeKey{from, callID})
 }
 
 // storeExchange adds x or updates its size.
-func (t *exchangeTable) storeExchange(x *exchange, now time.Duration) {
-	key := exchangeKey{x.route.Remote, x.callID}
-	if previous, found := t.exchanges.Peek(key); found {
-		t.freeSize += previous.storedSize
+func (t *exchangeTable) storeExchange(x *exchange) {
+	cache := &t.unvalidated
+	if x.hadToken {
+		cache = &t.validated
 	}
-	x.usedAt, x.storedSize = now, x.getMemorySize()
-	t.exchanges.Add(key, x)
-	for t.freeSize -= x.storedSize; t.freeSize < 0; {
-		t.exchanges.RemoveOldest()
-	}
+	cache.setValue(exchangeKey{x.route.Remote, x.callID}, x, x.getMemorySize())
+}
+
+// expireUnused removes the exchanges that were not used since its last call.
+func (t *exchangeTable) expireUnused() {
+	t.validated.rotateGenerations()
+	t.unvalidated.rotateGenerations()
+}
+
+func (t *exchangeTable) isEmpty() bool {
+	return t.validated.countEntries()+t.unvalidated.countEntries() == 0
 }

@@ -23,10 +23,10 @@ func (e *Endpoint) OpenStalledStream(ctx context.Context, to netip.AddrPort) (io
 	return stream, err
 }
 
-// IsPing reports whether datagram is a ping or its echo.
-func IsPing(datagram []byte) bool {
+// IsProbe reports whether datagram is a probe or its echo.
+func IsProbe(datagram []byte) bool {
 	p, ok := decodePacket(datagram)
-	return ok && p.kind >= kindPing
+	return ok && p.kind >= kindProbe
 }
 
 // SetConnectionCapacity lowers the limit on outbound QUIC connections before the first call.

@@ -72,7 +72,7 @@ func (l fragmentLayout) getDataFragments() fragmentSet { return makeFragmentRang
 func (l fragmentLayout) getAllFragments() fragmentSet  { return makeFragmentRange(l.totalCount) }
 
 // selectBurst returns up to maxCount fragments that are not in held, or all of them if maxCount is zero.
-// The parity of a single fragment is a full copy, which is not sent.
+// The parity of a single fragment is a full copy, which only CallOptions.DuplicateRequest sends.
 func (l fragmentLayout) selectBurst(held fragmentSet, maxCount int) fragmentSet {
 	missing := l.getAllFragments() &^ held
 	switch {
@@ -189,12 +189,12 @@ func (a *assembly) addFragment(p *packet) bool {
 	if a.isComplete() || a.received.hasIndex(p.fragmentIndex) || !a.acceptsPacket(p) {
 		return false
 	}
-	index, bufferedCount := p.fragmentIndex, p.layout.totalCount
+	index, slotCount := p.fragmentIndex, p.layout.totalCount
 	if p.layout.dataCount == 1 {
-		index, bufferedCount = 0, 1 // The parity fragment is a copy.
+		index, slotCount = 0, 1 // The parity fragment is a copy.
 	}
 	if a.received == 0 {
-		a.layout, a.checksum, a.buffer = p.layout, p.checksum, make([]byte, bufferedCount*p.layout.fragmentSize)
+		a.layout, a.checksum, a.buffer = p.layout, p.checksum, make([]byte, slotCount*p.layout.fragmentSize)
 	}
 	copy(a.buffer[index*a.layout.fragmentSize:], p.fragment)
 	a.received |= 1 << index

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net/netip"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,9 +22,9 @@ type requestContext struct {
 	isOneWay     bool
 	isExpendable bool
 	isBinding    bool
-	// isEgressWaived is set by WaiveEgressCharge.
-	isEgressWaived atomic.Bool
-	arrivedAt      time.Time
+	// isExcess is set if a binding request exceeds its host's share of the backlog. It then waits for the rest of its class.
+	isExcess  bool
+	arrivedAt time.Time
 
 	dispatcher *dispatcher // Nil for a stream.
 	// activeQueue is the queue in which the handler counts as active, if any.
@@ -72,27 +71,4 @@ func Charge(ctx context.Context, cost time.Duration) {
 	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
 		request.admission.chargeCPU(request, cost)
 	}
-}
-
-// WaiveEgressCharge exempts the datagram response of a handler's context from its host's share of the
-// egress. The handler must bound such responses itself.
-func WaiveEgressCharge(ctx context.Context) {
-	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
-		request.isEgressWaived.Store(true)
-	}
-}
-
-// ReleaseReader makes the endpoint read its socket while the handler with ctx continues. See RequestProfile.IsShort.
-func ReleaseReader(ctx context.Context) {
-	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok && request.dispatcher != nil {
-		request.dispatcher.releaseReader(request)
-	}
-}
-
-// GetWait returns how long ago the request of ctx reached the socket, or 0 if ctx is not a handler's.
-func GetWait(ctx context.Context) time.Duration {
-	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
-		return time.Since(request.arrivedAt)
-	}
-	return 0
 }

@@ -157,7 +157,7 @@ type filteredSocket struct {
 func (s filteredSocket) WriteBatch(datagrams []byte, datagramSize int, to transport.Route) error {
 	s.network.mutex.Lock()
 	defer s.network.mutex.Unlock()
-	for len(datagrams) > 0 && !transport.IsPing(datagrams) && s.network.shouldDrop != nil && s.network.shouldDrop(transport.ConvertAddress(s.LocalAddr())) {
+	for len(datagrams) > 0 && !transport.IsProbe(datagrams) && s.network.shouldDrop != nil && s.network.shouldDrop(transport.ConvertAddress(s.LocalAddr())) {
 		datagrams = datagrams[datagramSize:]
 	}
 	return s.BatchConn.WriteBatch(datagrams, datagramSize, to)

@@ -126,20 +126,12 @@ func TestTokenIsBoundToKeyAddressAndTime(t *testing.T) {
 	}
 }
 
-func TestExchangeTableIsBoundedAndKeepsUsedExchanges(t *testing.T) {
-	const capacity = 20
-	maxSize := capacity * (&exchange{response: make([]byte, 100)}).getMemorySize()
-	table := newExchangeTable(maxSize)
-	for callID := range uint64(1000) {
-		x := &exchange{callID: callID}
-		table.storeExchange(x, 0)
-		x.response = make([]byte, 100)
-		table.storeExchange(x, 0)
-		if first := table.findExchange(exchangeKey{}, 0); first == nil || table.exchanges.Len() != min(int(callID)+1, capacity) {
-			t.Fatalf("callID=%d: hasFirst=%t, exchangeCount=%d", callID, first != nil, table.exchanges.Len())
+func TestRotatingCacheIsBoundedAndKeepsUsedEntries(t *testing.T) {
+	cache := rotatingCache[int, int]{costLimit: 100}
+	for key := range 1000 {
+		cache.setValue(key, key, 10)
+		if _, found := cache.getValue(0); !found || cache.countEntries() > 20 {
+			t.Fatalf("key=%d: found=%t, entryCount=%d", key, found, cache.countEntries())
 		}
-	}
-	if table.findExchange(exchangeKey{}, exchangeRetention+1) != nil || table.freeSize != maxSize {
-		t.Errorf("freeSize=%d after exchangeRetention, expected %d", table.freeSize, maxSize)
 	}
 }

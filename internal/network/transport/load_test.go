@@ -32,7 +32,7 @@ func configureServer() transport.Config {
 	return transport.Config{
 		BudgetBitsPerSecond: budgetBitsPerSecond,
 		GetProfile: func(prefix []byte) transport.RequestProfile {
-			return transport.RequestProfile{Class: transport.Class(prefix[0]), Cost: handlerCost, MaxSize: 100_000, IsShort: transport.Class(prefix[0]) != transport.ClassControl}
+			return transport.RequestProfile{Class: transport.Class(prefix[0]), Cost: handlerCost, MaxSize: 100_000}
 		},
 		Handler: func(_ context.Context, _ netip.AddrPort, request []byte) []byte {
 			return make([]byte, binary.BigEndian.Uint32(request[1:]))

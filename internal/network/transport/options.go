@@ -12,6 +12,10 @@ type CallOptions struct {
 	// takes a second round trip. Set it when the response is known to be smaller.
 	// See journal/transport.md.
 	SmallResponse bool
+	// DuplicateRequest sends a single-datagram request twice, so that one lost datagram
+	// costs no timeout. It is off by default because it doubles the request's bytes.
+	// Set it on latency-critical calls that are not raced. See journal/transport.md.
+	DuplicateRequest bool
 	// IsRedundant delays the first retransmission to redundantCallTimeout. It is off by default because
 	// a lost request then costs that long. Set it when other servers are asked the same, so that
 	// retransmissions do not multiply an overload. See journal/overload.md.
@@ -32,75 +36,64 @@ type Supervision struct {
 	IsHedge bool
 }
 
-// callSettings holds everything that a context says about its calls.
-type callSettings struct {
-	CallOptions
-	class, maxClass Class
-	maxResponseSize int
-}
-
-type callSettingsKey struct{}
-
-// callContext takes one allocation, where context.WithValue takes two.
-type callContext struct {
-	context.Context
-	callSettings
-}
-
-func (c *callContext) Value(key any) any {
-	if key == (callSettingsKey{}) {
-		return &c.callSettings
-	}
-	return c.Context.Value(key)
-}
-
-func getCallSettings(ctx context.Context) callSettings {
-	if settings, ok := ctx.Value(callSettingsKey{}).(*callSettings); ok {
-		return *settings
-	}
-	return callSettings{class: ClassLookup, maxClass: ClassRound, maxResponseSize: MaxResponseSize}
-}
-
-func deriveCallContext(ctx context.Context) *callContext {
-	return &callContext{ctx, getCallSettings(ctx)}
-}
+type callOptionsKey struct{}
 
 // WithCallOptions returns a context that applies options to the calls made with it. They keep
 // the Supervision of ctx, unless options has an OnProgress.
 func WithCallOptions(ctx context.Context, options CallOptions) context.Context {
-	derived := deriveCallContext(ctx)
 	if options.OnProgress == nil {
-		options.Supervision = derived.Supervision
+		options.Supervision = getCallOptions(ctx).Supervision
 	}
-	derived.CallOptions = options
-	return derived
+	return context.WithValue(ctx, callOptionsKey{}, options)
 }
 
 // WithSupervision returns a context whose calls have the options of ctx, with supervision.
 func WithSupervision(ctx context.Context, supervision Supervision) context.Context {
-	derived := deriveCallContext(ctx)
-	derived.Supervision = supervision
-	return derived
+	options := getCallOptions(ctx)
+	options.Supervision = supervision
+	return context.WithValue(ctx, callOptionsKey{}, options)
 }
+
+// ReportProgress lets a Network other than an Endpoint call the OnProgress of ctx.
+func ReportProgress(ctx context.Context, receivedBytes, totalBytes int) {
+	if onProgress := getCallOptions(ctx).OnProgress; onProgress != nil {
+		onProgress(receivedBytes, totalBytes)
+	}
+}
+
+func getCallOptions(ctx context.Context) CallOptions {
+	options, _ := ctx.Value(callOptionsKey{}).(CallOptions)
+	return options
+}
+
+// callProfile holds what the method of a call determines.
+type callProfile struct {
+	class           Class
+	maxResponseSize int
+}
+
+type (
+	callProfileKey struct{}
+	maxClassKey    struct{}
+)
 
 // WithMaxClass returns a context that bounds the class of WithCallProfile, for a method that also has more urgent callers.
 func WithMaxClass(ctx context.Context, maxClass Class) context.Context {
-	derived := deriveCallContext(ctx)
-	derived.maxClass = maxClass
-	return derived
+	return context.WithValue(ctx, maxClassKey{}, maxClass)
 }
 
 // WithCallProfile returns a context whose calls are sent in class, and fail with ErrMessageTooLarge instead of
 // downloading a stream response of more than maxResponseSize bytes. The defaults are ClassLookup and MaxResponseSize.
 func WithCallProfile(ctx context.Context, class Class, maxResponseSize int) context.Context {
-	derived := deriveCallContext(ctx)
-	derived.class, derived.maxResponseSize = min(class, derived.maxClass), min(maxResponseSize, MaxResponseSize)
-	return derived
+	if maxClass, isLimited := ctx.Value(maxClassKey{}).(Class); isLimited {
+		class = min(class, maxClass)
+	}
+	return context.WithValue(ctx, callProfileKey{}, callProfile{class, min(maxResponseSize, MaxResponseSize)})
 }
 
-// ReportProgress lets a Network other than an Endpoint call the OnProgress of ctx.
-func ReportProgress(ctx context.Context, receivedBytes, totalBytes int) {
-	if onProgress := getCallSettings(ctx).OnProgress; onProgress != nil {
-		onProgress(receivedBytes, totalBytes)
+func getCallProfile(ctx context.Context) callProfile {
+	if profile, ok := ctx.Value(callProfileKey{}).(callProfile); ok {
+		return profile
 	}
+	return callProfile{ClassLookup, MaxResponseSize}
 }

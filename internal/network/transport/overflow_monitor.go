@@ -14,6 +14,8 @@ const minFullBufferWait = 250 * time.Microsecond
 // Only the reading goroutine may call observeRead.
 type overflowMonitor struct {
 	previous socketRead
+	// fullAt is the last time at which the buffer may have been full.
+	fullAt time.Time
 	// excess is the time with a full buffer minus the time without, since that difference was last zero.
 	excess        time.Duration
 	overflowCount atomic.Uint64
@@ -23,13 +25,18 @@ type overflowMonitor struct {
 type socketRead struct {
 	arrivedAt, readAt time.Time
 	dropCount         uint32
+	// hasBufferSpace is set if the buffer was known to be far from full at readAt.
+	hasBufferSpace bool
 }
 
 func (m *overflowMonitor) observeRead(read socketRead) {
 	previous := m.previous
 	m.previous = read
+	if !read.hasBufferSpace {
+		m.fullAt = read.readAt
+	}
 	interval, wait := max(read.arrivedAt.Sub(previous.arrivedAt), 0), previous.readAt.Sub(previous.arrivedAt)
-	if read.dropCount == previous.dropCount || wait < minFullBufferWait {
+	if read.dropCount == previous.dropCount || wait < minFullBufferWait || m.fullAt.Before(previous.arrivedAt) {
 		m.excess = max(m.excess-interval, 0)
 		return
 	}

@@ -17,8 +17,9 @@ const (
 	quicHeaderBits  = 0xc0
 	// lastFlag, in the kind byte, marks the last datagram of a transmission.
 	lastFlag = 0x80
-	// lookupFlag, in the kind byte, marks a request that the client sends in ClassLookup or below.
+	// lookupFlag, in the kind byte, marks a request of ClassLookup or below. See LookupFilter.
 	lookupFlag      = 0x40
+	callIDOffset    = 16
 	headerSize      = 32
 	maxFragmentSize = 1200
 	// maxDatagramSize fits the minimum IPv6 MTU of 1,280 bytes.
@@ -48,8 +49,8 @@ const (
 	kindUseStream             // The response exceeds MaxDatagramMessageSize: fetch it over QUIC.
 	kindOverloaded            // The request was shed. Carries the time until a retry.
 	kindToken                 // Gives the sender of a one-way message a token.
-	kindPing                  // Asks any endpoint for an echo.
-	kindEcho                  // Its timestamp is the time for which the ping was held.
+	kindProbe                 // Asks any endpoint for an echo.
+	kindEcho                  // Its timestamp is the time for which the probe was held.
 )
 
 func (k packetKind) isFromClient() bool { return k <= kindPoll }
@@ -99,7 +100,7 @@ func (p *packet) encodeHeader(datagram []byte) {
 	binary.BigEndian.PutUint32(datagram[4:], uint32(p.sequence)<<24|uint32(p.layout.messageSize))
 	binary.BigEndian.PutUint32(datagram[8:], p.checksum)
 	binary.BigEndian.PutUint32(datagram[12:], p.timestamp)
-	binary.BigEndian.PutUint64(datagram[16:], p.callID)
+	binary.BigEndian.PutUint64(datagram[callIDOffset:], p.callID)
 	binary.BigEndian.PutUint64(datagram[24:], p.token)
 }
 
@@ -127,7 +128,7 @@ func decodePacket(datagram []byte) (p packet, ok bool) {
 	p.sequence = datagram[4]
 	p.checksum = binary.BigEndian.Uint32(datagram[8:])
 	p.timestamp = binary.BigEndian.Uint32(datagram[12:])
-	p.callID = binary.BigEndian.Uint64(datagram[16:])
+	p.callID = binary.BigEndian.Uint64(datagram[callIDOffset:])
 	p.token = binary.BigEndian.Uint64(datagram[24:])
 	p.fragment = datagram[headerSize:p.layout.getDatagramSize()]
 	return p, true

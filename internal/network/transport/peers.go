@@ -4,14 +4,12 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
-	// A peer stays in the table for at least peerRetention, unless maxPeerCount others are used meanwhile.
-	peerRetention = 5 * time.Minute
-	maxPeerCount  = 4096
+	// A peer stays in the table for at least peerRetention, unless peerGenerationSize others are used meanwhile.
+	peerRetention      = 5 * time.Minute
+	peerGenerationSize = 2048
 )
 
 // PeerState is what a client knows about one server. The zero value describes an unknown server.
@@ -20,6 +18,8 @@ type PeerState struct {
 	RoundTrip time.Duration
 	// HasToken reports that a large response takes one round trip instead of two.
 	HasToken bool
+	// RetryAt is the time before which the server has asked not to be called again.
+	RetryAt time.Time
 	Reputation
 }
 
@@ -44,9 +44,9 @@ func (r Reputation) IsAvoided() bool {
 
 // peerEntry holds times as offsets from PeerTable.origin. Zero means never.
 type peerEntry struct {
-	roundTrip               roundTripEstimator
-	token                   uint64
-	tokenReceivedAt, usedAt time.Duration
+	roundTrip                roundTripEstimator
+	token                    uint64
+	tokenReceivedAt, retryAt time.Duration
 	// backoff is the retransmission timeout that calls have reached since the last reply.
 	backoff    time.Duration
 	reputation Reputation
@@ -65,23 +65,29 @@ type path struct {
 
 // PeerTable holds the state of recently called servers. It is bounded and safe for concurrent use.
 type PeerTable struct {
-	origin time.Time
+	origin     time.Time
+	firstReply chan struct{}
 
-	mutex   sync.Mutex
-	entries *simplelru.LRU[netip.AddrPort, *peerEntry]
+	mutex     sync.Mutex
+	entries   rotatingCache[netip.AddrPort, *peerEntry]
+	rotatedAt time.Duration
+	// overall covers all servers and is the estimate for an unknown one.
+	overall roundTripEstimator
 	paths   Paths
 }
 
 // NewPeerTable returns an empty table.
 func NewPeerTable() *PeerTable {
-	return &PeerTable{origin: time.Now().Add(-time.Nanosecond), entries: newCache[netip.AddrPort, *peerEntry](maxPeerCount, nil)}
+	table := &PeerTable{origin: time.Now().Add(-time.Nanosecond), firstReply: make(chan struct{})}
+	table.entries.costLimit = peerGenerationSize
+	return table
 }
 
 // Get returns the state of the server at address.
 func (t *PeerTable) Get(address netip.AddrPort) PeerState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry, found := t.findEntry(address)
+	entry, found := t.entries.getValue(address)
 	if !found {
 		return PeerState{}
 	}
@@ -89,8 +95,12 @@ func (t *PeerTable) Get(address netip.AddrPort) PeerState {
 		RoundTrip:  entry.roundTrip.smoothed,
 		HasToken:   entry.hasToken(time.Since(t.origin)),
 		Reputation: entry.reputation,
+		RetryAt:    t.convertOffset(entry.retryAt),
 	}
 }
+
+// FirstReply returns a channel that is closed once the table holds a round trip.
+func (t *PeerTable) FirstReply() <-chan struct{} { return t.firstReply }
 
 // GetPaths returns the summary of all round trips.
 func (t *PeerTable) GetPaths() Paths {
@@ -124,7 +134,7 @@ func (t *PeerTable) recordReply(address netip.AddrPort, token uint64, roundTrip 
 func (t *PeerTable) hasRepliedWithin(address netip.AddrPort, age time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry, found := t.findEntry(address)
+	entry, found := t.entries.getValue(address)
 	return found && entry.token != 0 && time.Since(t.origin)-entry.tokenReceivedAt <= age
 }
 
@@ -133,16 +143,20 @@ func (t *PeerTable) recordTimeout(address netip.AddrPort, backoff time.Duration)
 	t.updateEntry(address, func(entry *peerEntry, _ time.Duration) { entry.backoff = max(entry.backoff, backoff) })
 }
 
+func (t *PeerTable) recordOverload(address netip.AddrPort, retryAfter time.Duration) {
+	t.updateEntry(address, func(entry *peerEntry, now time.Duration) { entry.retryAt = now + retryAfter })
+}
+
 func (t *PeerTable) getPath(address netip.AddrPort) path {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch entry, found := t.findEntry(address); {
+	switch entry, found := t.entries.getValue(address); {
 	case !found:
-		return path{roundTrip: t.paths.getEstimator()}
+		return path{roundTrip: t.overall}
 	case entry.hasToken(time.Since(t.origin)):
 		return path{entry.roundTrip, entry.token, entry.backoff}
 	default:
-		return path{roundTrip: t.paths.getEstimator(), backoff: entry.backoff}
+		return path{roundTrip: t.overall, backoff: entry.backoff}
 	}
 }
 
@@ -150,28 +164,32 @@ func (t *PeerTable) updateEntry(address netip.AddrPort, update func(entry *peerE
 	now := time.Since(t.origin)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry, found := t.findEntry(address)
+	if now-t.rotatedAt >= peerRetention {
+		t.entries.rotateGenerations()
+		t.rotatedAt = now
+	}
+	entry, found := t.entries.getValue(address)
 	if !found {
-		entry = &peerEntry{usedAt: now}
-		t.entries.Add(address, entry)
+		entry = new(peerEntry)
+		t.entries.setValue(address, entry, 1)
 	}
 	update(entry, now)
-	expireEntries(t.entries, now-peerRetention, func(entry *peerEntry) time.Duration { return entry.usedAt })
 }
 
 // addSample requires t.mutex.
 func (t *PeerTable) addSample(entry *peerEntry, sample time.Duration) {
-	if entry.roundTrip.smoothed == 0 {
-		t.paths.addPeer(sample)
+	if t.paths.PeerCount == 0 {
+		close(t.firstReply)
 	}
+	t.paths.addSample(sample, entry.roundTrip.smoothed == 0)
 	entry.roundTrip.addSample(sample)
+	// The cap limits how far one slow server can delay retransmissions to the others.
+	t.overall.addSample(min(sample, t.overall.getRetransmissionTimeout()))
 }
 
-// findEntry requires t.mutex.
-func (t *PeerTable) findEntry(address netip.AddrPort) (*peerEntry, bool) {
-	entry, found := t.entries.Get(address)
-	if found {
-		entry.usedAt = time.Since(t.origin)
+func (t *PeerTable) convertOffset(offset time.Duration) time.Time {
+	if offset == 0 {
+		return time.Time{}
 	}
-	return entry, found
+	return t.origin.Add(offset)
 }

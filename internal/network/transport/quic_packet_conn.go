@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // quicQueueLength bounds the datagrams between the read loop and quic-go.
@@ -27,7 +25,7 @@ type quicPacketConn struct {
 	closed    chan struct{}
 
 	mutex sync.Mutex
-	peers *simplelru.LRU[netip.AddrPort, quicPeer]
+	peers rotatingCache[netip.AddrPort, quicPeer]
 }
 
 // quicPeer determines how the packets to one remote socket are sent.
@@ -40,7 +38,7 @@ type quicPeer struct {
 
 func newQUICPacketConn(scheduler *scheduler) *quicPacketConn {
 	conn := &quicPacketConn{scheduler: scheduler, queue: make(chan *queuedDatagram, quicQueueLength), closed: make(chan struct{})}
-	conn.peers = newCache[netip.AddrPort, quicPeer](2*(maxInboundConnections+maxOutboundConnections), nil)
+	conn.peers.costLimit = maxInboundConnections + maxOutboundConnections
 	return conn
 }
 
@@ -54,9 +52,9 @@ func (c *quicPacketConn) setClass(remote netip.AddrPort, class Class) {
 func (c *quicPacketConn) updatePeer(remote netip.AddrPort, update func(*quicPeer)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	peer, _ := c.peers.Get(remote)
+	peer, _ := c.peers.getValue(remote)
 	update(&peer)
-	c.peers.Add(remote, peer)
+	c.peers.setValue(remote, peer, 1)
 }
 
 func (c *quicPacketConn) enqueueDatagram(datagram []byte, from Route) {
@@ -85,7 +83,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 func (c *quicPacketConn) WriteTo(datagram []byte, to net.Addr) (int, error) {
 	remote := ConvertAddress(to)
 	c.mutex.Lock()
-	peer, _ := c.peers.Get(remote)
+	peer, _ := c.peers.getValue(remote)
 	c.mutex.Unlock()
 	err := c.scheduler.sendEntry(&outgoing{quicPacket: datagram, to: Route{remote, peer.local}, class: peer.class, isUnvalidated: !peer.hasStream})
 	if errors.Is(err, ErrOverloaded) { // An error would close the connection.

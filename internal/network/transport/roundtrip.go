@@ -36,26 +36,3 @@ func measureRoundTrip(reply *packet, callAge, now time.Duration) time.Duration {
 	roundTrip := time.Duration(int32(uint32(now.Microseconds())-reply.timestamp)) * time.Microsecond
 	return max(min(roundTrip, callAge), time.Microsecond) // The server controls the timestamp.
 }
-
-// Paths summarizes the round-trip times of all servers. It is zero until a server has answered.
-type Paths struct {
-	// Mean and Deviation describe the round trip to a new server. They rest on PeerCount servers.
-	Mean, Deviation time.Duration
-	PeerCount       int
-}
-
-// addPeer takes the first round trip of a server. Later ones would favor the servers that the client prefers.
-func (p *Paths) addPeer(sample time.Duration) {
-	const averagedCount = 16
-	sample = min(sample, maxRetransmissionTimeout)
-	if p.PeerCount > 0 {
-		p.Deviation += ((sample - p.Mean).Abs() - p.Deviation) / time.Duration(min(p.PeerCount, averagedCount))
-	}
-	p.PeerCount++
-	p.Mean += (sample - p.Mean) / time.Duration(min(p.PeerCount, averagedCount))
-}
-
-// getEstimator returns the estimate for a server without samples.
-func (p *Paths) getEstimator() roundTripEstimator {
-	return roundTripEstimator{p.Mean, max(p.Deviation, p.Mean/8)}
-}

@@ -29,7 +29,7 @@ type Egress struct {
 }
 
 type egressQueue struct {
-	entries []*outgoing
+	entries fifo[outgoing]
 	// size is the cost of all entries in bytes, and quicSize that of the QUIC packets.
 	size, quicSize int
 }
@@ -51,7 +51,7 @@ type scheduler struct {
 	mutex    sync.Mutex
 	queues   [egressQueueCount]egressQueue
 	shaper   shaper
-	pinger   pinger
+	prober   prober
 	uplink   delayController
 	loss     lossController
 	timer    *time.Timer
@@ -94,7 +94,7 @@ func (s *scheduler) sendEntry(entry *outgoing) error {
 	entry.setQueued(true)
 	queue := &s.queues[entry.class.getPolicy().queueIndex]
 	queue.addCost(entry, 1)
-	queue.entries = append(queue.entries, new(*entry))
+	queue.entries.pushItem(*entry)
 	return nil
 }
 
@@ -118,7 +118,7 @@ func (s *scheduler) isQueueFull(entry *outgoing, now time.Time) bool {
 // scheduleWake sets the timer for the next datagram of entry, which must be the first in order of priority. It requires s.mutex.
 func (s *scheduler) scheduleWake(entry *outgoing, now time.Time) {
 	batchDelay := min(minWakeInterval, s.shaper.computeDelay(entry.class, entry.getTotalCost()+s.countBytesAhead(ClassBackground), now))
-	delay := max(s.shaper.computeDelay(entry.class, entry.getDatagramCost()+2*pingCost, now), batchDelay) + time.Microsecond
+	delay := max(s.shaper.computeDelay(entry.class, entry.getDatagramCost()+2*probeCost, now), batchDelay) + time.Microsecond
 	if s.timer == nil {
 		s.timer = time.AfterFunc(delay, s.drainQueues)
 	} else {
@@ -131,8 +131,8 @@ func (s *scheduler) drainQueues() {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for index := range s.queues {
-		for queue := &s.queues[index]; len(queue.entries) > 0; popFirst(&queue.entries) {
-			entry := queue.entries[0]
+		for queue := &s.queues[index]; !queue.entries.isEmpty(); queue.entries.popItem() {
+			entry := queue.entries.getFirst()
 			queue.addCost(entry, -1)
 			if !entry.isStarted && now.Sub(entry.queuedAt) > maxQueueDelay {
 				s.counters.overloads.Add(1)
@@ -146,47 +146,37 @@ func (s *scheduler) drainQueues() {
 	}
 }
 
-// writeAllowed writes as many datagrams of entry as the shaper allows, between any pings that are due. It requires s.mutex.
+// writeAllowed writes as many datagrams of entry as the shaper allows, between any probes that are due. It requires s.mutex.
 func (s *scheduler) writeAllowed(entry *outgoing, now time.Time) error {
 	budgetSize, pacerSize := s.shaper.getAllowances(entry.class, now)
 	if pacerSize < float64(entry.getTotalCost()) && pacerSize < budgetSize {
 		s.uplink.isLimiting = true
 	}
-	count := min(entry.countDatagrams(), int(min(budgetSize-2*pingCost, pacerSize))/entry.getDatagramCost())
+	count := min(entry.countDatagrams(), int(min(budgetSize-2*probeCost, pacerSize))/entry.getDatagramCost())
 	if count <= 0 {
 		return nil
 	}
 	size := count * entry.getDatagramCost()
 	entry.isStarted = true
 	s.loss.recordSent(entry, size)
-	s.pinger.addCandidate(entry)
-	s.measureBaseRoundTrips(size, now)
+	s.prober.addCandidate(entry)
+	for _, reference := range s.prober.renewReferences(size, now) {
+		s.writeProbe(reference, now)
+		// A base round trip that includes the endpoint's own backlog can hide a full queue. Later probes lower it.
+		s.shaper.pauseUntil(now.Add(s.uplink.estimateBacklogDelay(now)))
+	}
 	err := s.writeDatagrams(entry, count, now)
-	if reference := s.pinger.recordSent(size, s.uplink.getPingSpacing(), now); reference != nil {
-		s.writePing(reference, now)
+	if reference := s.prober.recordSent(size, s.uplink.getProbeSpacing(), now); reference != nil {
+		s.writeProbe(reference, now)
 	}
 	return err
 }
 
-// measureBaseRoundTrips pings all references if they are new, and again after a pause has emptied the queue. A base
-// round trip that includes the endpoint's own backlog can hide a full queue. It requires s.mutex.
-func (s *scheduler) measureBaseRoundTrips(nextSize int, now time.Time) {
-	references := s.pinger.renewReferences(nextSize, now)
-	if s.shaper.finishPause(now) {
-		references = s.pinger.references
-	} else if delay := s.uplink.estimateBacklogDelay(now); len(references) > 0 && delay > 0 {
-		s.shaper.pauseUntil(now.Add(delay))
-	}
-	for _, reference := range references {
-		s.writePing(reference, now)
-	}
-}
-
-// writePing requires s.mutex.
-func (s *scheduler) writePing(to *reference, now time.Time) {
-	header := envelope{callID: s.pinger.startPing(to, now)}
-	ping := outgoing{transmission: makeControlTransmission(header, kindPing, nil), to: to.route, queuedAt: now}
-	_ = s.writeDatagrams(&ping, 1, now) // A reference that does not answer is replaced.
+// writeProbe requires s.mutex.
+func (s *scheduler) writeProbe(to *reference, now time.Time) {
+	header := envelope{callID: s.prober.startProbe(to, now)}
+	probe := outgoing{transmission: makeControlTransmission(header, kindProbe, nil), to: to.route, queuedAt: now}
+	_ = s.writeDatagrams(&probe, 1, now) // A reference that does not answer is replaced.
 }
 
 // writeDatagrams requires s.mutex, which also makes goroutines wait before they borrow a scratch buffer.
@@ -200,12 +190,12 @@ func (s *scheduler) writeDatagrams(entry *outgoing, count int, now time.Time) er
 	return s.conn.WriteBatch(datagrams, datagramSize, entry.to)
 }
 
-// handleEcho adjusts the pacer to the queueing delay that a ping met.
+// handleEcho adjusts the pacer to the queueing delay that a probe met.
 func (s *scheduler) handleEcho(echo *packet, arrivedAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	holdTime := time.Duration(echo.timestamp) * time.Microsecond
-	if sample, ok := s.pinger.finishPing(echo.callID, arrivedAt.Add(-holdTime)); ok {
+	if sample, ok := s.prober.finishProbe(echo.callID, arrivedAt.Add(-holdTime)); ok {
 		now := time.Now()
 		sample.discountStalls(holdTime + now.Sub(arrivedAt))
 		if s.uplink.addSample(sample, now) {
@@ -213,6 +203,13 @@ func (s *scheduler) handleEcho(echo *packet, arrivedAt time.Time) {
 		}
 		setPacingRate(s.shaper.pacer, s.uplink.rate, now)
 	}
+}
+
+// recordDemand notes that an allowance, which shrinks with the rate of the uplink, has refused something.
+func (s *scheduler) recordDemand() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.uplink.isLimiting = s.uplink.isLimiting || s.uplink.rate < initialLinkRate
 }
 
 // recordLoss notes that the client at address missed much of a response.

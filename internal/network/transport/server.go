@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"net/netip"
 	"sync"
@@ -15,38 +14,36 @@ const (
 	maxRequestMemory = 128 << 20
 	// handlerMemory estimates the stack of a handler. A binding request needs only exchangeMemory, because its handler does not wait.
 	handlerMemory, exchangeMemory = 16 << 10, 1 << 10
+	// maxWriteBacklog bounds the CPU time of the waiting requests of ClassControl, per handler. A few hosts
+	// then cannot make the writes of others wait until they are shed.
+	maxWriteBacklog = 500 * time.Millisecond
 )
 
 // datagramServer connects exchange state machines to the socket and to the handler.
 type datagramServer struct {
 	endpoint   *Endpoint
 	dispatcher dispatcher
-	memory     *limit.Semaphore[account]
+	// memory is in bytes, and writeBacklog in microseconds.
+	memory, writeBacklog *limit.Semaphore[account]
 
-	mutex                  sync.Mutex // Also guards each exchange.
-	validated, unvalidated *exchangeTable
-	// idleTimer replaces the tables after exchangeRetention without a use, because a map never shrinks.
-	idleTimer *time.Timer
+	mutex             sync.Mutex // Also guards each exchange.
+	exchanges         exchangeTable
+	isExpiryScheduled bool
 }
 
 func newDatagramServer(endpoint *Endpoint) *datagramServer {
-	s := &datagramServer{endpoint: endpoint, dispatcher: dispatcher{endpoint: endpoint}, memory: limit.NewSemaphore[account](maxRequestMemory)}
-	s.resetTables()
-	s.idleTimer = time.AfterFunc(exchangeRetention, s.resetTables)
-	s.idleTimer.Stop()
+	s := &datagramServer{endpoint: endpoint, memory: limit.NewSemaphore[account](maxRequestMemory), exchanges: newExchangeTable()}
+	s.writeBacklog = limit.NewSemaphore[account](endpoint.config.HandlerCount * int(maxWriteBacklog.Microseconds()))
+	s.dispatcher = dispatcher{serveExchange: s.serveExchange, goroutines: &endpoint.goroutines, maxActiveCount: endpoint.config.HandlerCount}
 	return s
 }
 
 // handlePacket consumes a client's packet. Only the endpoint's read loop calls it.
 func (s *datagramServer) handlePacket(p *packet, datagramSize int, from Route, arrivedAt time.Time) {
-	if p.isLookup && s.endpoint.admission.dropsLookup(p.callID) { // admitExchange drops those without the flag.
-		return
-	}
 	now := s.endpoint.getUptime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	x := s.findExchange(exchangeKey{from.Remote, p.callID}, now)
-	isKnown := x != nil
+	x, isKnown := s.exchanges.findExchange(from.Remote, p.callID)
 	wasValidated := isKnown && x.isValidated
 	isValidated := wasValidated || s.endpoint.key.isValidToken(p.token, from.Remote.Addr(), now)
 	if !isKnown {
@@ -100,7 +97,8 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	if x.latest.isLookup && profile.Class <= ClassReplication { // A seeker hedges, or uses a method of replicas.
 		profile.Class = min(profile.Class, ClassLookup)
 	}
-	if profile.Class <= ClassLookup && s.endpoint.admission.dropsLookup(x.callID) {
+	if profile.Class <= ClassLookup && s.endpoint.admission.waits.getFilter().dropsCall(x.callID) {
+		s.endpoint.counters.overloads.Add(1)
 		x.state = stateSilent
 		x.request = nil
 		return
@@ -112,15 +110,35 @@ func (s *datagramServer) admitExchange(x *exchange, arrivedAt time.Time) {
 	case errors.Is(err, errNeedsToken):
 	case err != nil:
 		x.rejectRequest(err)
-	case s.memory.TryAcquire(x.context.payer, estimateMemory(x)):
+	case s.reserveResources(x, &profile):
 		x.state = stateRunning
-		s.dispatcher.addExchange(x, profile.IsShort)
+		s.dispatcher.addExchange(x)
 	case !x.isValidated:
 	case s.memory.GetHeldAmount(x.context.payer) > 0 && !x.context.isBinding:
 		x.rejectRequest(s.endpoint.admission.refuseRequest(0))
 	default:
 		x.rejectRequest(s.endpoint.admission.shedRequest(&x.context, profile.Class))
 	}
+}
+
+// reserveResources reports whether x fits its payer's share of the memory and of the backlog.
+func (s *datagramServer) reserveResources(x *exchange, profile *RequestProfile) bool {
+	if !s.memory.TryAcquire(x.context.payer, estimateMemory(x)) {
+		return false
+	}
+	if profile.Class == ClassControl {
+		x.backlogCost = int(profile.Cost.Microseconds())
+	}
+	switch {
+	case x.backlogCost == 0 || s.writeBacklog.TryAcquire(x.context.payer, x.backlogCost):
+	case x.context.isBinding && x.isValidated && s.writeBacklog.GetHeldAmount(x.context.payer) > 0:
+		x.backlogCost = 0
+		x.context.isExcess = true
+	default:
+		s.memory.Release(x.context.payer, estimateMemory(x))
+		return false
+	}
+	return true
 }
 
 // estimateMemory returns the bytes that x needs until its handler returns.
@@ -141,11 +159,12 @@ func (s *datagramServer) admitResponse(x *exchange) {
 
 // serveExchange runs the handler, unless the capacity has gone while x waited.
 func (s *datagramServer) serveExchange(x *exchange) {
+	s.writeBacklog.Release(x.context.payer, x.backlogCost)
 	var response []byte
 	admission := s.endpoint.admission
 	err := admission.assignClass(&x.context, x.context.class)
 	if err == nil {
-		admission.waits.addSample(time.Since(x.context.arrivedAt), x.context.class, time.Now())
+		admission.recordWait(&x.context, x.context.class, time.Now())
 		response = s.endpoint.config.Handler(&x.context, x.route.Remote, x.request)
 	}
 	s.memory.Release(x.context.payer, estimateMemory(x))
@@ -185,7 +204,7 @@ func (s *datagramServer) sendReply(x *exchange) {
 		return
 	}
 	if reply.kind != kindResponse {
-		if !endpoint.admission.sendNotice(reply, ClassControl, x.route, x.isValidated) && x.state == stateDeferred && x.context.isBinding {
+		if !endpoint.admission.sendNotice(reply, x.route, x.isValidated) && x.state == stateDeferred && x.context.isBinding {
 			endpoint.counters.shedWrites.Add(1) // Without a token, its sender cannot get it admitted.
 		}
 		return
@@ -201,17 +220,15 @@ func (s *datagramServer) sendReply(x *exchange) {
 		s.sendReply(x)
 		return
 	}
-	if !x.isValidated || !x.context.isEgressWaived.Load() {
-		endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), x.responseClass, size)
-	}
+	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), x.responseClass, size)
 }
 
 // takeResponse removes and returns the response that a client was told to fetch over QUIC, or nil.
 func (s *datagramServer) takeResponse(from netip.AddrPort, callID uint64) ([]byte, Class) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	x := s.findExchange(exchangeKey{from, callID}, s.endpoint.getUptime())
-	if x == nil || x.state != stateAnswered {
+	x, found := s.exchanges.findExchange(from, callID)
+	if !found || x.state != stateAnswered {
 		return nil, 0
 	}
 	response := x.response
@@ -221,27 +238,22 @@ func (s *datagramServer) takeResponse(from netip.AddrPort, callID uint64) ([]byt
 	return response, x.responseClass
 }
 
-// findExchange returns nil if there is none. It requires s.mutex.
-func (s *datagramServer) findExchange(key exchangeKey, now time.Duration) *exchange {
-	x := cmp.Or(s.validated.findExchange(key, now), s.unvalidated.findExchange(key, now))
-	if x != nil {
-		s.idleTimer.Reset(exchangeRetention)
-	}
-	return x
-}
-
 // storeExchange requires s.mutex.
 func (s *datagramServer) storeExchange(x *exchange) {
-	table := s.unvalidated
-	if x.hadToken {
-		table = s.validated
+	s.exchanges.storeExchange(x)
+	if !s.isExpiryScheduled {
+		s.isExpiryScheduled = true
+		time.AfterFunc(exchangeRetention, s.expireExchanges)
 	}
-	table.storeExchange(x, s.endpoint.getUptime())
-	s.idleTimer.Reset(exchangeRetention)
 }
 
-func (s *datagramServer) resetTables() {
+// expireExchanges reschedules itself only while exchanges remain, so an idle endpoint has no timer.
+func (s *datagramServer) expireExchanges() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.validated, s.unvalidated = newExchangeTable(validatedTableSize), newExchangeTable(unvalidatedTableSize)
+	s.exchanges.expireUnused()
+	s.isExpiryScheduled = !s.exchanges.isEmpty()
+	if s.isExpiryScheduled {
+		time.AfterFunc(exchangeRetention, s.expireExchanges)
+	}
 }

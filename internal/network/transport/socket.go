@@ -35,6 +35,8 @@ type BatchConn interface {
 	// ReadBatch blocks until datagrams arrive and passes each to deliver. Only one goroutine may
 	// call ReadBatch, and none may call ReadFrom afterwards.
 	ReadBatch(deliver DatagramHandler) error
+	// SetLookupFilter permits the socket to discard the datagrams that filter drops, which saves reading them.
+	SetLookupFilter(filter LookupFilter)
 }
 
 // ListenUDP opens a UDP socket on address. Port 0 selects a free port.
@@ -98,6 +100,8 @@ func (c *portableConn) ReadBatch(deliver DatagramHandler) error {
 	}
 	return err
 }
+
+func (*portableConn) SetLookupFilter(LookupFilter) {}
 
 // scratchBuffer holds one encoded transmission or one received batch.
 type scratchBuffer struct {

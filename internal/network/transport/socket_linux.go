@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,29 +24,22 @@ type offloadConn struct {
 	*net.UDPConn
 	rawConn        syscall.RawConn
 	gsoUnsupported atomic.Bool
+	hasFiltered    atomic.Bool
 	overflows      overflowMonitor
-
-	sendMutex    sync.Mutex
-	sendCallback func(descriptor uintptr) // Sends c.unsent. It is allocated once.
-	unsent       unsentMessage
 
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
 	isGROEnabled    bool
+	bufferSize      int
 	control         [maxControlSize]byte
 	batch           receivedBatch
-}
-
-type unsentMessage struct {
-	data, control []byte
-	to            socketAddress
-	errno         unix.Errno
 }
 
 type receivedBatch struct {
 	buffer            *scratchBuffer
 	size, controlSize int
 	from              socketAddress
+	hasBufferSpace    bool
 	errno             unix.Errno
 }
 
@@ -63,9 +55,6 @@ func newOffloadConn(conn *net.UDPConn) BatchConn {
 	}
 	c := &offloadConn{UDPConn: conn, rawConn: rawConn}
 	c.receiveCallback = c.receiveBatch
-	c.sendCallback = func(descriptor uintptr) {
-		_, _, c.unsent.errno = transferMessage(unix.SYS_SENDMSG, descriptor, &c.unsent.to, c.unsent.data, c.unsent.control)
-	}
 	return c
 }
 
@@ -99,14 +88,12 @@ func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Rout
 }
 
 func (c *offloadConn) sendMessage(data, control []byte, to netip.AddrPort) error {
-	c.sendMutex.Lock()
-	c.unsent = unsentMessage{data, control, encodeSocketAddress(to), unix.EAGAIN}
+	errno := unix.EAGAIN
 	if to.Addr().Zone() == "" {
-		_ = c.rawConn.Control(c.sendCallback) // A failure leaves EAGAIN.
+		_ = c.rawConn.Control(func(descriptor uintptr) {
+			_, _, errno = transferMessage(unix.SYS_SENDMSG, descriptor, new(encodeSocketAddress(to)), data, control)
+		})
 	}
-	errno := c.unsent.errno
-	c.unsent = unsentMessage{}
-	c.sendMutex.Unlock()
 	if errno == 0 {
 		return nil
 	}
@@ -128,7 +115,7 @@ func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
 	now := time.Now()
 	metadata := batchMetadata{datagramSize: batch.size, arrivedAt: now}
 	metadata.decodeControl(c.control[:batch.controlSize])
-	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount})
+	c.overflows.observeRead(socketRead{metadata.arrivedAt, now, metadata.dropCount, batch.hasBufferSpace})
 	from := Route{Remote: decodeSocketAddress(&batch.from), Local: metadata.localAddress}
 	for datagram := range slices.Chunk(batch.buffer.bytes[:batch.size], max(1, metadata.datagramSize)) {
 		deliver(datagram, from, metadata.arrivedAt)
@@ -149,6 +136,7 @@ func (c *offloadConn) receiveBatch(descriptor uintptr) bool {
 		scratchBuffers.Put(batch.buffer)
 		return false
 	}
+	batch.hasBufferSpace = c.hasBufferSpace(int(descriptor))
 	c.batch = batch
 	return true
 }

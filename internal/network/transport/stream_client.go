@@ -21,7 +21,7 @@ func (e *Endpoint) callOverStream(ctx context.Context, to netip.AddrPort, reques
 	if err != nil {
 		return nil, err
 	}
-	stack.conn.setClass(to, getCallSettings(ctx).class)
+	stack.conn.setClass(to, getCallProfile(ctx).class)
 	streamContext, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
 	response, wasStale, err := e.attemptStreamCall(streamContext, to, request)
@@ -101,10 +101,10 @@ func readStreamResponse(ctx context.Context, stream io.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if onProgress := getCallSettings(ctx).OnProgress; onProgress != nil {
+	if onProgress := getCallOptions(ctx).OnProgress; onProgress != nil {
 		stream = io.TeeReader(stream, &progressWriter{onProgress, len(response.body), bodySize})
 	}
-	return readStreamBody(stream, response.body, bodySize, getCallSettings(ctx).maxResponseSize, func(int) bool { return true })
+	return readStreamBody(stream, response.body, bodySize, getCallProfile(ctx).maxResponseSize, func(int) bool { return true })
 }
 
 // progressWriter reports the number of bytes written to it.

@@ -1,8 +1,8 @@
 package transport
 
 import (
-	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -32,18 +32,21 @@ const (
 	minPassShare = 1.0 / 256
 )
 
-// waitController sets the share of lookups that a server handles at all, so that requests wait about
+// waitController sets the share of lookups that a server reads at all, so that requests wait about
 // filteredWait for the CPU. It uses the mean wait and not the least, as CoDel would, because under a
 // CPU quota some requests never wait. It is safe for concurrent use.
 type waitController struct {
+	conn BatchConn
+
 	mutex                      sync.Mutex
 	meanWait                   time.Duration
 	sampledAt, overloadedUntil time.Time
 
 	// timer is nil unless the filter is being adjusted.
 	timer     *time.Timer
-	seed      maphash.Seed
-	dropShare float64
+	secret    uint32
+	passShare float64
+	filter    LookupFilter
 	// totalWait is the sum of sampleCount waits since the last adjustment, lookupCount of which had passed the filter.
 	totalWait                time.Duration
 	sampleCount, lookupCount int
@@ -52,7 +55,7 @@ type waitController struct {
 // addSample records the whole wait of a request, from its arrival until it was started or shed.
 func (c *waitController) addSample(wait time.Duration, class Class, now time.Time) {
 	if class > ClassRecords && wait <= targetWait {
-		return // Classes above ClassRecords are dispatched first, so this wait does not measure the lookup queue.
+		return // It has overtaken the lookups.
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,10 +66,7 @@ func (c *waitController) addSample(wait time.Duration, class Class, now time.Tim
 	c.meanWait += (min(wait, maxWaitSample) - c.meanWait) / meanWaitSampleCount
 	if c.meanWait > targetWait {
 		c.overloadedUntil = now.Add(overloadHoldTime)
-		if c.timer == nil {
-			c.seed = maphash.MakeSeed()
-			c.timer = time.AfterFunc(filterInterval, c.adjustFilter)
-		}
+		c.startFiltering()
 	}
 	if c.timer != nil {
 		c.totalWait += wait
@@ -77,7 +77,16 @@ func (c *waitController) addSample(wait time.Duration, class Class, now time.Tim
 	}
 }
 
-// computeFactor returns the change of the passing share that the last interval calls for. It requires c.mutex.
+// startFiltering requires c.mutex.
+func (c *waitController) startFiltering() {
+	if c.timer == nil {
+		c.secret = rand.Uint32()
+		c.passShare = 1
+		c.timer = time.AfterFunc(filterInterval, c.adjustFilter)
+	}
+}
+
+// computeFactor returns the change of passShare that the last interval calls for. It requires c.mutex.
 func (c *waitController) computeFactor() float64 {
 	if c.sampleCount == 0 {
 		return 1 / minDecreaseFactor
@@ -93,26 +102,31 @@ func (c *waitController) computeFactor() float64 {
 func (c *waitController) adjustFilter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.dropShare = 1 - min(max(c.computeFactor()*math.Pow(1-c.dropShare, filterDecay), minPassShare), 1)
-	c.totalWait, c.sampleCount, c.lookupCount = 0, 0, 0
-	if c.dropShare > 0 {
+	c.passShare = min(max(c.computeFactor()*math.Pow(c.passShare, filterDecay), minPassShare), 1)
+	c.totalWait = 0
+	c.sampleCount = 0
+	c.lookupCount = 0
+	if filter := newLookupFilter(c.secret, c.passShare); filter != c.filter {
+		c.filter = filter
+		c.conn.SetLookupFilter(filter)
+	}
+	if c.passShare < 1 {
 		c.timer.Reset(filterInterval)
 	} else {
 		c.timer = nil
 	}
 }
 
-// dropsLookup reports whether the filter drops the call with callID. Its retransmissions share the outcome.
-func (c *waitController) dropsLookup(callID uint64) bool {
+func (c *waitController) getFilter() LookupFilter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.dropShare > 0 && float64(maphash.Comparable(c.seed, callID)) < c.dropShare*math.MaxUint64
+	return c.filter
 }
 
 func (c *waitController) isOverloaded(now time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return now.Before(c.overloadedUntil) || c.dropShare > 0
+	return now.Before(c.overloadedUntil) || c.filter != LookupFilter{}
 }
 
 // getMaxWait returns the wait beyond which a request of class is shed. The short waits of an overload keep

@@ -12,11 +12,11 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 )
 
-func TestCallersShareChecks(t *testing.T) {
+func TestCallersShareProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		checkCount := 0
+		probeCount := 0
 		monitor := NewMonitor(func(context.Context) error {
-			checkCount++
+			probeCount++
 			return nil
 		})
 		var callers sync.WaitGroup
@@ -32,8 +32,8 @@ func TestCallersShareChecks(t *testing.T) {
 		callers.Wait()
 		time.Sleep(time.Hour)
 		monitor.Close()
-		if expected := int(time.Minute / CheckInterval); checkCount != expected {
-			t.Errorf("checkCount=%d after a minute with callers and an hour without, expected %d", checkCount, expected)
+		if expected := int(time.Minute / ProbeInterval); probeCount != expected {
+			t.Errorf("probeCount=%d after a minute with callers and an hour without, expected %d", probeCount, expected)
 		}
 	})
 }
@@ -42,7 +42,7 @@ func TestOldSuccessIsNotReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var failure error
 		monitor := NewMonitor(func(context.Context) error {
-			time.Sleep(checkTimeout)
+			time.Sleep(probeTimeout)
 			return failure
 		})
 		defer monitor.Close()
@@ -62,7 +62,7 @@ func TestOldSuccessIsNotReported(t *testing.T) {
 	})
 }
 
-func TestChecksShrinkAsTheRosterGrows(t *testing.T) {
+func TestProbesShrinkAsTheRosterGrows(t *testing.T) {
 	for rosterSize, expectedCount := range map[int]int{160: 16, 5_000: 16, 20_000: 4, 200_000: 1} {
 		header := &epoch.Header{RosterSize: rosterSize, Cohorts: slices.Repeat([]epoch.CohortInfo{{Size: 160}}, 16)}
 		if topics := drawTopics(header, false); len(topics) != expectedCount {

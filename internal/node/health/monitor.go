@@ -1,6 +1,6 @@
 // Package health decides whether a peer's lookups work, by making some.
 //
-// A monitor checks only while somebody asks for its verdict, so an unobserved peer sends nothing.
+// A monitor probes only while somebody asks for its verdict, so an unobserved peer sends nothing.
 // See journal/health.md.
 package health
 
@@ -12,45 +12,43 @@ import (
 )
 
 const (
-	// CheckInterval is the shortest time from the end of one check to the start of the next. A peer
-	// that relies on the members' checks reports an outage within 2*CheckInterval + queryTimeout + checkTimeout,
-	// which must stay below 15 s.
-	CheckInterval = 4 * time.Second
+	// ProbeInterval is the shortest time from the end of one probe to the start of the next.
+	ProbeInterval = 5 * time.Second
 	// maxVerdictAge bounds the time for which an outage or a recovery can go unreported.
-	maxVerdictAge = CheckInterval + checkTimeout
-	// refreshTimeout is how long Check waits for a check while the previous verdict is still valid.
+	maxVerdictAge = 2 * ProbeInterval
+	// refreshTimeout is how long Check waits for a probe while the previous verdict is still valid.
 	refreshTimeout = 750 * time.Millisecond
 )
 
-// Monitor shares the outcome of one check among all callers. It is safe for concurrent use.
+// Monitor shares the outcome of one probe among all callers. It is safe for concurrent use.
 type Monitor struct {
-	runCheck func(context.Context) error
+	runProbe func(context.Context) error
 	ctx      context.Context
 	cancel   context.CancelFunc
-	checks   sync.WaitGroup
+	probes   sync.WaitGroup
 
 	mutex     sync.Mutex
 	verdict   error
 	checkedAt time.Time
-	// checkDone is nil unless a check is running.
-	checkDone chan struct{}
+	// probeDone is nil unless a probe is running.
+	probeDone chan struct{}
 }
 
-// NewMonitor returns a monitor whose calls of runCheck never overlap.
-func NewMonitor(runCheck func(context.Context) error) *Monitor {
+// NewMonitor returns a monitor whose calls of runProbe never overlap.
+func NewMonitor(runProbe func(context.Context) error) *Monitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Monitor{runCheck: runCheck, ctx: ctx, cancel: cancel}
+	return &Monitor{runProbe: runProbe, ctx: ctx, cancel: cancel}
 }
 
-// Close cancels the running check and waits for it. Afterwards Check fails.
+// Close cancels the running probe and waits for it. Afterwards Check fails.
 func (m *Monitor) Close() {
 	m.mutex.Lock()
 	m.cancel()
 	m.mutex.Unlock()
-	m.checks.Wait()
+	m.probes.Wait()
 }
 
-// GetFailure returns the error of the latest check, unless it is older than maxVerdictAge.
+// GetFailure returns the error of the latest probe, unless it is older than maxVerdictAge.
 func (m *Monitor) GetFailure() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -60,17 +58,17 @@ func (m *Monitor) GetFailure() error {
 	return m.verdict
 }
 
-// Check returns nil if a check succeeded within maxVerdictAge, and no later one has failed.
-// It starts a check if one is due. If ctx ends before there is a verdict, it returns ctx.Err().
+// Check returns nil if a probe succeeded within maxVerdictAge, and no later one has failed.
+// It starts a probe if one is due. If ctx ends before there is a verdict, it returns ctx.Err().
 func (m *Monitor) Check(ctx context.Context) error {
-	checkDone, verdictAge := m.startDueCheck()
-	if checkDone != nil {
+	probeDone, verdictAge := m.startDueProbe()
+	if probeDone != nil {
 		var timeout <-chan time.Time
 		if verdictAge < maxVerdictAge-refreshTimeout {
 			timeout = time.After(refreshTimeout)
 		}
 		select {
-		case <-checkDone:
+		case <-probeDone:
 		case <-timeout:
 		case <-ctx.Done():
 			return ctx.Err()
@@ -81,23 +79,23 @@ func (m *Monitor) Check(ctx context.Context) error {
 	return cmp.Or(m.ctx.Err(), m.verdict)
 }
 
-// startDueCheck returns a channel that is closed when the running check ends, or nil if none runs.
-func (m *Monitor) startDueCheck() (checkDone <-chan struct{}, verdictAge time.Duration) {
+// startDueProbe returns a channel that is closed when the running probe ends, or nil if none runs.
+func (m *Monitor) startDueProbe() (probeDone <-chan struct{}, verdictAge time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	verdictAge = time.Since(m.checkedAt)
-	if m.checkDone == nil && verdictAge >= CheckInterval && m.ctx.Err() == nil {
-		m.checkDone = make(chan struct{})
-		m.checks.Go(func() { m.finishCheck(m.runCheck(m.ctx)) })
+	if m.probeDone == nil && verdictAge >= ProbeInterval && m.ctx.Err() == nil {
+		m.probeDone = make(chan struct{})
+		m.probes.Go(func() { m.finishProbe(m.runProbe(m.ctx)) })
 	}
-	return m.checkDone, verdictAge
+	return m.probeDone, verdictAge
 }
 
-func (m *Monitor) finishCheck(verdict error) {
+func (m *Monitor) finishProbe(verdict error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.verdict = verdict
 	m.checkedAt = time.Now()
-	close(m.checkDone)
-	m.checkDone = nil
+	close(m.probeDone)
+	m.probeDone = nil
 }

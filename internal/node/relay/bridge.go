@@ -13,14 +13,14 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 )
 
-// BridgeConfig configures a Bridge. All fields are required.
+// BridgeConfig configures a Bridge. Only BootstrapAddresses is optional.
 type BridgeConfig struct {
 	EntryConfig
 	NetworkID record.NetworkID
 	Network   transport.Network
 	// FindCohort returns a cached cohort or nil, and ResolveCohort any current one.
 	FindCohort    func(epoch.CohortID) *epoch.Cohort
-	ResolveCohort func(context.Context) (*epoch.Header, *epoch.Cohort, error)
+	ResolveCohort func(context.Context) (*epoch.Cohort, error)
 }
 
 // Bridge is a transport.Network that calls through dual-stack peers while the host has no route to the

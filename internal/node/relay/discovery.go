@@ -44,24 +44,24 @@ func (b *Bridge) Run(ctx context.Context) {
 func (b *Bridge) discoverRelays(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	_, cohort, err := b.config.ResolveCohort(ctx)
+	cohort, err := b.config.ResolveCohort(ctx)
 	if err != nil {
 		return // the next discovery retries
 	}
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
-	var pings sync.WaitGroup
+	var probes sync.WaitGroup
 	for _, seatIndex := range rand.Perm(len(cohort.Members))[:min(len(cohort.Members), maxMemberRelayCount)] {
-		pings.Go(func() {
-			if address, err := b.pingMember(ctx, &cohort.Members[seatIndex]); err == nil {
+		probes.Go(func() {
+			if address, err := b.probeMember(ctx, &cohort.Members[seatIndex]); err == nil {
 				b.routes.addMemberRelay(*address)
 			}
 		})
 	}
-	pings.Wait()
+	probes.Wait()
 }
 
-// pingMember returns the relay address of member, once a peer has answered there.
-func (b *Bridge) pingMember(ctx context.Context, member *epoch.Member) (*netip.AddrPort, error) {
+// probeMember returns the relay address of member, once a peer has answered there.
+func (b *Bridge) probeMember(ctx context.Context, member *epoch.Member) (*netip.AddrPort, error) {
 	frame, err := b.callMember(ctx, member, rpc.GetRelayAddress.EncodeRequest(b.client, &rpc.Empty{}))
 	if err != nil {
 		return nil, err

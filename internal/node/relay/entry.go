@@ -23,7 +23,7 @@ type EntryConfig struct {
 	HasRoute           func(netip.AddrPort) bool
 	GetAuthorities     func() epoch.AuthoritySet
 	Names              hostname.Resolver
-	ListBootstrapPeers func() []netip.AddrPort
+	BootstrapAddresses []netip.AddrPort
 }
 
 // HasRoute reports whether a socket that is bound to local can send to remote. It sends nothing.
@@ -90,7 +90,7 @@ func (c *entryCache) lookUpEntryPoints(authorities epoch.AuthoritySet) entryPoin
 			points.relays = append(points.relays, address)
 		}
 	}
-	for _, address := range c.config.ListBootstrapPeers() {
+	for _, address := range c.config.BootstrapAddresses {
 		if !hasSameVersion(address, authorities[0].Address) && c.config.HasRoute(address) {
 			points.relays = append(points.relays, address)
 		}

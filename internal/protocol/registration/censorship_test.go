@@ -12,7 +12,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 const (
@@ -24,11 +23,11 @@ const (
 // entryState is a mempool.State with at most one entry.
 type entryState []snapshot.Entry
 
-func (s entryState) Find(record.Record) *snapshot.Entry {
+func (s entryState) Find(record.Record) (snapshot.Entry, bool) {
 	if len(s) == 0 {
-		return nil
+		return snapshot.Entry{}, false
 	}
-	return &s[0]
+	return s[0], true
 }
 
 func (s entryState) Entries() iter.Seq[snapshot.Entry] { return slices.Values(s) }
@@ -63,10 +62,10 @@ func newCensoringCohort(template *harness, liarCount int, linkDelay int64) *cens
 }
 
 func (c *censoringCohort) startMember(seatIndex int, isRestart bool) {
-	c.pools[seatIndex] = mempool.New(mempool.Config{SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount, Config: overdue.Config{
-		Parameters: &c.config.Genesis.Parameters,
-		StartedAt:  c.now, ActivatesAt: startTime, IsRestart: isRestart,
-	}})
+	c.pools[seatIndex] = mempool.New(mempool.Config{
+		Parameters: &c.config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount,
+		StartedAt: c.now, ActivatesAt: startTime, IsRestart: isRestart,
+	})
 }
 
 func (c *censoringCohort) sendMessage(onArrival func()) {
@@ -114,7 +113,7 @@ func (c *censoringCohort) certifyState() (isComplete bool) {
 func (c *censoringCohort) isComplete(state entryState) bool {
 	flagCount := 0
 	for _, pool := range c.pools {
-		if pool.Flag.IsIncomplete(state, c.now) {
+		if pool.IsIncomplete(state, c.now) {
 			flagCount++
 		}
 	}
@@ -302,12 +301,12 @@ func TestRestartJustAfterEscalationKeepsProviderFlagged(t *testing.T) {
 
 // The censor returns the receipt for the first record just before the escalation of its renewal is due.
 func TestLateReceiptDoesNotDelayEscalationOfRenewal(t *testing.T) {
-	for _, queuedLease := range []int64{0, 300_000, 30_000} {
+	for _, hasQueuedRequest := range []bool{false, true} {
 		h := newHarness(t, 4)
 		h.requestContent(record.Content{ExpiresAt: 30_000})
 		h.silentCount = 4
-		if queuedLease > 0 {
-			h.requestContent(record.Content{ExpiresAt: queuedLease})
+		if hasQueuedRequest {
+			h.requestContent(record.Content{ExpiresAt: 300_000})
 		}
 		escalatesAt := startTime + h.getSchedule(h.signed[0]).GetEscalationAge()
 		h.runUntil(escalatesAt - 250)
@@ -316,7 +315,7 @@ func TestLateReceiptDoesNotDelayEscalationOfRenewal(t *testing.T) {
 		}
 		h.runUntil(escalatesAt)
 		if renewal := cmp.Or(h.renewal, h.requested); len(renewal.escalations) == 0 || !renewal.entry.Record.HasSameContent(h.signed[0]) {
-			t.Errorf("queuedLease=%d: no renewal is being escalated", queuedLease)
+			t.Errorf("hasQueuedRequest=%t: no renewal is being escalated", hasQueuedRequest)
 		}
 	}
 }
@@ -337,21 +336,5 @@ func TestRepeatedPassDoesNotDelayNextRecord(t *testing.T) {
 		if len(calledSeats) < cohortSize-h.silentCount {
 			t.Errorf("the record of %d ms reached %d members in five round trips", signed.IssuedAt()-startTime, len(calledSeats))
 		}
-	}
-}
-
-func TestProviderAsksMembersForReceiptIfCoordinatorsAreSilent(t *testing.T) {
-	c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
-	c.requestLease(300_000)
-	c.runFor(overdue.EscalationDelay + 1_000)
-	callCount := 0
-	c.runWithDelivery(10_000, func(call Call) {
-		if call.seatIndex >= epoch.CoordinatorCount && !call.Request.IsEscalated {
-			callCount++
-		}
-		c.deliverCall(call)
-	})
-	if callCount != 2 {
-		t.Errorf("callCount=%d, expected one for each of 2 retries", callCount)
 	}
 }

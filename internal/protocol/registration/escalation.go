@@ -1,23 +1,22 @@
 package registration
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
-	"example.com/cohortnet/internal/backoff"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 const (
 	// pacingInterval is the time, in ms, after which an escalation that exhausted the uplink continues.
 	pacingInterval = 50
-	// Each pass starts with sampleSize calls, and makes callsPerAck more for each
+	// Each pass starts with mempool.ProbeCount calls, and makes callsPerAck more for each
 	// acknowledgement. It reaches 160 members in three round trips, and costs little in an outage.
-	sampleSize, callsPerAck = 12, 3
-	// A replaced cohort can certify only while a third of it is uninformed. The sample and maxReplacedAckCount
+	callsPerAck = 3
+	// A replaced cohort can certify only while a third of it is uninformed. The probes and maxReplacedAckCount
 	// further calls miss that third with a probability below one in a million.
 	maxReplacedAckCount = 24
 	// firstPassRetransmissionDelay, in ms, exceeds the time after which a busy member sheds a request.
@@ -39,17 +38,10 @@ type escalation struct {
 	// passCount includes the passes of earlier records. The current one began at passStartedAt.
 	passCount     int
 	passStartedAt int64
-	backoff       backoff.Exponential[int64]
+	backoff       request.Backoff
 	retryAt       int64
 	// acceptedAt is the latest time at which the cohort was not active yet, or more than f members held the record.
 	acceptedAt int64
-	// refusalExcess is the number of refusals minus that of acknowledgements since passStartedAt.
-	refusalExcess int
-	// wasWaived is set once a waiver has suspended the escalation. Only its signers then start their timers
-	// in time, and neither a sample nor a quorum need include all of them.
-	wasWaived bool
-	// pollsAt is the earliest time of the next call for a later waiver.
-	pollsAt int64
 }
 
 func (r *Registration) escalateWrite(now int64, w *write, targets []*owner, out *Output) {
@@ -64,13 +56,7 @@ func (r *Registration) escalateWrite(now int64, w *write, targets []*owner, out 
 			index = len(previous)
 			previous = append(previous, r.newEscalation(now, target))
 		}
-		w.escalatedAt = cmp.Or(w.escalatedAt, min(now, r.getEscalationTime(w)))
-		if resumesAt := r.findWaiverExpiry(now, w, target); now < resumesAt {
-			previous[index].suspendPasses(w.entry)
-			r.pollWaiver(now, w, previous[index], resumesAt, out)
-		} else {
-			r.advanceEscalation(now, w, previous[index], out)
-		}
+		r.advanceEscalation(now, w, previous[index], out)
 		w.escalations = append(w.escalations, previous[index])
 	}
 }
@@ -78,14 +64,9 @@ func (r *Registration) escalateWrite(now int64, w *write, targets []*owner, out 
 func (r *Registration) newEscalation(now int64, target *owner) *escalation {
 	return &escalation{
 		destination: destination{owner: target},
-		backoff:     backoff.Exponential[int64]{Initial: 2_000, Max: 4_000, Random: r.random},
+		backoff:     request.Backoff{Initial: 2 * time.Second, Max: 4 * time.Second, Random: r.random},
 		acceptedAt:  max(now, target.header.FindCohortInfo(target.id).ActivatesAt),
 	}
-}
-
-// suspendPasses makes the next advanceEscalation start a first pass with entry.
-func (e *escalation) suspendPasses(entry snapshot.Entry) {
-	*e = escalation{destination: destination{e.owner, entry}, backoff: e.backoff, acceptedAt: e.acceptedAt, pollsAt: e.pollsAt, needsRestart: true, wasWaived: true}
 }
 
 func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out *Output) {
@@ -97,7 +78,7 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	// members have acknowledged, it only finishes its allowed calls: those members can have restarted since.
 	isRunning := !isAccepted || min(e.allowedCount, e.unsentCount) > 0
 	e.needsRestart = e.updateEntry(w.entry) || e.needsRestart
-	if restartsAt := e.passStartedAt + overdue.MaxPassDuration; e.needsRestart && isRunning && now < min(restartsAt, e.getRetryTime()) {
+	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && isRunning && now < min(restartsAt, e.getRetryTime()) {
 		out.addDeadline(restartsAt)
 	} else if e.needsRestart {
 		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)), isAccepted)
@@ -107,12 +88,12 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	}
 	if now >= e.getRetryTime() {
 		e.startPass(now)
-		if e.passCount == 1 && r.isRenewal(w) && !r.getSchedule(w.entry.Record).HasSampleAllowance() {
+		if e.passCount == 1 && r.isRenewal(w) && !r.getSchedule(w.entry.Record).HasProbeAllowance() {
 			e.allowedCount = e.unsentCount
 		}
 	}
 	escalated := message.SubmitRequest{IsEscalated: true}
-	if e.countAcks() == 0 && e.allowedCount <= sampleSize {
+	if e.countAcks() == 0 && e.allowedCount <= mempool.ProbeCount {
 		escalated.ReceiptSince = r.getReceiptThreshold(now, w)
 	}
 	retransmissionDelay := int64(CallTimeout) // The next pass repeats a lost call.
@@ -143,37 +124,28 @@ func (e *escalation) restartPasses(now int64, seatIndexes []int, isAccepted bool
 
 func (e *escalation) startPass(now int64) {
 	e.passCount++
-	e.refusalExcess = 0
 	e.passStartedAt = now
 	e.unsentCount = len(e.unacknowledged)
-	e.allowedCount = sampleSize
-	if e.wasWaived {
-		e.allowedCount = e.unsentCount
-	}
-	e.retryAt = now + e.backoff.NextDelay()
+	e.allowedCount = mempool.ProbeCount
+	e.retryAt = now + e.backoff.NextDelay().Milliseconds()
 }
 
-// getRetryTime returns when the next pass starts. If the members refuse, or have accepted nothing for as long as
-// a stall, either the provider is disconnected, or their loss intervals allow for overdue.MaxPassInterval.
+// getRetryTime returns when the next pass starts. If the cohort has accepted nothing for as long as a stall,
+// either the provider is disconnected, or the members will flag for longer than mempool.MaxProbeInterval.
 func (e *escalation) getRetryTime() int64 {
 	if e.hasQuorum() {
 		return Never
 	}
 	// If the last pass was accepted but its acknowledgements were lost, a new short lease cannot wait for that long.
 	isUrgent := e.ackedSince > e.passStartedAt && e.entry.Record.Lease() < minDeferrableLease
-	if (e.isStalled() || e.isRefused()) && !isUrgent {
-		return max(e.retryAt, e.passStartedAt+overdue.MaxPassInterval)
+	if e.isStalled() && !isUrgent {
+		return max(e.retryAt, e.passStartedAt+mempool.MaxProbeInterval)
 	}
 	return e.retryAt
 }
 
-// isRefused ignores the refusals of a new cohort. They can be lies, and the seats that start then expect an earlier pass.
-func (e *escalation) isRefused() bool {
-	return e.refusalExcess > 0 && e.passStartedAt >= e.owner.header.FindCohortInfo(e.owner.id).ActivatesAt+overdue.MinStallDuration
-}
-
 func (e *escalation) isStalled() bool {
-	return e.passStartedAt >= e.acceptedAt+overdue.MinStallDuration
+	return e.passStartedAt >= e.acceptedAt+mempool.MinStallDuration
 }
 
 func (e *escalation) countAcks() int {
@@ -187,20 +159,14 @@ func (e *escalation) isAccepted() bool {
 	return e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members))
 }
 
-// isHeld reports whether members account for the write, by their timers or by a waiver.
-func (e *escalation) isHeld() bool { return e.wasWaived || e.isAccepted() }
-
-// hasQuorum reports whether the other members need no call.
-func (e *escalation) hasQuorum() bool {
-	return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() && (!e.wasWaived || len(e.unacknowledged) == 0)
-}
+func (e *escalation) hasQuorum() bool { return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() }
 
 // takeRecipients returns the seats that the pass and uplink allow to be called at now.
 func (e *escalation) takeRecipients(now int64, uplink *Uplink, isUrgent bool, out *Output) (seatIndexes []int) {
 	length := len(e.entry.Record.Bytes()) + len(e.entry.Ticket)
 	for e.unsentCount > 0 && e.allowedCount > 0 {
 		if !uplink.allowCall(now, length, isUrgent) {
-			e.retryAt = max(e.retryAt, now+e.backoff.Initial)
+			e.retryAt = max(e.retryAt, now+e.backoff.Initial.Milliseconds())
 			out.addDeadline(now + pacingInterval)
 			break
 		}
@@ -219,7 +185,6 @@ func (e *escalation) recordAck(seatIndex int, isReplaced bool) {
 		return
 	}
 	e.unacknowledged = slices.Delete(e.unacknowledged, index, index+1)
-	e.refusalExcess--
 	if index < e.unsentCount {
 		e.unsentCount--
 	}

@@ -10,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 func requireNoneAfterExpiry(t *testing.T, name string, completeTimestamps []int64, stored record.Record) {
@@ -92,9 +91,9 @@ func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
 			predecessors := c.pools
 			c.pools = map[int]*mempool.Pool{}
 			for seatIndex := range predecessors {
-				c.pools[seatIndex] = mempool.New(mempool.Config{SeatIndex: seatIndex, CoordinatorCount: 12, Config: overdue.Config{
-					Parameters: &c.config.Genesis.Parameters, StartedAt: c.now, ActivatesAt: activatesAt,
-				}})
+				c.pools[seatIndex] = mempool.New(mempool.Config{
+					Parameters: &c.config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: 12, StartedAt: c.now, ActivatesAt: activatesAt,
+				})
 			}
 			deliverCall := func(call Call) {
 				pool, response := c.pools[call.seatIndex], &message.SubmitResponse{}
@@ -130,8 +129,8 @@ func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
 				}
 				if c.now == activatesAt+slotDuration {
 					for _, pool := range c.pools {
-						pool.Flag.InheritOverdueWrites()
-						pool.Flag.InheritIncomplete()
+						pool.InheritOverdueWrites()
+						pool.InheritIncomplete()
 					}
 				}
 				if c.now >= activatesAt && c.now%slotDuration == 0 && c.certifyState() && c.now > activatesAt {

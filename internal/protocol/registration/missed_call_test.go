@@ -1,12 +1,12 @@
 package registration
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 // pauseMembers keeps every call in the sockets until resumesAt. None is lost, and none times out.
@@ -18,7 +18,7 @@ func (c *censoringCohort) pauseMembers(resumesAt int64) {
 	c.isStalled = false
 	for _, pool := range c.pools {
 		if c.now > pausedAt {
-			pool.Flag.RecordLoss(pausedAt, c.now)
+			pool.ObserveSuspension(pausedAt, c.now)
 		}
 	}
 	for _, call := range queued {
@@ -27,10 +27,10 @@ func (c *censoringCohort) pauseMembers(resumesAt int64) {
 }
 
 func (c *censoringCohort) restartWithWatermark(seatIndex int) {
-	c.pools[seatIndex] = mempool.New(mempool.Config{SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount, Config: overdue.Config{
-		Parameters: &c.config.Genesis.Parameters,
-		StartedAt:  c.now, ActivatesAt: startTime, IsRestart: true, Watermark: c.pools[seatIndex].Flag.ComputeWatermark(c.now),
-	}})
+	c.pools[seatIndex] = mempool.New(mempool.Config{
+		Parameters: &c.config.Genesis.Parameters, SeatIndex: seatIndex, CoordinatorCount: epoch.CoordinatorCount,
+		StartedAt: c.now, ActivatesAt: startTime, IsRestart: true, Watermark: c.pools[seatIndex].ComputeWatermark(c.now),
+	})
 }
 
 func listOwedOffsets(completeTimestamps []int64, requestedAt int64) (offsets []int64) {
@@ -108,5 +108,40 @@ func TestShedCallCountsUntilNextRecord(t *testing.T) {
 		if offsets := listOwedOffsets(append(complete, c.runWithDelivery(70_000, deliverCall)...), requestedAt); len(offsets) > 0 {
 			t.Errorf("doLiarsAcknowledge=%t: complete checkpoints lack the provider at %v", doLiarsAcknowledge, offsets)
 		}
+	}
+}
+
+// Members postpone as seat.writeQueue does. A write is shed between the arrival and the verification of the escalation.
+func TestPostponedEscalationKeepsBackdating(t *testing.T) {
+	for _, isShed := range []bool{false, true} {
+		t.Run(fmt.Sprint("isShed=", isShed), func(t *testing.T) {
+			c := newCensoringCohort(newHarness(t, cohortSize), 32, 50)
+			requestedAt := c.requestLease(300_000).IssuedAt()
+			c.runFor(24_300)
+			restartedAt := c.now
+			for seatIndex := range c.pools {
+				c.restartWithWatermark(seatIndex)
+			}
+			var complete []int64
+			for c.now < requestedAt+100_000 {
+				for _, pool := range c.pools {
+					if isShed && c.now == restartedAt+15_000 {
+						pool.ObserveShedWrite(c.now)
+					}
+					addPostponed(pool, pool.TakePostponed(c.now, false))
+				}
+				complete = append(complete, c.runWithDelivery(tickDuration, func(call Call) {
+					entry, _ := call.Request.Registration.Parse()
+					if pool := c.pools[call.seatIndex]; pool != nil && pool.AdmitEscalation(c.now) == nil && pool.Postpone(c.now, entry) {
+						c.sendMessage(func() { _ = c.HandleResponse(call, &message.SubmitResponse{}, nil) })
+					} else {
+						c.deliverCall(call)
+					}
+				})...)
+			}
+			if offsets := listOwedOffsets(complete, requestedAt); len(offsets) > 0 {
+				t.Errorf("complete checkpoints lack the provider at %v", offsets)
+			}
+		})
 	}
 }

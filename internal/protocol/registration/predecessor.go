@@ -82,16 +82,14 @@ func (r *Registration) tracePredecessors(now int64) {
 }
 
 // recordInformedSeat forgets the recipient's cohort once a quorum of it knows that it was replaced.
-// seal, which can be nil, proves that at once.
-func (h *ownerHistory) recordInformedSeat(call Call, seal *snapshot.Certificate) {
+func (h *ownerHistory) recordInformedSeat(call Call) {
 	index := slices.IndexFunc(h.predecessors, func(p predecessor) bool { return p.id == call.owner.id })
 	if index < 0 {
 		return
 	}
 	p := h.predecessors[index]
 	p.informedSeats.Add(call.seatIndex)
-	isSealed := seal != nil && seal.Checkpoint.IsSealed() && seal.Checkpoint.Cohort == p.id && seal.Verify(p.header, p.cohort) == nil
-	if isSealed || p.informedSeats.Count() >= p.cohort.Keys.QuorumSize() {
+	if p.informedSeats.Count() >= p.cohort.Keys.QuorumSize() {
 		h.predecessors = slices.Delete(h.predecessors, index, index+1)
 	}
 }

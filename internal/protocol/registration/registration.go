@@ -3,7 +3,7 @@
 //
 // A record first goes to a few coordinators. If no receipt arrives in time, the provider escalates it
 // to every member of the cohort and of an announced successor, which then flag each checkpoint that
-// lacks it. overdue.Schedule defines the times.
+// lacks it. mempool.Schedule defines the times.
 //
 // The package performs no I/O. Times are Unix milliseconds, and equal inputs give equal outputs.
 package registration
@@ -21,7 +21,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 const (
@@ -259,11 +259,7 @@ func (r *Registration) scheduleRefresh(now int64, hasOwner bool, out *Output) {
 	if r.requested.startedAt == 0 && r.status.Err == nil {
 		r.refreshedAt = now // A new write first tries the known header.
 	}
-	if sharedAt := r.config.Uplink.refreshedAt.Load(); sharedAt <= now {
-		r.refreshedAt = max(r.refreshedAt, sharedAt)
-	}
 	if now >= r.getRefreshTime(hasOwner) {
-		r.config.Uplink.refreshedAt.Store(now)
 		out.NeedsHeaders = true
 		r.refreshedAt = now
 		r.hasHeaderHint = false
@@ -282,7 +278,7 @@ func (r *Registration) getRefreshTime(hasOwner bool) int64 {
 	for _, w := range []*write{r.renewal, r.requested} {
 		switch {
 		case w == nil || !w.isSigned():
-		case slices.ContainsFunc(w.escalations, (*escalation).isHeld):
+		case slices.ContainsFunc(w.escalations, (*escalation).isAccepted):
 			refreshesAt = min(refreshesAt, r.refreshedAt+heldRefreshInterval)
 		case r.refreshedAt <= w.startedAt:
 			refreshesAt = min(refreshesAt, max(r.getEscalationTime(w)-minRefreshLead, w.startedAt+hintedRefreshInterval))
@@ -453,6 +449,6 @@ func (r *Registration) getScheduledTime(w *write) int64 {
 	return scheduledAt
 }
 
-func (r *Registration) getSchedule(signed record.Record) overdue.Schedule {
-	return overdue.NewSchedule(&r.config.Genesis.Parameters, signed)
+func (r *Registration) getSchedule(signed record.Record) mempool.Schedule {
+	return mempool.Schedule{Lease: signed.Lease(), SlotDuration: r.config.Genesis.Parameters.RoundInterval}
 }

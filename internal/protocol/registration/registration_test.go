@@ -10,7 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
@@ -147,7 +147,7 @@ func TestCensoredRenewalReachesEveryMemberOnSchedule(t *testing.T) {
 			t.Errorf("lease=%d: %d early escalations", lease, count)
 		}
 		h.runUntil(h.now + 1)
-		if schedule.HasSampleAllowance() {
+		if schedule.HasProbeAllowance() {
 			h.runUntil(h.now + roundTrip)
 		}
 		escalations := h.listEscalations()
@@ -166,7 +166,7 @@ func TestEscalationIncludesAnnouncedSuccessorWithinUplink(t *testing.T) {
 	for _, call := range h.listEscalations() {
 		countByGeneration[call.Request.Cohort.Generation]++
 		length += len(call.Request.Registration.Record) + len(call.Request.Registration.Ticket) + callOverhead
-		if elapsed := call.sentAt - startTime - overdue.EscalationDelay; length > uplinkBurstLength+int(elapsed)*uplinkBytesPerSecond/1_000 {
+		if elapsed := call.sentAt - startTime - mempool.EscalationDelay; length > uplinkBurstLength+int(elapsed)*uplinkBytesPerSecond/1_000 {
 			t.Fatalf("sent %d bytes in %d ms", length, elapsed)
 		}
 	}
@@ -178,7 +178,7 @@ func TestEscalationIncludesAnnouncedSuccessorWithinUplink(t *testing.T) {
 	}
 }
 
-func TestEscalationCallsOnlySampleDuringOutageAndResumesAfterIt(t *testing.T) {
+func TestEscalationProbesDuringOutageAndResumesAfterIt(t *testing.T) {
 	h := newHarness(t, 160)
 	h.silentCount = 160
 	h.requestContent(record.Content{ExpiresAt: 300_000})
@@ -189,12 +189,12 @@ func TestEscalationCallsOnlySampleDuringOutageAndResumesAfterIt(t *testing.T) {
 		t.Errorf("%d calls in the first 24 s of an outage, and %d in the next minute", earlyCount, lateCount)
 	}
 	h.silentCount = 0
-	until := h.now + overdue.MaxPassInterval + 1_000
+	until := h.now + mempool.MaxProbeInterval + 1_000
 	for h.now < until && !h.requested.escalations[0].hasQuorum() {
 		h.runUntil(h.now + roundTrip)
 	}
 	if h.now >= until {
-		t.Error("no quorum holds the record one pass interval after the outage")
+		t.Error("no quorum holds the record one probe interval after the outage")
 	}
 }
 

@@ -5,19 +5,15 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 var (
 	// ErrInvalidReceipt reports a receipt that no honest seat sends.
 	ErrInvalidReceipt = errors.New("invalid receipt")
-	// ErrOverloaded is what the driver wraps around a call's error if the recipient is busy.
-	ErrOverloaded = errors.New("seat is busy")
-	// ErrUnavailable is the same for a recipient that has no such seat.
-	ErrUnavailable = errors.New("seat is not running")
 
 	errNoReceipt   = errors.New("no coordinator returned a receipt")
 	errCohortEnded = errors.New("the cohort has been replaced")
@@ -41,7 +37,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 		return nil
 	}
 	if err == nil && response.ActiveGeneration > call.owner.id.Generation {
-		r.owners.recordInformedSeat(call, response.Certificate)
+		r.owners.recordInformedSeat(call)
 	}
 	if err == nil {
 		err = r.checkResponse(call, response)
@@ -55,7 +51,7 @@ func (r *Registration) HandleResponse(call Call, response *message.SubmitRespons
 		r.status.Err = err
 	}
 	// The seats of a retired cohort have forgotten it, and so cannot name its successor.
-	r.hasHeaderHint = r.hasHeaderHint || errors.Is(err, ErrUnavailable) && !call.Request.IsEscalated
+	r.hasHeaderHint = r.hasHeaderHint || errors.Is(err, rpc.ErrUnavailable) && !call.Request.IsEscalated
 	return err
 }
 
@@ -66,19 +62,14 @@ func (w *write) recordOutcome(call Call, response *message.SubmitResponse, err e
 		if call.Request.IsEscalated && call.owner.id == e.owner.id && isCurrent && isAnswered {
 			e.recordAck(call.seatIndex, response.ActiveGeneration > e.owner.id.Generation)
 		}
-		if call.Request.IsEscalated && call.owner.id == e.owner.id && errors.Is(err, ErrOverloaded) {
-			e.refusalExcess++
-		}
 	}
-	if isAnswered {
-		w.waivers.addCertificate(response.Certificate)
-	}
+	hasFailed := !isAnswered && !rpc.IsOverload(err) || errors.Is(err, ErrInvalidReceipt)
 	switch s := w.submission; {
-	case s == nil || call.Request.IsEscalated || call.seatIndex >= len(s.seatIndexes) || !s.isOriginOf(call):
+	case s == nil || call.Request.IsEscalated || !s.isOriginOf(call):
 	case errors.Is(err, snapshot.ErrProvisional):
 		s.retryCount = 0
-	case isAnswered && isWaiver(response.Certificate):
-		s.retryCount = max(s.retryCount, backlogRetryCount)
+	case hasFailed:
+		s.replaceCall()
 	case errors.Is(err, errNoReceipt) && s.responder == nil && (!s.isBacklogged() || response.AckCount >= s.owner.cohort.Keys.QuorumSize()):
 		s.responder = &call.seatIndex
 	}
@@ -91,7 +82,7 @@ func (r *Registration) checkResponse(call Call, response *message.SubmitResponse
 	case response.ActiveGeneration > r.config.Directory.GetLatestHeader().Generation:
 		r.hasHeaderHint = true
 		return errCohortEnded
-	case call.Request.IsEscalated || call.seatIndex >= epoch.CoordinatorCount:
+	case call.Request.IsEscalated:
 		return nil
 	}
 	r.owners.applyCertificate(call.owner, response.Certificate)
@@ -159,7 +150,7 @@ func (r *Registration) finishRequestedWrite(saved record.Record) {
 	switch {
 	case !r.requested.isSigned() || !r.requested.entry.Record.Supersedes(saved):
 		r.requested = nil
-	case r.queued != nil && !r.queued.sample.HasSameContent(saved):
+	case r.queued != nil:
 		r.renewal = r.requested
 		r.requested = nil
 	}

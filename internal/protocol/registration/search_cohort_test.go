@@ -5,7 +5,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 const (
@@ -29,6 +28,12 @@ type searchMember struct {
 	watermarks []lane.Watermark
 }
 
+func addPostponed(pool *mempool.Pool, postponed []mempool.Postponed) {
+	for _, e := range postponed {
+		_ = pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated)
+	}
+}
+
 // searchCohort holds the honest seats of one generation.
 type searchCohort struct {
 	header     *epoch.Header
@@ -41,8 +46,7 @@ type searchCohort struct {
 	// inheritedFlagCount is the least number of flags in any seal of the predecessor.
 	inheritedFlagCount int
 	// sealsAt is 0 until a successor is announced.
-	sealsAt         int64
-	extendedWaivers []overdue.Waiver
+	sealsAt int64
 }
 
 func (c *searchCohort) startMember(index int, startedAt int64, isRestart bool) {
@@ -50,23 +54,23 @@ func (c *searchCohort) startMember(index int, startedAt int64, isRestart bool) {
 	if len(watermarks) == 0 {
 		watermarks = []lane.Watermark{{}}
 	}
-	c.members[index] = searchMember{startedAt: startedAt, votesAt: startedAt, watermarks: watermarks, Pool: mempool.New(mempool.Config{SeatIndex: index + 1, CoordinatorCount: 1, Config: overdue.Config{
-		Parameters: c.parameters, ProtocolVersion: epoch.Version3,
+	c.members[index] = searchMember{startedAt: startedAt, votesAt: startedAt, watermarks: watermarks, Pool: mempool.New(mempool.Config{
+		Parameters: c.parameters, SeatIndex: index + 1, CoordinatorCount: 1,
 		StartedAt: startedAt, ActivatesAt: max(c.header.ActivatesAt, startTime), IsRestart: isRestart, Watermark: watermarks[len(watermarks)-1],
 		IsBatched: func(r record.Record) bool { return len(c.inherited) == 0 || r.Supersedes(c.inherited[0].Record) },
-	}})}
+	})}
 	if isRestart {
 		c.members[index].votesAt += restartWait
 	}
 	if c.sealsAt != 0 {
-		c.members[index].Flag.ObserveSuccessors(startedAt, c.sealsAt)
+		c.members[index].ObserveSuccessors(startedAt, c.sealsAt)
 	}
 }
 
 func (c *searchCohort) announceSuccessor(now, sealsAt int64) {
 	c.sealsAt = sealsAt
 	for _, member := range c.members {
-		member.Flag.ObserveSuccessors(max(now, member.startedAt), sealsAt)
+		member.ObserveSuccessors(max(now, member.startedAt), sealsAt)
 	}
 }
 
@@ -79,10 +83,16 @@ func (c *searchCohort) listVoters(now int64) (voters []*mempool.Pool) {
 	return voters
 }
 
+func (c *searchCohort) verifyPostponed(now int64) {
+	for _, member := range c.members {
+		addPostponed(member.Pool, member.TakePostponed(now, c.sealsAt != 0 && now >= c.sealsAt))
+	}
+}
+
 func (c *searchCohort) logWatermarks(now int64) {
 	for index := range c.members {
 		if member := &c.members[index]; now >= member.startedAt {
-			member.watermarks = append(member.watermarks, member.Flag.ComputeWatermark(now))
+			member.watermarks = append(member.watermarks, member.ComputeWatermark(now))
 		}
 	}
 }
@@ -90,16 +100,17 @@ func (c *searchCohort) logWatermarks(now int64) {
 func (c *searchCohort) hasQuorum(now int64) bool { return len(c.listVoters(now)) >= honestQuorumSize }
 
 // countFlags returns the least number of flags in a certificate of state. It requires a quorum.
-func (c *searchCohort) countFlags(now int64, state entryState, computeFlag func(*overdue.Tracker, overdue.State, int64) bool) int {
+func (c *searchCohort) countFlags(now int64, state entryState, computeFlag func(*mempool.Pool, mempool.State, int64) bool) int {
+	c.verifyPostponed(now)
 	flagCount := honestQuorumSize
 	for _, pool := range c.listVoters(now) {
 		if c.inheritedFlagCount > 0 {
-			pool.Flag.InheritOverdueWrites()
+			pool.InheritOverdueWrites()
 		}
 		if c.inheritedFlagCount > 1 {
-			pool.Flag.InheritIncomplete()
+			pool.InheritIncomplete()
 		}
-		if !computeFlag(pool.Flag, state, now) {
+		if !computeFlag(pool, state, now) {
 			flagCount--
 		}
 	}
@@ -111,36 +122,11 @@ func (c *searchCohort) announceCheckpoint(now int64, drawLoss func() bool) {
 		switch {
 		case drawLoss():
 		case now < c.importsAt:
-			pool.Flag.ObserveGap(now)
+			pool.ObserveGap(now)
 			pool.ObserveCheckpoint(now, entryState{}, now)
 		default:
+			addPostponed(pool, pool.TakeReclassified(c.state))
 			pool.ObserveCheckpoint(now, c.state, now)
-		}
-	}
-}
-
-// signWaiver reports whether all members at indexes sign waiver. They count as congested.
-func (c *searchCohort) signWaiver(now int64, waiver overdue.Waiver, indexes []int) bool {
-	for _, index := range indexes {
-		member := &c.members[index]
-		if now < member.startedAt || member.resumesAt != 0 {
-			return false
-		}
-		member.Flag.RecordWaiver(waiver)
-		member.watermarks = append(member.watermarks, member.Flag.ComputeWatermark(now))
-	}
-	if waiver.Extension > 0 {
-		c.extendedWaivers = append(c.extendedWaivers, waiver)
-	}
-	return true
-}
-
-// reportExtendedWaivers stands for the catch-up of a restored member. Only extended waivers outlast the loss of a restart.
-func (c *searchCohort) reportExtendedWaivers(member *searchMember) {
-	for _, waiver := range c.extendedWaivers {
-		if member.startedAt < waiver.Timestamp+waiver.Extension {
-			member.Flag.AdoptWaiver(waiver.Timestamp - waiver.Age)
-			member.watermarks = append(member.watermarks, member.Flag.ComputeWatermark(member.startedAt))
 		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 var searchSeedCount = flag.Uint64("search-seeds", 300, "number of seeds for TestCensorshipSearch")
@@ -48,11 +47,6 @@ type censorshipSearch struct {
 	// lossPercent applies to acknowledgements and to the announcements of certificates.
 	lossPercent         int64
 	doesLiarAcknowledge bool
-	// waiverInterval is the mean interval between the censor's waivers, and waiver the latest one, or nil. They have their own
-	// generator, so that a seed's other choices stay comparable.
-	waiverInterval int64
-	waiver         *snapshot.Checkpoint
-	waiverChoices  *rand.Rand
 
 	// cohorts is indexed by generation minus 1.
 	cohorts      []*searchCohort
@@ -90,8 +84,6 @@ func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
 		clockOffset:             chooseValue(random, -2, 0, 2) * epoch.ClockAllowance,
 		lossPercent:             chooseValue(random, 0, 30),
 		doesLiarAcknowledge:     random.IntN(2) == 0,
-		waiverInterval:          []int64{rareInterval, 3_000, 20_000}[seed%3],
-		waiverChoices:           rand.New(rand.NewPCG(seed, 2)),
 	}
 	s.random = rand.New(rand.NewPCG(seed, 1))
 	if s.maxQueueDelay > 0 {
@@ -137,6 +129,7 @@ func (s *censorshipSearch) findViolation() bool {
 	for ; s.now < startTime+searchDuration; s.now += searchTick {
 		s.resumeMembers()
 		s.advanceProvider()
+		s.active.verifyPostponed(s.now)
 		s.injectFaults()
 		if s.now%slotDuration != 0 {
 			continue
@@ -153,7 +146,6 @@ func (s *censorshipSearch) findViolation() bool {
 }
 
 func (s *censorshipSearch) injectFaults() {
-	s.issueWaivers()
 	if s.now >= s.stalledUntil && s.drawEvent(s.stallInterval) {
 		s.stalledUntil = s.now + s.choices.Int64N(chooseValue(s.choices, 20_000, 60_000))
 		s.logEvent("stall until %d", s.stalledUntil-startTime)
@@ -175,23 +167,6 @@ func (s *censorshipSearch) injectFaults() {
 	}
 	if s.drawEvent(s.providerRestartInterval) {
 		s.restartProvider()
-	}
-}
-
-// issueWaivers makes the members congested, has the fewest of them sign any waiver, and shows it to the provider at any later time.
-func (s *censorshipSearch) issueWaivers() {
-	c, random := s.active, s.waiverChoices
-	if s.waiver != nil && random.IntN(8) == 0 {
-		s.config.Uplink.waiver.Store(s.waiver)
-	}
-	if random.Int64N(s.waiverInterval) >= searchTick || c.sealsAt != 0 && s.now >= c.sealsAt {
-		return
-	}
-	waiver := overdue.Waiver{Timestamp: s.now, Age: chooseValue(random, 0, 5_000, 15_000, 30_000, 46_750), IsForRenewals: random.IntN(2) == 0}
-	waiver.Extension = chooseValue(random, 0, 0, 5_000, overdue.MaxWaiverExtension)
-	if indexes := random.Perm(len(c.members))[:honestQuorumSize]; c.signWaiver(s.now, waiver, indexes) {
-		s.logEvent("waiver age=%d extension=%d isForRenewals=%t members=%v", waiver.Age, waiver.Extension, waiver.IsForRenewals, indexes)
-		s.waiver = new(waiver.BuildCheckpoint(c.header.GetCohortID(0)))
 	}
 }
 
@@ -235,7 +210,7 @@ func (s *censorshipSearch) resumeMembers() {
 			if member.resumesAt == 0 || s.now < member.resumesAt {
 				continue
 			}
-			member.Flag.RecordLoss(member.suspendedAt, s.now)
+			member.ObserveSuspension(member.suspendedAt, s.now)
 			member.resumesAt = 0
 			for _, call := range member.queuedCalls {
 				s.deliverEscalation(call)
@@ -250,15 +225,10 @@ func (s *censorshipSearch) restartMembers() {
 	startsAt := s.now + chooseValue(s.choices, 0, 3_000, 15_000, 40_000)
 	s.logEvent("restart members=%v of generation=%d at %d", indexes, c.header.Generation, startsAt-startTime)
 	for _, index := range indexes {
-		member, isRestored := &c.members[index], s.choices.IntN(4) == 0
-		if isRestored {
+		if member := &c.members[index]; s.choices.IntN(4) == 0 {
 			member.watermarks = member.watermarks[:s.choices.IntN(len(member.watermarks))] // The disk is old or empty.
 		}
 		c.startMember(index, startsAt, true)
-		if isRestored {
-			s.logEvent("restore disk of member=%d", index)
-			c.reportExtendedWaivers(member)
-		}
 	}
 }
 
@@ -355,11 +325,9 @@ func (s *censorshipSearch) deliverEscalation(call Call) {
 		s.sendResponse(call, &message.SubmitResponse{ActiveGeneration: max(s.active.header.Generation, generation+1)})
 	case call.Request.ReceiptSince != 0 && s.hasReceipt(call):
 		s.sendReceipt(call)
-	case member.AdmitEscalation(s.now) == nil && member.Add(s.now, entry, mempool.Escalated) == nil:
+	case member.AdmitEscalation(s.now) == nil && (c == s.active && s.now > c.importsAt && member.Postpone(s.now, entry) || member.Add(s.now, entry, mempool.Escalated) == nil):
 		s.logRecord(fmt.Sprintf("hold generation=%d member=%d", generation, call.seatIndex-1), entry.Record)
 		s.sendResponse(call, &message.SubmitResponse{})
-	default:
-		s.onNextTick = append(s.onNextTick, func() { _ = s.HandleResponse(call, nil, ErrOverloaded) })
 	}
 }
 
@@ -431,7 +399,7 @@ func (s *censorshipSearch) sealPredecessor() *searchCohort {
 	if !sealed.hasQuorum(s.now) {
 		return nil
 	}
-	flagCount := sealed.countFlags(s.now, sealed.state, (*overdue.Tracker).IsSealIncomplete)
+	flagCount := sealed.countFlags(s.now, sealed.state, (*mempool.Pool).IsSealIncomplete)
 	if !s.isInHandover() {
 		flagCount = max(flagCount, 1) // as in snapshot.Certificate.IsCompleteSeal
 	}
@@ -454,7 +422,7 @@ func (s *censorshipSearch) runRound() (isViolated bool) {
 		return false
 	}
 	isViolating := func(state entryState) bool {
-		return s.now >= c.importsAt && c.countFlags(s.now, state, (*overdue.Tracker).IsIncomplete) == 0 && s.lacksOwedProvider(state)
+		return s.now >= c.importsAt && c.countFlags(s.now, state, (*mempool.Pool).IsIncomplete) == 0 && s.lacksOwedProvider(state)
 	}
 	previous := c.state
 	if s.now >= c.importsAt {

@@ -6,7 +6,6 @@ import (
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 // A stall delays the escalation of a punctual renewal until shortly before a handover. Either the seal
@@ -23,27 +22,27 @@ func TestSealCoversRenewalThatStallDelayed(t *testing.T) {
 		c.runFor(215_000)
 		c.isStalled = true
 		c.runFor(sealsAt - 15_000 - c.now)
-		successor := mempool.New(mempool.Config{CoordinatorCount: epoch.CoordinatorCount, Config: overdue.Config{Parameters: &c.config.Genesis.Parameters, StartedAt: c.now, ActivatesAt: sealsAt}})
+		successor := mempool.New(mempool.Config{Parameters: &c.config.Genesis.Parameters, CoordinatorCount: epoch.CoordinatorCount, StartedAt: c.now, ActivatesAt: sealsAt})
 		if err := successor.Add(c.now, c.requested.entry, mempool.Escalated); err != nil {
 			t.Fatal(err)
 		}
 		for _, pool := range c.pools {
-			pool.Flag.ObserveSuccessors(c.now, sealsAt)
+			pool.ObserveSuccessors(c.now, sealsAt)
 		}
 		c.runFor(4_500)
 		c.isStalled = false
 		c.runFor(sealsAt - c.now)
 		flagCount := 0
 		for _, pool := range c.pools {
-			if pool.Flag.IsSealIncomplete(c.state, sealsAt) {
+			if pool.IsSealIncomplete(c.state, sealsAt) {
 				flagCount++
 			}
 		}
 		if flagCount > certificate.ComputeFaultLimit(cohortSize) {
-			successor.Flag.InheritOverdueWrites()
+			successor.InheritOverdueWrites()
 		}
 		for now := sealsAt; now < saved.ExpiresAt(); now += slotDuration {
-			if now >= saved.ExpiresAt()-epoch.ReadHorizon && !successor.Flag.IsIncomplete(c.state, now) {
+			if now >= saved.ExpiresAt()-epoch.ReadHorizon && !successor.IsIncomplete(c.state, now) {
 				t.Errorf("sealAge=%d, flagCount=%d: complete %d ms before the expiry", sealAge, flagCount, saved.ExpiresAt()-now)
 			}
 			successor.ObserveCheckpoint(now, c.state, now)

@@ -1,8 +1,6 @@
 package registration
 
 import (
-	"slices"
-
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 )
@@ -25,7 +23,10 @@ const (
 type submission struct {
 	destination
 	seatIndexes []int
-	retryAt     int64
+	callCount   int
+	// dueCount calls are to be made at once.
+	dueCount int
+	retryAt  int64
 	// retryCount counts the retries since the last receipt, which can be a provisional one.
 	retryCount int
 	// responder is the first coordinator that has answered without a receipt since the last retry, or nil.
@@ -42,36 +43,47 @@ func (r *Registration) submitWrite(now int64, w *write, active *owner, out *Outp
 		w.submission = &submission{destination: destination{owner: active}, seatIndexes: r.random.Perm(min(len(active.cohort.Members), epoch.CoordinatorCount))}
 	}
 	s := w.submission
-	var recipients []int
 	switch isNew := s.updateEntry(w.entry); {
 	case isNew && r.isRenewal(w):
-		recipients = s.startAttempt(renewalFanOut, retryAt)
+		s.startAttempt(renewalFanOut, retryAt)
 	case isNew:
-		recipients = s.startAttempt(changeFanOut, retryAt-slotDuration)
+		s.startAttempt(changeFanOut, retryAt-slotDuration)
 	case now >= s.retryAt:
 		s.retryCount++
-		recipients = s.startAttempt(retryFanOut, retryAt)
-		// Members pass an escalated write on, so it can be saved although every called coordinator is silent.
-		if memberCount := len(active.cohort.Members) - len(s.seatIndexes); memberCount > 0 && slices.ContainsFunc(w.escalations, (*escalation).isAccepted) {
-			recipients = append(slices.Clip(recipients), len(s.seatIndexes)+r.random.IntN(memberCount))
-		}
-	case s.responder != nil && !s.isResponderAsked:
-		s.isResponderAsked = true
-		recipients = []int{*s.responder}
+		s.startAttempt(retryFanOut, retryAt)
 	}
-	s.addCalls(message.SubmitRequest{ReceiptSince: r.getReceiptThreshold(now, w)}, recipients, CallTimeout, out)
+	s.addCalls(message.SubmitRequest{ReceiptSince: r.getReceiptThreshold(now, w)}, s.takeRecipients(), CallTimeout, out)
 	out.addDeadline(s.retryAt)
 }
 
 func (s *submission) isBacklogged() bool { return s.retryCount >= backlogRetryCount }
 
-// startAttempt returns the next fanOut coordinators.
-func (s *submission) startAttempt(fanOut int, retryAt int64) (seatIndexes []int) {
+func (s *submission) startAttempt(fanOut int, retryAt int64) {
+	s.dueCount = fanOut
 	if s.isBacklogged() {
-		fanOut = 1
+		s.dueCount = 1
 	}
-	s.responder, s.isResponderAsked, s.retryAt = nil, false, retryAt
-	fanOut = min(fanOut, len(s.seatIndexes))
-	s.seatIndexes = append(s.seatIndexes[fanOut:], s.seatIndexes[:fanOut]...)
-	return s.seatIndexes[len(s.seatIndexes)-fanOut:]
+	s.responder = nil
+	s.isResponderAsked = false
+	s.retryAt = retryAt
+}
+
+func (s *submission) takeRecipients() (seatIndexes []int) {
+	if s.responder != nil && !s.isResponderAsked {
+		s.isResponderAsked = true
+		seatIndexes = append(seatIndexes, *s.responder)
+	}
+	for range min(s.dueCount, len(s.seatIndexes)) {
+		seatIndexes = append(seatIndexes, s.seatIndexes[s.callCount%len(s.seatIndexes)])
+		s.callCount++
+	}
+	s.dueCount = 0
+	return seatIndexes
+}
+
+// replaceCall asks another coordinator in place of one that failed, until each has been asked once.
+func (s *submission) replaceCall() {
+	if s.callCount+s.dueCount < len(s.seatIndexes) {
+		s.dueCount++
+	}
 }

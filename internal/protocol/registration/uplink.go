@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"example.com/cohortnet/internal/format/snapshot"
 )
 
 const (
@@ -16,11 +14,11 @@ const (
 	callOverhead = 100
 	// Each topic can be escalated to its owner and to a successor, and with both a renewal and a change.
 	concurrentOwnerCount, concurrentWriteCount = 2, 2
-	// maxSendDuration is the part of overdue.MaxPassDuration, in ms, in which one write of each topic must leave the provider.
+	// maxSendDuration is the part of mempool.MaxPassDuration, in ms, in which one write of each topic must leave the provider.
 	maxSendDuration = 2_000
-	// A new record with a lease of at least minDeferrableLease ms has the time to wait for other calls, or for the next pass.
+	// A new record with a lease of at least minDeferrableLease ms has the time to wait for other calls, or for the next probe.
 	minDeferrableLease = 60_000
-	// sendAllowance is the time, in ms, that overdue.Schedule leaves for sending an escalation.
+	// sendAllowance is the time, in ms, that mempool.Schedule leaves for sending an escalation.
 	sendAllowance = 250
 )
 
@@ -30,20 +28,11 @@ type Uplink struct {
 	passLength atomic.Int64
 	// reservedUntil is later than the next attempt of any urgent call that limiter has refused.
 	reservedUntil atomic.Int64
-	// refreshedAt is when any topic last asked for headers, which all of them receive.
-	refreshedAt atomic.Int64
-	// waiver is the last one that any topic has verified, or nil. Topics can share a cohort.
-	waiver atomic.Pointer[snapshot.Checkpoint]
 }
 
 // NewUplink returns an Uplink that sends at most bitsPerSecond.
 func NewUplink(bitsPerSecond int) *Uplink {
-	return &Uplink{limiter: rate.NewLimiter(rate.Limit(bitsPerSecond)/8, computeBurstLength(bitsPerSecond))}
-}
-
-// computeBurstLength lets topics that all continue at the same instants, as after a shared waiver, reach bitsPerSecond.
-func computeBurstLength(bitsPerSecond int) int {
-	return max(uplinkBurstLength, bitsPerSecond/8/1_000*pacingInterval)
+	return &Uplink{limiter: rate.NewLimiter(rate.Limit(bitsPerSecond)/8, uplinkBurstLength)}
 }
 
 // ComputePassLength returns the bytes that it takes to send a record and a ticket of entryLength bytes to seatCount members.
@@ -63,7 +52,6 @@ func ComputeMinBitRate(passLength int, lease int64) int {
 // SetBitRate replaces the argument of NewUplink.
 func (u *Uplink) SetBitRate(now int64, bitsPerSecond int) {
 	u.limiter.SetLimitAt(time.UnixMilli(now), rate.Limit(bitsPerSecond)/8)
-	u.limiter.SetBurstAt(time.UnixMilli(now), computeBurstLength(bitsPerSecond))
 }
 
 // SetPassLength takes the sum of ComputePassLength over the provider's topics.

@@ -58,17 +58,3 @@ func TestAllTopicsWithinMinBitRateAreFlaggedInTime(t *testing.T) {
 		}
 	}
 }
-
-func TestAlignedTopicsReachTheUplinkRate(t *testing.T) {
-	const bitsPerSecond, entryLength = 45_000_000, 400
-	uplink, length := NewUplink(1_000_000), 0
-	uplink.SetBitRate(startTime, bitsPerSecond)
-	for elapsed := int64(pacingInterval); elapsed <= 1_000; elapsed += pacingInterval {
-		for uplink.allowCall(startTime+elapsed, entryLength, true) {
-			length += entryLength + callOverhead
-		}
-	}
-	if 8*length < bitsPerSecond/100*99 {
-		t.Errorf("sent length=%d in one second, expected bitsPerSecond=%d", length, bitsPerSecond)
-	}
-}

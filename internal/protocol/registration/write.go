@@ -34,9 +34,6 @@ type write struct {
 	ticket []byte
 	// startedAt is when the first record was signed, or 0.
 	startedAt int64
-	// escalatedAt is when the write was first due for escalation, or 0.
-	escalatedAt int64
-	waivers     waiverCache
 	// submission and escalations outlast a record, so that a new one restarts no backoff.
 	submission  *submission
 	escalations []*escalation
@@ -47,7 +44,10 @@ func keepWrite(w *write, isNeeded bool) *write {
 	if !isNeeded {
 		return nil
 	}
-	return cmp.Or(w, &write{})
+	if w == nil {
+		return &write{}
+	}
+	return w
 }
 
 func (w *write) isSigned() bool { return w.entry.Ticket != nil }

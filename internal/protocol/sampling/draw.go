@@ -90,8 +90,6 @@ type Query struct {
 	Filter Filter
 	// TagRanks, which the caller has verified, spares the draw some records. It never changes the selections.
 	TagRanks []snapshot.TagRanks
-	// UsesCertifiedCounts stratifies by the certified counts even within maxCensusPopulation.
-	UsesCertifiedCounts bool
 }
 
 // Selection is one member of a sample.
@@ -105,10 +103,10 @@ type RecordSource func(Position) (record.Record, bool)
 
 // Draw returns the first query.Count records of the query's sequence that its filter accepts at
 // timestamp. An unfiltered draw is stratified by shard. A filtered one is not, because the shares
-// of the matching providers are unknown. Within maxCensusPopulation, the sequence omits lapsed leases.
+// of the matching providers are unknown.
 //
 // A position that getRecord does not hold is reported in missing and counts as accepted. The
-// selections thus never replace a missing record, and are the full sample if missing is empty.
+// selections are thus always a subset of the full sample, and equal to it if missing is empty.
 func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
 	return NewSampler(query, shardCounts).Draw(timestamp, getRecord, 0)
 }
@@ -117,8 +115,6 @@ func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSo
 type Sampler struct {
 	query    Query
 	sequence *Sequence
-	// censusCounts holds the certified counts if the draw examines every record, and is otherwise nil.
-	censusCounts []uint64
 	// candidates holds the positions of sequence so far, without those that query.TagRanks excludes.
 	candidates []Position
 	selections []Selection
@@ -134,19 +130,12 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 	const spareDivisor = 8 // leaves room for prefetched positions
 	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
 	capacity := len(sequence.stratified) + len(sequence.stratified)/spareDivisor
-	sampler := &Sampler{query, sequence, nil, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
-	if stratifiedCount > 0 && !query.UsesCertifiedCounts && len(shardCounts) > 1 && slices.Max(sequence.shardEnds) <= maxCensusPopulation {
-		sampler.censusCounts = shardCounts
-	}
-	return sampler
+	return &Sampler{query, sequence, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
 }
 
 // Draw is the function Draw, continued along the same sequence for extraCount more records. Those can be
 // prefetched in case the filter rejects earlier ones. The next call overwrites both results.
 func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
-	if s.censusCounts != nil {
-		return drawFromCensus(s.query, s.censusCounts, timestamp, getRecord)
-	}
 	s.selections, s.missing = s.selections[:0], s.missing[:0]
 	for index := 0; len(s.selections)+len(s.missing) < s.query.Count+extraCount; index++ {
 		if index == len(s.candidates) && !s.addCandidate() {

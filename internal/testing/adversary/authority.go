@@ -31,8 +31,6 @@ func buildAuthorityRules() []rule {
 			c.response.Signature = ed25519.Sign(l.identityKey, c.request.ComputeDigest(l.networkID(), c.response.Timestamp))
 			return altered
 		}),
-		newRule(OutgoingResponse, rpc.Introduce, (*Liar).falsifyIntroduction),
-		newRule(OutgoingResponse, rpc.ProveTime, (*Liar).falsifyTimeProof),
 		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, message.AnnounceResponse]) verdict {
 			l.falsifyAnnouncement(c.request)
 			return altered
@@ -44,27 +42,6 @@ func buildAuthorityRules() []rule {
 			return reportAlteredIf(len(c.response.Headers) > 0)
 		}),
 	}
-}
-
-// falsifyIntroduction names only a peer that does not answer, or backdates the timestamp.
-func (l *Liar) falsifyIntroduction(c *call[message.IntroductionRequest, message.IntroductionResponse]) verdict {
-	if l.drawInt(2) == 0 {
-		c.response.Referrals.Members, c.response.Referrals.Replicas = nil, epoch.AddressList{c.Remote}
-	} else {
-		c.response.Timestamp = l.drawPastTimestamp()
-	}
-	return altered
-}
-
-// falsifyTimeProof backdates the timestamps of every second proof.
-func (l *Liar) falsifyTimeProof(c *call[message.TimeProofRequest, message.TimeProof]) verdict {
-	if l.drawInt(2) == 0 {
-		return unchanged
-	}
-	for i := range c.response.Timestamps {
-		c.response.Timestamps[i].Timestamp = l.drawPastTimestamp()
-	}
-	return altered
 }
 
 // misinformRival ignores or refuses a rival, or grants it a wrong address, expiry, ticket and seats.

@@ -18,7 +18,7 @@ import (
 // Behavior names one way of lying, in every role to which it applies.
 type Behavior string
 
-// The behaviors. spec/adversaries.md describes each by role.
+// The behaviors. docs/adversaries.md describes each by role.
 const (
 	Silent               Behavior = "silent"
 	Delay                Behavior = "delay"
@@ -42,8 +42,6 @@ const (
 	StarveMembers        Behavior = "starve_members"
 	ForceIncomplete      Behavior = "force_incomplete"
 	ClaimProximity       Behavior = "claim_proximity"
-	StarveChildren       Behavior = "starve_children"
-	InflateDemand        Behavior = "inflate_demand"
 
 	// FloodProposals tries to exhaust members instead of deceiving them. Mix omits it, because the
 	// liars' own traffic would dominate a run's CPU and egress figures. Select it by name to test the
@@ -66,7 +64,7 @@ func ListBehaviors() []Behavior {
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
 		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
 		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, HideBatches, StarveMembers,
-		ForceIncomplete, ClaimProximity, StarveChildren, InflateDemand, FloodProposals,
+		ForceIncomplete, ClaimProximity, FloodProposals,
 	}
 }
 

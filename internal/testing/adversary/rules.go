@@ -66,23 +66,21 @@ func buildSeatRules() map[Behavior][]rule {
 // buildServerRules returns what liars do when they answer reads, as members or as replicas.
 func buildServerRules() map[Behavior][]rule {
 	solicit := editPins(solicitFetches)
-	solicitByCapacity := newRule(OutgoingResponse, rpc.QueryCapacity, func(_ *Liar, c *call[message.CapacityQuery, message.Capacity]) verdict {
+	solicitByProbe := newRule(OutgoingResponse, rpc.ProbeServer, func(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
 		return overstateCapacity(c.response)
 	})
 	getTopic := func(request *message.PinRequest) any { return request.Topic }
 	pinOldest := editPins((*Liar).pinOldestFreshSnapshot)
 	return map[Behavior][]rule{
-		SelectiveAbort:    {solicit, solicitByCapacity, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},
+		SelectiveAbort:    {solicit, solicitByProbe, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},
 		InflateCounts:     {distortPins(inflateCount)},
 		DeflateCounts:     {distortPins(deflateCount)},
 		HideRivals:        append(censorReads((*Liar).isRival), solicit, replaceFetchedRecords((*Liar).replaceRival)),
 		IgnoreWithdrawals: append(censorReads(isWithdrawal), pinOldest),
 		StaleReplay:       {replayResponses(rpc.Pin, getTopic), replayResponses(rpc.Poll, getTopic)},
-		ForgeRecords:      {solicit, replaceFetchedRecords((*Liar).forgeFirstRecord), editDeltaPages(forgeDelta), newRule(OutgoingResponse, rpc.FetchBundle, forgeBundle)},
+		ForgeRecords:      {solicit, replaceFetchedRecords((*Liar).forgeFirstRecord), editDeltaPages(forgeDelta)},
 		ExpiredRecords:    {solicit, replaceFetchedRecords((*Liar).expireFirstRecord), editDeltaPages(reviveDelta)},
-		ClaimProximity:    {solicit, newRule(IncomingRequest, rpc.QueryCapacity, answerCapacityQueryAtOnce), {IncomingRequest, withholdRecords}},
-		StarveChildren:    {newRule(OutgoingResponse, rpc.FetchBundle, (*Liar).starveChild), newRule(IncomingRequest, rpc.FetchShardDelta, withholdDelta)},
-		InflateDemand:     {editPins((*Liar).inflateDemand)},
+		ClaimProximity:    {solicit, newRule(IncomingRequest, rpc.ProbeServer, answerProbeAtOnce), {IncomingRequest, withholdRecords}},
 		StaleManifest:     {pinOldest},
 		Misroute:          {solicit, editPins((*Liar).misroutePin), newRule(IncomingRequest, rpc.FetchRanks, chooseOwnRanks)},
 	}

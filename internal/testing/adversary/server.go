@@ -28,8 +28,8 @@ func editPins(edit func(*Liar, *pinCall) verdict) rule {
 	}}
 }
 
-// answerCapacityQueryAtOnce makes the liar seem as near and as idle as its link allows, whatever it holds.
-func answerCapacityQueryAtOnce(_ *Liar, c *call[message.CapacityQuery, message.Capacity]) verdict {
+// answerProbeAtOnce makes the liar seem as near and as idle as its link allows, whatever it holds.
+func answerProbeAtOnce(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
 	c.response = &message.Capacity{}
 	return overstateCapacity(c.response)
 }

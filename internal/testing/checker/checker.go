@@ -3,7 +3,7 @@
 //
 // It imports no protocol package: it parses records from their documented
 // layout, verifies signatures with crypto/ed25519 and computes prefixes itself.
-// spec/verification.md maps each promise to its check.
+// docs/verification.md maps each promise to its check.
 //
 // A check has three steps, which Check runs in one call. For a run on many
 // hosts, the second step runs on each host over its own files:
@@ -47,8 +47,6 @@ type Options struct {
 	// after destroying hosts. Their records are still verified, but the
 	// unknown_record and inflated_count checks cannot run.
 	LostHistories bool
-	// ExternalFaults were not injected by the runner. During each, every provider counts as disconnected.
-	ExternalFaults []history.Fault
 }
 
 // Check verifies the history in paths. Violations are reported in the Report;

@@ -64,13 +64,6 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 		addRowf("  processes", "%q: %.2f cores, %.0f MiB", role, r.Roles[role].CPUCores, r.Roles[role].MemoryMiB)
 	}
-	var authorityEgress float64
-	for i := range r.Windows {
-		authorityEgress = max(authorityEgress, r.Windows[i].MaxAuthorityEgressMbitPerSecond)
-	}
-	if authorityEgress > 0 {
-		addRowf("authorities", "busiest %.2f Mbit/s in its worst window", authorityEgress)
-	}
 	addRowf("providers", "%.2f%% attackers (population %.2f%%), %.2f%% offline",
 		100*r.AttackerShare.Sample, 100*r.AttackerShare.Population, 100*r.OfflineFraction)
 	addRowf("captures", "%.0f of %d samples (expected %.1f, z-score %.1f)",

@@ -86,11 +86,9 @@ type WindowFigures struct {
 	StartSeconds float64 `json:"start_seconds"`
 	LookupFigures
 	UsageFigures
-	Roles                      map[string]UsageFigures `json:"roles"`
-	MaxPeerEgressMbitPerSecond float64                 `json:"max_peer_egress_mbit_s"`
-	// MaxAuthorityEgressMbitPerSecond omits the consensus, which uses TCP.
-	MaxAuthorityEgressMbitPerSecond float64                  `json:"max_authority_egress_mbit_s"`
-	Streams                         map[string]LookupFigures `json:"streams"`
+	Roles                      map[string]UsageFigures  `json:"roles"`
+	MaxPeerEgressMbitPerSecond float64                  `json:"max_peer_egress_mbit_s"`
+	Streams                    map[string]LookupFigures `json:"streams"`
 }
 
 // BuildReport runs the checks that need the whole run, and computes its figures
@@ -147,11 +145,10 @@ func (t *Truth) addWindowFigures(tally *Tally, report *Report) {
 func (t *Truth) computeWindowFigures(window *WindowTally, start, end history.Time) WindowFigures {
 	duration := end.Sub(start)
 	figures := WindowFigures{
-		StartSeconds:                    t.getOffset(start),
-		MaxPeerEgressMbitPerSecond:      window.MaxPeerSentBytes / bytesPerMegabit / duration.Seconds(),
-		MaxAuthorityEgressMbitPerSecond: window.MaxAuthoritySentBytes / bytesPerMegabit / duration.Seconds(),
-		Streams:                         map[string]LookupFigures{},
-		Roles:                           map[string]UsageFigures{},
+		StartSeconds:               t.getOffset(start),
+		MaxPeerEgressMbitPerSecond: window.MaxPeerSentBytes / bytesPerMegabit / duration.Seconds(),
+		Streams:                    map[string]LookupFigures{},
+		Roles:                      map[string]UsageFigures{},
 	}
 	var allRoles Usage
 	for role, usage := range window.Roles {

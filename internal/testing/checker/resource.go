@@ -129,10 +129,9 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 	for processName, samples := range samplesByProcess {
 		role, _, _ := strings.Cut(processName, "-")
 		slices.SortFunc(samples, func(a, b *history.Resource) int { return cmp.Compare(a.Time, b.Time) })
-		var cpu, seekerBytes, authorityBytes counterSeries
+		var cpu, seekerBytes counterSeries
 		for _, sample := range samples {
 			cpu.addReading(sample.Time, sample.CPUSeconds, t.run.Start)
-			authorityBytes.addReading(sample.Time, float64(sample.AuthoritySentBytes), t.run.Start)
 			seekerBytes.addReading(sample.Time, float64(sample.SeekerBytes), t.run.Start)
 		}
 		for index := range t.countWindows() {
@@ -140,7 +139,6 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 			window := getOrCreate(tally.Windows, index)
 			usage := Usage{CPUSeconds: cpu.computeIncrease(start, end)}
 			window.SeekerBytes += math.Round(seekerBytes.computeIncrease(start, end))
-			window.MaxAuthoritySentBytes = max(window.MaxAuthoritySentBytes, math.Round(authorityBytes.computeIncrease(start, end)))
 			// A process counts towards memory and disk if it ran at the window's midpoint.
 			next := sort.Search(len(samples), func(index int) bool { return samples[index].Time > (start+end)/2 })
 			if 0 < next && next < len(samples) {

@@ -1,11 +1,7 @@
 package checker
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"example.com/cohortnet/internal/testing/history"
 )
@@ -39,12 +35,6 @@ func TestRunningProviderMustBeIncluded(t *testing.T) {
 			provider := f.addRunningProvider(0, false)
 			f.saveRecord(provider, 0, 30)
 			f.issueRecord(provider, 15)
-		}},
-		{"renewal not saved during an external fault", "", func(f *listingFixture) {
-			provider := f.addRunningProvider(0, false)
-			f.saveRecord(provider, 0, 30)
-			f.issueRecord(provider, 15)
-			f.options.ExternalFaults = readFault(t, 10, 45)
 		}},
 		{"absent from the count of a sample", CheckExcludedProvider, func(f *listingFixture) {
 			f.issueRecord(f.addRunningProvider(-21, false), -21)
@@ -83,14 +73,4 @@ func TestRunningProviderMustBeIncluded(t *testing.T) {
 			f.writer.Write(authorityFault)
 		}},
 	})
-}
-
-// readFault passes one fault through a file.
-func readFault(t *testing.T, start, end float64) []history.Fault {
-	formatTime := func(at float64) string { return time.UnixMicro(int64(getModelTime(at))).Format(time.RFC3339Nano) }
-	path := filepath.Join(t.TempDir(), "faults.json")
-	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, `[{"name": "cut", "start": %q, "end": %q}]`, formatTime(start), formatTime(end)), 0o600))
-	faults, err := ReadFaults(path)
-	requireNoError(t, err)
-	return faults
 }

@@ -43,8 +43,7 @@ type WindowTally struct {
 	Roles       map[string]Usage `json:"roles"`
 	SeekerBytes float64          `json:"seeker_bytes"`
 	// MaxPeerSentBytes is the egress of the busiest peer.
-	MaxPeerSentBytes      float64 `json:"max_peer_sent"`
-	MaxAuthoritySentBytes float64 `json:"max_authority_sent"`
+	MaxPeerSentBytes float64 `json:"max_peer_sent"`
 }
 
 func newTally() *Tally {
@@ -99,7 +98,6 @@ func (w *WindowTally) merge(other *WindowTally) {
 	}
 	w.SeekerBytes += other.SeekerBytes
 	w.MaxPeerSentBytes = max(w.MaxPeerSentBytes, other.MaxPeerSentBytes)
-	w.MaxAuthoritySentBytes = max(w.MaxAuthoritySentBytes, other.MaxAuthoritySentBytes)
 }
 
 // WriteFile stores the tally as gzip-compressed JSON.

@@ -41,10 +41,6 @@ func LoadTruth(paths []string, options Options) (*Truth, error) {
 		presence: map[string][]history.Presence{},
 		outages:  map[string][]history.Outage{},
 	}
-	for _, fault := range options.ExternalFaults {
-		truth.faults = append(truth.faults, fault)
-		truth.outages[""] = append(truth.outages[""], history.Outage{Start: fault.Start, End: fault.End})
-	}
 	var mutex sync.Mutex
 	err := scanBatches(paths, history.Kind.IsGroundTruth, func(events []history.Event) error {
 		mutex.Lock()

@@ -11,7 +11,7 @@ import (
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/node/tuning"
+	"example.com/cohortnet/internal/testing/process"
 )
 
 // generateGenesis gives each authority the same port number for UDP and for consensus over TCP.
@@ -50,6 +50,6 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 	if _, err := authority.Start(config); err != nil {
 		return err
 	}
-	tuning.TuneAuthorityRuntime(ctx)
+	process.TuneAuthorityRuntime(ctx)
 	return nil
 }

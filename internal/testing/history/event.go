@@ -200,8 +200,6 @@ type Resource struct {
 	LiveHeapBytes int64 `json:"live_heap_bytes,omitempty"`
 	// JoiningPeerCount counts the process's initial serving peers that have yet to appear on the roster.
 	JoiningPeerCount int `json:"joining_peer_count,omitempty"`
-	// AuthoritySentBytes is the cumulative UDP egress of an authority, with IPv4 and UDP headers.
-	AuthoritySentBytes int64 `json:"authority_sent_bytes,omitempty"`
 	// SeekerBytes is the cumulative traffic, sent and received, of the
 	// process's seekers. It is the alternative to Lookup.ByteCount.
 	SeekerBytes int64         `json:"seeker_bytes,omitempty"`

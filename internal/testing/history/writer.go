@@ -16,7 +16,7 @@ const (
 	// FileSuffix ends the name of every file that a Writer creates.
 	FileSuffix = ".history.jsonl"
 
-	// writtenCacheSize is the entry count of the direct-mapped cache of written
+	// writtenCacheSize is the slot count of the direct-mapped cache of written
 	// records (2 MiB). An evicted record is written again, which is harmless.
 	writtenCacheSize = 1 << 18
 )
@@ -83,8 +83,8 @@ func (w *Writer) WriteLookup(lookup *Lookup, records []Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, fingerprint := range lookup.Records {
-		if entry := &w.written[fingerprint%writtenCacheSize]; *entry != fingerprint {
-			*entry = fingerprint
+		if slot := &w.written[fingerprint%writtenCacheSize]; *slot != fingerprint {
+			*slot = fingerprint
 			w.encodeEvent(Event{Record: &records[index]})
 		}
 	}

@@ -109,7 +109,7 @@ func (c *Conn) WriteBatch(datagrams []byte, datagramSize int, to transport.Route
 	if len(batches) == 0 {
 		return nil
 	}
-	return c.queue.addBatches(batches, link.Delay+time.Duration(c.random.Float64()*float64(link.Jitter)), c.emulator.tickInterval)
+	return c.queue.addBatches(batches, link.Delay+time.Duration(c.random.Float64()*float64(link.Jitter)))
 }
 
 // serializeDatagram passes a datagram through the uplink and then through link. It returns the time
@@ -138,8 +138,7 @@ func (c *Conn) ReadBatch(deliver transport.DatagramHandler) error {
 			return
 		}
 		if remaining := time.Until(receivedAt); remaining > timingResolution {
-			receivedAt = roundToTick(receivedAt, c.emulator.tickInterval)
-			time.Sleep(time.Until(receivedAt))
+			time.Sleep(remaining)
 		} else if remaining > 0 {
 			receivedAt = receivedAt.Add(-remaining)
 		}

@@ -54,6 +54,7 @@ type memorySocket struct {
 	batches  []memoryBatch
 	size     int
 	isClosed bool
+	filter   transport.LookupFilter
 }
 
 func (s *memorySocket) WriteBatch(datagrams []byte, datagramSize int, to transport.Route) error {
@@ -69,11 +70,17 @@ func (s *memorySocket) WriteBatch(datagrams []byte, datagramSize int, to transpo
 func (s *memorySocket) addBatch(batch memoryBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isClosed && s.size < memoryBufferSize {
+	if !s.isClosed && s.size < memoryBufferSize && !s.filter.DropsDatagram(batch.datagrams) {
 		s.batches = append(s.batches, batch)
 		s.size += len(batch.datagrams)
 		s.changed.Signal()
 	}
+}
+
+func (s *memorySocket) SetLookupFilter(filter transport.LookupFilter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.filter = filter
 }
 
 func (s *memorySocket) ReadBatch(deliver transport.DatagramHandler) error {

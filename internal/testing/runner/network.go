@@ -80,18 +80,6 @@ func (n *network) openSocket(port uint16) (net.PacketConn, error) {
 	return n.applyConditions(conn, n.scenario.DrawAccessLink(n.hostIndex, int(boundPort))), nil
 }
 
-// countingConn adds the size of each sent IPv4 packet to sentBytes.
-type countingConn struct {
-	transport.BatchConn
-	sentBytes *atomic.Int64
-}
-
-func (c *countingConn) WriteBatch(datagrams []byte, datagramSize int, to transport.Route) error {
-	const headerSize = 20 + 8
-	c.sentBytes.Add(int64(len(datagrams) + headerSize*((len(datagrams)+datagramSize-1)/datagramSize)))
-	return c.BatchConn.WriteBatch(datagrams, datagramSize, to)
-}
-
 func (n *network) wrapAuthoritySocket(conn net.PacketConn) net.PacketConn {
 	return n.applyConditions(conn, n.scenario.Network.GetDefaultAccessLink())
 }

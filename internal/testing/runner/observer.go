@@ -35,9 +35,7 @@ func startObserver(ctx context.Context, e *environment) (_ *observer, err error)
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = client.Close() })
-	// A seeker's own resolver spares the authorities, and so learns of headers later.
-	cache := resolver.New(resolver.Config{Genesis: config.Genesis, Now: time.Now, Client: client.Client()})
-	return &observer{timeline: e.timeline, resolver: cache}, nil
+	return &observer{timeline: e.timeline, resolver: client.Resolver()}, nil
 }
 
 // followHeaders yields the latest header whenever it changes, until ctx ends.

@@ -7,13 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"path/filepath"
-
-	"sync/atomic"
-
-	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/testing/history"
 )
 
 // WorkerCommand is the subcommand of the executable that must pass its argument to RunWorker.
@@ -54,11 +48,8 @@ func RunWorker(ctx context.Context, encodedArgument string, logOutput io.Writer)
 
 func runAuthority(ctx context.Context, e *environment, worker WorkerID) error {
 	directory := filepath.Join(e.DataDirectory, worker.String())
-	var sentBytes atomic.Int64
-	defer e.startSampling(ctx, directory, func(sample *history.Resource) { sample.AuthoritySentBytes = sentBytes.Load() })()
-	err := e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, func(conn net.PacketConn) net.PacketConn {
-		return e.network.wrapAuthoritySocket(&countingConn{transport.NewBatchConn(conn), &sentBytes})
-	})
+	defer e.startSampling(ctx, directory, nil)()
+	err := e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, e.network.wrapAuthoritySocket)
 	return errors.Join(err, e.writeLiarCounts(worker))
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -26,10 +25,7 @@ type coalition struct {
 	attackers map[epoch.CohortID]*attack.Attacker
 	keys      []admittedKey
 	// observedWrites holds the writes of honest providers, which the coalition replays.
-	observedWrites   []snapshot.Registration
-	requestedWaivers map[merkle.Hash]*requestedWaiver
-	// waivers holds the latest certified one of each cohort.
-	waivers map[epoch.CohortID]*snapshot.Certificate
+	observedWrites []snapshot.Registration
 }
 
 type admittedKey struct {
@@ -39,10 +35,7 @@ type admittedKey struct {
 }
 
 func newCoalition(s *simulation) *coalition {
-	c := &coalition{
-		simulation: s, attackers: map[epoch.CohortID]*attack.Attacker{},
-		requestedWaivers: map[merkle.Hash]*requestedWaiver{}, waivers: map[epoch.CohortID]*snapshot.Certificate{},
-	}
+	c := &coalition{simulation: s, attackers: map[epoch.CohortID]*attack.Attacker{}}
 	for index := range attackerKeyCount {
 		key, topic := fixture.DeriveKey("attacker", index), s.topics[index%len(s.topics)]
 		history := s.monitor.addHistory(fmt.Sprint("attacker=", index), key, topic)
@@ -69,9 +62,6 @@ func (c *coalition) addCohort(target *cohort) {
 	})
 	attacker.Tactics = c.plan.Strategy.Tactics
 	c.attackers[target.id] = attacker
-	if c.plan.UsesWaivers {
-		c.requestWaivers(target)
-	}
 }
 
 func (c *coalition) observeWrite(write snapshot.Registration) {

@@ -43,7 +43,7 @@ func (e *attackEnvironment) SendHostRequest(sender int, recipients []netip.AddrP
 func (e *attackEnvironment) SendWrite(_ int, recipients []netip.AddrPort, request *message.SubmitRequest) {
 	e.schedule(1, func() {
 		for _, recipient := range recipients {
-			e.findNode(recipient).serveSubmit(request, func(*message.SubmitResponse, error) {})
+			e.findNode(recipient).serveSubmit(request, func(*message.SubmitResponse) {})
 		}
 	})
 }

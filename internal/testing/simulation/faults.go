@@ -35,11 +35,6 @@ func (s *simulation) scheduleFaults() {
 	for range s.plan.FaultCount {
 		i.scheduleFault(injectors[drawElement(s.random, kinds...)])
 	}
-	if s.plan.StarvationDuration > 0 {
-		s.schedule(s.plan.Duration-s.plan.StarvationDuration, func() { s.starveProcessors(s.plan.StarvationDuration) })
-	} else if s.plan.StarvationSlowdown > 0 && s.plan.FaultCount > 0 && s.plan.FaultKinds == nil {
-		i.scheduleFault(s.starveProcessors)
-	}
 	if s.plan.DestroysPeers {
 		i.scheduleFault(i.destroyNodes)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	checkInterval = 500
+	probeInterval = 500
 	// pinAttemptCount is the number of honest members that a lookup asks for a snapshot.
 	pinAttemptCount  = 6
 	unusableOfferAge = 2 * epoch.MaxSnapshotAge
@@ -27,78 +27,76 @@ const (
 	retirementTimeout = 150_000
 )
 
-// livenessChecker looks up every topic periodically, and ends the run.
-type livenessChecker struct {
+// prober looks up every topic periodically, and ends the run.
+type prober struct {
 	*simulation
-	// healthySince is the start of the current series of successful liveness checks.
+	// healthySince is the start of the current series of successful probes.
 	healthySince            int64
 	offerCount, offerAgeSum int64
 }
 
-func (s *simulation) startLivenessChecks() {
-	s.schedule(warmUpDuration, (&livenessChecker{simulation: s}).checkNetwork)
-}
+func (s *simulation) startProbes() { s.schedule(warmUpDuration, (&prober{simulation: s}).probeNetwork) }
 
-func (c *livenessChecker) checkNetwork() {
-	c.schedule(checkInterval, c.checkNetwork)
-	if err := cmp.Or(c.checkLookups(), c.checkWrites()); err != nil {
-		c.healthySince = c.now + checkInterval
-		c.recordEvent("liveness check failed", "%v", err)
-		if !c.plan.HasFaults() {
-			c.reportViolation("availability", "%v, although only liars are faulty", err)
+func (p *prober) probeNetwork() {
+	p.schedule(probeInterval, p.probeNetwork)
+	if err := cmp.Or(p.checkLookups(), p.checkWrites()); err != nil {
+		p.healthySince = p.now + probeInterval
+		p.recordEvent("probe failed", "%v", err)
+		if !p.plan.HasFaults() {
+			p.reportViolation("availability", "%v, although only liars are faulty", err)
 		}
-		if c.now > c.getRecoveryDeadline() {
-			c.reportViolation("recovery", "%v, %d ms after the faults ended", err, c.now-c.getHealTime())
+		if p.now > p.getRecoveryDeadline() {
+			p.reportViolation("recovery", "%v, %d ms after the faults ended", err, p.now-p.getHealTime())
 		}
 		return
 	}
-	c.report.RecoveryTime = max(c.healthySince-c.getHealTime(), 0)
-	stableFrom := max(c.healthySince, c.getHealTime())
-	if c.plan.HasFaults() {
+	p.result.RecoveryTime = max(p.healthySince-p.getHealTime(), 0)
+	stableFrom := max(p.healthySince, p.getHealTime())
+	if p.plan.HasFaults() {
 		stableFrom += stableDuration
 	}
-	switch holder, id := c.findSeatSealedBefore(c.getHealTime()); {
-	case holder == nil || !c.plan.AwaitsRetirement:
-		c.isStopped = c.isStopped || c.now >= stableFrom
-	case c.now > stableFrom+retirementTimeout:
-		c.reportViolation("retirement", "node=%d still runs its seat in cohort=%s", holder.index, id)
+	switch holder, id := p.findSeatSealedBefore(p.getHealTime()); {
+	case holder == nil || !p.plan.AwaitsRetirement:
+		p.isStopped = p.isStopped || p.now >= stableFrom
+	case p.now > stableFrom+retirementTimeout:
+		p.reportViolation("retirement", "node=%d still runs its seat in cohort=%s", holder.index, id)
 	}
 }
 
 // getRecoveryDeadline allows for a cohort that never seals. If it is lost, its header and then its leases
 // must expire. If its header expired without a successor, the directory first waits for absent peers.
-func (c *livenessChecker) getRecoveryDeadline() int64 {
-	deadline := c.getHealTime() + recoveryTimeout
+func (p *prober) getRecoveryDeadline() int64 {
+	deadline := p.getHealTime() + recoveryTimeout
 	isValidAtHealTime := func(header *epoch.Header) bool {
-		return header.ActivatesAt <= c.getHealTime() && c.getHealTime() < header.ExpiresAt
+		return header.ActivatesAt <= p.getHealTime() && p.getHealTime() < header.ExpiresAt
 	}
 	switch {
-	case c.plan.DestroysPeers:
-		return deadline + c.plan.HeaderLifetime + c.plan.MaxLease
-	case !slices.ContainsFunc(c.directory.headers, isValidAtHealTime):
-		return deadline + c.plan.MaxLease
+	case p.plan.DestroysPeers:
+		return deadline + p.plan.HeaderLifetime + p.plan.MaxLease
+	case !slices.ContainsFunc(p.directory.headers, isValidAtHealTime):
+		return deadline + p.plan.MaxLease
 	}
 	return deadline
 }
 
-func (c *livenessChecker) checkLookups() error {
-	for _, topic := range c.topics {
-		quality := c.lookUpTopic(topic)
+func (p *prober) checkLookups() error {
+	for _, topic := range p.topics {
+		quality := p.lookUpTopic(topic)
 		if quality.UsableFraction < 1 {
 			return fmt.Errorf("topic=%x has usableFraction=%g", topic[:4], quality.UsableFraction)
 		}
-		c.report.Damage.MaxSnapshotAge = max(c.report.Damage.MaxSnapshotAge, c.now-quality.OldestTimestamp)
+		p.result.Damage.MaxSnapshotAge = max(p.result.Damage.MaxSnapshotAge, p.now-quality.OldestTimestamp)
 	}
 	return nil
 }
 
-func (c *livenessChecker) checkWrites() error {
-	for _, provider := range c.providers {
-		if provider.unsaved == nil || c.plan.AttackerKeyCount > 0 {
+func (p *prober) checkWrites() error {
+	for _, provider := range p.providers {
+		if provider.unsaved == nil || p.plan.AttackerKeyCount > 0 {
 			continue
 		}
-		delay := c.now - max(provider.unsavedSince, c.directory.findHeader(1).ActivatesAt)
-		c.report.Damage.MaxSaveDelay = max(c.report.Damage.MaxSaveDelay, delay)
+		delay := p.now - max(provider.unsavedSince, p.directory.findHeader(1).ActivatesAt)
+		p.result.Damage.MaxSaveDelay = max(p.result.Damage.MaxSaveDelay, delay)
 		if delay > saveTimeout {
 			return fmt.Errorf("provider=%d has waited %d ms for a receipt", provider.index, delay)
 		}
@@ -107,16 +105,16 @@ func (c *livenessChecker) checkWrites() error {
 }
 
 // lookUpTopic returns the quality of the best snapshot that a few honest members offer, and that some can serve.
-func (c *livenessChecker) lookUpTopic(topic record.TopicID) (best snapshot.Quality) {
-	active := c.directory.findActiveHeader()
+func (p *prober) lookUpTopic(topic record.TopicID) (best snapshot.Quality) {
+	active := p.directory.findActiveHeader()
 	// Around a handover a seeker also asks the previous cohort.
-	for _, header := range c.directory.headers[max(active.Generation, 2)-2 : active.Generation] {
-		members := slices.Clone(c.directory.cohorts[header.FindOwner(epoch.GetRootShard(topic))].nodes)
+	for _, header := range p.directory.headers[max(active.Generation, 2)-2 : active.Generation] {
+		members := slices.Clone(p.directory.cohorts[header.FindOwner(epoch.GetRootShard(topic))].nodes)
 		members = slices.DeleteFunc(members, func(n *node) bool { return !n.isResponsive() })
-		for _, index := range c.random.Perm(len(members))[:min(pinAttemptCount, len(members))] {
-			quality := c.rateOffer(members[index], topic)
+		for _, index := range p.random.Perm(len(members))[:min(pinAttemptCount, len(members))] {
+			quality := p.rateOffer(members[index], topic)
 			if header == active {
-				c.recordOffer(quality)
+				p.recordOffer(quality)
 			}
 			if quality.IsBetterThan(best) {
 				best = quality
@@ -126,36 +124,36 @@ func (c *livenessChecker) lookUpTopic(topic record.TopicID) (best snapshot.Quali
 	return best
 }
 
-func (c *livenessChecker) recordOffer(quality snapshot.Quality) {
-	age := c.now - quality.OldestTimestamp
+func (p *prober) recordOffer(quality snapshot.Quality) {
+	age := p.now - quality.OldestTimestamp
 	if quality.UsableFraction < 1 {
 		age = unusableOfferAge
 	}
-	c.offerCount++
-	c.offerAgeSum += age
-	c.report.Damage.MeanOfferAge = c.offerAgeSum / c.offerCount
+	p.offerCount++
+	p.offerAgeSum += age
+	p.result.Damage.MeanOfferAge = p.offerAgeSum / p.offerCount
 }
 
-func (c *livenessChecker) rateOffer(server *node, topic record.TopicID) snapshot.Quality {
+func (p *prober) rateOffer(server *node, topic record.TopicID) snapshot.Quality {
 	proof := server.process.host.View().GetIndexProof(topic, server.getLocalTime())
 	if proof == nil {
 		return snapshot.Quality{}
 	}
-	if err := proof.VerifyPath(c.directory.findHeader(proof.Certificate.Checkpoint.Cohort.Generation), epoch.GetRootShard(topic)); err != nil {
-		c.reportViolation("honest message rejected", "snapshot of node=%d: %v", server.index, err)
+	if err := proof.VerifyPath(p.directory.findHeader(proof.Certificate.Checkpoint.Cohort.Generation), epoch.GetRootShard(topic)); err != nil {
+		p.reportViolation("honest message rejected", "snapshot of node=%d: %v", server.index, err)
 	}
 	entries := slices.Clone(proof.ListEntries())
 	for index := range entries {
 		entry, shard := &entries[index], epoch.ShardID{Topic: topic, Prefix: entries[index].Prefix}
-		c.monitor.checkServedEntry(shard, entry)
-		entry.Incomplete = entry.Incomplete || !c.isServed(shard, entry)
+		p.monitor.checkServedEntry(shard, entry)
+		entry.Incomplete = entry.Incomplete || !p.isServed(shard, entry)
 	}
-	return snapshot.RateEntries(entries, c.now)
+	return snapshot.RateEntries(entries, p.now)
 }
 
 // isServed reports whether an honest member holds the records that entry describes.
-func (c *livenessChecker) isServed(shard epoch.ShardID, entry *snapshot.ManifestEntry) bool {
-	return slices.ContainsFunc(c.directory.cohorts[entry.Cohort].nodes, func(n *node) bool {
+func (p *prober) isServed(shard epoch.ShardID, entry *snapshot.ManifestEntry) bool {
+	return slices.ContainsFunc(p.directory.cohorts[entry.Cohort].nodes, func(n *node) bool {
 		if !n.isResponsive() {
 			return false
 		}
@@ -165,8 +163,8 @@ func (c *livenessChecker) isServed(shard epoch.ShardID, entry *snapshot.Manifest
 }
 
 // findSeatSealedBefore returns a node with a seat that sealed before the given time, or nil.
-func (c *livenessChecker) findSeatSealedBefore(before int64) (*node, epoch.CohortID) {
-	for _, n := range c.nodes {
+func (p *prober) findSeatSealedBefore(before int64) (*node, epoch.CohortID) {
+	for _, n := range p.nodes {
 		if n.process == nil {
 			continue
 		}

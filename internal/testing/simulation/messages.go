@@ -17,10 +17,9 @@ func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envel
 	s := n.simulation
 	author := s.directory.cohorts[envelope.Cohort].nodes[envelope.Sender]
 	p := packet{kind: "relayed", length: len(envelope.Body)}
-	body := new(message.SeatMessage)
-	requireSuccess(codec.Decode(envelope.Body, body))
 	if author == n {
-		n.chargeMessage(body, true)
+		body := new(message.SeatMessage)
+		requireSuccess(codec.Decode(envelope.Body, body))
 		p.kind = classifyMessage(body)
 		s.monitor.observeMessage(envelope, body)
 		if !n.isLiar {
@@ -32,7 +31,7 @@ func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envel
 	}
 	for _, recipient := range recipients {
 		to := s.findNode(recipient)
-		s.network.transmit(n.endpoint, to.endpoint, p, func() { to.receiveEnvelope(author, envelope, body) })
+		s.network.transmit(n.endpoint, to.endpoint, p, func() { to.receiveEnvelope(author, envelope) })
 	}
 }
 
@@ -40,12 +39,6 @@ func classifyMessage(body *message.SeatMessage) string {
 	switch {
 	case body.Request != nil:
 		return "request"
-	case body.Waiver != nil:
-		return "waiver"
-	case body.Certificate != nil:
-		return "certificate"
-	case body.Writes != nil && len(body.Writes.Offered) > 0:
-		return "offer"
 	case body.Writes != nil:
 		return "forward"
 	case body.LaneQuery != nil || body.LaneStatus != nil:
@@ -58,15 +51,14 @@ func proposesRecords(body *message.SeatMessage) bool {
 	return body.Request != nil && body.Request.Content != nil && body.Request.Content.Handover.IsEmpty()
 }
 
-func (n *node) receiveEnvelope(author *node, envelope *message.Envelope, body *message.SeatMessage) {
+func (n *node) receiveEnvelope(author *node, envelope *message.Envelope) {
 	p := n.process
-	p.handleTask(task{kind: classifyMessage(body), cost: datagramCost, run: func() {
-		n.chargeMessage(body, false)
+	p.handleInput(func() {
 		// Such an error bans the author, so no liar may be able to provoke it between honest nodes.
 		if err := p.host.HandleEnvelope(p.getLocalTime(), envelope); err != nil && !errors.Is(err, host.ErrNoSeat) && !author.isLiar {
 			n.simulation.reportViolation("honest message rejected", "node=%d, author=%d: %v", n.index, author.index, err)
 		}
-	}})
+	})
 }
 
 // sendHostRequest transmits request one-way.
@@ -84,7 +76,7 @@ func (n *node) serveHostRequest(request *message.HostRequest, reply func(*messag
 		n.simulation.coalition.serveHostRequest(n, request, reply)
 	}
 	p := n.process
-	p.handleCall("host request", func() {
+	p.handleInput(func() {
 		response, err := p.host.HandleRequest(p.getLocalTime(), request)
 		if err != nil {
 			response = nil
@@ -99,35 +91,23 @@ func (n *node) serveFetch(request *message.FetchRequest, reply func(*message.Fet
 		n.simulation.coalition.serveFetch(request, reply)
 	}
 	p := n.process
-	p.handleCall("fetch", func() {
+	p.handleInput(func() {
 		response, _ := p.host.HandleFetch(p.getLocalTime(), request)
 		reply(response)
 	})
 }
 
-// serveSubmit calls reply with the response or the error, or not at all.
-func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.SubmitResponse, error)) {
-	if waiver := n.simulation.coalition.waivers[request.Cohort]; n.isLiar && waiver != nil && n.simulation.plan.UsesWaivers {
-		reply(&message.SubmitResponse{Certificate: waiver}, nil)
-	} else if n.isLiar && request.IsEscalated && n.simulation.plan.Strategy.AcknowledgesWrites {
-		reply(&message.SubmitResponse{}, nil)
+// serveSubmit calls reply as serveHostRequest does.
+func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.SubmitResponse)) {
+	if n.isLiar && request.IsEscalated && n.simulation.plan.Strategy.AcknowledgesWrites {
+		reply(&message.SubmitResponse{})
 	}
 	p := n.process
-	shed := func() { p.shedWriteCount++ }
-	p.handleTask(task{kind: classifySubmission(request), cost: 2 * datagramCost, shed: shed, run: func() {
+	p.handleInput(func() {
 		if n.overloadCount > 0 && n.simulation.random.Float64() < shedRate {
-			shed()
-		} else if err := p.host.Submit(p.getLocalTime(), request, func(response *message.SubmitResponse) { reply(response, nil) }); err != nil {
-			reply(nil, err)
-		} else {
-			n.chargeTime(2 * signatureCost)
+			p.shedWriteCount++
+		} else if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
+			reply(nil)
 		}
-	}})
-}
-
-func classifySubmission(request *message.SubmitRequest) string {
-	if request.IsEscalated {
-		return "escalation"
-	}
-	return "submission"
+	})
 }

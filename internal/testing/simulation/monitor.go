@@ -21,10 +21,8 @@ type monitor struct {
 	*simulation
 	histories []*writeHistory
 	// writes holds every genuine record, by its encoding.
-	writes        map[string]*write
-	cohorts       map[epoch.CohortID]*cohortMonitor
-	entryCounts   map[snapshot.BatchID]int64
-	degradedSlots map[int64]bool
+	writes  map[string]*write
+	cohorts map[epoch.CohortID]*cohortMonitor
 	// receipts holds the certified checkpoints that save records.
 	receipts []*candidate
 }
@@ -78,7 +76,7 @@ func (c *candidate) lacks(w *write) bool {
 }
 
 func newMonitor(s *simulation) *monitor {
-	return &monitor{simulation: s, writes: map[string]*write{}, cohorts: map[epoch.CohortID]*cohortMonitor{}, entryCounts: map[snapshot.BatchID]int64{}, degradedSlots: map[int64]bool{}}
+	return &monitor{simulation: s, writes: map[string]*write{}, cohorts: map[epoch.CohortID]*cohortMonitor{}}
 }
 
 func (m *monitor) addCohort(c *cohort) {
@@ -111,7 +109,6 @@ func (m *monitor) observeMessage(envelope *message.Envelope, body *message.SeatM
 	switch cohort := m.cohorts[envelope.Cohort]; {
 	case body.Request != nil:
 		m.observeRequest(cohort, envelope.Sender, body.Request)
-	case m.coalition.observeWaiverMessage(envelope, body):
 	case body.Vote != nil:
 		m.observeVote(cohort, envelope.Sender, body.Vote.Checkpoint, body.Vote.IsIncomplete)
 	case body.Certificate != nil:
@@ -133,7 +130,6 @@ func (m *monitor) observeRequest(cohort *cohortMonitor, sender int, request *mes
 		entries := must(version.State.Expand(&cohort.header.Layout, &request.Content.Entries))
 		batch := lane.NewBatch(sender, request.Batch.ID.Sequence, entries, request.Content.Handover)
 		cohort.proposedBatches[batch.ID] = batch
-		m.entryCounts[batch.ID] = int64(len(entries))
 	}
 	for index, checkpoint := range attack.ListCheckpoints(cohort.store, version, request) {
 		digest := checkpoint.ComputeDigest(cohort.header.Network)
@@ -141,8 +137,7 @@ func (m *monitor) observeRequest(cohort *cohortMonitor, sender int, request *mes
 			cohort.candidates[digest] = &candidate{Checkpoint: checkpoint, cohort: cohort, version: version}
 		}
 		if index == 0 {
-			m.recordEvent("request", "seat=%d isLiar=%t attempt=%d entryCount=%d %v", sender, cohort.nodes[sender].isLiar, request.Attempt,
-				m.entryCounts[checkpoint.Batch], cohort.candidates[digest])
+			m.recordEvent("request", "seat=%d isLiar=%t attempt=%d %v", sender, cohort.nodes[sender].isLiar, request.Attempt, cohort.candidates[digest])
 		}
 	}
 }
@@ -168,13 +163,10 @@ func (m *monitor) observeVote(cohort *cohortMonitor, seat int, digest merkle.Has
 	if !isIncomplete {
 		c.completeVoteCount++
 	} else if c.voteCount == c.completeVoteCount+1 {
-		m.report.Damage.FlaggedCount++
+		m.result.Damage.FlaggedCount++
 		m.recordEvent("flagged incomplete", "seat=%d %v", seat, c)
 	}
 	honestQuorumSize := 2*len(cohort.nodes)/3 + 1 - len(cohort.lyingSeats)
-	if c.voteCount-c.completeVoteCount > len(cohort.nodes)-len(cohort.lyingSeats)-cohort.Keys.QuorumSize() {
-		m.markDegradedSlot(c.Timestamp)
-	}
 	if c.voteCount == honestQuorumSize {
 		m.observeCertificate(c)
 	}
@@ -182,11 +174,6 @@ func (m *monitor) observeVote(cohort *cohortMonitor, seat int, digest merkle.Has
 		c.isComplete = true
 		m.checkSnapshot(c)
 	}
-}
-
-func (m *monitor) markDegradedSlot(slot int64) {
-	m.degradedSlots[slot] = true
-	m.report.Damage.DegradedSlotCount = int64(len(m.degradedSlots))
 }
 
 func (m *monitor) observeCertificate(c *candidate) {

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -48,8 +47,6 @@ type network struct {
 	censorshipCount int
 	// tracedLengths sums, by kind, the bytes that honest peers sent since the last line of the trace about them.
 	tracedLengths map[string]int
-	// tracedTaskCounts and tracedCPUTimes are the totals at that line.
-	tracedTaskCounts, tracedCPUTimes map[string]int64
 }
 
 // partition separates the endpoints in isIsolated from the others and from the directory.
@@ -91,12 +88,12 @@ func (n *network) enqueuePacket(from *endpoint, p packet) (delay int64, isQueued
 // transmit carries one message, and calls deliver for each copy that arrives.
 func (n *network) transmit(from, to *endpoint, p packet, deliver func()) {
 	const fnvPrime = 1099511628211
-	n.report.Checksum = (n.report.Checksum ^ uint64(n.now) ^ uint64(p.length<<44|from.index<<32|to.index<<20)) * fnvPrime
+	n.result.Checksum = (n.result.Checksum ^ uint64(n.now) ^ uint64(p.length<<44|from.index<<32|to.index<<20)) * fnvPrime
 	if from.isLiar || from == to {
 		n.schedule(1, deliver)
 		return
 	}
-	n.report.Damage.HonestByteCount += int64(p.length + datagramOverhead)
+	n.result.Damage.HonestByteCount += int64(p.length + datagramOverhead)
 	if n.trace != nil {
 		n.tracedLengths[p.kind] += p.length + datagramOverhead
 	}
@@ -122,15 +119,10 @@ func (n *network) transmit(from, to *endpoint, p packet, deliver func()) {
 	}
 }
 
-// traceTraffic periodically writes the bytes that were sent, and the CPU time that was used, to the trace.
+// traceTraffic periodically writes the bytes that were sent to the trace.
 func (n *network) traceTraffic() {
 	const interval = 10_000
 	_, _ = fmt.Fprintf(n.trace, "%6d sent bytes: %v\n", n.now-startTime, n.tracedLengths) // diagnostic only
-	for _, kind := range slices.Sorted(maps.Keys(n.report.TaskCounts)) {
-		count, cpuTime := n.report.TaskCounts[kind]-n.tracedTaskCounts[kind], n.report.CPUTimes[kind]-n.tracedCPUTimes[kind]
-		_, _ = fmt.Fprintf(n.trace, "%6d load: kind=%q perSecond=%d cores=%.2f\n", n.now-startTime, kind, count*1_000/interval, float64(cpuTime)/interval/1_000)
-	}
-	n.tracedTaskCounts, n.tracedCPUTimes = maps.Clone(n.report.TaskCounts), maps.Clone(n.report.CPUTimes)
 	n.tracedLengths = map[string]int{}
 	n.schedule(interval, n.traceTraffic)
 }

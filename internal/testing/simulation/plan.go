@@ -16,8 +16,6 @@ type Plan struct {
 	PeerCount int
 	LiarCount int
 	Strategy  attack.Strategy
-	// UsesWaivers makes the liars request waivers, and answer every write with the latest one that has a quorum.
-	UsesWaivers bool
 
 	// The following are the network parameters of the same names.
 	CohortSize, CohortCount, CohortCapacity, SplitThreshold int
@@ -25,9 +23,6 @@ type Plan struct {
 
 	TopicCount    int
 	ProviderCount int
-	// SteadyProviderCount further providers arrive within 30 s, and then only renew leases of SteadyLease ms.
-	SteadyProviderCount int
-	SteadyLease         int64
 	// FloodKeyCount further providers with large records arrive at once, on one topic.
 	FloodKeyCount int
 	// AttackerKeyCount further providers arrive within 20 s, on one topic, and escalate each record at once. They
@@ -42,12 +37,6 @@ type Plan struct {
 	LossRate       float64
 	MaxClockOffset int64
 
-	// The honest nodes share MachineCount machines of CoresPerMachine cores. If MachineCount is 0, CPU time is unlimited.
-	MachineCount    int
-	CoresPerMachine float64
-	// A starvation multiplies all CPU times by StarvationSlowdown. One covers the last StarvationDuration ms of Duration.
-	StarvationDuration, StarvationSlowdown int64
-
 	// Duration is the period that holds the FaultCount faults.
 	Duration   int64
 	FaultCount int
@@ -60,9 +49,7 @@ type Plan struct {
 }
 
 // HasFaults reports whether anything but liars can make a lookup incomplete.
-func (p *Plan) HasFaults() bool {
-	return p.FaultCount > 0 || p.DestroysPeers || p.FloodKeyCount > 0 || p.StarvationDuration > 0
-}
+func (p *Plan) HasFaults() bool { return p.FaultCount > 0 || p.DestroysPeers || p.FloodKeyCount > 0 }
 
 // Profile selects the cohort size and the number of liars.
 type Profile string
@@ -129,10 +116,6 @@ func DrawPlan(profile Profile, seed uint64) (Plan, error) {
 	if plan.CohortSize == 160 {
 		plan.reduceCost(random)
 	}
-	plan.UsesWaivers = random.IntN(2) == 0
-	if random.IntN(3) == 0 {
-		plan.limitCPU(random)
-	}
 	return plan, nil
 }
 
@@ -149,11 +132,4 @@ func (p *Plan) reduceCost(random *rand.Rand) {
 	p.FaultCount = min(p.FaultCount, 2)
 	p.FloodKeyCount = 0
 	p.DestroysPeers = false
-}
-
-// limitCPU gives each node a part of a core, and makes starvation one of the faults.
-func (p *Plan) limitCPU(random *rand.Rand) {
-	p.MachineCount = p.PeerCount
-	p.CoresPerMachine = 0.25
-	p.StarvationSlowdown = drawElement[int64](random, 30, 300, 3_000)
 }

@@ -10,10 +10,11 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/mempool"
 	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/testing/fixture"
 )
+
+var errRefused = errors.New("the seat refused the write")
 
 // provider drives the shipped registration of one key and topic.
 type provider struct {
@@ -44,11 +45,6 @@ func (s *simulation) startProviders() {
 		p.isAttacker = true
 		p.lease = s.plan.MaxLease
 		s.schedule(warmUpDuration+drawBetween(s.random, 0, 20_000), p.advertise)
-	}
-	for index := range s.plan.SteadyProviderCount {
-		p := s.addProvider(s.topics[index%len(s.topics)])
-		p.lease = s.plan.SteadyLease
-		s.schedule(drawBetween(s.random, 0, 30_000), p.advertise)
 	}
 	for range s.plan.ProviderCount {
 		p := s.addProvider(drawElement(s.random, s.topics...))
@@ -179,11 +175,15 @@ func (p *provider) sendCall(call registration.Call) {
 	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
 	isReliable := call.RetransmissionDelay < registration.CallTimeout
 	s.coalition.observeWrite(sent)
-	s.network.transmit(p.endpoint, server.endpoint, packet{kind: classifySubmission(call.Request), length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
-		server.serveSubmit(call.Request, func(response *message.SubmitResponse, err error) {
+	kind := "submission"
+	if call.Request.IsEscalated {
+		kind = "escalation"
+	}
+	s.network.transmit(p.endpoint, server.endpoint, packet{kind: kind, length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
+		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
 				if s.now <= deadline && !p.isStopped {
-					p.handleResponse(call, response, err)
+					p.handleResponse(call, response)
 				}
 			})
 		})
@@ -200,14 +200,15 @@ func (p *provider) escalateRecord(request message.SubmitRequest) {
 	request.IsEscalated = true
 	for _, server := range s.directory.cohorts[request.Cohort].nodes {
 		s.network.transmit(p.endpoint, server.endpoint, packet{kind: "flood", length: len(sent.Record) + len(sent.Ticket)}, func() {
-			server.serveSubmit(&request, func(*message.SubmitResponse, error) {})
+			server.serveSubmit(&request, func(*message.SubmitResponse) {})
 		})
 	}
 }
 
-func (p *provider) handleResponse(call registration.Call, response *message.SubmitResponse, callErr error) {
-	if errors.Is(callErr, mempool.ErrCongested) {
-		callErr = registration.ErrOverloaded
+func (p *provider) handleResponse(call registration.Call, response *message.SubmitResponse) {
+	var callErr error
+	if response == nil {
+		callErr = errRefused
 	}
 	s, previous := p.simulation, p.registration.Status().Confirmation
 	err := p.registration.HandleResponse(call, response, callErr)
@@ -238,7 +239,7 @@ func (p *provider) recordConfirmation(confirmation *registration.Confirmation) {
 	s.monitor.observeReceipt(confirmation.Receipt, confirmation.Record)
 	// A receipt for an earlier record with the requested content also ends the write.
 	if p.unsaved != nil && (!p.unsaved.Supersedes(confirmation.Record) || p.isIdle()) {
-		s.report.SaveLatencies = append(s.report.SaveLatencies, s.now-p.unsavedSince)
+		s.result.SaveLatencies = append(s.result.SaveLatencies, s.now-p.unsavedSince)
 		p.unsaved = nil
 	}
 	if confirmation.Record.IsWithdrawal() && p.content.ExpiresAt == 0 {

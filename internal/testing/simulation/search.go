@@ -18,10 +18,10 @@ const (
 // Trial is one run of a search.
 type Trial struct {
 	Plan   Plan
-	Report Report
+	Result Result
 }
 
-// Search evolves the strategy of base toward a violation, or else the highest Report.Damage, starting from base.Strategy.
+// Search evolves the strategy of base toward a violation, or else the highest Result.Damage, starting from base.Strategy.
 // It yields the best trial after each iteration, and is deterministic.
 func Search(base Plan) iter.Seq[Trial] {
 	return func(yield func(Trial) bool) {
@@ -57,9 +57,6 @@ type Damage struct {
 	MaxSaveDelay int64
 	// FlaggedCount is the number of checkpoints that an honest member flagged as incomplete.
 	FlaggedCount int64
-	// DegradedSlotCount is the number of slots with a waiver, or with a checkpoint that the honest members
-	// alone cannot certify as complete because of their flags.
-	DegradedSlotCount int64
 	// HonestByteCount is the total length of the messages that honest peers sent.
 	HonestByteCount int64
 }
@@ -68,10 +65,9 @@ type Damage struct {
 // search across strategies that delay nothing yet.
 func (t *Trial) computeScore() int64 {
 	const offerWeight, flagWeight, bytesPerPoint = 10, 100, 5_000
-	if t.Report.Violation != nil {
+	if t.Result.Violation != nil {
 		return math.MaxInt64
 	}
-	damage := t.Report.Damage
-	return damage.MaxSnapshotAge + offerWeight*damage.MeanOfferAge + damage.MaxSaveDelay + flagWeight*(damage.FlaggedCount+damage.DegradedSlotCount) +
-		damage.HonestByteCount/int64(t.Plan.PeerCount)/bytesPerPoint
+	damage := t.Result.Damage
+	return damage.MaxSnapshotAge + offerWeight*damage.MeanOfferAge + damage.MaxSaveDelay + flagWeight*damage.FlaggedCount + damage.HonestByteCount/int64(t.Plan.PeerCount)/bytesPerPoint
 }

@@ -3,7 +3,7 @@
 //
 // A seed determines the whole run: network shape, workload, strategy, faults and message timing.
 // The seat driver (package host) with its logs, the providers (package registration) and the
-// directory's ledger are the shipped code. Links, processors, disks, clocks, the resolver and the authorities'
+// directory's ledger are the shipped code. Links, disks, clocks, the resolver and the authorities'
 // consensus are models.
 //
 // All times are milliseconds. They are true times unless a name or comment says local.
@@ -23,8 +23,8 @@ import (
 // startTime is when every run starts. Traces and errors print times relative to it.
 const startTime = 1_800_000_000_000
 
-// Report describes one run.
-type Report struct {
+// Result describes one run.
+type Result struct {
 	// Violation is the first broken invariant, or nil.
 	Violation error
 	// Checksum covers the time, the route and the length of every message. Runs of one plan have the same checksum.
@@ -36,8 +36,6 @@ type Report struct {
 	// SaveLatencies holds the time from signing to receipt of each saved write.
 	SaveLatencies []int64
 	Damage        Damage
-	// TaskCounts and CPUTimes, in microseconds, sum the inputs of honest nodes by kind. They are empty if CPU time is unlimited.
-	TaskCounts, CPUTimes map[string]int64
 }
 
 type simulation struct {
@@ -45,31 +43,30 @@ type simulation struct {
 	plan    Plan
 	random  *rand.Rand
 	trace   io.Writer
-	report  Report
+	result  Result
 	genesis *epoch.Genesis
 
-	network    network
-	directory  *directory
-	coalition  *coalition
-	monitor    *monitor
-	processors []*processor
-	nodes      []*node
-	topics     []record.TopicID
-	providers  []*provider
+	network   network
+	directory *directory
+	coalition *coalition
+	monitor   *monitor
+	nodes     []*node
+	topics    []record.TopicID
+	providers []*provider
 }
 
 // Run simulates plan. If trace is not nil, it receives one line per significant event.
-func Run(plan Plan, trace io.Writer) (report Report) {
+func Run(plan Plan, trace io.Writer) (result Result) {
 	s := &simulation{
 		eventQueue: eventQueue{now: startTime},
 		plan:       plan,
 		random:     rand.New(rand.NewPCG(plan.Seed, 1)),
 		trace:      trace,
-		report:     Report{Coverage: map[string]int{}, TaskCounts: map[string]int64{}, CPUTimes: map[string]int64{}},
+		result:     Result{Coverage: map[string]int{}},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			report.Violation = fmt.Errorf("panic: time=%d: %v\n%s", s.now-startTime, cause, debug.Stack())
+			result.Violation = fmt.Errorf("panic: time=%d: %v\n%s", s.now-startTime, cause, debug.Stack())
 		}
 	}()
 	for index := range plan.TopicCount {
@@ -82,17 +79,14 @@ func Run(plan Plan, trace io.Writer) (report Report) {
 	s.monitor = newMonitor(s)
 	s.directory = startDirectory(s)
 	s.coalition = newCoalition(s)
-	for range plan.MachineCount {
-		s.processors = append(s.processors, &processor{simulation: s, slowdown: 1})
-	}
 	for index := range plan.PeerCount {
 		s.addNode(index < plan.LiarCount)
 	}
 	s.startProviders()
 	s.scheduleFaults()
-	s.startLivenessChecks()
+	s.startProbes()
 	s.runEvents()
-	return s.report
+	return s.result
 }
 
 // getHealTime returns when the last fault ends.
@@ -114,7 +108,7 @@ func (s *simulation) drawClockOffset() int64 {
 
 // recordEvent counts one occurrence of name, and traces it with the formatted details.
 func (s *simulation) recordEvent(name, format string, arguments ...any) {
-	s.report.Coverage[name]++
+	s.result.Coverage[name]++
 	if s.trace != nil {
 		_, _ = fmt.Fprintf(s.trace, "%6d %s: %s\n", s.now-startTime, name, fmt.Sprintf(format, arguments...)) // diagnostic only
 	}
@@ -122,8 +116,8 @@ func (s *simulation) recordEvent(name, format string, arguments ...any) {
 
 // reportViolation ends the run.
 func (s *simulation) reportViolation(invariant, format string, arguments ...any) {
-	if s.report.Violation == nil {
-		s.report.Violation = fmt.Errorf("%s: time=%d: %s", invariant, s.now-startTime, fmt.Sprintf(format, arguments...))
+	if s.result.Violation == nil {
+		s.result.Violation = fmt.Errorf("%s: time=%d: %s", invariant, s.now-startTime, fmt.Sprintf(format, arguments...))
 	}
 	s.isStopped = true
 }

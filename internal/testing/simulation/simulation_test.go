@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/testing/adversary/attack"
 	"example.com/cohortnet/internal/testing/simulation"
 )
@@ -48,13 +47,13 @@ func formatJSON(value any) []byte {
 }
 
 // runPlans runs plans on all cores and reports each violation.
-func runPlans(t *testing.T, plans []simulation.Plan) []simulation.Report {
+func runPlans(t *testing.T, plans []simulation.Plan) []simulation.Result {
 	t.Helper()
 	var trace io.Writer
 	if len(plans) == 1 {
 		trace = t.Output()
 	}
-	reports := make([]simulation.Report, len(plans))
+	results := make([]simulation.Result, len(plans))
 	var startedCount, violationCount atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -64,10 +63,10 @@ func runPlans(t *testing.T, plans []simulation.Plan) []simulation.Report {
 				if i >= int64(len(plans)) {
 					return
 				}
-				reports[i] = simulation.Run(plans[i], trace)
-				if reports[i].Violation != nil {
+				results[i] = simulation.Run(plans[i], trace)
+				if results[i].Violation != nil {
 					violationCount.Add(1)
-					t.Errorf("seed=%d: %v\nplan=%s", plans[i].Seed, reports[i].Violation, formatJSON(plans[i]))
+					t.Errorf("seed=%d: %v\nplan=%s", plans[i].Seed, results[i].Violation, formatJSON(plans[i]))
 				}
 				if i%500 == 499 {
 					t.Logf("seed=%d finished", plans[i].Seed)
@@ -76,14 +75,14 @@ func runPlans(t *testing.T, plans []simulation.Plan) []simulation.Report {
 		})
 	}
 	workers.Wait()
-	return reports
+	return results
 }
 
 func logQuantiles(t *testing.T, name string, values []int64) {
 	t.Helper()
 	slices.Sort(values)
 	if len(values) > 0 {
-		t.Logf("%s: count=%d p50=%d p99=%d max=%d", name, len(values), values[len(values)/2], values[len(values)*99/100], values[len(values)-1])
+		t.Logf("%s: count=%d p50=%d p99=%d max=%d ms", name, len(values), values[len(values)/2], values[len(values)*99/100], values[len(values)-1])
 	}
 }
 
@@ -94,28 +93,26 @@ func TestSeeds(t *testing.T) {
 		plans[i] = drawPlan(t, *firstSeed+uint64(i), "{}")
 	}
 	seedCounts := map[string]int{}
-	var recoveryTimes, saveLatencies, snapshotAges, degradedPercents []int64
-	for i, report := range runPlans(t, plans) {
-		for name := range report.Coverage {
+	var recoveryTimes, saveLatencies, snapshotAges []int64
+	for i, result := range runPlans(t, plans) {
+		for name := range result.Coverage {
 			seedCounts[name]++
 		}
 		switch {
-		case report.Coverage == nil || plans[i].DestroysPeers:
+		case result.Coverage == nil || plans[i].DestroysPeers:
 		case plans[i].HasFaults():
-			recoveryTimes = append(recoveryTimes, report.RecoveryTime)
+			recoveryTimes = append(recoveryTimes, result.RecoveryTime)
 		default:
-			saveLatencies = append(saveLatencies, report.SaveLatencies...)
-			snapshotAges = append(snapshotAges, report.Damage.MaxSnapshotAge)
-			degradedPercents = append(degradedPercents, 100*report.Damage.DegradedSlotCount*epoch.DefaultParameters().RoundInterval/plans[i].Duration)
+			saveLatencies = append(saveLatencies, result.SaveLatencies...)
+			snapshotAges = append(snapshotAges, result.Damage.MaxSnapshotAge)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(seedCounts)) {
 		t.Logf("%5d seeds covered %q", seedCounts[name], name)
 	}
-	logQuantiles(t, "recovery time in ms", recoveryTimes)
-	logQuantiles(t, "save latency in ms with liars only", saveLatencies)
-	logQuantiles(t, "age in ms of the oldest snapshot of a run with liars only", snapshotAges)
-	logQuantiles(t, "percentage of waived or flagged slots with liars only", degradedPercents)
+	logQuantiles(t, "recovery time", recoveryTimes)
+	logQuantiles(t, "save latency with liars only", saveLatencies)
+	logQuantiles(t, "oldest snapshot of a run with liars only", snapshotAges)
 }
 
 func TestReplayIsExact(t *testing.T) {
@@ -123,9 +120,9 @@ func TestReplayIsExact(t *testing.T) {
 	plan := drawPlan(t, *firstSeed, `{"FaultCount": 4, "FloodKeyCount": 0, "DestroysPeers": false, "AwaitsRetirement": false, "Duration": 40000, "EpochDuration": 30000}`)
 	other := plan
 	other.Seed++
-	reports := runPlans(t, []simulation.Plan{plan, plan, other})
-	if !reflect.DeepEqual(reports[0], reports[1]) || reports[0].Checksum == reports[2].Checksum {
-		t.Errorf("checksums are %x, %x and %x; expected only the first two runs to be equal", reports[0].Checksum, reports[1].Checksum, reports[2].Checksum)
+	results := runPlans(t, []simulation.Plan{plan, plan, other})
+	if !reflect.DeepEqual(results[0], results[1]) || results[0].Checksum == results[2].Checksum {
+		t.Errorf("checksums are %x, %x and %x; expected only the first two runs to be equal", results[0].Checksum, results[1].Checksum, results[2].Checksum)
 	}
 }
 
@@ -136,9 +133,9 @@ func TestSearch(t *testing.T) {
 	base.Strategy = attack.Strategy{}
 	iteration := 0
 	for best := range simulation.Search(base) {
-		t.Logf("iteration=%d damage=%+v", iteration, best.Report.Damage)
-		if best.Report.Violation != nil {
-			t.Fatalf("%v\nplan=%s", best.Report.Violation, formatJSON(best.Plan))
+		t.Logf("iteration=%d damage=%+v", iteration, best.Result.Damage)
+		if best.Result.Violation != nil {
+			t.Fatalf("%v\nplan=%s", best.Result.Violation, formatJSON(best.Plan))
 		}
 		if iteration == *iterationCount {
 			t.Logf("plan=%s", formatJSON(best.Plan))

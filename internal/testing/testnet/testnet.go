@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
 )
@@ -103,14 +102,6 @@ func (n *Network) StopAuthorities() {
 		}
 	}
 	n.authorities = nil
-}
-
-// ApproveProposal records the approval of every operator.
-func (n *Network) ApproveProposal(proposal ledger.Proposal) {
-	n.t.Helper()
-	for index := range n.secrets {
-		n.requireNoError(authority.SaveApprovals(filepath.Join(n.directory, fmt.Sprint("authority-", index)), proposal))
-	}
 }
 
 // RestartPeer closes Peers[index] if necessary, and replaces it with a peer on the same directory and port.

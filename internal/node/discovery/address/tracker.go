@@ -40,8 +40,8 @@ type Config struct {
 	TriggerCheckIn     func()
 	// SamplePeers returns serving peers in random order.
 	SamplePeers func() []netip.AddrPort
-	// ResolveCohort returns a recent header and any of its cohorts.
-	ResolveCohort func(context.Context) (*epoch.Header, *epoch.Cohort, error)
+	// ResolveCohort returns any cohort of the latest header.
+	ResolveCohort func(context.Context) (*epoch.Cohort, error)
 }
 
 // Tracker is safe for concurrent use, except that calls of CheckAddress must not overlap.
@@ -131,7 +131,7 @@ func (t *Tracker) observeAddress(ctx context.Context) (observed netip.AddrPort, 
 func (t *Tracker) attestAddress(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, CheckInterval)
 	defer cancel()
-	_, cohort, err := t.config.ResolveCohort(ctx)
+	cohort, err := t.config.ResolveCohort(ctx)
 	if err != nil {
 		return err
 	}

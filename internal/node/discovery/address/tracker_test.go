@@ -30,7 +30,7 @@ func TestOnlyMajorityOfCohortChangesAddressWithoutAuthorities(t *testing.T) {
 		{"forged signatures", seatCount, 0, "forger", previous},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			network := memnet.New(t)
+			var network memnet.Network
 			var cohort epoch.Cohort
 			var peers []netip.AddrPort
 			for seatIndex := range seatCount {
@@ -47,11 +47,11 @@ func TestOnlyMajorityOfCohortChangesAddressWithoutAuthorities(t *testing.T) {
 			}
 			reported, checkInCount := previous, 0
 			tracker := NewTracker(Config{
-				Client:             network.NewClient(record.NetworkID{}),
+				Client:             rpc.NewClient(&network, record.NetworkID{}),
 				GetReportedAddress: func() netip.AddrPort { return reported },
 				TriggerCheckIn:     func() { checkInCount++ },
 				SamplePeers:        func() []netip.AddrPort { return peers },
-				ResolveCohort:      func(context.Context) (*epoch.Header, *epoch.Cohort, error) { return nil, &cohort, nil },
+				ResolveCohort:      func(context.Context) (*epoch.Cohort, error) { return &cohort, nil },
 			})
 			if err := tracker.CheckAddress(t.Context()); err != nil || checkInCount != 1 || tracker.GetAddress() != previous {
 				t.Fatalf("%s: after unsigned reports: err=%v, checkInCount=%d, address=%s", test.name, err, checkInCount, tracker.GetAddress())

@@ -43,7 +43,7 @@ func (c *Clock) queryAuthorities(ctx context.Context) error {
 			answerCount++
 			c.addAuthorityReading(*r)
 		}
-		if c.hasMeasurement(renewalAge) {
+		if c.IsSynchronized() {
 			return nil
 		}
 	}

@@ -2,11 +2,9 @@
 //
 // A slow clock would accept stale certificates and expired leases, so a peer synchronizes before it
 // judges either. Each timestamp is bound to a nonce, and so proves an interval for the local clock's
-// offset, as wide as the round trip. Intervals count once their signers must include an honest one: f+1
-// authorities, or f+1 members of a cohort, whose clocks the authorities corrected earlier.
-//
-// An admitted peer reads the authorities' time in its check-in replies. A seeker that knows no peer gets it with
-// its introduction (see Batcher), and any other seeker asks members.
+// offset, as wide as the round trip. The authorities are the source: a serving peer reads them in its
+// check-in replies, and a seeker asks them all at once. While they are unreachable, the members of a
+// cohort, whose clocks they corrected earlier, take their place.
 package clock
 
 import (
@@ -15,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,17 +35,12 @@ const (
 	reportThreshold = 500 * time.Millisecond
 	// fallbackDelay exceeds the round trip to most authorities.
 	fallbackDelay = 350 * time.Millisecond
-	// seekerFallbackDelay exceeds the time to fetch a descriptor and to query all its members.
-	seekerFallbackDelay = 2 * time.Second
-	// renewalAge is the age from which a measurement is replaced.
-	renewalAge     = measurementLifetime / 2
-	renewalTimeout = 10 * time.Second
 )
 
 // ErrUnsynchronized reports that too few authorities and members agreed on the time. A retry may succeed.
 var ErrUnsynchronized = errors.New("clock is not synchronized")
 
-// Config configures a Clock. All fields but FindPeers and Logger are required.
+// Config configures a Clock. All fields but Logger are required.
 type Config struct {
 	Network record.NetworkID
 	Client  *rpc.Client
@@ -56,11 +48,9 @@ type Config struct {
 	Now func() time.Time
 	// GetAuthorities returns the latest known authorities without blocking.
 	GetAuthorities func() epoch.AuthoritySet
-	// ResolveCohort returns a recent header and any of its cohorts. It must not call Synchronize.
-	ResolveCohort func(context.Context) (*epoch.Header, *epoch.Cohort, error)
-	// FindPeers is set for a seeker. It obtains an introduction if the seeker needs one.
-	FindPeers func(context.Context)
-	Logger    *slog.Logger
+	// ResolveCohort returns any cohort of the latest header. It must not call Synchronize.
+	ResolveCohort func(context.Context) (*epoch.Cohort, error)
+	Logger        *slog.Logger
 }
 
 // Clock is a corrected wall clock. It is safe for concurrent use.
@@ -68,18 +58,9 @@ type Clock struct {
 	config Config
 	latest atomic.Pointer[measurement]
 
-	// isUsed is set by Synchronize, and cleared when a renewal is due.
-	isUsed atomic.Bool
-	// pendingProof, if not nil, is closed when the call of RequestProof ends.
-	pendingProof atomic.Pointer[chan struct{}]
-	// hasFailedProof is set if the latest time proof left the clock unsynchronized. Its authority may be lying.
-	hasFailedProof atomic.Bool
-
-	// mutex orders the writes of latest, and guards the next two fields.
+	// mutex orders the writes of latest, and guards authorityReadings.
 	mutex             sync.Mutex
 	authorityReadings map[record.PublicKey]reading
-	// stopRenewal cancels the scheduled or running renewal.
-	stopRenewal func()
 
 	// measuring is held during Synchronize, and guards the fields below.
 	measuring *semaphore.Weighted
@@ -106,7 +87,6 @@ func New(config Config) *Clock {
 	return &Clock{
 		config:            config,
 		authorityReadings: map[record.PublicKey]reading{},
-		stopRenewal:       func() {},
 		measuring:         semaphore.NewWeighted(1),
 		backoff:           request.Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second},
 	}
@@ -144,11 +124,9 @@ func (c *Clock) getOffset() time.Duration {
 }
 
 // IsSynchronized reports whether a recent measurement exists and the local clock has not jumped since.
-func (c *Clock) IsSynchronized() bool { return c.hasMeasurement(measurementLifetime) }
-
-func (c *Clock) hasMeasurement(maxAge time.Duration) bool {
+func (c *Clock) IsSynchronized() bool {
 	latest := c.latest.Load()
-	return latest != nil && c.isCurrent(latest.instant, maxAge)
+	return latest != nil && c.isCurrent(latest.instant, measurementLifetime)
 }
 
 func (c *Clock) readInstant() instant { return instant{c.config.Now().Round(0), time.Now()} }
@@ -159,10 +137,9 @@ func (c *Clock) isCurrent(start instant, lifetime time.Duration) bool {
 	return elapsed < lifetime && (c.config.Now().Sub(start.wall)-elapsed).Abs() <= jumpThreshold
 }
 
-// Synchronize returns immediately while IsSynchronized holds. Otherwise it measures the offset,
-// or returns ErrUnsynchronized.
+// Synchronize returns immediately while IsSynchronized holds. Otherwise it measures the offset, which
+// normally takes one round trip, or returns ErrUnsynchronized.
 func (c *Clock) Synchronize(ctx context.Context) error {
-	c.isUsed.Store(true)
 	if c.IsSynchronized() {
 		return nil
 	}
@@ -185,42 +162,34 @@ func (c *Clock) Synchronize(ctx context.Context) error {
 	return c.lastError
 }
 
-// measureOffset asks the preferred source, and also the other once the first has failed or is late.
+// measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
 func (c *Clock) measureOffset(ctx context.Context) error {
-	if c.waitForProof(ctx) {
-		return nil
-	}
-	sourceContext, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var authorityErr, memberErr error
-	preferred, fallback := func() { authorityErr = c.queryAuthorities(sourceContext) }, func() { memberErr = c.queryMembers(sourceContext) }
-	delay := fallbackDelay
-	if c.config.FindPeers != nil && !c.hasFailedProof.Swap(false) {
-		preferred, fallback, delay = fallback, preferred, seekerFallbackDelay
-	}
-	querySource := func(query func()) {
-		if sourceContext.Err() == nil {
-			query()
-		}
-		if c.hasMeasurement(renewalAge) {
+	authoritiesDone := make(chan struct{})
+	go func() {
+		defer close(authoritiesDone)
+		authorityErr = c.queryAuthorities(ctx)
+		if authorityErr == nil {
 			cancel()
 		}
-	}
-	preferredDone := make(chan struct{})
-	go func() {
-		defer close(preferredDone)
-		querySource(preferred)
 	}()
 	select {
-	case <-preferredDone:
-	case <-time.After(delay):
+	case <-authoritiesDone:
+	case <-time.After(fallbackDelay):
 	}
-	querySource(fallback)
-	<-preferredDone
+	if ctx.Err() == nil {
+		memberErr = c.queryMembers(ctx)
+	}
+	if memberErr == nil {
+		cancel()
+	}
+	<-authoritiesDone
 	if c.IsSynchronized() {
 		return nil
 	}
-	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, cmp.Or(authorityErr, ctx.Err()), cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
+	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
 }
 
 // applyMeasurement requires c.mutex.
@@ -229,33 +198,4 @@ func (c *Clock) applyMeasurement(next *measurement) {
 		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
 	}
 	c.latest.Store(next)
-	if c.config.FindPeers != nil {
-		c.scheduleRenewal()
-	}
-}
-
-// scheduleRenewal measures again before the latest measurement expires, so that no lookup of an active seeker waits
-// for that. The time is random, because seekers can start together. It requires c.mutex.
-func (c *Clock) scheduleRenewal() {
-	c.stopRenewal()
-	scheduled, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(renewalAge+rand.N(measurementLifetime-renewalAge-renewalTimeout), func() {
-		ctx, cancel := context.WithTimeout(scheduled, renewalTimeout)
-		defer cancel()
-		if c.isUsed.Swap(false) && c.measuring.Acquire(ctx, 1) == nil {
-			defer c.measuring.Release(1)
-			_ = c.measureOffset(ctx) // After a failure, Synchronize measures.
-		}
-	})
-	c.stopRenewal = func() {
-		timer.Stop()
-		cancel()
-	}
-}
-
-// Close cancels the background renewal.
-func (c *Clock) Close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stopRenewal()
 }

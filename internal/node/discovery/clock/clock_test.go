@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -25,36 +24,34 @@ const cohortSize = 160
 // fixture is a clock under test and a cohort whose seats are silent until addMembers fills them.
 type fixture struct {
 	*Clock
-	network      *memnet.Network
-	header       epoch.Header
+	network      memnet.Network
 	cohort       epoch.Cohort
 	authorities  epoch.AuthoritySet
-	batchers     []*Batcher // by authority index
 	memberCount  int
 	localError   atomic.Int64
 	requestCount atomic.Int64
 }
 
-func newFixture(t *testing.T, localError time.Duration) *fixture {
-	f := &fixture{network: memnet.New(t), header: epoch.Header{ExpiresAt: math.MaxInt64}}
+func newFixture(localError time.Duration) *fixture {
+	f := &fixture{}
 	f.localError.Store(int64(localError))
 	for seat := range cohortSize {
 		f.cohort.Members = append(f.cohort.Members, epoch.Member{Address: memnet.GetAddress(seat)})
 	}
 	f.Clock = New(Config{
-		Client:         f.network.NewClient(record.NetworkID{}),
+		Client:         rpc.NewClient(&f.network, record.NetworkID{}),
 		Now:            func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
 		GetAuthorities: func() epoch.AuthoritySet { return f.authorities },
-		ResolveCohort:  func(context.Context) (*epoch.Header, *epoch.Cohort, error) { return &f.header, &f.cohort, nil },
+		ResolveCohort:  func(context.Context) (*epoch.Cohort, error) { return &f.cohort, nil },
 	})
 	return f
 }
 
-func newTimeServer(getClockError func() time.Duration) (*rpc.Mux, ed25519.PrivateKey) {
+func newTimeServer(getClockError func() time.Duration) (*rpc.Mux, record.PublicKey) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	mux := rpc.NewMux(record.NetworkID{})
 	Serve(mux, record.NetworkID{}, key, func() time.Time { return time.Now().Add(getClockError()) })
-	return mux, key
+	return mux, record.GetPublicKey(key)
 }
 
 // addAuthorities adds one authority for each element of clockErrors.
@@ -62,8 +59,7 @@ func (f *fixture) addAuthorities(clockErrors []time.Duration) {
 	for i := range clockErrors {
 		mux, key := newTimeServer(func() time.Duration { return clockErrors[i] })
 		f.network.SetHandler(cohortSize+i, mux.Serve)
-		f.batchers = append(f.batchers, &Batcher{Key: key, Client: f.config.Client, GetAuthorities: f.config.GetAuthorities})
-		f.authorities = append(f.authorities, epoch.Authority{Key: record.GetPublicKey(key), Address: memnet.GetAddress(cohortSize + i)})
+		f.authorities = append(f.authorities, epoch.Authority{Key: key, Address: memnet.GetAddress(cohortSize + i)})
 	}
 }
 
@@ -71,7 +67,7 @@ func (f *fixture) addAuthorities(clockErrors []time.Duration) {
 func (f *fixture) addMembers(count int, clockError time.Duration, replay bool) {
 	for range count {
 		mux, key := newTimeServer(func() time.Duration { return clockError })
-		f.cohort.Members[f.memberCount].IdentityKey = record.GetPublicKey(key)
+		f.cohort.Members[f.memberCount].IdentityKey = key
 		f.network.SetHandler(f.memberCount, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 			f.requestCount.Add(1)
 			if replay {
@@ -93,14 +89,14 @@ func (f *fixture) requireCorrectTime(t *testing.T) {
 	}
 }
 
-func TestCorrectClockIsConfirmedOnceInTwoRoundTrips(t *testing.T) {
+func TestCorrectClockIsConfirmedOnceInOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
+		f := newFixture(0)
 		f.addMembers(cohortSize, 100*time.Millisecond, false)
 		start := time.Now()
 		f.requireCorrectTime(t)
 		f.requireCorrectTime(t)
-		if latency := time.Since(start); latency != 2*memnet.RoundTripTime || f.requestCount.Load() != cohortSize/2+1 {
+		if latency := time.Since(start); latency != memnet.RoundTripTime || f.requestCount.Load() != sampleSize {
 			t.Fatalf("latency=%v, requestCount=%d", latency, f.requestCount.Load())
 		}
 		if time.Sleep(measurementLifetime); f.IsSynchronized() {
@@ -112,7 +108,7 @@ func TestCorrectClockIsConfirmedOnceInTwoRoundTrips(t *testing.T) {
 func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 	for _, localError := range []time.Duration{0, 2 * time.Second, -30 * time.Second, 48 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, localError)
+			f := newFixture(localError)
 			f.addMembers(53, -time.Hour, false)
 			f.addMembers(107, 0, false)
 			f.requireCorrectTime(t)
@@ -125,7 +121,7 @@ func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 
 func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
+		f := newFixture(0)
 		f.addMembers(cohortSize/2, -time.Hour, false)
 		f.addMembers(cohortSize/2, -time.Hour, true)
 		for range 5 {
@@ -141,7 +137,7 @@ func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
 
 func TestJumpIsDetectedAndNeverSetsTimeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
+		f := newFixture(0)
 		f.addMembers(cohortSize, 0, false)
 		f.requireCorrectTime(t)
 		for _, localError := range []time.Duration{-time.Minute, time.Hour, 0} {
@@ -156,7 +152,7 @@ func TestJumpIsDetectedAndNeverSetsTimeBack(t *testing.T) {
 
 func TestSilenceCausesBoundedTraffic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
+		f := newFixture(0)
 		for seat := range cohortSize {
 			f.network.SetHandler(seat, func(context.Context, netip.AddrPort, []byte) []byte { f.requestCount.Add(1); return nil })
 		}
@@ -166,7 +162,7 @@ func TestSilenceCausesBoundedTraffic(t *testing.T) {
 			}
 		}
 		t.Logf("requestCount=%d in one minute", f.requestCount.Load())
-		if f.requestCount.Load() > 25*initialSampleSize {
+		if f.requestCount.Load() > 25*sampleSize {
 			t.Error("expected at most 25 samples")
 		}
 		f.addMembers(cohortSize, 0, false)
@@ -178,7 +174,7 @@ func TestAuthoritiesCorrectClockInOneRoundTripDespiteOneLiar(t *testing.T) {
 	for _, localError := range []time.Duration{0, -1500 * time.Millisecond, 20 * time.Second, -48 * time.Hour} {
 		for _, lie := range []time.Duration{localError, -900 * time.Millisecond, 900 * time.Millisecond, -maxOffset * 2} {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, localError)
+				f := newFixture(localError)
 				f.addMembers(cohortSize, localError, false)
 				f.addAuthorities([]time.Duration{lie, 0, 0, 0})
 				start := time.Now()
@@ -194,7 +190,7 @@ func TestAuthoritiesCorrectClockInOneRoundTripDespiteOneLiar(t *testing.T) {
 
 func TestOnlyQuorumOfAuthoritiesStepsSynchronizedClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
+		f := newFixture(0)
 		f.addAuthorities(make([]time.Duration, 4))
 		f.requireCorrectTime(t)
 		time.Sleep(readingLifetime)
@@ -210,7 +206,7 @@ func TestOnlyQuorumOfAuthoritiesStepsSynchronizedClock(t *testing.T) {
 
 func TestMembersAreFallbackWhileOnlyLyingAuthorityAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, -5*time.Second)
+		f := newFixture(-5 * time.Second)
 		f.addMembers(cohortSize, 0, false)
 		f.addAuthorities([]time.Duration{-5 * time.Second})
 		f.authorities = append(f.authorities, slices.Repeat(epoch.AuthoritySet{{Address: memnet.GetAddress(cohortSize + 1)}}, 3)...)
@@ -218,45 +214,6 @@ func TestMembersAreFallbackWhileOnlyLyingAuthorityAnswers(t *testing.T) {
 		f.requireCorrectTime(t)
 		if latency := time.Since(start); latency > fallbackDelay+2*memnet.RoundTripTime {
 			t.Errorf("latency=%v", latency)
-		}
-	})
-}
-
-// The liars know the error of the slow clock, and are the only members that answer.
-func TestLiarsNeverConfirmSlowClock(t *testing.T) {
-	const localError, faultLimit = -time.Minute, (cohortSize - 1) / 3
-	for name, test := range map[string]struct {
-		liarCount int
-		expiresAt int64
-	}{"active cohort": {faultLimit, math.MaxInt64}, "worst past cohort": {cohortSize / 2, 0}} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, localError)
-			f.header.ExpiresAt = test.expiresAt
-			f.addMembers(test.liarCount, localError, false)
-			for range 30 {
-				if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
-					t.Fatalf("%s: err=%v, expected ErrUnsynchronized", name, err)
-				}
-			}
-		})
-	}
-}
-
-func TestActiveSeekerRenewsInTheBackgroundAndIdleOneStops(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
-		defer f.Close()
-		f.config.FindPeers = func(context.Context) {}
-		f.addMembers(cohortSize, 0, false)
-		f.requireCorrectTime(t)
-		for minute := range 180 {
-			if time.Sleep(time.Minute); !f.IsSynchronized() {
-				t.Fatalf("the measurement had expired at minute=%d", minute)
-			}
-			f.requireCorrectTime(t)
-		}
-		if time.Sleep(2 * measurementLifetime); f.IsSynchronized() {
-			t.Error("an idle seeker kept measuring")
 		}
 	})
 }

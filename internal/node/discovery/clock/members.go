@@ -6,15 +6,18 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
 	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
 	maxMemberError = 600 * time.Millisecond
-	// initialSampleSize seats are asked until one of them answers.
-	initialSampleSize = 15
+	// sampleSize seats are asked first. With 20% liars, they hold the majority
+	// that confirms a wrong clock with probability 0.4%, and must also have
+	// guessed its error.
+	sampleSize = 15
+	// hedgedSampleSize seats are asked if some of the first ones are silent.
+	hedgedSampleSize = 31
 	// While the result is open, the sample can grow after each hedgeDelay.
 	hedgeDelay = 300 * time.Millisecond
 )
@@ -23,44 +26,46 @@ const (
 type memberSample struct {
 	seatCount, queriedCount int
 	// current is the offset that the clock applies.
-	current time.Duration
-	// isActive reports that the cohort is in force at the time that current implies. Otherwise
-	// liars could have chosen it from all past cohorts.
-	isActive  bool
+	current   time.Duration
 	intervals []interval
 }
 
-// decideOffset returns the offset to apply, if the answers so far determine one. f+1 members include an
-// honest one, and can confirm the current offset. Replacing it takes a majority of all seats, because a
-// member that never reached an authority is honest and can still be wrong.
+// decideOffset returns the offset to apply, if the answers so far determine one. The majority of any
+// sample can confirm the current offset, but only that of the whole cohort can replace it.
 func (s *memberSample) decideOffset() (time.Duration, bool) {
-	bounds, ok := combineIntervals(s.intervals, certificate.ComputeFaultLimit(s.seatCount)+1)
-	if ok && s.isActive && bounds.isWithin(s.current, maxMemberError) {
+	bounds, ok := combineIntervals(s.intervals, s.queriedCount/2+1)
+	switch {
+	case !ok:
+		return 0, false
+	case bounds.isWithin(s.current, maxMemberError):
 		return s.current, true
-	}
-	if bounds, ok = combineIntervals(s.intervals, s.getMajoritySize()); !ok {
+	case s.queriedCount < s.seatCount:
 		return 0, false
 	}
 	return bounds.selectOffset(0, maxMemberError)
 }
 
-func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
-
-// computeSize returns the number of members to query while the result is open. With 20% liars, a majority
-// of the seats holds f+1 honest ones. Complete silence can be caused by overload, which more requests would worsen.
+// computeSize returns the number of members to query while the result is open. Only disagreement
+// with the current offset involves the whole cohort. Silence can be caused by overload, which more
+// requests would worsen.
 func (s *memberSample) computeSize() int {
-	switch {
-	case len(s.intervals) == 0:
-		return min(initialSampleSize, s.seatCount)
-	case s.queriedCount < s.getMajoritySize():
-		return s.getMajoritySize()
-	default:
-		return s.seatCount
+	dissentCount := 0
+	for _, bounds := range s.intervals {
+		if (s.current < bounds.lower || s.current > bounds.upper) && !bounds.isWithin(s.current, maxMemberError) {
+			dissentCount++
+		}
 	}
+	switch {
+	case 3*dissentCount > s.queriedCount:
+		return s.seatCount
+	case len(s.intervals) > 0:
+		return min(max(hedgedSampleSize, s.queriedCount), s.seatCount)
+	}
+	return min(sampleSize, s.seatCount)
 }
 
 func (s *memberSample) describeFailure() error {
-	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.getMajoritySize(), s.seatCount)
+	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.queriedCount/2+1, s.queriedCount)
 	if bounds, ok := combineIntervals(s.intervals, len(s.intervals)/2+1); ok {
 		return fmt.Errorf("%w; their median offset=%v", err, bounds.getMidpoint().Round(10*time.Millisecond))
 	}
@@ -69,21 +74,15 @@ func (s *memberSample) describeFailure() error {
 
 // queryMembers synchronizes the clock with the members of a cohort.
 func (c *Clock) queryMembers(ctx context.Context) error {
-	if c.config.FindPeers != nil {
-		if c.config.FindPeers(ctx); c.waitForProof(ctx) {
-			return nil
-		}
-	}
-	header, cohort, err := c.config.ResolveCohort(ctx)
+	cohort, err := c.config.ResolveCohort(ctx)
 	if err != nil {
 		return err
 	}
 	// Both clocks are read first, so that a jump during the measurement voids it.
 	startedAt := c.readInstant()
 	seats := rand.Perm(len(cohort.Members))
-	now := startedAt.wall.Add(c.getOffset()).UnixMilli()
-	sample := memberSample{seatCount: len(seats), current: c.getOffset(), isActive: header.ActivatesAt <= now && now < header.ExpiresAt}
-	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > 2*initialSampleSize})
+	sample := memberSample{seatCount: len(seats), current: c.getOffset()}
+	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > hedgedSampleSize})
 	defer q.close()
 	growSample := func() {
 		size := sample.computeSize()
@@ -107,10 +106,10 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 				sample.intervals = append(sample.intervals, r.bounds)
 			}
 			if offset, ok := sample.decideOffset(); ok {
-				c.applyMemberMeasurement(&measurement{startedAt, offset})
+				c.applyFallback(&measurement{startedAt, offset})
 				return nil
 			}
-			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
+			if finishedCount == sample.queriedCount && ctx.Err() == nil {
 				growSample()
 			}
 		}
@@ -118,11 +117,11 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 	return sample.describeFailure()
 }
 
-// applyMemberMeasurement applies next unless the authorities have synchronized the clock meanwhile.
-func (c *Clock) applyMemberMeasurement(next *measurement) {
+// applyFallback applies next unless the authorities have synchronized the clock meanwhile.
+func (c *Clock) applyFallback(next *measurement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.hasMeasurement(renewalAge) {
+	if !c.IsSynchronized() {
 		c.applyMeasurement(next)
 	}
 }

@@ -24,13 +24,9 @@ const (
 // Serve answers timestamp requests on mux with the result of now, signed by key.
 func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, now func() time.Time) {
 	rpc.GetTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error) {
-		return signTimestamp(network, key, request, now()), nil
+		timestamp := now().UnixMilli()
+		return &message.TimestampResponse{Timestamp: timestamp, Signature: record.SignMessage(key, request.ComputeDigest(network, timestamp))}, nil
 	})
-}
-
-func signTimestamp(network record.NetworkID, key ed25519.PrivateKey, request *message.TimestampRequest, now time.Time) *message.TimestampResponse {
-	timestamp := now.UnixMilli()
-	return &message.TimestampResponse{Timestamp: timestamp, Signature: record.SignMessage(key, request.ComputeDigest(network, timestamp))}
 }
 
 // reading is what one verified timestamp proves if its signer is honest.

@@ -14,7 +14,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
@@ -52,12 +51,11 @@ type Client struct {
 	config Config
 	header atomic.Pointer[epoch.Header] // the latest, or nil
 
-	mutex         sync.Mutex
-	template      message.CheckInRequest // the fields common to all requests
-	authorities   epoch.AuthoritySet
-	replacements  []epoch.Replacement
-	sessions      []*session // by authority index
-	nextCheckInAt time.Time
+	mutex        sync.Mutex
+	template     message.CheckInRequest // the fields common to all requests
+	authorities  epoch.AuthoritySet
+	replacements []epoch.Replacement
+	sessions     []*session // by authority index
 	// configuration ends when sessions or puzzle_bits changes.
 	configuration    context.Context
 	endConfiguration context.CancelFunc

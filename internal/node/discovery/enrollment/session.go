@@ -62,7 +62,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		c.recordResponse(s, response, err)
 		minDelay := c.recordOutcome(s, response, err)
 
-		delay := c.planCheckIn(interval)
+		delay := interval - rand.N(interval/intervalJitterDivisor)
 		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil) {
 			backoff.Reset()
 		} else {
@@ -80,16 +80,6 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		case <-time.After(delay):
 		}
 	}
-}
-
-// planCheckIn returns the time until the next regular check-in. All sessions share it, and thereby one wakeup.
-func (c *Client) planCheckIn(interval time.Duration) time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Until(c.nextCheckInAt) < interval/intervalJitterDivisor {
-		c.nextCheckInAt = time.Now().Add(interval - rand.N(interval/intervalJitterDivisor))
-	}
-	return time.Until(c.nextCheckInAt)
 }
 
 // sendCheckIn calls the session's authority, twice if the first call only yields a cookie.

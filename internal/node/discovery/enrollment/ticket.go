@@ -36,8 +36,8 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCo
 	return ticket, nil
 }
 
-// ReleaseTicket frees the slot of topic for another one, and makes FindWithdrawal report the withdrawal.
-// The ticket stays valid until it expires.
+// ReleaseTicket frees the slot of topic for another one. Call it after the topic's withdrawal is saved.
+// If it fails, the slot becomes free when its ticket expires.
 func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID) error {
 	err := c.runPoll(ctx, poll{
 		ticket:     &message.TicketRequest{Topic: topic},

@@ -28,7 +28,7 @@ const (
 // fixture is one authority and the addresses of peerCount peers, which are silent until startPeer.
 type fixture struct {
 	t         testing.TB
-	network   *memnet.Network
+	network   memnet.Network
 	genesis   *epoch.Genesis
 	key       ed25519.PrivateKey
 	authority *Resolver
@@ -40,7 +40,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, network: memnet.New(t), key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	f := &fixture{t: t, key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	f.genesis = &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
 		Authorities: []epoch.Authority{{Key: record.GetPublicKey(f.key), Address: memnet.GetAddress(authorityIndex)}},
@@ -49,7 +49,6 @@ func newFixture(t testing.TB) *fixture {
 	f.check(f.genesis.Finalize())
 	mux := rpc.NewMux(f.genesis.NetworkID())
 	f.authority = New(Config{Genesis: f.genesis, Now: time.Now, Mux: mux})
-	f.authority.ServeIntroductions()
 	f.network.SetHandler(authorityIndex, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 		f.authorityCallCount.Add(1)
 		frame := mux.Serve(ctx, from, request)
@@ -96,7 +95,7 @@ func (f *fixture) publishEpoch() *epoch.SignedHeader {
 }
 
 func (f *fixture) newConfig(directory string) Config {
-	return Config{Genesis: f.genesis, Now: time.Now, Client: f.network.NewClient(f.genesis.NetworkID()), FS: storage.OS{}, Directory: directory}
+	return Config{Genesis: f.genesis, Now: time.Now, Client: rpc.NewClient(&f.network, f.genesis.NetworkID()), FS: storage.OS{}, Directory: directory}
 }
 
 func (f *fixture) startPeer(index int, directory string) *Resolver {
@@ -141,15 +140,5 @@ func (f *fixture) corruptPeers(stride int) {
 			rpc.Resolve.EncodeResponse(&message.ResolveResponse{Descriptor: codec.Encode(epoch.Descriptor{Epoch: 1})}),
 		}
 		f.network.SetHandler(index, func(context.Context, netip.AddrPort, []byte) []byte { return responses[index/stride%len(responses)] })
-	}
-}
-
-// listPeers returns a Config.ListBootstrapPeers of the peers at indexes.
-func listPeers(indexes ...int) func() []netip.AddrPort {
-	return func() (addresses []netip.AddrPort) {
-		for _, index := range indexes {
-			addresses = append(addresses, memnet.GetAddress(index))
-		}
-		return addresses
 	}
 }

@@ -48,13 +48,11 @@ type query struct {
 	// sufficientAnswerCount valid answers, unless it is 0, also end the query. So
 	// do fewer, if the other candidates are unreachable.
 	sufficientAnswerCount int
-	// sparesAuthorities omits the authorities once any peer has answered, and omitsAuthorities from the start.
-	sparesAuthorities, omitsAuthorities bool
+	// sparesAuthorities omits the authorities once any peer has answered.
+	sparesAuthorities bool
 
 	answerCount int
-	// minGeneration is that of the cohort that an introduction named.
-	minGeneration uint64
-	// replicas is taken from the first valid response that has any.
+	// replicas is taken from the last valid response.
 	replicas ReplicaSample
 }
 
@@ -64,19 +62,10 @@ func (r *Resolver) runQueryOnce(ctx context.Context, key any, q *query) error {
 }
 
 func (r *Resolver) runQuery(ctx context.Context, q *query) error {
-	switch {
-	case r.config.Client == nil:
-		return ErrNotFound
-	case r.config.IsSeeker || q.request.Topic != nil:
-		q.hints = slices.DeleteFunc(q.hints, r.isAuthority)
-		return r.runLookupQuery(ctx, q)
-	default:
-		return r.executeQuery(ctx, q)
-	}
-}
-
-func (r *Resolver) executeQuery(ctx context.Context, q *query) error {
 	client := r.config.Client
+	if client == nil {
+		return ErrNotFound
+	}
 	q.request.KnownGeneration = r.GetLatestGeneration()
 	q.policy.CallTimeout = callTimeout
 	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
@@ -107,10 +96,10 @@ func (r *Resolver) listTiers(q *query) []request.Tier {
 		hints.List = func() []netip.AddrPort { return r.sortByRoundTrip(q.hints) }
 	}
 	// Bootstrap addresses precede the contacts, which may all be dead after a long absence.
-	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.ListBootstrapPeers(), maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
+	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.BootstrapAddresses, maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
 	addresses := r.listAuthorities()
 	authorities := request.Tier{List: func() []netip.AddrPort {
-		if q.omitsAuthorities || q.sparesAuthorities && q.answerCount > 0 {
+		if q.sparesAuthorities && q.answerCount > 0 {
 			return nil
 		}
 		return addresses
@@ -121,12 +110,10 @@ func (r *Resolver) listTiers(q *query) []request.Tier {
 
 // sortByRoundTrip returns the measured addresses, nearest first, followed by the others in their order.
 func (r *Resolver) sortByRoundTrip(addresses []netip.AddrPort) []netip.AddrPort {
-	// Replies that arrive during the sort must not change its order.
-	roundTrips := make(map[netip.AddrPort]time.Duration, len(addresses))
-	for _, address := range addresses {
-		roundTrips[address] = cmp.Or(r.config.Client.Engine().GetPeer(address).RoundTrip, math.MaxInt64)
+	getRoundTrip := func(address netip.AddrPort) time.Duration {
+		return cmp.Or(r.config.Client.Engine().GetPeer(address).RoundTrip, math.MaxInt64)
 	}
-	return slices.SortedStableFunc(slices.Values(addresses), func(a, b netip.AddrPort) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+	return slices.SortedStableFunc(slices.Values(addresses), func(a, b netip.AddrPort) int { return cmp.Compare(getRoundTrip(a), getRoundTrip(b)) })
 }
 
 func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *message.ResolveResponse) error {
@@ -135,9 +122,7 @@ func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *messa
 	}
 	q.answerCount++
 	q.hints = slices.Concat(FilterHints(from, response.Holders, hintCount), q.hints, FilterHints(from, response.Peers, hintCount))
-	if len(q.replicas.Addresses) == 0 {
-		q.replicas = ParseReplicas(from, &response.Referrals)
-	}
+	q.replicas = ParseReplicas(from, &response.Referrals)
 	if q.isSatisfied() || q.answerCount == q.sufficientAnswerCount {
 		return nil
 	}

@@ -60,10 +60,7 @@ func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, is
 		t.entries = map[epoch.CohortID]referral{}
 	}
 	t.entries[id] = t.entries[id].mergeMembers(added, isFromAuthority)
-	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ referral) bool {
-		// An introduction precedes the header that lists its cohort.
-		return other.Index == id.Index && (other != id || !isFromAuthority) && isObsolete(other)
-	})
+	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ referral) bool { return other.Index == id.Index && isObsolete(other) })
 }
 
 // AddReferrals keeps the members that sender reported for cohorts that serve reads or are about to.
@@ -80,7 +77,7 @@ func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referr
 
 // ParseReplicas returns the replicas that sender reported.
 func ParseReplicas(sender netip.AddrPort, referrals *message.Referrals) ReplicaSample {
-	return ReplicaSample{FilterHints(sender, referrals.Replicas, message.MaxReferralCount), int(referrals.ReplicaCount)}
+	return ReplicaSample{FilterHints(sender, referrals.Replicas, message.MaxReferralCount), min(int(referrals.ReplicaCount), epoch.MaxReplicaPoolSize)}
 }
 
 // SampleKnownMembers returns up to count members of the cohort with id in random order, from its cached
@@ -142,45 +139,28 @@ func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) err
 	return nil
 }
 
-// LocateCohorts asks peers for members of those of ids for which the resolver knows none. A serving peer
-// calls FetchReferrals instead, because it passes them on.
-func (r *Resolver) LocateCohorts(ctx context.Context, ids []epoch.CohortID) (err error) {
-	if r.config.Mux != nil {
-		return r.FetchReferrals(ctx, ids)
-	}
-	isLocated := func(id epoch.CohortID) bool { return len(r.SampleKnownMembers(id, 1)) > 0 }
-	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), isLocated), message.MaxReferralCohortCount) {
-		q := &query{
-			request: message.ResolveRequest{Cohorts: missing}, hints: SampleAddresses(append(r.ListServers(), r.SamplePeers()...), hintCount), omitsAuthorities: true,
-			policy:      request.Policy{InitialCount: 2, MaxCallCount: authorityInterval, RoundTripCount: 2},
-			isSatisfied: func() bool { return len(slices.DeleteFunc(slices.Clone(missing), isLocated)) == 0 },
-		}
-		err = errors.Join(err, r.queries.runExclusive(ctx, missing[0], q.isSatisfied, func() error { return r.executeQuery(ctx, q) }))
-	}
-	return err
-}
-
-// LocateTopic asks a peer, in one round trip, for all that a lookup of topic starts with:
+// LocateTopic asks the entry points, in one round trip, for all that a lookup of topic starts with:
 // the headers in use, members of its root cohort, and at least minReplicaCount replicas to draw from.
 // Without an active header it retries until ctx ends, unless the peers answer that they have none.
 func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minReplicaCount int) (ReplicaSample, error) {
 	q := &query{
-		request: message.ResolveRequest{Topic: &topic, ReplicaCount: uint16(minReplicaCount)},
-		// Hedges would use up the retry budget that the lookup's own calls need.
-		policy:         request.Policy{InitialCount: 2, HedgeDelay: backgroundHedgeDelay, MaxCallCount: authorityInterval},
-		hints:          r.sampleBootstrapPeers(),
+		request:        message.ResolveRequest{Topic: &topic, ReplicaCount: uint16(minReplicaCount)},
+		policy:         request.Policy{MaxCallCount: authorityInterval},
+		hints:          r.listEntryPoints(),
 		responseLength: r.EstimateHeaderLength() + locationLength,
 	}
 	if r.GetActiveHeader(r.now()) == nil {
-		q.policy = request.Policy{InitialCount: len(q.hints), PlanPass: r.planRetries(q)}
+		// Every new seeker passes through the authorities, so it asks only one of them at first.
+		initialCount := min(len(r.config.BootstrapAddresses)+1, refreshPeerCount)
+		q.policy = request.Policy{InitialCount: initialCount, PlanPass: r.planRetries(q)}
 		// Later queries choose at random, because the nearest peer may have supplied the hints that failed.
 		q.prefersNearHints = true
 	}
 	q.isSatisfied = func() bool {
-		// After several peers without the introduced header or without referrals, any header has to do.
+		// A peer without referrals is followed by an authority. If that has none either, the header has to do.
 		header := r.FindReadHeader(epoch.GetRootShard(topic), r.now())
-		return header != nil && q.answerCount > 0 && (q.answerCount >= authorityInterval ||
-			r.GetLatestGeneration() >= q.minGeneration && len(r.SampleKnownMembers(header.FindOwner(epoch.GetRootShard(topic)), 1)) > 0)
+		return header != nil && q.answerCount > 0 &&
+			(q.answerCount >= refreshPeerCount || len(r.SampleKnownMembers(header.FindOwner(epoch.GetRootShard(topic)), 1)) > 0)
 	}
 	if err := r.runQuery(ctx, q); err != nil && (q.answerCount == 0 || r.GetLatestHeader() == nil) {
 		return ReplicaSample{}, fmt.Errorf("locate the topic's servers: %w", err)

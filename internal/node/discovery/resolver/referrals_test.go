@@ -19,13 +19,11 @@ func TestFirstLookupGetsReferralsInsteadOfDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		header, r, startedAt := &f.publishEpoch().Header, New(f.newConfig("")), time.Now()
-		f.startSeatedPeers()
 		_, err := r.LocateTopic(t.Context(), record.TopicID{}, 0)
 		f.check(err)
 		members := r.SampleKnownMembers(header.GetCohortID(0), cohortSize)
-		callCount, duration := f.authorityCallCount.Load(), time.Since(startedAt)
-		if len(members) < message.MaxReferralCount || r.FindCachedCohort(header.GetCohortID(0)) != nil || callCount != 1 || duration != 2*memnet.RoundTripTime+maxMeasurementWait {
-			t.Errorf("members=%v, authorityCallCount=%d, duration=%s, expected referrals and no descriptor after one call of the authority", members, callCount, duration)
+		if len(members) != message.MaxReferralCount || f.uploadCount.Load() != 0 || time.Since(startedAt) != memnet.RoundTripTime {
+			t.Errorf("members=%v, uploadCount=%d, duration=%s, expected referrals and no descriptor in one round trip", members, f.uploadCount.Load(), time.Since(startedAt))
 		}
 	})
 }
@@ -86,7 +84,7 @@ func TestFirstLookupOutlastsOverloadOfEntryPoints(t *testing.T) {
 			f.seatPeer(recovered, cohortSize)
 		})
 		config := f.newConfig("")
-		config.ListBootstrapPeers = listPeers(0)
+		config.BootstrapAddresses = []netip.AddrPort{memnet.GetAddress(0)}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := New(config).LocateTopic(ctx, record.TopicID{}, 0)

@@ -204,25 +204,25 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 func (r *Resolver) planRefresh(policy request.Policy) *query {
 	switch {
 	case r.GetLatestHeader() == nil:
-		policy.InitialCount = min(policy.InitialCount, len(r.config.ListBootstrapPeers())+1)
-		return &query{policy: policy, hints: append(r.sampleBootstrapPeers(), r.listAuthorities()...)}
-	case !r.config.IsSeeker && r.GetRotationDelay() < 0 && r.authorityPollLimiter.Allow():
+		policy.InitialCount = min(policy.InitialCount, len(r.config.BootstrapAddresses)+1)
+		return &query{policy: policy, hints: r.listEntryPoints()}
+	case r.IsOverdue(0) && r.authorityPollLimiter.Allow():
 		return &query{policy: policy, sufficientAnswerCount: max(authorityInterval, policy.InitialCount+2)}
 	default:
-		return &query{policy: policy, hints: SampleAddresses(r.ListServers(), policy.InitialCount/2), sufficientAnswerCount: max(policy.InitialCount, 1), sparesAuthorities: true}
+		return &query{policy: policy, sufficientAnswerCount: max(policy.InitialCount, 1), sparesAuthorities: true}
 	}
 }
 
 // GetRotationTime returns when a working directory replaces the cohort of info.
 func GetRotationTime(info *epoch.CohortInfo) int64 { return info.Term.EndsAt - epoch.ExtensionLead }
 
-// sampleBootstrapPeers returns the peers that a client without any header asks first.
-func (r *Resolver) sampleBootstrapPeers() []netip.AddrPort {
-	return SampleAddresses(r.config.ListBootstrapPeers(), refreshPeerCount-1)
+// IsOverdue reports whether a working directory replaces a cohort of the latest header within lead.
+func (r *Resolver) IsOverdue(lead time.Duration) bool {
+	latest := r.GetLatestHeader()
+	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > GetRotationTime(&info) })
 }
 
-// GetRotationDelay returns the time until a working directory replaces a cohort of the latest header, which must exist.
-func (r *Resolver) GetRotationDelay() time.Duration {
-	first := slices.MinFunc(r.GetLatestHeader().Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.Term.EndsAt, b.Term.EndsAt) })
-	return time.Duration(GetRotationTime(&first)-r.now()) * time.Millisecond
+// listEntryPoints returns the peers that a client without any header asks first.
+func (r *Resolver) listEntryPoints() []netip.AddrPort {
+	return append(SampleAddresses(r.config.BootstrapAddresses, refreshPeerCount-1), r.listAuthorities()...)
 }

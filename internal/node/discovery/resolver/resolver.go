@@ -56,15 +56,11 @@ type Config struct {
 	// FS and Directory hold the cache across restarts, unless Directory is empty.
 	FS        storage.FS
 	Directory string
-	// ListBootstrapPeers, if not nil, returns peers to ask besides those that the resolver learns.
-	ListBootstrapPeers func() []netip.AddrPort
+	// BootstrapAddresses are peers to ask besides those that the resolver learns.
+	BootstrapAddresses []netip.AddrPort
 	// CheckClock, if not nil, is called when Now makes every header look inactive.
 	CheckClock func(context.Context) error
-	// IsSeeker makes every fetch spare the authorities as that of a lookup does.
-	IsSeeker bool
-	// RequestTimeProof, if not nil, is RequestProof of the peer's clock. It is called with the authority of each introduction.
-	RequestTimeProof func(authority netip.AddrPort)
-	Logger           *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Resolver is safe for concurrent use. Callers must not modify what it returns.
@@ -83,9 +79,6 @@ type Resolver struct {
 	authorityPollLimiter *rate.Limiter             // see planRefresh
 	prefetchFraction     float64                   // uniform in [0, 1); see deferPrefetch
 	refreshedAt          atomic.Pointer[time.Time] // end of the last refresh that found no newer header
-	// failureDuration sums the failed calls of queryPeers since a peer was last useful.
-	failureDuration   atomic.Int64
-	introductionCount atomic.Int64
 
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
@@ -98,9 +91,6 @@ type Resolver struct {
 // starts no goroutine; see Run.
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.ListBootstrapPeers == nil {
-		config.ListBootstrapPeers = func() []netip.AddrPort { return nil }
-	}
 	r := &Resolver{
 		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
 		config:               config,
@@ -214,11 +204,8 @@ func (r *Resolver) FindCachedCohort(id epoch.CohortID) *epoch.Cohort {
 // ListContacts returns a copy of the peer addresses that survive a restart.
 func (r *Resolver) ListContacts() []netip.AddrPort { return r.contacts.listAddresses() }
 
-// AddServer remembers a peer that has supplied a verified snapshot, or is a near server.
-func (r *Resolver) AddServer(address netip.AddrPort) {
-	r.servers.addAddresses(address)
-	r.failureDuration.Store(0)
-}
+// AddServer remembers a peer that has supplied a verified snapshot.
+func (r *Resolver) AddServer(address netip.AddrPort) { r.servers.addAddresses(address) }
 
 // ListServers returns the last few peers of AddServer, newest first. They keep referrals to all cohorts.
 func (r *Resolver) ListServers() []netip.AddrPort {

@@ -30,7 +30,9 @@ func TestFirstResolutionSurvivesLiarsWithoutAuthorities(t *testing.T) {
 			latencies := make([]time.Duration, 200)
 			for i := range latencies {
 				config := f.newConfig("")
-				config.ListBootstrapPeers = listPeers(append(rand.Perm(peerCount)[:8], 1)...) // peer 1 is honest
+				for _, index := range append(rand.Perm(peerCount)[:8], 1) { // peer 1 is honest
+					config.BootstrapAddresses = append(config.BootstrapAddresses, memnet.GetAddress(index))
+				}
 				start := time.Now()
 				header, cohort, err := New(config).ResolveCohort(t.Context(), record.TopicID{})
 				if err != nil || header.Generation != 1 || len(cohort.Members) != cohortSize {
@@ -41,8 +43,8 @@ func TestFirstResolutionSurvivesLiarsWithoutAuthorities(t *testing.T) {
 			}
 			slices.Sort(latencies)
 			t.Logf("liarStride=%d: p50=%v, p99=%v of virtual time", liarStride, latencies[100], latencies[198])
-			if latencies[0] > 4*memnet.RoundTripTime {
-				t.Errorf("lowest latency=%v, expected one round trip each for the header, the descriptor and their two address validations", latencies[0])
+			if latencies[0] != 2*memnet.RoundTripTime {
+				t.Errorf("lowest latency=%v, expected one round trip each for the header and the descriptor", latencies[0])
 			}
 		})
 	}
@@ -225,13 +227,12 @@ func FuzzApplyResponse(fuzzer *testing.F) {
 	f.publishEpoch()
 	valid, _ := f.authority.handleResolve(fuzzer.Context(), memnet.GetAddress(0), &message.ResolveRequest{Topic: &record.TopicID{}})
 	fuzzer.Add(rpc.Resolve.EncodeResponse(valid))
-	config := f.newConfig("")
 	fuzzer.Fuzz(func(t *testing.T, frame []byte) {
 		response, err := rpc.Resolve.DecodeResponse(frame)
 		if err != nil {
 			return
 		}
-		r := New(config)
+		r := New(f.newConfig(""))
 		_ = r.applyResponse(memnet.GetAddress(0), response)
 		for _, signed := range r.headers {
 			if _, err := f.genesis.VerifyHeader(signed); err != nil {

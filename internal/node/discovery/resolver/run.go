@@ -2,27 +2,19 @@ package resolver
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 )
 
 const (
-	// Polls are a fallback: members and replicas learn of headers from announcements and requests. Each
-	// interval starts again with every new header.
-	seatedPollInterval = 30 * time.Second
+	// Polls are a fallback: members and replicas learn of headers from announcements and requests.
+	seatedPollInterval = 20 * time.Second
 	idlePollInterval   = time.Minute
 	// bootstrapPollInterval applies while first-time seekers ask this peer.
 	bootstrapPollInterval = 2 * time.Second
 	pollTimeout           = 5 * time.Second
-	// roleChangeDelay lets the descriptors of new members arrive before their referrals.
-	roleChangeDelay = 8 * time.Second
-	// saveInterval spaces the writes of the cache that no seat needs.
-	saveInterval = 5 * time.Minute
 )
 
 // SetSeated tells the resolver whether the peer is a member or a replica. Such a
@@ -43,78 +35,42 @@ func (r *Resolver) wakeRun() {
 
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {
-	var polledAt, savedAt time.Time
+	var polledAt time.Time
 	backoff := request.Backoff{Initial: bootstrapPollInterval, Max: idlePollInterval}
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for ctx.Err() == nil {
-		delay := request.AddJitter(r.getPollInterval())
+	for retryInterval := bootstrapPollInterval / 2; ctx.Err() == nil; {
+		interval := request.AddJitter(idlePollInterval)
+		if len(r.ListContacts()) == 0 {
+			interval = retryInterval // without contacts, the peer depends on the authorities
+		} else if r.seated.Load() {
+			interval = request.AddJitter(seatedPollInterval)
+		}
 		select {
 		case <-ctx.Done():
 		case <-r.wakeup:
-			delay = request.AddJitter(roleChangeDelay)
 			backoff.Reset()
+			polledAt, retryInterval = time.Now(), backoff.NextDelay()
 		case topic := <-r.requestedTopics:
 			if time.Since(polledAt) > bootstrapPollInterval {
 				r.PollHeaders(ctx)
 				polledAt = time.Now()
 			}
 			r.prefetchRootCohort(ctx, topic)
-			continue
-		case <-timer.C:
-			if polledAt.IsZero() || len(r.ListContacts()) == 0 || time.Since(r.getAnnouncementTime()) > r.getPollInterval()/2 {
-				r.PollHeaders(ctx)
-				polledAt = time.Now()
-			}
-			_ = r.UpdateReferrals(ctx, r.seated.Load()) // The next interval repeats it.
-			if time.Since(savedAt) > saveInterval && len(r.ListContacts()) > 0 {
-				r.SaveCache()
-				savedAt = time.Now()
-			}
+		case <-time.After(time.Until(polledAt.Add(interval))):
+			r.PollHeaders(ctx)
+			polledAt, retryInterval = time.Now(), backoff.NextDelay()
 		}
-		if len(r.ListContacts()) == 0 {
-			delay = backoff.NextDelay() // without contacts, the peer depends on the authorities
-		}
-		timer.Reset(delay)
 	}
 }
 
-func (r *Resolver) getPollInterval() time.Duration {
-	if r.seated.Load() {
-		return seatedPollInterval
-	}
-	return idlePollInterval
-}
-
-// PollHeaders asks one peer for newer headers.
+// PollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
+// time, whereas all peers would write at once if a new header triggered it.
 func (r *Resolver) PollHeaders(ctx context.Context) {
+	defer r.SaveCache()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if err := r.refreshHeaders(ctx, request.Policy{HedgeDelay: backgroundHedgeDelay}); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)
 	}
-}
-
-// UpdateReferrals lets a serving peer name members of all current cohorts if coversAll is set, and otherwise of
-// one. Members cover all, so a seeker gets from any peer to any cohort in two steps, also without authorities.
-func (r *Resolver) UpdateReferrals(ctx context.Context, coversAll bool) error {
-	var ids []epoch.CohortID
-	for _, header := range []*epoch.Header{r.GetActiveHeader(r.now()), r.GetLatestHeader()} {
-		for index := 0; header != nil && index < len(header.Cohorts); index++ {
-			if id := header.GetCohortID(index); !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	if r.config.Mux == nil || len(ids) == 0 || !coversAll && slices.ContainsFunc(ids, r.hasTrustedMembers) {
-		return nil
-	}
-	if !coversAll {
-		ids = []epoch.CohortID{ids[rand.N(len(ids))]}
-	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	return r.FetchReferrals(ctx, ids)
 }
 
 func (r *Resolver) prefetchRootCohort(ctx context.Context, topic record.TopicID) {

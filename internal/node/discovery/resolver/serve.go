@@ -13,6 +13,9 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 )
 
+// maxLocatedCohortCount is the largest number of cohorts for which a first lookup gets referrals to all.
+const maxLocatedCohortCount = 4
+
 func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request *message.ResolveRequest) (*message.ResolveResponse, error) {
 	if request.Topic != nil {
 		if err := transport.LowerClass(ctx, transport.ClassLookup); err != nil {
@@ -53,20 +56,18 @@ func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response
 // attachLocation answers LocateTopic.
 func (r *Resolver) attachLocation(request *message.ResolveRequest, response *message.ResolveResponse) {
 	// This peer is someone's bootstrap peer, so Run prepares it for the next such request.
-	if !r.seated.Load() {
-		select {
-		case r.requestedTopics <- *request.Topic:
-		default:
-		}
+	select {
+	case r.requestedTopics <- *request.Topic:
+	default:
 	}
 	for i, signed := range r.ListTopicHeaders(*request.Topic) {
 		header, index := &signed.Header, FindRootCohort(&signed.Header, *request.Topic)
 		r.AppendReferral(&response.Referrals, header.GetCohortID(index))
-		if i == 0 && len(response.Referrals.Cohorts) == 0 {
-			response.Holders = r.sampleLikelyHolders(header, index)
-		}
 		if header.Cohorts[index].Generation > request.KnownGeneration {
 			response.Headers = append(response.Headers, *signed)
+		}
+		if len(header.Cohorts) <= maxLocatedCohortCount && i == 0 {
+			r.AppendNewReferrals(&response.Referrals, header, request.KnownGeneration)
 		}
 		if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(response.Referrals.Replicas) == 0 {
 			replicas := SampleReplicas(header, cohort, *request.Topic, int(request.ReplicaCount))
@@ -94,10 +95,6 @@ func (r *Resolver) ListTopicHeaders(topic record.TopicID) (headers []*epoch.Sign
 func (r *Resolver) attachDescriptor(ctx context.Context, digest merkle.Hash, response *message.ResolveResponse) {
 	switch cached := r.descriptors.getDescriptor(digest); {
 	case cached == nil:
-		// Before its activation, a cohort's members may still be looking for the descriptor themselves.
-		if header := r.findDescriptorHeader(digest); header != nil && header.Cohorts[header.FindDescriptor(digest)].ActivatesAt <= r.now() {
-			response.Holders = r.sampleLikelyHolders(header, header.FindDescriptor(digest))
-		}
 	case r.admitUpload(ctx, cached):
 		response.Descriptor = cached.encoded
 	default:
@@ -113,24 +110,6 @@ func (r *Resolver) admitUpload(ctx context.Context, d *descriptor) bool {
 		if active != nil && active.FindDescriptor(d.cohort.Digest) >= 0 && transport.LowerClass(ctx, transport.ClassBackground) != nil {
 			return false
 		}
-		return d.uploadLimiter.AllowN(time.Now(), len(d.encoded))
 	}
-	return d.uploadLimiter.AllowN(time.Now(), computeUploadCharge(len(d.encoded), r.config.Client.GetEgress().BitsPerSecond))
-}
-
-// computeUploadCharge scales length so that one descriptor takes at most a quarter of bitsPerSecond, unless that is 0.
-// Descriptors have the priority of replication, so they could otherwise displace all updates to replicas.
-func computeUploadCharge(length, bitsPerSecond int) int {
-	const fullRateBitsPerSecond = 4 * 8 * uploadBytesPerSecond
-	if bitsPerSecond <= 0 || bitsPerSecond >= fullRateBitsPerSecond {
-		return length
-	}
-	return max(length, int(min(int64(length)*fullRateBitsPerSecond/int64(bitsPerSecond), uploadBurstBytes)))
-}
-
-// sampleLikelyHolders is sampleHolders without authorities. It includes unverified referrals, because a
-// client uses the holders of a response for one fetch only.
-func (r *Resolver) sampleLikelyHolders(header *epoch.Header, index int) []netip.AddrPort {
-	holders := slices.DeleteFunc(r.sampleHolders(header, index), r.isAuthority)
-	return holders[:min(len(holders), hintCount/2)]
+	return d.uploadLimiter.AllowN(time.Now(), len(d.encoded))
 }

@@ -60,14 +60,14 @@ type Stats struct {
 	Fallbacks uint64 `json:"fallbacks"`
 }
 
-// Client is safe for concurrent use. Between calls it only finishes its capacity queries.
+// Client is safe for concurrent use. Between calls it only finishes its probes.
 type Client struct {
 	verifier
-	config       Config
-	engine       *request.Engine
-	pins         pinCache
-	hints        hintTable
-	serverFinder serverFinder
+	config Config
+	engine *request.Engine
+	pins   pinCache
+	hints  hintTable
+	prober prober
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
 	sweepReserve *rate.Limiter
 	tasks        *taskGroup
@@ -91,14 +91,13 @@ func New(config Config) (*Client, error) {
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
 	c.verifier = verifier{config.Resolver, partialKeys}
 	c.hints = hintTable{c.engine, topics}
-	c.serverFinder = serverFinder{client: config.Client, cache: config.Resolver, tasks: c.tasks}
+	c.prober = prober{client: config.Client, tasks: c.tasks}
 	c.sweepReserve = rate.NewLimiter(rate.Every(time.Second), sweepReserveCallCount)
-	c.hasCheckedClock.Store(config.CheckClock == nil)
 	c.pins.lifetime = c.getRoundInterval()
 	return c, nil
 }
 
-// Close ends the capacity queries in progress and prevents further ones. Lookups remain possible.
+// Close ends the probes in progress and prevents further ones. Lookups remain possible.
 func (c *Client) Close() { c.tasks.Close() }
 
 func (c *Client) getRoundInterval() time.Duration {

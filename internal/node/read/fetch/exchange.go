@@ -21,7 +21,7 @@ const (
 	// repairTimeout bounds the replacement of hints between two passes.
 	repairTimeout = time.Second
 	// retryDelay precedes the first repeated pass.
-	retryDelay = 500 * time.Millisecond
+	retryDelay = 400 * time.Millisecond
 
 	// minOverloadCount overload replies indicate busy servers rather than one liar.
 	minOverloadCount = 2
@@ -68,7 +68,7 @@ type exchange[Response any] struct {
 	isSpread bool
 }
 
-func (e exchange[Response]) queryServers(ctx context.Context, tiers ...request.Tier) error {
+func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tier) error {
 	return request.Execute(ctx, e.client.engine, e.policy, tiers, e.call, func(_ netip.AddrPort, response Response) error {
 		return request.MarkInvalid(e.accept(response))
 	})
@@ -80,28 +80,22 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	if e.isSpread {
 		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
-	tiers := append([]request.Tier{responders}, r.listHolderTiers(1)...)
-	if len(e.pin.Shards) > 1 && lacksShards(e.pin.server) {
-		return tiers
-	}
-	return slices.Insert(tiers, 2, request.NewTier([]netip.AddrPort{e.pin.server}))
+	return append([]request.Tier{responders}, r.listHolderTiers(0)...)
 }
 
-// queryHolders makes one pass over the holders of r. If they report overload, it continues slowly until
+// askHolders makes one pass over the holders of r. If they report overload, it continues slowly until
 // ctx ends, among more replicas, and its error is then an overload.
-func (e exchange[Response]) queryHolders(ctx context.Context, r *route) error {
+func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	var overloadCount atomic.Int32
 	call := e.call
 	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {
 			overloadCount.Add(1)
-			e.client.engine.RecordBandwidth(server, busyBitsPerSecond)
 		}
 		return response, err
 	}
-	hasLocated := r.hints.replicas.Count > 0 // Running replicas refer to the new ones.
-	backoff, passCount := newBackoff(), 0
+	backoff, hasLocated := newBackoff(), false
 	e.policy.MaxCallCount = hintedCallCount
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		if overloadCount.Load() < minOverloadCount {
@@ -110,11 +104,9 @@ func (e exchange[Response]) queryHolders(ctx context.Context, r *route) error {
 		if !hasLocated {
 			r, hasLocated = e.client.locateMoreReplicas(ctx, r), true
 		}
-		verified := e.client.planOverloadTier(ctx, r, passCount)
-		passCount++
-		return &request.Pass{Tiers: slices.Insert(e.listHolders(r), 0, verified), Delay: backoff.NextDelay()}
+		return &request.Pass{Tiers: e.listHolders(r), Delay: backoff.NextDelay()}
 	}
-	err := e.queryServers(ctx, e.listHolders(r)...)
+	err := e.askServers(ctx, e.listHolders(r)...)
 	if err == nil || len(r.holders) == 0 {
 		return err
 	}
@@ -137,9 +129,9 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 	return c.planRouteUnder(r.header, r.topic)
 }
 
-// queryMembers repeats the request among the members that certified e.pin.Shards[shard] until one
+// askMembers repeats the request among the members that certified e.pin.Shards[shard] until one
 // response is accepted or ctx ends. isRetry makes the retry budget pay from the first call.
-func (e exchange[Response]) queryMembers(ctx context.Context, shard int, isRetry bool) error {
+func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry bool) error {
 	id, cache := e.pin.Shards[shard].Cohort, e.client.config.Resolver
 	e.policy.InitialCount, e.policy.IsRetry = 1, isRetry
 	if cache.FindCachedCohort(id) == nil {
@@ -162,24 +154,24 @@ func (e exchange[Response]) queryMembers(ctx context.Context, shard int, isRetry
 		}
 		return pass
 	}
-	if err := e.queryServers(ctx, listMembers()); err != nil {
+	if err := e.askServers(ctx, request.NewTier(e.pin.feeders), listMembers()); err != nil {
 		return fmt.Errorf("cohort=%s: %w", id, err)
 	}
 	return nil
 }
 
-// queryAnyServer tries the holders of the whole topic and then the members that certified the shard.
-func (e exchange[Response]) queryAnyServer(ctx context.Context, shard int) error {
+// askAnyServer tries the holders of the whole topic and then the members that certified the shard.
+func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
 	r := e.client.planRouteUnder(e.pin.Header, e.pin.Topic)
 	if e.isSpread {
 		r.holders = e.client.listAllHolders(r)
 	}
 	holderCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
 	defer cancel()
-	if e.queryHolders(holderCtx, r) == nil {
+	if e.askHolders(holderCtx, r) == nil {
 		return nil
 	}
-	return e.queryMembers(ctx, shard, len(r.holders) > 0)
+	return e.askMembers(ctx, shard, len(r.holders) > 0)
 }
 
 // LocateShards obtains referrals to the cohorts of pin's shards, which saves their descriptors.
@@ -192,5 +184,5 @@ func (c *Client) LocateShards(ctx context.Context, pin *Pin) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 	defer cancel()
-	_ = c.config.Resolver.LocateCohorts(ctx, ids) // queryMembers falls back on the descriptors.
+	_ = c.config.Resolver.FetchReferrals(ctx, ids) // askMembers falls back on the descriptors.
 }

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -11,22 +10,12 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
-const (
-	// repairedPassCount bounds the failed passes after which hints are replaced instead of backing off.
-	repairedPassCount = 3
-	// A search that spares the members asks descriptorHolderCount replicas for the descriptor, and then follows
-	// descriptorChainCount chains of referrals. With 20% liars, all chains fail with probability 3e-4.
-	descriptorHolderCount = 2
-	descriptorChainCount  = 8
-	// The last verified pass has lastPassDuration, and ends within pendingPollInterval of its last response.
-	lastPassDuration    = time.Second
-	pendingPollInterval = 100 * time.Millisecond
-)
+// repairedPassCount bounds the failed passes after which hints are replaced instead of backing off.
+const repairedPassCount = 3
 
-// planPass chooses the servers to ask after a pass has failed with cause, or returns nil to fall back on an offer.
+// planPass chooses the servers to ask after a pass has failed with cause, or returns nil to settle for an offer.
 func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	ctx = transport.WithMaxClass(ctx, transport.ClassLookup)
 	switch {
@@ -38,18 +27,18 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	case len(s.offers) > 0:
 		return s.planVerifiedPass(ctx)
 	}
-	return s.planRetryPass(ctx, rpc.IsOverload(cause) || s.sparesMembers && s.hasSeenOverload.Load())
+	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
 
 // planHintedPass asks the best known servers.
 func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
-	if r.isProbablyReplaced(c.Now()) || r.lacksMembers() && len(r.hints.replicas.Addresses) == 0 {
+	if r.isProbablyReplaced(c.Now()) || len(r.listPinServers()) == 0 {
 		s.request.Store(c.buildPinRequest(r, true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
-	s.hasStartedWave = c.serverFinder.findNearServers(ctx, r) || s.hasStartedWave
+	c.prober.findNearServers(ctx, r)
 	s.request.Store(c.buildPinRequest(r, false))
 	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
 }
@@ -66,23 +55,15 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 	return pass
 }
 
-// planVerifiedPass asks random servers of the descriptor, because hints may lead only to liars.
+// planVerifiedPass asks random members of the descriptor, because hints may lead only to liars.
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
-	switch isLast := s.stalePassCount == verifiedPassCount; {
-	case !time.Now().Before(s.fallbackDeadline), isLast && s.pendingCount.Load() == 0:
+	if s.stalePassCount == verifiedPassCount || time.Now().After(s.settleAt) {
 		return nil
-	case isLast: // Liars can answer faster than honest servers.
-		return &request.Pass{Delay: min(pendingPollInterval, time.Until(s.fallbackDeadline))}
 	}
 	c := s.client
-	ctx, cancel := context.WithDeadline(ctx, s.fallbackDeadline)
+	ctx, cancel := context.WithDeadline(ctx, s.settleAt)
 	defer cancel()
-	// Without the descriptor, the referrals have to do.
-	if r := s.route; s.sparesMembers {
-		c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, resolver.SampleAddresses(r.holders, descriptorHolderCount), descriptorChainCount)
-	} else {
-		_, _ = c.resolveCohort(ctx, r.cohort, s.offers[0].server)
-	}
+	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
 	s.route = c.planRoute(s.topic)
 	planned := c.buildPinRequest(s.route, false)
 	if best := s.selectOffer(ctx); best != nil {
@@ -90,36 +71,24 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 		planned.responseLength = 0
 	}
 	s.request.Store(planned)
-	members := s.newUnaskedTier(s.route.members)
+	members := request.NewTier(s.route.members)
 	members.Quota = retryCallCount - 1
 	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
-	if s.sparesMembers {
-		pass.Tiers = []request.Tier{s.newUnaskedTier(c.drawVerifiedHolders(s.route)), request.NewTier(s.route.holders)}
-	}
 	pass.IsFree = true
 	if s.stalePassCount > 0 {
-		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.fallbackDeadline)-lastPassDuration)
+		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt))
 	}
 	s.stalePassCount++
 	return pass
 }
 
-// newUnaskedTier yields servers in order, but last those that have made an offer.
-func (s *pinSearch) newUnaskedTier(servers []netip.AddrPort) request.Tier {
-	hasOffered := func(server netip.AddrPort) bool {
-		return slices.ContainsFunc(s.offers, func(o offer) bool { return o.server == server })
-	}
-	return request.NewTier(append(slices.DeleteFunc(slices.Clone(servers), hasOffered), servers...))
-}
-
 // planRetryPass follows a pass without any snapshot. It replaces the hints, first from the entry points
-// and then from the descriptor.
+// and then from the descriptor, which an overloaded network is spared.
 func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *request.Pass {
 	c := s.client
 	pass := &request.Pass{MaxCallCount: retryCallCount}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 	defer cancel()
-	s.cancelRepair.Store(&cancel)
 	s.failedPassCount++
 	// After a failed repair, the pass uses the servers that it has.
 	switch {
@@ -135,11 +104,8 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	pass.Tiers = []request.Tier{
 		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
 	}
-	if isOverloaded {
-		pass.Tiers = slices.Insert(pass.Tiers, 0, c.planOverloadTier(ctx, s.route, s.failedPassCount-1))
-	}
-	// An overload reply ends a pass, so the passes start with each kind of holder in turn.
-	if s.failedPassCount%2 == 0 && (!isOverloaded || !s.route.isSplit) {
+	// An overload reply ends a pass, so the passes start with each kind of server in turn.
+	if s.failedPassCount%2 == 0 {
 		slices.Reverse(pass.Tiers)
 	}
 	if len(s.route.listPinServers()) == 0 {
@@ -158,7 +124,7 @@ type pinRequest struct {
 func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 	// A client without keys typically lacks those of an eighth of the seats.
 	const provedKeyLength, absentDivisor = 300, 8
-	lacksNearServers := c.serverFinder.needsCandidates(r)
+	lacksNearServers := c.prober.needsCandidates(r)
 	needsCandidates := lacksNearServers && r.hints.resampleCount < maxResampleCount
 	planned := &pinRequest{
 		lacksNearServers: lacksNearServers,

@@ -26,10 +26,11 @@ type Pin struct {
 	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
 	Shards []snapshot.ManifestEntry
 
-	// server has supplied a complete snapshot, so it holds that version even if others lag.
-	server netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
+	// feeders holds the replica whose bundle supplied the snapshot of an unsplit topic. It is asked for a delta
+	// that did not fit, because that topic's members also serve all new seekers.
+	feeders []netip.AddrPort
 }
 
 // IsComplete reports whether every shard yields complete results at now.
@@ -62,30 +63,21 @@ func (p *Pin) getShardID(shard int) epoch.ShardID {
 	return epoch.ShardID{Topic: p.Topic, Prefix: p.Shards[shard].Prefix}
 }
 
-// PinSnapshot returns the first complete snapshot of topic that any server proves. It falls back on the
+// PinSnapshot returns the first complete snapshot of topic that any server proves. It settles for the
 // best stale or incomplete one only after several randomly drawn members had none better, so liars
 // cannot force that by answering first.
 func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, error) {
-	return c.PinAndPrefetch(ctx, topic, func(*Pin) {})
-}
-
-// PinAndPrefetch is PinSnapshot. If the snapshot is pinned before the clock is verified, prefetch uses the time in between.
-// It must judge neither freshness nor leases.
-func (c *Client) PinAndPrefetch(ctx context.Context, topic record.TopicID, prefetch func(*Pin)) (*Pin, error) {
 	if recent := c.pins.getPin(topic); recent != nil && c.CheckClock(ctx) == nil && recent.IsComplete(c.Now()) {
 		return recent, nil
 	}
 	stack.Reserve()
+	c.startClockCheck(ctx)
 	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	pinnedAt := time.Now()
-	if !c.hasCheckedClock.Load() {
-		prefetch(pin)
-	}
-	if err := c.CheckClockAgainst(ctx, pin, pinnedAt); err != nil {
-		return nil, err
+	if lead := pin.Proof.Certificate.Checkpoint.Timestamp - c.Now(); lead > maxTimestampLead {
+		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, lead)
 	}
 	if !c.config.Options.DisablePinCache {
 		c.pins.addPin(pin)
@@ -93,22 +85,20 @@ func (c *Client) PinAndPrefetch(ctx context.Context, topic record.TopicID, prefe
 	return pin, nil
 }
 
-// CheckClockAgainst is CheckClock, and also fails if the checkpoint of pin was in the future at pinnedAt.
-func (c *Client) CheckClockAgainst(ctx context.Context, pin *Pin, pinnedAt time.Time) error {
-	if err := c.CheckClock(ctx); err != nil {
-		return err
+// startClockCheck runs the first clock check in the background. It asks all authorities, so a client
+// without a header briefly waits for the first reply, which shows the nearest one and carries its token.
+func (c *Client) startClockCheck(ctx context.Context) {
+	if c.config.CheckClock == nil || c.hasCheckedClock.Load() {
+		return
 	}
-	if lead := pin.Proof.Certificate.Checkpoint.Timestamp - c.Now() + time.Since(pinnedAt).Milliseconds(); lead > maxTimestampLead {
-		return fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, lead)
+	isStarted := c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
+	if !isStarted || c.config.Resolver.GetActiveHeader(c.Now()) != nil {
+		return
 	}
-	return nil
-}
-
-// startClockCheck runs the first clock check while the snapshot is fetched. Call it once the servers are
-// located, which may have synchronized the clock.
-func (c *Client) startClockCheck() {
-	if !c.hasCheckedClock.Load() {
-		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
+	select {
+	case <-c.config.Client.Peers().FirstReply():
+	case <-time.After(nearRoundTrip):
+	case <-ctx.Done():
 	}
 }
 

@@ -88,13 +88,13 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
 	}
-	holderErr := e.queryHolders(ctx, r)
+	holderErr := e.askHolders(ctx, r)
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
 		shard := c.newRankExchange(pin, batch[i:i+1], false)
 		// Holders that merely lag are no sign of liars.
 		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
 		shard.policy.IsPrepaid = len(r.holders) == 0 || !areHoldersLagging && c.sweepReserve.Allow()
-		return shard.queryMembers(ctx, batch[i].Shard, true)
+		return shard.askMembers(ctx, batch[i].Shard, true)
 	})
 	for i, err := range errs {
 		batch[i].Err = err
@@ -103,7 +103,7 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 
 // sweepShards asks the members of shardCount shards concurrently if the holders failed with holderErr.
 // It returns the error for each shard, or nil if the holders succeeded.
-func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, shardCount int, queryMembers func(index int) error) []error {
+func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, shardCount int, askMembers func(index int) error) []error {
 	if holderErr == nil {
 		return nil
 	}
@@ -115,7 +115,7 @@ func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, sha
 	c.LocateShards(ctx, pin)
 	var sweep sync.WaitGroup
 	for i := range errs {
-		sweep.Go(func() { errs[i] = queryMembers(i) })
+		sweep.Go(func() { errs[i] = askMembers(i) })
 	}
 	sweep.Wait()
 	return errs

@@ -26,19 +26,16 @@ const (
 	// A pass over hinted servers ends after hintedCallCount calls, or hintedOfferCount stale snapshots.
 	hintedCallCount  = 5
 	hintedOfferCount = 3
-	// maxIntroductionCount lets a second introduction follow that of a lying authority.
-	maxIntroductionCount = 2
 	// maxRedirectCount bounds the passes that new headers and referrals start.
 	maxRedirectCount = 4
-	// A search falls back on a stale snapshot after verifiedPassCount passes, a round apart, over
-	// retryCallCount servers that were drawn from the descriptor. All of them lie with probability 6e-5.
+	// A search settles for a stale snapshot after verifiedPassCount passes, a round apart, over
+	// retryCallCount members that were drawn from the descriptor. All of them lie with probability 6e-5.
 	verifiedPassCount = 2
 	retryCallCount    = 3
 )
 
 var (
 	errNotComplete = errors.New("snapshot is stale or incomplete")
-	errStarting    = fmt.Errorf("%w: the replica is starting", request.ErrInsufficient)
 	errNoProof     = fmt.Errorf("%w: server holds no snapshot", rpc.ErrUnavailable)
 )
 
@@ -50,65 +47,43 @@ type offer struct {
 	pin *Pin
 }
 
-// pinSearch is one search for a snapshot. Only its atomic fields are shared with the goroutines of the calls.
+// pinSearch is one search for a snapshot. Only request is shared with the goroutines of the calls.
 type pinSearch struct {
 	client  *Client
 	topic   record.TopicID
 	route   *route
 	request atomic.Pointer[pinRequest]
-	// pendingCount is the number of calls of queryServers whose outcome has not been handled.
-	pendingCount atomic.Int32
-	// cancelRepair ends the search for other servers when a late one answers.
-	cancelRepair atomic.Pointer[context.CancelFunc]
 
 	pin    *Pin
 	offers []offer
-	// With an offer, no pass starts after fallbackDeadline, which leaves time to fetch its records.
-	fallbackDeadline time.Time
-	// sparesMembers is the negation of route.drawMemberPermission.
-	sparesMembers bool
-	// hasSeenOverload is set once a server was overloaded. The silence of others is then no sign of false hints.
-	hasSeenOverload atomic.Bool
-	// estimateTime is that method of the search's introduction, or nil.
-	estimateTime func() int64
+	// With an offer, no pass starts after settleAt, which leaves time to fetch its records.
+	settleAt time.Time
 	// clockErr ends the search.
 	clockErr error
 
 	backoff                                        request.Backoff
-	isRedirected, hasStartedWave                   bool
+	isRedirected                                   bool
 	redirectCount, failedPassCount, stalePassCount int
 }
 
 // findPin returns a complete snapshot, or else the best other one.
 func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
-	s.fallbackDeadline = time.Now().Add(limitToHalf(ctx, s.client.config.Options.Timeout/2))
-	for count := 0; count < maxIntroductionCount && s.client.config.Resolver.GetLatestHeader() == nil; count++ {
-		if !s.queryIntroducedPeers(ctx) {
-			break
-		}
-	}
+	s.settleAt = time.Now().Add(limitToHalf(ctx, s.client.config.Options.Timeout/2))
 	if err := s.locateServers(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
-	s.client.startClockCheck()
-	s.sparesMembers = !s.route.drawMemberPermission()
-	s.client.serverFinder.reportLookup(s.route)
+	s.client.prober.reportLookup(s.route)
 	knewReplicas := s.route.hints.replicas.Count > 0
-	var err error
-	if s.pin == nil && s.clockErr == nil {
-		err = s.queryServers(ctx)
-	}
+	err := s.askServers(ctx)
 	if s.pin != nil {
 		// The search may have found new holders, or lost near ones.
 		finalRoute := s.client.planRouteUnder(s.pin.Header, s.topic)
 		if !knewReplicas {
-			s.client.serverFinder.reportLookupToReplica(*finalRoute)
+			s.client.prober.reportLookupToReplica(*finalRoute)
 		}
-		if s.client.serverFinder.findNearServers(ctx, finalRoute) || s.hasStartedWave {
-			s.client.startResample(finalRoute, s.pin)
-		}
+		s.client.prober.findNearServers(ctx, finalRoute)
 	} else if s.clockErr == nil {
-		s.pin = s.selectFallbackPin(ctx)
+		s.pin = s.settleForOffer(ctx)
 	}
 	switch {
 	case s.pin != nil:
@@ -121,11 +96,8 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	return nil, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
 }
 
-// locateServers sets s.route unless an introduction has, and asks other peers first if it would lead nowhere.
+// locateServers sets s.route, and asks the entry points first if it would lead nowhere.
 func (s *pinSearch) locateServers(ctx context.Context) (err error) {
-	if s.route != nil {
-		return nil
-	}
 	s.route = s.client.planRoute(s.topic)
 	if !s.hasUsableRoute() {
 		err = s.client.locateTopic(ctx, s.topic, 0)
@@ -142,28 +114,16 @@ func (s *pinSearch) hasUsableRoute() bool {
 	return r != nil && c.Now() < r.header.ExpiresAt && (len(r.listPinServers()) > 0 || len(c.config.Resolver.ListServers()) > 0)
 }
 
-// queryServers runs passes until s.pin is set, or planPass falls back on an offer.
-func (s *pinSearch) queryServers(ctx context.Context) error {
+// askServers runs passes until s.pin is set, or planPass settles for an offer.
+func (s *pinSearch) askServers(ctx context.Context) error {
 	ctx, cancel := reserveFetchTime(ctx)
 	defer cancel()
-	first := &request.Pass{} // Offers of introduced peers have ended the hinted pass.
-	if len(s.offers) == 0 {
-		first = s.planHintedPass(ctx)
-	}
+	first := s.planHintedPass(ctx)
 	policy := request.Policy{
-		InitialCount: first.InitialCount, MaxCallCount: first.MaxCallCount, HedgeCount: maxPinWidth - 1, OvertakesCalls: true,
+		InitialCount: first.InitialCount, MaxCallCount: first.MaxCallCount, HedgeCount: maxPinWidth - 1,
 		ResponseLength: snapshot.EstimateIndexProofLength(1), CallTimeout: pinTimeout, PlanPass: s.planPass,
 	}
-	call := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
-		s.pendingCount.Add(1)
-		response, err := s.callServer(ctx, server)
-		if err != nil {
-			s.pendingCount.Add(-1)
-		}
-		return response, err
-	}
-	return request.Execute(ctx, s.client.engine, policy, first.Tiers, call, func(server netip.AddrPort, response *message.PinResponse) error {
-		s.pendingCount.Add(-1)
+	return request.Execute(ctx, s.client.engine, policy, first.Tiers, s.callServer, func(server netip.AddrPort, response *message.PinResponse) error {
 		err := s.handleResponse(ctx, server, response)
 		if s.clockErr != nil {
 			cancel()
@@ -187,15 +147,7 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (*mes
 	planned := s.request.Load()
 	padded := planned.PinRequest
 	padded.Padding = s.client.makePadding(server, planned.responseLength)
-	response, err := callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), s.client, rpc.Pin, server, &padded)
-	if rpc.IsOverload(err) || err == nil && (response.IsOverloaded || response.Proof != nil && !response.ServesRecords) {
-		s.client.engine.RecordBandwidth(server, busyBitsPerSecond)
-		s.hasSeenOverload.Store(true)
-	}
-	if cancelRepair := s.cancelRepair.Load(); cancelRepair != nil && err == nil && response.Proof != nil {
-		(*cancelRepair)()
-	}
-	return response, err
+	return callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), s.client, rpc.Pin, server, &padded)
 }
 
 func (s *pinSearch) handleResponse(ctx context.Context, server netip.AddrPort, response *message.PinResponse) error {
@@ -219,24 +171,17 @@ func (s *pinSearch) handleResponse(ctx context.Context, server netip.AddrPort, r
 // handleProof sets s.pin from a valid, complete snapshot, and keeps any other as an offer.
 func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, response *message.PinResponse) (err error) {
 	c, proof := s.client, response.Proof
-	switch replicaCount := s.route.hints.replicas.Count; {
-	case proof != nil:
-	case response.IsOverloaded:
+	if proof == nil && response.IsOverloaded {
 		return rpc.ErrOverloaded
-	case replicaCount > 0 && int(response.Referrals.ReplicaCount) >= replicaCount:
-		c.engine.RecordBusy(server)
-		return errStarting
-	default:
+	} else if proof == nil {
 		return errNoProof
 	}
-	if !s.isProvisionallyComplete(proof) {
-		if s.clockErr = c.CheckClock(ctx); s.clockErr != nil {
-			return request.ErrInsufficient
-		}
-		if now := c.Now(); !proof.IsComplete(now) || proof.Certificate.Checkpoint.Timestamp-now > maxTimestampLead {
-			s.offers = append(s.offers, offer{server: server, proof: proof})
-			return errNotComplete
-		}
+	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil {
+		return request.ErrInsufficient
+	}
+	if now := c.Now(); !proof.IsComplete(now) || proof.Certificate.Checkpoint.Timestamp-now > maxTimestampLead {
+		s.offers = append(s.offers, offer{server: server, proof: proof})
+		return errNotComplete
 	}
 	if s.pin, err = c.VerifyCached(s.topic, proof); err != nil {
 		return request.MarkInvalid(err)
@@ -246,22 +191,21 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 		recordCapacity(c.engine, server, &response.Capacity)
 	}
 	c.hints.recordPin(s.topic, response, s.request.Load().lacksNearServers)
-	s.pin.server = server
 	c.config.Resolver.AddServer(server)
 	return nil
 }
 
-// selectFallbackPin is selectOffer, with the servers of all offers as the pin's responders.
-func (s *pinSearch) selectFallbackPin(ctx context.Context) *Pin {
+// settleForOffer is selectOffer, with the servers of all offers as the pin's responders.
+func (s *pinSearch) settleForOffer(ctx context.Context) *Pin {
 	best := s.selectOffer(ctx)
 	if best == nil {
 		return nil
 	}
-	fallback := *best
+	settled := *best
 	for _, o := range s.offers {
-		fallback.responders = append(fallback.responders, o.server)
+		settled.responders = append(settled.responders, o.server)
 	}
-	return &fallback
+	return &settled
 }
 
 // selectOffer returns the best valid offer, or nil.

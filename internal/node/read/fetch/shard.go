@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"time"
 
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
@@ -21,8 +20,6 @@ const (
 	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
 	basePageLimit     = 256
 	minRecordsPerPage = 16
-	// largeDeltaHedgeDelay replaces the estimate from reply times, which concurrent large deltas inflate.
-	largeDeltaHedgeDelay = 700 * time.Millisecond
 	// baseRetention is how long servers hold a version that a delta can start from, in milliseconds.
 	baseRetention = 20_000
 )
@@ -55,7 +52,7 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 			}
 			return err
 		},
-	}.queryAnyServer(ctx, shard)
+	}.askAnyServer(ctx, shard)
 	return result, err
 }
 
@@ -67,12 +64,16 @@ type Base struct {
 	Timestamp int64
 }
 
-// Source selects the servers of a download. The zero value prefers the replicas.
-type Source struct {
-	// IsLatest is set for a snapshot that most replicas lack. Parents are then asked, followed by the members.
-	IsLatest bool
-	Parents  []netip.AddrPort
-}
+// Source selects the servers of a download.
+type Source int
+
+// Values of Source.
+const (
+	// SourceAny prefers the replicas.
+	SourceAny Source = iota
+	// SourceMembers is for the latest snapshot, which only the members hold yet.
+	SourceMembers
+)
 
 // FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base.
 func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result snapshot.Shard, err error) {
@@ -83,7 +84,9 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 	case merkle.Hash{}:
 		return snapshot.Shard{}, nil
 	}
-	transfer := c.newShardTransfer(pin, shard, base)
+	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
+	transfer.isBaseUnusable = base.Len() == 0 || entry.Timestamp-base.Timestamp >= baseRetention
+	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
 	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
 	e.accept = func(downloaded snapshot.Shard) error {
 		if downloaded.Root() != entry.Root {
@@ -92,17 +95,10 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 		result = downloaded
 		return nil
 	}
-	if !source.IsLatest {
-		err = e.queryAnyServer(ctx, shard)
-		return result, err
-	}
-	fromParents := e
-	fromParents.policy.HedgeDelay, fromParents.policy.MaxCallCount = DeltaHoldTime, maxParentCallCount
-	parentCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
-	defer cancel()
-	if len(source.Parents) == 0 || fromParents.queryServers(parentCtx, request.NewTier(source.Parents)) != nil {
-		c.LocateShards(ctx, pin)
-		err = e.queryMembers(ctx, shard, e.policy.IsRetry || len(source.Parents) > 0)
+	if source == SourceMembers {
+		err = e.askMembers(ctx, shard, e.policy.IsRetry)
+	} else {
+		err = e.askAnyServer(ctx, shard)
 	}
 	return result, err
 }
@@ -111,11 +107,8 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 // large deltas at once, so the retry budget pays for each and limits how many are in flight.
 func planDownload(entry *snapshot.ManifestEntry, base Base) request.Policy {
 	growth := int(entry.Count) - int(base.Weight())
-	const withdrawalsPerRecord = 3 // by their length
-	policy := request.Policy{RoundTripCount: 2, ResponseLength: estimateDeltaLength(max(growth, -growth/withdrawalsPerRecord, 1))}
-	if max(growth, -growth) > recordsPerPage {
-		policy.HedgeDelay = largeDeltaHedgeDelay
-	}
+	changeCount := max(growth, -growth, 1)
+	policy := request.Policy{RoundTripCount: 2 + changeCount/recordsPerPage, ResponseLength: estimateDeltaLength(changeCount)}
 	if base.Timestamp != 0 && entry.Timestamp-base.Timestamp >= baseRetention {
 		policy.IsRetry, policy.ResponseLength = true, estimateDeltaLength(int(entry.Count))
 	}

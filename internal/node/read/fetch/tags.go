@@ -38,9 +38,9 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 		}
 		for shards := range slices.Chunk(taggedShards, message.MaxTagShardCount) {
 			group.Go(func() error {
-				err := c.newTagExchange(pin, shards, &results[i]).queryHolders(ctx, c.planRouteUnder(pin.Header, pin.Topic))
+				err := c.newTagExchange(pin, shards, &results[i]).askHolders(ctx, c.planRouteUnder(pin.Header, pin.Topic))
 				c.sweepShards(ctx, pin, err, len(shards), func(index int) error {
-					return c.newTagExchange(pin, shards[index:index+1], &results[i]).queryMembers(ctx, shards[index], false)
+					return c.newTagExchange(pin, shards[index:index+1], &results[i]).askMembers(ctx, shards[index], false)
 				})
 				return nil
 			})

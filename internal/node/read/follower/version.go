@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,8 +28,9 @@ type Version struct {
 
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
-	bases    []fetch.Base
-	loadedAt time.Time
+	bases             []fetch.Base
+	loadedAt          time.Time
+	certificateDigest merkle.Hash
 }
 
 // ShardError reports the shard that prevented a version from loading.
@@ -44,52 +46,45 @@ func (e *ShardError) Unwrap() error { return e.Cause }
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
 // Its error is a *ShardError.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	version := newVersion(pin, base)
-	if err := version.fetchShards(ctx, client, version.listOutdated(), fetch.Source{}, func(_, _ snapshot.Shard) {}); err != nil {
+	version, err := loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
+	if err != nil {
 		return nil, err
 	}
 	return version, nil
 }
 
-// newVersion returns a version of pin that has only its bases, which it takes from base.
-func newVersion(pin *fetch.Pin, base *Version) *Version {
+// loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
+func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {
+	pin := bundle.Pin
+	locateShards := sync.OnceFunc(func() { client.LocateShards(ctx, pin) })
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
-	for i := range pin.Shards {
-		v.bases[i] = base.selectPrefix(pin.Shards[i].Prefix)
-	}
-	return v
-}
-
-// listOutdated completes the shards whose base has the certified root, and returns the indexes of the other available ones.
-func (v *Version) listOutdated() (outdated []int) {
-	for i, entry := range v.Pin.Shards {
-		switch {
-		case entry.Incomplete && entry.Root == (merkle.Hash{}):
-		case entry.Root == v.bases[i].Root():
-			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
-		default:
-			outdated = append(outdated, i)
-		}
-	}
-	return outdated
-}
-
-// fetchShards completes the shards at indexes, and calls onFetched concurrently for each. After an error, v is still usable as a base.
-func (v *Version) fetchShards(ctx context.Context, client *fetch.Client, indexes []int, source fetch.Source, onFetched func(base, shard snapshot.Shard)) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
-	for _, i := range indexes {
+	for i, entry := range pin.Shards {
+		v.bases[i] = base.selectPrefix(entry.Prefix)
+		if supplied, found := bundle.Shards[entry.Root]; found {
+			v.bases[i].Shard = supplied
+		}
+		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
+			continue
+		}
+		if entry.Root == v.bases[i].Root() {
+			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
+			continue
+		}
+		locateShards()
 		group.Go(func() error {
-			shard, err := client.FetchShard(ctx, v.Pin, i, v.bases[i], source)
+			shard, err := client.FetchShard(ctx, pin, i, v.bases[i], source)
 			if err != nil {
-				return &ShardError{v.Pin.Shards[i].Prefix, err}
+				return &ShardError{entry.Prefix, err}
 			}
-			onFetched(v.bases[i].Shard, shard)
-			v.Shards[i], v.bases[i] = shard, fetch.Base{Shard: shard, Timestamp: v.Pin.Shards[i].Timestamp}
+			v.Shards[i], v.bases[i] = shard, fetch.Base{Shard: shard, Timestamp: entry.Timestamp}
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	v.loadedAt = time.Now()
+	return v, err
 }
 
 // selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.

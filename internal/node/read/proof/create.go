@@ -81,7 +81,6 @@ func buildSnapshot(topic string, chain *trustChain, rules Rules, shards []snapsh
 }
 
 // Draw selects providers from a snapshot document with publicSeed, and returns the proof of that draw.
-// With ErrShortDraw it also returns the proof, which shows the shortfall to others.
 func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Document, error) {
 	if source.Kind != KindSnapshot {
 		return nil, fmt.Errorf("%w: document has kind=%.64q, expected %q", codec.ErrMalformed, source.Kind, KindSnapshot)
@@ -108,7 +107,7 @@ func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Documen
 	document := newDocument(KindDraw, source.Topic, report.chain, source.Rules, openings)
 	document.Seed = publicSeed
 	document.Providers = listProviderIDs(selections)
-	return document, document.CheckCount()
+	return document, nil
 }
 
 func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []rankOpening, _ error) {

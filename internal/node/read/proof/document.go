@@ -37,9 +37,6 @@ const (
 // ErrInvalid reports a document whose evidence does not establish its claims.
 var ErrInvalid = errors.New("invalid proof")
 
-// ErrShortDraw reports a draw that has fewer providers than its Rules.Count, because no more match.
-var ErrShortDraw = errors.New("short draw")
-
 // Kind says what a document proves.
 type Kind string
 
@@ -93,22 +90,6 @@ func (d *Document) CheckSeed(expected string) error {
 	return nil
 }
 
-// CountShortfall returns how many of Rules.Count providers a verified sample or draw lacks.
-func (d *Document) CountShortfall() int {
-	if d.Kind != KindSample && d.Kind != KindDraw {
-		return 0
-	}
-	return d.Rules.Count - len(d.Providers)
-}
-
-// CheckCount returns ErrShortDraw if d, which must be verified, is a draw with a shortfall.
-func (d *Document) CheckCount() error {
-	if d.Kind == KindDraw && d.CountShortfall() > 0 {
-		return fmt.Errorf("%w: the rules ask for count=%d, but the snapshot has matchingCount=%d", ErrShortDraw, d.Rules.Count, len(d.Providers))
-	}
-	return nil
-}
-
 // Rules are the inputs of a selection other than the snapshot and the seed. They are part of the
 // digest, because an organizer who could choose them after seeing the seed could try many selections.
 type Rules struct {
@@ -129,9 +110,8 @@ func (r *Rules) Validate() error {
 	return nil
 }
 
-// buildQuery uses the certified counts, because a draw judges leases at the snapshot's time, when none has lapsed.
 func (r *Rules) buildQuery(seed sampling.Seed) sampling.Query {
-	return sampling.Query{Seed: seed, Count: r.Count, Filter: r.Filter, UsesCertifiedCounts: true}
+	return sampling.Query{Seed: seed, Count: r.Count, Filter: r.Filter}
 }
 
 // Parse decodes a document without verifying it.

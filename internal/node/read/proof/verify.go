@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -171,11 +170,6 @@ func (v *verifier) verifySelection() (*Report, error) {
 	}
 	shardCounts, _ := report.chain.countProviders()
 	selections, missing := sampling.Draw(query, shardCounts, checkedAt.UnixMilli(), getRecord)
-	// Stored samples exist for both values of UsesCertifiedCounts. The choice gives a seeker nothing, since it chose the seed.
-	if v.document.Kind == KindSample && !slices.Equal(listProviderIDs(selections), v.document.Providers) {
-		query.UsesCertifiedCounts = false
-		selections, missing = sampling.Draw(query, shardCounts, checkedAt.UnixMilli(), getRecord)
-	}
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("the seed and the rules select %d records that the evidence lacks", len(missing))
 	}

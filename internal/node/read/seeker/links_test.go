@@ -18,8 +18,8 @@ func withholdRecords(peerIndex int, request, response []byte) []byte {
 	switch {
 	case peerIndex%5 != 0:
 		return response
-	case rpc.QueryCapacity.Matches(request):
-		return rpc.QueryCapacity.EncodeResponse(&message.Capacity{ServesRecords: true, IsIdle: true})
+	case rpc.ProbeServer.Matches(request):
+		return rpc.ProbeServer.EncodeResponse(&message.Capacity{ServesRecords: true, IsIdle: true})
 	case rpc.FetchRanks.Matches(request):
 		return nil
 	}
@@ -69,15 +69,15 @@ func TestSeekersFindNearServersDespiteLiars(t *testing.T) {
 	}
 }
 
-func TestSeekersBehindQueuesStopMeasuring(t *testing.T) {
+func TestSeekersBehindQueuesStopProbing(t *testing.T) {
 	options := readnet.Options{ProviderCount: 100, CohortSize: 24, Links: readnet.NewRegions()}
 	runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
 		clients, outcomes := network.NewLinkedSeekers(20, 4), &readnet.Outcomes{}
 		outcomes.StartSamples(network, clients, 5*time.Second)
-		var queryCount atomic.Int64
+		var probeCount atomic.Int64
 		network.Intercept(func(_ int, request, response []byte) []byte {
-			if rpc.QueryCapacity.Matches(request) {
-				queryCount.Add(1)
+			if rpc.ProbeServer.Matches(request) {
+				probeCount.Add(1)
 			}
 			time.Sleep(150 * time.Millisecond)
 			return response
@@ -86,9 +86,9 @@ func TestSeekersBehindQueuesStopMeasuring(t *testing.T) {
 		network.AdvanceEpoch(0)
 		outcomes.StartSamples(network, clients, 5*time.Second)
 		outcomes.StartSamples(network, clients, 5*time.Second)
-		const maxQueriesPerSeeker = 16
-		if _, err := outcomes.CountComplete(); err != nil || int(queryCount.Load()) > maxQueriesPerSeeker*len(clients) {
-			t.Errorf("err=%v, queryCount=%d, expected at most %d per seeker", err, queryCount.Load(), maxQueriesPerSeeker)
+		const maxProbesPerSeeker = 16
+		if _, err := outcomes.CountComplete(); err != nil || int(probeCount.Load()) > maxProbesPerSeeker*len(clients) {
+			t.Errorf("err=%v, probeCount=%d, expected at most %d per seeker", err, probeCount.Load(), maxProbesPerSeeker)
 		}
 	})
 }

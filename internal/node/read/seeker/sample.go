@@ -38,12 +38,10 @@ type SampleOptions struct {
 
 // Lookup is a sample in progress: a pinned snapshot, a seed and the records fetched so far.
 type Lookup struct {
-	mutex    sync.Mutex
-	options  SampleOptions
-	query    sampling.Query
-	calledAt time.Time
-	pinnedAt time.Time
-	// pinned describes the snapshot as of calledAt. It has only its Pin until prepareLookup sets sampler.
+	mutex   sync.Mutex
+	options SampleOptions
+	query   sampling.Query
+	// pinned describes the snapshot as it was judged when the lookup started.
 	pinned Result
 	// expiresAt ends the ResumeWindow, in Unix milliseconds.
 	expiresAt int64
@@ -68,51 +66,22 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 		return s.finishLookup(s.drawLocally(local, query, *result), false)
 	}
 
+	calledAt := time.Now()
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	l := &Lookup{options: options, query: query, calledAt: time.Now(), fetched: make(map[sampling.Position]record.Record, options.Count)}
-	failures := map[sampling.Position]error{}
-	pin, err := s.fetcher.PinAndPrefetch(ctx, topic, func(pin *Pin) { l.prefetchRecords(ctx, s.fetcher, pin, failures) })
-	if err != nil {
-		return nil, s.refuseSample(topic, l, err)
-	}
-	l.pinned.Pin, l.pinnedAt = pin, time.Now()
-	return s.runLookup(ctx, l, failures)
-}
-
-// refuseSample lets the caller resume l if it has a snapshot, because servers can have seen its ranks.
-func (s *Seeker) refuseSample(topic record.TopicID, l *Lookup, cause error) error {
-	refusal := s.refuseTopic(topic, newFault(epoch.RootPrefix, cause))
-	if l.pinned.Pin != nil {
-		refusal.Lookup = l
-	}
-	return refusal
-}
-
-// prepareLookup judges the snapshot of l, and draws its ranks.
-func (s *Seeker) prepareLookup(ctx context.Context, l *Lookup) error {
-	pinned, err := s.judgeSnapshot(l.pinned.Pin, l.calledAt, l.options.AllowPartial)
-	if err == nil && l.options.Transcript {
+	pinned, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
+	if err == nil && options.Transcript {
 		err = s.attachDescriptor(ctx, pinned)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	l.query.TagRanks = s.fetchTagRanks(ctx, pinned, &l.query.Filter)
-	l.pinned, l.sampler = *pinned, sampling.NewSampler(l.query, pinned.Pin.ListShardCounts())
-	l.expiresAt = s.fetcher.Now() + (ResumeWindow - time.Since(l.calledAt)).Milliseconds()
-	l.verifier = s.newRecordVerifier(pinned.Pin, l.options.Count)
-	return nil
-}
-
-// prefetchRecords fetches the records that an unfiltered sample of pin examines first. They do not depend on the time.
-// A sample with a transcript reveals no ranks before it has the descriptor.
-func (l *Lookup) prefetchRecords(ctx context.Context, fetcher *fetch.Client, pin *Pin, failures map[sampling.Position]error) {
-	if l.query.Filter.IsEmpty() && !l.options.Transcript {
-		_, missing := sampling.NewSampler(l.query, pin.ListShardCounts()).Draw(0, l.getRecord, l.countPrefetch(0))
-		l.pinned.Pin, l.pinnedAt = pin, time.Now()
-		l.fetchRecords(ctx, fetcher, missing, failures)
-	}
+	query.TagRanks = s.fetchTagRanks(ctx, pinned, &query.Filter)
+	return s.runLookup(ctx, &Lookup{
+		options: options, query: query, pinned: *pinned, sampler: sampling.NewSampler(query, pinned.Pin.ListShardCounts()),
+		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
+		fetched:   make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
+	})
 }
 
 // drawLocally returns pinned, which describes local, with the sample that query selects at the time of return.
@@ -138,17 +107,21 @@ func (s *Seeker) hasExpiredSelection(filter *sampling.Filter, selections []sampl
 // Resume continues lookup on the same snapshot and ranks. The result is as fresh as one of the
 // original call would have been. After the ResumeWindow, the lookup is refused as stale.
 func (s *Seeker) Resume(ctx context.Context, lookup *Lookup) (*Result, error) {
-	if lookup == nil || lookup.calledAt.IsZero() {
+	if lookup == nil || lookup.pinned.Pin == nil {
 		return nil, fmt.Errorf("%w: lookup has no pinned snapshot to resume", ErrInvalidArgument)
 	}
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	lookup.mutex.Lock()
-	defer lookup.mutex.Unlock()
-	if err := s.fetcher.CheckClockAgainst(ctx, lookup.pinned.Pin, lookup.pinnedAt); err != nil {
-		return nil, s.refuseSample(lookup.pinned.Pin.Topic, lookup, err)
+	topic := lookup.pinned.Pin.Topic
+	if err := s.fetcher.CheckClock(ctx); err != nil {
+		refusal := s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
+		refusal.Lookup = lookup
+		return nil, refusal
 	}
-	return s.runLookup(ctx, lookup, map[sampling.Position]error{})
+	if s.fetcher.Now() > lookup.expiresAt {
+		return nil, s.refuseTopic(topic, newExpiryFault())
+	}
+	return s.runLookup(ctx, lookup)
 }
 
 func newExpiryFault() Fault {
@@ -157,15 +130,10 @@ func newExpiryFault() Fault {
 
 // runLookup repeats the draw at the current time until it needs no further fetch or signature
 // check, so that leases are judged immediately before the return.
-func (s *Seeker) runLookup(ctx context.Context, l *Lookup, failures map[sampling.Position]error) (*Result, error) {
-	if l.sampler == nil {
-		if err := s.prepareLookup(ctx, l); err != nil {
-			return nil, err
-		}
-	}
-	if s.fetcher.Now() > l.expiresAt {
-		return nil, s.refuseTopic(l.pinned.Pin.Topic, newExpiryFault())
-	}
+func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	failures := map[sampling.Position]error{}
 	for {
 		result := l.pinned
 		result.Faults = slices.Clone(result.Faults)

@@ -8,7 +8,6 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/fixture"
@@ -18,7 +17,7 @@ import (
 
 func TestSampleTakesTwoRoundTripsAndOneWithCachedPin(t *testing.T) {
 	runOnEachRoute(t, 200, func(t *testing.T, network *readnet.Network) {
-		client := network.NewSeeker(func(config *seeker.Config) { config.Options.Transport = fetch.TransportDatagram }) // A stream needs a handshake.
+		client := network.NewSeeker()
 		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 500}, 200)
 		time.Sleep(3 * time.Second)
 		for _, expected := range []time.Duration{2 * memnet.RoundTripTime, memnet.RoundTripTime} {

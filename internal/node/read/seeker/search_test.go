@@ -63,11 +63,11 @@ func TestHintedLiarsCannotForceRefusal(t *testing.T) {
 }
 
 func TestFirstLookupTakesThreeRoundTripsAndNoDescriptor(t *testing.T) {
-	const maxMeasurementWait = 60 * time.Millisecond
+	const maxProbeWait = 45 * time.Millisecond
 	runOnNetwork(t, readnet.Options{ProviderCount: 60, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		client, startedAt := network.NewSeeker(), time.Now()
 		result := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
-		if elapsed := time.Since(startedAt); elapsed > 3*memnet.RoundTripTime+maxMeasurementWait || result.Pin.Descriptor != nil {
+		if elapsed := time.Since(startedAt); elapsed > 3*memnet.RoundTripTime+maxProbeWait || result.Pin.Descriptor != nil {
 			t.Errorf("virtual duration=%s, descriptorLength=%d", elapsed, len(result.Pin.Descriptor))
 		}
 		network.AdvanceEpoch(1)

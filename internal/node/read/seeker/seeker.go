@@ -108,11 +108,6 @@ func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPar
 	if err != nil {
 		return nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
 	}
-	return s.judgeSnapshot(pin, calledAt, allowPartial)
-}
-
-// judgeSnapshot returns the result of pinSnapshot for a call at calledAt. It requires a verified clock.
-func (s *Seeker) judgeSnapshot(pin *Pin, calledAt time.Time, allowPartial bool) (*Result, error) {
 	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
 	result := newResult(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
 	result.CheckedAt = s.getLeaseHorizon()

@@ -45,8 +45,6 @@ type Event struct {
 type watchedProvider struct {
 	provider  Provider
 	isMatched bool
-	// isPending is set until the receiver has been told of provider's record.
-	isPending bool
 	// recheckAt is the next time at which a lease or an endorsement of the record ends.
 	recheckAt int64
 	// seenIn is the last snapshot that held the provider.
@@ -55,11 +53,9 @@ type watchedProvider struct {
 
 // watcher converts the snapshots of a local replica to events.
 type watcher struct {
-	follower *Follower
-	filter   sampling.Filter
-	// sendEvent reports false if the receiver did not take the event within timeout.
-	sendEvent  func(event Event, timeout time.Duration) (isSent bool, err error)
-	nextScanAt time.Time
+	follower   *Follower
+	filter     sampling.Filter
+	events     chan Event
 	providers  map[record.PublicKey]*watchedProvider
 	population int
 	applied    *Snapshot
@@ -69,31 +65,13 @@ type watcher struct {
 // Watch reports the providers of topic that match filter, and then their changes, until ctx ends or
 // the seeker is closed. A slow receiver skips intermediate states; nothing is queued for it.
 func (s *Seeker) Watch(ctx context.Context, topic record.TopicID, filter sampling.Filter) <-chan Event {
-	return WatchAs(ctx, s, topic, filter, func(event Event) Event { return event })
-}
-
-// WatchAs is Seeker.Watch with events of another type. A goroutine that converted the events of Watch
-// would hold one for a slow receiver, and deliver it after its lease.
-func WatchAs[Converted any](ctx context.Context, s *Seeker, topic record.TopicID, filter sampling.Filter, convert func(Event) Converted) <-chan Converted {
-	w, events := &watcher{follower: s.Follow(topic), filter: filter, providers: map[record.PublicKey]*watchedProvider{}}, make(chan Converted)
-	w.sendEvent = func(event Event, timeout time.Duration) (bool, error) {
-		select {
-		case events <- convert(event):
-			return true, nil
-		case <-time.After(timeout):
-			return false, nil
-		case <-w.follower.shared.follower.Done():
-			return false, ErrClosed
-		case <-ctx.Done():
-			return false, ctx.Err()
-		}
-	}
+	w := &watcher{follower: s.Follow(topic), filter: filter, events: make(chan Event), providers: map[record.PublicKey]*watchedProvider{}}
 	go func() {
-		defer close(events)
+		defer close(w.events)
 		defer w.follower.Close()
 		_ = w.reportChanges(ctx) // Closing the channel reports the end.
 	}()
-	return events
+	return w.events
 }
 
 // WaitForProviders returns once a complete snapshot of topic has count providers that match filter.
@@ -119,24 +97,21 @@ func (w *watcher) reportChanges(ctx context.Context) error {
 	startupDeadline := time.Now().Add(seeker.fetcher.Config().Options.Timeout)
 	for {
 		changed := replica.GetState().Changed
-		if err := w.removeExpired(); err != nil {
+		if err := w.removeExpired(ctx); err != nil {
 			return err
 		}
 		var err error
-		clockCtx, cancel := context.WithTimeout(ctx, expiryCheckInterval) // A clock check must not delay expirations.
-		local, _ := seeker.getLocalSnapshot(clockCtx, w.follower.topic)
-		cancel()
-		if local != nil {
-			err = w.applySnapshot(local)
+		if local, _ := seeker.getLocalSnapshot(ctx, w.follower.topic); local != nil {
+			err = w.applySnapshot(ctx, local)
 		} else if w.applied != nil || time.Now().After(startupDeadline) {
-			err = w.reportState(Event{Kind: EventStale, Reason: w.follower.describeLag()})
+			err = w.reportState(ctx, Event{Kind: EventStale, Reason: w.follower.describeLag()})
 		}
 		if err != nil {
 			return err
 		}
 		select {
 		case <-changed:
-		case <-time.After(time.Until(w.nextScanAt)):
+		case <-time.After(expiryCheckInterval):
 		case <-replica.Done():
 			return ErrClosed
 		case <-ctx.Done():
@@ -146,7 +121,7 @@ func (w *watcher) reportChanges(ctx context.Context) error {
 }
 
 // applySnapshot reports removals before additions, so that the population never overshoots.
-func (w *watcher) applySnapshot(local *Snapshot) error {
+func (w *watcher) applySnapshot(ctx context.Context, local *Snapshot) error {
 	var changed []*watchedProvider
 	if local != w.applied {
 		changed, w.applied = w.markProviders(local), local
@@ -154,17 +129,17 @@ func (w *watcher) applySnapshot(local *Snapshot) error {
 	for key, watched := range w.providers {
 		if watched.seenIn != local {
 			delete(w.providers, key)
-			if err := cmp.Or(w.reportRemoval(watched), w.removeExpired()); err != nil {
+			if err := w.reportRemoval(ctx, watched); err != nil {
 				return err
 			}
 		}
 	}
 	for _, watched := range changed {
-		if err := cmp.Or(w.reportRecord(watched), w.removeExpired()); err != nil {
+		if err := w.reportRecord(ctx, watched); err != nil {
 			return err
 		}
 	}
-	return w.reportState(Event{Kind: EventSynchronized})
+	return w.reportState(ctx, Event{Kind: EventSynchronized})
 }
 
 // markProviders stores the records of local and returns the providers whose record changed, those
@@ -181,9 +156,9 @@ func (w *watcher) markProviders(local *Snapshot) []*watchedProvider {
 			switch {
 			case bytes.Equal(watched.provider.Record.Bytes(), verified.Bytes()):
 			case watched.isMatched:
-				matched, watched.isPending = append(matched, watched), true
+				matched = append(matched, watched)
 			default:
-				unmatched, watched.isPending = append(unmatched, watched), true
+				unmatched = append(unmatched, watched)
 			}
 			watched.provider, watched.seenIn = Provider{verified, local.Pin.Shards[shard].Prefix}, local
 		}
@@ -191,17 +166,11 @@ func (w *watcher) markProviders(local *Snapshot) []*watchedProvider {
 	return append(matched, unmatched...)
 }
 
-// removeExpired removes or replaces the receiver's records that have expired, once per expiryCheckInterval.
-// It also runs between the events of one snapshot, which a slow receiver can take many seconds to read.
-func (w *watcher) removeExpired() error {
-	if time.Now().Before(w.nextScanAt) {
-		return nil
-	}
-	w.nextScanAt = time.Now().Add(expiryCheckInterval)
+func (w *watcher) removeExpired(ctx context.Context) error {
 	horizon := w.follower.seeker.getLeaseHorizon()
 	for _, watched := range w.providers {
-		if watched.isMatched && horizon >= watched.recheckAt {
-			if err := w.reportRecord(watched); err != nil {
+		if watched.isMatched && horizon >= watched.recheckAt && !w.checkRecord(watched) {
+			if err := w.reportRemoval(ctx, watched); err != nil {
 				return err
 			}
 		}
@@ -221,38 +190,47 @@ func (w *watcher) checkRecord(watched *watchedProvider) bool {
 	return w.filter.Accepts(held, horizon)
 }
 
-// reportRecord delivers a pending record, or a removal if the record stops matching before the receiver takes it.
-func (w *watcher) reportRecord(watched *watchedProvider) error {
+// reportRecord delivers a changed record, unless it stops matching before the receiver takes it.
+func (w *watcher) reportRecord(ctx context.Context, watched *watchedProvider) error {
 	event := Event{Kind: EventUpdated, Provider: watched.provider, Population: w.population}
 	if !watched.isMatched {
 		event.Kind, event.Population = EventAdded, w.population+1
 	}
-	wasPending := watched.isPending
-	for watched.isPending = false; w.checkRecord(watched); {
-		if !wasPending {
-			return nil
-		}
+	for w.checkRecord(watched) {
 		validity := time.Duration(watched.recheckAt-w.follower.seeker.getLeaseHorizon()) * time.Millisecond
-		if isSent, err := w.sendEvent(event, validity); isSent || err != nil {
+		if isSent, err := w.sendEvent(ctx, event, validity); isSent || err != nil {
 			watched.isMatched, w.population = true, event.Population
 			return err
 		}
 	}
-	return w.reportRemoval(watched)
+	return w.reportRemoval(ctx, watched)
 }
 
-func (w *watcher) reportRemoval(watched *watchedProvider) (err error) {
+func (w *watcher) reportRemoval(ctx context.Context, watched *watchedProvider) (err error) {
 	if watched.isMatched {
 		watched.isMatched, w.population = false, w.population-1
-		_, err = w.sendEvent(Event{Kind: EventRemoved, Provider: watched.provider, Population: w.population}, math.MaxInt64)
+		_, err = w.sendEvent(ctx, Event{Kind: EventRemoved, Provider: watched.provider, Population: w.population}, math.MaxInt64)
 	}
 	return err
 }
 
-func (w *watcher) reportState(event Event) (err error) {
+func (w *watcher) reportState(ctx context.Context, event Event) (err error) {
 	if event.Kind != w.lastState {
 		w.lastState, event.Population = event.Kind, w.population
-		_, err = w.sendEvent(event, math.MaxInt64)
+		_, err = w.sendEvent(ctx, event, math.MaxInt64)
 	}
 	return err
+}
+
+func (w *watcher) sendEvent(ctx context.Context, event Event, timeout time.Duration) (isSent bool, err error) {
+	select {
+	case w.events <- event:
+		return true, nil
+	case <-time.After(timeout):
+		return false, nil
+	case <-w.follower.shared.follower.Done():
+		return false, ErrClosed
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
 }

@@ -3,7 +3,6 @@ package seeker_test
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -86,34 +85,6 @@ func TestSlowWatcherNeverReceivesExpiredRecord(t *testing.T) {
 		events := network.NewSeeker().Watch(t.Context(), network.Topic, sampling.Filter{})
 		time.Sleep(40 * time.Second)
 		requireEvent(t, events, seeker.EventSynchronized, 0)
-	})
-}
-
-// The receiver needs 40 s for the first snapshot, and a twentieth of the leases ends meanwhile.
-func TestExpirationsOvertakeTheBacklogOfASlowWatcher(t *testing.T) {
-	runOnNetwork(t, readnet.Options{ProviderCount: 400}, func(t *testing.T, network *readnet.Network) {
-		for index := range 20 {
-			network.Register(400+index, 30*time.Second+time.Duration(index)*400*time.Millisecond, record.Content{})
-		}
-		time.Sleep(5 * time.Second)
-		expiries, removalCount := map[record.PublicKey]int64{}, 0
-		for event := range network.NewSeeker().Watch(t.Context(), network.Topic, sampling.Filter{}) {
-			if event.Kind == seeker.EventSynchronized {
-				break
-			}
-			expiries[event.Provider.Record.Provider()] = event.Provider.Record.ExpiresAt()
-			if overdue := time.Now().UnixMilli() - slices.Min(slices.Collect(maps.Values(expiries))); overdue >= 0 {
-				t.Fatalf("the receiver holds a record %d ms after its expiry", overdue)
-			}
-			if event.Kind == seeker.EventRemoved {
-				delete(expiries, event.Provider.Record.Provider())
-				removalCount++
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-		if removalCount == 0 {
-			t.Error("no lease ended before EventSynchronized")
-		}
 	})
 }
 

@@ -16,34 +16,30 @@ import (
 )
 
 const (
-	// maxLocatedCohortCount is the largest number of cohorts for which a first lookup gets referrals to all.
-	maxLocatedCohortCount = 4
-	// replicaOfferDelay is how long a replica holds a version before it offers it. By then nearly all
+	// settlingDelay is how long a replica holds a version before it offers it. By then nearly all
 	// other replicas hold it too, so a seeker can fetch the same ranks from any of them.
-	replicaOfferDelay = 600 * time.Millisecond
-	// memberOfferDelay is the same for a member of a topic with replicas, which first have to poll.
-	memberOfferDelay = 1200 * time.Millisecond
+	settlingDelay = 600 * time.Millisecond
+	// propagationDelay is the same for a member of a topic with replicas, which first have to poll.
+	propagationDelay = 1200 * time.Millisecond
 )
 
 var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
 
 func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
-	view := s.inspectTopic(request.Topic, int(request.ReplicaCount))
+	view := s.inspectTopic(request.Topic, 0, int(request.ReplicaCount))
 	if view.header == nil {
 		return nil, errNoHeader
 	}
-	s.inspectReplicas(request.Topic, &view, 0)
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
 	case view.proof == nil:
-	case request.IsKnown(view.proof), isRedundant(view.proof, request, s.fetcher.Now()):
+	case isRedundant(view.proof, request, s.fetcher.Now()):
 		response.Proof = nil
-	case view.isOverloaded(), view.isFromSeat && !response.ServesRecords && view.hasManyReplicas() && view.holdsRecords() && request.ReplicaCount == 0:
-		// The keys of a first snapshot are a third of a lookup's bytes, so a busy member leaves them to the replicas.
+	case view.isOverloaded():
 		s.overloadCount.Add(1)
 		response.Proof, response.IsOverloaded = nil, true
-	case view.isFromSeat && len(view.replicas) > 0:
-		response.Proof = s.demand.selectPropagatedProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
+	case view.isFromSeat && view.replicaCount > 0:
+		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
 	}
 	s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
@@ -84,7 +80,7 @@ func (s *Service) completePoll(request *message.PinRequest, response *message.Pi
 // findBestProof returns the best snapshot of the peer's replica or seat, or nil.
 func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapshot.IndexProof, isFromSeat bool) {
 	if replica := s.getFollower(topic); replica != nil {
-		if version := replica.GetPropagatedVersion(replicaOfferDelay); version != nil {
+		if version := replica.GetSettledVersion(settlingDelay); version != nil {
 			proof = version.Pin.Proof
 		}
 	}
@@ -156,17 +152,12 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	if response.Proof == nil && !response.IsOverloaded && request.NeedsMembers {
 		cache.AppendNewReferrals(referrals, view.header, 0)
 	}
-	if len(response.Headers) > 0 && (!isSplit || request.KnownGeneration == 0 && len(view.header.Cohorts) <= maxLocatedCohortCount) {
+	if len(response.Headers) > 0 && !isSplit {
 		cache.AppendNewReferrals(referrals, &response.Headers[len(response.Headers)-1].Header, request.KnownGeneration)
 	}
-	replicaCount := len(view.replicas)
-	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas {
-		referrals.ReplicaCount = request.ReplicaCount // Without addresses, a false count cannot spread.
-		return
-	}
-	referrals.ReplicaCount = uint16(replicaCount)
-	hasChanged := 8*max(replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-replicaCount) > replicaCount
-	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords) {
-		referrals.Replicas = resolver.SampleAddresses(view.replicas, message.MaxReferralCount)
+	referrals.ReplicaCount = uint16(view.replicaCount)
+	hasChanged := 8*max(view.replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-view.replicaCount) > view.replicaCount
+	if view.cohort != nil && view.replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords) {
+		referrals.Replicas = resolver.SampleReplicas(view.header, view.cohort, request.Topic, view.replicaCount).Addresses
 	}
 }

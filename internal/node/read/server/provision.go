@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,7 +20,6 @@ const (
 	lingerDuration = fetch.MaxTimeout
 	// maxRequestedCount bounds the topics that other peers can make this one follow.
 	maxRequestedCount = 4
-	maxActivatorCount = 3
 
 	provisionInterval = 2 * time.Second
 )
@@ -30,8 +28,6 @@ const (
 type followRequest struct {
 	replicaCount int
 	receivedAt   time.Time
-	// activators have sent the last activations, so they should hold the descriptors. The slice is immutable.
-	activators []netip.AddrPort
 }
 
 type followedTopic struct {
@@ -48,18 +44,13 @@ func (s *Service) getFollower(topic record.TopicID) *follower.Follower {
 	return nil
 }
 
-func (s *Service) getRequest(topic record.TopicID) followRequest {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.requested[topic]
-}
-
 // requestFollowing records that another peer expects replicaCount pool peers to follow topic.
-func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int, activator netip.AddrPort) {
-	if replicaCount == 0 || !s.isInPool(header, topic, replicaCount) {
+func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int) {
+	index := resolver.FindRootCohort(header, topic)
+	if replicaCount == 0 || !s.isInPool(header, index) {
 		return
 	}
-	if list, isCached := s.candidates.Peek(candidateKey{topic, header.Generation}); isCached && list.excludesPeer(replicaCount) {
+	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil && !s.isAmongReplicas(cohort, topic, replicaCount) {
 		return
 	}
 	// A needed replica gets several claims per second. Single ones come from one server's noisy
@@ -74,14 +65,10 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	}
 	isAdmitted := isKnown || len(s.requested) < maxRequestedCount
 	if isAdmitted {
-		activators := previous.activators
-		if activator.IsValid() && !slices.Contains(activators, activator) {
-			activators = append([]netip.AddrPort{activator}, activators[:min(len(activators), maxActivatorCount-1)]...)
-		}
-		s.requested[topic] = followRequest{replicaCount, time.Now(), activators}
+		s.requested[topic] = followRequest{max(replicaCount, previous.replicaCount), time.Now()}
 	}
 	s.mutex.Unlock()
-	if isAdmitted && replicaCount > previous.replicaCount && s.getFollower(topic) == nil {
+	if isAdmitted && replicaCount > previous.replicaCount {
 		s.wakeProvisioning()
 	}
 }
@@ -105,19 +92,18 @@ func (s *Service) evictIdleRequest() {
 	}
 }
 
-// isInPool reports whether one of the pools that supply the first replicaCount replicas of topic probably holds the
-// peer. It stays there for about eight epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
-func (s *Service) isInPool(header *epoch.Header, topic record.TopicID, replicaCount int) bool {
+// isInPool reports whether the pool of a cohort probably holds the peer. Slots last for about eight
+// epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
+func (s *Service) isInPool(header *epoch.Header, index int) bool {
 	const assignmentLifetime = 4 // generations
-	rootIndex, poolSize := resolver.FindRootCohort(header, topic), s.fetcher.Config().Genesis.GetParameters(header).ReplicaPoolSize
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for index, generation := range s.pools {
-		if (index == rootIndex || replicaCount > poolSize && index < len(header.Cohorts)) && generation+assignmentLifetime > header.Cohorts[index].Generation {
-			return true
-		}
-	}
-	return false
+	generation, isAssigned := s.pools[index]
+	return isAssigned && generation+assignmentLifetime > header.GetCohortID(index).Generation
+}
+
+func (s *Service) isAmongReplicas(cohort *epoch.Cohort, topic record.TopicID, replicaCount int) bool {
+	return slices.Contains(resolver.ListReplicas(cohort, topic, replicaCount), s.config.Address())
 }
 
 // runProvisioning starts and stops followers until ctx ends.
@@ -149,13 +135,17 @@ func (s *Service) startFollowers() (hasWork bool) {
 	requested := maps.Clone(s.requested)
 	s.mutex.Unlock()
 
-	// The active header comes last, so that its placement prevails.
-	for _, header := range slices.Backward(s.listCurrentHeaders()) {
+	for _, header := range s.listCurrentHeaders() {
 		for _, topic := range slices.AppendSeq(header.Layout.ListSplitTopics(), maps.Keys(requested)) {
-			if !s.isInPool(header, topic, requested[topic].replicaCount) {
+			index := resolver.FindRootCohort(header, topic)
+			if !s.isInPool(header, index) {
 				continue
 			}
-			hasWork = !s.followIfListed(header, topic, requested[topic].replicaCount) || hasWork
+			if cohort := s.requestCohort(header, index); cohort == nil {
+				hasWork = true
+			} else {
+				s.followIfListed(header, cohort, topic, requested[topic].replicaCount)
+			}
 		}
 	}
 	return hasWork || len(requested) > 0
@@ -168,39 +158,25 @@ func (s *Service) listCurrentHeaders() []*epoch.Header {
 }
 
 // followIfListed follows topic if the peer is among its base replicas or the first requestedCount.
-// It reports false if the root cohort's descriptor is not cached yet.
-func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, requestedCount int) bool {
-	list := s.listCandidates(header, topic, 0)
-	cohort, _ := s.config.Resolver.GetCachedCohort(header, resolver.FindRootCohort(header, topic))
-	if cohort == nil {
-		return false
+func (s *Service) followIfListed(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID, requestedCount int) {
+	baseCount := resolver.CountBaseReplicas(header, cohort, topic)
+	replicas := resolver.ListReplicas(cohort, topic, max(baseCount, requestedCount))
+	index := slices.Index(replicas, s.config.Address())
+	if index < 0 {
+		return
 	}
-	// requestedCount is unverified, so the list grows only to the peer's own index, and then to its children.
-	count := max(resolver.CountBaseReplicas(header, cohort, topic), requestedCount)
-	for knownCount := 0; list.ownIndex < 0 && len(list.addresses) > knownCount; {
-		knownCount = len(list.addresses)
-		list = s.listCandidates(header, topic, min(count, follower.TreeDegree*knownCount))
-	}
-	if list.ownIndex >= 0 && list.ownIndex < count {
-		placement := &follower.Placement{Index: list.ownIndex, CohortSize: len(cohort.Members)}
-		list = s.listCandidates(header, topic, min(max(count, s.demand.getExpectedCount(topic)), placement.CountCandidates()))
-		placement.Replicas, placement.Candidates = list.getFirst(count), list.addresses
-		if list.ownIndex == placement.Index {
-			s.followTopic(topic, placement)
-		}
-	}
-	return true
+	s.followTopic(topic).SetFeeders(selectFeeders(replicas, index))
 }
 
-func (s *Service) followTopic(topic record.TopicID, placement *follower.Placement) {
+func (s *Service) followTopic(topic record.TopicID) *follower.Follower {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.followed[topic] == nil {
 		s.config.Logger.Debug("starting a replica", "topic", topic)
-		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement})}
+		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic})}
 	}
 	s.followed[topic].neededAt = time.Now()
-	s.followed[topic].follower.SetPlacement(placement)
+	return s.followed[topic].follower
 }
 
 // stopFollowers stops the followers that have not been needed for minIdleTime.

@@ -14,7 +14,6 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/node/read/fetch"
 )
 
 const (
@@ -34,10 +33,6 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 	}
 	if rankCount > message.MaxRankCount {
 		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
-	}
-	// New seekers find the replicas only through the members, so a busy member prefers those seekers' requests for snapshots.
-	if s.getFollower(request.Topic) == nil && s.demand.hasReplicas(request.Topic) && s.fetcher.Config().Client.GetEgress().Utilization > busyUtilization {
-		return nil, rpc.ErrOverloaded
 	}
 	response, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, rpc.ErrUnavailable) && request.Proof != nil && replica != nil {
@@ -78,55 +73,35 @@ func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *m
 }
 
 func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, error) {
-	isDownload := request.BaseTimestamp == message.PacedDownload
-	if !isDownload {
-		if err := s.admitDelta(ctx, client, request); err != nil {
-			return nil, err
-		}
-	}
 	shard, err := s.findShard(request.Shard, request.Root)
-	switch {
-	case err != nil:
-		return nil, err
-	case isDownload:
-		return s.uploadPage(ctx, request, shard)
+	if err == nil {
+		err = s.classifyDelta(ctx, client, request)
 	}
-	return s.computeDelta(ctx, request, shard), nil
-}
-
-func (s *Service) computeDelta(ctx context.Context, request *message.FetchShardDeltaRequest, shard snapshot.Shard) *message.FetchShardDeltaResponse {
+	if err != nil {
+		return nil, err
+	}
 	var response message.FetchShardDeltaResponse
 	if request.Fingerprints != nil {
 		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
-	} else if request.BaseTimestamp == message.PacedDownload {
-		response.Page = shard.ComputeDownloadPage(request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
 		response.Page = shard.ComputeDeltaPage(base, request.Start)
 	} else {
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
-	if response.LacksBase || request.Fingerprints != nil {
+	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
 		transport.Charge(ctx, time.Duration(shard.Len())*scanCostPerLeaf)
 	}
 	s.servedLength.Add(uint64(response.Page.ComputeLength()))
-	return &response
+	return &response, nil
 }
 
-// admitDelta puts the start of a long catch-up behind a round's deltas. A child may wait for a shard that is still loading.
-func (s *Service) admitDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) error {
+// classifyDelta puts the start of a download behind a round's deltas and the pages of downloads in progress.
+func (s *Service) classifyDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) error {
+	if err := s.classifyFollower(ctx, client, request.Shard.Topic); err != nil {
+		return err
+	}
 	if request.Start == (merkle.Key{}) && request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge {
-		if err := transport.LowerClass(ctx, transport.ClassRecords); err != nil {
-			return err
-		}
-	}
-	replica := s.getFollower(request.Shard.Topic)
-	if replica == nil || !replica.IsChild(client) {
-		return s.classifyFollower(ctx, client, request.Shard.Topic)
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, fetch.DeltaHoldTime)
-	defer cancel()
-	if replica.WaitForShard(waitCtx, client, request.Root) {
-		transport.WaiveEgressCharge(ctx)
+		return transport.LowerClass(ctx, transport.ClassRecords)
 	}
 	return nil
 }

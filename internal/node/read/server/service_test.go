@@ -13,7 +13,6 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -99,23 +98,11 @@ func TestReplicaLoadsPinnedVersionThatItMissed(t *testing.T) {
 	})
 }
 
-func countPuts(pages ...*snapshot.DeltaPage) (putCount int64) {
-	for _, page := range pages {
-		if page != nil {
-			putCount += int64(len(page.Delta.Puts) + len(page.Renewals) + len(page.Withdrawals))
-		}
-	}
-	return putCount
-}
-
 func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
 	const providerCount = 1200
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		var putCount atomic.Int64
 		network.Intercept(func(peerIndex int, request, response []byte) []byte {
-			if bundle, err := rpc.FetchBundle.DecodeResponse(response); err == nil && rpc.FetchBundle.Matches(request) {
-				putCount.Add(countPuts(bundle.Pages...))
-			}
 			decoded, err := rpc.FetchShardDelta.DecodeResponse(response)
 			switch {
 			case rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount:
@@ -125,7 +112,7 @@ func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
 			case peerIndex%2 == 0:
 				decoded.Page.Delta.Puts = nil
 			}
-			putCount.Add(countPuts(decoded.Page))
+			putCount.Add(int64(len(decoded.Page.Delta.Puts)))
 			return rpc.FetchShardDelta.EncodeResponse(decoded)
 		})
 		for index := range 10 {
@@ -223,7 +210,7 @@ func TestPeerCannotReplaceReferralsOfAuthority(t *testing.T) {
 		})
 		client := network.NewSeeker()
 		header := requireSample(t, client, network.Topic).Pin.Header
-		actual := client.Fetcher().Config().Resolver.SampleKnownMembers(header.FindOwner(epoch.GetRootShard(network.Topic)), readnet.PeerCount)
+		actual := client.Fetcher().Config().Resolver.SampleKnownMembers(header.GetCohortID(1), readnet.PeerCount)
 		if len(slices.DeleteFunc(actual, func(member netip.AddrPort) bool { return member == silent })) != readnet.CohortSize {
 			t.Errorf("referrals=%v, expected all those of the authority", actual)
 		}

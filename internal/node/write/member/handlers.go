@@ -32,12 +32,8 @@ func (s *Service) registerHandlers() {
 
 // serveRequest runs handle, which calls the host, for a request that was sent by from.
 func (s *Service) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) error {
-	if s.inputCount.Load() > 0 { // An import can hold the mutex for hundreds of milliseconds.
-		transport.ReleaseReader(ctx)
-	}
 	err := errClosed
 	s.applyInput(func(now int64) {
-		s.host.ObserveWait(now, transport.GetWait(ctx).Milliseconds())
 		s.directory.isServingRequest = true
 		err = handle(now)
 		s.directory.isServingRequest = false
@@ -104,7 +100,7 @@ func (s *Service) reportRefusal(ctx context.Context, from netip.AddrPort, err er
 	switch {
 	case errors.Is(err, host.ErrNoSeat):
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
-	case errors.Is(err, mempool.ErrFull), errors.Is(err, mempool.ErrCongested):
+	case errors.Is(err, mempool.ErrFull), errors.Is(err, mempool.ErrStalled):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
 	case errors.Is(err, record.ErrInvalidSignature), errors.Is(err, certificate.ErrInvalidSignature):
 		transport.Charge(ctx, forgeryPenalty)

@@ -57,8 +57,6 @@ type Service struct {
 	tasks      sync.WaitGroup
 	view       atomic.Pointer[host.View]
 	fetchQuota *fetchQuota
-	// inputCount is the number of inputs that hold or await mutex.
-	inputCount atomic.Int32
 
 	mutex     sync.Mutex
 	host      *host.Host
@@ -123,9 +121,7 @@ func (s *Service) run() {
 
 // applyInput runs input under the lock and performs the host's output. After Close it does nothing.
 func (s *Service) applyInput(input func(now int64)) {
-	s.inputCount.Add(1)
 	output := s.advanceHost(input)
-	s.inputCount.Add(-1)
 	s.sendMessages(&output)
 }
 

@@ -3,7 +3,6 @@ package provider
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -40,7 +39,7 @@ func (w *worker) performCalls(core *registration.Registration, calls []registrat
 	defer cancel()
 	w.provider.extendBudget(calls)
 	rpc.Submit.CallEach(ctx, w.provider.config.Client, recipients, calls[0].Request, func(index int, response *message.SubmitResponse, err error) {
-		w.queueCompletion(func() { w.reportOutcome(calls[index], core.HandleResponse(calls[index], response, classifyError(err))) })
+		w.queueCompletion(func() { w.reportOutcome(calls[index], core.HandleResponse(calls[index], response, err)) })
 	})
 }
 
@@ -53,15 +52,4 @@ func (w *worker) reportOutcome(call registration.Call, failure error) {
 		counters.provisional.Add(1)
 	}
 	w.publishProgress() // A later operation must not discard a confirmation that has arrived.
-}
-
-// classifyError marks the errors of a call, err, that a registration distinguishes.
-func classifyError(err error) error {
-	switch {
-	case rpc.IsOverload(err):
-		return fmt.Errorf("%w: %w", registration.ErrOverloaded, err)
-	case errors.Is(err, rpc.ErrUnavailable):
-		return fmt.Errorf("%w: %w", registration.ErrUnavailable, err)
-	}
-	return err
 }

@@ -2,7 +2,6 @@ package provider
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -41,11 +40,6 @@ func (o *operation) isDone() bool {
 	}
 }
 
-// isSavedWithdrawal reports whether o only waits for the directory to release the ticket.
-func (o *operation) isSavedWithdrawal() bool {
-	return o.intent.isWithdrawal() && o.getProgress().Confirmation != nil
-}
-
 // finish releases the waiting callers. Only the first call has an effect.
 func (o *operation) finish(err error) {
 	o.mutex.Lock()
@@ -82,7 +76,7 @@ func (o *operation) getResult(cause error) (*Confirmation, error) {
 		return o.progress.Confirmation, nil
 	}
 	cause = cmp.Or(o.err, cause)
-	if o.progress.Err != nil && !errors.Is(o.progress.Err, cause) {
+	if o.progress.Err != nil {
 		cause = fmt.Errorf("%w; last attempt: %w", cause, o.progress.Err)
 	}
 	return nil, &NotSavedError{Topic: o.intent.Topic, AckCount: o.progress.AckCount, QuorumSize: o.progress.QuorumSize, Cause: cause}

@@ -36,16 +36,14 @@ var (
 	ErrInvalidArgument = errors.New("invalid registration")
 	// ErrTopicLimit reports that the provider has no free topic slot, or too little bandwidth for the advertisement.
 	ErrTopicLimit = enrollment.ErrTopicLimit
-	// ErrBanned reports that the authorities refuse the key. The provider keeps trying until they lift the ban.
-	ErrBanned = enrollment.ErrBanned
 	// ErrClosed reports a call that was made after Close, or interrupted by it.
 	ErrClosed = errors.New("provider is closed")
 
 	errSuperseded = errors.New("a later call for the same topic replaced it")
 )
 
-// NotSavedError reports that a call ended without a receipt. Unless Cause is ErrTopicLimit, a later
-// call or a context that ended before the write began, the provider keeps trying in the background.
+// NotSavedError reports that a call ended without a receipt. Unless Cause is
+// ErrTopicLimit or a later call, the provider keeps trying in the background.
 type NotSavedError struct {
 	Topic string
 	// AckCount is the latest vote count that a coordinator reported. It is unverified.
@@ -82,14 +80,11 @@ type Config struct {
 	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
 	IsBudgetFixed   bool
-	// RequestTicket, ReleaseTicket and FindWithdrawal are the methods of enrollment.Client.
-	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
-	ReleaseTicket  func(ctx context.Context, topic record.TopicID) error
-	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp int64) (withdrawnAt int64, _ error)
+	// RequestTicket and ReleaseTicket are the methods of enrollment.Client.
+	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
+	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
 	// FindRecord is seeker.Seeker.FindRecord.
 	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)
-	// MayBeBanned reports a sign of a ban, which can be outdated. A ticket request then decides.
-	MayBeBanned func() bool
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
 	FS               storage.FS
@@ -112,14 +107,15 @@ type Provider struct {
 	cancel        context.CancelCauseFunc
 	tasks         sync.WaitGroup
 	counters      counters
-	monitor       conditionMonitor
 	exceedsBudget atomic.Bool
+	// releaseCount is the number of topic slots that are being released.
+	releaseCount atomic.Int64
 
 	// storeMutex orders changes of a topic's files with changes of its latest operation.
 	// It is acquired before mutex, which is never held during I/O.
 	storeMutex sync.Mutex
 	mutex      sync.Mutex
-	// operations holds the latest operation of each topic, until it is a saved withdrawal whose ticket is released.
+	// operations holds the latest operation of each topic, until it is a saved withdrawal.
 	operations map[record.TopicID]*operation
 	workers    map[record.TopicID]*worker
 }
@@ -209,7 +205,7 @@ func (p *Provider) startIntent(ctx context.Context, topic string, buildAdvertise
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, &NotSavedError{Topic: topic, QuorumSize: p.getQuorumSize(), Cause: fmt.Errorf("%w before the write began", err)}
+		return nil, fmt.Errorf("registration is unchanged: topic=%q: %w", topic, err)
 	}
 	started, err := p.replaceOperation(validated)
 	if err != nil {
@@ -222,13 +218,12 @@ func (p *Provider) startIntent(ctx context.Context, topic string, buildAdvertise
 // It requires storeMutex.
 func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	p.mutex.Lock()
-	current := p.operations[next.topicID]
+	current, count := p.operations[next.topicID], len(p.operations)
 	p.mutex.Unlock()
-	count := p.countOperations(func(o *operation) bool { return o != current && !o.isSavedWithdrawal() })
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, ErrClosed
-	case (current == nil || current.isSavedWithdrawal()) && count >= p.getParameters().TopicSlotCount:
+	case current == nil && count >= p.getParameters().TopicSlotCount:
 		return nil, fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
 	case current != nil && !current.isDone() && !current.isResumed && current.intent.equals(next):
 		return current, nil
@@ -248,20 +243,9 @@ func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	return started, nil
 }
 
-func (p *Provider) countOperations(isCounted func(*operation) bool) (count int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, o := range p.operations {
-		if isCounted(o) {
-			count++
-		}
-	}
-	return count
-}
-
 func (p *Provider) startOperation(next *operation) {
 	topic := next.intent.topicID
-	next.progress.QuorumSize = p.getQuorumSize()
+	next.progress.QuorumSize = certificate.ComputeQuorumSize(p.getParameters().CohortSize)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if previous := p.operations[topic]; previous != nil {
@@ -316,15 +300,6 @@ func (p *Provider) wakeWorkers() {
 	for _, w := range p.workers {
 		w.wake()
 	}
-}
-
-// getStartTimestamp returns the time of New on the corrected clock.
-func (p *Provider) getStartTimestamp() int64 {
-	return p.config.Clock.Now().Add(-time.Since(p.startedAt)).UnixMilli()
-}
-
-func (p *Provider) getQuorumSize() int {
-	return certificate.ComputeQuorumSize(p.getParameters().CohortSize)
 }
 
 func (p *Provider) getParameters() *epoch.Parameters {

@@ -107,7 +107,6 @@ func (s *subject) waitForWithdrawal() {
 }
 
 func TestProvider(t *testing.T) {
-	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Parameters: func(p *epoch.Parameters) { p.CohortCount, p.TopicSlotCount = 1, 1 }})
 	for name, check := range map[string]func(*subject){
 		"FalseReceiptsAreRejectedAndTheWithdrawalSurvivesPowerLoss": checkFalseReceipts,
@@ -119,7 +118,6 @@ func TestProvider(t *testing.T) {
 		"TopicLimitIsReportedUntilWithdrawal":                       checkTopicLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			s := &subject{t: t, network: network, directory: t.TempDir()}
 			s.restartPeer()
 			defer func() { s.requireNoError(s.Close()) }()
@@ -205,15 +203,6 @@ func checkTopicLimit(s *subject) {
 	}
 }
 
-// copyRegistrations restarts the peer, and makes a backup of its registrations meanwhile.
-func (s *subject) copyRegistrations() (backupDirectory string) {
-	s.requireNoError(s.Close())
-	backupDirectory = s.t.TempDir()
-	s.requireNoError(os.CopyFS(backupDirectory, os.DirFS(filepath.Join(s.directory, "registrations"))))
-	s.restartPeer()
-	return backupDirectory
-}
-
 // restoreRegistrations restarts the peer with the files in backupDirectory as its registrations.
 func (s *subject) restoreRegistrations(backupDirectory string) {
 	s.requireNoError(s.Close())
@@ -225,7 +214,10 @@ func (s *subject) restoreRegistrations(backupDirectory string) {
 
 func checkRestoredBackup(s *subject) {
 	s.advertiseTopic(provider.Advertisement{Capacity: 1})
-	backupDirectory := s.copyRegistrations()
+	s.requireNoError(s.Close())
+	backupDirectory := s.t.TempDir()
+	s.requireNoError(os.CopyFS(backupDirectory, os.DirFS(filepath.Join(s.directory, "registrations"))))
+	s.restartPeer()
 	replacement := s.advertiseTopic(provider.Advertisement{Capacity: 2}).Record
 
 	s.restoreRegistrations(backupDirectory)
@@ -252,7 +244,6 @@ func checkWithdrawalOnFullDisk(s *subject) {
 }
 
 func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T) {
-	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
 	peer := network.AddPeer(func(config *node.Config) { config.Mode, config.BandwidthBudget = node.ModeProvide, 35_000 })
 	advertiseTopic := func(topic string, payloadLength int, expected error) {

@@ -14,31 +14,14 @@ import (
 // provider must then register before the gap ends, or the first complete snapshot would omit it.
 const gapTimeout = 30 * time.Second
 
-// reconciliationStep is what a resumed intent must be compared with next. A data directory that was
-// restored from a backup lacks any later withdrawal or replacement, so the worker signs nothing until then.
-type reconciliationStep int
-
-const (
-	// stepCohort reads the provider's latest record, which a cohort keeps for the longest lease.
-	stepCohort reconciliationStep = iota
-	// stepDirectory asks the authorities for a withdrawal that the cohort can have deleted or lost.
-	stepDirectory
-	stepDone
-)
-
+// needsReconciliation reports whether the current intent may be outdated: a data directory that was
+// restored from a backup lacks the later withdrawal or replacement. The cohort keeps that record for
+// the longest lease after its issue time, so the worker reads it before it signs anything.
 func (w *worker) needsReconciliation() bool {
-	return w.current.isResumed && !w.current.intent.isWithdrawal() && w.reconciliation != stepDone
+	return w.current.isResumed && !w.current.intent.isWithdrawal() && !w.isReconciled
 }
 
 func (w *worker) startReconciliation() {
-	if w.reconciliation == stepCohort {
-		w.startRecordSearch()
-	} else {
-		w.startWithdrawalSearch()
-	}
-}
-
-func (w *worker) startRecordSearch() {
 	config := &w.provider.config
 	var held *record.Record
 	var shard *snapshot.ManifestEntry
@@ -55,48 +38,16 @@ func (w *worker) startRecordSearch() {
 	})
 }
 
-func (w *worker) startWithdrawalSearch() {
-	var withdrawnAt int64
-	w.startTask(&w.reconcileTask, func(ctx context.Context) (err error) {
-		withdrawnAt, err = w.provider.config.FindWithdrawal(ctx, w.topic, w.provider.getStartTimestamp())
-		if err != nil {
-			return fmt.Errorf("ask the authorities for a later withdrawal: %w", err)
-		}
-		return nil
-	}, func(err error) {
-		if err != nil || !w.needsReconciliation() {
-			return
-		}
-		w.reconciliation = stepDone
-		// An unsaved intent can follow a withdrawal without having requested its ticket yet.
-		if stored := w.current.stored; withdrawnAt > 0 && (stored.IsSaved || withdrawnAt > stored.Since-restartDelay.Milliseconds()) {
-			w.dropWithdrawnIntent()
-		}
-	})
-}
-
-func (w *worker) dropWithdrawnIntent() {
-	w.provider.config.Logger.Warn("dropping a stored registration that was withdrawn later", "topic", w.current.intent.Topic)
-	w.removeOperation(errSuperseded)
-}
-
 // applyOwnRecord handles the provider's record in shard, or nil. An error means that it must be read again.
 func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEntry) error {
-	p := w.provider
-	err := w.current.observeShard(shard, p.getStartTimestamp())
+	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
+	err := w.current.observeShard(shard, startedAt.UnixMilli())
 	// The provider signed held, so any shard suffices to show that the intent is outdated.
 	if held != nil {
 		w.reconcileIntent(*held)
 	}
-	if err != nil {
-		return err
-	}
-	w.reconciliation = stepDone
-	canLackWithdrawal := shard.HasGap || held == nil && shard.Timestamp > w.current.stored.Since+p.getParameters().MaxLease
-	if canLackWithdrawal && p.config.Resolver.GetLatestHeader().ProtocolVersion >= epoch.Version3 {
-		w.reconciliation = stepDirectory
-	}
-	return nil
+	w.isReconciled = err == nil
+	return err
 }
 
 // observeShard returns an error if shard can lack a record that was saved before startTimestamp.
@@ -121,12 +72,14 @@ func (w *worker) reconcileIntent(held record.Record) {
 	p, resumed := w.provider, w.current
 	isLater := held.IssuedAt() > resumed.stored.Since
 	if isLater && held.IsWithdrawal() {
-		w.dropWithdrawnIntent()
+		p.config.Logger.Warn("dropping a stored registration that was withdrawn later", "topic", resumed.intent.Topic)
+		w.removeOperation(errSuperseded)
 		return
 	}
 	w.core.SetListed(held)
+	// Until an intent is saved, the provider renews its predecessor, so a later record proves nothing.
 	later, err := recoverIntent(resumed.intent, held).validate(p.getParameters())
-	if err != nil || !isLater || later.equals(resumed.intent) {
+	if err != nil || !isLater || !resumed.stored.IsSaved || later.equals(resumed.intent) {
 		return
 	}
 	p.changeOperation(resumed, func() {
@@ -136,16 +89,6 @@ func (w *worker) reconcileIntent(held record.Record) {
 		adopted.gapDeadline = resumed.gapDeadline
 		p.startOperation(adopted)
 	})
-}
-
-// postdateIntent keeps a restart from taking signed for a later intent, if it renews the predecessor of an unsaved one.
-func (w *worker) postdateIntent(signed record.Record) {
-	p, current := w.provider, w.current
-	if current.getProgress().Confirmation == nil && !current.stored.IsSaved && !signed.IsWithdrawal() && !recoverIntent(current.intent, signed).equals(current.intent) {
-		p.changeOperation(current, func() {
-			p.store.logFailure(p.store.saveIntent(storedIntent{Intent: current.intent, Since: signed.IssuedAt()}))
-		})
-	}
 }
 
 // recoverIntent returns the intent for the topic of previous that yields signed.

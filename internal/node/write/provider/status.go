@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,9 +11,7 @@ import (
 type RegistrationStatus struct {
 	Topic       string `json:"topic"`
 	Withdrawing bool   `json:"withdrawing"`
-	// Banned is set while the authorities refuse the provider's key.
-	Banned bool `json:"banned"`
-	// Saved is set while the provider holds a receipt for an unexpired record, and is not banned.
+	// Saved is set while the provider holds a receipt for an unexpired record.
 	Saved bool `json:"saved"`
 	// Lagging is set while a renewal is so late that the lease is at risk.
 	Lagging   bool      `json:"lagging"`
@@ -39,17 +36,14 @@ type counters struct {
 	submissions, saved, provisional, invalidReceipts, lateRenewals atomic.Uint64
 }
 
-// ListRegistrations returns the status of every registration, ordered by topic. A saved withdrawal
-// appears only if the release of its ticket has failed.
+// ListRegistrations returns the status of every registration, ordered by topic.
 func (p *Provider) ListRegistrations() []RegistrationStatus {
 	now := p.config.Clock.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	statuses := make([]RegistrationStatus, 0, len(p.operations))
 	for _, o := range p.operations {
-		if status := o.getStatus(now); !o.isSavedWithdrawal() || status.LastError != "" {
-			statuses = append(statuses, status)
-		}
+		statuses = append(statuses, o.getStatus(now))
 	}
 	slices.SortFunc(statuses, func(a, b RegistrationStatus) int { return strings.Compare(a.Topic, b.Topic) })
 	return statuses
@@ -57,13 +51,13 @@ func (p *Provider) ListRegistrations() []RegistrationStatus {
 
 func (o *operation) getStatus(now time.Time) RegistrationStatus {
 	progress := o.getProgress()
-	status := RegistrationStatus{Topic: o.intent.Topic, Withdrawing: o.intent.isWithdrawal(), Banned: errors.Is(progress.Err, ErrBanned)}
+	status := RegistrationStatus{Topic: o.intent.Topic, Withdrawing: o.intent.isWithdrawal()}
 	if progress.Err != nil {
 		status.LastError = progress.Err.Error()
 	}
 	if progress.Confirmation != nil && !status.Withdrawing {
 		status.ExpiresAt = progress.Confirmation.ExpiresAt
-		status.Saved = now.Before(status.ExpiresAt) && !status.Banned
+		status.Saved = now.Before(status.ExpiresAt)
 		status.RenewalLag = max(now.Sub(time.UnixMilli(progress.RenewsAt)), 0)
 		// At least a fifth of the lease remains when a renewal becomes late.
 		status.Lagging = status.RenewalLag >= min(o.intent.Advertisement.Lease/4, 10*time.Second)

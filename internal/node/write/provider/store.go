@@ -28,7 +28,7 @@ const (
 type storedIntent struct {
 	Intent *intent
 	// Since is the issue time of the intent's first saved record if IsSaved is set, and otherwise the
-	// time of the request, or of a later renewal of its predecessor. It is 0 for an intent of version 1.
+	// time of the request. It is 0 for an intent of version 1.
 	Since   int64
 	IsSaved bool
 }
@@ -164,12 +164,6 @@ func (s store) saveGrant(topic record.TopicID, g grant) {
 		err = s.removeFiles(topic, version1GrantExtension)
 	}
 	s.logFailure(err)
-}
-
-// replaceGrant is saveGrant for a caller that must not load the previous grant again, even if the disk is full.
-func (s store) replaceGrant(topic record.TopicID, g grant) {
-	s.logFailure(s.removeFiles(topic, version1GrantExtension, grantExtension))
-	s.saveGrant(topic, g)
 }
 
 // loadGrant returns the zero value if the file is missing or damaged: the authorities can replace it.

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A worker runs at least once per pollInterval while its record is not confirmed, and
-	// once per idlePollInterval otherwise, which is for the age of its ticket.
-	pollInterval, idlePollInterval = time.Second, 30 * time.Second
+	// pollInterval is how often a worker reads the wall clock and the public
+	// address. A timer would not do: timers stop while a machine is suspended.
+	pollInterval = time.Second
 	// restartDelay is the largest difference between the clocks of two runs of a process.
 	restartDelay = 2 * epoch.ClockAllowance * time.Millisecond
 )
@@ -36,11 +36,12 @@ type worker struct {
 	// current is the latest operation, and applied is the one whose content core has.
 	current, applied *operation
 	// reported is the latest confirmation that was passed to OnWrite.
-	reported       *Confirmation
-	isLagging      bool
-	reconciliation reconciliationStep
-	grant          grant
-	isGrantDirty   bool
+	reported  *Confirmation
+	isLagging bool
+	// isReconciled is set once a resumed intent has been compared with the cohort's record.
+	isReconciled bool
+	grant        grant
+	isGrantDirty bool
 
 	clockTask, ticketTask, reconcileTask task
 }
@@ -73,14 +74,10 @@ func (w *worker) run() {
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
 	for w.ctx.Err() == nil {
-		latest := w.provider.takeOperation(w.topic)
-		if latest == nil {
+		w.current = w.provider.takeOperation(w.topic)
+		if w.current == nil {
 			return
 		}
-		if latest != w.current && w.isBanned() { // The ban may have been lifted.
-			w.ticketTask.err, w.grant.pausedUntil = nil, time.Time{}
-		}
-		w.current = latest
 		timer.Reset(w.advanceCore())
 		w.publishProgress()
 		select {
@@ -121,18 +118,13 @@ func (w *worker) advanceCore() time.Duration {
 		config.OnWrite(Event{Topic: w.applied.intent.Topic, Record: signed})
 	}
 	w.startCalls(out.Calls)
-	for _, signed := range out.Signed {
-		w.postdateIntent(signed)
-	}
 	if out.NeedsHeaders {
 		w.provider.directory.refreshHeaders()
 	}
-	w.updateTicket(out.NeedsTicket, now)
-	interval := pollInterval
-	if w.core.Status().IsConfirmed && !w.current.intent.isWithdrawal() && !w.isTicketAging(now+idlePollInterval.Milliseconds()) {
-		interval = idlePollInterval
+	if out.NeedsTicket || w.isTicketAging(now) {
+		w.startTicketRequest()
 	}
-	return time.Duration(min(out.Deadline-now, interval.Milliseconds())) * time.Millisecond
+	return time.Duration(min(out.Deadline-now, pollInterval.Milliseconds())) * time.Millisecond
 }
 
 // updateContent passes a new intent or public address to the core.
@@ -148,12 +140,6 @@ func (w *worker) updateContent() {
 	}
 	if !hasChanged || w.lacksAddress() {
 		return
-	}
-	if w.grant.MayBeReleased && !w.current.intent.isWithdrawal() {
-		// Only a new ticket clears the directory's withdrawal, which would end this registration after a long shutdown.
-		w.core = w.newCore()
-	} else if w.grant.MayBeReleased && w.grant.Ticket.ExpiresAt > 0 {
-		w.core.SetTicket(&w.grant.Ticket)
 	}
 	if err := w.core.SetContent(w.current.intent.buildContent(w.grant.PublicAddress)); err != nil {
 		panic("provider: a validated intent cannot be signed: " + err.Error())
@@ -183,13 +169,7 @@ func (w *worker) publishProgress() {
 	if status.IsConfirmed {
 		w.storeGrant()
 	}
-	if w.isBanned() {
-		w.current.finish(ErrBanned)
-	}
 	w.reportLag()
-	if w.current.isSavedWithdrawal() && w.grant.isReleased {
-		w.removeOperation(nil)
-	}
 }
 
 // getBlockingError returns what keeps the core from working, or nil.
@@ -207,9 +187,17 @@ func (w *worker) getBlockingError() error {
 
 func (w *worker) completeOperation() {
 	p, current := w.provider, w.current
-	current.finish(nil)
-	if !current.intent.isWithdrawal() && !current.stored.IsSaved {
-		p.changeOperation(current, func() { p.store.markSaved(current.intent, w.reported.Record.IssuedAt()) })
+	if !current.intent.isWithdrawal() {
+		current.finish(nil)
+		if !current.stored.IsSaved {
+			p.changeOperation(current, func() { p.store.markSaved(current.intent, w.reported.Record.IssuedAt()) })
+		}
+		return
+	}
+	p.releaseCount.Add(1)
+	defer p.releaseCount.Add(-1)
+	if w.removeOperation(nil) {
+		w.releaseTicket()
 	}
 }
 

@@ -2,19 +2,19 @@ package fence
 
 import (
 	"slices"
+	"time"
 
-	"example.com/cohortnet/internal/backoff"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/protocol/cohort/local"
 )
 
-// Durations in milliseconds.
 const (
 	// Half of firstPollInterval lets a coordinator finish the collection that the first poll started.
-	firstPollInterval = 1_000
-	maxPollInterval   = 4_000
+	firstPollInterval = time.Second
+	maxPollInterval   = 4 * time.Second
 )
 
 // tally assembles the attestation of one statement from the best aggregate of each witness cohort.
@@ -23,7 +23,7 @@ type tally struct {
 	attestation epoch.Attestation
 	witnesses   witnessSet // nil until the descriptors are available
 	pollAt      int64
-	backoff     backoff.Exponential[int64]
+	backoff     request.Backoff
 	// cursor selects the coordinators of the next poll. It starts at the same value in all peers, which
 	// therefore share a few collections instead of starting one at every coordinator.
 	cursor int
@@ -32,7 +32,7 @@ type tally struct {
 func newTally(peer *local.Peer, statement epoch.WitnessStatement, startsAt int64) *tally {
 	return &tally{
 		peer: peer, attestation: epoch.Attestation{Statement: statement},
-		pollAt: startsAt, backoff: backoff.Exponential[int64]{Initial: firstPollInterval, Max: maxPollInterval, Random: peer.Random},
+		pollAt: startsAt, backoff: request.Backoff{Initial: firstPollInterval, Max: maxPollInterval, Random: peer.Random},
 		cursor: int(statement.ComputeDigest(peer.Network)[0]),
 	}
 }
@@ -50,7 +50,7 @@ func (t *tally) pollCoordinators() {
 	if t.peer.Now < t.pollAt {
 		return
 	}
-	t.pollAt = t.peer.Now + t.backoff.NextDelay()
+	t.pollAt = t.peer.Now + t.backoff.NextDelay().Milliseconds()
 	if t.witnesses == nil {
 		t.witnesses = findWitnesses(t.peer.Directory, t.attestation.Statement.Term)
 		t.attestation.Aggregates = make([]certificate.Multisignature, len(t.witnesses))

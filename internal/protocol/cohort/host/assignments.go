@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -43,10 +42,8 @@ type assignments struct {
 	isAssigned map[epoch.CohortID]bool
 	// loggedIDs lists the logs that an earlier process left and that no seat has opened.
 	loggedIDs []epoch.CohortID
-	// unseatedIDs caches the latest cohorts in which the peer has no seat.
-	unseatedIDs []epoch.CohortID
-	// retiredIDs includes the retirements that retired has not saved yet.
-	retiredIDs       retiredSet
+	// finishedIDs lists the latest cohorts in which the peer has no seat, or a retired one.
+	finishedIDs      []epoch.CohortID
 	retired          *retiredSeats
 	discoveryLimiter *rate.Limiter
 }
@@ -56,25 +53,11 @@ type assignments struct {
 type retiredSeats struct {
 	mutex sync.Mutex
 	file  stateFile[[]epoch.CohortID]
-	ids   retiredSet
+	ids   []epoch.CohortID
 }
 
-// retiredSet holds the maxRememberedCount greatest IDs of retired seats. Once it is full, it
-// also contains every smaller ID, so an eviction never lets a seat start again.
-type retiredSet []epoch.CohortID
-
-func compareIDs(a, b epoch.CohortID) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Index, b.Index))
-}
-
-func (s *retiredSet) addID(id epoch.CohortID) {
-	*s = append(*s, id)
-	slices.SortFunc(*s, compareIDs)
-	*s = (*s)[max(len(*s)-maxRememberedCount, 0):]
-}
-
-func (s *retiredSet) containsID(id epoch.CohortID) bool {
-	return slices.Contains(*s, id) || len(*s) >= maxRememberedCount && compareIDs(id, slices.MinFunc(*s, compareIDs)) < 0
+func appendBounded(ids []epoch.CohortID, id epoch.CohortID) []epoch.CohortID {
+	return append(ids[max(len(ids)+1-maxRememberedCount, 0):], id)
 }
 
 func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err error) {
@@ -87,7 +70,7 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 	if a.retired.ids, err = a.retired.file.load(); err != nil {
 		return nil, err
 	}
-	a.retiredIDs = slices.Clone(a.retired.ids)
+	a.finishedIDs = slices.Clone(a.retired.ids)
 	a.loggedIDs, err = listLogs(config)
 	for _, id := range a.loggedIDs {
 		a.add(id)
@@ -96,7 +79,7 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 }
 
 func (a *assignments) isKnown(id epoch.CohortID) bool {
-	return a.isAssigned[id] || (slices.Contains(a.unseatedIDs, id) || a.retiredIDs.containsID(id)) && !slices.Contains(a.loggedIDs, id)
+	return a.isAssigned[id] || slices.Contains(a.finishedIDs, id) && !slices.Contains(a.loggedIDs, id)
 }
 
 func (a *assignments) add(id epoch.CohortID) {
@@ -137,8 +120,7 @@ func (a *assignments) startSeats(startSeat func(id epoch.CohortID, hasLog bool) 
 func (a *assignments) recordAttempt(attempted assignment, err error) {
 	switch {
 	case errors.Is(err, errNotSeated):
-		delete(a.isAssigned, attempted.id)
-		a.unseatedIDs = append(a.unseatedIDs[max(len(a.unseatedIDs)+1-maxRememberedCount, 0):], attempted.id)
+		a.finish(attempted.id)
 		fallthrough
 	case err == nil:
 		a.loggedIDs = slices.DeleteFunc(a.loggedIDs, func(id epoch.CohortID) bool { return id == attempted.id })
@@ -149,15 +131,19 @@ func (a *assignments) recordAttempt(attempted assignment, err error) {
 	}
 }
 
+func (a *assignments) finish(id epoch.CohortID) {
+	delete(a.isAssigned, id)
+	a.finishedIDs = appendBounded(a.finishedIDs, id)
+}
+
 // retire marks id as finished, and returns the disk operation that records it.
 func (a *assignments) retire(id epoch.CohortID) (save func() error) {
-	delete(a.isAssigned, id)
-	a.retiredIDs.addID(id)
+	a.finish(id)
 	retired := a.retired
 	return func() error {
 		retired.mutex.Lock()
 		defer retired.mutex.Unlock()
-		retired.ids.addID(id)
+		retired.ids = appendBounded(retired.ids, id)
 		return retired.file.save(retired.ids)
 	}
 }

@@ -134,13 +134,6 @@ func (h *Host) ObserveDirectory(now int64) {
 	}
 }
 
-// ObserveWait tells the host that a request has waited for CPU time since now-wait.
-func (h *Host) ObserveWait(now, wait int64) {
-	for _, s := range h.seats {
-		s.core.ObserveWait(now, wait)
-	}
-}
-
 // HandleFetchResponse processes the response to fetch, or nil if the call failed.
 func (h *Host) HandleFetchResponse(now int64, fetch Fetch, response *message.FetchResponse) {
 	h.setTime(now)

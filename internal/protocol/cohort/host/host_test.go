@@ -117,31 +117,3 @@ func TestRepeatedSuspensionsMakeCheckpointsIncomplete(t *testing.T) {
 		}
 	}
 }
-
-// A new provider needs a certified state to stop calling earlier owners, and a waiver only before its escalation.
-func TestCongestedSeatReturnsStateToFirstAttemptAndWaiverToRetry(t *testing.T) {
-	const backlogCount = 32
-	for waitDuration, expected := range map[int64]snapshot.Kind{0: snapshot.KindState, 2_000: snapshot.KindWaiver} {
-		h := startTestHost(t)
-		h.directory.GetLatestHeader().ProtocolVersion = epoch.Version3
-		h.runFor(15_500)
-		var actual *snapshot.Certificate
-		submitEntry := func(index int, isEscalated bool) {
-			entry := h.directory.NewEntry(index, record.TopicID{}, h.now, 300_000)
-			request := &message.SubmitRequest{IsEscalated: isEscalated, Cohort: h.View().Seats[0].Cohort, Registration: entry.Registration(), ReceiptSince: h.now - waitDuration}
-			if err := h.Submit(h.now, request, func(response *message.SubmitResponse) { actual = response.Certificate }); err != nil {
-				t.Fatal(err)
-			}
-		}
-		for index := range backlogCount {
-			submitEntry(index, true)
-		}
-		h.ObserveWait(h.now, 1_000)
-		h.runFor(3_000)
-		submitEntry(backlogCount, false)
-		h.Advance(h.now + SubmitTimeout)
-		if actual == nil || actual.Checkpoint.Kind != expected {
-			t.Errorf("waitDuration=%d: certificate=%+v, expected kind=%d", waitDuration, actual, expected)
-		}
-	}
-}

@@ -105,7 +105,7 @@ func (h *Host) describeSeat(id epoch.CohortID, config seat.Config) local.Seat {
 func (h *Host) newHostedSeat(description local.Seat, core *seat.Seat, log *seatLog) *hostedSeat {
 	s := &hostedSeat{
 		description: description, peer: h.peer, witnesses: h.witnesses, id: description.ID, info: description.GetInfo(), startedAt: h.peer.Now,
-		core: core, writer: logWriter{log: log}, submissions: submissionQueue{peer: h.peer, core: core}, certifier: manifest.NewCertifier(description),
+		core: core, writer: logWriter{log: log}, submissions: submissionQueue{peer: h.peer}, certifier: manifest.NewCertifier(description),
 	}
 	if local.IsCoordinator(description.Cohort, description.SeatIndex) {
 		s.reporter = manifest.NewReporter(description)

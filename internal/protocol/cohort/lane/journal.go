@@ -31,8 +31,6 @@ type logEntry struct {
 	AdoptedVote *message.SignedBatchID `cbor:"16,keyasint,omitempty"`
 	IsSealed    bool                   `cbor:"17,keyasint,omitempty"`
 	Watermark   *Watermark             `cbor:"18,keyasint,omitempty"`
-	// IsWaived accompanies Watermark, whose encoding has a fixed length.
-	IsWaived bool `cbor:"19,keyasint,omitempty"`
 }
 
 type loggedPage struct {
@@ -58,14 +56,12 @@ type SealState struct {
 	Seal *snapshot.Certificate
 }
 
-// Watermark states that a seat had no unsaved escalation from before HeldSince, and had missed none. An old
-// watermark is only a cautious one, unless the seat has since signed a waiver that reaches further back. HeldSince 0 states nothing.
+// Watermark states that a seat had no unsaved escalation from before HeldSince, and had missed none. That stays true,
+// so an old watermark is only a cautious one, and a seat can use it whatever the age of its disk. The zero value states nothing.
 type Watermark struct {
 	_ struct{} `cbor:",toarray"`
 	// StartedAt is when the seat first began to accept writes.
 	StartedAt, HeldSince int64
-	// IsWaived is set if a provider can rely on HeldSince because of a waiver.
-	IsWaived bool `cbor:"-"`
 }
 
 // Journal encodes the changes of a Store as log entries. The zero value starts with a rewrite.
@@ -78,7 +74,6 @@ type Journal struct {
 	votes     [epoch.CoordinatorCount]lastVote
 	images    []merkle.Hash
 	sealState SealState
-	watermark Watermark
 	entries   [][]byte
 }
 
@@ -107,9 +102,8 @@ func (j *Journal) Flush(store *Store, sealState SealState, watermark Watermark) 
 		j.appendEntry(logEntry{Certificate: sealState.Seal})
 	}
 	j.sealState = sealState
-	if len(j.entries) > 0 || watermark.HeldSince < j.watermark.HeldSince || watermark.IsWaived && !j.watermark.IsWaived { // An idle seat writes nothing.
-		j.watermark = watermark
-		j.appendEntry(logEntry{Watermark: &watermark, IsWaived: watermark.IsWaived})
+	if len(j.entries) > 0 && watermark.HeldSince != 0 { // An idle seat writes nothing.
+		j.appendEntry(logEntry{Watermark: &watermark})
 	}
 	if isRewrite {
 		j.rewrittenLength = j.length

@@ -66,7 +66,6 @@ func (r *replayer) applyEntry(encoded []byte) (err error) {
 		r.IsSealed = true
 	case entry.Watermark != nil:
 		r.Watermark = *entry.Watermark
-		r.Watermark.IsWaived = entry.IsWaived
 	}
 	return nil
 }

@@ -226,8 +226,3 @@ func (s *Store) Restore(image *transfer.Image, certificate *snapshot.Certificate
 	state := snapshot.State{}.Merge(s.scope, image.ListEntries(), checkpoint.Timestamp)
 	s.Compact(&Version{Vector: checkpoint.Vector, Timestamp: checkpoint.Timestamp, State: state, Metadata: image.Metadata()}, certificate)
 }
-
-// ComputeHead returns the state of all held batches at timestamp, or at that of the base if it is later.
-func (s *Store) ComputeHead(timestamp int64) *Version {
-	return s.ComputeVersion(s.Held(), max(timestamp, s.Base().Timestamp))
-}

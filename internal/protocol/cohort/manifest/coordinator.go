@@ -8,7 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/local"
-	"example.com/cohortnet/internal/protocol/cohort/queuecheck"
+	"example.com/cohortnet/internal/protocol/cohort/probe"
 )
 
 // The schedule of a slot, in percent of the slot interval.
@@ -17,7 +17,7 @@ const (
 	reportWaitPercent = 50
 	// rankStepPercent separates the turns of the backups.
 	rankStepPercent = 14
-	// proposalWaitPercent is how long a proposal can lack its certificate before a coordinator queue checks the members.
+	// proposalWaitPercent is how long a proposal can lack its certificate before a coordinator probes the members.
 	proposalWaitPercent = 40
 	// maxRank makes the remaining backups start together, within two slots.
 	maxRank = 7
@@ -41,10 +41,10 @@ type slotPlan struct {
 // does so only if the certified manifests are about to lose freshness or coverage that it could provide,
 // because every manifest costs each member one pairing per shard cohort.
 type coordinator struct {
-	seat         local.Seat
-	reports      *reportPool
-	voter        *voter
-	queueChecker queuecheck.Checker
+	seat    local.Seat
+	reports *reportPool
+	voter   *voter
+	prober  probe.Prober
 	// plannedUntil is the timestamp of the latest slot that got a plan.
 	plannedUntil int64
 	plans        []*slotPlan
@@ -53,7 +53,7 @@ type coordinator struct {
 
 func newCoordinator(seat local.Seat, reports *reportPool, voter *voter) *coordinator {
 	c := &coordinator{seat: seat, reports: reports, voter: voter}
-	c.queueChecker = queuecheck.Checker{SeatIndex: seat.SeatIndex, SeatCount: len(seat.Cohort.Members), Random: seat.Peer.Random, SendPing: c.sendPing, OnAnswer: c.resumePlans}
+	c.prober = probe.Prober{SeatIndex: seat.SeatIndex, SeatCount: len(seat.Cohort.Members), Random: seat.Peer.Random, SendPing: c.sendPing, OnAnswer: c.resumePlans}
 	return c
 }
 
@@ -149,7 +149,7 @@ func (c *coordinator) executePlan(plan *slotPlan) (isDone bool) {
 }
 
 // awaitProposals returns when plan may propose, or must call again. Members must first have finished the
-// proposals that no certificate has overtaken. Those cost the first rank only a queue check, because liars can open them.
+// proposals that no certificate has overtaken. Those cost the first rank only a probe, because liars can open them.
 func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt int64) {
 	var openAt, certifiedAt int64
 	precedingCount := plan.rank
@@ -160,13 +160,13 @@ func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt i
 			precedingCount = min(precedingCount, plan.rank-rank-1)
 		}
 		switch {
-		case b.isCertified():
+		case b.isCertified:
 			certifiedAt = max(certifiedAt, b.receivedAt)
 		case b.receivedAt < plan.startsAt || isEarlierRank:
 			openAt = max(openAt, b.receivedAt)
 		}
 	}
-	waiting := queuecheck.Turn{Since: plan.startsAt, HasOpenRound: plan.rank > 0 && openAt > certifiedAt, PrecedingCount: precedingCount}
+	waiting := probe.Turn{Since: plan.startsAt, HasOpenRound: plan.rank > 0 && openAt > certifiedAt, PrecedingCount: precedingCount}
 	if plan.rank == 0 && openAt <= certifiedAt {
 		return 0
 	}
@@ -174,14 +174,14 @@ func (c *coordinator) awaitProposals(plan *slotPlan, reportCount int) (readyAt i
 		timeout := c.seat.Parameters.RoundInterval*int64(proposalWaitPercent+rankStepPercent*precedingCount)/100 + int64(reportCount)*reportDeliveryDuration
 		waiting.Since = max(plan.startsAt, openAt+timeout)
 	}
-	return c.queueChecker.AwaitMembers(c.seat.Peer.Now, waiting)
+	return c.prober.AwaitMembers(c.seat.Peer.Now, waiting)
 }
 
 // findAdequateCertificate returns the latest certificate that makes plan needless. It finds none for the
 // first rank, because a liar may have shown its certificate only to the coordinators.
 func (c *coordinator) findAdequateCertificate(plan *slotPlan, own snapshot.State) (certifiedIndex, bool) {
 	for _, held := range slices.Backward(c.voter.view.certified) {
-		if plan.rank > 0 && held.getTimestamp() >= plan.timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(plan.timestamp, held.index, own) && held.isValid() {
+		if plan.rank > 0 && held.getTimestamp() >= plan.timestamp-c.seat.Parameters.RoundInterval && c.isAdequate(plan.timestamp, held.index, own) {
 			return held, true
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 const (
@@ -15,6 +15,11 @@ const (
 	// at most 1/2, which leaves the lane's burst allowance to the due ones.
 	minOptionalDivisor = 8
 	maxOptionalDivisor = 2
+	// After maxOptionalWait ms they are served by arrival. Members can hold them, and one that starved would
+	// be overdue as soon as it became due.
+	maxOptionalWait = 10_000
+	// urgentSlotCount is how many slots before its lapse a renewal must not wait for another slot.
+	urgentSlotCount = 3
 )
 
 // Batch is a coordinator's selection of pooled entries.
@@ -30,36 +35,32 @@ type Batch struct {
 type candidate struct {
 	*write
 	stored *snapshot.Entry
-	// round is compared before priority.
+	// round implements round-robin order: a provider's or a write's nth turn follows all earlier turns.
 	round    int
 	priority int64
 }
 
-// sortCandidates sorts each of classes, and returns their concatenation.
-func sortCandidates(classes ...[]candidate) []candidate {
-	for _, candidates := range classes {
-		slices.SortFunc(candidates, func(a, b candidate) int {
-			return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.priority, b.priority), cmp.Compare(a.tiebreak, b.tiebreak))
-		})
-	}
-	return slices.Concat(classes...)
+func sortCandidates(candidates []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.priority, b.priority), cmp.Compare(a.tiebreak, b.tiebreak))
+	})
 }
 
-// newCandidate orders due renewals by deadline, and all other writes by arrival.
+// newCandidate orders due renewals by deadline, due changes and withdrawals of a lease by arrival,
+// and other writes by how long ago their provider was served.
 func (p *Pool) newCandidate(w *write, stored *snapshot.Entry) candidate {
 	c := candidate{write: w, stored: stored}
 	switch {
-	case w.isDue && w.kind == kindRenewal && p.certifiedAt < p.congestion.waivedUntil:
-		// Lapsed leases cause the flag. The newest copies last longest, and few other coordinators have them.
-		c.priority = -w.Record.IssuedAt()
-		if overdue.GetLapseTime(stored.Record) > p.certifiedAt+maxSaveDuration {
-			c.round = 2
-		}
 	case w.isDue && w.kind == kindRenewal:
 		c.priority = p.getRenewalDeadline(w, stored) / p.config.Parameters.RoundInterval
-	default:
+		if w.Grant != stored.Grant {
+			c.round = 1 // It travels with its ticket, so a burst of new tickets would delay many other renewals.
+		}
+	case w.isDue || stored == nil || c.endsLease():
 		// An earlier copy of a short lease lapses sooner, and a censor can save that.
-		c.priority = (w.queuedAt + min(w.Record.Lease(), overdue.RegistrationBound)) / arrivalBucketDuration
+		c.priority = (w.queuedAt + min(w.Record.Lease(), registrationBound)) / arrivalBucketDuration
+	default:
+		c.priority = stored.Record.IssuedAt() / arrivalBucketDuration
 	}
 	return c
 }
@@ -71,7 +72,7 @@ func (p *Pool) getRenewalDeadline(w *write, stored *snapshot.Entry) int64 {
 	if escalatesAt := stored.Record.IssuedAt() + schedule.GetEscalationAge(); w.queuedAt < escalatesAt {
 		return escalatesAt
 	}
-	return w.queuedAt + schedule.GetHoldTime()
+	return w.queuedAt + schedule.getHoldTime()
 }
 
 func (c candidate) endsLease() bool {
@@ -79,41 +80,60 @@ func (c candidate) endsLease() bool {
 }
 
 // SelectBatch returns the most urgent entries that state lacks, of at most maxLength bytes as sent:
-// due renewals, then other due writes, then the rest. They stay pooled
+// due renewals, then other due writes, then the rest in equal shares per provider. They stay pooled
 // until a certified checkpoint holds them.
 func (p *Pool) SelectBatch(state State, timestamp int64, maxLength int) Batch {
-	var renewals, changes, withdrawals, others []candidate
+	var renewals, changes, withdrawals, delayed, others []candidate
 	for w, stored := range p.iterateWrites {
 		switch c := p.newCandidate(w, stored); {
 		case !p.isSelectable(w, timestamp):
 		case w.isDue && w.kind == kindRenewal:
-			if timestamp-w.Record.IssuedAt() > p.getSchedule(w.Record).GetMaxArrivalAge() {
-				c.round = max(c.round, 1) // Its provider has probably sent other coordinators a later record.
+			if timestamp-w.Record.IssuedAt() > p.getSchedule(w.Record).getMaxArrivalAge() {
+				c.round = 1 // Its provider has probably sent other coordinators a later record.
 			}
 			renewals = append(renewals, c)
 		case w.isDue:
 			changes = append(changes, c)
 		case c.endsLease():
 			withdrawals = append(withdrawals, c)
+		case w.kind != kindWithdrawal && timestamp-w.queuedAt >= maxOptionalWait:
+			c.priority = w.queuedAt / arrivalBucketDuration
+			delayed = append(delayed, c)
 		default:
 			others = append(others, c)
 		}
 	}
+	sortCandidates(renewals)
+	sortCandidates(changes)
+	sortByProviderShare(withdrawals)
+	sortCandidates(delayed)
+	sortByProviderShare(others)
 
 	builder := batchBuilder{pool: p, state: state, timestamp: timestamp}
-	optional := builder.addCandidates(sortCandidates(withdrawals, others), maxLength/minOptionalDivisor)
+	optional := builder.addCandidates(slices.Concat(withdrawals, delayed, others), maxLength/minOptionalDivisor)
 	optionalLength := builder.length
-	builder.addCandidates(sortCandidates(renewals, changes), maxLength)
+	builder.addCandidates(append(renewals, changes...), maxLength)
 	builder.DueLength = builder.length - optionalLength
 	builder.addCandidates(optional, min(builder.DueLength+maxLength/maxOptionalDivisor, maxLength))
 	return builder.Batch
+}
+
+func sortByProviderShare(candidates []candidate) {
+	sortCandidates(candidates)
+	countByProvider := map[record.PublicKey]int{}
+	for i := range candidates {
+		provider := candidates[i].Record.Provider()
+		candidates[i].round = countByProvider[provider]
+		countByProvider[provider]++
+	}
+	sortCandidates(candidates)
 }
 
 // HasUncovered reports whether state lacks an entry that arrived by receivedBy and that a batch with
 // this timestamp can hold.
 func (p *Pool) HasUncovered(state State, timestamp, receivedBy int64) bool {
 	for w := range p.iterateWrites {
-		if w.receivedAt <= receivedBy && p.isSelectable(w, timestamp) && !overdue.IsCovered(w.Record, state.Find(w.Record)) {
+		if w.receivedAt <= receivedBy && p.isSelectable(w, timestamp) && !isCovered(w.Record, findEntry(state, w.Record)) {
 			return true
 		}
 	}
@@ -121,7 +141,7 @@ func (p *Pool) HasUncovered(state State, timestamp, receivedBy int64) bool {
 }
 
 func (p *Pool) isSelectable(w *write, timestamp int64) bool {
-	return w.Record.IssuedAt() <= timestamp+snapshot.MaxIssueLead && timestamp < w.obsoleteAt
+	return w.Record.IssuedAt() <= timestamp+snapshot.MaxIssueLead && !p.isObsolete(w.Record, timestamp)
 }
 
 type batchBuilder struct {
@@ -152,12 +172,11 @@ func (b *batchBuilder) addCandidates(candidates []candidate, maxLength int) []ca
 
 // isServed reports whether another batch holds c, or a record that ends its priority.
 func (b *batchBuilder) isServed(c candidate) bool {
-	batched := b.state.Find(c.Record)
+	batched := findEntry(b.state, c.Record)
 	_, isDue := classifyWrite(c.Entry, batched)
-	return overdue.IsCovered(c.Record, batched) || c.isDue && !isDue
+	return isCovered(c.Record, batched) || c.isDue && !isDue
 }
 
-// isUrgent excludes a renewal whose receipt can wait for the next slot without causing an escalation.
 func (b *batchBuilder) isUrgent(c candidate) bool {
-	return c.kind != kindRenewal || c.stored.Record.IssuedAt()+b.pool.getSchedule(c.Record).GetEscalationAge() <= b.timestamp+2*b.pool.config.Parameters.RoundInterval
+	return c.kind != kindRenewal || b.pool.getLapseTime(c.stored) <= b.timestamp+urgentSlotCount*b.pool.config.Parameters.RoundInterval
 }

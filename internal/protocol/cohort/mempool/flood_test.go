@@ -4,10 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
-	"example.com/cohortnet/internal/testing/fixture/unsigned"
 )
 
 const (
@@ -27,7 +28,7 @@ type cohortModel struct {
 	t                     *testing.T
 	coordinators, members []*Pool
 	laneBudgets           [honestCoordinatorCount]int
-	state                 unsigned.State
+	state                 mapState
 	batched               []snapshot.Entry
 	inFlight              []func(now int64)
 
@@ -61,10 +62,10 @@ func (m *cohortModel) sendEntry(pools []*Pool, now int64, entry snapshot.Entry, 
 func (m *cohortModel) renewHonestLeases(now int64) {
 	for i := range honestProviderCount {
 		renewal := newEntry(firstHonestIndex+i, now, 30_000, 0)
-		switch age := now - m.state.Find(renewal.Record).Record.IssuedAt(); {
+		switch age := now - findEntry(m.state, renewal.Record).Record.IssuedAt(); {
 		case age == 10_000:
 			m.sendEntry(m.coordinators[i%honestCoordinatorCount:][:1], now, renewal, Submitted)
-		case age > 30_000-epoch.ReadHorizon:
+		case age > 30_000-maxReadHorizon:
 			m.t.Fatalf("honest provider %d lapsed after %d ms", i, now-startTime)
 		}
 	}
@@ -92,32 +93,35 @@ func (m *cohortModel) requestWrites(now int64, holder *Pool, offer Offer) {
 	recipients := m.coordinators[offer.SeatIndex:][:1]
 	forward := holder.ForwardWrites(now, offer.SeatIndex, recipients[0].SelectMissing(offer.Fingerprints))
 	length := 0
-	for _, entry := range forward {
+	for _, entry := range forward.Entries {
 		length += entry.GetFullLength()
+	}
+	for _, entry := range forward.Renewals {
+		length += len(codec.Encode(message.NewForwardedRenewal(entry)))
 	}
 	if length > MaxForwardLength {
 		m.t.Fatalf("forward has %d bytes, limit is %d", length, MaxForwardLength)
 	}
-	for _, entry := range forward {
+	for _, entry := range slices.Concat(forward.Entries, forward.Renewals) {
 		m.forwardedCount++
-		m.inFlight = append(m.inFlight, func(now int64) { m.sendEntry(recipients, now, entry, Submitted) })
+		m.inFlight = append(m.inFlight, func(now int64) { m.sendEntry(recipients, now, entry, Forwarded) })
 	}
 }
 
 func (m *cohortModel) runSlot(now int64) {
-	m.state = m.state.MergeEntries(m.batched)
+	m.state = m.state.mergeEntries(m.batched)
 	m.batched = nil
 	m.maxCompleteAge = max(m.maxCompleteAge, now-m.completeAt)
-	if !slices.ContainsFunc(m.members, func(p *Pool) bool { return p.Flag.IsIncomplete(m.state, now) }) {
+	if !slices.ContainsFunc(m.members, func(p *Pool) bool { return p.IsIncomplete(m.state, now) }) {
 		m.completeAt = now
 	}
 	for _, p := range m.members {
 		p.ObserveCheckpoint(now, m.state, now)
 	}
-	var proposed unsigned.State
+	var proposed mapState
 	for i, p := range m.coordinators {
 		if i%3 == 0 {
-			proposed = m.state.MergeEntries(m.batched)
+			proposed = m.state.mergeEntries(m.batched)
 		}
 		p.ObserveCheckpoint(now, m.state, now)
 		m.laneBudgets[i] = min(m.laneBudgets[i]+laneBytesPerSlot, laneBurstLength)
@@ -164,6 +168,17 @@ type flood struct {
 	buildEntry func(keyIndex int, elapsed int64) *snapshot.Entry
 }
 
+// buildLateRenewals renews just before each lapse, which leaves the coordinators only the hold time.
+func buildLateRenewals(lease, spread int64) func(int, int64) *snapshot.Entry {
+	period := (Schedule{Lease: lease}.GetEscalationAge() + deliveryAllowance) / 250 * 250
+	return func(keyIndex int, elapsed int64) *snapshot.Entry {
+		if (elapsed+int64(keyIndex)*250%spread)%period != 0 {
+			return nil
+		}
+		return new(newEntry(keyIndex, startTime+elapsed, lease, 0))
+	}
+}
+
 // buildBursts makes every key write once per period, with new content if isChange.
 func buildBursts(lease, period int64, isChange bool) func(int, int64) *snapshot.Entry {
 	return func(keyIndex int, elapsed int64) *snapshot.Entry {
@@ -175,6 +190,16 @@ func buildBursts(lease, period int64, isChange bool) func(int, int64) *snapshot.
 		}
 		return new(newEntry(keyIndex, startTime+elapsed, lease, 0))
 	}
+}
+
+// buildAlternatingTickets renews as often as is due, each time with the ticket that the state lacks.
+func buildAlternatingTickets(keyIndex int, elapsed int64) *snapshot.Entry {
+	if elapsed%10_000 != 0 {
+		return nil
+	}
+	entry := newEntry(keyIndex, startTime+elapsed, 30_000, 0)
+	entry.Grant.ExpiresAt = elapsed / 10_000 % 2
+	return &entry
 }
 
 // run returns the greatest age that the latest complete checkpoint reached.
@@ -206,10 +231,57 @@ func sendToOneMember(m *cohortModel, now int64, keyIndex int, entry snapshot.Ent
 	m.sendEntry(m.members[keyIndex%targetMemberCount:][:1], now, entry, Escalated)
 }
 
+func sendToCoordinatorsAndOneMember(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry) {
+	m.sendEntry(m.coordinators, now, entry, Submitted)
+	sendToOneMember(m, now, keyIndex, entry)
+}
+
+// sendWithDecoys hides a few writes that the coordinators lack among many that they have.
+func sendWithDecoys(m *cohortModel, now int64, keyIndex int, entry snapshot.Entry) {
+	if keyIndex%50 != 0 {
+		m.sendEntry(m.coordinators, now, entry, Submitted)
+	}
+	m.sendEntry(m.members[:1], now, entry, Escalated)
+}
+
+// The directory splits a cohort above 4,096 ticket units, and defers tickets above 8,192.
+func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
+	largeFloodTargets := []sendFunc{sendToCoordinatorsAndOneMember}
+	allTargets := []sendFunc{sendToAllMembers, sendToOneMember, sendToCoordinatorsAndOneMember}
+	for _, test := range []struct {
+		flood
+		targets []sendFunc
+	}{
+		{flood{"few late renewals", 66, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
+		{flood{"steady late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, allTargets},
+		{flood{"steady late renewals with decoys", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 16_500)}, []sendFunc{sendWithDecoys}},
+		{flood{"simultaneous late renewals", 2_048, 30_000, 45_000, buildLateRenewals(30_000, 1)}, allTargets},
+		{flood{"simultaneous late renewals of 60 s", 4_096, 60_000, 65_000, buildLateRenewals(60_000, 1)}, allTargets},
+		{flood{"alternating tickets", 2_048, 30_000, 45_000, buildAlternatingTickets}, largeFloodTargets},
+		{flood{"changes of 30 s leases", 1_024, 30_000, 90_000, buildBursts(30_000, 10_000, true)}, allTargets[1:]},
+		{flood{"changes of 60 s leases", 2_048, 60_000, 120_000, buildBursts(60_000, 15_000, true)}, allTargets[1:]},
+		{flood{"16000 late renewals", 16_000, 120_000, 125_000, buildLateRenewals(120_000, 1)}, allTargets[1:]},
+		{flood{"16000 early renewals", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, false)}, largeFloodTargets},
+		{flood{"16000 changes", 16_000, 300_000, 24_000, buildBursts(300_000, 24_000, true)}, largeFloodTargets},
+		{flood{"16000 withdrawals", 16_000, 300_000, 24_000, buildBursts(0, 24_000, false)}, largeFloodTargets},
+		{flood{"6000 first records", 6_000, 0, 60_000, buildBursts(300_000, 60_000, false)}, allTargets[1:]},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			for targetIndex, send := range test.targets {
+				if age := test.run(t, send); age > epoch.MaxSnapshotAge {
+					t.Errorf("targetIndex=%d: maxCompleteAge=%d ms, limit is %d", targetIndex, age, epoch.MaxSnapshotAge)
+				}
+			}
+		})
+	}
+}
+
 func TestFalseFlagInSealEndsBeforeSealIsStale(t *testing.T) {
-	m := newSuccessorModel(t)
+	m := newCohortModel(t, nil)
 	for _, p := range m.members {
-		p.Flag.InheritOverdueWrites()
+		p.config.ActivatesAt = startTime
+		p.InheritOverdueWrites()
 	}
 	for keyIndex := range 300 {
 		sendToOneMember(m, startTime, keyIndex, newEntry(keyIndex, startTime, 300_000, 0))
@@ -259,7 +331,7 @@ func TestCoordinatorCanRequestEachOfferOnce(t *testing.T) {
 	addEntry(t, p, startTime, newEntry(1, startTime, 30_000, 0), Escalated)
 	offer, _ := p.OfferWrites(startTime)
 	for _, test := range []struct{ seatIndex, expected int }{{offer.SeatIndex + 1, 0}, {offer.SeatIndex, 1}, {offer.SeatIndex, 0}} {
-		if actual := len(p.ForwardWrites(startTime, test.seatIndex, offer.Fingerprints)); actual != test.expected {
+		if actual := len(p.ForwardWrites(startTime, test.seatIndex, offer.Fingerprints).Renewals); actual != test.expected {
 			t.Errorf("%+v: forwarded %d renewals", test, actual)
 		}
 	}

@@ -7,19 +7,16 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 // newSuccessorModel returns a cohort that activates at startTime with a complete seal that holds inherited.
-func newSuccessorModel(t *testing.T, inherited ...snapshot.Entry) *cohortModel {
-	m := newCohortModel(t, inherited)
+func newSuccessorModel(t *testing.T, inherited snapshot.Entry) *cohortModel {
+	m := newCohortModel(t, []snapshot.Entry{inherited})
 	seal := m.state
-	for index, p := range m.members {
-		config := p.config
-		config.StartedAt = startTime - discoveryPeriod
-		config.ActivatesAt = startTime
-		config.IsBatched = func(r record.Record) bool { return !overdue.IsCovered(r, seal.Find(r)) }
-		m.members[index] = newPool(config, seal)
+	for _, p := range m.members {
+		p.config.StartedAt = startTime - discoveryPeriod
+		p.config.ActivatesAt = startTime
+		p.config.IsBatched = func(r record.Record) bool { return !isCovered(r, findEntry(seal, r)) }
 	}
 	return m
 }
@@ -28,7 +25,7 @@ func newSuccessorModel(t *testing.T, inherited ...snapshot.Entry) *cohortModel {
 // and lacks a later lease. Only its first lease, which was waiting at the handover, may be overdue.
 func TestRepeatedWithdrawalsDoNotProlongFlag(t *testing.T) {
 	m := newSuccessorModel(t, newEntry(0, startTime-1_000, 0, 0))
-	sendToAllMembers(m, startTime, 0, newEntry(0, startTime+epoch.MaxClockDifference, 300_000, 0))
+	sendToAllMembers(m, startTime, 0, newEntry(0, startTime+maxClockDifference, 300_000, 0))
 	for now := int64(startTime + 250); now <= startTime+120_000; now += 250 {
 		sendToAllMembers(m, now, 0, newEntry(0, now, 300_000, 0))
 		m.sendEntry(m.coordinators, now, newEntry(0, now+1, 0, 0), Submitted)

@@ -1,8 +1,9 @@
 // Package mempool holds the writes that a seat has received and its cohort has not yet saved.
 //
-// It orders a coordinator's batches, so that no flood displaces a renewal. It holds the writes that providers
-// escalate to a member, reports them to the member's overdue.Tracker, and offers them to the coordinators.
-// While the cohort is congested, it refuses escalations instead.
+// It has three jobs. It orders a coordinator's batches, so that no flood displaces a renewal. It
+// offers the coordinators the writes that providers escalated to a member. And it decides the
+// member's flag: a checkpoint is incomplete if it lacks an escalated write past that write's deadline.
+// A provider escalates to a quorum, so each complete certificate has an honest signer that holds the write.
 //
 // The package performs no I/O and checks no signature. Times are Unix milliseconds, and equal
 // inputs give equal outputs.
@@ -10,22 +11,30 @@ package mempool
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
 
-// maxPoolLength bounds the bytes of pooled entries. The tickets of one cohort allow under a third
-// of it. Writes that are not due can fill half. Due renewals are exempt: the state bounds them.
-const maxPoolLength = 32 << 20
+const (
+	// maxPoolLength bounds the bytes of pooled entries. The tickets of one cohort allow under a third
+	// of it. Writes that are not due can fill half. Due renewals are exempt: the state bounds them.
+	maxPoolLength = 32 << 20
+	// maxClockDifference is how far, in ms, an honest provider's clock can be ahead of a member's.
+	maxClockDifference = 2 * epoch.ClockAllowance
+	// lockDelay is how long, in ms, after the timestamp of a certified checkpoint the members' locks can
+	// still admit a smaller vector: the signing window and their clock errors.
+	lockDelay = 3_000 + maxClockDifference
+)
 
 // Errors of Pool.Add. A later retry can succeed.
 var (
@@ -35,7 +44,10 @@ var (
 
 // State is an immutable set of stored entries.
 type State interface {
-	overdue.State
+	// Find returns the stored entry, live or not, that has the topic and provider of r.
+	Find(r record.Record) (snapshot.Entry, bool)
+	// Entries yields every stored entry.
+	Entries() iter.Seq[snapshot.Entry]
 	// MeasureEntry returns the bytes that entry takes in a message for a holder of this state.
 	MeasureEntry(entry snapshot.Entry) int
 }
@@ -44,40 +56,64 @@ type State interface {
 type Source int
 
 const (
-	// Submitted is from a provider or another seat to a coordinator.
+	// Submitted is from a provider to a coordinator.
 	Submitted Source = iota
 	// Escalated is from a provider that lacks a receipt to any member.
 	Escalated
+	// Forwarded is from another seat to a coordinator.
+	Forwarded
 )
 
 // Config describes the seat that owns a Pool.
 type Config struct {
-	overdue.Config
-	SeatIndex int
+	Parameters *epoch.Parameters
+	SeatIndex  int
 	// CoordinatorCount is at most epoch.CoordinatorCount.
 	CoordinatorCount int
 	// Seed must be unknown to other peers.
 	Seed uint64
+	// StartedAt is when the seat began to accept writes, and ActivatesAt is when its cohort activates.
+	StartedAt, ActivatesAt int64
+	// IsRestart is set if the seat may have held writes before StartedAt.
+	IsRestart bool
+	// Watermark is any result of ComputeWatermark before that restart.
+	Watermark lane.Watermark
+	// MemoryLostAt, unless it is 0, is when a successor's seat that has never voted can have lost the writes that it held.
+	MemoryLostAt int64
+	// IsBatched reports whether the cohort saved a record that no complete seal of a predecessor holds. The pool
+	// calls it only shortly after ActivatesAt. If it is nil, all records count as inherited.
+	IsBatched func(record.Record) bool
 }
 
 // Pool is the mempool of one seat. It is not safe for concurrent use.
 type Pool struct {
-	// Flag decides the seat's flag. The pool passes it every escalation, refusal, checkpoint and ban.
-	Flag *overdue.Tracker
-
 	config        Config
 	random        *rand.Rand
-	registrations map[overdue.Key]*registration
-	// length is the bytes of the pooled writes.
-	length int
-	// fingerprints has those of the pooled writes, and of the writes that the latest checkpoint saved.
-	fingerprints map[message.Fingerprint]bool
+	registrations map[registrationKey]*registration
+	// length is the bytes of the pooled writes, and pooledCount the number of registrations that have one.
+	length, pooledCount int
+	// postponed is ordered by arrival.
+	postponed []Postponed
 
-	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. It is nil at first.
+	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. Only such
+	// a state can end a timer: a certified batch may stay outside every later vector.
 	state       State
 	certifiedAt int64
-	congestion  congestion
-	forwarder   forwarder
+	// getFirstLapse caches findFirstLapse for state.
+	getFirstLapse func() int64
+	// recoversAt ends a period in which the seat cannot know which providers are waiting.
+	recoversAt int64
+	// importedAt is the latest timestamp whose state can lack inherited records.
+	importedAt int64
+	// lastStall is the latest period of MinStallDuration or more without a certificate.
+	lastStall        stall
+	drain            drain
+	overload         overload
+	hasInheritedFlag bool
+	// announcedAt is when the seat learned of its successors, and sealsAt is their first slot. Until then both are math.MaxInt64.
+	announcedAt, sealsAt int64
+	forwarder            forwarder
+	received             receivedSet
 }
 
 // New returns an empty pool.
@@ -85,29 +121,37 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config:        config,
 		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.SeatIndex))),
-		registrations: map[overdue.Key]*registration{},
-		fingerprints:  map[message.Fingerprint]bool{},
+		registrations: map[registrationKey]*registration{},
+		state:         emptyState{},
 		certifiedAt:   config.ActivatesAt,
-		Flag:          overdue.New(config.Config),
+		getFirstLapse: func() int64 { return math.MaxInt64 },
+		importedAt:    max(config.StartedAt, config.ActivatesAt),
+		announcedAt:   math.MaxInt64,
+		sealsAt:       math.MaxInt64,
 	}
 	p.forwarder = newForwarder(config, p.random)
+	if config.IsRestart {
+		p.accountForRestart()
+	}
 	return p
 }
 
 // Len returns the number of (topic, provider) pairs that have a pooled write.
-func (p *Pool) Len() int { return len(p.registrations) }
+func (p *Pool) Len() int { return p.pooledCount }
 
 // Contains reports whether the pool holds entry, whose signatures are therefore valid.
 func (p *Pool) Contains(entry snapshot.Entry) bool {
-	r := p.registrations[overdue.GetKey(entry.Record)]
+	r := p.registrations[getRegistrationKey(entry.Record)]
 	return r != nil && slices.ContainsFunc(r.writes[:], func(w *write) bool { return w != nil && w.Equals(entry) })
 }
 
 // FindByTicket returns a pooled entry with the topic, the provider and the ticket of entry, or the zero value.
 func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
-	for w := range p.registrations[overdue.GetKey(entry.Record)].iterateWrites {
-		if bytes.Equal(w.Ticket, entry.Ticket) {
-			return w.Entry
+	if r := p.registrations[getRegistrationKey(entry.Record)]; r != nil {
+		for _, w := range r.writes {
+			if w != nil && bytes.Equal(w.Ticket, entry.Ticket) {
+				return w.Entry
+			}
 		}
 	}
 	return snapshot.Entry{}
@@ -116,8 +160,16 @@ func (p *Pool) FindByTicket(entry snapshot.Entry) snapshot.Entry {
 // Add pools entry, which must belong to the cohort, and be valid if NeedsVerification. It ignores an entry that is
 // saved or obsolete. A seat that is no coordinator keeps only escalated leases.
 func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
-	if lead := entry.Record.IssuedAt() - now; lead > epoch.MaxClockDifference {
-		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, epoch.MaxClockDifference)
+	err := p.addEntry(now, entry, source)
+	if err == nil {
+		p.MarkReceived(now, entry)
+	}
+	return err
+}
+
+func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
+	if err := checkIssueTime(entry.Record, now); err != nil {
+		return err
 	}
 	r, w := p.prepareWrite(now, entry, source)
 	if w == nil {
@@ -126,40 +178,34 @@ func (p *Pool) Add(now int64, entry snapshot.Entry, source Source) error {
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
 		if w.isHeld() {
-			p.Flag.RecordLoss(now, now)
+			p.extendRecovery(now + maxEscalationInterval)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}
 	if w.isHeld() {
-		p.Flag.StartTimer(now, entry, r.stored)
-		p.forwarder.hasHeldWrites = true
+		p.startTimer(r, w)
 	}
 	p.countWrites(r, -1)
-	if p.isCoordinator() {
-		w.fingerprints = []message.Fingerprint{message.ComputeFingerprint(entry)}
-	}
 	r.putWrite(w)
 	p.countWrites(r, 1)
-	p.registrations[overdue.GetKey(entry.Record)] = r
+	p.registrations[getRegistrationKey(entry.Record)] = r
+	p.forwarder.hasHeldWrites = p.forwarder.hasHeldWrites || w.isHeld()
 	return nil
 }
 
-// countWrites adds the writes of r to the pool's length and fingerprints if sign is 1, and removes them if it is -1.
+// countWrites adds the writes of r, multiplied by sign, to the pool's totals.
 func (p *Pool) countWrites(r *registration, sign int) {
-	for w := range r.iterateWrites {
-		p.length += sign * (len(w.Record.Bytes()) + len(w.Ticket))
-		p.markFingerprints(w, sign > 0)
+	if length := r.getLength(); length > 0 {
+		p.length += sign * length
+		p.pooledCount += sign
 	}
 }
 
-func (p *Pool) markFingerprints(w *write, isKnown bool) {
-	for _, fingerprint := range w.fingerprints {
-		if isKnown {
-			p.fingerprints[fingerprint] = true
-		} else {
-			delete(p.fingerprints, fingerprint)
-		}
+func checkIssueTime(r record.Record, now int64) error {
+	if lead := r.IssuedAt() - now; lead > maxClockDifference {
+		return fmt.Errorf("%w: lead=%d ms, limit is %d", ErrPostdated, lead, maxClockDifference)
 	}
+	return nil
 }
 
 // NeedsVerification reports whether Add would pool entry, and the pool does not hold it yet.
@@ -170,21 +216,28 @@ func (p *Pool) NeedsVerification(now int64, entry snapshot.Entry, source Source)
 
 // prepareWrite returns entry as a write with its registration, or nil if the seat ignores it.
 func (p *Pool) prepareWrite(now int64, entry snapshot.Entry, source Source) (*registration, *write) {
-	r := cmp.Or(p.registrations[overdue.GetKey(entry.Record)], &registration{})
-	if r.stored == nil && p.state != nil {
-		r.stored = p.state.Find(entry.Record)
+	r := p.registrations[getRegistrationKey(entry.Record)]
+	if r == nil {
+		r = &registration{stored: findEntry(p.state, entry.Record)}
 	}
-	w := &write{Entry: entry, receivedAt: now, queuedAt: now, earliestStart: entry.Record.IssuedAt(), obsoleteAt: entry.Record.ExpiresAt()}
-	if w.kind, w.isDue = classifyWrite(entry, r.stored); w.kind == kindWithdrawal {
-		w.obsoleteAt = entry.Record.IssuedAt() + p.config.Parameters.MaxLease // Every lease that it ends has then expired.
+	if isCovered(entry.Record, r.stored) || p.isObsolete(entry.Record, now) {
+		return nil, nil
 	}
-	if source == Escalated && p.Flag.NeedsTimer(now, entry.Record) {
-		w.heldAt = now
-	}
-	if overdue.IsCovered(entry.Record, r.stored) || now >= w.obsoleteAt || !w.isHeld() && !p.isCoordinator() {
+	w := p.newWrite(now, entry, r, source)
+	if !w.isHeld() && !p.isCoordinator() {
 		return nil, nil
 	}
 	return r, w
+}
+
+func (p *Pool) newWrite(now int64, entry snapshot.Entry, r *registration, source Source) *write {
+	w := &write{Entry: entry, receivedAt: now, queuedAt: now}
+	w.kind, w.isDue = classifyWrite(entry, r.stored)
+	// A write that is not due becomes so if a censor saves an earlier withdrawal or change of its provider.
+	if source == Escalated && w.kind != kindWithdrawal && now-entry.Record.IssuedAt() <= p.getSchedule(entry.Record).getMaxArrivalAge()+MaxPassDuration {
+		w.heldAt = p.overload.getTimerStart(now)
+	}
+	return w
 }
 
 func (p *Pool) hasCapacity(w *write) bool {
@@ -196,9 +249,8 @@ func (p *Pool) hasCapacity(w *write) bool {
 
 // RemoveProviders drops the writes of the keys that isBanned selects. No coordinator would save them.
 func (p *Pool) RemoveProviders(isBanned func(record.PublicKey) bool) {
-	p.Flag.RemoveProviders(isBanned)
 	for key, r := range p.registrations {
-		if isBanned(key.Provider) {
+		if isBanned(key.provider) {
 			p.countWrites(r, -1)
 			delete(p.registrations, key)
 		}
@@ -211,36 +263,40 @@ func (p *Pool) ObserveCheckpoint(now int64, state State, timestamp int64) {
 	if timestamp < p.certifiedAt {
 		return
 	}
-	p.observeStall(now)
-	p.Flag.ObserveCheckpoint(now, state, timestamp)
+	changedAt := p.getChangeTime()
+	p.updateStall(now, state, timestamp)
 	p.state = state
 	p.certifiedAt = timestamp
-	clear(p.fingerprints)
+	p.getFirstLapse = sync.OnceValue(func() int64 { return p.findFirstLapse(state, timestamp) })
+	p.received.rotateGenerations(now)
 	for key, r := range p.registrations {
 		p.countWrites(r, -1)
-		p.refreshRegistration(now, r)
+		p.refreshRegistration(now, r, changedAt)
 		p.countWrites(r, 1)
-		if cmp.Or(r.writes[:]...) == nil {
+		p.expireLog(r)
+		if r.log == nil && r.getLength() == 0 {
 			delete(p.registrations, key)
 		}
 	}
 }
 
 // refreshRegistration classifies the writes of r against p.state, and drops those that need no saving.
-func (p *Pool) refreshRegistration(now int64, r *registration) {
-	stored := p.state.Find(cmp.Or(r.writes[:]...).Record)
-	isReplaced := stored != nil && !overdue.IsCovered(stored.Record, r.stored)
+func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) {
+	stored := findEntry(p.state, r.getAnyRecord())
+	isReplaced := stored != nil && !isCovered(stored.Record, r.stored)
 	if isReplaced {
+		if r.log != nil {
+			r.log.overdueIssuedAt = p.findOverdueIssueTime(r, p.certifiedAt)
+		}
+		if r.isChangedBy(stored) {
+			r.changedAt = changedAt
+		}
 		r.stored = stored
 	}
 	writes := r.writes
 	clear(r.writes[:])
 	for _, w := range writes {
-		if w == nil || now >= w.obsoleteAt {
-			continue
-		}
-		if overdue.IsCovered(w.Record, r.stored) {
-			p.markFingerprints(w, true) // Offers that preceded the checkpoint are still in flight.
+		if w == nil || isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
 			continue
 		}
 		wasDue := w.isDue
@@ -251,6 +307,7 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 		}
 		// The receipt for an earlier copy ends the provider's write. Saving the later ones would double a backlog.
 		if wasDue && !w.isDue && w.kind == kindRenewal && !w.isHeld() {
+			p.received.removeEntry(w.Entry)
 			continue
 		}
 		r.putWrite(w)
@@ -259,17 +316,45 @@ func (p *Pool) refreshRegistration(now int64, r *registration) {
 
 func (p *Pool) isCoordinator() bool { return p.config.SeatIndex < p.config.CoordinatorCount }
 
-func (p *Pool) getSchedule(r record.Record) overdue.Schedule {
-	return overdue.NewSchedule(p.config.Parameters, r)
+// isObsolete reports whether r has expired or, if it is a withdrawal, whether all that it ends has.
+func (p *Pool) isObsolete(r record.Record, now int64) bool {
+	if r.IsWithdrawal() {
+		return now >= r.IssuedAt()+p.config.Parameters.MaxLease
+	}
+	return !r.IsLive(now)
+}
+
+func (p *Pool) getSchedule(r record.Record) Schedule {
+	return Schedule{Lease: r.Lease(), SlotDuration: p.config.Parameters.RoundInterval}
+}
+
+func (p *Pool) getSaveDuration() int64 {
+	return Schedule{SlotDuration: p.config.Parameters.RoundInterval}.getSaveDuration()
 }
 
 // iterateWrites yields each write with the stored record of its registration, in no fixed order.
 func (p *Pool) iterateWrites(yield func(*write, *snapshot.Entry) bool) {
 	for _, r := range p.registrations {
-		for w := range r.iterateWrites {
-			if !yield(w, r.stored) {
+		for _, w := range r.writes {
+			if w != nil && !yield(w, r.stored) {
 				return
 			}
 		}
 	}
 }
+
+func findEntry(state State, r record.Record) *snapshot.Entry {
+	if entry, found := state.Find(r); found {
+		return &entry
+	}
+	return nil
+}
+
+// emptyState stands for the state until the seat has seen a certified checkpoint.
+type emptyState struct{}
+
+func (emptyState) Find(record.Record) (snapshot.Entry, bool) { return snapshot.Entry{}, false }
+
+func (emptyState) Entries() iter.Seq[snapshot.Entry] { return slices.Values([]snapshot.Entry(nil)) }
+
+func (emptyState) MeasureEntry(entry snapshot.Entry) int { return entry.GetFullLength() }

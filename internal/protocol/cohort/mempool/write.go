@@ -1,24 +1,20 @@
 package mempool
 
 import (
-	"slices"
+	"cmp"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 const (
 	// A change is due if it is issued changeDueAge after the stored record, or within changeDueLead of that
 	// record's expiry. The lead lets its provider sign and escalate it, and its hold time pass. Both are in ms.
 	changeDueAge  = 100_000
-	changeDueLead = overdue.RegistrationBound + epoch.ReadHorizon
+	changeDueLead = registrationBound + maxReadHorizon
 	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
 	fullChangeInterval = 30_000
-	// maxFingerprintCount bounds the fingerprints of one write. Forgetting one costs only a request.
-	maxFingerprintCount = 4
 )
 
 // kind relates a write to the stored record of its topic and provider.
@@ -43,7 +39,7 @@ func classifyWrite(entry snapshot.Entry, stored *snapshot.Entry) (_ kind, isDue 
 	case stored == nil:
 		return kindChange, true
 	case r.HasSameContent(stored.Record):
-		return kindRenewal, r.IssuedAt() >= overdue.GetRenewalThreshold(stored.Record)
+		return kindRenewal, r.IssuedAt() >= getRenewalThreshold(stored)
 	}
 	return kindChange, r.Supersedes(stored.Record) && r.IssuedAt() >= getChangeThreshold(r, stored)
 }
@@ -54,8 +50,25 @@ func getChangeThreshold(change record.Record, stored *snapshot.Entry) int64 {
 	lease := stored.Record.Lease()
 	unitCount := max(epoch.CountRecordUnits(change), epoch.CountRecordUnits(stored.Record))
 	minAge := fullChangeInterval * int64(epoch.CountUnits(len(change.Bytes()), 0)) / int64(unitCount)
-	minAge = max(minAge, overdue.Schedule{Lease: change.Lease()}.GetSigningInterval())
+	minAge = max(minAge, Schedule{Lease: change.Lease()}.GetSigningInterval())
 	return stored.Record.IssuedAt() + min(max(lease-changeDueLead, minAge), changeDueAge, lease)
+}
+
+// getRenewalThreshold returns the earliest issue time of a due renewal of stored.
+func getRenewalThreshold(stored *snapshot.Entry) int64 {
+	return stored.Record.IssuedAt() + Schedule{Lease: stored.Record.Lease()}.GetDueAge()
+}
+
+// getIssueTime returns 0 if stored is nil.
+func getIssueTime(stored *snapshot.Entry) int64 {
+	if stored == nil {
+		return 0
+	}
+	return stored.Record.IssuedAt()
+}
+
+func isCovered(r record.Record, stored *snapshot.Entry) bool {
+	return stored != nil && !r.Supersedes(stored.Record)
 }
 
 // write is the latest pooled entry of one topic, provider and kind.
@@ -66,24 +79,18 @@ type write struct {
 	// receivedAt is when Entry arrived. queuedAt is when the first entry that it replaced did, unless
 	// the provider was served since.
 	receivedAt, queuedAt int64
-	// earliestStart estimates when the provider began to wait, which can have been at another seat or cohort.
-	// It waits for a record from receiptSince on, which is 0 if the write was only forwarded.
-	earliestStart, receiptSince int64
-	// obsoleteAt is the latest expiry of Entry and the entries that it replaced. Members can hold any of
-	// those, and saving Entry ends their timers even if Entry has expired.
-	obsoleteAt int64
-	// fingerprints identifies the last of those entries to arrive. Only coordinators set it.
-	fingerprints []message.Fingerprint
 	// tiebreak is secret, so that coordinators fill their lanes with different writes.
 	tiebreak uint64
 
-	// heldAt is the earliest escalation of Entry or an entry that it replaced. It is 0 unless the write is held.
+	// heldAt is the earliest start of the timers that saving the write ends. It is 0 unless the write is held.
 	heldAt int64
 	// offerCount includes the offers of replaced entries, so replacing a write gains no turn.
 	offerCount int
 }
 
 func (w *write) isHeld() bool { return w.heldAt != 0 }
+
+func (w *write) getLength() int { return len(w.Record.Bytes()) + len(w.Ticket) }
 
 // mergeWrite gives w the later of both entries, which ends the timers of both.
 func (w *write) mergeWrite(other *write) {
@@ -95,16 +102,19 @@ func (w *write) mergeWrite(other *write) {
 		w.isDue = other.isDue
 		w.receivedAt = other.receivedAt
 	}
-	w.earliestStart = min(w.earliestStart, other.earliestStart)
-	w.obsoleteAt = max(w.obsoleteAt, other.obsoleteAt)
-	for _, fingerprint := range other.fingerprints {
-		if !slices.Contains(w.fingerprints, fingerprint) {
-			w.fingerprints = append(w.fingerprints[max(len(w.fingerprints)+1-maxFingerprintCount, 0):], fingerprint)
-		}
-	}
 	if !w.isHeld() || other.isHeld() && other.heldAt < w.heldAt {
 		w.heldAt = other.heldAt
 	}
+}
+
+// registrationKey identifies the records that replace each other.
+type registrationKey struct {
+	topic    record.TopicID
+	provider record.PublicKey
+}
+
+func getRegistrationKey(r record.Record) registrationKey {
+	return registrationKey{r.Topic(), r.Provider()}
 }
 
 // registration holds one write of each kind. With a single one, a provider could replace its due
@@ -112,22 +122,43 @@ func (w *write) mergeWrite(other *write) {
 type registration struct {
 	// stored is the latest record seen in a certified checkpoint, or nil.
 	stored *snapshot.Entry
-	writes [kindCount]*write
+	// changedAt is the result of getChangeTime when the content of stored last changed, or 0.
+	changedAt int64
+	writes    [kindCount]*write
+	// log is nil unless the provider has escalated. It outlasts the writes.
+	log *timerLog
 }
 
-// iterateWrites yields the writes of r, which can be nil.
-func (r *registration) iterateWrites(yield func(*write) bool) {
-	for index := 0; r != nil && index < len(r.writes); index++ {
-		if w := r.writes[index]; w != nil && !yield(w) {
-			return
-		}
+// isChangedBy reports whether next replaces r.stored with other content.
+func (r *registration) isChangedBy(next *snapshot.Entry) bool {
+	return r.stored == nil || next.Record.Supersedes(r.stored.Record) && !next.Record.HasSameContent(r.stored.Record)
+}
+
+// getAnyRecord returns a record with the topic and the provider of r, which must have a log or a write.
+func (r *registration) getAnyRecord() record.Record {
+	if w := cmp.Or(r.writes[:]...); w != nil {
+		return w.Record
 	}
+	return r.log.latest
 }
 
 func (r *registration) putWrite(w *write) {
+	if r.log != nil && w.kind != kindWithdrawal && w.Record.Supersedes(r.log.latest) {
+		r.log.latest = w.Record
+		r.log.endedAt = never
+	}
 	if existing := r.writes[w.kind]; existing != nil {
 		existing.mergeWrite(w)
 	} else {
 		r.writes[w.kind] = w
 	}
+}
+
+func (r *registration) getLength() (length int) {
+	for _, w := range r.writes {
+		if w != nil {
+			length += w.getLength()
+		}
+	}
+	return length
 }

@@ -8,8 +8,8 @@ import (
 // maxCheckingRank is the last rank that checks whether members receive the certificates.
 const maxCheckingRank = 2
 
-func (o *outbox) announceCertificate(certificate *snapshot.Certificate) {
-	o.send(o.seat.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(o.seat.seatCount(), func(seat int) bool { return seat != o.seat.SeatIndex })...)
+func (e *environment) announceCertificate(certificate *snapshot.Certificate) {
+	e.send(e.signEnvelope(&message.SeatMessage{Certificate: certificate}), selectSeats(e.seatCount(), func(seat int) bool { return seat != e.SeatIndex })...)
 }
 
 // ensureAnnouncement runs when a turn relies on certificate, which a liar may have shown only to the

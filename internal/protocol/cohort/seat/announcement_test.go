@@ -9,7 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
-// One liar certifies each slot before rank 0 has finished the queue check that an abandoned round causes. It
+// One liar certifies each slot before rank 0 has finished the probe that an abandoned round causes. It
 // announces the certificate only to the coordinators, which then stay silent. Seekers ask the other members.
 func TestCertificateAnnouncedOnlyToCoordinatorsReachesMembers(t *testing.T) {
 	c, nodes := newRunningCluster(t, 48)

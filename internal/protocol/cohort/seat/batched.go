@@ -14,10 +14,13 @@ import (
 // batchedRecords is a lazy index of the records that the cohort's certified batches added to the complete
 // seals of its predecessors. It omits the batches that the store compacted before a query.
 type batchedRecords struct {
-	*membership
-	store   *lane.Store
+	*environment
 	indexed snapshot.Vector
 	digests map[merkle.Hash]bool
+}
+
+func newBatchedRecords(env *environment) *batchedRecords {
+	return &batchedRecords{environment: env, digests: map[merkle.Hash]bool{}}
 }
 
 func (b *batchedRecords) containsRecord(r record.Record) bool {

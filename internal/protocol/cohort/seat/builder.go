@@ -23,10 +23,7 @@ const (
 
 // batchBuilder creates the batches of the seat's own lane.
 type batchBuilder struct {
-	*membership
-	*clock
-	*outbox
-	store    *lane.Store
+	*environment
 	writes   *writeQueue
 	importer *importer
 	budget   tokenBucket
@@ -51,11 +48,14 @@ func (b *batchBuilder) hasHandover() bool {
 	return b.store.IsOpen(b.SeatIndex) && !entries.IsEmpty()
 }
 
-func (m *membership) getSharingLead() int64 { return min(sharingLead, m.slotDuration()/2) }
+func (e *environment) getSharingLead() int64 { return min(sharingLead, e.slotDuration()/2) }
 
 // shareWrites sends the most urgent writes that state lacks to the first ranks of slot.
 func (b *batchBuilder) shareWrites(state claimedState, slot int64) {
-	writes := newForwardedWrites(truncateEntries(b.selectUnclaimed(state, slot, maxSharedLength).Entries, maxSharedLength))
+	writes := &message.ForwardedWrites{}
+	for _, entry := range truncateEntries(b.selectUnclaimed(state, slot, maxSharedLength).Entries, maxSharedLength) {
+		writes.Registrations = append(writes.Registrations, entry.Registration())
+	}
 	seats := selectSeats(b.laneCount(), func(seat int) bool { return seat != b.SeatIndex && b.planTurn(seat, slot).rank < sharingRankCount })
 	if len(writes.Registrations) > 0 && len(seats) > 0 {
 		b.sendDeferrable(b.signEnvelope(&message.SeatMessage{Writes: writes}), seats...)

@@ -15,7 +15,7 @@ func TestPendingBatchWithoutTicketsIsNotProposed(t *testing.T) {
 	directory := fixture.NewDirectory()
 	scope := snapshot.Scope{Parameters: &directory.Parameters, Header: directory.AddGeneration(0, 1<<40, nil, fixture.NewPeers(4))}
 	for _, tickets := range [][][]byte{nil, {{1}}} {
-		builder := batchBuilder{membership: &membership{}, store: lane.NewStore(scope, handover.NewAncestry(scope, nil))}
+		builder := batchBuilder{environment: &environment{store: lane.NewStore(scope, handover.NewAncestry(scope, nil))}}
 		batch := lane.NewBatch(0, 1, []snapshot.Entry{directory.NewEntry(0, record.TopicID{}, 1_000, 30_000)}, message.Handover{})
 		batch.Tickets = tickets
 		builder.store.RecordVote(message.SignedBatchID{ID: batch.ID}, batch)

@@ -35,9 +35,9 @@ type claimedState struct {
 	claims map[claim]bool
 }
 
-func (s claimedState) Find(r record.Record) *snapshot.Entry {
+func (s claimedState) Find(r record.Record) (snapshot.Entry, bool) {
 	if entry := (snapshot.Entry{Record: r}); len(s.claims) > 0 && s.claims[newClaim(entry)] {
-		return &entry
+		return entry, true
 	}
 	return s.poolState.Find(r)
 }
@@ -46,11 +46,10 @@ func (s claimedState) Find(r record.Record) *snapshot.Entry {
 // window, and none again if the certified batch lacks one. A compacted batch is not checked, so a liar
 // can delay a record by one window per stateRetention.
 type claimant struct {
-	sequence uint32
-	// Members start to verify the batch at openedAt.
-	claimedAt, openedAt int64
-	claims              []claim
-	isDistrusted        bool
+	sequence     uint32
+	claimedAt    int64
+	claims       []claim
+	isDistrusted bool
 }
 
 // registerClaims records the claims of request, if it is the first one for the next batch of its lane.
@@ -62,7 +61,7 @@ func (c *claimant) registerClaims(now int64, store *lane.Store, request *message
 	if certified := store.FindBatch(int(id.Lane), c.sequence); certified != nil && !holdsClaims(certified, c.claims) {
 		c.isDistrusted = true
 	}
-	*c = claimant{sequence: id.Sequence, claimedAt: now, openedAt: max(now, request.Timestamp), isDistrusted: c.isDistrusted}
+	*c = claimant{sequence: id.Sequence, claimedAt: now, isDistrusted: c.isDistrusted}
 	for encoded := request.Claims; len(encoded) >= len(claim{}) && len(c.claims) < maxClaimCount; encoded = encoded[len(claim{}):] {
 		c.claims = append(c.claims, claim(encoded))
 	}

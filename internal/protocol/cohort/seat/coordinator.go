@@ -1,7 +1,6 @@
 package seat
 
 import (
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 )
@@ -12,9 +11,6 @@ const volunteerDelay = 10_000
 // coordinator decides when the seat runs a round. A seat without a lane runs only rounds for a seal.
 type coordinator struct {
 	fanOut
-	*clock
-	store    *lane.Store
-	progress *roundProgress
 	lifetime *lifetime
 	history  *history
 	voter    *voter
@@ -34,6 +30,10 @@ type coordinator struct {
 	volunteerTimer timer
 }
 
+func newCoordinator(env *environment, lifetime *lifetime, history *history, voter *voter, builder *batchBuilder) *coordinator {
+	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder, pacer: newPacer(env)}
+}
+
 func (c *coordinator) handleVote(envelope *message.Envelope, vote *message.Vote) {
 	if c.round != nil {
 		c.round.handleVote(envelope, vote)
@@ -47,7 +47,7 @@ func (c *coordinator) handleRefusal(seat int, refusal *message.Refusal) {
 }
 
 func (c *coordinator) advance() {
-	if c.lifetime.isCatchingUp {
+	if c.isCatchingUp {
 		return
 	}
 	if c.round != nil {
@@ -66,10 +66,7 @@ func (c *coordinator) advance() {
 }
 
 func (c *coordinator) startRound(slot int64, batch *lane.Batch, isUrgent bool) {
-	c.round = &round{
-		fanOut: &c.fanOut, clock: c.clock, store: c.store, lifetime: c.lifetime, history: c.history,
-		slot: slot, isSeal: c.lifetime.isSealed, batch: batch, isUrgent: isUrgent,
-	}
+	c.round = &round{fanOut: &c.fanOut, lifetime: c.lifetime, history: c.history, slot: slot, isSeal: c.lifetime.isSealed, batch: batch, isUrgent: isUrgent}
 	if !c.lifetime.maySign(slot, c.round.isSeal) || !c.round.propose() {
 		c.round = nil
 	}
@@ -107,7 +104,7 @@ func (c *coordinator) advanceRound() {
 func (c *coordinator) publishResult(r *round) {
 	if c.canContinueBacklog(r) {
 		c.announceCertificate(r.result) // without it, the other coordinators would ignore the next claims
-		head := c.store.ComputeHead(c.getCurrentSlot())
+		head := c.computeHead()
 		c.proposeRound(head, c.summarizeRequests(head), true)
 		return
 	}
@@ -120,15 +117,11 @@ func (c *coordinator) publishResult(r *round) {
 }
 
 // canContinueBacklog reports whether a full batch can follow r without waiting for a turn. The votes of a
-// fast round show what a queue check would: that the members have finished their work.
+// fast round show what a probe would: that the members have finished their work.
 func (c *coordinator) canContinueBacklog(r *round) bool {
-	others := c.summarizeRequests(c.store.ComputeHead(c.getCurrentSlot()))
-	if c.runsSerialRounds() && c.now < others.batchOpenedAt+votingWindow {
-		return false
-	}
 	isLeaderTurnDue := c.turn.rank == 0 && c.now >= c.turn.startsAt // only that turn ignores the claims of liars
 	return !c.lifetime.isSealed && !isLeaderTurnDue && r.quorumDelay <= maxFollowUpDelay && c.canAffordFollowUp() &&
-		c.builder.hasFullBatch(others.state, c.getCurrentSlot())
+		c.builder.hasFullBatch(c.summarizeRequests(c.computeHead()).state, c.getCurrentSlot())
 }
 
 // volunteerForSeal starts rounds at random times, about one per retry delay in the whole cohort.
@@ -159,11 +152,11 @@ func (c *coordinator) takesTurns() bool {
 }
 
 func (c *coordinator) advanceTurn() {
-	if slot := c.getCurrentSlot(); c.turn.slot < slot || c.turn.slot > slot+c.slotDuration()+epoch.MaxClockDifference {
+	if slot := c.getCurrentSlot(); c.turn.slot < slot || c.turn.slot > slot+c.slotDuration()+maxClockDifference {
 		c.turn = c.planTurn(c.SeatIndex, slot)
 	}
-	if c.progress.hasChanged {
-		c.progress.hasChanged = false
+	if c.hasRoundProgress {
+		c.hasRoundProgress = false
 		c.turn.postponedUntil = 0
 	}
 	nextSlot := c.turn.slot + c.slotDuration()
@@ -193,7 +186,7 @@ func (c *coordinator) shareWrites() {
 	}
 	c.sharedSlot = nextSlot
 	if !c.isStalled() {
-		c.builder.shareWrites(c.summarizeRequests(c.store.ComputeHead(c.getCurrentSlot())).state, nextSlot)
+		c.builder.shareWrites(c.summarizeRequests(c.computeHead()).state, nextSlot)
 	}
 }
 
@@ -201,5 +194,5 @@ func (c *coordinator) shareWrites() {
 // If that coordinator lies, the next slot does.
 func (c *coordinator) canLeaveFollowUp(r *round) bool {
 	return r.batch != nil && r.batch.Content.Entries.GetStoredLength() > backlogLength &&
-		c.summarizeRequests(c.store.ComputeHead(c.getCurrentSlot())).hasLaterBatch
+		c.summarizeRequests(c.computeHead()).hasLaterBatch
 }

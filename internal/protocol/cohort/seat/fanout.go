@@ -1,8 +1,6 @@
 package seat
 
 import (
-	"math/rand/v2"
-
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -26,27 +24,25 @@ const (
 
 // fanOut delivers one seat's requests to the members.
 type fanOut struct {
-	*membership
-	*outbox
-	random *rand.Rand
+	*environment
 	// attemptCount counts the requests that were sent with timestamp.
 	timestamp    int64
 	attemptCount int
 }
 
-func (m *membership) getUplinkRate() int {
-	if m.GetUplinkRate == nil {
+func (e *environment) getUplinkRate() int {
+	if e.GetUplinkRate == nil {
 		return memberUplinkRate
 	}
-	return int(min(max(m.GetUplinkRate()/1_000, 1), memberUplinkRate))
+	return int(min(max(e.GetUplinkRate()/1_000, 1), memberUplinkRate))
 }
 
 // countFirstCopies returns the number of copies of a large request that a coordinator sends itself.
-func (m *membership) countFirstCopies() int {
-	if !m.mayUseRelays(m.SeatIndex) {
-		return m.seatCount()
+func (e *environment) countFirstCopies() int {
+	if !e.mayUseRelays(e.SeatIndex) {
+		return e.seatCount()
 	}
-	return countRelays(m.seatCount())
+	return countRelays(e.seatCount())
 }
 
 // sendRequest sends request to seats, or through relays to all members if direct copies would take longer
@@ -59,7 +55,7 @@ func (f *fanOut) sendRequest(request message.VoteRequest, seats []int, maxDurati
 	}
 	// The other coordinators start rounds of their own unless they learn of this one soon.
 	coordinators := selectSeats(f.laneCount(), func(seat int) bool { return seat != f.SeatIndex && request.Batch == nil })
-	request.Relays = f.drawRelays(f.random, isResponsive)
+	request.Relays = f.drawRelays(isResponsive)
 	f.sendAttempt(request, append(coordinators, f.SeatIndex))
 	groupSize := f.seatCount() / countRelayGroups(f.seatCount())
 	return int64((len(coordinators)+f.countFirstCopies())*length/rate + groupSize*length/memberUplinkRate)

@@ -34,11 +34,7 @@ type signedState struct {
 // history verifies the cohort's certificates, and retains the recent states that the seat serves.
 // It never modifies an element of a slice that a View shares.
 type history struct {
-	*membership
-	*clock
-	*outbox
-	store    *lane.Store
-	progress *roundProgress
+	*environment
 	lifetime *lifetime
 	writes   *writeQueue
 
@@ -51,6 +47,10 @@ type history struct {
 
 	view           *View
 	isViewOutdated bool
+}
+
+func newHistory(env *environment, lifetime *lifetime, writes *writeQueue) *history {
+	return &history{environment: env, lifetime: lifetime, writes: writes, view: &View{}, isViewOutdated: true}
 }
 
 // restore adds the logged certificates, of which only the recent ones cost a state.
@@ -120,8 +120,8 @@ func isSuperseded(certificate, latest *snapshot.Certificate) bool {
 // addCertificate adds a verified certificate.
 func (h *history) addCertificate(certificate *snapshot.Certificate) {
 	h.store.Observe(certificate)
-	h.progress.rounds.observeCertificate(h.now, &certificate.Checkpoint)
-	h.progress.hasChanged = true
+	h.rounds.observeCertificate(h.now, &certificate.Checkpoint)
+	h.hasRoundProgress = true
 	if h.isNewSnapshot(certificate) {
 		h.waiting = slices.DeleteFunc(h.waiting, func(waiting *snapshot.Certificate) bool { return isSuperseded(waiting, certificate) })
 		h.waiting = append(h.waiting, certificate)
@@ -184,12 +184,10 @@ func (h *history) findLatestUnsealed() *snapshot.Certificate {
 	return nil
 }
 
-// lacksSpareSigners reports whether no retained certificate has more votes with one flag than a quorum. A round
+// lacksSpareSigners reports whether no retained certificate has more complete votes than a quorum. A round
 // then probably needs every honest member, so one lost message or one early clock delays it.
 func (h *history) lacksSpareSigners() bool {
-	return !slices.ContainsFunc(h.certified, func(c certifiedState) bool {
-		return max(c.Multisignature.Signers.Count(), c.CountIncompleteSigners()) > h.quorumSize()
-	})
+	return !slices.ContainsFunc(h.certified, func(c certifiedState) bool { return c.Incomplete == nil && c.CountSigners() > h.quorumSize() })
 }
 
 // findSeal returns the earliest seal whose state the seat holds, a complete one if possible, or nil.
@@ -227,11 +225,11 @@ func (h *history) findVersion(inventory merkle.Hash) *lane.Version {
 }
 
 func (h *history) publishView() {
-	view := View{IsSealed: h.lifetime.isSealed, SealsAt: h.lifetime.sealsAt, IsCatchingUp: h.lifetime.isCatchingUp, AckCount: h.ackCount, scope: h.scope}
+	view := View{IsSealed: h.lifetime.isSealed, SealsAt: h.lifetime.sealsAt, IsCatchingUp: h.isCatchingUp, AckCount: h.ackCount, scope: h.scope}
 	if !h.isViewOutdated && view.IsSealed == h.view.IsSealed && view.SealsAt == h.view.SealsAt && view.IsCatchingUp == h.view.IsCatchingUp {
 		return
 	}
-	if !h.lifetime.isCatchingUp {
+	if !h.isCatchingUp {
 		view.certified = h.certified
 		view.signed = h.signed
 	}

@@ -2,7 +2,6 @@ package seat
 
 import (
 	"maps"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
@@ -58,13 +56,13 @@ type imageJob struct {
 
 // imageFetcher runs the seat's downloads, one per image.
 type imageFetcher struct {
-	*membership
-	*clock
-	*outbox
-	store  *lane.Store
-	random *rand.Rand
+	*environment
 	jobs   []*imageJob
 	caches map[epoch.CohortID]*transfer.Cache
+}
+
+func newImageFetcher(env *environment) *imageFetcher {
+	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*transfer.Cache{}}
 }
 
 // requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
@@ -127,7 +125,7 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 
 func (f *imageFetcher) openCache(source epoch.CohortID) *transfer.Cache {
 	if f.caches[source] == nil {
-		f.caches[source] = transfer.NewCache(f.store.ComputeHead(f.getCurrentSlot()).State)
+		f.caches[source] = transfer.NewCache(f.computeHead().State)
 	}
 	return f.caches[source]
 }

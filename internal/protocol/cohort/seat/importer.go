@@ -45,23 +45,22 @@ type gapSource struct {
 
 // importer prepares the imports and fences that close the gaps of the state. Only coordinators use it.
 type importer struct {
-	*membership
-	*clock
-	*outbox
-	store    *lane.Store
-	progress *roundProgress
-	lifetime *lifetime
-	images   *imageFetcher
-	head     *lane.Version
-	sources  []*gapSource
-	isDone   bool
+	*environment
+	images  *imageFetcher
+	head    *lane.Version
+	sources []*gapSource
+	isDone  bool
+}
+
+func newImporter(env *environment, images *imageFetcher) *importer {
+	return &importer{environment: env, images: images, isDone: !env.isCoordinator(env.SeatIndex)}
 }
 
 func (i *importer) advance() {
-	if i.isDone || i.lifetime.isCatchingUp || !i.awaitTime(i.startsAt) {
+	if i.isDone || i.isCatchingUp || !i.awaitTime(i.startsAt) {
 		return
 	}
-	if head := i.store.ComputeHead(i.getCurrentSlot()); head != i.head {
+	if head := i.computeHead(); head != i.head {
 		i.trackGaps(head)
 	}
 	for _, source := range i.sources {
@@ -181,7 +180,7 @@ func (i *importer) prepareImport(source *gapSource, kind handover.ImportKind, is
 	}
 	if entry, err := i.buildImport(source.Source, o); err == nil {
 		o.entry = &entry
-		i.progress.hasChanged = true
+		i.hasRoundProgress = true
 	}
 }
 
@@ -196,7 +195,7 @@ func (i *importer) buildImport(source epoch.CohortID, o *offer) (message.Import,
 // and the images of those imports.
 func (i *importer) listReadyEntries() (entries message.Handover, images []*transfer.Image) {
 	if len(i.sources) > 0 {
-		i.trackGaps(i.store.ComputeHead(i.getCurrentSlot()))
+		i.trackGaps(i.computeHead())
 	}
 	for _, source := range i.sources {
 		for kind, o := range source.offers {

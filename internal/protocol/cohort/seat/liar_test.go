@@ -318,7 +318,7 @@ func TestCoordinatorSurvivesBatchFromAnotherProcessWithItsKey(t *testing.T) {
 	nodes[0].saveEntry(c.newEntry(1), 3_000)
 }
 
-func TestAbandonedRoundBeforeEachSlotDelaysRankZeroByOneCheck(t *testing.T) {
+func TestAbandonedRoundBeforeEachSlotDelaysRankZeroByOneProbe(t *testing.T) {
 	c, nodes := newRunningCluster(t, 7)
 	providers := c.registerProviders(nodes, len(nodes), 0)
 	abandoner := nodes[0]

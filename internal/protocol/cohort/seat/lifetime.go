@@ -12,9 +12,7 @@ import (
 
 // lifetime decides which kind of checkpoint the seat may sign at each time.
 type lifetime struct {
-	*membership
-	*clock
-	store *lane.Store
+	*environment
 	// listedGeneration is the latest generation that is known to list the cohort.
 	listedGeneration uint64
 	searchTimer      timer
@@ -23,8 +21,10 @@ type lifetime struct {
 	sealsAt int64
 	// isSealed is set once the clock has reached sealsAt. It is logged before the first vote for a seal.
 	isSealed bool
-	// isCatchingUp is set from a restart until the seat knows all that it may have signed.
-	isCatchingUp bool
+}
+
+func newLifetime(env *environment, isSealed bool) *lifetime {
+	return &lifetime{environment: env, listedGeneration: env.id.Generation, sealsAt: math.MaxInt64, isSealed: isSealed}
 }
 
 func (l *lifetime) knowsSealingHeader() bool { return l.sealsAt != math.MaxInt64 }

@@ -44,39 +44,39 @@ const (
 )
 
 // getSignatureLimit bounds the new checkpoints that a member computes and signs for one requester.
-func (m *membership) getSignatureLimit() rateLimit {
-	return rateLimit{rate: signaturesPerSlot / float64(m.slotDuration()), burst: signatureBurstCount}
+func (e *environment) getSignatureLimit() rateLimit {
+	return rateLimit{rate: signaturesPerSlot / float64(e.slotDuration()), burst: signatureBurstCount}
 }
 
 // getProposalLimit bounds the bytes of the batches that an honest coordinator creates.
-func (m *membership) getProposalLimit() rateLimit {
-	return rateLimit{rate: cohortBatchRate / float64(m.laneCount()), burst: maxProposedLength}
+func (e *environment) getProposalLimit() rateLimit {
+	return rateLimit{rate: cohortBatchRate / float64(e.laneCount()), burst: maxProposedLength}
 }
 
 // getVerificationLimit bounds the bytes of the requests whose batches a member verifies for one coordinator.
 // It leaves room for certificates, and for batches that must be verified again.
-func (m *membership) getVerificationLimit() rateLimit {
-	limit := m.getProposalLimit()
-	return rateLimit{rate: 1.25*limit.rate + pairingCost/float64(m.slotDuration()), burst: 2 * limit.burst}
+func (e *environment) getVerificationLimit() rateLimit {
+	limit := e.getProposalLimit()
+	return rateLimit{rate: 1.25*limit.rate + pairingCost/float64(e.slotDuration()), burst: 2 * limit.burst}
 }
 
 // getRelayLimit bounds the bytes of the requests that a member passes on to its group for one coordinator.
-func (m *membership) getRelayLimit() rateLimit {
+func (e *environment) getRelayLimit() rateLimit {
 	const referenceSeatCount = 160 // in a smaller cohort, each member is a relay more often
-	return rateLimit{rate: relayRate * max(1, referenceSeatCount/float64(m.seatCount())), burst: maxProposedLength}
+	return rateLimit{rate: relayRate * max(1, referenceSeatCount/float64(e.seatCount())), burst: maxProposedLength}
 }
 
 // getReplyLimit bounds the bytes of the refusals and seals that a member sends to seat. A coordinator gets
 // the certificates of all lanes twice per slot.
-func (m *membership) getReplyLimit(seat int) rateLimit {
-	if m.isCoordinator(seat) {
+func (e *environment) getReplyLimit(seat int) rateLimit {
+	if e.isCoordinator(seat) {
 		return rateLimit{rate: 5, burst: 12_000}
 	}
 	return rateLimit{rate: 1, burst: 2_000}
 }
 
 // getRepeatLimit bounds how often a member sends a requester a vote that it signed before.
-func (*membership) getRepeatLimit() rateLimit { return rateLimit{rate: 3.0 / repeatDelay, burst: 8} }
+func (*environment) getRepeatLimit() rateLimit { return rateLimit{rate: 3.0 / repeatDelay, burst: 8} }
 
 // getStatusLimit bounds the lane statuses that a member sends to one seat.
-func (*membership) getStatusLimit() rateLimit { return rateLimit{rate: 1.0 / maxQueryDelay, burst: 4} }
+func (*environment) getStatusLimit() rateLimit { return rateLimit{rate: 1.0 / maxQueryDelay, burst: 4} }

@@ -13,9 +13,9 @@ type Offense struct {
 }
 
 // banSender makes the seat ignore the sender of envelope, whose signature is verified. It reports each sender once.
-func (o *outbox) banSender(envelope *message.Envelope, cause error) {
-	if !o.banned.Contains(envelope.Sender) {
-		o.banned.Add(envelope.Sender)
-		o.output.Offenses = append(o.output.Offenses, Offense{o.seat.Cohort.Members[envelope.Sender], envelope, cause})
+func (e *environment) banSender(envelope *message.Envelope, cause error) {
+	if !e.banned.Contains(envelope.Sender) {
+		e.banned.Add(envelope.Sender)
+		e.output.Offenses = append(e.output.Offenses, Offense{e.Cohort.Members[envelope.Sender], envelope, cause})
 	}
 }

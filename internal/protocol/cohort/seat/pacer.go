@@ -1,13 +1,12 @@
 package seat
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
-	"example.com/cohortnet/internal/protocol/cohort/queuecheck"
+	"example.com/cohortnet/internal/protocol/cohort/probe"
 )
 
 // throughputPeriod is the time, in milliseconds, whose certified batches size the window of open rounds.
@@ -46,45 +45,35 @@ func (l roundLog) observeCertificate(now int64, checkpoint *snapshot.Checkpoint)
 	}
 }
 
-// roundProgress is what a coordinator's turn waits for.
-type roundProgress struct {
-	// rounds is empty unless the seat is a coordinator.
-	rounds roundLog
-	// hasChanged is set if a certificate, an import or the answer to a queue check has arrived.
-	hasChanged bool
-}
-
 // pacer delays a coordinator's turn while members may still be working on other rounds. The cohort's
 // work per slot therefore falls when rounds get slower.
 type pacer struct {
-	*membership
-	*clock
-	progress     *roundProgress
-	queueChecker queuecheck.Checker
+	*environment
+	prober probe.Prober
 	// held records when the store received each batch.
 	held lane.Timeline
-	// ownRoundClosedAt is the earliest start of a queue check, which would otherwise take the seat's own round for a queue.
+	// ownRoundClosedAt is the earliest start of a probe, which would otherwise take the seat's own round for a queue.
 	ownRoundClosedAt int64
 }
 
-func newPacer(m *membership, clock *clock, outbox *outbox, progress *roundProgress, random *rand.Rand) *pacer {
+func newPacer(env *environment) *pacer {
 	sendPing := func(seat int, onReply func(now int64)) {
-		outbox.startCall(m.Cohort.Members[seat].Address, &message.FetchRequest{Cohort: m.id}, func(response *message.FetchResponse) {
+		env.startCall(env.Cohort.Members[seat].Address, &message.FetchRequest{Cohort: env.id}, func(response *message.FetchResponse) {
 			if response != nil {
-				onReply(clock.now)
+				onReply(env.now)
 			}
 		})
 	}
-	return &pacer{membership: m, clock: clock, progress: progress, queueChecker: queuecheck.Checker{
-		SeatIndex: m.SeatIndex, SeatCount: m.seatCount(), Random: random,
-		SendPing: sendPing, OnAnswer: func() { progress.hasChanged = true },
+	return &pacer{environment: env, prober: probe.Prober{
+		SeatIndex: env.SeatIndex, SeatCount: env.seatCount(), Random: env.random,
+		SendPing: sendPing, OnAnswer: func() { env.hasRoundProgress = true },
 	}}
 }
 
 // precedingRounds describes the rounds for which a turn waits.
 type precedingRounds struct {
 	openCount int
-	// lastSeenAt refers to the open rounds of the turn's slot. Earlier ones cost it only a queue check, or a liar
+	// lastSeenAt refers to the open rounds of the turn's slot. Earlier ones cost it only a probe, or a liar
 	// could delay every rank 0.
 	lastSeenAt   int64
 	lastClosedAt int64
@@ -96,7 +85,7 @@ type precedingRounds struct {
 // turn. In a stall, only rank 0 can still delay a turn after its start.
 func (p *pacer) summarizePreceding(t *turn, isStalled bool) precedingRounds {
 	preceding := precedingRounds{rankCount: t.rank}
-	for _, r := range p.progress.rounds {
+	for _, r := range p.rounds {
 		rank := p.planTurn(r.seat, t.slot).rank
 		isEarlierRank := r.key.timestamp == t.slot && rank < t.rank
 		isPreceding := r.seenAt < t.startsAt || isEarlierRank && (rank == 0 || !isStalled)
@@ -126,7 +115,7 @@ func (p *pacer) getWindow() int {
 // awaitRounds returns when t may start a round, or must call again. An open round has timeout to finish,
 // unless t has a backlog of other writes and the window has room.
 func (p *pacer) awaitRounds(t *turn, preceding precedingRounds, timeout int64, hasBacklog bool) (readyAt int64) {
-	waiting := queuecheck.Turn{Since: t.startsAt, HasOpenRound: preceding.openCount > 0, PrecedingCount: preceding.rankCount}
+	waiting := probe.Turn{Since: t.startsAt, HasOpenRound: preceding.openCount > 0, PrecedingCount: preceding.rankCount}
 	spacing := p.getRankOffset(preceding.rankCount)
 	freeCount := 1 - preceding.openCount
 	if hasBacklog {
@@ -139,5 +128,5 @@ func (p *pacer) awaitRounds(t *turn, preceding precedingRounds, timeout int64, h
 		waiting.Since = max(t.startsAt, preceding.lastClosedAt+spacing)
 	}
 	waiting.Since = max(waiting.Since, min(p.ownRoundClosedAt, p.now))
-	return p.queueChecker.AwaitMembers(p.now, waiting)
+	return p.prober.AwaitMembers(p.now, waiting)
 }

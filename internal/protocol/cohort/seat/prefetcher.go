@@ -1,8 +1,6 @@
 package seat
 
 import (
-	"math/rand/v2"
-
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -32,20 +30,19 @@ type prefetch struct {
 // prefetcher fills the caches of the image fetcher before the cohort starts, so that an import transfers
 // only the last seconds of changes.
 type prefetcher struct {
-	*membership
-	*clock
-	*outbox
-	random     *rand.Rand
+	*environment
 	images     *imageFetcher
 	prefetches []*prefetch
 }
 
-func (p *prefetcher) scheduleFirstPasses() {
-	for _, gap := range p.ancestry.InitialGaps() {
+func newPrefetcher(env *environment, images *imageFetcher) *prefetcher {
+	p := &prefetcher{environment: env, images: images}
+	for _, gap := range env.ancestry.InitialGaps() {
 		f := &prefetch{source: gap.Source}
 		p.schedulePass(f, firstPassLead)
 		p.prefetches = append(p.prefetches, f)
 	}
+	return p
 }
 
 func (p *prefetcher) schedulePass(f *prefetch, lead int64) {

@@ -1,12 +1,12 @@
 package seat
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
@@ -15,7 +15,7 @@ import (
 // Durations in milliseconds.
 const (
 	// After restartDelay, every honest member's window has ended for all that the seat signed before its restart.
-	restartDelay = votingWindow + epoch.MaxClockDifference + 1
+	restartDelay = votingWindow + maxClockDifference + 1
 	// minQueryDelay and maxQueryDelay bound the time between two queries of one seat.
 	minQueryDelay = 700
 	maxQueryDelay = 3_000
@@ -30,33 +30,38 @@ type querier struct {
 // recovery rebuilds the seat's obligations after a restart, whatever the age of its log. Each certificate
 // that has the seat's vote also has an honest signer among any quorum of replies.
 type recovery struct {
-	*membership
-	*clock
-	*outbox
-	store    *lane.Store
+	*environment
 	lifetime *lifetime
 	history  *history
 	voter    *voter
-	waivers  *waiverIssuer
 
-	restartedAt int64
-	nonce       [16]byte
-	responders  certificate.Bitmap
-	queryTimer  timer
+	nonce      [16]byte
+	responders certificate.Bitmap
+	queryTimer timer
 	// silenceTimer runs from the last status, or first query of a seat.
 	silenceTimer timer
 	queriers     map[int]querier
 }
 
-func (r *recovery) getQueryTime() int64 { return r.restartedAt + restartDelay }
+func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
+	r := &recovery{
+		environment: env, lifetime: lifetime, history: history, voter: voter,
+		responders: certificate.NewBitmap(env.seatCount()), queriers: map[int]querier{},
+	}
+	binary.BigEndian.PutUint64(r.nonce[:], env.random.Uint64())
+	binary.BigEndian.PutUint64(r.nonce[8:], env.random.Uint64())
+	return r
+}
+
+func (r *recovery) getQueryTime() int64 { return r.ProcessStartedAt + restartDelay }
 
 func (r *recovery) getQueryDelay() int64 {
 	return min(minQueryDelay+max(r.now-r.getQueryTime(), 0)/2, maxQueryDelay)
 }
 
 func (r *recovery) advance() {
-	r.restartedAt = min(r.restartedAt, r.now) // the clock can be set back
-	if !r.lifetime.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) || !r.awaitSilence() {
+	r.ProcessStartedAt = min(r.ProcessStartedAt, r.now) // the clock can be set back
+	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) || !r.awaitSilence() {
 		return
 	}
 	r.startTimer(&r.queryTimer, r.getQueryDelay())
@@ -86,7 +91,7 @@ func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
 	}
 	account.lastSentAt = query.SentAt
 	r.queriers[sender] = account
-	r.sendDeferrable(r.signEnvelope(&message.SeatMessage{WaivedSince: r.waivers.reportWaivers(), LaneStatus: &message.LaneStatus{
+	r.sendDeferrable(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
 		Nonce:        query.Nonce,
 		Certificates: r.store.ListProofs(query.Known),
 		Votes:        r.store.ListVotes(),
@@ -94,8 +99,8 @@ func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
 	}}), sender)
 }
 
-func (r *recovery) handleStatus(sender int, status *message.LaneStatus, waivedSince *int64) error {
-	if !r.lifetime.isCatchingUp || status.Nonce != r.nonce || r.responders.Contains(sender) {
+func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
+	if !r.isCatchingUp || status.Nonce != r.nonce || r.responders.Contains(sender) {
 		return nil
 	}
 	if r.lacksSealingHeader(status) {
@@ -108,12 +113,11 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus, waivedSi
 	if err := r.adoptVotes(status.Votes); err != nil {
 		return err
 	}
-	r.waivers.adoptWaivers(waivedSince)
 	r.responders.Add(sender)
 	r.observeProgress()
 	if r.responders.Count() >= r.quorumSize() {
 		r.adoptLock()
-		r.lifetime.isCatchingUp = false
+		r.isCatchingUp = false
 		r.needsFlush = true
 	}
 	return nil

@@ -2,7 +2,6 @@ package seat
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -13,8 +12,8 @@ const (
 	minRelayedSeatCount = 40
 )
 
-func (m *membership) mayUseRelays(seat int) bool {
-	return m.isCoordinator(seat) && m.seatCount() >= minRelayedSeatCount
+func (e *environment) mayUseRelays(seat int) bool {
+	return e.isCoordinator(seat) && e.seatCount() >= minRelayedSeatCount
 }
 
 // countRelayGroups balances the copies that a coordinator sends against those that a relay sends.
@@ -25,16 +24,16 @@ func countRelayGroups(seatCount int) int {
 func countRelays(seatCount int) int { return relaysPerGroup * countRelayGroups(seatCount) }
 
 // drawRelays returns the relays of one attempt: random members that are no coordinators, and responsive if possible.
-func (m *membership) drawRelays(random *rand.Rand, isResponsive func(seat int) bool) []int {
+func (e *environment) drawRelays(isResponsive func(seat int) bool) []int {
 	var responsive, others []int
-	for _, seat := range slices.DeleteFunc(random.Perm(m.seatCount()), m.isCoordinator) {
+	for _, seat := range slices.DeleteFunc(e.random.Perm(e.seatCount()), e.isCoordinator) {
 		if isResponsive(seat) {
 			responsive = append(responsive, seat)
 		} else {
 			others = append(others, seat)
 		}
 	}
-	return append(responsive, others...)[:countRelays(m.seatCount())]
+	return append(responsive, others...)[:countRelays(e.seatCount())]
 }
 
 // listRelayGroup returns the seats to which relay, an element of relays, passes a request. The seats form a grid, of which

@@ -106,9 +106,9 @@ func (r *requester) describeBatch(now int64, store *lane.Store, request *message
 }
 
 // checkRequest rejects a request that no honest seat sends, whatever its state and its clock.
-func (m *membership) checkRequest(sender int, request *message.VoteRequest) error {
-	isValid := request.Timestamp >= m.startsAt && request.Timestamp%m.slotDuration() == 0 && request.Attempt < maxAttemptCount &&
-		(request.IsSeal || m.isCoordinator(sender)) && (len(request.Relays) == 0 || m.mayUseRelays(sender) && len(request.Relays) == countRelays(m.seatCount()))
+func (e *environment) checkRequest(sender int, request *message.VoteRequest) error {
+	isValid := request.Timestamp >= e.startsAt && request.Timestamp%e.slotDuration() == 0 && request.Attempt < maxAttemptCount &&
+		(request.IsSeal || e.isCoordinator(sender)) && (len(request.Relays) == 0 || e.mayUseRelays(sender) && len(request.Relays) == countRelays(e.seatCount()))
 	if batch := request.Batch; batch != nil {
 		isValid = isValid && !request.IsSeal && int(batch.ID.Lane) == sender && batch.ID.Sequence == request.Vector[sender]+1
 	}

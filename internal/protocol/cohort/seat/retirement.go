@@ -2,7 +2,6 @@ package seat
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -21,16 +20,17 @@ const (
 
 // retirement decides when a sealed seat is no longer needed.
 type retirement struct {
-	*membership
-	*clock
-	*outbox
-	random    *rand.Rand
+	*environment
 	lifetime  *lifetime
 	pollTimer timer
 	// confirmed holds the later cohorts that have certified a state without gaps.
 	confirmed []epoch.CohortID
 	retiresAt int64
 	isRetired bool
+}
+
+func newRetirement(env *environment, lifetime *lifetime) *retirement {
+	return &retirement{environment: env, lifetime: lifetime, retiresAt: math.MaxInt64}
 }
 
 func (r *retirement) advance() {

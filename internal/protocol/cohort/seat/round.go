@@ -40,8 +40,6 @@ const (
 // that covers the locks of a quorum.
 type round struct {
 	*fanOut
-	*clock
-	store    *lane.Store
 	lifetime *lifetime
 	history  *history
 
@@ -90,7 +88,7 @@ func (r *round) propose() bool {
 		r.request.Batch = new(lane.SignBatchID(r.Header.Network, r.id, r.batch.ID, r.IdentityKey))
 		r.request.Content = r.batch.Compress(r.layout(), version.State)
 	}
-	r.tallies = append(r.tallies, newTally(r.membership, r.clock, r.outbox, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
+	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
 	if len(r.tallies) == 1 {
 		r.lacksContent = certificate.NewBitmap(r.seatCount())
 		r.resentCounts = make([]int, r.seatCount())

@@ -12,7 +12,7 @@ const (
 	earlyRankSpacing    = 150
 	lateRankSpacing     = 85
 	defaultSlotDuration = 1_500
-	// maxStaleRank is the last rank that takes turns in a congested cohort, or once the snapshots are stale, probably for lack of a quorum.
+	// maxStaleRank is the last rank that takes turns once the snapshots are stale, probably for lack of a quorum.
 	maxStaleRank = 2
 )
 
@@ -28,26 +28,26 @@ type turn struct {
 
 // planTurn returns the turn of the coordinator at seat in slot. Rank 0 rotates, so no coordinator is
 // starved. The other ranks are shuffled, so neighbouring liars delay only some slots.
-func (m *membership) planTurn(seat int, slot int64) turn {
-	slotIndex := slot / m.slotDuration()
-	leader := int((slotIndex + int64(m.id.Index)) % int64(m.laneCount()))
-	rank := (seat - leader + m.laneCount()) % m.laneCount()
+func (e *environment) planTurn(seat int, slot int64) turn {
+	slotIndex := slot / e.slotDuration()
+	leader := int((slotIndex + int64(e.id.Index)) % int64(e.laneCount()))
+	rank := (seat - leader + e.laneCount()) % e.laneCount()
 	if rank > 0 {
-		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(m.Header.Seed[:]), uint64(slotIndex)))
-		rank = 1 + random.Perm(m.laneCount() - 1)[rank-1]
+		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(e.Header.Seed[:]), uint64(slotIndex)))
+		rank = 1 + random.Perm(e.laneCount() - 1)[rank-1]
 	}
-	return turn{slot: slot, rank: rank, startsAt: slot + m.getRankOffset(rank)}
+	return turn{slot: slot, rank: rank, startsAt: slot + e.getRankOffset(rank)}
 }
 
-// isHeartbeatSlot reports whether rank 0 starts without a queue check although the previous slot has no
+// isHeartbeatSlot reports whether rank 0 starts without a probe although the previous slot has no
 // certificate. Rounds then continue while other traffic keeps the members' queues long.
-func (m *membership) isHeartbeatSlot(slot int64) bool {
+func (e *environment) isHeartbeatSlot(slot int64) bool {
 	const heartbeatPeriod = 3
-	return slot/m.slotDuration()%heartbeatPeriod == 0
+	return slot/e.slotDuration()%heartbeatPeriod == 0
 }
 
 // getRankOffset returns the time in which rankCount ranks can start, one after another.
-func (m *membership) getRankOffset(rankCount int) int64 {
+func (e *environment) getRankOffset(rankCount int) int64 {
 	offset := int64(min(rankCount, maxEarlyRank)*earlyRankSpacing + max(rankCount-maxEarlyRank, 0)*lateRankSpacing)
-	return offset * m.slotDuration() / defaultSlotDuration
+	return offset * e.slotDuration() / defaultSlotDuration
 }

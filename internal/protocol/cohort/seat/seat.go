@@ -4,7 +4,7 @@
 // batch of its own lane. A member signs if the vector covers its lock: every vector that it signed before
 // the slot began. Any two quorums share an honest member, so a certificate covers every earlier receipt.
 // A lock names only certified batches, so any coordinator can meet it after one round trip.
-// spec/protocol.md has the rules and their reasons.
+// docs/protocol.md has the rules and their reasons.
 //
 // The driver makes one call at a time, and calls Advance after any inputs and at the deadline of the last
 // Output. Equal inputs give equal outputs. Times are Unix milliseconds, and durations are milliseconds.
@@ -100,10 +100,7 @@ type Output struct {
 // Seat is one member's part in one cohort. It routes inputs to the types that do each job.
 // It is not safe for concurrent use.
 type Seat struct {
-	*membership
-	*clock
-	*outbox
-	store   *lane.Store
+	*environment
 	journal lane.Journal
 
 	lifetime    *lifetime
@@ -117,19 +114,38 @@ type Seat struct {
 	importer    *importer
 	coordinator *coordinator
 	retirement  *retirement
-	waivers     *waiverIssuer
+}
+
+// New returns the seat that config describes. An error means that config.Log is corrupt; the driver
+// can then start the seat without it.
+func New(now int64, config Config) (*Seat, error) {
+	env := newEnvironment(now, config)
+	replayed, err := lane.Replay(env.store, config.Log)
+	if err != nil {
+		return nil, fmt.Errorf("start seat: cohort=%s: %w", env.id, err)
+	}
+	s := &Seat{environment: env}
+	s.lifetime = newLifetime(env, replayed.IsSealed)
+	s.writes = newWriteQueue(env, replayed.Watermark)
+	s.history = newHistory(env, s.lifetime, s.writes)
+	s.images = newImageFetcher(env)
+	s.syncer = newSyncer(env, s.history, s.images)
+	s.voter = newVoter(env, s.lifetime, s.history, s.syncer, s.writes, s.images)
+	s.recovery = newRecovery(env, s.lifetime, s.history, s.voter)
+	s.prefetcher = newPrefetcher(env, s.images)
+	s.importer = newImporter(env, s.images)
+	s.coordinator = newCoordinator(env, s.lifetime, s.history, s.voter, &batchBuilder{env, s.writes, s.importer, tokenBucket{}})
+	s.retirement = newRetirement(env, s.lifetime)
+
+	s.needsFlush = true // creating a log takes several syncs, for which no round should wait
+	s.lifetime.advance()
+	s.history.restore(replayed.Certificates)
+	s.history.publishView()
+	return s, nil
 }
 
 // View returns what the seat serves. Advance replaces the pointer whenever that changes.
 func (s *Seat) View() *View { return s.history.view }
-
-// FindWaiver returns the certificate of an overdue.Waiver that is valid at now, or nil.
-func (s *Seat) FindWaiver(now int64) *snapshot.Certificate {
-	if now >= s.waivers.certified.GetExpiry() {
-		return nil
-	}
-	return s.waivers.latest
-}
 
 // IsRetired reports whether no cohort needs the seat any more. The driver then deletes it and its log.
 func (s *Seat) IsRetired() bool { return s.retirement.isRetired }
@@ -145,13 +161,10 @@ func (s *Seat) ObserveHeaders(now int64) {
 func (s *Seat) ReportLogFailure() { s.journal.Invalidate() }
 
 // ObserveSuspension tells the seat that its process did not run from since until now.
-func (s *Seat) ObserveSuspension(since, now int64) { s.writes.pool.Flag.RecordLoss(since, now) }
+func (s *Seat) ObserveSuspension(since, now int64) { s.writes.pool.ObserveSuspension(since, now) }
 
 // ObserveShedWrite tells the seat that its peer discarded a write unread.
 func (s *Seat) ObserveShedWrite(now int64) { s.writes.pool.ObserveShedWrite(now) }
-
-// ObserveWait tells the seat that a request to its peer has waited for CPU time since now-wait.
-func (s *Seat) ObserveWait(now, wait int64) { s.writes.pool.ObserveWait(now, wait) }
 
 // Submit queues a provider's write. View.FindReceipt reports when it is saved. A sealed seat ignores it.
 func (s *Seat) Submit(now int64, registration snapshot.Registration, isEscalated bool) error {
@@ -159,26 +172,16 @@ func (s *Seat) Submit(now int64, registration snapshot.Registration, isEscalated
 	if s.lifetime.isSealed {
 		return nil
 	}
-	return s.writes.submit(registration, isEscalated, s.FindWaiver(now) != nil)
-}
-
-// ObserveReceiptThreshold takes the message.SubmitRequest.ReceiptSince of r, which Submit has queued.
-func (s *Seat) ObserveReceiptThreshold(now int64, r record.Record, receiptSince int64) {
-	s.writes.pool.ObserveReceiptThreshold(now, r, receiptSince)
-}
-
-// FindCertificate returns the seat's seal, or else its latest certificate, or nil. Unlike View, it does so during a catch-up.
-func (s *Seat) FindCertificate() *snapshot.Certificate {
-	return cmp.Or(s.history.findSeal(), s.history.findLatestUnsealed())
+	return s.writes.submit(registration, isEscalated)
 }
 
 // Advance performs the work that is due at now.
 func (s *Seat) Advance(now int64) Output {
 	s.setTime(now)
-	s.deadline = math.MaxInt64
+	s.output.Deadline = math.MaxInt64
 	s.lifetime.advance()
 	if s.lifetime.knowsSealingHeader() {
-		s.writes.pool.Flag.ObserveSuccessors(now, s.lifetime.sealsAt)
+		s.writes.pool.ObserveSuccessors(now, s.lifetime.sealsAt)
 	}
 	s.expireCalls()
 	s.recovery.advance()
@@ -190,10 +193,6 @@ func (s *Seat) Advance(now int64) Output {
 		s.importer.advance()
 		s.writes.advance()
 	}
-	// Providers escalate to a replaced cohort until it has a seal. An earlier waiver would flag the seals that can be complete.
-	if !s.lifetime.isSealed || s.lifetime.isLateSeal(s.getCurrentSlot()) && s.history.findSeal() == nil {
-		s.waivers.advance()
-	}
 	s.coordinator.advance()
 	s.retirement.advance()
 	s.images.advance()
@@ -203,10 +202,9 @@ func (s *Seat) Advance(now int64) Output {
 	if len(s.output.AfterSync) > 0 || s.needsFlush {
 		s.needsFlush = false
 		sealState := lane.SealState{IsSealed: s.lifetime.isSealed, Seal: s.history.findSeal()}
-		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, sealState, s.writes.pool.Flag.ComputeWatermark(now))
+		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, sealState, s.writes.pool.ComputeWatermark(now))
 	}
 	output := s.output
-	output.Deadline = s.deadline
 	s.output = Output{}
 	return output
 }
@@ -249,11 +247,6 @@ func (s *Seat) dispatchEnvelope(envelope *message.Envelope) error {
 		return s.voter.handleRequest(envelope, body.Request)
 	case body.Vote != nil:
 		s.coordinator.handleVote(envelope, body.Vote)
-		s.waivers.handleVote(envelope, body.Vote)
-	case body.Waiver != nil:
-		return s.waivers.handleRequest(sender, body.Waiver)
-	case body.Certificate != nil && body.Certificate.Checkpoint.Kind == snapshot.KindWaiver:
-		return s.waivers.acceptCertificate(sender, body.Certificate)
 	case body.Refusal != nil:
 		if err := s.syncer.acceptCertificates(sender, body.Refusal.Certificates); err != nil {
 			return err
@@ -266,7 +259,7 @@ func (s *Seat) dispatchEnvelope(envelope *message.Envelope) error {
 	case body.LaneQuery != nil:
 		s.recovery.handleQuery(sender, body.LaneQuery)
 	case body.LaneStatus != nil:
-		return s.recovery.handleStatus(sender, body.LaneStatus, body.WaivedSince)
+		return s.recovery.handleStatus(sender, body.LaneStatus)
 	}
 	return nil
 }
@@ -276,7 +269,7 @@ func (s *Seat) HandleFetch(request *message.FetchRequest) *message.FetchResponse
 	response := &message.FetchResponse{}
 	switch {
 	case request.GetCertificate:
-		response.Certificate = s.FindCertificate()
+		response.Certificate = cmp.Or(s.history.findSeal(), s.history.findLatestUnsealed())
 	case request.Lanes != nil:
 		var isCompacted bool
 		if response.Batches, isCompacted = s.store.ServeBatches(request.Lanes); isCompacted {

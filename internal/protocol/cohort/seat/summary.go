@@ -11,8 +11,6 @@ type requestSummary struct {
 	hasImports bool
 	// hasLaterBatch is set if the batch of a later rank has no certificate yet.
 	hasLaterBatch bool
-	// batchOpenedAt is when the first round of the latest uncertified batch began, or 0. Repeating a batch does not change it.
-	batchOpenedAt int64
 	// state is the head with the records that they have claimed.
 	state claimedState
 }
@@ -26,9 +24,6 @@ func (c *coordinator) summarizeRequests(head *lane.Version) (summary requestSumm
 		}
 		for _, claimed := range r.listValidClaims(c.now) {
 			summary.state.claims[claimed] = true
-		}
-		if r.sequence > c.store.Known()[r.seat] {
-			summary.batchOpenedAt = max(summary.batchOpenedAt, r.openedAt)
 		}
 		if r.latest.timestamp != slot {
 			continue

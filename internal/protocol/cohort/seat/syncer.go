@@ -1,7 +1,6 @@
 package seat
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -30,11 +29,7 @@ type importingBatch struct {
 // syncer fetches the certified batches that the store lacks. If the other members have compacted them,
 // it downloads a certified state instead.
 type syncer struct {
-	*membership
-	*clock
-	*outbox
-	store   *lane.Store
-	random  *rand.Rand
+	*environment
 	history *history
 	images  *imageFetcher
 
@@ -46,6 +41,10 @@ type syncer struct {
 	importing   [epoch.CoordinatorCount]*importingBatch
 	// restoring certifies the state that is being downloaded, or is nil.
 	restoring *snapshot.Certificate
+}
+
+func newSyncer(env *environment, history *history, images *imageFetcher) *syncer {
+	return &syncer{environment: env, history: history, images: images}
 }
 
 // acceptCertificates adds certificates, and fetches the batches that they reveal from sender.

@@ -11,9 +11,7 @@ import (
 
 // tally collects the votes for one checkpoint.
 type tally struct {
-	*membership
-	*clock
-	*outbox
+	*environment
 	checkpoint           snapshot.Checkpoint
 	digest               merkle.Hash
 	voters               certificate.Bitmap
@@ -24,21 +22,19 @@ type tally struct {
 	quorumAt int64
 }
 
-func newTally(m *membership, clock *clock, outbox *outbox, checkpoint snapshot.Checkpoint) *tally {
+func newTally(env *environment, checkpoint snapshot.Checkpoint) *tally {
 	newCollector := func(isIncomplete bool) *certificate.Collector {
-		digest := checkpoint.ComputeVoteDigest(m.Header.Network, isIncomplete)
-		return certificate.NewCollector(m.Cohort.Keys, digest[:])
+		digest := checkpoint.ComputeVoteDigest(env.Header.Network, isIncomplete)
+		return certificate.NewCollector(env.Cohort.Keys, digest[:])
 	}
 	return &tally{
-		membership: m,
-		clock:      clock,
-		outbox:     outbox,
-		checkpoint: checkpoint,
-		digest:     checkpoint.ComputeDigest(m.Header.Network),
-		voters:     certificate.NewBitmap(m.seatCount()),
-		envelopes:  make([]*message.Envelope, m.seatCount()),
-		complete:   newCollector(false),
-		incomplete: newCollector(true),
+		environment: env,
+		checkpoint:  checkpoint,
+		digest:      checkpoint.ComputeDigest(env.Header.Network),
+		voters:      certificate.NewBitmap(env.seatCount()),
+		envelopes:   make([]*message.Envelope, env.seatCount()),
+		complete:    newCollector(false),
+		incomplete:  newCollector(true),
 	}
 }
 

@@ -27,16 +27,16 @@ const crowdedBatchCount = 3
 // the writes that the seat held before the slot. If the turn must wait, it returns until when.
 func (c *coordinator) takeTurn() (readyAt int64) {
 	slot, isSeal := c.turn.slot, c.lifetime.isSealed
-	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStaleRank && (c.runsSerialRounds() || c.getStallDuration() > epoch.MaxSnapshotAge) {
+	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStaleRank && c.getStallDuration() > epoch.MaxSnapshotAge {
 		return 0
 	}
-	head, required := c.store.ComputeHead(c.getCurrentSlot()), c.pacer.held.GetAt(slot-propagationDelay)
+	head, required := c.computeHead(), c.pacer.held.GetAt(slot-propagationDelay)
 	if !isSeal && c.lifetime.isInHandover(slot) && len(head.Gaps) > 0 && !c.builder.hasHandover() {
 		return c.awaitImport() // the predecessor's seals are better snapshots, and there are no receipts yet
 	}
 	adequate := c.findAdequateCertificate(required)
 	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
-	if c.turn.rank == 0 && !c.runsSerialRounds() {
+	if c.turn.rank == 0 {
 		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
 	isCrowded := c.isCrowded(others.batchCount)
@@ -57,23 +57,11 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 
 // awaitMembers returns when the members can take another round. Its result is that of takeTurn.
 func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRounds) (readyAt int64) {
-	if timestamp := c.selectTimestamp(); c.turn.rank > 0 && timestamp > c.now && others.batchOpenedAt >= timestamp {
-		return timestamp // Members hold that round's request, so they would answer a ping although they have work.
-	}
-	if c.runsSerialRounds() { // The votes wait in queues too, which a ping does not show.
-		readyAt = others.batchOpenedAt + votingWindow
-		if c.turn.rank == 0 {
-			readyAt = min(readyAt, c.turn.startsAt+c.slotDuration()*2/3) // Each slot gets a round, whatever liars open.
-		}
-		if readyAt > c.now {
-			return readyAt
-		}
-	}
-	if c.turn.rank == 0 && (preceding.openCount == 0 || c.runsSerialRounds()) && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
+	if c.turn.rank == 0 && preceding.openCount == 0 && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
 		return 0
 	}
 	// A batch with an import has no writes, so parallel ones would be equal.
-	hasBacklog := !c.runsSerialRounds() && !c.lifetime.isSealed && !c.builder.hasHandover() && c.builder.hasBacklog(others.state, c.turn.slot)
+	hasBacklog := !c.lifetime.isSealed && !c.builder.hasHandover() && c.builder.hasBacklog(others.state, c.turn.slot)
 	return c.pacer.awaitRounds(&c.turn, preceding, c.computeRoundTimeout(others), hasBacklog)
 }
 
@@ -83,7 +71,7 @@ func (c *coordinator) proposeRound(head *lane.Version, others requestSummary, is
 	var isUrgent bool
 	// Requests without a batch are equal, so in a stall members sign once for all coordinators. A batch would
 	// also occupy its lane when the stall ends, with few of the writes that are waiting by then.
-	if !c.lifetime.isSealed && (!c.isStalled() || c.builder.hasHandover() || c.runsSerialRounds()) {
+	if !c.lifetime.isSealed && (!c.isStalled() || c.builder.hasHandover()) {
 		batch, isUrgent = c.selectBatch(head, others.state)
 	}
 	if batch != nil || !isCertified {
@@ -95,7 +83,7 @@ func (c *coordinator) proposeRound(head *lane.Version, others requestSummary, is
 // before the request arrives. Members hold an early request.
 func (c *coordinator) selectTimestamp() int64 {
 	slot := c.getCurrentSlot()
-	nextSlot, isLate := slot+c.slotDuration(), c.now+repeatDelay > slot+votingWindow-epoch.MaxClockDifference
+	nextSlot, isLate := slot+c.slotDuration(), c.now+repeatDelay > slot+votingWindow-maxClockDifference
 	needsAllVotes := c.history.lacksSpareSigners() && (len(c.history.certified) > 0 || c.isStalled())
 	if isLate && (needsAllVotes || c.failedRoundCount > 0) && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
 		return nextSlot
@@ -130,7 +118,7 @@ func (c *coordinator) followUpForLeader(head *lane.Version, preceding precedingR
 	return readyAt
 }
 
-// computeRoundTimeout returns how long another coordinator's round can take before the seat pings the
+// computeRoundTimeout returns how long another coordinator's round can take before the seat probes the
 // members. It depends only on the seat's own rounds and writes, so liars cannot prolong it.
 func (c *coordinator) computeRoundTimeout(others requestSummary) int64 {
 	state := others.state.poolState
@@ -159,9 +147,6 @@ func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (bat
 	c.failedRoundCount = 0
 	return c.builder.buildBatch(head, claimed)
 }
-
-// runsSerialRounds reports whether the seat limits the cohort to one open round.
-func (c *coordinator) runsSerialRounds() bool { return c.builder.writes.pool.IsSaturated(c.now) }
 
 // isStalled reports whether the cohort has had no certificate for longer than the voting window.
 func (c *coordinator) isStalled() bool {

@@ -35,9 +35,7 @@ type proposedBatch struct {
 // inputs, but only so that a later request succeeds: a coordinator cannot replace a batch that it has sent.
 // The exception is a late import, which closes the lane of a coordinator that was cut off during a handover.
 type validator struct {
-	*membership
-	*clock
-	store  *lane.Store
+	*environment
 	images *imageFetcher
 	writes *writeQueue
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
@@ -17,11 +16,7 @@ const minDuplicatingSeatCount = 40
 
 // voter answers vote requests. It holds the rules on which safety depends.
 type voter struct {
-	*membership
-	*clock
-	*outbox
-	store     *lane.Store
-	progress  *roundProgress
+	*environment
 	lifetime  *lifetime
 	history   *history
 	syncer    *syncer
@@ -32,6 +27,13 @@ type voter struct {
 	requesters []*requester
 	// ballots holds the votes whose window is open. Repeating one costs nothing.
 	ballots map[ballotKey]*message.Envelope
+}
+
+func newVoter(env *environment, lifetime *lifetime, history *history, syncer *syncer, writes *writeQueue, images *imageFetcher) *voter {
+	return &voter{
+		environment: env, lifetime: lifetime, history: history, syncer: syncer, writes: writes,
+		validator: validator{env, images, writes}, ballots: map[ballotKey]*message.Envelope{},
+	}
 }
 
 func (v *voter) findRequester(seat int) *requester {
@@ -58,7 +60,7 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	if err := v.checkRequest(envelope.Sender, request); err != nil {
 		return err
 	}
-	if request.Timestamp > v.now+epoch.MaxClockDifference || v.hasWindowEnded(request.Timestamp) {
+	if request.Timestamp > v.now+maxClockDifference || v.hasWindowEnded(request.Timestamp) {
 		return nil
 	}
 	r := v.openRequester(envelope.Sender)
@@ -74,7 +76,7 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 		r.describeBatch(v.now, v.store, request)
 	}
 	if v.isCoordinator(v.SeatIndex) && v.isCoordinator(r.seat) {
-		v.progress.rounds.observeRequest(v.now, r.seat, newBallotKey(request))
+		v.rounds.observeRequest(v.now, r.seat, newBallotKey(request))
 	}
 	r.enqueue(request, len(envelope.Body))
 	return nil
@@ -98,7 +100,7 @@ func (v *voter) advance() {
 func (v *voter) processRequest(r *requester) (isFinished bool) {
 	request := r.pending
 	switch {
-	case v.lifetime.isCatchingUp || v.hasWindowEnded(request.Timestamp):
+	case v.isCatchingUp || v.hasWindowEnded(request.Timestamp):
 		return true
 	case !v.hasWindowStarted(request.Timestamp):
 		v.wakeAt(request.Timestamp)

@@ -1,7 +1,6 @@
 package seat
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -9,13 +8,11 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
-	"example.com/cohortnet/internal/protocol/cohort/overdue"
 )
 
 // ErrBanned reports a write by a key that the authorities have banned.
@@ -28,17 +25,17 @@ const (
 	forwardBurstCount = 150
 )
 
+// maxVerifiedCount bounds the postponed entries that one forgery makes a seat verify individually.
+const maxVerifiedCount = 64
+
 // poolState implements mempool.State.
 type poolState struct {
 	state  snapshot.State
 	layout *epoch.Layout
 }
 
-func (s poolState) Find(r record.Record) *snapshot.Entry {
-	if entry, found := s.state.Find(s.layout, snapshot.Entry{Record: r}); found {
-		return &entry
-	}
-	return nil
+func (s poolState) Find(r record.Record) (snapshot.Entry, bool) {
+	return s.state.Find(s.layout, snapshot.Entry{Record: r})
 }
 
 func (s poolState) Entries() iter.Seq[snapshot.Entry] { return s.state.Entries() }
@@ -49,9 +46,7 @@ func (s poolState) MeasureEntry(entry snapshot.Entry) int {
 
 // writeQueue verifies the writes that reach the seat, and connects its mempool to the other seats.
 type writeQueue struct {
-	*membership
-	*clock
-	*outbox
+	*environment
 	pool *mempool.Pool
 	// certified is the state of the latest certificate.
 	certified snapshot.State
@@ -60,22 +55,24 @@ type writeQueue struct {
 	forwardBudgets map[int]*tokenBucket
 }
 
-func newPool(now int64, m *membership, store *lane.Store, watermark lane.Watermark, seed uint64) *mempool.Pool {
+func newWriteQueue(env *environment, watermark lane.Watermark) *writeQueue {
 	var memoryLostAt int64
-	if !m.mayHaveVotedBefore() && len(m.ancestry.InitialGaps()) > 0 {
-		memoryLostAt = m.ProcessStartedAt
+	if !env.isCatchingUp && len(env.ancestry.InitialGaps()) > 0 {
+		memoryLostAt = env.ProcessStartedAt
 	}
-	batched := &batchedRecords{membership: m, store: store, digests: map[merkle.Hash]bool{}}
-	return mempool.New(mempool.Config{SeatIndex: m.SeatIndex, CoordinatorCount: m.laneCount(), Seed: seed, Config: overdue.Config{
-		Parameters:      m.scope.Parameters,
-		ProtocolVersion: m.Header.ProtocolVersion,
-		StartedAt:       now,
-		ActivatesAt:     m.startsAt,
-		IsRestart:       m.mayHaveVotedBefore(),
-		Watermark:       watermark,
-		MemoryLostAt:    memoryLostAt,
-		IsBatched:       batched.containsRecord,
-	}})
+	pool := mempool.New(mempool.Config{
+		Parameters:       env.scope.Parameters,
+		SeatIndex:        env.SeatIndex,
+		CoordinatorCount: env.laneCount(),
+		Seed:             env.random.Uint64(),
+		StartedAt:        env.now,
+		ActivatesAt:      env.startsAt,
+		IsRestart:        env.isCatchingUp,
+		Watermark:        watermark,
+		MemoryLostAt:     memoryLostAt,
+		IsBatched:        newBatchedRecords(env).containsRecord,
+	})
+	return &writeQueue{environment: env, pool: pool, forwardBudgets: map[int]*tokenBucket{}}
 }
 
 func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolState{state, q.layout()} }
@@ -83,13 +80,14 @@ func (q *writeQueue) adaptState(state snapshot.State) poolState { return poolSta
 func (q *writeQueue) observeCheckpoint(version *lane.Version) {
 	q.reportGap(version)
 	q.hasInheritance = q.hasInheritance || len(version.Gaps) == 0
+	q.addPostponed(q.pool.TakeReclassified(q.adaptState(version.State)))
 	q.certified = version.State
 	q.pool.ObserveCheckpoint(q.now, q.adaptState(version.State), version.Timestamp)
 }
 
 func (q *writeQueue) reportGap(version *lane.Version) {
 	if !q.hasInheritance {
-		q.pool.Flag.ObserveGap(version.Timestamp)
+		q.pool.ObserveGap(version.Timestamp)
 	}
 }
 
@@ -99,9 +97,9 @@ type batchedState struct {
 	head snapshot.State
 }
 
-func (s batchedState) Find(r record.Record) *snapshot.Entry {
+func (s batchedState) Find(r record.Record) (snapshot.Entry, bool) {
 	if entry := (snapshot.Entry{Record: r}); !s.head.Covers(s.layout, entry) {
-		return &entry
+		return entry, true
 	}
 	return s.poolState.Find(r)
 }
@@ -115,15 +113,16 @@ func (q *writeQueue) awaitsFollowUp(head *lane.Version) bool {
 func (q *writeQueue) computeFlag(version *lane.Version, isSeal bool) (isIncomplete bool) {
 	q.reportGap(version)
 	if version.Inheritance.LacksCompleteSeal() {
-		q.pool.Flag.InheritOverdueWrites()
+		q.pool.InheritOverdueWrites()
 	}
 	if version.Inheritance.HasIncompleteSeal() {
-		q.pool.Flag.InheritIncomplete()
+		q.pool.InheritIncomplete()
 	}
+	q.addPostponed(q.pool.TakePostponed(q.now, isSeal))
 	if isSeal {
-		return q.pool.Flag.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
+		return q.pool.IsSealIncomplete(q.adaptState(version.State), version.Timestamp)
 	}
-	return q.pool.Flag.IsIncomplete(q.adaptState(version.State), version.Timestamp)
+	return q.pool.IsIncomplete(q.adaptState(version.State), version.Timestamp)
 }
 
 // checkScope rejects a write that no state of the cohort can hold. It would stay due forever.
@@ -147,9 +146,7 @@ func (q *writeQueue) verifyEntries(entries ...snapshot.Entry) error {
 	return batch.Verify()
 }
 
-// submit refuses no escalation if hasWaiver is set, because only an acknowledgement can carry the waiver.
-// A coordinator pools even a refused one, which tells it of the backlog.
-func (q *writeQueue) submit(registration snapshot.Registration, isEscalated, hasWaiver bool) error {
+func (q *writeQueue) submit(registration snapshot.Registration, isEscalated bool) error {
 	entry, err := registration.Parse()
 	if err != nil {
 		return err
@@ -158,22 +155,37 @@ func (q *writeQueue) submit(registration snapshot.Registration, isEscalated, has
 		return err
 	}
 	source := mempool.Submitted
-	var refusal error
 	if isEscalated {
 		source = mempool.Escalated
-	}
-	if isEscalated && !hasWaiver {
-		refusal = q.pool.AdmitEscalation(q.now)
-	}
-	if refusal != nil && !q.isCoordinator(q.SeatIndex) {
-		return refusal
+		if err := q.pool.AdmitEscalation(q.now); err != nil {
+			return err
+		}
+		if q.hasInheritance && q.pool.Postpone(q.now, entry) {
+			return nil
+		}
 	}
 	if q.pool.NeedsVerification(q.now, entry, source) {
 		if err := q.verifyEntries(entry); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(q.pool.Add(q.now, entry, source), refusal)
+	return q.pool.Add(q.now, entry, source)
+}
+
+// addPostponed pools the valid elements of postponed.
+func (q *writeQueue) addPostponed(postponed []mempool.Postponed) {
+	for group := range slices.Chunk(postponed, maxVerifiedCount) {
+		var entries []snapshot.Entry
+		for _, e := range group {
+			entries = append(entries, e.Entry)
+		}
+		err := q.verifyEntries(entries...)
+		for _, e := range group {
+			if q.checkScope(e.Entry) == nil && (err == nil || q.verifyEntries(e.Entry) == nil) {
+				_ = q.pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated) // a full pool sets the flag
+			}
+		}
+	}
 }
 
 func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) error {
@@ -203,11 +215,16 @@ func (q *writeQueue) handleForward(sender int, writes *message.ForwardedWrites) 
 	return nil
 }
 
-// dropRedundant returns the entries that are new to the seat.
-func (q *writeQueue) dropRedundant(entries []snapshot.Entry) []snapshot.Entry {
-	return slices.DeleteFunc(entries, func(entry snapshot.Entry) bool {
-		return q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry)
-	})
+// dropRedundant returns the entries that are new to the seat. It will not request the others again.
+func (q *writeQueue) dropRedundant(entries []snapshot.Entry) (remaining []snapshot.Entry) {
+	for _, entry := range entries {
+		if q.pool.Contains(entry) || q.checkScope(entry) != nil || q.certified.Covers(q.layout(), entry) {
+			q.pool.MarkReceived(q.now, entry)
+		} else {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining
 }
 
 // expandRenewals omits the renewals whose previous record the certified state lacks.
@@ -230,7 +247,7 @@ func (q *writeQueue) addForwarded(entries []snapshot.Entry) error {
 	err := q.verifyEntries(entries...)
 	for _, entry := range entries {
 		if err == nil || q.verifyEntries(entry) == nil {
-			_ = q.pool.Add(q.now, entry, mempool.Submitted) // the sender repeats a write that it holds
+			_ = q.pool.Add(q.now, entry, mempool.Forwarded) // the sender repeats a write that it holds
 		}
 	}
 	return err
@@ -249,21 +266,24 @@ func (q *writeQueue) sendWrites(recipient int, writes *message.ForwardedWrites) 
 }
 
 func (q *writeQueue) forwardWrites(coordinator int, requested []message.Fingerprint) {
-	if entries := q.pool.ForwardWrites(q.now, coordinator, requested); len(entries) > 0 {
-		q.sendWrites(coordinator, newForwardedWrites(entries))
-	}
-}
-
-func newForwardedWrites(entries []snapshot.Entry) *message.ForwardedWrites {
-	writes := &message.ForwardedWrites{}
-	for _, entry := range entries {
+	forward, writes := q.pool.ForwardWrites(q.now, coordinator, requested), &message.ForwardedWrites{}
+	for _, entry := range forward.Entries {
 		writes.Registrations = append(writes.Registrations, entry.Registration())
 	}
-	return writes
+	for _, entry := range forward.Renewals {
+		writes.Renewals = append(writes.Renewals, message.NewForwardedRenewal(entry))
+	}
+	if len(writes.Registrations)+len(writes.Renewals) > 0 {
+		q.sendWrites(coordinator, writes)
+	}
 }
 
-// advance offers the held writes to the coordinators.
+// advance verifies the postponed escalations, and offers the held writes to the coordinators.
 func (q *writeQueue) advance() {
+	q.addPostponed(q.pool.TakePostponed(q.now, false))
+	if verifyAt, ok := q.pool.GetVerificationTime(); ok {
+		q.wakeAt(verifyAt)
+	}
 	if offer, ok := q.pool.OfferWrites(q.now); ok {
 		q.sendWrites(offer.SeatIndex, &message.ForwardedWrites{Offered: offer.Fingerprints})
 	}

@@ -1,5 +1,5 @@
-// Package memnet connects real transport endpoints through emulated links in memory, for tests that
-// run in the virtual time of testing/synctest. Everything stops with the test.
+// Package memnet connects transport handlers in memory, with a fixed delay, for
+// tests that run in the virtual time of testing/synctest.
 package memnet
 
 import (
@@ -7,100 +7,60 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/transport"
-	"example.com/cohortnet/internal/testing/netem"
 )
 
-// RoundTripTime is that of every path in a network from New.
+// RoundTripTime is the duration of every call whose handler returns at once.
 const RoundTripTime = 80 * time.Millisecond
 
-// Network is safe for concurrent use.
+// Network is a transport.Network that all simulated peers share. The zero value is empty.
 type Network struct {
-	*netem.MemoryNetwork
-	Emulator *netem.Emulator
-	// CallCount and ResponseBytes total the calls of all clients from NewClient.
+	handlers sync.Map // netip.AddrPort -> transport.Handler
+	// CallCount and ResponseBytes total the traffic of all calls.
 	CallCount, ResponseBytes atomic.Int64
-
-	t           testing.TB
-	handlers    sync.Map // index -> transport.Handler
-	clientCount atomic.Int32
 }
 
-// New returns a network of one region, without jitter or loss.
-func New(t testing.TB) *Network {
-	return NewWithLinks(t, netem.Config{Links: [][]netem.Link{{{Delay: RoundTripTime / 2}}}})
-}
-
-// NewWithLinks returns a network with the conditions of config.
-func NewWithLinks(t testing.TB, config netem.Config) *Network {
-	emulator, err := netem.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return &Network{MemoryNetwork: netem.NewMemoryNetwork(), Emulator: emulator, t: t}
-}
-
-// GetAddress returns the address of the server at index.
+// GetAddress returns the address of the simulated peer at index.
 func GetAddress(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(index+1))
 }
 
-// NewClientAddress returns an address on an unused host, with the port of GetAddress(index).
-func (n *Network) NewClientAddress(index int) netip.AddrPort {
-	number := n.clientCount.Add(1)
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(number>>16), byte(number >> 8), byte(number)}), GetAddress(index).Port())
-}
-
-// OpenEndpoint starts an endpoint at address, behind access. It sets config.Conn.
-func (n *Network) OpenEndpoint(address netip.AddrPort, access netem.AccessLink, config transport.Config) *transport.Endpoint {
-	conn := n.Emulator.Wrap(n.Listen(address))
-	conn.SetAccessLink(access)
-	config.Conn = conn
-	endpoint, err := transport.NewEndpoint(config)
-	if err != nil {
-		n.t.Fatal(err)
-	}
-	n.t.Cleanup(func() {
-		if err := endpoint.Close(); err != nil {
-			n.t.Error(err)
-		}
-	})
-	return endpoint
-}
-
-// SetHandler attaches handler to the server at index. A nil handler makes the server silent.
+// SetHandler attaches handler to the peer at index. A nil handler makes the peer silent.
 func (n *Network) SetHandler(index int, handler transport.Handler) {
-	if _, isOpen := n.handlers.Swap(index, handler); isOpen {
-		return
+	n.handlers.Store(GetAddress(index), handler)
+}
+
+// Call implements transport.Network.
+func (n *Network) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
+	n.CallCount.Add(1)
+	if err := request.Sleep(ctx, RoundTripTime/2); err != nil {
+		return nil, err
 	}
-	n.OpenEndpoint(GetAddress(index), netem.AccessLink{}, transport.Config{Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-		stored, _ := n.handlers.Load(index)
-		if handler, _ := stored.(transport.Handler); handler != nil {
-			return handler(ctx, from, request)
-		}
-		return nil
-	}})
+	if response := n.deliverRequest(ctx, to, frame); response != nil {
+		n.ResponseBytes.Add(int64(len(response)))
+		return response, request.Sleep(ctx, RoundTripTime/2)
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
 }
 
-// NewClient returns a client on a host of its own.
-func (n *Network) NewClient(networkID record.NetworkID) *rpc.Client {
-	endpoint := n.OpenEndpoint(n.NewClientAddress(0), netem.AccessLink{}, transport.Config{})
-	return rpc.NewEndpointClient(endpoint, countingEndpoint{endpoint, n}, networkID)
+// CallStream implements transport.Network.
+func (n *Network) CallStream(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.Call(ctx, to, request)
 }
 
-type countingEndpoint struct {
-	*transport.Endpoint
-	network *Network
+// Send implements transport.Network, without delay.
+func (n *Network) Send(to netip.AddrPort, message []byte, _ transport.Class) {
+	go n.deliverRequest(context.Background(), to, message)
 }
 
-func (e countingEndpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
-	e.network.CallCount.Add(1)
-	response, err := e.Endpoint.Call(ctx, to, request)
-	e.network.ResponseBytes.Add(int64(len(response)))
-	return response, err
+func (n *Network) deliverRequest(ctx context.Context, to netip.AddrPort, request []byte) []byte {
+	stored, _ := n.handlers.Load(to)
+	if handler, _ := stored.(transport.Handler); handler != nil {
+		return handler(ctx, netip.AddrPort{}, request)
+	}
+	return nil
 }

@@ -39,15 +39,9 @@ type Options struct {
 	// Depth is the number of times that the topic is split: it has 4^Depth shards.
 	Depth  int
 	Lookup seeker.Options
-	// CohortCount, CohortSize and PoolSize, unless they are 0, replace the default dimensions.
-	CohortCount, CohortSize, PoolSize int
-	// RosterSize, unless it is 0, is the number of peers without a seat, from which each cohort draws a pool of its
-	// own. Those peers download the descriptors that they need.
-	RosterSize int
-	// CertificationDelay is the age of a checkpoint when members receive its certificate.
-	CertificationDelay time.Duration
-	// Links defaults to one region with memnet.RoundTripTime.
-	Links *Links
+	// CohortSize and PoolSize, unless they are 0, replace the default dimensions.
+	CohortSize, PoolSize int
+	Links                *Links
 }
 
 // Network is one topic with its servers. Its methods are safe for concurrent use.
@@ -58,8 +52,8 @@ type Network struct {
 
 	t         testing.TB
 	options   Options
-	links     *memnet.Network
-	endpoints []*transport.Endpoint // that of the authority, followed by those of the peers
+	links     memnet.Network
+	sockets   *sockets // nil without Options.Links
 	rewrite   atomic.Pointer[Rewrite]
 	peers     []fixture.Peer
 	directory *resolver.Resolver
@@ -75,30 +69,27 @@ type Network struct {
 // Start returns a network that has certified its providers and whose replicas have loaded them.
 func Start(t testing.TB, options Options) *Network {
 	options.CohortSize = cmp.Or(options.CohortSize, CohortSize)
-	options.CohortCount = cmp.Or(options.CohortCount, CohortCount)
-	options.PoolSize = cmp.Or(options.PoolSize, PeerCount-MemberCount)
-	options.Links = cmp.Or(options.Links, &Links{RoundTrips: [][]time.Duration{{memnet.RoundTripTime}}})
-	peerCount := options.CohortCount*options.CohortSize + cmp.Or(options.RosterSize, options.PoolSize)
+	peerCount := CohortCount*options.CohortSize + cmp.Or(options.PoolSize, PeerCount-MemberCount)
 	n := &Network{Topic: sha256.Sum256([]byte(TopicName)), t: t, options: options, peers: fixture.NewPeers(peerCount)}
-	n.links = memnet.NewWithLinks(t, options.Links.buildConfig())
+	if options.Links != nil {
+		var err error
+		n.sockets, err = newSockets(options.Links)
+		n.requireSuccess(err)
+	}
 	n.Genesis = &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
 		Authorities: []epoch.Authority{{Key: record.GetPublicKey(fixture.NewDirectory().Key), Address: memnet.GetAddress(peerCount)}},
 		Parameters:  epoch.DefaultParameters(),
 	}
-	if options.RosterSize > 0 {
-		n.Genesis.Parameters.ReplicaPoolSize = options.PoolSize
-	}
 	n.requireSuccess(n.Genesis.Finalize())
 	mux := rpc.NewMux(n.Genesis.NetworkID())
 	n.directory = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux})
-	n.directory.ServeIntroductions()
 	n.connectServer(peerCount, mux, mux.Serve, 0)
 	for index := range peerCount {
 		n.startServer(index)
 	}
 	for index := range options.ProviderCount {
-		n.Register(index, 5*time.Minute, NewContent(index))
+		n.Register(index, 5*time.Minute, record.Content{Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"}, Capacity: uint64(index)})
 	}
 	n.AdvanceEpoch(options.Depth)
 
@@ -126,12 +117,10 @@ func (n *Network) startServer(index int) {
 	client := n.connectServer(index, mux, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 		response := mux.Serve(ctx, from, request)
 		if rewrite := n.rewrite.Load(); rewrite != nil && *rewrite != nil {
-			ctx.Done() // marks the handler as waiting, so that a delay in rewrite does not count as CPU time
 			return (*rewrite)(index, request, response)
 		}
 		return response
-	}, n.options.Links.BandwidthBudget)
-	rpc.ObserveAddress.Handle(mux, func(_ context.Context, from netip.AddrPort, _ *rpc.Empty) (*netip.AddrPort, error) { return &from, nil })
+	}, cmp.Or(n.options.Links, &Links{}).BandwidthBudget)
 	config := n.configureSeeker(client, mux)
 	service, err := server.New(server.Config{
 		Address: func() netip.AddrPort { return memnet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
@@ -155,8 +144,9 @@ func (n *Network) startSeeker(config seeker.Config) *seeker.Seeker {
 }
 
 // NewSeeker returns a first-time seeker whose configuration the functions in configure have modified.
+// The network must not have Links.
 func (n *Network) NewSeeker(configure ...func(*seeker.Config)) *seeker.Seeker {
-	config := n.configureSeeker(n.links.NewClient(n.Genesis.NetworkID()), nil)
+	config := n.configureSeeker(rpc.NewClient(&n.links, n.Genesis.NetworkID()), nil)
 	for _, modify := range configure {
 		modify(&config)
 	}
@@ -194,11 +184,6 @@ func (n *Network) CountReplicas() (replicaCount int) {
 // GetProviderKey returns the public key of the provider at index.
 func GetProviderKey(index int) record.PublicKey {
 	return record.GetPublicKey(fixture.DeriveKey("provider", index))
-}
-
-// NewContent returns what the provider at index advertises at the start.
-func NewContent(index int) record.Content {
-	return record.Content{Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"}, Capacity: uint64(index)}
 }
 
 // Register signs content as the provider at index and adds it to the next round. A lease of 0 withdraws.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +26,6 @@ type scriptedAuthority struct {
 	cache   *resolver.Resolver
 	isDown  atomic.Bool
 
-	isDeferringTickets atomic.Bool
-	// ledgerLag is in milliseconds.
-	ledgerLag atomic.Int64
-	// releaseTimes maps the position of each released ticket to Unix milliseconds.
-	releaseTimes sync.Map
-
 	// descriptors and previousSeats belong to the latest announced header.
 	descriptors   []*epoch.Descriptor
 	previousSeats map[netip.AddrPort][]int
@@ -44,7 +37,6 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 	a.cache = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux, Logger: testnet.NewLogger(n.t, "authority")})
 	clock.Serve(mux, n.Genesis.NetworkID(), key, time.Now)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
-	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	endpoint, err := transport.NewEndpoint(transport.Config{
 		Conn: n.sockets.Listen(n.Genesis.Authorities[index].Address),
 		Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
@@ -57,9 +49,6 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 	n.requireNoError(err)
 	n.t.Cleanup(func() { n.requireNoError(endpoint.Close()) })
 	a.client = rpc.NewClient(endpoint, n.Genesis.NetworkID())
-	batcher := &clock.Batcher{Network: n.Genesis.NetworkID(), Key: key, Client: a.client, GetAuthorities: func() epoch.AuthoritySet { return n.Genesis.Authorities }}
-	a.cache.ServeIntroductions()
-	batcher.ServeProofs(mux)
 	return a
 }
 
@@ -67,20 +56,6 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 func (n *Network) SetAuthoritiesDown(isDown bool) {
 	for _, a := range n.authorities {
 		a.isDown.Store(isDown)
-	}
-}
-
-// DeferTickets selects whether the authorities defer requests for tickets. They still grant releases.
-func (n *Network) DeferTickets(isDeferring bool) {
-	for _, a := range n.authorities {
-		a.isDeferringTickets.Store(isDeferring)
-	}
-}
-
-// SetLedgerLag makes the authorities report only the withdrawals that are older than lag.
-func (n *Network) SetLedgerLag(lag time.Duration) {
-	for _, a := range n.authorities {
-		a.ledgerLag.Store(lag.Milliseconds())
 	}
 }
 
@@ -101,27 +76,11 @@ func (a *scriptedAuthority) issueTicket(key record.PublicKey, request message.Ti
 	return ticket
 }
 
-func (a *scriptedAuthority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
-	response := &message.FindWithdrawalResponse{LedgerTime: time.Now().UnixMilli() - a.ledgerLag.Load()}
-	if releasedAt, isReleased := a.releaseTimes.Load(epoch.ComputePosition(request.Topic, request.Key)); isReleased && releasedAt.(int64) <= response.LedgerTime {
-		response.WithdrawnAt = releasedAt.(int64)
-	}
-	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
-	return response, nil
-}
-
 func (a *scriptedAuthority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
 	response := &message.CheckInResponse{
 		Outcome: message.OutcomeGranted, ObservedAddress: from, ExpiresAt: a.getExpiry(), Reachable: request.Seat != nil, Timestamp: time.Now().UnixMilli(),
 	}
-	switch ticket := request.Ticket; {
-	case ticket == nil:
-	case ticket.UnitCount == 0:
-		a.releaseTimes.LoadOrStore(epoch.ComputePosition(ticket.Topic, request.Key), response.Timestamp)
-	case a.isDeferringTickets.Load():
-		response.Outcome = message.OutcomeDeferred
-	default:
-		a.releaseTimes.Delete(epoch.ComputePosition(ticket.Topic, request.Key))
+	if request.Ticket != nil && request.Ticket.UnitCount > 0 {
 		response.Ticket = a.issueTicket(request.Key, *request.Ticket)
 	}
 	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))

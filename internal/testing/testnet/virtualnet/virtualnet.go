@@ -4,32 +4,18 @@
 package virtualnet
 
 import (
-	"cmp"
-	"flag"
+	"crypto/rand"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
 	"testing"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/format/certificate"
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
-	"example.com/cohortnet/internal/testing/fixture"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet"
 )
-
-var seedFlag = flag.Uint64("virtualnet.seed", 0, "repeats the genesis and the keys, and so the coordinators, of a failed test; 0 draws a seed")
-
-// drawSeed logs its result. The seed does not determine the order of goroutines, or their jitter.
-func drawSeed(t *testing.T) uint64 {
-	seed := cmp.Or(*seedFlag, rand.Uint64())
-	t.Logf("-virtualnet.seed=%d", seed)
-	return seed
-}
 
 // Network is a set of peers with their authorities. Everything stops with the test.
 type Network struct {
@@ -42,7 +28,6 @@ type Network struct {
 	RosterSize int
 
 	t           *testing.T
-	seed        uint64
 	sockets     *netem.MemoryNetwork
 	directory   string
 	configs     []node.Config
@@ -59,12 +44,11 @@ func New(t *testing.T, parameters epoch.Parameters, peerCount int) *Network {
 	t.Helper()
 	const authorityPort = 60_000
 	addresses := []authority.Addresses{{Peer: getAddress(authorityPort), Consensus: getAddress(authorityPort + 1)}}
-	seed := drawSeed(t)
-	genesis, secrets, err := authority.GenerateNetwork(rand.NewChaCha8(codec.ComputeDigest("genesis", seed)), "virtualnet", parameters, addresses)
+	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "virtualnet", parameters, addresses)
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := openWithSeed(t, genesis, secrets, seed)
+	n := Open(t, genesis, secrets)
 	for range peerCount {
 		n.AddPeer(node.ModeServe)
 	}
@@ -74,29 +58,18 @@ func New(t *testing.T, parameters epoch.Parameters, peerCount int) *Network {
 // Open returns a network without peers or headers, whose authorities have secrets.
 func Open(t *testing.T, genesis *epoch.Genesis, secrets []authority.Secret) *Network {
 	t.Helper()
-	return openWithSeed(t, genesis, secrets, drawSeed(t))
-}
-
-func openWithSeed(t *testing.T, genesis *epoch.Genesis, secrets []authority.Secret, seed uint64) *Network {
-	t.Helper()
-	n := &Network{Genesis: genesis, t: t, seed: seed, sockets: netem.NewMemoryNetwork(), directory: t.TempDir()}
+	n := &Network{Genesis: genesis, t: t, sockets: netem.NewMemoryNetwork(), directory: t.TempDir()}
 	for index, secret := range secrets {
 		n.authorities = append(n.authorities, n.startAuthority(index, secret.DeriveSigningKey()))
 	}
 	return n
 }
 
-// AddPeer starts a peer with a new directory and address. A provider's keys, and so its shards, depend only on its index.
+// AddPeer starts a peer with a new directory and address.
 func (n *Network) AddPeer(mode node.Mode) *node.Peer {
 	n.t.Helper()
 	index := len(n.Peers)
-	config := node.Config{Mode: mode, Directory: filepath.Join(n.directory, fmt.Sprint(index))}
-	label := "peer"
-	if mode != node.ModeProvide {
-		label = fmt.Sprint("peer-", n.seed)
-	}
-	config.Keys = node.Keys{Identity: fixture.DeriveKey(label, index), Seat: certificate.NewPrivateKey(codec.ComputeDigest(label+"-seat", index))}
-	return n.AddConfiguredPeer(config, getAddress(index+1))
+	return n.AddConfiguredPeer(node.Config{Mode: mode, Directory: filepath.Join(n.directory, fmt.Sprint(index))}, getAddress(index+1))
 }
 
 // AddConfiguredPeer starts a peer at address. It sets the genesis, the socket and the logger of config.

@@ -1,0 +1,199 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// See journal/near-servers.md.
+const (
+	// nearRoundTrip covers one region. Within it, a hedge or an extra round trip costs little.
+	nearRoundTrip = 45 * time.Millisecond
+	// targetNearCount near servers allow two hedges.
+	targetNearCount = 3
+	// A wave has probesPerNearServer probes for each near server that is missing.
+	probesPerNearServer = 4
+	// minPathCount round trips show whether some servers are nearer than others.
+	minPathCount = 8
+	probeTimeout = 600 * time.Millisecond
+)
+
+// prober finds the near servers among a topic's. It measures instead of trusting any claim, so a liar
+// can look near only by being near.
+type prober struct {
+	client *rpc.Client
+	tasks  *taskGroup
+	// isProbing is set for each server with a probe in flight.
+	isProbing sync.Map
+}
+
+// reportLookup tells one random server of a lookup, from which all servers estimate the topic's load.
+// The requests themselves cannot show it, because each client stays with its own few servers.
+func (p *prober) reportLookup(r *route) {
+	if server, serverCount := r.drawDemandSample(); serverCount > 0 {
+		rpc.ProbeServer.Send(p.client, &message.ServerProbe{Topic: r.topic, Weight: uint16(serverCount), ReplicaCount: uint16(r.hints.replicas.Count)}, server)
+	}
+}
+
+// reportLookupToReplica follows a report that could reach only a member. Replicas would otherwise see none of
+// the new clients' load, and send their own clients back to the members.
+func (p *prober) reportLookupToReplica(r route) {
+	r.members = nil
+	p.reportLookup(&r)
+}
+
+// computeNearLimit returns the longest round trip that is about as good as the shortest one.
+func computeNearLimit(paths request.Paths) time.Duration {
+	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
+}
+
+// isUniform reports whether any server is near enough.
+func isUniform(paths request.Paths) bool {
+	return paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths)
+}
+
+// isUseful reports whether probes can find better servers. Behind a long queue, near ones would look distant.
+func (p *prober) isUseful() bool {
+	return !isUniform(p.client.Engine().GetPaths()) && p.client.Engine().GetQueueDelay() <= nearRoundTrip/2
+}
+
+// computeProbeWait returns how long a lookup gains by waiting for its first near server.
+func computeProbeWait(paths request.Paths) time.Duration {
+	if paths.Nearest <= nearRoundTrip || paths.PeerCount < minPathCount && paths.Deviation > nearRoundTrip/4 {
+		return 2 * nearRoundTrip
+	}
+	return 0
+}
+
+// computeWaveInterval returns the time within which the near servers of a wave answer.
+func computeWaveInterval(paths request.Paths) time.Duration {
+	return min(cmp.Or(paths.Nearest, nearRoundTrip), cmp.Or(computeProbeWait(paths)/2, probeTimeout/2)) + nearRoundTrip/4
+}
+
+// computeWaveLength returns the probes that find missingCount near servers. If several peers have
+// answered and were all near, the probes that can confirm isUniform suffice.
+func computeWaveLength(paths request.Paths, missingCount int) int {
+	length := probesPerNearServer * missingCount
+	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean+paths.Deviation <= nearRoundTrip {
+		return min(length, max(minPathCount-paths.PeerCount, missingCount))
+	}
+	return length
+}
+
+// findNearServers probes the servers of r in the background while too few are known to be near. If none
+// is, it waits briefly for the first.
+func (p *prober) findNearServers(ctx context.Context, r *route) {
+	if !p.isUseful() {
+		return
+	}
+	nearCount, _ := p.classifyServers(r.listPinServers())
+	if nearCount >= targetNearCount {
+		return
+	}
+	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(p.client.Engine().GetPaths()))
+	defer stopWaiting()
+	if isStarted := p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
+		<-ctx.Done()
+	}
+}
+
+// startWaves sends one wave of probes, and the next once the near servers have had time to answer.
+// It reports false if there is nothing to probe.
+func (p *prober) startWaves(r *route, maxProbeCount int, stopWaiting func()) bool {
+	wave := p.claimWave(r, maxProbeCount)
+	if len(wave) == 0 {
+		return false
+	}
+	p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, wave, stopWaiting) })
+	interval := computeWaveInterval(p.client.Engine().GetPaths())
+	return p.tasks.startTask(probeTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, interval) == nil && !isUniform(p.client.Engine().GetPaths()) {
+			p.startWaves(r, maxProbeCount-len(wave), stopWaiting)
+		}
+	})
+}
+
+// needsCandidates reports whether the servers of r have been measured, and too few of them are near.
+func (p *prober) needsCandidates(r *route) bool {
+	if !p.isUseful() {
+		return false
+	}
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	return nearCount < targetNearCount && len(unmeasured) == 0
+}
+
+// classifyServers ignores the servers whose last response failed.
+func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmeasured []netip.AddrPort) {
+	// A small sample can miss the client's own region, so only a large one makes a distant server near.
+	nearLimit := nearRoundTrip
+	if paths := p.client.Engine().GetPaths(); paths.PeerCount >= message.MaxReferralCount {
+		nearLimit = computeNearLimit(paths)
+	}
+	for _, server := range servers {
+		switch state := p.client.Engine().GetPeer(server); {
+		case state.HasFailed && (state.SuccessCount == 0 || state.IsAvoided()), state.IsAvoided() && state.RoundTrip == 0:
+		case state.RoundTrip == 0:
+			unmeasured = append(unmeasured, server)
+		case state.RoundTrip <= nearLimit:
+			nearCount++
+		}
+	}
+	return nearCount, unmeasured
+}
+
+// claimWave returns the next servers to probe, and marks them in isProbing.
+func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
+	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), targetNearCount-nearCount), maxCount)
+	for _, server := range unmeasured {
+		if len(wave) >= maxCount {
+			break
+		}
+		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
+			wave = append(wave, server)
+		}
+	}
+	return wave
+}
+
+// sendWave records the outcome of one wave, and calls stopWaiting once a server has capacity or the nearest ones have none.
+func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, stopWaiting func()) {
+	replyCount := 0
+	engine, sentAt := p.client.Engine(), time.Now()
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
+	probe := &message.ServerProbe{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
+	rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, func(index int, capacity *message.Capacity, err error) {
+		server := wave[index]
+		defer p.isProbing.Delete(server)
+		if err != nil {
+			engine.RecordFailure(server, err)
+			return
+		}
+		engine.RecordReplyTime(server, time.Since(sentAt))
+		if len(r.holders) > 0 {
+			recordCapacity(engine, server, capacity)
+		}
+		replyCount++
+		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
+			stopWaiting()
+		}
+	})
+}
+
+// recordCapacity lowers the rank of a holder that is busy or slow, so that its clients spill over to others.
+func recordCapacity(engine *request.Engine, server netip.AddrPort, capacity *message.Capacity) {
+	if !capacity.ServesRecords {
+		engine.RecordBusy(server)
+	}
+	if capacity.BitsPerSecond > 0 {
+		engine.RecordBandwidth(server, int(capacity.BitsPerSecond))
+	}
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package node
-
-import "net"
-
-// preferStableSource is implemented only for Linux.
-func preferStableSource(*net.UDPConn) {}

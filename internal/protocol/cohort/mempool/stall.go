@@ -1,0 +1,120 @@
+package mempool
+
+import (
+	"errors"
+	"math"
+)
+
+// Durations in milliseconds.
+const (
+	// MinStallDuration without a certificate is a stall if a lease lapsed meanwhile. maxStallDuration
+	// always is: a provider that has no record yet may have been unable to reach the members.
+	MinStallDuration = 10_000
+	maxStallDuration = 20_000
+	// MaxProbeInterval is the longest time between two attempts of a provider to escalate.
+	MaxProbeInterval = 7_000
+	// MaxPassDuration lets an attempt that starts with probes reach the members, in up to five round trips.
+	MaxPassDuration = 3_000
+	// stallRecoveryPeriod lets every waiting provider reach the members after a stall and its drain.
+	stallRecoveryPeriod = MaxProbeInterval + MaxPassDuration
+	maxDrainDuration    = 45_000
+	// maxDrainCredit bridges the random gaps between the probes of a backlog.
+	maxDrainCredit = 3_000
+)
+
+const (
+	// ProbeCount is the number of members that a provider calls to learn whether they accept its escalation.
+	ProbeCount = 12
+	// minBacklogCount waiting providers cost a full cohort 40,000 calls to escalate.
+	minBacklogCount = 256
+	// minHeldCount writes early in a stall announce such a backlog.
+	minHeldCount = minBacklogCount / 4
+)
+
+// ErrStalled reports an escalation to a cohort that cannot save it now. The provider repeats it.
+var ErrStalled = errors.New("the cohort is recovering from a stall or an overload")
+
+// stall is the period between two certified timestamps.
+type stall struct{ startedAt, endedAt int64 }
+
+// drain is the period after a stall in which the coordinators save its backlog undisturbed. It lasts while
+// refused probes show minBacklogCount waiting providers. Anyone can feign those, so its length is bounded.
+type drain struct {
+	isActive bool
+	// busyUntil is when a leaky bucket of the refusals is empty.
+	busyUntil int64
+}
+
+// addRefusal credits the mean time between two probes of minBacklogCount providers to one of seatCount members.
+func (d *drain) addRefusal(now int64, seatCount int) {
+	interval := MaxProbeInterval * int64(max(seatCount, ProbeCount)) / (minBacklogCount * ProbeCount)
+	d.busyUntil = min(max(d.busyUntil, now)+interval, now+maxDrainCredit)
+}
+
+// AdmitEscalation returns ErrStalled during a stall, its drain and a lasting overload. Every waiting provider
+// then escalates, and one whose probes are refused calls no other members. So whether or not a provider has
+// called it, the seat accounts for that provider until stallRecoveryPeriod after the refusals have ended.
+func (p *Pool) AdmitEscalation(now int64) error {
+	switch {
+	case p.isRefusing(now):
+		p.drain.addRefusal(now, p.config.Parameters.CohortSize)
+		return ErrStalled
+	case now < p.overload.refusesUntil:
+		return ErrStalled
+	}
+	return nil
+}
+
+// isRefusing excludes a short stall in which few providers wait, because a refusal delays the recovery.
+func (p *Pool) isRefusing(now int64) bool {
+	s := p.findStall(now)
+	return p.drain.isActive || s != p.lastStall && (p.Len() >= minHeldCount || s.mayHideProviders(p.getFirstLapse()))
+}
+
+// updateStall takes the next certified checkpoint, before it replaces p.state.
+func (p *Pool) updateStall(now int64, state State, timestamp int64) {
+	wasRefusing := p.isRefusing(now)
+	if p.hasStalled(state, timestamp) {
+		p.extendRecovery(p.findStall(timestamp).endedAt + stallRecoveryPeriod)
+	}
+	p.lastStall = p.findStall(timestamp)
+	if wasRefusing {
+		p.extendRecovery(now + stallRecoveryPeriod)
+	}
+	p.drain.isActive = wasRefusing && now < min(p.drain.busyUntil, p.lastStall.endedAt+maxDrainDuration)
+}
+
+// findStall returns the latest stall, which a checkpoint with timestamp can end.
+func (p *Pool) findStall(timestamp int64) stall {
+	since := p.certifiedAt
+	if p.config.IsRestart {
+		since = max(since, p.config.StartedAt) // the recovery after the restart covers the time before it
+	}
+	if timestamp-since < MinStallDuration {
+		return p.lastStall
+	}
+	return stall{since, timestamp}
+}
+
+// hasStalled reports whether providers may have lost their listing, unknown to the seat, in a stall
+// shortly before the checkpoint with this state and timestamp. The checkpoint that ends a stall need
+// not show that: a successor's first one has no records yet.
+func (p *Pool) hasStalled(state State, timestamp int64) bool {
+	s := p.findStall(timestamp)
+	return timestamp < s.endedAt+stallRecoveryPeriod && s.mayHideProviders(min(p.findFirstLapse(p.state, s.startedAt), p.findFirstLapse(state, s.startedAt)))
+}
+
+func (s stall) mayHideProviders(firstLapseAt int64) bool {
+	return s.endedAt-s.startedAt >= maxStallDuration || firstLapseAt < s.endedAt+stallRecoveryPeriod
+}
+
+// findFirstLapse returns the earliest lapse time among the leases in state that were live at since.
+func (p *Pool) findFirstLapse(state State, since int64) int64 {
+	lapsesAt := int64(math.MaxInt64)
+	for entry := range state.Entries() {
+		if entry.Record.IsLive(since) {
+			lapsesAt = min(lapsesAt, p.getLapseTime(&entry))
+		}
+	}
+	return lapsesAt
+}
