@@ -1,10 +1,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -18,13 +16,11 @@ import (
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
-// ErrUnreachable reports that no node answered at the client's URL.
-var ErrUnreachable = errors.New("no node answered")
-
 // Client is the api.Service of a node in another process. It trusts that node's verification.
 type Client struct {
-	baseURL string
-	token   string
+	baseURL    string
+	token      string
+	httpClient *http.Client
 }
 
 // NewClient returns a client of the node at baseURL. token can be empty.
@@ -33,7 +29,7 @@ func NewClient(baseURL, token string) (*Client, error) {
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.RawQuery != "" {
 		return nil, api.NewError(api.StatusInvalid, "API URL=%q, expected a URL such as http://%s", baseURL, DefaultAddress)
 	}
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), token: token}, nil
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), token: token, httpClient: &http.Client{CheckRedirect: checkRedirect}}, nil
 }
 
 // Advertise implements api.Service.
@@ -42,52 +38,53 @@ func (c *Client) Advertise(ctx context.Context, topic string, advertisement api.
 	if err != nil {
 		return nil, err
 	}
-	return callEndpoint[api.Confirmation](ctx, c, http.MethodPut, buildTopicPath(topic)+"/registration", body)
+	return callEndpoint(ctx, c, http.MethodPut, buildTopicPath(topic)+"/registration", body, isSaved)
 }
 
 // Withdraw implements api.Service.
 func (c *Client) Withdraw(ctx context.Context, topic string) (*api.Confirmation, error) {
-	return callEndpoint[api.Confirmation](ctx, c, http.MethodDelete, buildTopicPath(topic)+"/registration", nil)
+	return callEndpoint(ctx, c, http.MethodDelete, buildTopicPath(topic)+"/registration", nil, isSaved)
 }
 
 // Sample implements api.Service.
 func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery) (*api.Result, error) {
-	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/sample?"+bindSampleQuery(&query).encode())
+	return getResource(ctx, c, buildTopicPath(topic)+"/sample?"+bindSampleQuery(&query).encode(), isResult)
 }
 
 // List implements api.Service.
 func (c *Client) List(ctx context.Context, topic string, query api.ListQuery) (*api.Result, error) {
-	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/providers?"+bindListQuery(&query).encode())
+	return getResource(ctx, c, buildTopicPath(topic)+"/providers?"+bindListQuery(&query).encode(), isResult)
 }
 
 // FindProvider implements api.Service.
 func (c *Client) FindProvider(ctx context.Context, topic, providerID string) (*api.Result, error) {
-	return getResource[api.Result](ctx, c, buildTopicPath(topic)+"/providers/"+escapeSegment(providerID))
+	return getResource(ctx, c, buildTopicPath(topic)+"/providers/"+escapeSegment(providerID), isResult)
 }
 
 // DescribeTopic implements api.Service.
 func (c *Client) DescribeTopic(ctx context.Context, topic string) (*api.Topic, error) {
-	return getResource[api.Topic](ctx, c, buildTopicPath(topic))
+	return getResource(ctx, c, buildTopicPath(topic), isTopic)
 }
 
 // DownloadSnapshot implements api.Service.
 func (c *Client) DownloadSnapshot(ctx context.Context, topic string, rules proof.Rules) (*proof.Document, error) {
-	return getResource[proof.Document](ctx, c, buildTopicPath(topic)+"/snapshot?"+bindRules(&rules).encode())
+	return getResource(ctx, c, buildTopicPath(topic)+"/snapshot?"+bindRules(&rules).encode(),
+		func(document *proof.Document) bool { return document.Kind == proof.KindSnapshot })
 }
 
 // ListCohorts implements api.Service.
 func (c *Client) ListCohorts(ctx context.Context) (*api.CohortList, error) {
-	return getResource[api.CohortList](ctx, c, "/v1/cohorts")
+	return getResource(ctx, c, "/v1/cohorts", func(list *api.CohortList) bool { return len(list.Cohorts) > 0 })
 }
 
 // GetStatus implements api.Service.
 func (c *Client) GetStatus(ctx context.Context) (*api.NodeStatus, error) {
-	return getResource[api.NodeStatus](ctx, c, "/v1/status")
+	return getResource(ctx, c, "/v1/status", func(status *api.NodeStatus) bool { return status.NetworkID != "" })
 }
 
 // RunChecks implements api.Service.
 func (c *Client) RunChecks(ctx context.Context) (*api.CheckReport, error) {
-	return getResource[api.CheckReport](ctx, c, "/v1/checks")
+	return getResource(ctx, c, "/v1/checks", func(report *api.CheckReport) bool { return len(report.Checks) > 0 })
 }
 
 // Watch implements api.Service.
@@ -124,11 +121,22 @@ func escapeSegment(segment string) string {
 	return strings.ReplaceAll(url.PathEscape(segment), ".", "%2E")
 }
 
-func getResource[Result any](ctx context.Context, c *Client, path string) (*Result, error) {
-	return callEndpoint[Result](ctx, c, http.MethodGet, path, nil)
+func isSaved(confirmation *api.Confirmation) bool {
+	return confirmation.Status == api.StatusSaved && confirmation.Receipt != nil
 }
 
-func callEndpoint[Result any](ctx context.Context, c *Client, method, path string, requestBody []byte) (*Result, error) {
+func isTopic(topic *api.Topic) bool {
+	return topic.Status == api.StatusComplete || topic.Status == api.StatusPartial
+}
+
+func isResult(result *api.Result) bool { return isTopic(&result.Topic) && result.Providers != nil }
+
+func getResource[Result any](ctx context.Context, c *Client, path string, isExpected func(*Result) bool) (*Result, error) {
+	return callEndpoint(ctx, c, http.MethodGet, path, nil, isExpected)
+}
+
+// callEndpoint requires isExpected of the response, because any JSON object decodes, such as that of a proxy.
+func callEndpoint[Result any](ctx context.Context, c *Client, method, path string, requestBody []byte, isExpected func(*Result) bool) (*Result, error) {
 	body, err := c.sendRequest(ctx, method, path, requestBody)
 	if err != nil {
 		return nil, err
@@ -138,35 +146,8 @@ func callEndpoint[Result any](ctx context.Context, c *Client, method, path strin
 	if err := json.NewDecoder(io.LimitReader(body, proof.MaxLength)).Decode(&result); err != nil {
 		return nil, fmt.Errorf("decode response of %s: %w", c.baseURL, err)
 	}
+	if !isExpected(&result) {
+		return nil, fmt.Errorf("%s %s%s returned an object that is not a node's response to that request", method, c.baseURL, path)
+	}
 	return &result, nil
 }
-
-// sendRequest returns the body of a 200 response, which the caller closes.
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	if body != nil {
-		request.Header.Set("Content-Type", mediaTypeJSON)
-	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.baseURL, errors.Unwrap(err)) // err repeats the whole URL
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer closeBody(response.Body)
-	var failure api.Error
-	if json.NewDecoder(io.LimitReader(response.Body, proof.MaxLength)).Decode(&failure) != nil || failure.Reason == "" {
-		return nil, fmt.Errorf("%s %s returned %s", method, request.URL, response.Status)
-	}
-	return nil, &failure
-}
-
-// closeBody ignores the error, which cannot affect what was already read.
-func closeBody(body io.Closer) { _ = body.Close() }
