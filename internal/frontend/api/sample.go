@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"reflect"
 	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 const (
@@ -20,24 +22,25 @@ const (
 
 // Sample implements Service.
 func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error) {
-	sample, err := l.runSample(ctx, topic, query)
+	sample, err := l.runSample(ctx, topic, &query)
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
 		failure := ClassifyError(err)
-		failure.ResumeToken = l.resumable.addLookup(topic, refused.Lookup)
+		failure.ResumeToken = l.resumable.addLookup(topic, query.Filter, refused.Lookup)
 		return nil, failure
 	}
 	if err != nil {
 		return nil, err
 	}
 	result := l.completeLookup(topic, query.Filter, sample)
-	result.ResumeToken = l.resumable.addLookup(topic, sample.Lookup)
+	result.ResumeToken = l.resumable.addLookup(topic, query.Filter, sample.Lookup)
 	if sample.Transcript != nil && sample.Status == seeker.StatusComplete {
 		result.Proof = proof.NewSample(topic, sample)
 	}
 	return result, nil
 }
 
-func (l *Local) runSample(ctx context.Context, topic string, query SampleQuery) (*seeker.Result, error) {
+// runSample sets query.Filter to that of the lookup that it resumes.
+func (l *Local) runSample(ctx context.Context, topic string, query *SampleQuery) (*seeker.Result, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
@@ -46,41 +49,60 @@ func (l *Local) runSample(ctx context.Context, topic string, query SampleQuery) 
 		options := seeker.SampleOptions{Count: query.Count, AllowPartial: query.AllowPartial, Filter: query.Filter, Transcript: query.IncludeProof}
 		return l.peer.Seeker().Sample(ctx, id, options)
 	}
-	lookup := l.resumable.removeLookup(resumeKey{topic, query.ResumeToken})
-	if lookup == nil {
-		return nil, NewError(StatusInvalid, "resume token %.64q is unknown for topic=%q; a token is valid once, for %s", query.ResumeToken, topic, resumeLifetime)
+	resumed, err := l.resumable.takeLookup(resumeKey{topic, query.ResumeToken}, query.Filter)
+	if err != nil {
+		return nil, err
 	}
-	return l.peer.Seeker().Resume(ctx, lookup)
+	query.Filter = resumed.filter
+	return l.peer.Seeker().Resume(ctx, resumed.lookup)
 }
 
 // resumableLookups holds failed samples until they are resumed or resumeLifetime has passed.
 type resumableLookups struct {
 	mutex   sync.Mutex
-	lookups map[resumeKey]*seeker.Lookup
+	lookups map[resumeKey]resumableLookup
 }
 
 type resumeKey struct{ topic, token string }
 
+type resumableLookup struct {
+	lookup *seeker.Lookup
+	filter sampling.Filter
+}
+
 // addLookup returns the token of lookup, or "" if lookup is nil or the table is full.
-func (r *resumableLookups) addLookup(topic string, lookup *seeker.Lookup) string {
+func (r *resumableLookups) addLookup(topic string, filter sampling.Filter, lookup *seeker.Lookup) string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if lookup == nil || len(r.lookups) >= maxResumableCount {
 		return ""
 	}
 	if r.lookups == nil {
-		r.lookups = map[resumeKey]*seeker.Lookup{}
+		r.lookups = map[resumeKey]resumableLookup{}
 	}
 	key := resumeKey{topic, rand.Text()}
-	r.lookups[key] = lookup
+	r.lookups[key] = resumableLookup{lookup, filter}
 	time.AfterFunc(resumeLifetime, func() { r.removeLookup(key) })
 	return key.token
 }
 
-func (r *resumableLookups) removeLookup(key resumeKey) *seeker.Lookup {
+// takeLookup removes and returns the lookup of key. filter must be empty or that lookup's, since it cannot apply to drawn ranks.
+func (r *resumableLookups) takeLookup(key resumeKey, filter sampling.Filter) (resumableLookup, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lookup := r.lookups[key]
+	resumed, isKnown := r.lookups[key]
+	if !isKnown {
+		return resumed, NewError(StatusInvalid, "resume token %.64q is unknown for topic=%q; a token is valid once, for %s", key.token, key.topic, resumeLifetime)
+	}
+	if !reflect.ValueOf(filter).IsZero() && !reflect.DeepEqual(filter, resumed.filter) {
+		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with other filters; repeat those filters, or omit all", key.token)
+	}
 	delete(r.lookups, key)
-	return lookup
+	return resumed, nil
+}
+
+func (r *resumableLookups) removeLookup(key resumeKey) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.lookups, key)
 }

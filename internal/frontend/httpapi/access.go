@@ -68,12 +68,10 @@ func (a Access) isAllowedHost(header string) bool {
 }
 
 func (a Access) requireToken(next http.Handler) http.Handler {
-	if a.Token == "" {
-		return next
-	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		if strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(a.Token)) == 1 {
+		if a.Token == "" || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(a.Token)) == 1 {
+			authorizeConnection(request)
 			next.ServeHTTP(writer, request)
 			return
 		}

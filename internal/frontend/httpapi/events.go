@@ -27,15 +27,17 @@ func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Reques
 		writeError(writer, err)
 		return
 	}
+	writer.Header().Set("Content-Type", mediaTypeNDJSON)
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events until its buffer is full
+	if request.Method == http.MethodHead {
+		return // The server discards the body, so no write would ever fail and end the stream.
+	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(h.lifetime, cancel)()
 	events := make(chan api.Event, eventQueueLength)
 	go h.queueEvents(ctx, request.PathValue("topic"), filter, events)
-
-	writer.Header().Set("Content-Type", mediaTypeNDJSON)
-	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events until its buffer is full
-	_ = writeEvents(writer, events)                // fails only if the client has disconnected
+	_ = writeEvents(writer, events) // fails only if the client has disconnected
 }
 
 // queueEvents closes events when ctx or the watch ends.

@@ -30,7 +30,17 @@ func (h jsonHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request
 
 // adaptGetter returns the handler of an operation without parameters.
 func adaptGetter[Result any](get func(context.Context) (Result, error)) jsonHandler {
-	return func(request *http.Request) (any, error) { return get(request.Context()) }
+	return refuseQuery(func(request *http.Request) (any, error) { return get(request.Context()) })
+}
+
+// refuseQuery returns the handler of a route that has no query parameters.
+func refuseQuery(next jsonHandler) jsonHandler {
+	return func(request *http.Request) (any, error) {
+		if request.URL.RawQuery != "" {
+			return nil, api.NewError(api.StatusInvalid, "query=%.64q, but this route has no query parameters", request.URL.RawQuery)
+		}
+		return next(request)
+	}
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) {

@@ -18,12 +18,15 @@ import (
 // client encodes through the same binding, so the two cannot diverge.
 type parameters map[string]any
 
+// optionalToken selects another operation by its absence, so it must not be given empty.
+type optionalToken string
+
 func bindSampleQuery(query *api.SampleQuery) parameters {
 	return parameters{
 		"count":         &query.Count,
 		"allow_partial": &query.AllowPartial,
 		"proof":         &query.IncludeProof,
-		"resume":        &query.ResumeToken,
+		"resume":        (*optionalToken)(&query.ResumeToken),
 	}.addFilter(&query.Filter)
 }
 
@@ -45,7 +48,7 @@ func (p parameters) addFilter(filter *sampling.Filter) parameters {
 }
 
 // decode sets the fields that rawQuery names. An unknown name is an error, because a misspelled
-// filter would otherwise yield an unfiltered sample.
+// or misplaced filter would otherwise yield an unfiltered result.
 func (p parameters) decode(rawQuery string) error {
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
@@ -88,6 +91,10 @@ func decodeScalar(field any, value string) (err error) {
 	switch field := field.(type) {
 	case *string:
 		*field = value
+	case *optionalToken:
+		if *field = optionalToken(value); value == "" {
+			return errors.New("expected a token; omit the parameter to start a new lookup")
+		}
 	case **string:
 		*field = &value
 	case *bool:
@@ -111,6 +118,10 @@ func (p parameters) encode() string {
 		switch field := field.(type) {
 		case *string:
 			query.Set(name, *field)
+		case *optionalToken:
+			if *field != "" {
+				query.Set(name, string(*field))
+			}
 		case *bool:
 			query.Set(name, strconv.FormatBool(*field))
 		case *int:

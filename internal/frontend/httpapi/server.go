@@ -70,7 +70,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Logger != nil {
 		logHandler = config.Logger.Handler()
 	}
+	connections := newConnectionTable(maxConnectionCount)
 	server := &http.Server{
+		ConnContext:    connections.addConnection,
+		ConnState:      connections.observeState,
 		Handler:        NewHandler(ctx, config),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
@@ -104,13 +107,13 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 	requests, documents := limitConcurrency(maxRequestCount), limitConcurrency(maxDocumentCount)
 	for pattern, handler := range map[string]http.Handler{
 		"PUT /v1/topics/{topic}/registration":            requests(jsonHandler(h.advertise)),
-		"GET /v1/topics/{topic}/registration":            requests(jsonHandler(h.getRegistration)),
+		"GET /v1/topics/{topic}/registration":            requests(refuseQuery(h.getRegistration)),
 		"PATCH /v1/topics/{topic}/registration":          requests(jsonHandler(h.updateRegistration)),
-		"DELETE /v1/topics/{topic}/registration":         requests(jsonHandler(h.withdraw)),
-		"GET /v1/topics/{topic}":                         requests(jsonHandler(h.describeTopic)),
+		"DELETE /v1/topics/{topic}/registration":         requests(refuseQuery(h.withdraw)),
+		"GET /v1/topics/{topic}":                         requests(refuseQuery(h.describeTopic)),
 		"GET /v1/topics/{topic}/sample":                  requests(jsonHandler(h.sample)),
 		"GET /v1/topics/{topic}/providers":               requests(jsonHandler(h.list)),
-		"GET /v1/topics/{topic}/providers/{provider_id}": requests(jsonHandler(h.findProvider)),
+		"GET /v1/topics/{topic}/providers/{provider_id}": requests(refuseQuery(h.findProvider)),
 		"GET /v1/topics/{topic}/snapshot":                limitConcurrency(maxDownloadCount)(jsonHandler(h.downloadSnapshot)),
 		"GET /v1/topics/{topic}/events":                  limitConcurrency(maxWatchCount)(http.HandlerFunc(h.streamEvents)),
 		"POST /v1/draws":                                 documents(jsonHandler(h.createDraw)),
@@ -138,7 +141,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		_, _ = writer.Write(specification) // fails only if the client has disconnected
 	})
 	dashboard.Register(mux)
-	return config.checkOrigin(mux)
+	return config.checkOrigin(checkRoute(mux))
 }
 
 // limitConcurrency returns a middleware whose handlers together run at most maxCount requests.

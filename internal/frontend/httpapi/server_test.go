@@ -104,6 +104,7 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 		t.Fatalf("err=%v, expected a refusal with a resume token", err)
 	}
 	withholdsRecords.Store(false)
+	server.send(t, exchange{"GET /v1/topics/workers/sample?tag=odd&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "other filters"})
 	resumed := must(server.Sample(t.Context(), "workers", api.SampleQuery{ResumeToken: api.ClassifyError(err).ResumeToken}))
 	if _, err := proof.Verify(network.Genesis, resumed.Proof); err != nil || len(resumed.Providers) != 1 {
 		t.Errorf("resumed sample=%+v, err=%v", resumed, err)

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// authorizationTimeout is how long a connection is safe from eviction before its first authorized request.
+const authorizationTimeout = time.Second
+
+// connectionTable keeps clients without the token from holding all connections of a server. While the
+// limit is reached, it closes the oldest connection that has carried no authorized request.
+type connectionTable struct {
+	maxCount int
+
+	mutex        sync.Mutex
+	open         map[net.Conn]struct{}
+	unauthorized *simplelru.LRU[net.Conn, time.Time] // the time of acceptance
+	retryTimer   *time.Timer
+}
+
+// authorizeKey is the context key of the function that marks a request's connection as authorized.
+type authorizeKey struct{}
+
+func newConnectionTable(maxCount int) *connectionTable {
+	// The listener admits a connection before the server reports the one that it replaces as closed.
+	unauthorized, _ := simplelru.NewLRU[net.Conn, time.Time](2*maxCount, nil) // fails only for a size below 1
+	table := &connectionTable{maxCount: maxCount, open: map[net.Conn]struct{}{}, unauthorized: unauthorized}
+	table.retryTimer = time.AfterFunc(authorizationTimeout, table.evictConnection)
+	return table
+}
+
+// addConnection is the http.Server's ConnContext.
+func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn) context.Context {
+	t.mutex.Lock()
+	t.open[connection] = struct{}{}
+	t.unauthorized.Add(connection, time.Now())
+	t.mutex.Unlock()
+	t.evictConnection()
+	return context.WithValue(ctx, authorizeKey{}, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.unauthorized.Remove(connection)
+	})
+}
+
+// observeState is the http.Server's ConnState.
+func (t *connectionTable) observeState(connection net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.removeConnection(connection)
+	}
+}
+
+func (t *connectionTable) removeConnection(connection net.Conn) {
+	delete(t.open, connection)
+	t.unauthorized.Remove(connection)
+}
+
+func (t *connectionTable) evictConnection() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	oldest, acceptedAt, isPresent := t.unauthorized.GetOldest()
+	if !isPresent || len(t.open) < t.maxCount {
+		return
+	}
+	if delay := authorizationTimeout - time.Since(acceptedAt); delay > 0 {
+		t.retryTimer.Reset(delay)
+		return
+	}
+	t.removeConnection(oldest)
+	_ = oldest.Close() // fails only if it is closed already
+}
+
+// authorizeConnection exempts the connection of request from eviction.
+func authorizeConnection(request *http.Request) {
+	if authorize, ok := request.Context().Value(authorizeKey{}).(func()); ok {
+		authorize()
+	}
+}
