@@ -32,10 +32,9 @@ func TestMain(m *testing.M) {
 func executeCommand(ctx context.Context, arguments ...string) (exitCode int, output string) {
 	var buffer bytes.Buffer
 	root := newRootCommand()
-	root.SetArgs(arguments)
 	root.SetOut(&buffer)
 	root.SetErr(&buffer)
-	return cli.Execute(ctx, root), buffer.String()
+	return cli.Execute(ctx, root, arguments), buffer.String()
 }
 
 func requireSuccess(t *testing.T, arguments ...string) {

@@ -27,10 +27,9 @@ func runOperatorCommand(ctx context.Context, t *testing.T, expectedCode int, arg
 		return ""
 	}
 	root := NewRootCommand()
-	root.SetArgs(arguments)
 	root.SetOut(&stdout)
 	root.SetErr(stderr)
-	code := Execute(ctx, root)
+	code := Execute(ctx, root, arguments)
 	diagnostics, _ := os.ReadFile(stderr.Name())
 	if err := stderr.Close(); err != nil || code != expectedCode {
 		t.Errorf("%q: exit code=%d, expected %d; stderr=%s, error=%v", arguments, code, expectedCode, diagnostics, err)

@@ -148,8 +148,3 @@ func assignExitCode(err error) error {
 		return err
 	}
 }
-
-// reportFailure returns err. With --json it also prints the error object of the HTTP API.
-func (f *clientFlags) reportFailure(command *cobra.Command, err error) error {
-	return errors.Join(err, f.writeResult(command, api.ClassifyError(err), func(*textBuilder) {}))
-}

@@ -20,7 +20,7 @@ func newDoctorCommand() *cobra.Command {
 		report, err := service.RunChecks(command.Context())
 		stopProgress()
 		if err != nil {
-			return f.reportFailure(command, err)
+			return err
 		}
 		if err := f.writeResult(command, report, func(text *textBuilder) { formatChecks(text, report.Checks) }); err != nil {
 			return err

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/frontend/api"
 )
 
 // Process exit codes.
@@ -37,14 +40,18 @@ func newUsageError(format string, arguments ...any) error {
 // Main runs root on the process arguments and returns the exit code. The first SIGINT or SIGTERM
 // cancels the command's context; a second one terminates the process.
 func Main(root *cobra.Command) int {
+	// By default the runtime ends a crash with the code of exitUsage, which a service manager does not restart.
+	debug.SetTraceback("crash")
+	disableCoreDumps()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	return Execute(ctx, root)
+	return Execute(ctx, root, os.Args[1:])
 }
 
-// Execute runs root, prints its error and returns the exit code.
-func Execute(ctx context.Context, root *cobra.Command) int {
+// Execute runs root on arguments, prints its error and returns the exit code.
+func Execute(ctx context.Context, root *cobra.Command, arguments []string) int {
+	root.SetArgs(arguments)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	hasStarted := false
 	observeStart(root, &hasStarted)
@@ -59,9 +66,12 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 		code = exitUsage
 	}
 	command.PrintErrf("%s: %s\n", root.Name(), escapeLines(err.Error()))
+	failure := api.ClassifyError(err)
 	if code == exitUsage {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+		failure.Status = api.StatusInvalid
 	}
+	writeFailure(command, arguments, failure)
 	return code
 }
 

@@ -43,10 +43,9 @@ func startCommand(t *testing.T, arguments ...string) *invocation {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testnet.Timeout)
 	i := &invocation{t: t, arguments: arguments, interrupt: cancel}
 	root := NewRootCommand()
-	root.SetArgs(arguments)
 	root.SetOut(&i.stdout)
 	root.SetErr(&i.stderr)
-	i.waitForExit = sync.OnceValue(func() int { return Execute(ctx, root) })
+	i.waitForExit = sync.OnceValue(func() int { return Execute(ctx, root, arguments) })
 	go i.waitForExit()
 	t.Cleanup(func() { i.waitForExit() })
 	return i

@@ -34,7 +34,7 @@ func newListCommand() *cobra.Command {
 func (f *listFlags) run(command *cobra.Command, service api.Service, topic string) error {
 	result, err := f.fetchProviders(command, service, topic)
 	if err != nil {
-		return f.reportFailure(command, err)
+		return err
 	}
 	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err

@@ -5,23 +5,50 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
 
 	"github.com/spf13/cobra"
+
+	"example.com/cohortnet/internal/frontend/api"
+)
+
+const (
+	jsonFlagName = "json"
+	// resultAnnotation marks a command that has printed its result.
+	resultAnnotation = "hasResult"
 )
 
 // outputFlags selects between text for people and JSON for programs.
 type outputFlags struct{ isJSON bool }
 
 func (f *outputFlags) register(command *cobra.Command) {
-	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&f.isJSON, jsonFlagName, false, "print JSON")
 }
 
-// writeResult prints value as one line of JSON, or else the text that format builds.
+// writeResult prints the one result of command. No failure object follows it.
 func (f *outputFlags) writeResult(command *cobra.Command, value any, format func(*textBuilder)) error {
+	command.Annotations = map[string]string{resultAnnotation: ""}
+	return f.writeValue(command, value, format)
+}
+
+// writeFailure prints failure if command was asked for JSON and has printed no result. arguments
+// can hold a --json that the parser did not reach.
+func writeFailure(command *cobra.Command, arguments []string, failure *api.Error) {
+	flag := command.Flags().Lookup(jsonFlagName)
+	if _, hasResult := command.Annotations[resultAnnotation]; hasResult || flag == nil {
+		return
+	}
+	if flag.Value.String() == "true" || !flag.Changed && slices.Contains(arguments, "--"+jsonFlagName) {
+		_ = json.NewEncoder(command.OutOrStdout()).Encode(failure) // the exit code and standard error report it too
+	}
+}
+
+// writeValue prints value as one line of JSON, or else the text that format builds.
+func (f *outputFlags) writeValue(command *cobra.Command, value any, format func(*textBuilder)) error {
 	if f.isJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(value)
 	}

@@ -33,6 +33,7 @@ func NewRootCommand() *cobra.Command {
 		newEvidenceCommand(),
 	)
 	refuseRepetitions(root)
+	refuseEmptyValues(root)
 	return root
 }
 

@@ -38,7 +38,7 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 	result, err := service.Sample(command.Context(), topic, f.query)
 	if err != nil {
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)
-		return f.reportFailure(command, err)
+		return err
 	}
 	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err

@@ -35,7 +35,7 @@ func (f *snapshotFlags) run(command *cobra.Command, service api.Service, topic s
 	document, err := service.DownloadSnapshot(command.Context(), topic, f.rules)
 	stopProgress()
 	if err != nil {
-		return f.reportFailure(command, err)
+		return err
 	}
 	encoded, err := encodeDocument(document)
 	if err != nil {

@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 func (f *clientFlags) printStatus(command *cobra.Command, service api.Service) error {
 	status, err := service.GetStatus(command.Context())
 	if err != nil {
-		return f.reportFailure(command, err)
+		return err
 	}
 	if err := f.writeResult(command, status, func(text *textBuilder) { formatStatus(text, status) }); err != nil {
 		return err

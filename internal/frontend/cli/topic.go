@@ -16,7 +16,7 @@ func newTopicCommand() *cobra.Command {
 	}, func(command *cobra.Command, service api.Service, name string) error {
 		topic, err := service.DescribeTopic(command.Context(), name)
 		if err != nil {
-			return f.reportFailure(command, err)
+			return err
 		}
 		if err := f.writeResult(command, topic, func(text *textBuilder) { formatTopic(text, topic) }); err != nil {
 			return err

@@ -48,7 +48,7 @@ func (f *watchFlags) run(command *cobra.Command, service api.Service, topic stri
 	case ctx.Err() != nil:
 		return fmt.Errorf("last saw %s, expected --until=%d: %w", formatCount(population, "matching provider"), f.minPopulation, context.Cause(ctx))
 	default:
-		return f.reportFailure(command, err)
+		return err
 	}
 }
 
@@ -57,7 +57,7 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 	isSynchronized := false
 	for event, err := range service.Watch(ctx, topic, f.filter) {
 		if err == nil {
-			err = f.writeResult(command, event, func(text *textBuilder) { formatEvent(text, event) })
+			err = f.writeValue(command, event, func(text *textBuilder) { formatEvent(text, event) })
 		}
 		if err != nil {
 			return population, err

@@ -23,7 +23,7 @@ func (f *writeFlags) runWrite(command *cobra.Command, description string, write 
 	confirmation, err := write()
 	stopProgress()
 	if err != nil {
-		return f.reportFailure(command, err)
+		return err
 	}
 	err = f.writeResult(command, confirmation, func(text *textBuilder) {
 		text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)

@@ -26,10 +26,9 @@ func TestMain(m *testing.M) {
 func executeCommand(t *testing.T, arguments ...string) (exitCode int, output string) {
 	var buffer bytes.Buffer
 	root := cli.NewRootCommand()
-	root.SetArgs(arguments)
 	root.SetOut(&buffer)
 	root.SetErr(&buffer)
-	return cli.Execute(t.Context(), root), buffer.String()
+	return cli.Execute(t.Context(), root, arguments), buffer.String()
 }
 
 func newConfig(t *testing.T) devnet.Config {
