@@ -34,7 +34,9 @@ func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Au
 			return nil, fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
 		}
 	}
-	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters}
+	genesis := &epoch.Genesis{
+		Version: epoch.GenesisVersion, Name: name, Authorities: authorities, Parameters: parameters, ProtocolVersion: epoch.ProtocolVersion,
+	}
 	if err := genesis.Finalize(); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,8 +15,12 @@ import (
 	"example.com/cohortnet/internal/network/request"
 )
 
-// reviewInterval is the time between reads of the operator's approvals.
-const reviewInterval = 250 * time.Millisecond
+const (
+	// reviewInterval is the time between reads of the operator's approvals.
+	reviewInterval = 250 * time.Millisecond
+	// upgradeGracePeriod is how long outdated peers, which may be lying, delay a new protocol version.
+	upgradeGracePeriod = 72 * time.Hour
+)
 
 // review is the authority's assessment of one of its operator's approvals.
 type review struct {
@@ -28,6 +32,7 @@ type review struct {
 // reviewApprovals maintains a.reviews until ctx ends.
 func (a *Authority) reviewApprovals(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
+	var upgradePossibleAt time.Time
 	for request.Sleep(ctx, reviewInterval) == nil {
 		if !a.Status().Current {
 			continue // an old ledger could show an approval as in force
@@ -43,6 +48,11 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 				reviews = append(reviews, review{approved.Proposal, objection})
 			}
 		}
+		if proposal, isDue := a.planUpgrade(&upgradePossibleAt); isDue && !slices.ContainsFunc(reviews, func(r review) bool {
+			return r.proposal.GetSubject() == proposal.GetSubject()
+		}) {
+			reviews = append(reviews, review{proposal: proposal})
+		}
 		a.reviews.Store(&reviews)
 		if err != nil {
 			warning.Do(func() { a.config.Logger.Warn("approvals not processed", "error", err) })
@@ -50,11 +60,24 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 	}
 }
 
+// planUpgrade returns the proposal that activates this release's protocol version, and whether to vote
+// for it without an approval. possibleAt keeps the time since which all authorities run that version.
+func (a *Authority) planUpgrade(possibleAt *time.Time) (proposal ledger.Proposal, isDue bool) {
+	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		var isPossible bool
+		if proposal, isPossible = l.ProposeUpgrade(); !isPossible || possibleAt.IsZero() {
+			*possibleAt = time.Now()
+		}
+		isDue = isPossible && (time.Since(*possibleAt) > upgradeGracePeriod || l.IsAdopted(epoch.ProtocolVersion))
+	})
+	return proposal, isDue
+}
+
 // findObjection adds to the ledger's checks those whose result differs between authorities.
 func (a *Authority) findObjection(ctx context.Context, proposal *ledger.Proposal) (objection error) {
 	var successors epoch.AuthoritySet
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		objection = l.CheckProposal(proposal)
+		objection = cmp.Or(l.CheckProposal(proposal), checkVersionSupport(proposal), l.CheckAuthorityVersions(proposal.GetProtocolVersion()))
 		if objection == nil && proposal.ChangesAuthorities() {
 			replacement, _ := l.BuildReplacement(proposal) // checked
 			successors = l.Authorities().ApplyReplacement(replacement)
@@ -64,14 +87,11 @@ func (a *Authority) findObjection(ctx context.Context, proposal *ledger.Proposal
 		return fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer",
 			ledger.ErrNotReady, successors.QuorumSize(), len(successors))
 	}
-	return cmp.Or(objection, checkVersionSupport(proposal))
+	return objection
 }
 
 func checkVersionSupport(proposal *ledger.Proposal) error {
-	if version, err := strconv.Atoi(proposal.Value); err == nil && proposal.Name == ledger.ProtocolVersionName {
-		return epoch.CheckProtocolVersion(version)
-	}
-	return nil
+	return epoch.CheckProtocolVersion(proposal.GetProtocolVersion())
 }
 
 // addBallot adds the authority's votes to batch, unless l has them.

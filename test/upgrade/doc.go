@@ -1,8 +1,8 @@
-// Package upgrade checks that what the last release of protocol version 1 stored still works.
+// Package upgrade checks that what earlier releases stored still works, and that a network upgrades while it runs.
 //
-// That release wrote everything in testdata. The test that runs it next to the current binary takes
-// minutes and needs the build tag "acceptance". It builds the release from the git history, or takes
-// -released-binary. With -update it also rewrites testdata.
+// The last release of protocol version 1 wrote everything in testdata. The tests that run released
+// binaries take minutes and need the build tag "acceptance". They build those from the git history.
+// With -update they also rewrite testdata.
 //
 //	go test ./test/upgrade
 //	go test -tags acceptance -v ./test/upgrade

@@ -24,12 +24,24 @@ const (
 var updatesTestdata = flag.Bool("update", false, "rewrite testdata with the files of the released binary")
 
 func TestRestartedNetworkKeepsItsIdentitiesAndRegistrations(t *testing.T) {
-	n := newProcessNetwork(t, obtainReleasedBinary(t))
-	providerIDs := n.startProcesses(nodeCount)
+	t.Parallel()
+	for _, releasedCommit := range []string{version1Commit, version2Commit} {
+		t.Run(releasedCommit, func(t *testing.T) { checkRestart(t, releasedCommit) })
+	}
+}
+
+// startReleasedNetwork returns a network with registrations, withdrawals and documents, and its listings by topic.
+func startReleasedNetwork(t *testing.T, releasedCommit string) (n *processNetwork, providerIDs []string, listings map[string]listing) {
+	n = newProcessNetwork(t, buildReleasedBinary(t, releasedCommit))
+	providerIDs = n.startProcesses(nodeCount)
 	n.registerProviders()
-	expected := map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
+	return n, providerIDs, map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
+}
+
+func checkRestart(t *testing.T, releasedCommit string) {
+	n, providerIDs, expected := startReleasedNetwork(t, releasedCommit)
 	n.stopProcesses()
-	if *updatesTestdata {
+	if *updatesTestdata && releasedCommit == version1Commit {
 		n.saveTestdata(expected)
 	}
 

@@ -4,7 +4,7 @@ package upgrade
 
 import (
 	"encoding/json"
-	"flag"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,20 +17,17 @@ import (
 )
 
 const (
-	releasedCommit = "d8e7626"
+	// The last commits of protocol versions 1 and 2.
+	version1Commit = "d8e7626"
+	version2Commit = "f1cdbf1"
 	stepTimeout    = 2 * time.Minute
 )
 
-var releasedBinaryPath = flag.String("released-binary", "", "path of the released cohortnet binary (default: build it from the git history)")
-
-func obtainReleasedBinary(t *testing.T) string {
-	if *releasedBinaryPath != "" {
-		return *releasedBinaryPath
-	}
+func buildReleasedBinary(t *testing.T, releasedCommit string) string {
 	directory := t.TempDir()
 	archivePath := filepath.Join(directory, "source.tar")
 	if _, err := runCommand(t, "git", "-C", "../..", "archive", "--output", archivePath, releasedCommit); err != nil {
-		t.Skipf("the git history lacks commit=%s, and -released-binary is not set: %v", releasedCommit, err)
+		t.Skipf("the git history lacks commit=%s: %v", releasedCommit, err)
 	}
 	requireSuccess(t, "tar", "-xf", archivePath, "-C", directory)
 	return buildBinary(t, directory)
@@ -42,11 +39,12 @@ type processNetwork struct {
 	directory    string
 	binaryPath   string
 	apiAddresses []string
-	processes    []*exec.Cmd
+	// processes is keyed by data directory.
+	processes map[string]*exec.Cmd
 }
 
 func newProcessNetwork(t *testing.T, binaryPath string) *processNetwork {
-	n := &processNetwork{t: t, directory: t.ArtifactDir(), binaryPath: binaryPath}
+	n := &processNetwork{t: t, directory: t.ArtifactDir(), binaryPath: binaryPath, processes: map[string]*exec.Cmd{}}
 	n.run("init", "--dir", n.directory, "--authority-count", fmt.Sprint(authorityCount), "--set", fmt.Sprint("cohort_size=", nodeCount),
 		"--set", "cohort_count=2", "--set", "split_threshold=4", "--set", "puzzle_bits=8")
 	addresses, err := authority.FindLoopbackAddresses(nodeCount)
@@ -93,7 +91,7 @@ func (n *processNetwork) startProcesses(runningNodeCount int) (providerIDs []str
 		n.startProcess("authority", index)
 	}
 	for index := range runningNodeCount {
-		n.startProcess("node", index, "--listen", "127.0.0.1:0", "--api-listen", n.apiAddresses[index])
+		n.startNode(index)
 	}
 	for index := range runningNodeCount {
 		var status struct {
@@ -105,14 +103,23 @@ func (n *processNetwork) startProcesses(runningNodeCount int) (providerIDs []str
 	return providerIDs
 }
 
+func (n *processNetwork) startNode(index int) {
+	n.startProcess("node", index, "--listen", "127.0.0.1:0", "--api-listen", n.apiAddresses[index])
+}
+
+// startProcess first stops the process that has the same role and index.
 func (n *processNetwork) startProcess(role string, index int, flags ...string) {
+	directory := n.getPath("%s-%d", role, index)
+	if running := n.processes[directory]; running != nil {
+		requireNoError(n.t, errors.Join(running.Process.Signal(syscall.SIGTERM), running.Wait()))
+	}
 	log, err := os.OpenFile(n.getPath("%s-%d.log", role, index), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	requireNoError(n.t, err)
-	command := exec.Command(n.binaryPath, append([]string{role, n.getGenesisFlag(), "--dir", n.getPath("%s-%d", role, index)}, flags...)...)
+	command := exec.Command(n.binaryPath, append([]string{role, n.getGenesisFlag(), "--dir", directory}, flags...)...)
 	command.Stderr = log
 	requireNoError(n.t, command.Start())
 	requireNoError(n.t, log.Close())
-	n.processes = append(n.processes, command)
+	n.processes[directory] = command
 }
 
 func (n *processNetwork) stopProcesses() {
@@ -124,7 +131,7 @@ func (n *processNetwork) stopProcesses() {
 			n.t.Errorf("stop %s: %v", command, err)
 		}
 	}
-	n.processes = nil
+	clear(n.processes)
 }
 
 // waitForListing returns the first complete listing of topic.

@@ -27,6 +27,8 @@ type governance struct {
 	Exclusions map[record.PublicKey]exclusion
 	// HasUnpublishedBans reports that no header lists the newest exclusions. Cohorts need one at once.
 	HasUnpublishedBans bool
+	// RevertedVersion is the newest protocol version from which the operators returned to an older one.
+	RevertedVersion int `cbor:",omitempty"`
 }
 
 func newGovernance(genesis *epoch.Genesis) governance {
@@ -98,10 +100,10 @@ func (p *Policy) allowsSeat(m *member) bool {
 	return m.Versions.Contains(p.ProtocolVersion) && (m.Invitation != nil || !p.Parameters.RequireSeatInvitation)
 }
 
-// AddBallot adds to batch the signer's votes for proposals, unless l already has exactly those.
+// AddBallot adds to batch the signer's votes for proposals and its protocol version, unless l already has exactly those.
 func (s *Signer) AddBallot(l *Ledger, batch *Batch, proposals []Proposal) {
-	index, ballot := s.FindIndex(l), Ballot{}
-	for _, proposal := range proposals[:min(len(proposals), maxVoteCount)] {
+	index, ballot := s.FindIndex(l), Ballot{{Proposal: newVersionProposal(actionSupport, epoch.ProtocolVersion)}}
+	for _, proposal := range proposals[:min(len(proposals), maxVoteCount-len(ballot))] {
 		if !proposal.ChangesAuthorities() {
 			ballot = append(ballot, Vote{Proposal: proposal})
 		} else if replacement, err := l.BuildReplacement(&proposal); err == nil {
@@ -140,6 +142,9 @@ func (l *Ledger) ListTallies() (tallies []*Tally) {
 	byProposal := make(map[Proposal]*Tally)
 	for index, v := range l.state.Voters {
 		for _, vote := range v.Ballot {
+			if vote.Proposal.Action == actionSupport {
+				continue
+			}
 			tally := byProposal[vote.Proposal]
 			if tally == nil {
 				tally = &Tally{Proposal: vote.Proposal}
@@ -157,7 +162,7 @@ func (l *Ledger) ListTallies() (tallies []*Tally) {
 // applyAgreedProposals must not run while a shuffle or a draft is pending, whose inputs it changes.
 func (l *Ledger) applyAgreedProposals() {
 	var replacement *Tally
-	hasPolicyChanged := false
+	hasPolicyChanged, previousVersion := false, l.Policy().ProtocolVersion
 	for _, tally := range l.ListTallies() {
 		switch {
 		case len(tally.Votes) < l.state.Authorities.QuorumSize() || l.CheckProposal(&tally.Proposal) != nil:
@@ -168,6 +173,9 @@ func (l *Ledger) applyAgreedProposals() {
 			l.discardVotes(func(vote Vote) bool { return vote.Proposal == tally.Proposal })
 			hasPolicyChanged = true
 		}
+	}
+	if l.Policy().ProtocolVersion < previousVersion {
+		l.state.Governance.RevertedVersion = max(l.state.Governance.RevertedVersion, previousVersion)
 	}
 	if hasPolicyChanged {
 		l.enforcePolicy()

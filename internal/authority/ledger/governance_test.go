@@ -222,7 +222,7 @@ func TestBanOfMostOfTheRosterDoesNotPostponeEpoch(t *testing.T) {
 }
 
 func TestVersionWaitsForAdoptionAndUnseatsOldPeers(t *testing.T) {
-	c, proposal := newGovernedChain(t), newAssignment(ProtocolVersionName, "3")
+	c, proposal := newVersion2Chain(t), newAssignment(ProtocolVersionName, "3")
 	c.approve([]int{0, 1, 2}, proposal)
 	for _, claim := range newJoinBatch(0, 6).Claims {
 		expectEqual(t, "isNotReady", errors.Is(c.CheckProposal(&proposal), ErrNotReady), true)

@@ -51,7 +51,11 @@ func newSingleAuthorityChain(t testing.TB, configure func(*epoch.Parameters)) *c
 }
 
 func newChainOfSize(t testing.TB, authorityCount int, configure func(*epoch.Parameters)) *chain {
-	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Parameters: epoch.DefaultParameters()}
+	return newChainOfVersion(t, epoch.ProtocolVersion, authorityCount, configure)
+}
+
+func newChainOfVersion(t testing.TB, protocolVersion, authorityCount int, configure func(*epoch.Parameters)) *chain {
+	genesis := &epoch.Genesis{Version: epoch.GenesisVersion, Parameters: epoch.DefaultParameters(), ProtocolVersion: protocolVersion}
 	p := &genesis.Parameters
 	p.CohortSize, p.CohortCount, p.MinRosterSize, p.EpochDuration, p.SplitThreshold = 4, 2, 4, 60_000, 100
 	if configure != nil {
@@ -134,7 +138,7 @@ func deriveSeatKey(key record.PublicKey) *certificate.PrivateKey {
 // newClaim returns the claim of a peer that takes no seat and is alone in its subnet.
 func newClaim(peerIndex int) Claim {
 	address := [4]byte(binary.BigEndian.AppendUint32(nil, uint32(1<<16+peerIndex)<<8|1))
-	return Claim{Key: codec.ComputeDigest("peer", peerIndex), Address: netip.AddrFrom4(address)}
+	return Claim{Key: codec.ComputeDigest("peer", peerIndex), Address: netip.AddrFrom4(address), Versions: epoch.GetSupportedVersions()}
 }
 
 func addPeer(batch *Batch, claim Claim, seatKey certificate.PublicKey) {

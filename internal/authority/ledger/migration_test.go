@@ -57,7 +57,7 @@ func (c *chain) restartWithHistories(histories []*History) {
 }
 
 func TestGenerationsContinueAfterVersion1(t *testing.T) {
-	c := newChain(t, func(p *epoch.Parameters) { p.CohortCount = 1 })
+	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCount = 1 })
 	empty, stale, current, drafting, ahead := &History{}, c.buildVersion1History(2, false), c.buildVersion1History(9, false),
 		c.buildVersion1History(9, true), c.buildVersion1History(10, false)
 	forged := c.buildVersion1History(20, true)

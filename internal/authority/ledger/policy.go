@@ -26,7 +26,7 @@ type Policy struct {
 
 func newPolicy(genesis *epoch.Genesis) Policy {
 	return Policy{
-		ProtocolVersion:    epoch.MinProtocolVersion,
+		ProtocolVersion:    max(genesis.ProtocolVersion, epoch.MinProtocolVersion),
 		Parameters:         genesis.Parameters,
 		BannedKeys:         make(map[record.PublicKey]bool),
 		BannedSubnets:      []netip.Prefix{},

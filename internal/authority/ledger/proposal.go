@@ -27,6 +27,8 @@ const (
 	ActionRemove  Action = "remove"  // Key
 	ActionReplace Action = "replace" // Key, Successor
 	ActionMove    Action = "move"    // Key, Successor
+	// actionSupport states in Value the newest protocol version that the voter runs. It never applies.
+	actionSupport Action = "support"
 )
 
 // Proposal is a change that applies once more than two thirds of the authorities approve an equal value.

@@ -28,7 +28,7 @@ func TestMoreKeysWinAHostNoMoreSeatsOrReplicaSlots(t *testing.T) {
 		seatKey := deriveSeatKey(record.PublicKey{}).PublicKey()
 		for i := range crowdedHostCount * c.Parameters().MaxKeysPerAddress {
 			address := getAddress(hostCount+i%crowdedHostCount, i/crowdedHostCount)
-			addPeer(&batch, Claim{Key: codec.ComputeDigest("liar", i), Address: address}, seatKey)
+			addPeer(&batch, Claim{Key: codec.ComputeDigest("liar", i), Address: address, Versions: epoch.GetSupportedVersions()}, seatKey)
 			batch.Presence[i].Address = netip.AddrPortFrom(address, uint16(testPort+i))
 		}
 		c.commitUnanimously(batch)

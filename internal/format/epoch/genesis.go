@@ -22,6 +22,9 @@ type Genesis struct {
 	Name        string      `json:"name"`
 	Authorities []Authority `json:"authorities"`
 	Parameters  Parameters  `json:"parameters"`
+	// ProtocolVersion is the version at which the network starts. 0 means MinProtocolVersion and is
+	// not encoded, so a genesis without the field keeps its network ID.
+	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
 	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
 
@@ -47,6 +50,9 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 func (g *Genesis) Finalize() error {
 	if g.Version != GenesisVersion {
 		return fmt.Errorf("%w: genesis version=%d, expected %d", codec.ErrMalformed, g.Version, GenesisVersion)
+	}
+	if g.ProtocolVersion != 0 && g.ProtocolVersion < MinProtocolVersion {
+		return fmt.Errorf("%w: genesis protocol_version=%d, expected at least %d", codec.ErrMalformed, g.ProtocolVersion, MinProtocolVersion)
 	}
 	if count := len(g.Authorities); count < 1 || count > MaxAuthorityCount {
 		return fmt.Errorf("%w: genesis has %d authorities, expected 1 to %d", codec.ErrMalformed, count, MaxAuthorityCount)

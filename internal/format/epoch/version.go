@@ -5,12 +5,16 @@ import (
 	"fmt"
 )
 
-// This release runs the cohort protocol in versions MinProtocolVersion to ProtocolVersion. A new
-// network starts at the former, and its authorities activate later ones.
+// This release runs the cohort protocol in versions MinProtocolVersion to ProtocolVersion. A network
+// starts at the version of its genesis, and its authorities activate later ones.
 const (
 	MinProtocolVersion = 2
-	ProtocolVersion    = 2
+	ProtocolVersion    = Version3
 )
+
+// Version3 gates the rules that nodes and authorities of version 2 cannot follow. Cohorts compare it
+// with the ProtocolVersion of their header, and the ledger with that of its policy.
+const Version3 = 3
 
 // ErrUpgradeRequired reports a network whose protocol version is newer than this release.
 var ErrUpgradeRequired = errors.New("upgrade cohortnet")

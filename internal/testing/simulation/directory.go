@@ -64,7 +64,7 @@ func startDirectory(s *simulation) *directory {
 		EncryptionKey: d.signer.DecryptionKey.DeriveEncryptionKey(),
 	}
 	// The name makes the network ID, and therefore the shuffles, depend on the seed.
-	s.genesis = &epoch.Genesis{Version: epoch.GenesisVersion, Name: fmt.Sprint("seed-", s.plan.Seed), Authorities: []epoch.Authority{authority}, Parameters: buildParameters(&s.plan)}
+	s.genesis = &epoch.Genesis{Version: epoch.GenesisVersion, ProtocolVersion: epoch.ProtocolVersion, Name: fmt.Sprint("seed-", s.plan.Seed), Authorities: []epoch.Authority{authority}, Parameters: buildParameters(&s.plan)}
 	requireSuccess(s.genesis.Finalize())
 	requireSuccess(codec.Decode(must(base64.StdEncoding.DecodeString(encodedDeal)), &d.batch.Deal))
 	d.ledger = ledger.New(s.genesis)
