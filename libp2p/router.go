@@ -15,9 +15,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 
 	"example.com/cohortnet"
+	"example.com/cohortnet/internal/frontend/publicaddress"
 )
 
 var (
@@ -73,5 +73,5 @@ func (r *Router) Status() cohortnet.Status { return r.node.Status() }
 
 // isDialable excludes private addresses on a public network, where dialing them triggers abuse alerts.
 func (r *Router) isDialable(address multiaddr.Multiaddr) bool {
-	return r.genesis.Parameters.AllowPrivateAddresses || manet.IsPublicAddr(address)
+	return r.genesis.Parameters.AllowPrivateAddresses || publicaddress.IsPublic(address)
 }

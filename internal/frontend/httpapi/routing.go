@@ -9,11 +9,11 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 	"github.com/munnerz/goautoneg"
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
+	"example.com/cohortnet/internal/frontend/publicaddress"
 )
 
 const (
@@ -148,7 +148,7 @@ func (f routingFilter) apply(provider api.Provider) (peerRecord, bool) {
 // acceptsAddress reports whether address has none of the protocols that are negated with "!",
 // and one of the others if there are any.
 func (f routingFilter) acceptsAddress(address multiaddr.Multiaddr) bool {
-	if f.requiresPublicAddress && !manet.IsPublicAddr(address) {
+	if f.requiresPublicAddress && !publicaddress.IsPublic(address) {
 		return false
 	}
 	isAccepted := !slices.ContainsFunc(f.addresses, func(item string) bool { return !strings.HasPrefix(item, "!") })

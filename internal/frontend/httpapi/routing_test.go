@@ -47,10 +47,17 @@ func TestRoutingFilter(t *testing.T) {
 }
 
 func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
-	const public = "/dns4/worker.example.org/tcp/1"
-	provider := api.Provider{Addresses: []string{"/ip4/10.0.0.1/tcp/1", "/ip6/::1/tcp/1", "/dns4/localhost/tcp/1", public}}
-	if record, _ := (routingFilter{requiresPublicAddress: true}).apply(provider); len(record.Addrs) != 1 || record.Addrs[0].String() != public {
-		t.Errorf("addresses=%v, expected only %s", record.Addrs, public)
+	for host, isPublic := range map[string]bool{
+		"/dns4/worker.example.org": true, "/dns/Worker.Example.ORG.": true, "/dns4/a-1.libp2p.direct": true, "/dns4/example.co.za": true,
+		"/ip4/8.8.8.8": true, "/dns4/8.8.8.8": true, "/dns6/2a00::1": true,
+		"/ip4/10.0.0.1": false, "/ip6/::1": false, "/dns4/localhost": false, "/dns/LOCALHOST": false, "/dns/localhost.": false,
+		"/dns4/192.168.1.1": false, "/dns6/::1": false, "/dns6/::ffff:10.0.0.1": false, "/dns4/127.1": false, "/dns4/2130706433": false,
+		"/dns/printer.local.": false, "/dns/printer": false, "/dnsaddr/db.internal": false, "/dns/nas.HOME.arpa": false, "/dns/10.0.0.1#.org": false,
+	} {
+		record, _ := routingFilter{requiresPublicAddress: true}.apply(api.Provider{Addresses: []string{host + "/tcp/1"}})
+		if isReturned := len(record.Addrs) > 0; isReturned != isPublic {
+			t.Errorf("host=%s: isReturned=%t, expected %t", host, isReturned, isPublic)
+		}
 	}
 }
 
