@@ -30,15 +30,19 @@ const (
 	addressBudget = record.MaxLength - 256
 )
 
-// advertisement is what a caller last asked for. The node renews a registration indefinitely, but a
-// go-libp2p caller ends one by not repeating it, so the router withdraws it at endsAt.
+// advertisement is what the callers of one topic asked for. The node renews a registration indefinitely,
+// but a go-libp2p caller ends one by not repeating it, so the router withdraws it once no call is running
+// and the last of their lifetimes has ended.
 type advertisement struct {
-	endsAt    time.Time
-	addresses []string
+	runningCallCount int
+	endsAt           time.Time
+	addresses        []string
 }
 
+func (a *advertisement) hasEnded() bool { return a.runningCallCount == 0 && time.Now().After(a.endsAt) }
+
 // Advertise implements discovery.Advertiser. It returns once the registration is saved, and
-// withdraws it unless it is called again within the returned TTL.
+// keeps it for the returned TTL, or until the end of another call's lifetime if that is later.
 func (r *Router) Advertise(ctx context.Context, namespace string, options ...discovery.Option) (time.Duration, error) {
 	var settings discovery.Options
 	if err := settings.Apply(options...); err != nil {
@@ -83,8 +87,10 @@ func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	addresses := r.listAddresses()
-	current := &advertisement{endsAt: time.Now().Add(saveTimeout).Add(lifetime), addresses: addresses}
 	r.mutex.Lock()
+	current := cmp.Or(r.advertisements[topic], &advertisement{})
+	current.runningCallCount++
+	current.addresses = addresses
 	r.advertisements[topic] = current
 	r.mutex.Unlock()
 
@@ -92,7 +98,10 @@ func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current.endsAt = time.Now().Add(lifetime) // callers count the TTL from the return
+	current.runningCallCount--
+	if endsAt := time.Now().Add(lifetime); endsAt.After(current.endsAt) { // callers count the TTL from the return
+		current.endsAt = endsAt
+	}
 	return err
 }
 
@@ -112,7 +121,7 @@ func (r *Router) withdrawTopic(ctx context.Context, topic string) error {
 // listAddresses returns as many of the host's dialable addresses as fit a record.
 func (r *Router) listAddresses() (addresses []string) {
 	remainingLength := addressBudget
-	for _, address := range r.host.Addrs() {
+	for _, address := range rankAddresses(r.host.Addrs()) {
 		text := address.String()
 		if r.isDialable(address) && len(addresses) < record.MaxAddressCount && len(text) <= min(remainingLength, record.MaxAddressLength) {
 			addresses, remainingLength = append(addresses, text), remainingLength-len(text)
@@ -134,7 +143,7 @@ func (r *Router) maintainAdvertisements(ctx context.Context) {
 		case <-ticks:
 		}
 		r.mutex.Lock()
-		maps.DeleteFunc(r.advertisements, func(_ string, current *advertisement) bool { return time.Now().After(current.endsAt) })
+		maps.DeleteFunc(r.advertisements, func(_ string, current *advertisement) bool { return current.hasEnded() })
 		r.mutex.Unlock()
 		for _, registration := range r.node.Status().Registrations {
 			if registration.Withdrawing {

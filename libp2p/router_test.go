@@ -74,6 +74,7 @@ func TestRouter(t *testing.T) {
 		"CanceledWriteChangesNothing":   testCanceledWrite,
 		"OtherHashFunctions":            testOtherHashFunctions,
 		"UnrepeatedAdvertisementEnds":   testAdvertisementEnds,
+		"LongerLifetimeRemains":         testLongerLifetimeRemains,
 		"AddressChangeIsPublished":      testAddressChange,
 		"PublicNetworkOmitsPrivateAddr": testPrivateAddresses,
 	} {
@@ -132,12 +133,24 @@ func testCanceledWrite(t *testing.T, provider, _ *Router) {
 }
 
 func testAdvertisementEnds(t *testing.T, provider, seeker *Router) {
-	must(provider.Advertise(t.Context(), "short"))
-	waitForPeers(t, seeker, "short", provider)
-	if ttl := must(provider.Advertise(t.Context(), "short", discovery.TTL(time.Second))); ttl != time.Second {
-		t.Errorf("ttl=%s, expected 1s", ttl)
+	const lifetime = lease / 2
+	if ttl := must(provider.Advertise(t.Context(), "short", discovery.TTL(lifetime))); ttl != lifetime {
+		t.Errorf("ttl=%s, expected %s", ttl, lifetime)
 	}
+	endsAt := time.Now().Add(lifetime)
+	waitForPeers(t, seeker, "short", provider)
+	time.Sleep(time.Until(endsAt))
 	waitForPeers(t, seeker, "short")
+}
+
+func testLongerLifetimeRemains(t *testing.T, provider, seeker *Router) {
+	must(provider.Advertise(t.Context(), "shared", discovery.TTL(time.Hour)))
+	must(provider.Advertise(t.Context(), "shared", discovery.TTL(time.Millisecond)))
+	time.Sleep(3 * maintenanceInterval)
+	if registrations := provider.Status().Registrations; len(registrations) != 1 || registrations[0].Withdrawing {
+		t.Errorf("registrations=%+v, expected the first call's to remain", registrations)
+	}
+	waitForPeers(t, seeker, "shared", provider)
 }
 
 func testAddressChange(t *testing.T, provider, seeker *Router) {
