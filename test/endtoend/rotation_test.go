@@ -61,18 +61,20 @@ func TestStaggeredTermsAreExtendedWithoutTheAuthorities(t *testing.T) {
 
 func TestOneLostCohortIsFencedWhileTheOthersContinue(t *testing.T) {
 	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
+		lost := n.Peers[n.members[1][0]].Resolver().GetLatestHeader()
+		isAffected := func(p *node.Peer) bool {
+			return lost.Layout.FindCohort(lost.Layout.FindShard(topicID, epoch.ComputePosition(topicID, p.ID()))) == 0
+		}
+		for !slices.ContainsFunc(n.providers, isAffected) { // The keys are random.
+			if added := n.AddPeer(node.ModeProvide); isAffected(added) {
+				n.providers = append(n.providers, added)
+			}
+		}
 		for _, index := range n.members[0] {
 			n.StopPeer(index)
 		}
-		lost := n.Peers[n.members[1][0]].Resolver().GetLatestHeader()
 		n.RotateCohort(headerLead, 0, n.replaceMembers(0))
-		affected := slices.IndexFunc(n.providers, func(p *node.Peer) bool {
-			return lost.Layout.FindCohort(lost.Layout.FindShard(topicID, epoch.ComputePosition(topicID, p.ID()))) == 0
-		})
-		if affected < 0 { // with probability 0.3%
-			t.Skip("no provider belongs to the lost cohort")
-		}
-		advertiseTopic(t, n.providers[affected], time.Minute)
+		advertiseTopic(t, n.providers[slices.IndexFunc(n.providers, isAffected)], time.Minute)
 		if delay := time.Since(time.UnixMilli(lost.Cohorts[0].Term.EndsAt)); delay < epoch.FenceMargin*time.Millisecond || delay > recoveryTimeout {
 			t.Errorf("a write is saved %v after the end of the term, expected from the fence margin to timeout=%v", delay, recoveryTimeout)
 		}

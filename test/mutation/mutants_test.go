@@ -48,11 +48,13 @@ func listMutants() []mutant {
 	}, {
 		name:  "stale snapshot is complete",
 		edits: []overlay.Edit{ignoreSnapshotAge},
-		// The cohort stalls for 15 s of every 25 s.
-		stimulus: []overlay.Edit{overlay.PrependStatements(cohortPath+"seat", "fanOut.sendAttempt", "if f.now%25_000 < 15_000 { return }")},
-		// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
-		overrides: []string{"parameters.split_threshold=2048"},
-		expected:  checker.CheckStaleSnapshot,
+		overrides: []string{
+			// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
+			"parameters.split_threshold=2048",
+			// The cohort stalls for 15 s after all registrations are saved, and its other members keep answering.
+			`faults=[{"kind": "kill", "target": "members", "topic": "transcode-av1", "fraction": 0.4, "at": "10s", "duration": "15s"}]`,
+		},
+		expected: checker.CheckStaleSnapshot,
 	}, {
 		name: "stale snapshot is complete and reports a fresh time",
 		edits: []overlay.Edit{
