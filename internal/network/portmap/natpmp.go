@@ -9,8 +9,8 @@ import (
 	natpmp "github.com/jackpal/go-nat-pmp"
 )
 
-// natPMPTimeout covers three transmissions. It is short because the library takes no context.
-const natPMPTimeout = time.Second
+// natPMPTimeout covers five of the nine transmissions of RFC 6886. A silent router delays UPnP by that long.
+const natPMPTimeout = 8 * time.Second
 
 type natPMPGateway struct {
 	routerIP net.IP
@@ -23,15 +23,27 @@ func newNATPMPGateway(routerIP, localIP net.IP) *natPMPGateway {
 
 func (g *natPMPGateway) String() string { return "NAT-PMP at " + g.routerIP.String() }
 
-func (g *natPMPGateway) AddMapping(_ context.Context, requested Mapping) (Mapping, error) {
-	result, err := g.client.AddPortMappingWithDuration("udp", int(requested.InternalPort), int(requested.ExternalPort), requested.Lifetime)
-	if err != nil {
-		return Mapping{}, fmt.Errorf("%s: %w", g, err)
+// AddMapping abandons the exchange when ctx ends, because the library takes no context.
+func (g *natPMPGateway) AddMapping(ctx context.Context, requested Mapping) (Mapping, error) {
+	var result *natpmp.AddPortMappingResult
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = g.client.AddPortMappingWithDuration("udp", int(requested.InternalPort), int(requested.ExternalPort), requested.Lifetime)
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return Mapping{}, fmt.Errorf("%s: %w", g, ctx.Err())
+	case err := <-done:
+		if err != nil {
+			return Mapping{}, fmt.Errorf("%s: %w", g, err)
+		}
+		return Mapping{requested.InternalPort, result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second}, nil
 	}
-	return Mapping{requested.InternalPort, result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second}, nil
 }
 
-func (g *natPMPGateway) DeleteMapping(_ context.Context, granted Mapping) error {
-	_, err := g.client.AddPortMapping("udp", int(granted.InternalPort), 0, 0)
+func (g *natPMPGateway) DeleteMapping(ctx context.Context, granted Mapping) error {
+	_, err := g.AddMapping(ctx, Mapping{InternalPort: granted.InternalPort})
 	return err
 }

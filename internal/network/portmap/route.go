@@ -2,24 +2,43 @@ package portmap
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 
 	"github.com/libp2p/go-netroute"
 )
 
 // ListGateways returns NAT-PMP and UPnP clients for the router on the route to the IPv4 address destination.
-// It fails unless this host has a private address on that route. It sends nothing.
-func ListGateways(destination netip.Addr) ([]Gateway, error) {
+// It fails unless this host has a private address on that route. publicIP is its address beyond the router. It sends nothing.
+func ListGateways(destination, publicIP netip.Addr) ([]Gateway, error) {
 	table, err := netroute.New()
 	if err != nil {
 		return nil, fmt.Errorf("read the routing table: %w", err)
 	}
-	_, routerIP, localIP, err := table.Route(destination.AsSlice())
+	device, routerIP, localIP, err := table.Route(destination.AsSlice())
 	if err != nil {
 		return nil, fmt.Errorf("find the route to destination=%s: %w", destination, err)
 	}
 	if routerIP.To4() == nil || !localIP.IsPrivate() {
 		return nil, fmt.Errorf("the route to destination=%s has gateway=%s and source=%s, expected a router and a private source", destination, routerIP, localIP)
 	}
-	return []Gateway{newNATPMPGateway(routerIP, localIP), &upnpGateway{routerIP: routerIP, localIP: localIP}}, nil
+	upnp := &upnpGateway{routerIP: convertIP(routerIP), localIP: convertIP(localIP), publicIP: publicIP}
+	upnp.link = findLink(device, upnp.routerIP)
+	return []Gateway{newNATPMPGateway(routerIP, localIP), upnp}, nil
+}
+
+func convertIP(ip net.IP) netip.Addr {
+	address, _ := netip.AddrFromSlice(ip) // The routing table holds valid addresses.
+	return address.Unmap()
+}
+
+// findLink returns the subnet of device that holds routerIP, or routerIP alone.
+func findLink(device *net.Interface, routerIP netip.Addr) netip.Prefix {
+	addresses, _ := device.Addrs() // A failure has no addresses.
+	for _, address := range addresses {
+		if subnet, err := netip.ParsePrefix(address.String()); err == nil && subnet.Contains(routerIP) {
+			return subnet
+		}
+	}
+	return netip.PrefixFrom(routerIP, routerIP.BitLen())
 }

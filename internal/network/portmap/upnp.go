@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -21,6 +22,8 @@ const (
 	searchTarget      = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
 	searchTimeout     = 2 * time.Second
 	searchPacketCount = 3
+	// deviceTimeout leaves time for further devices.
+	deviceTimeout = 4 * time.Second
 
 	// errorCodePermanentOnly is the answer of a router that grants no leases.
 	errorCodePermanentOnly = 725
@@ -35,24 +38,50 @@ type connectionService interface {
 		internalClient string, isEnabled bool, description string, leaseSeconds uint32) error
 	DeletePortMappingCtx(ctx context.Context, remoteHost string, externalPort uint16, protocol string) error
 	GetStatusInfoCtx(ctx context.Context) (status, lastError string, uptimeSeconds uint32, err error)
+	GetExternalIPAddressCtx(ctx context.Context) (externalIP string, err error)
 }
 
 type upnpGateway struct {
-	routerIP, localIP net.IP
-	service           connectionService // nil until the first AddMapping
+	routerIP, localIP, publicIP netip.Addr
+	link                        netip.Prefix
+	service                     connectionService // nil until one has granted a mapping
 }
 
 func (g *upnpGateway) String() string { return "UPnP at " + g.routerIP.String() }
 
-func (g *upnpGateway) AddMapping(ctx context.Context, mapping Mapping) (_ Mapping, err error) {
-	if g.service == nil {
-		if g.service, err = g.discoverService(ctx); err != nil {
-			return Mapping{}, fmt.Errorf("%s: %w", g, err)
+func (g *upnpGateway) AddMapping(ctx context.Context, requested Mapping) (Mapping, error) {
+	if g.service != nil {
+		return g.requestMapping(ctx, g.service, requested)
+	}
+	locations, err := g.searchDevices(ctx)
+	if err != nil {
+		return Mapping{}, fmt.Errorf("%s: %w", g, err)
+	}
+	return g.mapOnAnyDevice(ctx, locations, requested)
+}
+
+// mapOnAnyDevice sets g.service to the first service of the devices at locations that grants requested.
+func (g *upnpGateway) mapOnAnyDevice(ctx context.Context, locations []*url.URL, requested Mapping) (Mapping, error) {
+	failure := fmt.Errorf("%s: none of deviceCount=%d is connected and grants a mapping", g, len(locations))
+	for _, location := range locations {
+		services, err := g.listServices(ctx, location)
+		failure = errors.Join(failure, err)
+		for _, service := range services {
+			granted, err := g.requestMapping(ctx, service, requested)
+			if err == nil {
+				g.service = service
+				return granted, nil
+			}
+			failure = errors.Join(failure, err)
 		}
 	}
+	return Mapping{}, failure
+}
+
+func (g *upnpGateway) requestMapping(ctx context.Context, service connectionService, mapping Mapping) (_ Mapping, err error) {
 	leaseSeconds := uint32(mapping.Lifetime.Seconds())
 	for range maxAttemptCount {
-		err = g.service.AddPortMappingCtx(ctx, "", mapping.ExternalPort, "UDP", mapping.InternalPort, g.localIP.String(), true, "cohortnet", leaseSeconds)
+		err = service.AddPortMappingCtx(ctx, "", mapping.ExternalPort, "UDP", mapping.InternalPort, g.localIP.String(), true, "cohortnet", leaseSeconds)
 		if err == nil {
 			return mapping, nil
 		}
@@ -73,24 +102,6 @@ func (g *upnpGateway) DeleteMapping(ctx context.Context, granted Mapping) error 
 	return g.service.DeletePortMappingCtx(ctx, "", granted.ExternalPort, "UDP")
 }
 
-// discoverService searches only on the router's link, and ignores all other devices.
-func (g *upnpGateway) discoverService(ctx context.Context) (connectionService, error) {
-	locations, err := g.searchDevices(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, location := range locations {
-		if g.isOnRouter(location) {
-			root, err := goupnp.DeviceByURLCtx(ctx, location)
-			if err != nil {
-				return nil, err
-			}
-			return g.selectService(ctx, root)
-		}
-	}
-	return nil, errors.New("the router did not answer the search")
-}
-
 func (g *upnpGateway) searchDevices(ctx context.Context) (locations []*url.URL, _ error) {
 	client, err := httpu.NewHTTPUClientAddr(g.localIP.String())
 	if err != nil {
@@ -98,7 +109,7 @@ func (g *upnpGateway) searchDevices(ctx context.Context) (locations []*url.URL, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount)
+	responses, err := ssdp.RawSearch(ctx, client, searchTarget, searchPacketCount) //nolint:bodyclose // the bodies are in memory
 	for _, response := range responses {
 		if location, err := response.Location(); err == nil {
 			locations = append(locations, location)
@@ -107,17 +118,22 @@ func (g *upnpGateway) searchDevices(ctx context.Context) (locations []*url.URL, 
 	return locations, errors.Join(err, client.Close())
 }
 
-func (g *upnpGateway) isOnRouter(location *url.URL) bool {
-	return location.Hostname() == g.routerIP.String()
-}
-
-// selectService returns the connected service. DSL routers list an idle one too.
-func (g *upnpGateway) selectService(ctx context.Context, root *goupnp.RootDevice) (connectionService, error) {
-	var services []connectionService
+// listServices returns the services of the device at location that carry this host's traffic. It contacts no host outside g.link.
+func (g *upnpGateway) listServices(ctx context.Context, location *url.URL) (services []connectionService, _ error) {
+	deviceIP, err := netip.ParseAddr(location.Hostname())
+	if err != nil || !g.link.Contains(deviceIP) {
+		return nil, fmt.Errorf("device at host=%.64q is outside link=%s", location.Hostname(), g.link)
+	}
+	ctx, cancel := context.WithTimeout(ctx, deviceTimeout)
+	defer cancel()
+	root, err := goupnp.DeviceByURLCtx(ctx, location)
+	if err != nil {
+		return nil, err
+	}
 	root.Device.VisitServices(func(service *goupnp.Service) {
 		client := goupnp.ServiceClient{SOAPClient: service.NewSOAPClient(), RootDevice: root, Service: service}
 		switch {
-		case !g.isOnRouter(&service.ControlURL.URL):
+		case service.ControlURL.URL.Hostname() != location.Hostname():
 		case service.ServiceType == internetgateway2.URN_WANIPConnection_2:
 			services = append(services, &internetgateway2.WANIPConnection2{ServiceClient: client})
 		case service.ServiceType == internetgateway2.URN_WANIPConnection_1:
@@ -126,10 +142,18 @@ func (g *upnpGateway) selectService(ctx context.Context, root *goupnp.RootDevice
 			services = append(services, &internetgateway2.WANPPPConnection1{ServiceClient: client})
 		}
 	})
-	for _, service := range services {
-		if status, _, _, err := service.GetStatusInfoCtx(ctx); err == nil && status == "Connected" {
-			return service, nil
-		}
+	return slices.DeleteFunc(services, func(service connectionService) bool { return !g.carriesTraffic(ctx, deviceIP, service) }), nil
+}
+
+// carriesTraffic reports whether service is connected; DSL routers list an idle one too. With a floating gateway address, the
+// router answers from another address, and only its external address tells it from a standby.
+func (g *upnpGateway) carriesTraffic(ctx context.Context, deviceIP netip.Addr, service connectionService) bool {
+	if status, _, _, err := service.GetStatusInfoCtx(ctx); err != nil || status != "Connected" {
+		return false
 	}
-	return nil, fmt.Errorf("none of the router's %d connection services is connected", len(services))
+	if deviceIP == g.routerIP {
+		return true
+	}
+	externalIP, err := service.GetExternalIPAddressCtx(ctx)
+	return err == nil && externalIP == g.publicIP.String()
 }
