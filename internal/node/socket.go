@@ -22,13 +22,13 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 	remembersPort := address.Port() == 0 && c.Mode == ModeServe
 	if remembersPort {
 		if port := c.loadPort(portFile); port != 0 {
-			if conn, err := transport.ListenUDP(netip.AddrPortFrom(address.Addr(), port)); err == nil {
+			if conn, err := c.listenUDP(netip.AddrPortFrom(address.Addr(), port)); err == nil {
 				return conn, nil
 			}
 		}
 	}
 
-	conn, err := transport.ListenUDP(address)
+	conn, err := c.listenUDP(address)
 	if err != nil {
 		return nil, err
 	}
@@ -36,6 +36,14 @@ func (c *Config) openSocket() (net.PacketConn, error) {
 		c.savePort(portFile, transport.ConvertAddress(conn.LocalAddr()).Port())
 	}
 	return conn, nil
+}
+
+func (c *Config) listenUDP(address netip.AddrPort) (*net.UDPConn, error) {
+	conn, err := transport.ListenUDP(address)
+	if err == nil && c.Mode != ModeSeek {
+		preferStableSource(conn)
+	}
+	return conn, err
 }
 
 func (p *Peer) startTransport() (err error) {
