@@ -2,7 +2,11 @@
 
 package blstcurve
 
-import blst "github.com/supranational/blst/bindings/go"
+import (
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
 
 // G1 is a point on the curve of signatures and hashed messages.
 type G1 struct{ point blst.P1Affine }
@@ -91,8 +95,12 @@ func addInBulk(points []*G2) *blst.P2 {
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).
+// It is false if the signature or a key is the identity, for which blst's Miller loop is undefined.
 // Unlike blst's own Verify functions, it starts no goroutines.
 func CheckPairing(signature *G1, messages []*G1, keys []*G2) bool {
+	if *signature == (G1{}) || slices.ContainsFunc(keys, func(key *G2) bool { return *key == G2{} }) {
+		return false
+	}
 	pairing := blst.PairingCtx(false, nil)
 	for i, key := range keys {
 		blst.PairingRawAggregate(pairing, &key.point, &messages[i].point)

@@ -20,9 +20,10 @@ func decodePoint(encoded []byte, point interface{ IsOnCurve() bool }) bool {
 	return gnark.NewDecoder(bytes.NewReader(encoded), gnark.NoSubgroupChecks()).Decode(point) == nil && point.IsOnCurve()
 }
 
-// DecodeG1 returns nil unless compressed is a point on the curve. It performs no subgroup check.
+// DecodeG1 returns nil unless compressed is a point on the curve. It performs no subgroup check,
+// except that it rejects the two points of order 3, whose x is 0, as blst does.
 func DecodeG1(compressed [48]byte) *G1 {
-	if decoded := new(G1); decodePoint(compressed[:], &decoded.point) {
+	if decoded := new(G1); decodePoint(compressed[:], &decoded.point) && decoded.point.X.IsZero() == decoded.point.IsInfinity() {
 		return decoded
 	}
 	return nil
@@ -94,7 +95,11 @@ func SumG2(added, subtracted []*G2) *G2 {
 }
 
 // CheckPairing reports whether e(signature, generator) is the product of all e(messages[i], keys[i]).
+// It is false if the signature or a key is the identity.
 func CheckPairing(signature *G1, messages []*G1, keys []*G2) bool {
+	if signature.point.IsInfinity() || slices.ContainsFunc(keys, func(key *G2) bool { return key.point.IsInfinity() }) {
+		return false
+	}
 	_, _, _, generator := gnark.Generators()
 	left, right := []gnark.G1Affine{*new(gnark.G1Affine).Neg(&signature.point)}, []gnark.G2Affine{generator}
 	for i, key := range keys {

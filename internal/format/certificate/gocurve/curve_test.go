@@ -47,6 +47,26 @@ func TestOperationsMatchBlst(t *testing.T) {
 	}
 }
 
+func TestPairingWithAnIdentityFailsAsInBlst(t *testing.T) {
+	secret := NewSecretKey([32]byte{1})
+	hash, expectedHash := HashToG1(nil, testDomain), blstcurve.HashToG1(nil, testDomain)
+	valid, identity := secret.PublicKey(), [96]byte{0xc0}
+	for signatureIndex, signature := range [][48]byte{secret.Sign(nil, testDomain), {0xc0}} {
+		for keysIndex, encodedKeys := range [][][96]byte{{valid}, {identity}, {valid, identity}, {identity, valid}, {identity, identity}} {
+			var keys []*G2
+			var expectedKeys []*blstcurve.G2
+			for _, encoded := range encodedKeys {
+				keys, expectedKeys = append(keys, DecodeG2(encoded)), append(expectedKeys, blstcurve.DecodeG2(encoded))
+			}
+			isValid := CheckPairing(DecodeG1(signature), []*G1{hash, hash}, keys)
+			requireEqual(t, "CheckPairing", isValid, blstcurve.CheckPairing(blstcurve.DecodeG1(signature), []*blstcurve.G1{expectedHash, expectedHash}, expectedKeys))
+			if isValid != (signatureIndex == 0 && keysIndex == 0) {
+				t.Errorf("signatureIndex=%d, keysIndex=%d: isValid=%t", signatureIndex, keysIndex, isValid)
+			}
+		}
+	}
+}
+
 func FuzzDecodingMatchesBlst(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
 	for firstByte := range 256 {
@@ -57,13 +77,17 @@ func FuzzDecodingMatchesBlst(f *testing.F) {
 		f.Add(encoded)
 	}
 	for flags := range byte(8) {
-		f.Add([]byte{flags << 5})
+		for lastByte := range byte(8) {
+			f.Add([]byte{flags << 5, 47: lastByte})
+			f.Add([]byte{flags << 5, 95: lastByte})
+		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var encoded [96]byte
 		copy(encoded[:], input)
 		signature, expectedSignature := DecodeG1([48]byte(encoded[:48])), blstcurve.DecodeG1([48]byte(encoded[:48]))
-		requireEqual(t, "DecodeG1", signature != nil && signature.IsInSubgroup(), expectedSignature != nil && expectedSignature.IsInSubgroup())
+		requireEqual(t, "DecodeG1", signature != nil, expectedSignature != nil)
+		requireEqual(t, "G1.IsInSubgroup", signature != nil && signature.IsInSubgroup(), expectedSignature != nil && expectedSignature.IsInSubgroup())
 		key, expectedKey := DecodeG2(encoded), blstcurve.DecodeG2(encoded)
 		requireEqual(t, "DecodeG2", key != nil, expectedKey != nil)
 		if key != nil {
