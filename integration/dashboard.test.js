@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { startDevnet, startProcess, writeRegistration } from "./devnet.js";
 
@@ -34,6 +35,13 @@ test("dashboard", async (context) => {
   /** @param {string} state */
   async function waitForNodeState(state) {
     await page.locator(`#node-state[data-state="${state}"]`).waitFor();
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  function signalPeers(signal) {
+    for (const { pid } of devnet.processes.filter(({ role }) => role === "peer")) {
+      process.kill(pid, signal);
+    }
   }
 
   async function drawSamples() {
@@ -176,16 +184,64 @@ test("dashboard", async (context) => {
       await page.getByText(expected).first().waitFor();
     }
     await waitForNodeState("ready");
+
+    // This node has not seen the name of the split topic.
+    await page.locator("#topic-list").getByText("hash of a topic's name").waitFor();
+    await page.getByRole("link", { name: "sha256:" }).click();
+    await page.getByText("hash of the topic's name").waitFor();
   });
+
+  await context.test("keeps the keyboard focus on Draw", async () => {
+    await page.goto(`${apiURL}/?topic=workers`);
+    const button = page.getByRole("button", { name: "Draw" });
+    await button.press("Enter");
+    await page.getByText("20 samples,").waitFor();
+    assert.ok(await button.evaluate((element) => element === document.activeElement));
+  });
+
+  await context.test(
+    "shows nothing as healthy while the peers are paused, and clears the errors afterwards",
+    async () => {
+      const [maxCertificateAgeMs, renderAllowanceMs, observedMs] = [8_000, 1_500, 25_000];
+      const healthy = page.locator('[data-state="complete"], #node-state[data-state="ready"]');
+      await waitForNodeState("ready");
+      signalPeers("SIGSTOP");
+      try {
+        const pausedAt = Date.now();
+        const ages = new Set();
+        while (Date.now() - pausedAt < maxCertificateAgeMs + renderAllowanceMs) {
+          ages.add((await page.locator(".leaf small").allTextContents()).join());
+          await sleep(100);
+        }
+        assert.ok(
+          ages.size > 10,
+          `the page showed ${ages.size} distinct ages, expected them to advance between responses`,
+        );
+        await page.getByRole("button", { name: "Draw" }).click();
+        while (Date.now() - pausedAt < observedMs) {
+          assert.deepEqual(await healthy.allTextContents(), [], `after ${Date.now() - pausedAt} ms`);
+          await sleep(100);
+        }
+        await page.locator("#sample-alerts li").waitFor();
+        await waitForNodeState("not ready");
+        assert.match(
+          await page.locator("#node-alerts li").first().innerText(),
+          /^The node is not ready\.[^=]*advice\.\s*$/,
+        );
+      } finally {
+        signalPeers("SIGCONT");
+      }
+      await waitForNodeState("ready");
+      await page.locator("#sample-alerts li").waitFor({ state: "detached" });
+    },
+  );
 
   await context.test("shows an outage", async () => {
     await page.goto(`${apiURL}/?topic=workers`);
     await waitForNodeState("ready");
-    for (const { pid } of devnet.processes.filter(({ role }) => role === "peer")) {
-      process.kill(pid, "SIGKILL");
-    }
+    signalPeers("SIGKILL");
     await waitForNodeState("not ready");
-    await page.locator("#node-alerts").getByText("lookups fail").waitFor();
+    await page.locator("#node-alerts summary").getByText("lookups fail").waitFor();
     await page.locator("#topic-alerts").getByText("No member of the cohort answers.").waitFor();
   });
 

@@ -26,6 +26,8 @@ type Cohort struct {
 	SignerCount     int    `json:"signer_count"`
 	RecordCount     uint32 `json:"record_count"`
 	AgeMilliseconds int64  `json:"age_ms"`
+
+	certifiedAt int64
 }
 
 // ListCohorts implements Service.
@@ -40,6 +42,10 @@ func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
 		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, len(cohorts)) })
 	}
 	probes.Wait()
+	// The slowest lookup can have taken seconds.
+	for index := range cohorts {
+		cohorts[index].AgeMilliseconds = computeAge(cohorts[index].certifiedAt, l.peer.Now())
+	}
 	return &CohortList{Cohorts: cohorts}, nil
 }
 
@@ -60,12 +66,12 @@ func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort 
 	}
 	certificate := &result.Pin.Proof.Certificate
 	cohort := Cohort{
-		Index:           index,
-		Status:          Status(result.Status),
-		Size:            result.Pin.CountSeats(),
-		SignerCount:     certificate.Multisignature.Signers.Count(),
-		RecordCount:     certificate.Checkpoint.RecordCount,
-		AgeMilliseconds: computeAge(certificate.Checkpoint.Timestamp, l.peer.Now()),
+		Index:       index,
+		Status:      Status(result.Status),
+		Size:        result.Pin.CountSeats(),
+		SignerCount: certificate.Multisignature.Signers.Count(),
+		RecordCount: certificate.Checkpoint.RecordCount,
+		certifiedAt: certificate.Checkpoint.Timestamp,
 	}
 	if len(result.Faults) > 0 {
 		cohort.Reason = result.Faults[0].Detail

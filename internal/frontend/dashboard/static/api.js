@@ -30,7 +30,7 @@ const EXPLANATIONS_BY_REASON = new Map([
   ["no_header", "The node does not know the current cohorts"],
   ["clock", "The node cannot verify its clock"],
   ["no_snapshot", "No member of the cohort answers"],
-  ["stale", "The cohort has stopped certifying"],
+  ["stale", "The cohort has supplied no recent certificate"],
   ["incomplete", "The cohort is recovering from an outage"],
   ["unavailable", "No server supplied the drawn records"],
   ["overloaded", "The servers are overloaded"],
@@ -52,6 +52,11 @@ export function storeToken(text) {
     sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   }
   return isValid;
+}
+
+/** @param {string} topic */
+export function isTopicID(topic) {
+  return topic.startsWith("sha256:");
 }
 
 /** @param {Fault} fault */

@@ -40,6 +40,9 @@ function updateChildren(parent, children) {
   const existing = Array.from(parent.childNodes);
   for (const [index, child] of children.entries()) {
     const current = existing[index];
+    if (current instanceof HTMLDetailsElement && child instanceof HTMLDetailsElement) {
+      child.open = current.open;
+    }
     if (!current) {
       parent.appendChild(child);
     } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
@@ -79,7 +82,7 @@ export function renderBadge(id, state) {
 
 /**
  * @param {string} id
- * @param {string[]} messages
+ * @param {Content[]} messages
  */
 export function renderAlerts(id, messages) {
   renderChildren(id, ...messages.map((message) => createElement("li", message)));

@@ -1,13 +1,14 @@
 // Entry point: connects the API to the views. The topic is the page's ?topic= parameter.
 
-import { fetchCohorts, fetchStatus, fetchTopic, storeToken } from "./api.js";
+import { fetchCohorts, fetchStatus, fetchTopic, isTopicID, storeToken } from "./api.js";
 import { getElement, renderAlerts } from "./dom.js";
+import { AgingView } from "./freshness.js";
 import { renderCohorts, renderStatus, renderStatusDelay, renderStatusError } from "./node.js";
 import { SampleView } from "./sample.js";
 import { renderTopic, renderTopicError } from "./topic.js";
 
 const REFRESH_INTERVAL_MS = 2_000;
-const COHORT_REFRESH_INTERVAL_MS = 5_000; // each refresh queries every cohort
+const COHORT_REFRESH_INTERVAL_MS = 3_000; // each refresh queries every cohort
 const SLOW_RESPONSE_MS = 2_000;
 
 /**
@@ -30,19 +31,32 @@ async function refreshStatus() {
   renderStatus(await fetchStatus().finally(() => clearTimeout(timer)));
 }
 
+function watchCohorts() {
+  const view = new AgingView();
+  const refreshCohorts = async () => {
+    const { cohorts } = await fetchCohorts();
+    view.setRenderer((elapsedMs) => renderCohorts(cohorts, elapsedMs));
+  };
+  pollWhileVisible(COHORT_REFRESH_INTERVAL_MS, refreshCohorts, (error) =>
+    view.setRenderer(() => renderCohorts([], 0, [error.message])),
+  );
+}
+
 /** @param {string} topic */
 function openTopic(topic) {
   document.title = `${topic} · cohortnet`;
   getElement("topic-name").textContent = topic;
+  getElement("topic-id-note").hidden = !isTopicID(topic);
   getElement("topic-list").hidden = true;
   getElement("topic-view").hidden = false;
   const samples = new SampleView(topic);
+  const view = new AgingView();
   const refreshTopic = async () => {
     const described = await fetchTopic(topic);
-    renderTopic(described);
-    samples.setShards(described.shards);
+    view.setRenderer((elapsedMs) => renderTopic(described, elapsedMs));
+    samples.setTopic(described);
   };
-  pollWhileVisible(REFRESH_INTERVAL_MS, refreshTopic, renderTopicError);
+  pollWhileVisible(REFRESH_INTERVAL_MS, refreshTopic, (error) => view.setRenderer(() => renderTopicError(error)));
 }
 
 getElement("token-form").addEventListener("submit", (event) => {
@@ -55,11 +69,7 @@ getElement("token-form").addEventListener("submit", (event) => {
 });
 
 pollWhileVisible(REFRESH_INTERVAL_MS, refreshStatus, renderStatusError);
-pollWhileVisible(
-  COHORT_REFRESH_INTERVAL_MS,
-  async () => renderCohorts((await fetchCohorts()).cohorts),
-  (error) => renderCohorts([], [error.message]),
-);
+watchCohorts();
 
 const selectedTopic = new URLSearchParams(location.search).get("topic");
 if (selectedTopic) {

@@ -1,7 +1,7 @@
 // The state of this node and of the network's cohorts.
 
 /** @import { Cohort, NodeStatus, Registration } from "./api.js" */
-import { UnauthorizedError } from "./api.js";
+import { isTopicID, UnauthorizedError } from "./api.js";
 import {
   createElement,
   createTable,
@@ -12,6 +12,23 @@ import {
   renderBadge,
   renderChildren,
 } from "./dom.js";
+import { advanceAges, isStale } from "./freshness.js";
+
+const EXPLANATIONS_BY_PROBLEM = new Map([
+  ["lookups fail", "Its lookups fail: too few members of a cohort answer, or the node cannot reach them."],
+  ["the node is not admitted", "The authorities have not admitted it."],
+  ["no active header is known", "It has not learned the current cohorts yet."],
+]);
+
+/** @param {string} problem an error chain, which starts with a key of EXPLANATIONS_BY_PROBLEM */
+function explainProblem(problem) {
+  const explanation = EXPLANATIONS_BY_PROBLEM.get(problem.split(":")[0]) ?? "";
+  return createElement(
+    "details",
+    createElement("summary", `The node is not ready. ${explanation} Run cohortnet doctor for advice.`),
+    createElement("code", problem),
+  );
+}
 
 /** @param {NodeStatus} status */
 export function renderStatus(status) {
@@ -24,10 +41,11 @@ export function renderStatus(status) {
   ].join(" · ");
   const failedState = status.epoch === 0 ? "joining" : "not ready";
   renderNodeState(status.ready ? "ready" : failedState, [
-    ...(status.problem ? [status.problem] : []),
+    ...(status.problem ? [explainProblem(status.problem)] : []),
     ...status.warnings,
   ]);
   renderRegistrations(status.registrations);
+  getElement("topic-ids-note").hidden = !status.topics.some(isTopicID);
   renderChildren("known-topics", ...status.topics.map((topic) => new Option(topic, topic)));
   renderChildren("topic-links", ...status.topics.map((topic) => createElement("li", createTopicLink(topic))));
 }
@@ -47,12 +65,19 @@ export function renderStatusDelay() {
 
 /**
  * @param {string} state
- * @param {string[]} alerts
+ * @param {(Node | string)[]} alerts
  */
 function renderNodeState(state, alerts) {
   document.body.dataset.nodeState = state;
-  renderBadge("node-state", state);
+  renderNodeBadge();
   renderAlerts("node-alerts", alerts);
+}
+
+/** The node's own verdict can be 10 s old, so the badge also follows the cohort tiles. */
+function renderNodeBadge() {
+  const state = document.body.dataset.nodeState ?? "";
+  const isDegraded = document.querySelector('.cohort:not([data-state="complete"]), #cohort-alerts li') !== null;
+  renderBadge("node-state", state === "ready" && isDegraded ? "degraded" : state);
 }
 
 /** @param {string} topic */
@@ -76,11 +101,13 @@ function renderRegistrations(registrations) {
 
 /**
  * @param {Cohort[]} cohorts
+ * @param {number} elapsedMs the time since the response
  * @param {string[]} alerts
  */
-export function renderCohorts(cohorts, alerts = []) {
+export function renderCohorts(cohorts, elapsedMs, alerts = []) {
   renderAlerts("cohort-alerts", alerts);
-  renderChildren("cohorts", ...cohorts.map(createCohortTile));
+  renderChildren("cohorts", ...advanceAges(cohorts, elapsedMs).map(createCohortTile));
+  renderNodeBadge();
 }
 
 /** @param {Cohort} cohort */
@@ -92,15 +119,16 @@ function createCohortTile(cohort) {
           `${cohort.record_count.toLocaleString()} records · ${formatAge(cohort.age_ms)}`,
         ]
       : ["No certificate"];
-  if (cohort.status !== "complete") {
-    details.push(cohort.status);
+  const state = cohort.status === "complete" && isStale(cohort) ? "stale" : cohort.status;
+  if (state !== "complete") {
+    details.push(state);
   }
   const tile = createElement(
     "div.cohort",
     createElement("strong", `Cohort ${cohort.index}`),
     ...details.map((detail) => createElement("small", detail)),
   );
-  tile.dataset.state = cohort.status;
+  tile.dataset.state = state;
   tile.title = cohort.reason ?? "";
   return tile;
 }

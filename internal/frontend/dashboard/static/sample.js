@@ -1,6 +1,6 @@
 // Draws samples of a topic and shows the latest one.
 
-/** @import { Provider, Shard } from "./api.js" */
+/** @import { Provider, Topic } from "./api.js" */
 import { fetchSample } from "./api.js";
 import {
   createElement,
@@ -16,6 +16,7 @@ import { MixTally, renderMix } from "./mix.js";
 const SAMPLES_PER_CLICK = 20;
 /** The time after which a withdrawal is in no new sample. */
 const MAX_SAMPLE_AGE_MS = 10_000;
+const MIN_ERROR_DURATION_MS = 5_000;
 
 export class SampleView {
   #topic;
@@ -23,26 +24,37 @@ export class SampleView {
   /** @type {Provider[]} */
   #providers = [];
   #ageTimer = 0;
+  #failedAt = 0;
 
   /** @param {string} topic */
   constructor(topic) {
     this.#topic = topic;
-    const button = /** @type {HTMLButtonElement} */ (getElement("draw"));
+    const button = getElement("draw");
     getElement("sample-form").addEventListener("submit", async (event) => {
       event.preventDefault();
-      button.disabled = true;
-      await this.#drawSamples().catch((error) => renderAlerts("sample-alerts", [error.message]));
-      button.disabled = false;
+      // The disabled attribute would take the keyboard focus from the button.
+      if (!button.ariaDisabled) {
+        button.ariaDisabled = "true";
+        await this.#drawSamples().catch((error) => this.#showError(error.message));
+        button.ariaDisabled = null;
+      }
     });
     getElement("copy").addEventListener("click", () =>
-      this.#copyProviders().catch(() =>
-        renderAlerts("sample-alerts", ["The browser refused to copy. It needs localhost or HTTPS."]),
-      ),
+      this.#copyProviders().catch(() => this.#showError("The browser refused to copy. It needs localhost or HTTPS.")),
     );
   }
 
-  /** @param {Shard[]} shards the topic's current shards */
-  setShards(shards) {
+  /** @param {string} message */
+  #showError(message) {
+    this.#failedAt = performance.now();
+    renderAlerts("sample-alerts", [message]);
+  }
+
+  /** @param {Topic} topic its latest description */
+  setTopic({ shards, status }) {
+    if (status === "complete" && performance.now() - this.#failedAt >= MIN_ERROR_DURATION_MS) {
+      renderAlerts("sample-alerts", []);
+    }
     this.#tally.setShards(shards);
     renderMix(this.#tally);
   }

@@ -3,9 +3,29 @@
 /** @import { Shard, Topic } from "./api.js" */
 import { explainFault } from "./api.js";
 import { createElement, formatAge, renderAlerts, renderBadge, renderChildren } from "./dom.js";
+import { advanceAges, isStale } from "./freshness.js";
 
-/** @param {Topic} topic */
-export function renderTopic(topic) {
+/**
+ * @param {Topic} topic
+ * @param {number} elapsedMs
+ * @returns {Topic} what a lookup of the same snapshot would report after elapsedMs
+ */
+function ageTopic(topic, elapsedMs) {
+  const shards = advanceAges(topic.shards, elapsedMs);
+  const stalePrefixes = shards.every(isStale) ? [""] : shards.filter(isStale).map((shard) => shard.prefix);
+  const faults = [
+    ...(topic.faults ?? []).filter((fault) => !stalePrefixes.some((prefix) => fault.prefix.startsWith(prefix))),
+    ...stalePrefixes.map((prefix) => ({ prefix, reason: "stale", detail: "" })),
+  ];
+  return { ...topic, shards, faults, status: faults.length > 0 ? "partial" : topic.status };
+}
+
+/**
+ * @param {Topic} received
+ * @param {number} elapsedMs the time since the response
+ */
+export function renderTopic(received, elapsedMs) {
+  const topic = ageTopic(received, elapsedMs);
   const faults = topic.faults ?? [];
   const isEmpty = topic.status === "complete" && topic.population === 0;
   renderBadge("topic-state", isEmpty ? "empty" : topic.status);

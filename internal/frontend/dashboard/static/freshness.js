@@ -1,0 +1,34 @@
+// Lets the certificates in a response age on the page, until the next response replaces them.
+
+/** Lookups refuse an older certificate. */
+const MAX_CERTIFICATE_AGE_MS = 8_000;
+const RENDER_INTERVAL_MS = 250;
+
+/** @param {{age_ms: number}} certified */
+export function isStale(certified) {
+  return certified.age_ms > MAX_CERTIFICATE_AGE_MS;
+}
+
+/**
+ * @template {{age_ms: number}} Certified
+ * @param {Certified[]} items
+ * @param {number} elapsedMs
+ * @returns {Certified[]}
+ */
+export function advanceAges(items, elapsedMs) {
+  return items.map((item) => ({ ...item, age_ms: item.age_ms + elapsedMs }));
+}
+
+/** Repeats the rendering of the latest response. */
+export class AgingView {
+  #timer = 0;
+
+  /** @param {(elapsedMs: number) => void} render receives the time since this call */
+  setRenderer(render) {
+    // Unlike performance.now(), this clock continues while the computer sleeps.
+    const receivedAt = Date.now();
+    window.clearInterval(this.#timer);
+    this.#timer = window.setInterval(() => render(Math.abs(Date.now() - receivedAt)), RENDER_INTERVAL_MS);
+    render(0);
+  }
+}
