@@ -100,8 +100,8 @@ func Start(config Config) (*Authority, error) {
 	}
 	a.key = record.GetPublicKey(a.signer.SigningKey)
 	a.reviews.Store(new([]review))
-	writer := &overviewWriter{Authority: a}
 	err := a.openResources(ctx)
+	writer := &overviewWriter{Authority: a, retirements: a.config.Genesis.Retirements}
 	if err == nil {
 		err = writer.writeFiles(true)
 	}
@@ -133,6 +133,7 @@ func (a *Authority) openResources(ctx context.Context) error {
 	if err := prepareApprovals(config.Directory); err != nil {
 		return err
 	}
+	config.Genesis = selectLatestGenesis(config.Genesis, config.Directory)
 	if a.description, err = a.findDescription(ctx); err != nil {
 		return err
 	}

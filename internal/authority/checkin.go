@@ -26,8 +26,8 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
 	response := &message.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		if len(l.Replacements()) > request.KnownReplacementCount {
-			response.Replacements = l.Replacements()
+		if replacements := a.engine.ListAppliedReplacements(l); len(replacements) > request.KnownReplacementCount {
+			response.Replacements = replacements
 		}
 	})
 	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {

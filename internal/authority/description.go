@@ -47,17 +47,17 @@ func (a *Authority) fetchAuthorities(ctx context.Context) (latest epoch.Authorit
 	if err != nil {
 		return nil, err
 	}
-	replacementCount := 0
+	chain := []epoch.Replacement(a.config.Genesis.Replacements)
 	for _, address := range slices.Concat(a.config.BootstrapAddresses, a.config.Genesis.ListAuthorityAddresses(nil)) {
 		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		response, err := rpc.GetLedgerOffer.Call(callContext, client, address, &rpc.Empty{})
 		cancel()
-		if err != nil || len(response.Replacements) <= replacementCount {
+		if err != nil || !epoch.ExtendsChain(response.Replacements, chain) {
 			continue
 		}
 		if authorities, err := a.config.Genesis.ApplyReplacements(response.Replacements); err == nil {
 			latest = authorities
-			replacementCount = len(response.Replacements)
+			chain = response.Replacements
 		}
 	}
 	return latest, nil

@@ -79,6 +79,17 @@ func LoadCurrentGenesis(directory string) (*epoch.Genesis, error) {
 	return epoch.ParseGenesis(data)
 }
 
+// selectLatestGenesis returns the CurrentGenesisFileName in directory if it extends configured, and otherwise
+// configured. That file outlasts the removal of the chain directory.
+func selectLatestGenesis(configured *epoch.Genesis, directory string) *epoch.Genesis {
+	saved, err := LoadCurrentGenesis(directory)
+	if err != nil || saved.NetworkID() != configured.NetworkID() || !epoch.ExtendsChain(saved.Replacements, configured.Replacements) ||
+		len(saved.Replacements) == len(configured.Replacements) && len(saved.Retirements) < len(configured.Retirements) {
+		return configured
+	}
+	return saved
+}
+
 func readFile(path string) ([]byte, error) {
 	const maxFileLength = 16 << 20
 	return storage.ReadLimitedFile(path, maxFileLength)

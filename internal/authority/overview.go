@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -68,6 +69,16 @@ type overviewWriter struct {
 	census       ledger.Census
 	nextCensusAt time.Time
 	savedGenesis *epoch.Genesis
+	retirements  []epoch.Retirement
+}
+
+// appendRetirements adds the authority sets that l has superseded and that known lacks. A release that
+// runs only version 2 rejects a genesis file with retirements.
+func appendRetirements(known []epoch.Retirement, l *ledger.Ledger) []epoch.Retirement {
+	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().ProtocolVersion >= epoch.Version3 {
+		known = append(slices.Clip(known), epoch.ComputeRetirement(l.Headers(), len(known)))
+	}
+	return known
 }
 
 // writeOverviews runs until ctx ends.
@@ -90,9 +101,9 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 			overview.Problem = stoppedProblem
 		}
 		encoded, err = json.Marshal(overview)
-		if len(l.Replacements()) > len(genesis.Replacements) {
-			genesis.Replacements = l.Replacements()
-		}
+		genesis.Replacements = w.engine.ListAppliedReplacements(l)
+		w.retirements = appendRetirements(w.retirements, l)
+		genesis.Retirements = w.retirements
 	})
 	// The overview is not synced, because the next one restores it.
 	path := filepath.Join(w.config.Directory, overviewFileName)
@@ -103,7 +114,7 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 }
 
 func (w *overviewWriter) saveGenesis(genesis *epoch.Genesis) error {
-	if w.savedGenesis != nil && len(genesis.Replacements) <= len(w.savedGenesis.Replacements) {
+	if saved := w.savedGenesis; saved != nil && len(genesis.Replacements) <= len(saved.Replacements) && len(genesis.Retirements) <= len(saved.Retirements) {
 		return nil
 	}
 	if err := SaveGenesis(filepath.Join(w.config.Directory, CurrentGenesisFileName), genesis); err != nil {

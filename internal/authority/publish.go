@@ -45,7 +45,10 @@ type publisher struct {
 }
 
 func newPublisher(genesis *epoch.Genesis, client *rpc.Client, mux *rpc.Mux, logger *slog.Logger) *publisher {
-	return &publisher{client: client, resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now, Mux: mux, Logger: logger})}
+	// The ledger decides what is published. Its latest header can precede the last replacement of the genesis file.
+	first := *genesis
+	first.Replacements = nil
+	return &publisher{client: client, resolver: resolver.New(resolver.Config{Genesis: &first, Now: time.Now, Mux: mux, Logger: logger})}
 }
 
 // publishHeaders follows the ledger until ctx ends.
@@ -63,7 +66,7 @@ func (a *Authority) publishHeaders(ctx context.Context) {
 
 func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
 	p, latest, publishedGeneration := a.publisher, l.GetLatestHeader(), a.publisher.resolver.GetLatestGeneration()
-	if latest == nil || latest.Generation <= publishedGeneration {
+	if latest == nil || latest.Generation <= publishedGeneration || a.engine.IsSuperseded(l) {
 		return
 	}
 	for _, signed := range l.Headers() {

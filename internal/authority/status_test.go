@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
 func TestBlockFromThePastOrTheFutureIsUnhealthy(t *testing.T) {
 	var secret Secret
-	a := &Authority{signer: secret.deriveSigner(), description: secret.DescribeAuthority(Addresses{})}
+	a := &Authority{engine: &consensus.Engine{}, signer: secret.deriveSigner(), description: secret.DescribeAuthority(Addresses{})}
 	for offset, expected := range map[time.Duration]string{-time.Hour: "no recent block", 0: "", time.Hour: "in the future"} {
 		l := ledger.New(&epoch.Genesis{Authorities: []epoch.Authority{a.description}, Parameters: epoch.DefaultParameters()})
 		l.ExecuteBlock(time.Now().Add(offset).UnixMilli(), nil)

@@ -28,7 +28,7 @@ func (p *Peer) applyHeader(header, previous *epoch.Header) {
 		p.hostnames.AddAuthorities(p.config.Genesis.ListAuthorities(header))
 	}
 	if p.admission != nil {
-		_ = p.admission.ApplyHeader(header) // cannot fail for a verified header
+		_ = p.admission.ApplyHeader(header) // fails only if the client knows another chain of replacements
 	}
 	if err := epoch.CheckProtocolVersion(header.ProtocolVersion); err != nil && header.ProtocolVersion != previous.ProtocolVersion {
 		p.config.Logger.Error("this node holds no seat, and its lookups and registrations can fail", "error", err)

@@ -80,10 +80,12 @@ type Engine struct {
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger
 	committed chan struct{}
-	// reportedReplacements is the longest verified chain that another authority reported, and
+	// reportedReplacements is the longest verified chain from the genesis file, an authority or a header, and
 	// reportedAuthorities its result. They are ahead of the ledger while it catches up.
 	reportedReplacements []epoch.Replacement
 	reportedAuthorities  epoch.AuthoritySet
+	// appliedCount of reportedReplacements are known to be in force on some ledger.
+	appliedCount int
 }
 
 // Start restores the ledger from config.Directory and joins the other authorities.
@@ -99,6 +101,7 @@ func Start(config Config) (*Engine, error) {
 
 		reportedReplacements: config.Genesis.Replacements,
 		reportedAuthorities:  config.Genesis.ListAuthorities(nil),
+		appliedCount:         len(config.Genesis.Replacements),
 	}
 	e.snapshots = newSnapshotStore(e.getChainDirectory())
 	if err := e.loadMigration(); err != nil {
@@ -148,14 +151,4 @@ func (e *Engine) SubmitTransaction(transaction []byte) error {
 		return fmt.Errorf("submit transaction of %d bytes: %w", len(transaction), err)
 	}
 	return nil
-}
-
-// getAuthorities returns the latest known authority set.
-func (e *Engine) getAuthorities() epoch.AuthoritySet {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	if len(e.reportedReplacements) > len(e.ledger.Replacements()) {
-		return e.reportedAuthorities
-	}
-	return e.ledger.Authorities()
 }

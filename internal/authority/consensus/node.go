@@ -101,7 +101,7 @@ func (e *Engine) loadChain(stores *databases, validator *privval.FilePV) (_ *nod
 	e.mutex.Unlock()
 
 	settings := newCometConfig(e.getChainDirectory(), e.config.ListenAddress)
-	return node.NewNode(settings, clocklessValidator{validator}, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
+	return node.NewNode(settings, guardedValidator{clocklessValidator{validator}, e}, &p2p.NodeKey{PrivKey: validator.Key.PrivKey},
 		proxy.NewLocalClientCreator(&application{engine: e}),
 		func() (*types.GenesisDoc, error) { return newGenesisDocument(genesis, initialAuthorities) },
 		stores.getDatabase, node.DefaultMetricsProvider(settings.Instrumentation), logAdapter{e.config.Logger, slog.LevelWarn})

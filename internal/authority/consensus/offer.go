@@ -27,7 +27,7 @@ func (e *Engine) handleGetOffer(context.Context, netip.AddrPort, *rpc.Empty) (*m
 		return nil, rpc.ErrOverloaded
 	}
 	response := &message.LedgerOfferResponse{}
-	e.ViewLedger(func(l *ledger.Ledger) { response.Replacements = l.Replacements() })
+	e.ViewLedger(func(l *ledger.Ledger) { response.Replacements = e.ListAppliedReplacements(l) })
 	if offer := e.buildOffer(running); offer != nil {
 		digest := offer.ComputeDigest(e.config.Genesis.NetworkID())
 		response.Offer, response.Signature = offer, ed25519.Sign(e.config.SigningKey, digest[:])

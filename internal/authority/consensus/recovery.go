@@ -143,14 +143,9 @@ func (e *Engine) requestOffer(ctx context.Context, address netip.AddrPort) *mess
 	if err != nil {
 		return nil
 	}
-	authorities, err := e.config.Genesis.ApplyReplacements(response.Replacements)
-	if err != nil {
+	// A liar can complete the last replacement from public votes, although no ledger has applied it.
+	if e.adoptReplacements(response.Replacements, len(response.Replacements)-1) != nil {
 		return nil
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if len(response.Replacements) > len(e.reportedReplacements) {
-		e.reportedReplacements, e.reportedAuthorities = response.Replacements, authorities
 	}
 	return response
 }

@@ -27,6 +27,8 @@ type Genesis struct {
 	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
 	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
+	// Retirements[i], if present, bounds the set that signed Replacements[i]. It is not part of the network ID.
+	Retirements []Retirement `json:"retirements,omitempty" cbor:"-"`
 
 	networkID record.NetworkID
 }
@@ -66,6 +68,9 @@ func (g *Genesis) Finalize() error {
 	}
 	if err := g.Parameters.Validate(); err != nil {
 		return err
+	}
+	if len(g.Retirements) > len(g.Replacements) {
+		return fmt.Errorf("%w: genesis has %d retirements, but %d replacements", codec.ErrMalformed, len(g.Retirements), len(g.Replacements))
 	}
 	g.networkID = codec.ComputeDigest("cohortnet/genesis/1", g)
 	_, err := g.ApplyReplacements(g.Replacements)

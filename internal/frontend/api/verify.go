@@ -75,5 +75,8 @@ func newVerification(document *proof.Document, report *proof.Report, isCommitted
 		v.Population, v.Meaning = 0, "A quorum of the cohort saved the registration. It can have been withdrawn or replaced since."
 		v.ExpiresAt = time.UnixMilli(report.Records[0].ExpiresAt()).UTC()
 	}
+	if report.IsSuperseded {
+		v.Meaning += " The authorities behind it have been superseded since, and more than two thirds of them could have backdated it."
+	}
 	return v
 }

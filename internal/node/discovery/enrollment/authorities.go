@@ -2,9 +2,11 @@ package enrollment
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 )
 
@@ -78,6 +80,9 @@ func (c *Client) adoptReplacements(replacements []epoch.Replacement) error {
 	defer c.mutex.Unlock()
 	if len(replacements) <= len(c.replacements) {
 		return nil
+	}
+	if !epoch.ExtendsChain(replacements, c.replacements) {
+		return fmt.Errorf("%w: the chain with replacementCount=%d omits known changes of the authorities", codec.ErrMalformed, len(replacements))
 	}
 	authorities, err := c.config.Genesis.ApplyReplacements(replacements)
 	if err != nil {

@@ -24,7 +24,7 @@ type descriptor struct {
 	cohort        *epoch.Cohort
 	encoded       []byte
 	uploadLimiter *rate.Limiter
-	// usedAt is the activation time of the latest header when this peer last needed the descriptor.
+	// usedAt is the time, in Unix milliseconds, at which this peer last needed the descriptor.
 	usedAt atomic.Int64
 }
 

@@ -19,7 +19,7 @@ const (
 	handoverLag = epoch.MaxSnapshotAge / 2
 )
 
-// headerCache holds verified headers. It can have gaps. It is safe for concurrent use.
+// headerCache holds verified headers of one history. It can have gaps. It is safe for concurrent use.
 type headerCache struct {
 	genesis  *epoch.Genesis
 	capacity int
@@ -137,23 +137,29 @@ func (c *headerCache) ListHeaders() (headers []*epoch.Header) {
 	return headers
 }
 
-// insertHeader retains a verified header, and returns the cached one of its generation.
-func (c *headerCache) insertHeader(added *epoch.SignedHeader) *epoch.Header {
+// insertHeader retains a verified header unless listCompatible rejects it, and returns the cached copy.
+func (c *headerCache) insertHeader(added *epoch.SignedHeader, activeAt int64) (*epoch.Header, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index, isCached := slices.BinarySearchFunc(c.headers, added, func(a, b *epoch.SignedHeader) int {
-		return cmp.Compare(a.Header.Generation, b.Header.Generation)
-	})
-	if isCached {
-		return &c.headers[index].Header
+	headers, err := c.listCompatible(&added.Header, activeAt)
+	if err != nil {
+		return nil, err
 	}
-	if index == len(c.headers) {
+	index, isCached := slices.BinarySearchFunc(headers, added, compareGenerations)
+	if isCached {
+		return &headers[index].Header, nil
+	}
+	if index == len(headers) {
 		c.announcedAt = time.Now()
 	}
-	c.headers = c.selectRetained(slices.Insert(slices.Clone(c.headers), index, added), added)
+	c.headers = c.selectRetained(slices.Insert(headers, index, added), added)
 	close(c.changed)
 	c.changed = make(chan struct{})
-	return &added.Header
+	return &added.Header, nil
+}
+
+func compareGenerations(a, b *epoch.SignedHeader) int {
+	return cmp.Compare(a.Header.Generation, b.Header.Generation)
 }
 
 // selectRetained omits from headers those beyond the capacity, and those that no handover can refer to any more.

@@ -144,13 +144,14 @@ func (r *Resolver) applyResponse(from netip.AddrPort, response *message.ResolveR
 	return nil
 }
 
-// AddHeaders is AddHeader for the headers of one response.
+// AddHeaders is AddHeader for the headers of one response, newest first, because a header can vouch for
+// earlier ones. It skips those of another history. An error means that the sender is faulty.
 func (r *Resolver) AddHeaders(headers []epoch.SignedHeader) error {
 	if len(headers) > maxHeaderCount {
 		return fmt.Errorf("%w: headerCount=%d, limit is %d", codec.ErrMalformed, len(headers), maxHeaderCount)
 	}
-	for i := range headers {
-		if _, err := r.AddHeader(&headers[i]); err != nil {
+	for _, signed := range slices.SortedFunc(slices.Values(headers), func(a, b epoch.SignedHeader) int { return compareGenerations(&b, &a) }) {
+		if _, err := r.AddHeader(&signed); ignoreOtherHistory(err) != nil {
 			return err
 		}
 	}

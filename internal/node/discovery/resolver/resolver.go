@@ -122,30 +122,43 @@ func (c *Config) computeHeaderCapacity() int {
 	return serverHeaderCount
 }
 
-// AddHeader verifies and retains signed. If its generation is already cached, it
-// returns the cached header and ignores signed.
+// AddHeader verifies and retains signed, and returns the cached copy. It returns ErrSuperseded or
+// ErrConflict for a header that the genesis file or the cached headers contradict.
 func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) {
-	if cached := r.getCachedHeader(signed.Header.Generation); cached != nil {
+	return r.addHeader(signed, r.now()-handoverLag)
+}
+
+// addHeader is AddHeader with the activeAt of listCompatible.
+func (r *Resolver) addHeader(signed *epoch.SignedHeader, activeAt int64) (*epoch.Header, error) {
+	if cached := r.getCachedHeader(signed.Header.Generation); cached != nil && !cached.ConflictsWith(&signed.Header) {
 		return cached, nil
 	}
 	signed = new(*signed) // do not keep the enclosing message alive
 	if _, err := r.config.Genesis.VerifyHeader(signed); err != nil {
 		return nil, err
 	}
-	if r.GetLatestHeader() == nil {
+	isFirst := r.GetLatestHeader() == nil
+	header, err := r.insertHeader(signed, activeAt)
+	if err != nil {
+		return nil, err
+	}
+	if isFirst {
 		r.wakeRun()
 	}
-	header := r.insertHeader(signed)
 	r.descriptors.deleteDescriptors(r.isObsolete)
 	r.isDirty.Store(true)
 	return header, nil
 }
 
-// isObsolete reports whether no cached header lists d, or it can be fetched again and was unused for an epoch.
+// isObsolete reports whether no cached header lists d, or its cohorts have ended, it was unused for an
+// epoch, and it can be fetched again.
 func (r *Resolver) isObsolete(d *descriptor) bool {
-	latest := r.GetLatestHeader()
-	lifetime := max(r.config.Genesis.GetParameters(latest).EpochDuration, minDescriptorLifetime)
-	return r.config.Client != nil && latest.ActivatesAt-d.usedAt.Load() > lifetime || r.findDescriptorHeader(d.cohort.Digest) == nil
+	header, now := r.findDescriptorHeader(d.cohort.Digest), r.now()
+	if header == nil {
+		return true
+	}
+	lifetime := max(r.config.Genesis.GetParameters(r.GetLatestHeader()).EpochDuration, minDescriptorLifetime)
+	return r.config.Client != nil && now-d.usedAt.Load() > lifetime && r.HasEnded(header.GetCohortID(header.FindDescriptor(d.cohort.Digest)), now)
 }
 
 func (r *Resolver) findDescriptorHeader(digest merkle.Hash) *epoch.Header {
@@ -159,7 +172,7 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 		return nil, err
 	}
 	r.contacts.addAddresses(SampleMembers(cohort, hintCount)...)
-	cached := r.descriptors.insertDescriptor(cohort, encoded, cmp.Or(r.GetLatestHeader(), header).ActivatesAt)
+	cached := r.descriptors.insertDescriptor(cohort, encoded, r.now())
 	if cached.cohort == cohort {
 		r.isDirty.Store(true)
 	}
@@ -187,7 +200,7 @@ func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Coho
 	if cached == nil {
 		return nil, nil
 	}
-	cached.usedAt.Store(cmp.Or(r.GetLatestHeader(), header).ActivatesAt)
+	cached.usedAt.Store(r.now())
 	return cached.cohort, cached.encoded
 }
 

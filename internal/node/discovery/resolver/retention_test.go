@@ -1,6 +1,10 @@
 package resolver
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestOnlyServingPeersRetainPastEpochs(t *testing.T) {
 	const epochCount = 10
@@ -18,4 +22,20 @@ func TestOnlyServingPeersRetainPastEpochs(t *testing.T) {
 			t.Errorf("headerCount=%d, expected %d", headerCount, expected)
 		}
 	}
+}
+
+func TestLateHeaderEvictsNoDescriptorInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		current := f.publishEpoch()
+		r := f.startPeer(0, "")
+		f.seatPeer(r, 0)
+		time.Sleep(30 * time.Minute) // the directory is down
+		f.leadTime = 10 * time.Second
+		_, err := r.AddHeader(f.publishEpoch())
+		f.check(err)
+		if cohort, _ := r.GetCachedCohort(&current.Header, 0); cohort == nil {
+			t.Error("the descriptor of the cohort that serves reads was evicted")
+		}
+	})
 }

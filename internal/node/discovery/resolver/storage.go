@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"math"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -92,8 +93,9 @@ func (r *Resolver) loadCache() error {
 	if err := codec.Decode(data, &state); err != nil {
 		return err
 	}
-	for i := range state.Headers {
-		if _, err := r.AddHeader(&state.Headers[i]); err != nil {
+	// A stored header was accepted before, so the clock, which is not measured yet, has no say.
+	for i := range slices.Backward(state.Headers) {
+		if _, err := r.addHeader(&state.Headers[i], math.MaxInt64); ignoreOtherHistory(err) != nil {
 			return err
 		}
 	}

@@ -63,6 +63,9 @@ func (a *trustChain) deriveClaims(kind Kind, topic string, rules *Rules) *Docume
 // resolveCohort verifies the header, and the descriptor of the cohort that the certificate names.
 func (a *trustChain) resolveCohort(genesis *epoch.Genesis) (*epoch.Header, *epoch.Cohort, error) {
 	header, err := genesis.VerifyHeader(&a.Header)
+	if err == nil {
+		err = genesis.CheckSuccession(header, a.Index.Certificate.Checkpoint.Timestamp)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,6 +26,8 @@ type Report struct {
 	ShardCount int
 	// SignerCount members of the cohort signed the certificate.
 	SignerCount int
+	// IsSuperseded is set if the genesis names later authorities than those behind the document.
+	IsSuperseded bool
 
 	chain  *trustChain
 	shards []snapshot.Shard // only of a snapshot
@@ -80,11 +82,12 @@ func verifyEvidence(genesis *epoch.Genesis, document *Document) (report *Report,
 func (v *verifier) newReport(chain *trustChain, rules *Rules) *Report {
 	shardCounts, population := chain.countProviders()
 	return &Report{
-		Population:  population,
-		ShardCount:  len(shardCounts),
-		SignerCount: chain.Index.Certificate.Multisignature.Signers.Count(),
-		chain:       chain,
-		claims:      chain.deriveClaims(v.document.Kind, v.document.Topic, rules),
+		Population:   population,
+		ShardCount:   len(shardCounts),
+		SignerCount:  chain.Index.Certificate.Multisignature.Signers.Count(),
+		IsSuperseded: v.genesis.IsSuperseded(&chain.Header.Header),
+		chain:        chain,
+		claims:       chain.deriveClaims(v.document.Kind, v.document.Topic, rules),
 	}
 }
 

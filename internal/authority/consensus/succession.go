@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+var errSuperseded = errors.New("the ledger's authorities have been superseded")
+
+// getAuthorities returns the latest known authority set.
+func (e *Engine) getAuthorities() epoch.AuthoritySet {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if len(e.reportedReplacements) > len(e.ledger.Replacements()) && epoch.ExtendsChain(e.reportedReplacements, e.ledger.Replacements()) {
+		return e.reportedAuthorities
+	}
+	return e.ledger.Authorities()
+}
+
+// adoptReplacements verifies chain, of which appliedCount replacements are in force, and retains it if it
+// extends the known ones.
+func (e *Engine) adoptReplacements(chain []epoch.Replacement, appliedCount int) error {
+	authorities, err := e.config.Genesis.ApplyReplacements(chain)
+	if err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	applied := e.ListAppliedReplacements(e.ledger)
+	if !epoch.ExtendsChain(chain, applied[:min(len(applied), len(chain))]) {
+		return fmt.Errorf("%w: the chain with replacementCount=%d omits known changes of the authorities", codec.ErrMalformed, len(chain))
+	}
+	if appliedCount > len(applied) || len(chain) > len(applied) && !epoch.ExtendsChain(e.reportedReplacements, chain) {
+		e.reportedReplacements, e.reportedAuthorities = chain, authorities
+		e.appliedCount = max(appliedCount, len(applied))
+	}
+	return nil
+}
+
+// ListAppliedReplacements returns the longest chain that is known to be in force. It must be called within ViewLedger.
+func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
+	if e.IsSuperseded(l) {
+		return e.reportedReplacements[:e.appliedCount]
+	}
+	return l.Replacements()
+}
+
+// IsSuperseded reports whether the authorities have changed since the latest block of l. The next
+// blocks are then already decided, and signing on l would start a second history. It must be called within ViewLedger.
+func (e *Engine) IsSuperseded(l *ledger.Ledger) bool { return e.appliedCount > len(l.Replacements()) }
+
+// guardedValidator signs nothing while the ledger is superseded. The node still applies the blocks of the others.
+type guardedValidator struct {
+	types.PrivValidator
+	engine *Engine
+}
+
+func (v guardedValidator) checkLedger() (err error) {
+	v.engine.ViewLedger(func(l *ledger.Ledger) {
+		if v.engine.IsSuperseded(l) {
+			err = errSuperseded
+		}
+	})
+	return err
+}
+
+func (v guardedValidator) SignVote(chainID string, vote *typesproto.Vote) error {
+	if err := v.checkLedger(); err != nil {
+		return err
+	}
+	return v.PrivValidator.SignVote(chainID, vote)
+}
+
+func (v guardedValidator) SignProposal(chainID string, proposal *typesproto.Proposal) error {
+	if err := v.checkLedger(); err != nil {
+		return err
+	}
+	return v.PrivValidator.SignProposal(chainID, proposal)
+}

@@ -1,0 +1,76 @@
+package authority_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// growNetwork adds authorities to a network whose authorities all run, until it has authorityCount.
+func (n *network) growNetwork(authorityCount int) {
+	for voters := []int{0}; len(voters) < authorityCount; {
+		index, candidate := n.startCandidate("")
+		n.enact(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, voters...)
+		n.waitForBlocks(index)
+		voters = append(voters, index)
+	}
+}
+
+func TestRestoredFirstAuthorityStartsNoSecondChain(t *testing.T) {
+	t.Parallel()
+	for name, loseLedger := range map[string]func(testing.TB, *authority.Config){
+		"only the secret remains": func(t testing.TB, config *authority.Config) {
+			var err error
+			config.Genesis, err = authority.LoadCurrentGenesis(config.Directory)
+			requireSuccess(t, err)
+			config.Directory = t.TempDir()
+		},
+		"the chain directory is removed": func(t testing.TB, config *authority.Config) {
+			requireSuccess(t, os.RemoveAll(filepath.Join(config.Directory, "chain")))
+			requireSuccess(t, os.Remove(filepath.Join(config.Directory, "last-vote.json")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 1, nil)
+			n.startAuthorities(0)
+			n.growNetwork(4)
+			n.stopAuthorities(0, 1, 2, 3)
+			loseLedger(t, &n.configs[0])
+			n.startAuthorities(0)
+			time.Sleep(3 * time.Second) // a sole validator decides a block per second
+			if status := n.authorities[0].Status(); status.Height > 0 || !strings.Contains(status.Problem, "the authorities have changed") {
+				t.Fatalf("status=%+v, expected no block and the reason", status)
+			}
+			n.startAuthorities(1, 2, 3)
+			n.waitForBlocks(0)
+			n.stopAuthorities(1) // the restored authority is now needed for a quorum
+			n.waitForBlocks(2)
+		})
+	}
+}
+
+func TestCurrentGenesisBoundsTheSupersededAuthorities(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, nil)
+	n.startAuthorities(0)
+	genuine := n.startPeers(4)[0].waitForGeneration(t, 1)
+	n.growNetwork(2)
+	var current *epoch.Genesis
+	waitUntil(t, "the genesis file had the retirement", func() bool {
+		current, _ = authority.LoadCurrentGenesis(n.configs[1].Directory)
+		return current != nil && len(current.Retirements) == 1
+	})
+	requireSuccess(t, current.CheckSuccession(genuine, genuine.ExpiresAt-1))
+	forged := *genuine
+	forged.ActivatesAt = time.Now().Add(time.Minute).UnixMilli()
+	if current.CheckSuccession(&forged, forged.ActivatesAt) == nil {
+		t.Errorf("retirements=%+v accept activatesAt=%d", current.Retirements, forged.ActivatesAt)
+	}
+}

@@ -1,0 +1,57 @@
+package epoch
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/cohortnet/internal/format/codec"
+)
+
+// ExtendsChain reports whether chain starts with the changes of prefix. Their signatures may differ.
+// A longer chain alone proves nothing, because a superseded set can sign another one from its own position.
+func ExtendsChain(chain, prefix []Replacement) bool {
+	return len(chain) >= len(prefix) && slices.EqualFunc(chain[:len(prefix)], prefix, func(a, b Replacement) bool {
+		return a.Index == b.Index && a.Successor == b.Successor
+	})
+}
+
+// LinkTo makes h commit to previous, the header of the generation before it. Version 3 introduces the link.
+func (h *Header) LinkTo(previous *Header) {
+	digest := previous.ComputeDigest()
+	h.Extensions = codec.Extensions{digest[:]}
+}
+
+// HasLink reports whether h commits to the header of the generation before it.
+func (h *Header) HasLink() bool { return len(h.Extensions) > 0 && len(h.Extensions[0]) > 0 }
+
+// ConflictsWith reports whether h and other cannot both belong to one history of the directory.
+func (h *Header) ConflictsWith(other *Header) bool {
+	switch {
+	case h.Generation == other.Generation:
+		return h.ComputeDigest() != other.ComputeDigest()
+	case h.Generation > other.Generation:
+		return !h.canFollow(other)
+	default:
+		return !other.canFollow(h)
+	}
+}
+
+// canFollow reports whether a directory can issue h at some time after earlier, which has a lower generation.
+func (h *Header) canFollow(earlier *Header) bool {
+	if h.ActivatesAt < earlier.ActivatesAt || !ExtendsChain(h.Replacements, earlier.Replacements) {
+		return false
+	}
+	for index := range h.Cohorts {
+		if info := &h.Cohorts[index]; info.Generation <= earlier.Generation && (index >= len(earlier.Cohorts) || earlier.Cohorts[index] != *info) {
+			return false
+		}
+	}
+	if slices.ContainsFunc(earlier.Cohorts, func(info CohortInfo) bool { return info.Generation > earlier.Generation }) {
+		return false
+	}
+	if h.Generation != earlier.Generation+1 || !h.HasLink() {
+		return true
+	}
+	digest := earlier.ComputeDigest()
+	return bytes.Equal(h.Extensions[0], digest[:])
+}
