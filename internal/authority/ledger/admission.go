@@ -135,7 +135,7 @@ func (l *Ledger) removeExpired() {
 	}
 	s.SweptAt = s.Time
 	l.removeEndedExclusions()
-	s.TicketQueues.removeIdle(s.Time)
+	l.removeIdleQueues()
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
 		if m.ExpiresAt <= s.Time {

@@ -25,12 +25,6 @@ func (d shardDemand) getLoad() int {
 	return max(d.usedUnitCount, (100*d.unitCount+maxReservedLoad-1)/maxReservedLoad)
 }
 
-// shardOrigin names the tickets of one origin in one shard of epoch.MaxDepth.
-type shardOrigin struct {
-	shard  epoch.ShardID
-	origin origin
-}
-
 func getDeepestShard(topic record.TopicID, position merkle.Key) epoch.ShardID {
 	return epoch.ShardID{Topic: topic, Prefix: epoch.GetPrefix(position, epoch.MaxDepth)}
 }
@@ -56,8 +50,11 @@ func (d *layoutDemand) addLeaf(leaf epoch.ShardID, sum shardDemand, delta int) {
 type demand struct {
 	// shards has an entry for every depth, whether or not the layout splits that far.
 	shards map[epoch.ShardID]shardDemand
-	// origins holds units, except those of uncappedOrigin.
-	origins map[shardOrigin]int
+	// origins holds the units of each origin but uncappedOrigin, by shard of epoch.MaxDepth.
+	origins map[origin]map[epoch.ShardID]int
+	// originTotals holds the units of each origin in all shards, and unitCount their sum.
+	originTotals map[origin]int
+	unitCount    int
 	// topics holds the units of each root shard.
 	topics map[record.TopicID]int
 	// layouts holds, by generation, the layouts that are active or will be.
@@ -69,12 +66,13 @@ type demand struct {
 
 func newDemand(parameters *epoch.Parameters) *demand {
 	return &demand{
-		shards:      make(map[epoch.ShardID]shardDemand),
-		origins:     make(map[shardOrigin]int),
-		topics:      make(map[record.TopicID]int),
-		layouts:     make(map[uint64]*layoutDemand),
-		largeTopics: make(map[record.TopicID]bool),
-		parameters:  *parameters,
+		shards:       make(map[epoch.ShardID]shardDemand),
+		origins:      make(map[origin]map[epoch.ShardID]int),
+		originTotals: make(map[origin]int),
+		topics:       make(map[record.TopicID]int),
+		layouts:      make(map[uint64]*layoutDemand),
+		largeTopics:  make(map[record.TopicID]bool),
+		parameters:   *parameters,
 	}
 }
 
@@ -106,13 +104,23 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive boo
 		storeUnlessZero(d.shards, shard, sum)
 	}
 	d.countLeaves(slot.Topic, position, 1)
+	d.unitCount += unitDelta
+	storeUnlessZero(d.originTotals, slot.Origin, d.originTotals[slot.Origin]+unitDelta)
 	if slot.Origin != uncappedOrigin {
-		group := shardOrigin{getDeepestShard(slot.Topic, position), slot.Origin}
-		storeUnlessZero(d.origins, group, d.origins[group]+unitDelta)
+		d.countOriginUnits(slot.Origin, getDeepestShard(slot.Topic, position), unitDelta)
 	}
 	root := epoch.GetRootShard(slot.Topic)
 	storeUnlessZero(d.topics, slot.Topic, d.shards[root].unitCount)
 	storeUnlessZero(d.largeTopics, slot.Topic, d.exceedsLevel(root, getReliefLevel()))
+}
+
+func (d *demand) countOriginUnits(o origin, shard epoch.ShardID, unitDelta int) {
+	if d.origins[o] == nil {
+		d.origins[o] = make(map[epoch.ShardID]int)
+	}
+	if storeUnlessZero(d.origins[o], shard, d.origins[o][shard]+unitDelta); len(d.origins[o]) == 0 {
+		delete(d.origins, o)
+	}
 }
 
 // countLeaves applies addLeaf to the leaf of position in each tracked layout.
@@ -146,11 +154,15 @@ func (d *demand) sumCohorts(layout epoch.Layout) *layoutDemand {
 	return sums
 }
 
-// getOwnerUnitCount returns the units of the fullest cohort that owns key's record of topic in a tracked layout.
-func (d *demand) getOwnerUnitCount(key record.PublicKey, topic record.TopicID) (unitCount int) {
-	position := epoch.ComputePosition(topic, key)
-	for _, tracked := range d.layouts {
-		unitCount = max(unitCount, tracked.unitCounts[tracked.layout.FindCohort(tracked.layout.FindShard(topic, position))])
+// sumOriginUnits returns the units of o in the cohort of layout at cohortIndex. It costs O(tickets of o).
+func (d *demand) sumOriginUnits(o origin, layout *epoch.Layout, cohortIndex int) (sum int) {
+	for shard, unitCount := range d.origins[o] {
+		for shard.Prefix != epoch.RootPrefix && !layout.IsSplit(shard.Parent()) {
+			shard = shard.Parent()
+		}
+		if layout.FindCohort(shard) == cohortIndex {
+			sum += unitCount
+		}
 	}
-	return unitCount
+	return sum
 }

@@ -37,9 +37,10 @@ type state struct {
 	Succession  succession
 	Governance  governance
 
-	Members      map[record.PublicKey]*member
-	SweptAt      int64
-	TicketQueues ticketQueues
+	Members        map[record.PublicKey]*member
+	SweptAt        int64
+	TicketQueues   ticketQueues
+	WaitingTickets waitingTickets `cbor:",omitempty"`
 
 	Import      *pendingImport // nil once it is finished
 	SeedKeys    rules.SeedKeys

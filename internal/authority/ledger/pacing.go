@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 )
@@ -17,6 +18,9 @@ const (
 	// Claims are deferred while a new ticket would wait for longer than maxTicketDelay. The queue then holds
 	// more than the default cohort_capacity, so the cohort is relieved before most of its writes arrive.
 	maxTicketDelay = 24_000
+	// An origin with n waiting tickets gets another only if that waits for at most maxSharedDelay/n, so origins
+	// without one come first. A flood from k origins delays them by at most maxSharedDelay + k × ticketInterval.
+	maxSharedDelay = 600
 )
 
 // ticketQueues holds, by cohort index, the issue time of the last new ticket as if there were no burst.
@@ -31,6 +35,24 @@ func (q ticketQueues) removeIdle(now int64) {
 	maps.DeleteFunc(q, func(_ int, issuesAt int64) bool { return issuesAt <= now-ticketBurstDuration })
 }
 
+// waitingTickets holds, by origin, the issue times of the tickets that had to wait.
+type waitingTickets map[origin][]int64
+
+func (w waitingTickets) listIssueTimes(o origin, now int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(w[o]), func(issuesAt int64) bool { return issuesAt <= now })
+}
+
+func (w *waitingTickets) addTicket(o origin, issuesAt, now int64) {
+	if *w == nil {
+		*w = make(waitingTickets)
+	}
+	(*w)[o] = append(w.listIssueTimes(o, now), issuesAt)
+}
+
+func (w waitingTickets) removeIdle(now int64) {
+	maps.DeleteFunc(w, func(_ origin, issueTimes []int64) bool { return slices.Max(issueTimes) <= now })
+}
+
 // findActiveOwner returns the index of the cohort to which the record of claim would go now, or 0 before the first header.
 func (l *Ledger) findActiveOwner(claim *Claim) int {
 	headers := l.listUpcomingHeaders()
@@ -42,7 +64,9 @@ func (l *Ledger) findActiveOwner(claim *Claim) int {
 }
 
 func (l *Ledger) isTicketQueueFull(claim *Claim) bool {
-	return l.state.TicketQueues.getNextIssueTime(l.findActiveOwner(claim), l.state.Time) > l.state.Time+maxTicketDelay
+	now := l.state.Time
+	delay := l.state.TicketQueues.getNextIssueTime(l.findActiveOwner(claim), now) - now
+	return delay > maxTicketDelay || delay*int64(len(l.state.WaitingTickets.listIssueTimes(l.computeOrigin(claim), now))) > maxSharedDelay
 }
 
 // queueTicket returns the issue time of the new ticket of claim, or 0 if it need not wait.
@@ -52,10 +76,18 @@ func (l *Ledger) queueTicket(claim *Claim) (issuesAt int64) {
 	if queues[cohortIndex] <= l.state.Time {
 		return 0
 	}
+	if o := l.computeOrigin(claim); o != uncappedOrigin && l.Policy().HasVersion3() {
+		l.state.WaitingTickets.addTicket(o, queues[cohortIndex], l.state.Time)
+	}
 	return queues[cohortIndex]
 }
 
 // GetIssueTime returns the time before which no authority signs the result of GetTicket.
 func (l *Ledger) GetIssueTime(claim *Claim) int64 {
 	return l.state.Members[claim.Key].getSlot(*claim.Topic).IssuesAt
+}
+
+func (l *Ledger) removeIdleQueues() {
+	l.state.TicketQueues.removeIdle(l.state.Time)
+	l.state.WaitingTickets.removeIdle(l.state.Time)
 }

@@ -124,10 +124,9 @@ func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 	switch {
 	case addedCount <= 0:
 		return message.OutcomePending
-	case m.countUnits()+addedCount > l.getKeyUnitLimit(m):
+	case l.exceedsUnitLimit(m, claim, addedCount):
 		return message.OutcomeUnitLimit
-	case l.demand.getOwnerUnitCount(claim.Key, *claim.Topic)+addedCount > max(deferralFactor*parameters.CohortCapacity, addedCount),
-		l.exceedsOriginShare(claim, addedCount), slot.isVacant() && l.isTicketQueueFull(claim):
+	case l.isCohortFull(m, claim, addedCount), l.exceedsOriginShare(claim, addedCount), slot.isVacant() && l.isTicketQueueFull(claim):
 		return message.OutcomeDeferred
 	default:
 		return message.OutcomePending
@@ -141,10 +140,10 @@ func (l *Ledger) exceedsOriginShare(claim *Claim, addedCount int) bool {
 	if l.demand.shards[shard].unitCount+addedCount <= l.Parameters().CohortCapacity {
 		return false
 	}
-	return l.demand.origins[shardOrigin{shard, l.computeOrigin(claim)}]+addedCount > l.getReservedUnitCount()
+	return l.demand.origins[l.computeOrigin(claim)][shard]+addedCount > l.getReservedUnitCount()
 }
 
-// getKeyUnitLimit returns the units that m can have, given those that other keys have.
+// getKeyUnitLimit returns the units that m can have under protocol version 2, given those that other keys have.
 func (l *Ledger) getKeyUnitLimit(m *member) int {
 	reservedCount, sharedLimit := l.getReservedUnitCount(), l.getSharedUnitLimit()
 	limit := max(m.countUnits(), reservedCount) + max(sharedLimit-l.sharedUnitCount, 0)

@@ -47,8 +47,8 @@ func TestFullCohortDefersNewTicketsButNoRenewal(t *testing.T) {
 	expectEqual(t, "outcome of a renewal", c.submitClaim(newTicketClaim(0, getTestTopic(), 1)), message.OutcomeGranted)
 }
 
-func TestReservedUnitsRemainAfterSharedUnitsAreExhausted(t *testing.T) {
-	c := newChain(t, func(p *epoch.Parameters) { p.CohortCapacity = 40 }) // 120 shared units
+func TestVersion2KeepsReservedUnitsAfterSharedUnitsAreExhausted(t *testing.T) {
+	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCapacity = 40 }) // 120 shared units
 	takeUnits := func(providerIndex int) int {
 		var claims []Claim
 		for _, topic := range listTestTopics(64, 0) {

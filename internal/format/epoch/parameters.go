@@ -36,6 +36,8 @@ const (
 	MaxSplitCount      = 2048
 	// MaxTopicSlotCount bounds the directory's state per key.
 	MaxTopicSlotCount = 4096
+	// DefaultMaxKeysPerSubnet is also the least key count for which the ledger sizes a subnet's ticket units.
+	DefaultMaxKeysPerSubnet = 256
 )
 
 // Parameters are the settings on which all nodes of a network agree.
@@ -116,7 +118,7 @@ func DefaultParameters() Parameters {
 		TopicSlotCount:    64,
 		PuzzleBits:        22,
 		MaxKeysPerAddress: 16,
-		MaxKeysPerSubnet:  256,
+		MaxKeysPerSubnet:  DefaultMaxKeysPerSubnet,
 	}
 }
 

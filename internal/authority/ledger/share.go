@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// Tickets cannot be revoked, so the units that one origin can hold shrink with the square of the share of the
+// network's units that other origins leave free: a dynamic threshold, after Choudhury and Hahne (1998). After k
+// origins have taken all that they can, the free share is about 1/k, where a linear threshold leaves e^-k.
+// The factors are multiples of a key's reserved units.
+const (
+	// originUnitFactor, per key that an origin may have, is its limit on an empty network. With the default
+	// parameters that is targetLoad of one cohort, so one subnet causes no split and no further cohort.
+	originUnitFactor = 3
+	// smallOriginFactor is the least limit of an origin. Origins within it also get the last units of a full cohort.
+	smallOriginFactor = 4
+)
+
+// getOriginUnitCount returns the units that the origin of claim would hold after its grant to m.
+func (l *Ledger) getOriginUnitCount(m *member, claim *Claim) int {
+	o, slot := l.computeOrigin(claim), m.getSlot(*claim.Topic)
+	unitCount := int(l.getRequestedUnitCount(claim))
+	switch o {
+	case uncappedOrigin: // each key counts as an origin
+		return unitCount + m.countUnits() - int(slot.UnitCount)
+	case slot.Origin:
+		return unitCount + l.demand.originTotals[o] - int(slot.UnitCount)
+	default:
+		return unitCount + l.demand.originTotals[o]
+	}
+}
+
+// exceedsUnitLimit reports whether addedCount further units for m exceed the limit of claim's origin.
+func (l *Ledger) exceedsUnitLimit(m *member, claim *Claim, addedCount int) bool {
+	if !l.Policy().HasVersion3() {
+		return m.countUnits()+addedCount > l.getKeyUnitLimit(m)
+	}
+	parameters, reservedCount, unitCount := l.Parameters(), l.getReservedUnitCount(), l.getOriginUnitCount(m, claim)
+	keyCount := max(parameters.MaxKeysPerSubnet, epoch.DefaultMaxKeysPerSubnet)
+	if claim.Invitation != nil {
+		keyCount = max(keyCount, int(min(claim.Invitation.MaxKeyCount, MaxMemberCount)))
+	}
+	factor := originUnitFactor
+	if m.countUnits()+addedCount > reservedCount {
+		factor-- // leaves the origin's other keys their reserved units
+	}
+	maxTicketsPerKey := releasedSlotFactor * parameters.TopicSlotCount
+	totalCount := int64(l.getMaxCohortCount() * deferralFactor * parameters.CohortCapacity)
+	freeCount := min(max(totalCount-int64(l.demand.unitCount+addedCount-unitCount), 0), totalCount)
+	limit := int64(reservedCount*max(factor*keyCount, maxTicketsPerKey)) * freeCount / totalCount * freeCount / totalCount
+	return int64(unitCount) > max(limit, int64(smallOriginFactor*reservedCount))
+}
+
+// isCohortFull reports whether a present or future cohort of claim's record lacks addedCount units for m. A cohort above
+// maxReservedLoad is about to be relieved. Until then it serves only small origins, each up to one key's reserved units.
+func (l *Ledger) isCohortFull(m *member, claim *Claim, addedCount int) bool {
+	capacity, reservedCount := l.Parameters().CohortCapacity, l.getReservedUnitCount()
+	position := epoch.ComputePosition(*claim.Topic, claim.Key)
+	for _, tracked := range l.demand.layouts {
+		index := tracked.layout.FindCohort(tracked.layout.FindShard(*claim.Topic, position))
+		switch unitCount := tracked.unitCounts[index]; {
+		case unitCount+addedCount > max(deferralFactor*capacity, addedCount):
+			return true
+		case !l.Policy().HasVersion3() || 100*unitCount <= maxReservedLoad*capacity:
+		case l.getOriginUnitCount(m, claim) > smallOriginFactor*reservedCount,
+			l.demand.sumOriginUnits(l.computeOrigin(claim), &tracked.layout, index)+addedCount > reservedCount:
+			return true
+		}
+	}
+	return false
+}
