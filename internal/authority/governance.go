@@ -27,6 +27,8 @@ type review struct {
 	proposal ledger.Proposal
 	// objection is why the authority withholds its vote for now, or nil.
 	objection error
+	// replacementCount is the length of the chain of authorities against which proposal was reviewed.
+	replacementCount int
 }
 
 // reviewApprovals maintains a.reviews until ctx ends.
@@ -40,12 +42,12 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 		approvals, err := loadApprovals(a.config.Directory)
 		var reviews []review
 		for _, approved := range approvals {
-			objection := a.findObjection(ctx, &approved.Proposal)
-			if isInForce := errors.Is(objection, ledger.ErrInForce); isInForce || a.engine.Now().Sub(approved.ApprovedAt) > approvalLifetime {
+			r := a.reviewProposal(ctx, approved.Proposal)
+			if isInForce := errors.Is(r.objection, ledger.ErrInForce); isInForce || a.engine.Now().Sub(approved.ApprovedAt) > approvalLifetime {
 				a.config.Logger.Info("approval ended", "change", approved.String(), "in_force", isInForce)
 				err = errors.Join(err, removeApproval(a.config.Directory, &approved))
 			} else {
-				reviews = append(reviews, review{approved.Proposal, objection})
+				reviews = append(reviews, r)
 			}
 		}
 		if proposal, isDue := a.planUpgrade(&upgradePossibleAt); isDue && !slices.ContainsFunc(reviews, func(r review) bool {
@@ -73,21 +75,22 @@ func (a *Authority) planUpgrade(possibleAt *time.Time) (proposal ledger.Proposal
 	return proposal, isDue
 }
 
-// findObjection adds to the ledger's checks those whose result differs between authorities.
-func (a *Authority) findObjection(ctx context.Context, proposal *ledger.Proposal) (objection error) {
+// reviewProposal adds to the ledger's checks those whose result differs between authorities.
+func (a *Authority) reviewProposal(ctx context.Context, proposal ledger.Proposal) review {
+	r := review{proposal: proposal}
 	var successors epoch.AuthoritySet
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		objection = cmp.Or(l.CheckProposal(proposal), checkVersionSupport(proposal), l.CheckAuthorityVersions(proposal.GetProtocolVersion()))
-		if objection == nil && proposal.ChangesAuthorities() {
-			replacement, _ := l.BuildReplacement(proposal) // checked
+		r.objection, r.replacementCount = cmp.Or(checkVersionSupport(&proposal), l.CheckVote(&proposal)), len(l.Replacements())
+		if r.objection == nil && proposal.ChangesAuthorities() {
+			replacement, _ := l.BuildReplacement(&proposal) // checked
 			successors = l.Authorities().ApplyReplacement(replacement)
 		}
 	})
 	if successors != nil && !a.engine.ProbeQuorum(ctx, successors) {
-		return fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer",
+		r.objection = fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer",
 			ledger.ErrNotReady, successors.QuorumSize(), len(successors))
 	}
-	return objection
+	return r
 }
 
 func checkVersionSupport(proposal *ledger.Proposal) error {
@@ -98,7 +101,9 @@ func checkVersionSupport(proposal *ledger.Proposal) error {
 func (a *Authority) addBallot(l *ledger.Ledger, batch *ledger.Batch) {
 	var proposals []ledger.Proposal
 	for _, r := range *a.reviews.Load() {
-		if r.objection == nil {
+		// After another change, the proposal would yield a set of authorities that the review did not probe.
+		isOutdated := r.proposal.ChangesAuthorities() && r.replacementCount != len(l.Replacements())
+		if r.objection == nil && !isOutdated {
 			proposals = append(proposals, r.proposal)
 		}
 	}

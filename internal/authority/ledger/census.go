@@ -14,7 +14,7 @@ const maxGroupCount = 10
 
 // Census summarizes the admitted keys. Each list holds the groups with the most keys.
 type Census struct {
-	// Versions maps a protocol version to the number of roster peers for which it is the newest.
+	// Versions maps a protocol version to the number of roster hosts for which it is the newest.
 	Versions    map[int]int `json:"versions"`
 	Subnets     []KeyGroup  `json:"top_subnets"`
 	Networks    []KeyGroup  `json:"top_networks"`
@@ -34,22 +34,34 @@ type KeyGroup struct {
 
 const newKeyAge = 3_600_000
 
+type invitedHost struct {
+	invitation record.PublicKey
+	host       host
+}
+
 // TakeCensus visits every member.
 func (l *Ledger) TakeCensus() Census {
 	census := Census{Versions: make(map[int]int)}
 	subnets, networks, invitations := keyGroups[netip.Prefix]{}, keyGroups[netip.Prefix]{}, keyGroups[record.PublicKey]{}
+	newestVersions, isInvitedHostCounted := make(map[host]int, l.RosterSize()), make(map[invitedHost]bool)
 	for _, m := range l.state.Members {
-		counts := l.countKey(m)
-		if counts.RosterSize > 0 {
-			census.Versions[m.Versions.GetNewest()]++
-		}
+		counts, h, isReachable := l.countKey(m), l.getHost(m), l.findAgreedPort(m) != 0
 		if !m.Address.IsUnspecified() {
-			subnets.addCounts(rules.GetSubnet(m.Address), counts)
-			networks.addCounts(rules.MaskAddress(m.Address, 16, 32), counts)
+			isNewHost := isReachable && newestVersions[h] == 0
+			subnets.addCounts(rules.GetSubnet(m.Address), counts, isNewHost)
+			networks.addCounts(rules.MaskAddress(m.Address, 16, 32), counts, isNewHost)
+		}
+		if isReachable {
+			newestVersions[h] = max(newestVersions[h], m.Versions.GetNewest())
 		}
 		if m.Invitation != nil {
-			invitations.addCounts(m.Invitation.Key, counts)
+			invited := invitedHost{m.Invitation.Key, h}
+			invitations.addCounts(m.Invitation.Key, counts, isReachable && !isInvitedHostCounted[invited])
+			isInvitedHostCounted[invited] = isInvitedHostCounted[invited] || isReachable
 		}
+	}
+	for _, version := range newestVersions {
+		census.Versions[version]++
 	}
 	census.Subnets, census.Networks, census.Invitations = subnets.listLargest(), networks.listLargest(), invitations.listLargest()
 	return census
@@ -59,9 +71,6 @@ func (l *Ledger) countKey(m *member) KeyGroup {
 	counts := KeyGroup{KeyCount: 1}
 	if l.state.Time-m.AdmittedAt < newKeyAge {
 		counts.NewKeyCount = 1
-	}
-	if l.findAgreedPort(m) != 0 {
-		counts.RosterSize = 1
 	}
 	for _, slot := range m.Slots {
 		if slot.ExpiresAt > l.state.Time {
@@ -73,11 +82,13 @@ func (l *Ledger) countKey(m *member) KeyGroup {
 
 type keyGroups[ID comparable] map[ID]KeyGroup
 
-func (g keyGroups[ID]) addCounts(id ID, counts KeyGroup) {
+func (g keyGroups[ID]) addCounts(id ID, counts KeyGroup, isNewHost bool) {
 	sum := g[id]
 	sum.KeyCount += counts.KeyCount
 	sum.NewKeyCount += counts.NewKeyCount
-	sum.RosterSize += counts.RosterSize
+	if isNewHost {
+		sum.RosterSize++
+	}
 	sum.TicketCount += counts.TicketCount
 	g[id] = sum
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -68,13 +69,29 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
 		return err
 	}
-	changed := *l.Policy()
-	changed.applyProposal(proposal)
-	return l.checkRemainingRoster(&changed)
+	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
 }
 
-// checkRemainingRoster keeps a stricter seat policy from handing the cohorts to the few peers that meet it first.
-func (l *Ledger) checkRemainingRoster(changed *Policy) error {
+// CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the
+// conditions that are no replicated rules, because ledgers of version 2 apply a proposal without them.
+func (l *Ledger) CheckVote(proposal *Proposal) error {
+	if err := l.CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
+		return err
+	}
+	changed := l.previewAssignment(proposal)
+	return cmp.Or(l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
+}
+
+// previewAssignment returns the policy after the valid ActionSet proposal.
+func (l *Ledger) previewAssignment(proposal *Proposal) *Policy {
+	changed := *l.Policy()
+	changed.applyProposal(proposal)
+	return &changed
+}
+
+// checkRemainingRoster keeps a stricter seat policy from handing the cohorts to the few hosts that meet it first.
+// Without countsHosts, which is the rule of version 2, each key counts as a host.
+func (l *Ledger) checkRemainingRoster(changed *Policy, countsHosts bool) error {
 	var minSize int
 	switch {
 	case changed.ProtocolVersion != l.Policy().ProtocolVersion:
@@ -84,14 +101,18 @@ func (l *Ledger) checkRemainingRoster(changed *Policy) error {
 	default:
 		return nil
 	}
-	size := 0
+	size, hosts := 0, make(map[host]bool)
 	for _, m := range l.state.Members {
 		if changed.allowsSeat(m) && l.findAgreedPort(m) != 0 {
 			size++
+			hosts[l.getHost(m)] = true
 		}
 	}
+	if countsHosts {
+		size = len(hosts)
+	}
 	if size < minSize {
-		return fmt.Errorf("%w: %d of %d peers would stay on the roster, expected at least %d", ErrNotReady, size, l.RosterSize(), minSize)
+		return fmt.Errorf("%w: %d of %d hosts would stay on the roster, expected at least %d", ErrNotReady, size, l.RosterSize(), minSize)
 	}
 	return nil
 }

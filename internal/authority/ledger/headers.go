@@ -65,7 +65,7 @@ func (l *Ledger) newHeader(layout epoch.Layout, parameters *epoch.Parameters, ac
 	header := *previous
 	header.Generation++
 	header.ActivatesAt = max(activatesAt, previous.ActivatesAt+minGenerationDuration)
-	header.ExpiresAt = header.ActivatesAt + parameters.HeaderLifetime
+	header.ExpiresAt = l.computeExpiry(header.ActivatesAt, parameters.HeaderLifetime)
 	header.Parameters = *parameters
 	header.Layout = layout
 	header.Cohorts = make([]epoch.CohortInfo, layout.CohortCount)

@@ -86,3 +86,24 @@ func TestGenerationsContinueAfterVersion1(t *testing.T) {
 		expectEqual(t, test.name+": split count", len(header.Layout.Splits), 1)
 	}
 }
+
+// A header of version 1 counts keys, so its 10 can be all back on 3 hosts.
+func TestKeysThatShareHostsCompleteTheRosterOfVersion1(t *testing.T) {
+	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCount = 1 })
+	history := c.buildVersion1History(9, false)
+	c.signers = c.signers[:3] // The fourth authority does not return.
+	c.restartWithHistories([]*History{history, history, history})
+	c.commitUnanimously(newSharedHostBatch(3, 3))
+	c.approve([]int{0, 1, 2})
+	upgrade, isPossible := c.ProposeUpgrade()
+	expectEqual(t, "isDue", isPossible && c.IsAdopted(epoch.Version3), true)
+	c.approve([]int{0, 1, 2}, upgrade)
+	c.commitFor(2 * minGenerationDuration)
+	expectEqual(t, "IsVersion1 with 3 of 10 keys", c.GetLatestHeader().IsVersion1(), true)
+
+	c.commitUnanimously(newSharedHostBatch(10, 3))
+	c.commitFor(2 * minGenerationDuration)
+	expectEqual(t, "Generation", c.GetLatestHeader().Generation, 10)
+	c.commitFor(2 * c.Parameters().EpochDuration)
+	expectEqual(t, "cohorts rotate", c.GetLatestHeader().Generation > 10, true)
+}

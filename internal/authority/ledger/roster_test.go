@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -77,6 +78,44 @@ func TestUpdatedRosterEqualsRebuiltOne(t *testing.T) {
 		requireSuccess(t, err)
 		if actual, expected := c.buildRoster(), restored.buildRoster(); !slices.Equal(actual, expected) || len(actual) != c.RosterSize() {
 			t.Fatalf("step=%d: roster has %d members, the rebuilt one %d, RosterSize=%d", step, len(actual), len(expected), c.RosterSize())
+		}
+	}
+}
+
+// newSharedHostBatch admits keyCount reachable keys, which take turns on the addresses of the first hostCount peers.
+func newSharedHostBatch(keyCount, hostCount int) (batch Batch) {
+	for index := range keyCount {
+		claim := newClaim(index)
+		claim.Address = newClaim(index % hostCount).Address
+		addPeer(&batch, claim, deriveSeatKey(claim.Key).PublicKey())
+	}
+	return batch
+}
+
+func TestKeysOfOneHostMeetNoStricterSeatPolicy(t *testing.T) {
+	for version, proposal := range map[int]Proposal{
+		epoch.MinProtocolVersion: newAssignment(ProtocolVersionName, "3"), epoch.Version3: newAssignment("require_seat_invitation", "true"),
+	} {
+		c, others := newChainOfVersion(t, version, testAuthorityCount, nil), newJoinBatch(100, 4)
+		for index := range others.Claims {
+			others.Claims[index].Versions.Max = uint16(version)
+		}
+		shared := newSharedHostBatch(4, 1)
+		for index := range shared.Claims {
+			shared.Claims[index] = attachInvitation(shared.Claims[index], 0, 1)
+		}
+		c.commitUnanimously(others)
+		c.commitUnanimously(shared)
+		c.approve([]int{0, 1, 2, 3})
+		expectEqual(t, proposal.String()+": isNotReady", errors.Is(c.CheckVote(&proposal), ErrNotReady), true)
+		census := c.TakeCensus()
+		expectEqual(t, "hosts by version", census.Versions[epoch.MinProtocolVersion]+census.Versions[epoch.Version3], 5)
+		expectEqual(t, "hosts of the subnet", census.Subnets[0].RosterSize, 1)
+		expectEqual(t, "hosts of the invitation", census.Invitations[0].RosterSize, 1)
+		if version == epoch.Version3 {
+			c.commitUntilHeader()
+			c.approve([]int{0, 1, 2, 3}, proposal)
+			expectEqual(t, "RosterSize after a quorum of votes", c.RosterSize(), 5)
 		}
 	}
 }

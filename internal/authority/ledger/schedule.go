@@ -86,6 +86,9 @@ func (l *Ledger) startGeneration() {
 func (l *Ledger) startEpoch(current epoch.Layout) {
 	s := &l.state
 	s.IsEpochRequested = false
+	if l.expectsKeyCount() {
+		s.ExpectedRosterSize = 0
+	}
 	s.ExpectedRosterSize = max(s.ExpectedRosterSize, l.RosterSize())
 	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
 	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
@@ -142,6 +145,11 @@ func getEarliestExpiry(header *epoch.Header) int64 {
 	return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.ExpiresAt, b.ExpiresAt) }).ExpiresAt
 }
 
+// expectsKeyCount reports whether ExpectedRosterSize is compared with keys instead of hosts, as a header of version 1 counts them.
+func (l *Ledger) expectsKeyCount() bool {
+	return l.Policy().HasVersion3() && l.getPreviousHeader().IsVersion1()
+}
+
 // postponeDrawsForRoster waits after a collapse of the roster: an absence timeout, or less the more of it is back.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
 func (l *Ledger) postponeDrawsForRoster() {
@@ -149,12 +157,17 @@ func (l *Ledger) postponeDrawsForRoster() {
 	if latest == nil {
 		return
 	}
+	size := l.RosterSize()
+	if l.expectsKeyCount() {
+		l.updateReachableList()
+		size = len(l.reachable.members)
+	}
 	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
-	if l.RosterSize() == 0 || !isExpiring && 100*l.RosterSize() < minRosterPercentage*s.ExpectedRosterSize {
+	if size == 0 || !isExpiring && 100*size < minRosterPercentage*s.ExpectedRosterSize {
 		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
 		return
 	}
-	missingPercentage := max(restoredRosterPercentage-100*l.RosterSize()/max(s.ExpectedRosterSize, 1), 0)
+	missingPercentage := max(restoredRosterPercentage-100*size/max(s.ExpectedRosterSize, 1), 0)
 	delay := parameters.GetAbsenceTimeout().Milliseconds() * int64(missingPercentage) / (restoredRosterPercentage - minRosterPercentage)
 	s.RosterRecoversAt = min(s.RosterRecoversAt, s.Time+delay)
 }

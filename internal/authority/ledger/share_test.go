@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 const keysPerSubnet = epoch.DefaultMaxKeysPerSubnet
@@ -121,44 +122,61 @@ func newInterleavedClaims(firstSubnet, subnetCount, claimCount int, topic record
 	return claims
 }
 
-// Four subnets almost fill a cohort with released tickets, which cause no relief. Many subnets then ask for a new topic
-// of that cohort, in every block and ahead of the honest claims. The large ones fill it to maxReservedLoad, and each
-// small one takes 4 of the 819 units above that. If none is left, honest claims wait for one relief, but not for a second.
-func TestSmallSubnetsDelayTicketsOnlyUntilCohortIsRelieved(t *testing.T) {
+// measureDelaysInFullCohort returns the delays of the last honest grant and ticket. Four subnets almost fill a cohort with released
+// tickets, which cause no relief. Many subnets then ask for a new topic of that cohort, in every block and ahead of the honest claims.
+// The large ones fill it to maxReservedLoad, and each small one takes 4 of the 819 units above that.
+func measureDelaysInFullCohort(t *testing.T, largeSubnetCount, smallSubnetCount, honestCount int) (grantDelay, issueDelay int) {
 	const releasingSubnetCount, releasedTopicCount, ticketsPerTopic = 4, 19, 90
+	c := newDefaultNetwork(t)
+	for index := range byte(releasedTopicCount) {
+		topic := getTestTopic()
+		topic[31] ^= 1 + index
+		for _, unitCount := range []uint8{4, 0} {
+			expectEqual(t, "granted claims", c.commitUntilDecided(newInterleavedClaims(0, releasingSubnetCount, ticketsPerTopic, topic, unitCount)), ticketsPerTopic)
+		}
+	}
+	expectEqual(t, "generation before the flood", c.GetLatestHeader().Generation, 1)
+	c.commitUntilHeader() // No relief starts before this rotation has activated.
+	flood := c.commitClaims(slices.Concat(
+		newInterleavedClaims(0, largeSubnetCount, max(2*ticketsPerTopic, 10*largeSubnetCount), getTestTopic(), 4),
+		newInterleavedClaims(largeSubnetCount, smallSubnetCount, smallOriginFactor*smallSubnetCount, getTestTopic(), 4),
+	))
+	honest, startedAt := newTicketClaims(0, honestCount, getTestTopic(), 1), c.now
+	for waiting := slices.Clone(honest); len(waiting) > 0 && c.now < startedAt+120_000; {
+		flood = c.commitClaims(slices.Concat(flood, waiting))
+		waiting = slices.DeleteFunc(waiting, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomeGranted })
+		flood = flood[:len(flood)-len(waiting)]
+	}
+	issuedAt := c.now
+	for index := range honest {
+		issuedAt = max(issuedAt, c.GetIssueTime(&honest[index]))
+	}
+	return int(c.now - startedAt), int(issuedAt - startedAt)
+}
+
+// If no unit is left, honest claims wait for one relief, but not for a second.
+func TestSmallSubnetsDelayTicketsOnlyUntilCohortIsRelieved(t *testing.T) {
 	for _, test := range []struct{ largeSubnetCount, smallSubnetCount, honestCount, maxGrantDelay int }{
 		{4, 100, 400, testBlockInterval}, {4, 203, 1, testBlockInterval}, {4, 205, 400, 18_000}, {250, 410, 400, 18_000},
 	} {
 		t.Run(fmt.Sprint("smallSubnetCount=", test.smallSubnetCount), func(t *testing.T) {
 			t.Parallel()
-			c := newDefaultNetwork(t)
-			for index := range byte(releasedTopicCount) {
-				topic := getTestTopic()
-				topic[31] ^= 1 + index
-				for _, unitCount := range []uint8{4, 0} {
-					expectEqual(t, "granted claims", c.commitUntilDecided(newInterleavedClaims(0, releasingSubnetCount, ticketsPerTopic, topic, unitCount)), ticketsPerTopic)
-				}
-			}
-			expectEqual(t, "generation before the flood", c.GetLatestHeader().Generation, 1)
-			c.commitUntilHeader() // No relief starts before this rotation has activated.
-			flood := c.commitClaims(slices.Concat(
-				newInterleavedClaims(0, test.largeSubnetCount, max(2*ticketsPerTopic, 10*test.largeSubnetCount), getTestTopic(), 4),
-				newInterleavedClaims(test.largeSubnetCount, test.smallSubnetCount, smallOriginFactor*test.smallSubnetCount, getTestTopic(), 4),
-			))
-			honest, startedAt := newTicketClaims(0, test.honestCount, getTestTopic(), 1), c.now
-			for waiting := slices.Clone(honest); len(waiting) > 0 && c.now < startedAt+120_000; {
-				flood = c.commitClaims(slices.Concat(flood, waiting))
-				waiting = slices.DeleteFunc(waiting, func(claim Claim) bool { return c.EvaluateClaim(&claim) == message.OutcomeGranted })
-				flood = flood[:len(flood)-len(waiting)]
-			}
-			issuedAt := c.now
-			for index := range honest {
-				issuedAt = max(issuedAt, c.GetIssueTime(&honest[index]))
-			}
-			t.Logf("grantDelay=%d ms, issueDelay=%d ms", c.now-startedAt, issuedAt-startedAt)
-			expectAtMost(t, "delay of the last honest grant", int(c.now-startedAt), test.maxGrantDelay)
+			grantDelay, issueDelay := measureDelaysInFullCohort(t, test.largeSubnetCount, test.smallSubnetCount, test.honestCount)
+			t.Logf("grantDelay=%d ms, issueDelay=%d ms", grantDelay, issueDelay)
+			expectAtMost(t, "delay of the last honest grant", grantDelay, test.maxGrantDelay)
 			originCount := test.largeSubnetCount + test.smallSubnetCount + test.honestCount
-			expectAtMost(t, "further delay of the last honest ticket", int(issuedAt-c.now), maxSharedDelay+originCount*ticketInterval)
+			expectAtMost(t, "further delay of the last honest ticket", issueDelay-grantDelay, maxSharedDelay+originCount*ticketInterval)
 		})
 	}
+}
+
+// No cohort knows of a provider without a ticket, so its results are complete meanwhile.
+func TestKnownIssueProviderWithoutTicketIsDelayed(t *testing.T) {
+	t.Parallel()
+	const visibilityDelay = 10_000
+	var failure error
+	if _, issueDelay := measureDelaysInFullCohort(t, 4, 205, 400); issueDelay > visibilityDelay {
+		failure = fmt.Errorf("209 subnets delay an honest provider's first ticket by %d ms, expected at most %d", issueDelay, visibilityDelay)
+	}
+	knownissue.Report(t, "A6", failure)
 }

@@ -36,9 +36,13 @@ func (v *voter) getNewestVersion() int {
 }
 
 // CheckAuthorityVersions returns ErrNotReady unless all authorities run version. A quorum is not
-// enough: the remaining authorities would apply older rules, and their states would diverge.
+// enough: the remaining authorities would apply older rules, and their states would diverge. One that has not
+// returned from version 1 has applied no rules yet, and delays nothing.
 func (l *Ledger) CheckAuthorityVersions(version int) error {
 	for index := range l.state.Voters {
+		if l.getPreviousHeader().IsVersion1() && l.GetSequence(index) == 0 {
+			continue
+		}
 		if newest := l.state.Voters[index].getNewestVersion(); newest < version && version > l.Policy().ProtocolVersion {
 			return fmt.Errorf("%w: authority %s runs protocol versions up to %d, expected %d", ErrNotReady, l.state.Authorities[index].Key, newest, version)
 		}
