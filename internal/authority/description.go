@@ -68,5 +68,5 @@ func (a *Authority) resolveListenAddress(ctx context.Context, host string, publi
 	if a.config.ListenHost.IsValid() {
 		return netip.AddrPortFrom(a.config.ListenHost, public.Port())
 	}
-	return hostname.NewTarget(net.DefaultResolver, host, public).ResolveAddress(ctx)
+	return hostname.NewTarget(net.DefaultResolver, host, public).FindListenAddress(ctx)
 }

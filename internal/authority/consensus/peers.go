@@ -79,9 +79,14 @@ func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch
 		if connections.Peers().Has(id) {
 			continue
 		}
-		address := target.ResolveAddress(ctx)
-		if err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address))); err != nil {
-			target.ReportFailure(address)
+		for _, address := range target.ResolveAddresses(ctx) {
+			err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address)))
+			if err == nil {
+				target.ReportSuccess(address)
+			}
+			if connections.Peers().Has(id) || ctx.Err() != nil {
+				break
+			}
 			e.config.Logger.Debug("authority not connected", "address", address, "error", err)
 		}
 	}

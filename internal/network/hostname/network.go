@@ -1,14 +1,23 @@
 package hostname
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/transport"
+)
+
+const (
+	// maxLookupWait is how long a call waits for the DNS before it tries the described address.
+	maxLookupWait = 100 * time.Millisecond
+	// fallbackDelay exceeds the round trip to most authorities.
+	fallbackDelay = 400 * time.Millisecond
 )
 
 // Table holds the targets of the named authorities. It is safe for concurrent use.
@@ -33,7 +42,7 @@ func (t *Table) AddAuthorities(authorities epoch.AuthoritySet) {
 	for _, authority := range authorities {
 		if known := t.targets[authority.Address]; authority.Host == "" {
 			delete(t.targets, authority.Address)
-		} else if known == nil || known.host != authority.Host {
+		} else if known == nil || known.name.host != authority.Host {
 			t.targets[authority.Address] = NewTarget(t.resolver, authority.Host, authority.Address)
 		}
 	}
@@ -64,12 +73,64 @@ func (t *Table) redirectCall(ctx context.Context, to netip.AddrPort, request []b
 	if target == nil {
 		return call(ctx, to, request)
 	}
-	address := target.ResolveAddress(ctx)
-	response, err := call(ctx, address, request)
-	if err != nil && !errors.Is(err, context.Canceled) {
-		target.ReportFailure(address)
+	return target.callAnyAddress(ctx, request, call)
+}
+
+// callAnyAddress returns the first response. It adds the next address whenever a call fails or fallbackDelay
+// passes, as in RFC 8305, and then also resolves the name again.
+func (t *Target) callAnyAddress(ctx context.Context, request []byte, call callFunc) (_ []byte, err error) {
+	type outcome struct {
+		address  netip.AddrPort
+		response []byte
+		err      error
 	}
-	return response, err
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.waitForFirstLookup(ctx)
+	var tried []netip.AddrPort
+	var lookupDone <-chan struct{}
+	outcomes, startLookup := make(chan outcome), sync.OnceFunc(func() { lookupDone = t.name.startLookup(retryInterval) })
+	for pendingCount := 0; ; startLookup() {
+		if untried := slices.DeleteFunc(t.listAddresses(), func(a netip.AddrPort) bool { return slices.Contains(tried, a) }); len(untried) > 0 {
+			tried = append(tried, untried[0])
+			pendingCount++
+			calls.Go(func() {
+				response, err := call(ctx, untried[0], request)
+				select {
+				case outcomes <- outcome{untried[0], response, err}:
+				case <-ctx.Done():
+				}
+			})
+		} else if pendingCount == 0 && lookupDone == nil {
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, cmp.Or(err, ctx.Err())
+		case <-time.After(fallbackDelay):
+		case <-lookupDone:
+			lookupDone = nil
+		case result := <-outcomes:
+			if pendingCount--; result.err == nil || errors.Is(result.err, transport.ErrOverloaded) {
+				t.ReportSuccess(result.address)
+				return result.response, result.err
+			}
+			err = cmp.Or(err, result.err)
+		}
+	}
+}
+
+// waitForFirstLookup starts a lookup if one is due, and waits briefly if the name has never resolved.
+func (t *Target) waitForFirstLookup(ctx context.Context) {
+	if done := t.name.startLookup(refreshInterval); len(t.name.listAddresses(0)) == 0 {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		case <-time.After(maxLookupWait):
+		}
+	}
 }
 
 // CallEach implements transport.Broadcaster.

@@ -4,67 +4,102 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/transport"
 )
 
-// mockInternet resolves one name, and answers calls at one address.
-type mockInternet struct {
-	transport.Network
+// conditions describes one name, and the only address at which calls are answered.
+type conditions struct {
 	records     []string
+	lookupDelay time.Duration
 	liveAddress string
-	lookupCount int
 }
 
-func (m *mockInternet) LookupNetIP(context.Context, string, string) (addresses []netip.Addr, _ error) {
-	m.lookupCount++
-	for _, text := range m.records {
-		addresses = append(addresses, netip.MustParseAddr(text))
-	}
-	if addresses == nil {
+// mockInternet is a resolver and a network without sockets.
+type mockInternet struct {
+	transport.Network
+	conditions             atomic.Pointer[conditions]
+	lookupCount, callCount atomic.Int64
+}
+
+func newMockInternet(records ...string) *mockInternet {
+	m := &mockInternet{}
+	m.conditions.Store(&conditions{records: records})
+	return m
+}
+
+func (m *mockInternet) LookupNetIP(ctx context.Context, _, _ string) (addresses []netip.Addr, _ error) {
+	m.lookupCount.Add(1)
+	current := m.conditions.Load()
+	if request.Sleep(ctx, current.lookupDelay) != nil || current.records == nil {
 		return nil, errors.New("no such host")
+	}
+	for _, text := range current.records {
+		addresses = append(addresses, netip.MustParseAddr(text))
 	}
 	return addresses, nil
 }
 
-func (m *mockInternet) Call(_ context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
-	if to.String() != m.liveAddress {
-		return nil, transport.ErrTimeout
+func (m *mockInternet) Call(ctx context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
+	m.callCount.Add(1)
+	if to.Addr().String() != m.conditions.Load().liveAddress {
+		return nil, errors.Join(transport.ErrTimeout, request.Sleep(ctx, 5*time.Second))
 	}
 	return nil, nil
 }
 
-func TestCallsFollowTheName(t *testing.T) {
+func TestCallsSucceedWhateverTheNameAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		authority := epoch.Authority{Host: "authority.example", Address: netip.MustParseAddrPort("127.0.0.1:7400")}
-		internet := &mockInternet{}
+		authority, internet := epoch.Authority{Host: "authority.example", Address: netip.MustParseAddrPort("192.0.2.1:7400")}, newMockInternet()
 		network := NewTable(internet, epoch.AuthoritySet{authority}).WrapNetwork(internet)
 		for _, step := range []struct {
-			name                      string
-			records                   []string
-			liveAddress               string
-			failureCount, lookupCount int
+			name string
+			conditions
 		}{
-			{"the name fails at first", nil, "127.0.0.1:7400", 0, 1},
-			{"the authority moves", []string{"::ffff:127.0.0.2"}, "127.0.0.2:7400", 1, 1},
-			{"only the last address works", []string{"127.0.0.4", "127.0.0.2", "127.0.0.3"}, "127.0.0.4:7400", 3, 3},
-			{"the name fails later", nil, "127.0.0.4:7400", 0, 0},
+			{"a captive portal answers", conditions{[]string{"192.0.2.99"}, 0, "192.0.2.1"}},
+			{"the name fails", conditions{nil, 0, "192.0.2.1"}},
+			{"the authority moves", conditions{[]string{"::ffff:192.0.2.2"}, 0, "192.0.2.2"}},
+			{"a filter answers with an unspecified address", conditions{[]string{"0.0.0.0"}, 0, "192.0.2.2"}},
+			{"a filter answers with a loopback address", conditions{[]string{"127.0.0.1"}, 0, "192.0.2.2"}},
+			{"only the last address works", conditions{[]string{"192.0.2.4", "192.0.2.2", "192.0.2.3"}, 0, "192.0.2.4"}},
+			{"the authority moves and the DNS is slow", conditions{[]string{"192.0.2.5"}, 7 * time.Second, "192.0.2.5"}},
+			{"the DNS is silent", conditions{nil, time.Hour, "192.0.2.5"}},
 		} {
-			*internet = mockInternet{records: step.records, liveAddress: step.liveAddress}
-			failureCount := 0
-			for range 10 {
-				time.Sleep(retryInterval)
+			internet.conditions.Store(&step.conditions)
+			for range 2 {
+				internet.callCount.Store(0)
 				if _, err := network.Call(t.Context(), authority.Address, nil); err != nil {
-					failureCount++
+					t.Errorf("%s: %v", step.name, err)
 				}
 			}
-			if failureCount != step.failureCount || internet.lookupCount != step.lookupCount {
-				t.Errorf("%s: failureCount=%d, lookupCount=%d, expected %d and %d", step.name, failureCount, internet.lookupCount, step.failureCount, step.lookupCount)
+			synctest.Wait()
+			if callCount, lookupCount := internet.callCount.Load(), internet.lookupCount.Swap(0); callCount != 1 || lookupCount != 1 {
+				t.Errorf("%s: callCount=%d for the second request, lookupCount=%d, expected 1 each", step.name, callCount, lookupCount)
 			}
+			time.Sleep(refreshInterval + lookupTimeout)
 		}
 	})
+}
+
+func TestListenAddressIsLocalAndNotLoopbackForPublicAuthority(t *testing.T) {
+	for _, test := range []struct{ described, record, expected string }{
+		{"192.0.2.1:7400", "127.0.1.1", "192.0.2.1:7400"},
+		{"192.0.2.1:7400", "0.0.0.0", "192.0.2.1:7400"},
+		{"127.0.0.1:7400", "192.0.2.99", "127.0.0.1:7400"},
+		{"127.0.0.2:7400", "127.0.0.1", "127.0.0.1:7400"},
+	} {
+		described := netip.MustParseAddrPort(test.described)
+		if actual := NewTarget(newMockInternet(test.record), "authority.example", described).FindListenAddress(t.Context()); actual.String() != test.expected {
+			t.Errorf("%+v: address=%s", test, actual)
+		}
+	}
+	if other := LookUpOtherVersion(t.Context(), newMockInternet("::1", "::"), "authority.example", netip.MustParseAddrPort("192.0.2.1:7400")); other.IsValid() {
+		t.Errorf("address=%s of the other IP version, expected none", other)
+	}
 }

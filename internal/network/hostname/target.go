@@ -1,106 +1,72 @@
-// Package hostname reaches authorities that are named in the DNS.
-//
-// A named authority is still identified by the address that its name had when it was described.
-// That address is used until the name resolves, so a failing name costs nothing unless the authority
-// has moved. The DNS is not trusted: everything that an authority says is signed.
 package hostname
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 )
 
-const (
-	lookupTimeout = time.Second
-	// A name is resolved again after refreshInterval, or after retryInterval if an address failed.
-	refreshInterval = 5 * time.Minute
-	retryInterval   = 2 * time.Second
-)
-
-// Resolver is the part of net.Resolver that a Target uses.
-type Resolver interface {
-	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
-}
-
-// Target chooses among the addresses of one host. It is safe for concurrent use.
+// Target orders the addresses of one host. They all have one IP version, so that all authorities see the
+// same source address of a peer. It is safe for concurrent use.
 type Target struct {
-	resolver Resolver
-	host     string
+	name      name
+	described netip.AddrPort
 
-	mutex      sync.Mutex
-	address    netip.AddrPort
-	candidates []netip.Addr
-	lookedUpAt time.Time
-	hasFailed  bool
+	mutex sync.Mutex
+	// working answered last, while the name had confirmedRecords.
+	working          netip.AddrPort
+	confirmedRecords []netip.AddrPort
 }
 
-// NewTarget returns a target that starts at address. If host is empty, it stays there.
+// NewTarget returns the target that was described at address. If host is empty, it has no other.
 func NewTarget(resolver Resolver, host string, address netip.AddrPort) *Target {
-	return &Target{resolver: resolver, host: host, address: address}
+	return &Target{name: name{resolver: resolver, network: getNetwork(address.Addr().Is4()), host: host}, described: address, working: address}
 }
 
-// ResolveAddress returns the address to try next. It keeps the current one while the name has it or
-// does not resolve. The IP version never changes, so that all authorities see one source address of a peer.
-func (t *Target) ResolveAddress(ctx context.Context) netip.AddrPort {
-	if t.startLookup() {
-		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-		defer cancel()
-		network := "ip6"
-		if t.getAddress().Addr().Is4() {
-			network = "ip4"
+// ResolveAddresses returns the addresses to try, in order. It waits for a recent lookup until ctx ends.
+func (t *Target) ResolveAddresses(ctx context.Context) []netip.AddrPort {
+	select {
+	case <-t.name.startLookup(retryInterval):
+	case <-ctx.Done():
+	}
+	return t.listAddresses()
+}
+
+// listAddresses starts with the working address, unless the records have changed since it answered: a
+// host that has moved may have left its address to somebody else.
+func (t *Target) listAddresses() (addresses []netip.AddrPort) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	candidates := t.name.listAddresses(t.described.Port())
+	if slices.Equal(candidates, t.confirmedRecords) {
+		addresses = append(addresses, t.working)
+	}
+	for _, candidate := range append(candidates, t.working, t.described) {
+		if canReplace(candidate.Addr(), t.described.Addr()) && !slices.Contains(addresses, candidate) {
+			addresses = append(addresses, candidate)
 		}
-		if candidates, err := t.resolver.LookupNetIP(ctx, network, t.host); err == nil {
-			t.setCandidates(candidates)
-		}
 	}
-	return t.getAddress()
+	return addresses
 }
 
-// ReportFailure moves on to the name's next address, unless the target has already left address.
-func (t *Target) ReportFailure(address netip.AddrPort) {
+// ReportSuccess makes address the first one until the records change.
+func (t *Target) ReportSuccess(address netip.AddrPort) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if address != t.address {
-		return
-	}
-	t.hasFailed = true
-	if index := slices.Index(t.candidates, address.Addr()); index >= 0 {
-		t.address = netip.AddrPortFrom(t.candidates[(index+1)%len(t.candidates)], address.Port())
-	}
+	t.working, t.confirmedRecords = address, t.name.listAddresses(t.described.Port())
 }
 
-func (t *Target) getAddress() netip.AddrPort {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.address
+// FindListenAddress returns an address of the target that this machine has, or else the described one. If that
+// is public, a private one is the last choice, because a hosts file can map the name to an internal interface.
+func (t *Target) FindListenAddress(ctx context.Context) netip.AddrPort {
+	addresses := slices.DeleteFunc(t.ResolveAddresses(ctx), func(address netip.AddrPort) bool { return !isLocal(address.Addr()) })
+	hasSameScope := func(address netip.AddrPort) bool { return address.Addr().IsPrivate() == t.described.Addr().IsPrivate() }
+	return append(addresses, t.described)[max(slices.IndexFunc(addresses, hasSameScope), 0)]
 }
 
-// startLookup assigns a due lookup to the caller. Concurrent callers do not wait for it.
-func (t *Target) startLookup() (isDue bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	age := time.Since(t.lookedUpAt)
-	if t.host == "" || age < retryInterval || age < refreshInterval && !t.hasFailed {
-		return false
-	}
-	t.lookedUpAt = time.Now()
-	t.hasFailed = false
-	return true
-}
-
-func (t *Target) setCandidates(candidates []netip.Addr) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.candidates = nil
-	for _, candidate := range candidates {
-		t.candidates = append(t.candidates, candidate.Unmap())
-	}
-	slices.SortFunc(t.candidates, netip.Addr.Compare) // servers rotate their answers
-	t.candidates = slices.Compact(t.candidates)
-	if len(t.candidates) > 0 && !slices.Contains(t.candidates, t.address.Addr()) {
-		t.address = netip.AddrPortFrom(t.candidates[0], t.address.Port())
-	}
+func isLocal(address netip.Addr) bool {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	return err == nil && conn.Close() == nil
 }
