@@ -137,6 +137,8 @@ func checkLifecycle(t *testing.T, network *testnet.Network, seeker *cohortnet.No
 		t.Fatalf("receipt=%+v, err=%v", receipt, err)
 	}
 	waitForEvent(t, events, cohortnet.EventAdded, provider.ID())
+	unreadEvents, err := seeker.Watch(ctx, topic, filter)
+	requireNoError(t, err)
 	requireNoError(t, seeker.WaitForProviders(ctx, topic, 1, filter))
 	testnet.WaitUntil(t, testnet.Timeout, "the provider is found with its payload and external address", func() bool {
 		found, err := seeker.FindProvider(ctx, topic, provider.ID())
@@ -150,6 +152,9 @@ func checkLifecycle(t *testing.T, network *testnet.Network, seeker *cohortnet.No
 		_, err := seeker.FindProvider(ctx, topic, provider.ID())
 		return errors.Is(err, cohortnet.ErrNotFound)
 	})
+	if event := <-unreadEvents; event.Population != 0 {
+		t.Errorf("a receiver that starts reading after the withdrawal gets kind=%s, population=%d", event.Kind, event.Population)
+	}
 }
 
 func waitForEvent(t *testing.T, events <-chan cohortnet.Event, kind cohortnet.EventKind, providerID string) {

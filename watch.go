@@ -16,9 +16,11 @@ const (
 	EventUpdated = seeker.EventUpdated
 	// EventRemoved reports a provider that has withdrawn, expired or stopped matching.
 	EventRemoved = seeker.EventRemoved
-	// EventSynchronized reports that the events so far add up to a complete snapshot.
+	// EventSynchronized reports that the events so far add up to the providers and content of a fresh,
+	// complete snapshot. Renewals can follow it.
 	EventSynchronized = seeker.EventSynchronized
-	// EventStale reports that only expirations are known until the next EventSynchronized.
+	// EventStale reports that changes may be missing until the next EventSynchronized, because the node
+	// has no fresh snapshot or no verified clock, or because the receiver is too slow. Leases still expire.
 	EventStale = seeker.EventStale
 )
 
@@ -34,26 +36,17 @@ type Event struct {
 }
 
 // Watch reports the providers of topic that match filter, and then their changes. The channel is
-// closed when ctx ends or the node is closed. A slow receiver skips intermediate states.
+// closed when ctx ends or the node is closed. A slow receiver skips intermediate states: each event
+// is checked against the latest snapshot when it is sent. No added or updated record is expired, or
+// older than an earlier one of its provider. EventStale precedes any removal that a missed renewal can explain.
 func (n *Node) Watch(ctx context.Context, topic string, filter Filter) (<-chan Event, error) {
 	parsed, err := parseScope(topic, filter)
 	if err != nil {
 		return nil, err
 	}
-	source, events := n.peer.Seeker().Watch(ctx, parsed.topic, parsed.filter), make(chan Event)
-	go func() {
-		defer close(events)
-		for event := range source {
-			select {
-			case events <- Event{event.Kind, Provider{event.Provider}, event.Population, event.Reason}:
-			case <-ctx.Done():
-				return
-			case <-n.peer.Done():
-				return
-			}
-		}
-	}()
-	return events, nil
+	return seeker.WatchAs(ctx, n.peer.Seeker(), parsed.topic, parsed.filter, func(event seeker.Event) Event {
+		return Event{event.Kind, Provider{event.Provider}, event.Population, event.Reason}
+	}), nil
 }
 
 // WaitForProviders blocks until at least count providers of topic match filter, or ctx ends.

@@ -83,19 +83,24 @@ func (l *Local) DownloadSnapshot(ctx context.Context, topic string, rules proof.
 
 // Watch implements Service.
 func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[Event, error] {
+	return l.IterateEvents(ctx, topic, seeker.WatchOptions{Filter: filter})
+}
+
+// IterateEvents is Watch with further options.
+func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		id, err := record.NewTopicID(topic)
 		if err != nil {
 			yield(Event{}, err)
 			return
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		warnings := spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
-		for event := range l.peer.Seeker().Watch(ctx, id, filter) {
+		warnings := spelling.ListWarnings(topic, options.Filter.RequiredTags, options.Filter.ExcludedTags)
+		for event := range l.peer.Seeker().IterateEvents(ctx, id, options) {
 			converted := newEvent(event)
-			converted.Warnings = warnings
-			warnings = nil
+			converted.Warnings, warnings = warnings, nil
+			if options.ConfirmSnapshots && event.Kind == seeker.EventSynchronized {
+				converted.CheckedAt, converted.FreshUntil = convertTime(event.CheckedAt), convertTime(event.ValidUntil)
+			}
 			if !yield(converted, nil) {
 				return
 			}

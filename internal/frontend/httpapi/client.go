@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"net/url"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node/read/proof"
-	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 // Client is the api.Service of a node in another process. It trusts that node's verification.
@@ -87,28 +85,6 @@ func (c *Client) RunChecks(ctx context.Context) (*api.CheckReport, error) {
 	return getResource(ctx, c, "/v1/checks", func(report *api.CheckReport) bool { return len(report.Checks) > 0 })
 }
 
-// Watch implements api.Service.
-func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[api.Event, error] {
-	return func(yield func(api.Event, error) bool) {
-		body, err := c.sendRequest(ctx, http.MethodGet, buildTopicPath(topic)+"/events?"+parameters{}.addFilter(&filter).encode(), nil)
-		if err != nil {
-			yield(api.Event{}, err)
-			return
-		}
-		defer closeBody(body)
-		for decoder := json.NewDecoder(body); ; {
-			var event api.Event
-			if err := decoder.Decode(&event); err != nil {
-				yield(api.Event{}, fmt.Errorf("event stream of %s ended: %w", c.baseURL, err))
-				return
-			}
-			if !yield(event, nil) {
-				return
-			}
-		}
-	}
-}
-
 func buildTopicPath(topic string) string {
 	if topic == "/" { // http.ServeMux takes the segment %2F for a trailing slash
 		topic = cidtopic.HashNamespace(topic)
@@ -137,7 +113,7 @@ func getResource[Result any](ctx context.Context, c *Client, path string, isExpe
 
 // callEndpoint requires isExpected of the response, because any JSON object decodes, such as that of a proxy.
 func callEndpoint[Result any](ctx context.Context, c *Client, method, path string, requestBody []byte, isExpected func(*Result) bool) (*Result, error) {
-	body, err := c.sendRequest(ctx, method, path, requestBody)
+	body, err := c.sendRequest(ctx, method, path, nil, requestBody)
 	if err != nil {
 		return nil, err
 	}

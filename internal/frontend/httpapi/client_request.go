@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 
@@ -35,7 +36,7 @@ func checkRedirect(next *http.Request, previous []*http.Request) error {
 }
 
 // sendRequest returns the body of a 200 response, which the caller closes.
-func (c *Client) sendRequest(ctx context.Context, method, path string, requestBody []byte) (_ io.ReadCloser, err error) {
+func (c *Client) sendRequest(ctx context.Context, method, path string, header http.Header, requestBody []byte) (_ io.ReadCloser, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	body := &timedBody{ReadCloser: http.NoBody, cancel: cancel, timer: time.AfterFunc(responseTimeout, func() { cancel(errResponseTimeout) })}
 	defer func() {
@@ -48,6 +49,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, requestBo
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	if requestBody != nil {
 		request.Header.Set("Content-Type", mediaTypeJSON)
 	}

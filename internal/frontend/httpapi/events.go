@@ -4,19 +4,22 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"iter"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 const (
 	// heartbeatInterval is well below the idle timeouts of common proxies.
 	heartbeatInterval = 15 * time.Second
-	// eventQueueLength lets a burst of events share a few writes.
-	eventQueueLength = 64
+	// confirmSnapshotsHeader sets seeker.WatchOptions.ConfirmSnapshots. Earlier releases ignore it, but would reject a parameter.
+	confirmSnapshotsHeader = "Cohortnet-Confirm-Snapshots"
 )
 
 // streamEvents writes one line of JSON per event until the client disconnects or the server stops.
@@ -35,42 +38,44 @@ func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Reques
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(h.lifetime, cancel)()
-	events := make(chan api.Event, eventQueueLength)
-	go h.queueEvents(ctx, request.PathValue("topic"), filter, events)
-	_ = writeEvents(writer, events) // fails only if the client has disconnected
+	options := seeker.WatchOptions{Filter: filter, ConfirmSnapshots: request.Header.Get(confirmSnapshotsHeader) == "true"}
+	_ = writeEvents(writer, h.service.IterateEvents(ctx, request.PathValue("topic"), options)) // fails only if the client has disconnected or ctx has ended
 }
 
-// queueEvents closes events when ctx or the watch ends.
-func (h *handlers) queueEvents(ctx context.Context, topic string, filter sampling.Filter, events chan<- api.Event) {
-	defer close(events)
-	for event, err := range h.service.Watch(ctx, topic, filter) {
-		if err != nil {
-			return
+// writeEvents takes each event only after it has sent the previous one, so that none ages in a queue.
+func writeEvents(writer http.ResponseWriter, events iter.Seq2[api.Event, error]) error {
+	var mutex sync.Mutex
+	sendData := func(write func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err := write(); err != nil {
+			return err
 		}
-		select {
-		case events <- event:
-		case <-ctx.Done():
-			return
-		}
+		return http.NewResponseController(writer).Flush()
 	}
-}
-
-func writeEvents(writer http.ResponseWriter, events <-chan api.Event) (err error) {
-	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
-		select {
-		case event, isOpen := <-events:
-			if !isOpen {
-				return nil
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	done := make(chan struct{})
+	defer close(done)
+	heartbeats.Go(func() {
+		for ticks := time.Tick(heartbeatInterval); ; {
+			select {
+			case <-ticks:
+				_ = sendData(func() error { return writeHeartbeat(writer) }) // The server cancels the request after a failed write.
+			case <-done:
+				return
 			}
-			err = writeLine(writer, event)
-		case <-heartbeats:
-			err = writeHeartbeat(writer)
 		}
-		if err == nil && len(events) == 0 {
-			err = http.NewResponseController(writer).Flush()
+	})
+	for event, err := range events {
+		if err == nil {
+			err = sendData(func() error { return writeLine(writer, event) })
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // writeHeartbeat writes a space. JSON parsers skip it at the start of the next line, whereas many fail on an empty line.

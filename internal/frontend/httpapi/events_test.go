@@ -1,12 +1,16 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/testnet"
 )
 
 type streamRecorder struct{ *httptest.ResponseRecorder }
@@ -15,14 +19,35 @@ func (streamRecorder) SetWriteDeadline(time.Time) error { return nil }
 
 func TestHeartbeatsKeepOneEventPerLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		events, response := make(chan api.Event), streamRecorder{httptest.NewRecorder()}
-		time.AfterFunc(2*heartbeatInterval+time.Second, func() {
-			events <- api.Event{Kind: "synchronized"}
-			close(events)
-		})
+		response := streamRecorder{httptest.NewRecorder()}
+		events := func(yield func(api.Event, error) bool) {
+			time.Sleep(2*heartbeatInterval + time.Second)
+			yield(api.Event{Kind: "synchronized"}, nil)
+		}
 		const expected = `  {"event":"synchronized","population":0}` + "\n"
 		if err := writeEvents(response, events); err != nil || response.Body.String() != expected || !response.Flushed {
 			t.Errorf("body=%q, err=%v, expected %q", response.Body, err, expected)
 		}
 	})
+}
+
+func TestStreamConfirmsEachSnapshotOnRequest(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Peer: testnet.Start(t, testnet.Options{}).Peers[0]})
+	body := must(server.sendRequest(testnet.NewContext(t), http.MethodGet, "/v1/topics/a/events", http.Header{confirmSnapshotsHeader: {"true"}}, nil))
+	defer closeBody(body)
+	decoder := json.NewDecoder(body)
+	for previous := (api.Event{}); ; {
+		var event api.Event
+		if err := decoder.Decode(&event); err != nil {
+			t.Fatal(err)
+		}
+		if event.Kind == seeker.EventSynchronized && (event.CheckedAt.IsZero() || event.FreshUntil.Before(event.CheckedAt)) {
+			t.Fatalf("checkedAt=%s, freshUntil=%s", event.CheckedAt, event.FreshUntil)
+		}
+		if event.Kind == seeker.EventSynchronized && previous.Kind == event.Kind && event.FreshUntil.After(previous.FreshUntil) {
+			return
+		}
+		previous = event
+	}
 }

@@ -147,6 +147,10 @@ paths:
         - $ref: "#/components/parameters/min_capacity"
         - $ref: "#/components/parameters/exclude_id"
         - $ref: "#/components/parameters/issuer"
+        - name: Cohortnet-Confirm-Snapshots
+          in: header
+          description: Repeat `synchronized` after every snapshot, with `checked_at` and `fresh_until`.
+          schema: { type: boolean }
       responses:
         "200":
           description: One event per line, until the client disconnects. Spaces before a line are heartbeats.
@@ -486,6 +490,8 @@ components:
         provider: { $ref: "#/components/schemas/Provider" }
         population: { type: integer, description: The number of matching providers after the event. }
         reason: { type: string }
+        checked_at: { $ref: "#/components/schemas/Time" }
+        fresh_until: { $ref: "#/components/schemas/Time" }
         warnings: { $ref: "#/components/schemas/Warnings" }
 
     Document:

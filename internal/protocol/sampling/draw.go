@@ -40,11 +40,19 @@ func (f *Filter) IsEmpty() bool {
 
 // Accepts reports whether candidate is live at timestamp and meets every condition of f.
 func (f *Filter) Accepts(candidate record.Record, timestamp int64) bool {
-	return candidate.IsLive(timestamp) &&
-		candidate.Capacity() >= f.MinCapacity &&
-		!slices.Contains(f.ExcludedProviders, candidate.Provider()) &&
-		f.acceptsTags(candidate) &&
-		(len(f.Issuers) == 0 || timestamp < f.getEndorsementExpiry(candidate))
+	return candidate.IsLive(timestamp) && timestamp < f.ComputeMatchExpiry(candidate)
+}
+
+// ComputeMatchExpiry returns the end of the lease or endorsement through which candidate matches f, or 0 if it never does.
+func (f *Filter) ComputeMatchExpiry(candidate record.Record) int64 {
+	switch {
+	case candidate.IsWithdrawal(), candidate.Capacity() < f.MinCapacity,
+		slices.Contains(f.ExcludedProviders, candidate.Provider()), !f.acceptsTags(candidate):
+		return 0
+	case len(f.Issuers) > 0:
+		return min(candidate.ExpiresAt(), f.getEndorsementExpiry(candidate))
+	}
+	return candidate.ExpiresAt()
 }
 
 func (f *Filter) getEndorsementExpiry(candidate record.Record) int64 {

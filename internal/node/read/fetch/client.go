@@ -48,6 +48,7 @@ type Config struct {
 	Resolver *resolver.Resolver
 	Now      func() time.Time
 	// CheckClock, if not nil, returns once Now is known to be within epoch.ClockAllowance.
+	// If that is known already, it returns nil even for a context that has ended.
 	CheckClock func(context.Context) error
 	Logger     *slog.Logger
 	Options    Options
@@ -120,6 +121,15 @@ func (c *Client) CheckClock(ctx context.Context) error {
 	c.hasCheckedClock.Store(true)
 	return nil
 }
+
+// IsClockVerified is CheckClock without waiting for a measurement.
+func (c *Client) IsClockVerified() bool { return c.CheckClock(canceledContext) == nil }
+
+var canceledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
 
 // Stats returns the current counters.
 func (c *Client) Stats() Stats {

@@ -48,7 +48,7 @@ func (s *Seeker) Follow(topic record.TopicID) *Follower {
 func (f *Follower) WaitReady(ctx context.Context) error {
 	for {
 		state := f.shared.follower.GetState()
-		if local, _ := f.seeker.getLocalSnapshot(ctx, f.topic); local != nil {
+		if local, _ := f.seeker.getLocalSnapshot(f.topic); local != nil {
 			return nil
 		}
 		select {
@@ -85,8 +85,8 @@ func (f *Follower) Close() {
 }
 
 // getLocalSnapshot returns the local replica's snapshot of topic and a result that describes it,
-// or nil for both unless that snapshot is complete now.
-func (s *Seeker) getLocalSnapshot(ctx context.Context, topic record.TopicID) (*Snapshot, *Result) {
+// or nil for both unless that snapshot is complete now. It does not wait for the clock.
+func (s *Seeker) getLocalSnapshot(topic record.TopicID) (*Snapshot, *Result) {
 	s.mutex.RLock()
 	shared := s.followed[topic]
 	s.mutex.RUnlock()
@@ -94,7 +94,7 @@ func (s *Seeker) getLocalSnapshot(ctx context.Context, topic record.TopicID) (*S
 		return nil, nil
 	}
 	version := shared.follower.GetState().Latest
-	if version == nil || s.fetcher.CheckClock(ctx) != nil {
+	if version == nil || !s.fetcher.IsClockVerified() {
 		return nil, nil
 	}
 	result := newResult(version.Pin, s.fetcher.Now())

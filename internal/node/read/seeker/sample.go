@@ -62,7 +62,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	if options.Seed != nil {
 		query.Seed = *options.Seed
 	}
-	if local, result := s.getLocalSnapshot(ctx, topic); local != nil && !options.Transcript {
+	if local, result := s.getLocalSnapshot(topic); local != nil && !options.Transcript {
 		return s.finishLookup(s.drawLocally(local, query, *result), false)
 	}
 

@@ -1,77 +1,113 @@
 package seeker
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"math"
+	"iter"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/read/fetch"
+	"example.com/cohortnet/internal/protocol/feed"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
-// expiryCheckInterval is below the clock allowance, so a provider is removed before its lease ends.
-const expiryCheckInterval = epoch.ClockAllowance / 2 * time.Millisecond
+// clockWaitTimeout lets a routine measurement of the clock finish without EventStale. Together with
+// feed.ScanInterval it is below the clock allowance, so it delays no removal beyond the lease.
+const clockWaitTimeout = epoch.ClockAllowance / 2 * time.Millisecond
 
-// EventKind classifies an Event.
-type EventKind string
+type (
+	// EventKind classifies an Event.
+	EventKind = feed.EventKind
+	// Event is one change of the matching providers, or of the watch's state.
+	Event = feed.Event[Provider]
+)
 
 // Values of Event.Kind.
 const (
-	EventAdded   EventKind = "added"
-	EventUpdated EventKind = "updated" // a renewal or a changed record
-	EventRemoved EventKind = "removed" // withdrawn, expired, or no longer matching
-	// EventSynchronized means that the events so far add up to a complete snapshot.
-	EventSynchronized EventKind = "synchronized"
-	// EventStale means that changes are unknown until the next EventSynchronized. Leases still expire.
-	EventStale EventKind = "stale"
+	EventAdded        = feed.EventAdded
+	EventUpdated      = feed.EventUpdated
+	EventRemoved      = feed.EventRemoved
+	EventSynchronized = feed.EventSynchronized
+	EventStale        = feed.EventStale
 )
 
-// Event is one change of the matching providers, or of the feed's state.
-type Event struct {
-	Kind EventKind
-	// Provider is set for EventAdded, EventUpdated and EventRemoved.
-	Provider Provider
-	// Population is the number of matching providers after the event.
-	Population int
-	// Reason is set for EventStale.
-	Reason string
+// WatchOptions describes one watch.
+type WatchOptions struct {
+	Filter sampling.Filter
+	// ConfirmSnapshots is the parameter of feed.New.
+	ConfirmSnapshots bool
 }
 
-// watchedProvider is the last examined record of one provider.
-type watchedProvider struct {
-	provider  Provider
-	isMatched bool
-	// recheckAt is the next time at which a lease or an endorsement of the record ends.
-	recheckAt int64
-	// seenIn is the last snapshot that held the provider.
-	seenIn *Snapshot
-}
-
-// watcher converts the snapshots of a local replica to events.
+// watcher makes a local replica the source of a feed.
 type watcher struct {
-	follower   *Follower
-	filter     sampling.Filter
-	events     chan Event
-	providers  map[record.PublicKey]*watchedProvider
-	population int
-	applied    *Snapshot
-	lastState  EventKind
+	follower *Follower
+	view     watchView
+	// startupDeadline is the time until which a watch without any snapshot reports nothing.
+	startupDeadline time.Time
+	// wasClockVerified is the result of the previous check.
+	wasClockVerified bool
 }
 
-// Watch reports the providers of topic that match filter, and then their changes, until ctx ends or
-// the seeker is closed. A slow receiver skips intermediate states; nothing is queued for it.
-func (s *Seeker) Watch(ctx context.Context, topic record.TopicID, filter sampling.Filter) <-chan Event {
-	w := &watcher{follower: s.Follow(topic), filter: filter, events: make(chan Event), providers: map[record.PublicKey]*watchedProvider{}}
-	go func() {
-		defer close(w.events)
+func (s *Seeker) newWatcher(topic record.TopicID, options WatchOptions) *watcher {
+	return &watcher{follower: s.Follow(topic), view: newWatchView(options), startupDeadline: time.Now().Add(s.fetcher.Config().Options.Timeout)}
+}
+
+// IterateEvents yields the matching providers of topic, and then their changes, until ctx ends or the
+// seeker is closed. Each event is derived after the previous yield has returned.
+func (s *Seeker) IterateEvents(ctx context.Context, topic record.TopicID, options WatchOptions) iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		w := s.newWatcher(topic, options)
 		defer w.follower.Close()
-		_ = w.reportChanges(ctx) // Closing the channel reports the end.
+		for w.isRunning(ctx) {
+			changed := w.follower.shared.follower.GetState().Changed
+			event, found := w.peekEvent(ctx)
+			if !found {
+				select {
+				case <-changed:
+				case <-time.After(feed.ScanInterval * time.Millisecond):
+				case <-w.follower.shared.follower.Done():
+				case <-ctx.Done():
+				}
+			} else if w.view.feed.Commit(event); !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+// Watch is IterateEvents with a channel, which is closed at the end.
+func (s *Seeker) Watch(ctx context.Context, topic record.TopicID, filter sampling.Filter) <-chan Event {
+	return WatchAs(ctx, s, topic, filter, func(event Event) Event { return event })
+}
+
+// WatchAs is Seeker.Watch with events of another type. An event that the receiver has not taken is
+// withdrawn and derived again, which a goroutine that forwarded the events of Watch would prevent.
+func WatchAs[Converted any](ctx context.Context, s *Seeker, topic record.TopicID, filter sampling.Filter, convert func(Event) Converted) <-chan Converted {
+	w, events := s.newWatcher(topic, WatchOptions{Filter: filter}), make(chan Converted)
+	go func() {
+		defer close(events)
+		defer w.follower.Close()
+		for w.isRunning(ctx) {
+			changed := w.follower.shared.follower.GetState().Changed
+			event, found := w.peekEvent(ctx)
+			receiver, timeout := events, min(feed.ScanInterval, event.ValidUntil-event.CheckedAt)
+			if !found || timeout == 0 {
+				receiver, timeout = nil, max(timeout, 1)
+			}
+			select {
+			case receiver <- convert(event):
+				w.view.feed.Commit(event)
+			case <-changed:
+			case <-time.After(time.Duration(timeout) * time.Millisecond):
+			case <-w.follower.shared.follower.Done():
+			case <-ctx.Done():
+			}
+		}
 	}()
-	return w.events
+	return events
 }
 
 // WaitForProviders returns once a complete snapshot of topic has count providers that match filter.
@@ -79,10 +115,8 @@ func (s *Seeker) WaitForProviders(ctx context.Context, topic record.TopicID, cou
 	if count < 0 {
 		return fmt.Errorf("%w: count=%d is negative", ErrInvalidArgument, count)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	population, isSynchronized := 0, false
-	for event := range s.Watch(ctx, topic, filter) {
+	for event := range s.IterateEvents(ctx, topic, WatchOptions{Filter: filter}) {
 		isSynchronized = event.Kind == EventSynchronized || isSynchronized && event.Kind != EventStale
 		if population = event.Population; isSynchronized && population >= count {
 			return nil
@@ -92,145 +126,44 @@ func (s *Seeker) WaitForProviders(ctx context.Context, topic record.TopicID, cou
 		population, count, isSynchronized, cmp.Or(ctx.Err(), ErrClosed))
 }
 
-func (w *watcher) reportChanges(ctx context.Context) error {
-	seeker, replica := w.follower.seeker, w.follower.shared.follower
-	startupDeadline := time.Now().Add(seeker.fetcher.Config().Options.Timeout)
-	for {
-		changed := replica.GetState().Changed
-		if err := w.removeExpired(ctx); err != nil {
-			return err
-		}
-		var err error
-		if local, _ := seeker.getLocalSnapshot(ctx, w.follower.topic); local != nil {
-			err = w.applySnapshot(ctx, local)
-		} else if w.applied != nil || time.Now().After(startupDeadline) {
-			err = w.reportState(ctx, Event{Kind: EventStale, Reason: w.follower.describeLag()})
-		}
-		if err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-time.After(expiryCheckInterval):
-		case <-replica.Done():
-			return ErrClosed
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// applySnapshot reports removals before additions, so that the population never overshoots.
-func (w *watcher) applySnapshot(ctx context.Context, local *Snapshot) error {
-	var changed []*watchedProvider
-	if local != w.applied {
-		changed, w.applied = w.markProviders(local), local
-	}
-	for key, watched := range w.providers {
-		if watched.seenIn != local {
-			delete(w.providers, key)
-			if err := w.reportRemoval(ctx, watched); err != nil {
-				return err
-			}
-		}
-	}
-	for _, watched := range changed {
-		if err := w.reportRecord(ctx, watched); err != nil {
-			return err
-		}
-	}
-	return w.reportState(ctx, Event{Kind: EventSynchronized})
-}
-
-// markProviders stores the records of local and returns the providers whose record changed, those
-// that matched before first.
-func (w *watcher) markProviders(local *Snapshot) []*watchedProvider {
-	var matched, unmatched []*watchedProvider
-	for shard, records := range local.Records {
-		for _, verified := range records {
-			watched := w.providers[verified.Provider()]
-			if watched == nil {
-				watched = &watchedProvider{}
-				w.providers[verified.Provider()] = watched
-			}
-			switch {
-			case bytes.Equal(watched.provider.Record.Bytes(), verified.Bytes()):
-			case watched.isMatched:
-				matched = append(matched, watched)
-			default:
-				unmatched = append(unmatched, watched)
-			}
-			watched.provider, watched.seenIn = Provider{verified, local.Pin.Shards[shard].Prefix}, local
-		}
-	}
-	return append(matched, unmatched...)
-}
-
-func (w *watcher) removeExpired(ctx context.Context) error {
-	horizon := w.follower.seeker.getLeaseHorizon()
-	for _, watched := range w.providers {
-		if watched.isMatched && horizon >= watched.recheckAt && !w.checkRecord(watched) {
-			if err := w.reportRemoval(ctx, watched); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkRecord reports whether the filter accepts the record now, and updates watched.recheckAt.
-func (w *watcher) checkRecord(watched *watchedProvider) bool {
-	horizon, held := w.follower.seeker.getLeaseHorizon(), watched.provider.Record.Record()
-	watched.recheckAt = held.ExpiresAt()
-	for _, endorsement := range held.Endorsements() {
-		if endorsement.ExpiresAt > horizon {
-			watched.recheckAt = min(watched.recheckAt, endorsement.ExpiresAt)
-		}
-	}
-	return w.filter.Accepts(held, horizon)
-}
-
-// reportRecord delivers a changed record, unless it stops matching before the receiver takes it.
-func (w *watcher) reportRecord(ctx context.Context, watched *watchedProvider) error {
-	event := Event{Kind: EventUpdated, Provider: watched.provider, Population: w.population}
-	if !watched.isMatched {
-		event.Kind, event.Population = EventAdded, w.population+1
-	}
-	for w.checkRecord(watched) {
-		validity := time.Duration(watched.recheckAt-w.follower.seeker.getLeaseHorizon()) * time.Millisecond
-		if isSent, err := w.sendEvent(ctx, event, validity); isSent || err != nil {
-			watched.isMatched, w.population = true, event.Population
-			return err
-		}
-	}
-	return w.reportRemoval(ctx, watched)
-}
-
-func (w *watcher) reportRemoval(ctx context.Context, watched *watchedProvider) (err error) {
-	if watched.isMatched {
-		watched.isMatched, w.population = false, w.population-1
-		_, err = w.sendEvent(ctx, Event{Kind: EventRemoved, Provider: watched.provider, Population: w.population}, math.MaxInt64)
-	}
-	return err
-}
-
-func (w *watcher) reportState(ctx context.Context, event Event) (err error) {
-	if event.Kind != w.lastState {
-		w.lastState, event.Population = event.Kind, w.population
-		_, err = w.sendEvent(ctx, event, math.MaxInt64)
-	}
-	return err
-}
-
-func (w *watcher) sendEvent(ctx context.Context, event Event, timeout time.Duration) (isSent bool, err error) {
+func (w *watcher) isRunning(ctx context.Context) bool {
 	select {
-	case w.events <- event:
-		return true, nil
-	case <-time.After(timeout):
-		return false, nil
 	case <-w.follower.shared.follower.Done():
-		return false, ErrClosed
-	case <-ctx.Done():
-		return false, ctx.Err()
+		return false
+	default:
+		return ctx.Err() == nil
 	}
+}
+
+// peekEvent returns the event to deliver now, if there is one.
+func (w *watcher) peekEvent(ctx context.Context) (Event, bool) {
+	fetcher := w.follower.seeker.fetcher
+	// Checking the endorsements of a large topic can take seconds, so the clock is read afterwards.
+	if latest := w.follower.shared.follower.GetState().Latest; latest != nil && latest.Pin.IsComplete(fetcher.Now()) {
+		w.view.applySnapshot((*Snapshot)(latest))
+	}
+	if w.view.applied == nil && time.Now().Before(w.startupDeadline) {
+		return w.view.feed.Peek(feed.Source{Now: fetcher.Now()})
+	}
+	isClockVerified := w.checkClock(ctx)
+	source := feed.Source{Now: fetcher.Now(), FreshUntil: w.view.freshUntil}
+	if !isClockVerified && w.view.applied != nil {
+		source.FreshUntil, source.StaleReason = 0, fetch.ErrClock.Error()
+	} else if source.Now > source.FreshUntil {
+		source.StaleReason = w.follower.describeLag()
+	}
+	return w.view.feed.Peek(source)
+}
+
+// checkClock waits only for the first check after a successful one.
+func (w *watcher) checkClock(ctx context.Context) bool {
+	fetcher := w.follower.seeker.fetcher
+	isVerified := fetcher.IsClockVerified()
+	if !isVerified && w.wasClockVerified {
+		ctx, cancel := context.WithTimeout(ctx, clockWaitTimeout)
+		defer cancel()
+		isVerified = fetcher.CheckClock(ctx) == nil
+	}
+	w.wasClockVerified = isVerified
+	return isVerified
 }
