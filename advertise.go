@@ -30,6 +30,7 @@ type Receipt struct {
 // and returns once the record is saved. The node renews it until Withdraw, across restarts.
 //
 // If ctx ends first, the error is a *NotSavedError and the node keeps trying in the background.
+// After ErrTopicLimit or ErrNotStored, the earlier advertisement remains.
 func (n *Node) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Receipt, error) {
 	saved, err := n.peer.Advertise(ctx, topic, advertisement)
 	return convertReceipt(topic, saved, err)

@@ -18,6 +18,13 @@ var (
 	ErrNotSaved = provider.ErrNotSaved
 	// ErrTopicLimit reports that the node has no free topic slot, or that Config.BandwidthBudget is too small for its advertisements.
 	ErrTopicLimit = provider.ErrTopicLimit
+	// ErrSuperseded reports that a later write to the same topic replaced this one. Do not retry: that would undo the later write.
+	ErrSuperseded = provider.ErrSuperseded
+	// ErrNotStored reports a write that the data directory could not store. An advertisement then has no effect.
+	// A withdrawal is saved, but a restart can undo it until the node's retries succeed.
+	ErrNotStored = provider.ErrNotStored
+	// ErrNotAdvertised reports a withdrawal from a topic that the node does not advertise, while all its topic slots are in use.
+	ErrNotAdvertised = provider.ErrNotAdvertised
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly
 	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.

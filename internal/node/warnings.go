@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/node/write/provider"
 )
 
 // warningList holds conditions that need an operator's attention, although lookups may work.
@@ -29,11 +30,21 @@ func (p *Peer) listWarnings(status *Status, now time.Time) []string {
 	warnings.addSeatWarnings(status)
 	for _, registration := range status.Registrations {
 		if registration.Lagging {
-			warnings.addWarning("the renewal of topic=%q is %v late; its lease ends at %s", registration.Topic,
-				registration.RenewalLag.Round(time.Second), registration.ExpiresAt.UTC().Format(time.RFC3339))
+			warnings.addRenewalWarning(registration)
 		}
 	}
+	if p.provider != nil {
+		warnings = append(warnings, p.provider.ListWarnings()...)
+	}
 	return warnings
+}
+
+func (w *warningList) addRenewalWarning(registration provider.RegistrationStatus) {
+	expiry := "an unknown time"
+	if !registration.ExpiresAt.IsZero() {
+		expiry = registration.ExpiresAt.UTC().Format(time.RFC3339)
+	}
+	w.addWarning("the renewal of topic=%q is %v late; its lease ends at %s", registration.Topic, registration.RenewalLag.Round(time.Second), expiry)
 }
 
 func (w *warningList) addNetworkWarnings(status *Status, now time.Time) {

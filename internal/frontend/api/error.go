@@ -28,7 +28,7 @@ const (
 	StatusNotSaved Status = "not_saved"
 	// StatusInvalid means that a parameter is malformed or out of range.
 	StatusInvalid Status = "invalid"
-	// StatusConflict means that the node's mode or its topic limit rules out the write.
+	// StatusConflict means that the node's mode or its topic limit rules out the write, or that a later write replaced it.
 	StatusConflict Status = "conflict"
 	// StatusNotFound means that the node has no such registration.
 	StatusNotFound Status = "not_found"
@@ -67,7 +67,7 @@ func ClassifyError(err error) *Error {
 		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault)}
 	}
 	switch notSaved, isNotSaved := errors.AsType[*provider.NotSavedError](err); {
-	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit):
+	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit), errors.Is(err, provider.ErrSuperseded):
 		return &Error{Status: StatusConflict, Reason: err.Error()}
 	case errors.Is(err, provider.ErrNotAdvertised):
 		return &Error{Status: StatusNotFound, Reason: err.Error()}

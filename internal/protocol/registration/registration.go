@@ -40,7 +40,7 @@ const (
 	minRefreshLead = 1_000
 )
 
-// Config holds the dependencies of a Registration. All are required.
+// Config holds the dependencies of a Registration. All but AdjustIssueTime are required.
 type Config struct {
 	Genesis   *epoch.Genesis
 	Key       ed25519.PrivateKey
@@ -49,6 +49,8 @@ type Config struct {
 	// Uplink is shared by all registrations of a provider.
 	Uplink *Uplink
 	Seed   uint64
+	// AdjustIssueTime, which is optional, returns the issue time for a record with content. That is earliest or just after it.
+	AdjustIssueTime func(content record.Content, earliest int64) int64
 }
 
 // Call is a request to send with rpc.Submit. Its outcome goes to HandleResponse.
@@ -84,6 +86,8 @@ type Status struct {
 	Confirmation *Confirmation
 	// IsConfirmed is set if Confirmation answers the latest call of SetContent.
 	IsConfirmed bool
+	// Answer is the latest confirmation of the content that was running then, even if later content was queued.
+	Answer *Confirmation
 	// RenewsAt is when the latest listed record is due for renewal, or Never.
 	RenewsAt int64
 	// AckCount is the latest vote count that a coordinator reported. It is unverified.
@@ -163,6 +167,9 @@ func (r *Registration) startQueuedRequest() {
 	}
 }
 
+// HasQueuedContent reports whether the latest content waits for a receipt of the running one.
+func (r *Registration) HasQueuedContent() bool { return r.queued != nil }
+
 // isAwaitingReceipt reports whether the latest record of the running request lacks a receipt.
 func (r *Registration) isAwaitingReceipt() bool {
 	return r.requested != nil && r.requested.isSigned() && (r.listed == nil || r.requested.entry.Record.Supersedes(*r.listed))
@@ -192,6 +199,17 @@ func (r *Registration) SetListed(listed record.Record) {
 func (r *Registration) isUndoneByRenewal(saved record.Record) bool {
 	return r.renewal != nil && r.renewal.isSigned() && r.renewal.entry.Record.Supersedes(saved) &&
 		r.isReplacingListed() && saved.HasSameContent(r.content.sample)
+}
+
+// RenewEarly starts the renewal of the listed record now if members count it as due, and the record ends
+// before minExpiry. It reports whether a renewal is then pending.
+func (r *Registration) RenewEarly(now, minExpiry int64) bool {
+	listed := r.listed
+	if listed == nil || listed.IsWithdrawal() || listed.ExpiresAt() >= minExpiry || now < listed.IssuedAt()+r.getSchedule(*listed).GetDueAge() {
+		return false
+	}
+	r.status.RenewsAt = min(r.status.RenewsAt, now)
+	return true
 }
 
 // SetTicket replaces the ticket. r checks it before use.
@@ -324,7 +342,11 @@ func (r *Registration) getSigningTime(w *write) int64 {
 // signWrite reports whether w has a new record. It has none if the ticket does not admit it.
 func (r *Registration) signWrite(now int64, w *write, content record.Content, out *Output) bool {
 	w.discardRecord()
-	signed, err := signContent(r.config.Key, content, max(now, r.lastIssuedAt+1))
+	issuedAt := max(now, r.lastIssuedAt+1)
+	if r.config.AdjustIssueTime != nil {
+		issuedAt = r.config.AdjustIssueTime(content, issuedAt)
+	}
+	signed, err := signContent(r.config.Key, content, issuedAt)
 	if err == nil {
 		err = r.selectTicket(w, signed)
 	}

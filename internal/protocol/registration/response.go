@@ -139,6 +139,7 @@ func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt
 	}
 	if saved.IssuedAt() >= r.contentSince && saved.HasSameContent(r.content.sample) {
 		r.status.IsConfirmed = r.queued == nil
+		r.status.Answer = r.status.Confirmation
 		r.status.Err = nil
 		r.finishRequestedWrite(saved)
 	}

@@ -11,13 +11,11 @@ import (
 )
 
 // checkBandwidth returns ErrTopicLimit if next makes the escalations of all topics together exceed a fixed
-// Config.BandwidthBudget, or exceed it further.
+// Config.BandwidthBudget, or exceed it further. It requires p.mutex.
 func (p *Provider) checkBandwidth(next *intent) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	addedBitRate := p.computeMinBitRate(next)
-	if current := p.operations[next.topicID]; current != nil {
-		addedBitRate -= p.computeMinBitRate(current.intent)
+	if w := p.workers[next.topicID]; w != nil {
+		addedBitRate -= p.computeMinBitRate(w.state.getLatestIntent())
 	}
 	minBitRate := p.sumIntents(p.computeMinBitRate) + addedBitRate
 	if p.config.IsBudgetFixed && addedBitRate > 0 && minBitRate > p.config.BandwidthBudget {
@@ -43,7 +41,7 @@ func (p *Provider) extendBudget(calls []registration.Call) {
 }
 
 func (p *Provider) computeMinBitRate(validated *intent) int {
-	if validated.isWithdrawal() {
+	if !validated.isAdvertisement() {
 		return 0
 	}
 	return registration.ComputeMinBitRate(p.computePassLength(validated), validated.Advertisement.Lease.Milliseconds())
@@ -51,15 +49,15 @@ func (p *Provider) computeMinBitRate(validated *intent) int {
 
 // sumIntents requires p.mutex.
 func (p *Provider) sumIntents(computeValue func(*intent) int) (sum int) {
-	for _, current := range p.operations {
-		sum += computeValue(current.intent)
+	for _, w := range p.workers {
+		sum += computeValue(w.state.getLatestIntent())
 	}
 	return sum
 }
 
 // computePassLength returns the bytes of one escalation of the validated intent.
 func (p *Provider) computePassLength(validated *intent) int {
-	if validated.isWithdrawal() {
+	if !validated.isAdvertisement() {
 		return 0
 	}
 	seatCount := p.getParameters().CohortSize

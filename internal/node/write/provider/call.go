@@ -51,5 +51,4 @@ func (w *worker) reportOutcome(call registration.Call, failure error) {
 	case errors.Is(failure, snapshot.ErrProvisional):
 		counters.provisional.Add(1)
 	}
-	w.publishProgress() // A later operation must not discard a confirmation that has arrived.
 }

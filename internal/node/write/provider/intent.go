@@ -6,10 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/netip"
-	"path"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -32,7 +29,7 @@ type Advertisement struct {
 	Lease time.Duration
 }
 
-// intent is the user's latest request for one topic.
+// intent is the content of one request. It is immutable once validated.
 type intent struct {
 	Topic string
 	// Advertisement is nil for a withdrawal.
@@ -56,8 +53,7 @@ func (i *intent) validate(parameters *epoch.Parameters) (*intent, error) {
 	}
 	// The throwaway key ensures that no record of the provider exists without an Event.
 	throwawayKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	longestAddress := netip.MustParseAddrPort("[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535")
-	longest, err := record.Sign(throwawayKey, i.buildContent(longestAddress))
+	longest, err := record.Sign(throwawayKey, i.buildContent(getLongestAddress()))
 	if err != nil {
 		return nil, err
 	}
@@ -69,14 +65,36 @@ func (i *intent) validate(parameters *epoch.Parameters) (*intent, error) {
 	return validated, nil
 }
 
-func (i *intent) isWithdrawal() bool { return i.Advertisement == nil }
-
-func (i *intent) usesPublicAddress() bool {
-	return !i.isWithdrawal() && len(i.Advertisement.Addresses) == 0
+func getLongestAddress() netip.AddrPort {
+	return netip.MustParseAddrPort("[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535")
 }
 
-// equals reports whether i and other, two validated intents of one topic, yield the same records.
+func (i *intent) isWithdrawal() bool { return i.Advertisement == nil }
+
+// isAdvertisement is false for a nil intent.
+func (i *intent) isAdvertisement() bool { return i != nil && i.Advertisement != nil }
+
+func (i *intent) usesPublicAddress() bool {
+	return i.isAdvertisement() && len(i.Advertisement.Addresses) == 0
+}
+
+// countUnits returns the ticket units that a record of the validated intent needs, or 0 unless i is an advertisement.
+func (i *intent) countUnits(publicAddress netip.AddrPort) int {
+	if !i.isAdvertisement() {
+		return 0
+	}
+	length := i.recordLength
+	if i.usesPublicAddress() && publicAddress.IsValid() {
+		length -= len(formatMultiaddr(getLongestAddress())) - len(formatMultiaddr(publicAddress))
+	}
+	return epoch.CountUnits(length, i.Advertisement.Lease.Milliseconds())
+}
+
+// equals reports whether i and other, two validated intents of one topic, yield the same records. Either may be nil.
 func (i *intent) equals(other *intent) bool {
+	if i == nil || other == nil {
+		return i == other
+	}
 	a, b := i.Advertisement, other.Advertisement
 	if a == nil || b == nil {
 		return a == b
@@ -97,27 +115,4 @@ func (i *intent) buildContent(publicAddress netip.AddrPort) record.Content {
 		content.Addresses = []string{formatMultiaddr(publicAddress)}
 	}
 	return content
-}
-
-// formatMultiaddr omits the port if it is 0: behind a symmetric NAT, every destination sees another one.
-func formatMultiaddr(address netip.AddrPort) string {
-	ip, family := address.Addr().Unmap().WithZone(""), "ip6"
-	if ip.Is4() {
-		family = "ip4"
-	}
-	if address.Port() == 0 {
-		return fmt.Sprintf("/%s/%s", family, ip)
-	}
-	return fmt.Sprintf("/%s/%s/udp/%d", family, ip, address.Port())
-}
-
-// parseMultiaddr returns the address that formatMultiaddr turns into text, or the zero value.
-func parseMultiaddr(text string) netip.AddrPort {
-	host, portText, _ := strings.Cut(text, "/udp/")
-	ip, _ := netip.ParseAddr(path.Base(host))
-	port, _ := strconv.ParseUint(portText, 10, 16)
-	if address := netip.AddrPortFrom(ip, uint16(port)); formatMultiaddr(address) == text {
-		return address
-	}
-	return netip.AddrPort{}
 }

@@ -3,81 +3,154 @@ package provider
 import (
 	"cmp"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/protocol/registration"
+	"example.com/cohortnet/internal/format/certificate"
 )
 
-// operation is one intent with its progress, which the topic's worker publishes to other goroutines.
+// releaseTimeout bounds the time, from its request, for which a saved withdrawal waits for the release of its ticket.
+const releaseTimeout = 4 * time.Second
+
+// operation is one request. The provider's mutex guards it.
 type operation struct {
 	intent *intent
-	// stored is the content of the intent's file when the operation started.
-	stored storedIntent
-	// isResumed is set if the intent comes from an earlier run, and isReplacement if it follows another one.
-	isResumed, isReplacement bool
-	// gapDeadline ends the wait of a resumed operation for a gap to close. Only the worker uses it.
-	gapDeadline time.Time
-	// done is closed after the first confirmation, or once there will be none.
-	done chan struct{}
+	// origin identifies the request that this one is or, through any number of updates, builds on.
+	origin *intent
+	// isResumed is set if the content comes from an earlier run, or updates such content. It can then be outdated.
+	isResumed bool
+	// applyChange holds the updates of this run to resumed content, or is nil.
+	applyChange func(*Advertisement)
+	// requestedAt is 0 while the operation is resumed or the clock is not synchronized.
+	requestedAt int64
+	startedAt   time.Time
+	// needsWrite is set until the next attempt to store the topic has ended. isStored is set once one has succeeded.
+	needsWrite, isStored bool
+	writeErr             error
+	// An operation without waiters is never refused: its callers were told that the provider keeps trying.
+	waiterCount int
 
-	mutex sync.Mutex
-	// progress has a Confirmation only once a record of this intent is saved.
-	progress registration.Status
-	err      error
+	// done is closed once confirmation or err is final.
+	done         chan struct{}
+	confirmation *Confirmation
+	err          error
 }
 
-func newOperation(stored storedIntent) *operation {
-	return &operation{intent: stored.Intent, stored: stored, done: make(chan struct{})}
+func newOperation(requested *intent) *operation {
+	return &operation{intent: requested, origin: requested, startedAt: time.Now(), needsWrite: true, done: make(chan struct{})}
 }
 
-func (o *operation) isDone() bool {
-	select {
-	case <-o.done:
-		return true
-	default:
-		return false
+// addOperation makes next the latest request. applyChange is not nil if it has derived next from the
+// previous one. Concurrent calls with equal intents share one operation.
+func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *operation {
+	previous := w.state.getLatestOperation()
+	if previous != nil && !previous.isResumed && previous.intent.equals(next) {
+		return previous
+	}
+	added := newOperation(next)
+	if applyChange != nil {
+		added.isResumed, added.applyChange = !w.isReconciled, applyChange
+	}
+	if applyChange != nil && previous != nil {
+		added.origin, added.isResumed = previous.origin, previous.isResumed && !w.isReconciled
+		if applyEarlierChange := previous.applyChange; applyEarlierChange != nil && added.isResumed {
+			added.applyChange = func(a *Advertisement) { applyEarlierChange(a); applyChange(a) }
+		}
+	}
+	w.pruneOperations()
+	w.state.operations = append(w.state.operations, added)
+	w.dateOperation(added)
+	if next.isWithdrawal() {
+		w.state.saved, w.state.savedAt = nil, max(w.state.knownAt, added.requestedAt)
+	}
+	w.state.withdrawnAt = max(w.state.withdrawnAt, w.releasedAt) // A released ticket must be claimed again.
+	w.pausedUntil = time.Time{}
+	return added
+}
+
+// pruneOperations removes those without waiters, except the one that the core runs and the latest, to which a refusal returns.
+func (w *worker) pruneOperations() {
+	var latest *operation
+	for _, o := range w.state.operations {
+		if o.waiterCount == 0 {
+			latest = o
+		}
+	}
+	w.state.removeOperations(func(o *operation) bool { return o.waiterCount == 0 && o != latest && o.intent != w.running })
+}
+
+func (w *worker) dateOperation(o *operation) {
+	if clock := w.provider.config.Clock; !o.isResumed && o.requestedAt == 0 && clock.IsSynchronized() {
+		o.requestedAt = clock.Now().UnixMilli()
 	}
 }
 
-// finish releases the waiting callers. Only the first call has an effect.
-func (o *operation) finish(err error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if !o.isDone() {
-		o.err = err
+// confirmOperation ends confirmed and all earlier operations. Those that it builds on share its confirmation.
+func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmation) {
+	count := slices.Index(w.state.operations, confirmed) + 1
+	for _, o := range w.state.operations[:count] {
+		switch {
+		case o.origin != confirmed.origin:
+			o.err = w.newNotSavedError(ErrSuperseded)
+			close(o.done)
+		case o.intent.isWithdrawal():
+			o.confirmation = confirmation
+			w.finishing = append(w.finishing, o)
+		default:
+			o.confirmation = confirmation
+			close(o.done)
+		}
+	}
+	w.state.operations = slices.Delete(w.state.operations, 0, count)
+}
+
+// refuseOperation ends refused and its later updates with err. The previous request is then the latest again.
+func (w *worker) refuseOperation(refused *operation, err error) {
+	isLater := false
+	for _, o := range w.state.removeOperations(func(o *operation) bool {
+		isLater = isLater || o == refused
+		return isLater && o.origin == refused.origin
+	}) {
+		o.err, o.needsWrite = err, true
+		w.finishing = append(w.finishing, o)
+	}
+	w.provider.updateUplink()
+}
+
+// finishOperations releases the callers whose result a restart cannot undo, or whose disk has failed.
+func (w *worker) finishOperations() {
+	isReleasing := w.state.withdrawnAt > w.releasedAt && w.releaseTask.err == nil
+	w.finishing = slices.DeleteFunc(w.finishing, func(o *operation) bool {
+		if o.needsWrite || o.err == nil && isReleasing && time.Since(o.startedAt) < releaseTimeout {
+			return false
+		}
 		close(o.done)
-	}
+		return true
+	})
 }
 
-func (o *operation) getProgress() registration.Status {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.progress
+// getResult returns the outcome of o. cause is why the caller stopped waiting, if o is not done.
+func (w *worker) getResult(o *operation, cause error) (*Confirmation, error) {
+	switch latest := w.state.getLatestOperation(); {
+	case o.err != nil:
+		return nil, o.err
+	case o.confirmation != nil && !o.isStored && o.writeErr == nil:
+		return nil, w.newNotSavedError(fmt.Errorf("%w: %w", cause, errNotWritten))
+	case o.confirmation != nil && !o.isStored:
+		return nil, fmt.Errorf("%w: topic=%q is withdrawn, but a restart can advertise it again until the data directory is writable: %w",
+			ErrNotStored, w.state.topic, o.writeErr)
+	case o.confirmation != nil:
+		return o.confirmation, nil
+	case latest != nil && latest.origin != o.origin:
+		return nil, w.newNotSavedError(ErrSuperseded)
+	}
+	if err := w.getLastError(); err != nil {
+		cause = fmt.Errorf("%w; last attempt: %v", cause, err) //nolint:errorlint // the provider keeps trying, so err must not classify this one
+	}
+	return nil, w.newNotSavedError(cause)
 }
 
-func (o *operation) updateProgress(status registration.Status) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if status.IsConfirmed && status.Confirmation != o.progress.Confirmation {
-		o.progress.Confirmation = status.Confirmation
-		o.progress.RenewsAt = status.RenewsAt
-	}
-	o.progress.AckCount = status.AckCount
-	o.progress.QuorumSize = cmp.Or(status.QuorumSize, o.progress.QuorumSize)
-	o.progress.Err = status.Err
-}
-
-// getResult returns the latest confirmation, or else a *NotSavedError. cause is why the caller stopped waiting.
-func (o *operation) getResult(cause error) (*Confirmation, error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.progress.Confirmation != nil {
-		return o.progress.Confirmation, nil
-	}
-	cause = cmp.Or(o.err, cause)
-	if o.progress.Err != nil {
-		cause = fmt.Errorf("%w; last attempt: %w", cause, o.progress.Err)
-	}
-	return nil, &NotSavedError{Topic: o.intent.Topic, AckCount: o.progress.AckCount, QuorumSize: o.progress.QuorumSize, Cause: cause}
+func (w *worker) newNotSavedError(cause error) error {
+	quorumSize := cmp.Or(w.progress.QuorumSize, certificate.ComputeQuorumSize(w.provider.getParameters().CohortSize))
+	return &NotSavedError{Topic: w.state.topic, AckCount: w.progress.AckCount, QuorumSize: quorumSize, Cause: cause}
 }

@@ -1,12 +1,14 @@
 // Package provider keeps a peer's registrations saved. It connects package registration, which
 // decides what to send, to the network, the clock, the authorities' tickets and the disk.
 //
-// What the user asked for is stored before anything is sent, so a restart resumes
-// every registration and every unfinished withdrawal. No server is trusted: only
-// a quorum certificate with an inclusion proof counts as "saved".
+// Each topic has a topicState, which keeps the last saved advertisement, the pending requests and the
+// pending release apart. An advertisement is stored before it is sent, and a restart resumes the stored
+// state unless the network shows a later write. No server is trusted: only a quorum certificate with
+// an inclusion proof counts as "saved".
 package provider
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -17,7 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cohortnet/internal/format/certificate"
+	"golang.org/x/sync/semaphore"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -38,12 +41,15 @@ var (
 	ErrTopicLimit = enrollment.ErrTopicLimit
 	// ErrClosed reports a call that was made after Close, or interrupted by it.
 	ErrClosed = errors.New("provider is closed")
-
-	errSuperseded = errors.New("a later call for the same topic replaced it")
+	// ErrSuperseded reports that a later call for the same topic replaced a write. A retry would undo that call.
+	ErrSuperseded = errors.New("a later call for the same topic replaced it")
+	// ErrNotStored reports a write that the data directory does not hold. An advertisement then has no
+	// effect. A withdrawal does, but a restart can undo it until the provider's retries succeed.
+	ErrNotStored = errors.New("cannot store the registration")
 )
 
 // NotSavedError reports that a call ended without a receipt. Unless Cause is
-// ErrTopicLimit or a later call, the provider keeps trying in the background.
+// ErrTopicLimit or ErrSuperseded, the provider keeps trying in the background.
 type NotSavedError struct {
 	Topic string
 	// AckCount is the latest vote count that a coordinator reported. It is unverified.
@@ -108,16 +114,15 @@ type Provider struct {
 	tasks         sync.WaitGroup
 	counters      counters
 	exceedsBudget atomic.Bool
-	// releaseCount is the number of topic slots that are being released.
-	releaseCount atomic.Int64
 
-	// storeMutex orders changes of a topic's files with changes of its latest operation.
-	// It is acquired before mutex, which is never held during I/O.
-	storeMutex sync.Mutex
-	mutex      sync.Mutex
-	// operations holds the latest operation of each topic, until it is a saved withdrawal.
-	operations map[record.TopicID]*operation
-	workers    map[record.TopicID]*worker
+	// withdrawalTimeLock is held while withdrawalTimeFile is written.
+	withdrawalTimeLock *semaphore.Weighted
+
+	// mutex guards the fields below and those of the workers. It is never held during I/O or OnWrite.
+	mutex   sync.Mutex
+	workers map[record.TopicID]*worker
+	// withdrawalTime is the largest knownAt of a topic that has ended.
+	withdrawalTime int64
 }
 
 // New resumes the registrations and withdrawals stored in config.Directory.
@@ -126,13 +131,13 @@ func New(config Config) (*Provider, error) {
 		config.OnWrite = func(Event) {}
 	}
 	p := &Provider{
-		config:       config,
-		store:        store{config.FS, config.Directory, config.Logger},
-		uplink:       registration.NewUplink(config.BandwidthBudget),
-		ticketLength: computeTicketLength(len(config.Genesis.Authorities)),
-		startedAt:    time.Now(),
-		operations:   map[record.TopicID]*operation{},
-		workers:      map[record.TopicID]*worker{},
+		config:             config,
+		store:              store{config.FS, config.Directory, config.Logger},
+		uplink:             registration.NewUplink(config.BandwidthBudget),
+		ticketLength:       computeTicketLength(len(config.Genesis.Authorities)),
+		startedAt:          time.Now(),
+		withdrawalTimeLock: semaphore.NewWeighted(1),
+		workers:            map[record.TopicID]*worker{},
 	}
 	p.directory = &directoryCache{provider: p}
 	intents, err := p.store.loadIntents(p.getParameters())
@@ -140,11 +145,14 @@ func New(config Config) (*Provider, error) {
 		return nil, err
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	p.withdrawalTime = p.store.loadWithdrawalTime()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for _, stored := range intents {
-		resumed := newOperation(stored)
-		resumed.isResumed = true
-		p.startOperation(resumed)
+		w := p.startWorker(stored.Intent.topicID, decodeState(stored))
+		w.isResumed, w.isReconciled, w.disk.intent = true, false, w.state.encodeState()
 	}
+	p.updateUplink()
 	return p, nil
 }
 
@@ -155,11 +163,11 @@ func CheckStore(config Config) error {
 	return err
 }
 
-// Close stops renewing and waits for the provider's goroutines. It withdraws nothing.
+// Close stops renewing, and waits for the provider's goroutines and their last writes to the disk. It withdraws nothing.
 func (p *Provider) Close() {
-	p.storeMutex.Lock()
+	p.mutex.Lock()
 	p.cancel(ErrClosed)
-	p.storeMutex.Unlock()
+	p.mutex.Unlock()
 	p.tasks.Wait()
 }
 
@@ -168,130 +176,87 @@ func (p *Provider) Close() {
 // first, the error is a *NotSavedError and the provider keeps trying. If ctx has
 // ended already, nothing changes.
 func (p *Provider) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error) {
-	return p.applyIntent(ctx, topic, func() (*Advertisement, error) { return &advertisement, nil })
+	return p.applyIntent(ctx, topic, &advertisement, nil)
 }
 
 // Withdraw ends the registration under topic and returns once the withdrawal is
 // saved. The topic need not be known locally. Errors are as for Advertise.
 func (p *Provider) Withdraw(ctx context.Context, topic string) (*Confirmation, error) {
-	return p.applyIntent(ctx, topic, func() (*Advertisement, error) { return nil, nil })
+	return p.applyIntent(ctx, topic, nil, nil)
 }
 
-// applyIntent calls buildAdvertisement with storeMutex held. A nil advertisement withdraws.
-func (p *Provider) applyIntent(ctx context.Context, topic string, buildAdvertisement func() (*Advertisement, error)) (*Confirmation, error) {
-	started, err := p.startIntent(ctx, topic, buildAdvertisement)
+// applyIntent requests advertisement or, if applyChange is not nil, a change of the latest one. With neither, it withdraws.
+func (p *Provider) applyIntent(ctx context.Context, topic string, advertisement *Advertisement, applyChange func(*Advertisement)) (*Confirmation, error) {
+	w, started, err := p.startOperation(ctx, &intent{Topic: topic, Advertisement: advertisement}, applyChange)
 	if err != nil {
 		return nil, err
 	}
 	select {
 	case <-started.done:
-		return started.getResult(nil)
 	case <-p.ctx.Done():
-		return started.getResult(ErrClosed)
+		err = ErrClosed
 	case <-ctx.Done():
-		return started.getResult(ctx.Err())
+		err = ctx.Err()
 	}
-}
-
-func (p *Provider) startIntent(ctx context.Context, topic string, buildAdvertisement func() (*Advertisement, error)) (*operation, error) {
-	p.storeMutex.Lock()
-	defer p.storeMutex.Unlock()
-	advertisement, err := buildAdvertisement()
-	if err != nil {
-		return nil, err
-	}
-	validated, err := (&intent{Topic: topic, Advertisement: advertisement}).validate(p.getParameters())
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, fmt.Errorf("registration is unchanged: topic=%q: %w", topic, err)
-	}
-	started, err := p.replaceOperation(validated)
-	if err != nil {
-		return nil, fmt.Errorf("store registration: topic=%q: %w", topic, err)
-	}
-	return started, nil
-}
-
-// replaceOperation stores next and starts working on it. Concurrent calls with equal intents share one record.
-// It requires storeMutex.
-func (p *Provider) replaceOperation(next *intent) (*operation, error) {
 	p.mutex.Lock()
-	current, count := p.operations[next.topicID], len(p.operations)
-	p.mutex.Unlock()
+	defer p.mutex.Unlock()
+	started.waiterCount--
+	return w.getResult(started, err)
+}
+
+// startOperation adds the caller to the waiters of the operation that it returns.
+func (p *Provider) startOperation(ctx context.Context, requested *intent, applyChange func(*Advertisement)) (*worker, *operation, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if applyChange != nil {
+		w, err := p.findAdvertisingWorker(requested.Topic)
+		if err != nil {
+			return nil, nil, err
+		}
+		requested = w.state.getLatestIntent().changeAdvertisement(applyChange)
+	}
+	next, err := requested.validate(p.getParameters())
 	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	case ctx.Err() != nil:
+		return nil, nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, ctx.Err())
 	case p.ctx.Err() != nil:
-		return nil, ErrClosed
-	case current == nil && count >= p.getParameters().TopicSlotCount:
-		return nil, fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
-	case current != nil && !current.isDone() && !current.isResumed && current.intent.equals(next):
-		return current, nil
+		return nil, nil, ErrClosed
 	}
-	if err := p.checkBandwidth(next); err != nil {
-		return nil, err
+	if err := cmp.Or(p.checkTopicCount(next), p.checkBandwidth(next)); err != nil {
+		return nil, nil, fmt.Errorf("topic=%q: %w", next.Topic, err)
 	}
-	stored := storedIntent{Intent: next, Since: p.config.Clock.Now().UnixMilli()}
-	if next.isWithdrawal() {
-		p.store.saveWithdrawal(stored)
-	} else if err := p.store.saveIntent(stored); err != nil {
-		return nil, err
+	w := p.workers[next.topicID]
+	if w == nil {
+		w = p.startWorker(next.topicID, topicState{topic: next.Topic, savedAt: p.withdrawalTime, knownAt: p.withdrawalTime, isTracked: true})
 	}
-	started := newOperation(stored)
-	started.isReplacement = current != nil && !current.intent.equals(next)
-	p.startOperation(started)
-	return started, nil
-}
-
-func (p *Provider) startOperation(next *operation) {
-	topic := next.intent.topicID
-	next.progress.QuorumSize = certificate.ComputeQuorumSize(p.getParameters().CohortSize)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if previous := p.operations[topic]; previous != nil {
-		previous.finish(errSuperseded)
-	}
-	p.operations[topic] = next
+	started := w.addOperation(next, applyChange)
+	started.waiterCount++
 	p.updateUplink()
-	if p.workers[topic] == nil {
-		p.workers[topic] = newWorker(p, topic)
-		p.tasks.Go(p.workers[topic].run)
-	}
-	p.workers[topic].wake()
+	w.wake()
+	return w, started, nil
 }
 
-// changeOperation calls applyChange with storeMutex held, unless a later call has replaced current.
-func (p *Provider) changeOperation(current *operation, applyChange func()) {
-	p.storeMutex.Lock()
-	defer p.storeMutex.Unlock()
-	p.mutex.Lock()
-	isLatest := p.operations[current.intent.topicID] == current
-	p.mutex.Unlock()
-	if isLatest {
-		applyChange()
+// checkTopicCount fails if next is for a new topic, and the others take all slots. It requires p.mutex.
+func (p *Provider) checkTopicCount(next *intent) error {
+	count := 0
+	for topic, w := range p.workers {
+		if w.state.getLatestIntent() == nil {
+			continue
+		}
+		if topic == next.topicID {
+			return nil
+		}
+		count++
 	}
-}
-
-// removeOperation forgets the topic of finished. It returns false if a later call has replaced finished.
-func (p *Provider) removeOperation(finished *operation) (isRemoved bool) {
-	p.changeOperation(finished, func() {
-		p.store.removeTopic(finished.intent.topicID)
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.operations, finished.intent.topicID)
-		isRemoved = true
-	})
-	return isRemoved
-}
-
-// takeOperation returns the latest operation of topic. If there is none, the topic's worker must stop.
-func (p *Provider) takeOperation(topic record.TopicID) *operation {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.operations[topic] == nil {
-		delete(p.workers, topic)
+	switch {
+	case count < p.getParameters().TopicSlotCount:
+		return nil
+	case next.isWithdrawal():
+		return ErrNotAdvertised
 	}
-	return p.operations[topic]
+	return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
 }
 
 func (p *Provider) wakeWorkers() {

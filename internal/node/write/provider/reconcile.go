@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -14,14 +15,21 @@ import (
 // provider must then register before the gap ends, or the first complete snapshot would omit it.
 const gapTimeout = 30 * time.Second
 
-// needsReconciliation reports whether the current intent may be outdated: a data directory that was
-// restored from a backup lacks the later withdrawal or replacement. The cohort keeps that record for
-// the longest lease after its issue time, so the worker reads it before it signs anything.
-func (w *worker) needsReconciliation() bool {
-	return w.current.isResumed && !w.current.intent.isWithdrawal() && !w.isReconciled
+// reconciliation is the comparison of a resumed state with the network. A data directory that was restored
+// from a backup, or that was not writable, lacks later writes. The worker publishes nothing from it until then.
+type reconciliation struct {
+	// isReconciled is also set once a request of this run is saved.
+	isReconciled  bool
+	gapDeadline   time.Time
+	reconcileTask task
 }
 
-func (w *worker) startReconciliation() {
+// startReconciliation reads the provider's latest record, which a cohort keeps for the longest lease after its issue time.
+func (w *worker) startReconciliation(now int64) {
+	// An earlier release dated requests before it had measured its clock.
+	if !w.state.isTracked && w.state.knownAt > now+restartDelay.Milliseconds() {
+		w.state.knownAt = 0
+	}
 	config := &w.provider.config
 	var held *record.Record
 	var shard *snapshot.ManifestEntry
@@ -32,7 +40,7 @@ func (w *worker) startReconciliation() {
 		}
 		return nil
 	}, func(err error) {
-		if err == nil && w.needsReconciliation() {
+		if err == nil && !w.isReconciled {
 			w.reconcileTask.err = w.applyOwnRecord(held, shard)
 		}
 	})
@@ -40,66 +48,79 @@ func (w *worker) startReconciliation() {
 
 // applyOwnRecord handles the provider's record in shard, or nil. An error means that it must be read again.
 func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEntry) error {
-	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
-	err := w.current.observeShard(shard, startedAt.UnixMilli())
-	// The provider signed held, so any shard suffices to show that the intent is outdated.
+	// The provider signed held, so any shard suffices to show that the state is outdated.
 	if held != nil {
-		w.reconcileIntent(*held)
+		content, err := w.recoverIntent(*held)
+		if err != nil {
+			return fmt.Errorf("parse the provider's own record: %w", err)
+		}
+		w.adoptWrite(content, held.IssuedAt())
+		if w.state.saved.equals(content) {
+			w.core.SetListed(*held)
+			w.expiresAt = time.UnixMilli(held.ExpiresAt())
+		}
 	}
+	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
+	err := w.observeShard(shard, startedAt.UnixMilli())
 	w.isReconciled = err == nil
 	return err
 }
 
 // observeShard returns an error if shard can lack a record that was saved before startTimestamp.
 // It ignores gaps from gapTimeout after the first one.
-func (o *operation) observeShard(shard *snapshot.ManifestEntry, startTimestamp int64) error {
-	if shard.HasGap && o.gapDeadline.IsZero() {
-		o.gapDeadline = time.Now().Add(gapTimeout)
+func (r *reconciliation) observeShard(shard *snapshot.ManifestEntry, startTimestamp int64) error {
+	if shard.HasGap && r.gapDeadline.IsZero() {
+		r.gapDeadline = time.Now().Add(gapTimeout)
 	}
 	// A snapshot holds every record that was saved one clock error before its timestamp.
 	minTimestamp := startTimestamp + epoch.ClockAllowance
 	switch {
 	case shard.Timestamp < minTimestamp:
 		return fmt.Errorf("the snapshot with the provider's own record has timestamp=%d, minTimestamp=%d", shard.Timestamp, minTimestamp)
-	case shard.HasGap && time.Now().Before(o.gapDeadline):
+	case shard.HasGap && time.Now().Before(r.gapDeadline):
 		return fmt.Errorf("cohort=%s lacks the records of a predecessor, which can include the provider's own", shard.Cohort)
 	}
 	return nil
 }
 
-// reconcileIntent drops or replaces the resumed intent if held, the cohort's record, shows a later one.
-func (w *worker) reconcileIntent(held record.Record) {
-	p, resumed := w.provider, w.current
-	isLater := held.IssuedAt() > resumed.stored.Since
-	if isLater && held.IsWithdrawal() {
-		p.config.Logger.Warn("dropping a stored registration that was withdrawn later", "topic", resumed.intent.Topic)
-		w.removeOperation(errSuperseded)
-		return
+// adoptWrite applies a write with content that the network holds. It replaces everything in the state that is older than issuedAt.
+func (w *worker) adoptWrite(content *intent, issuedAt int64) {
+	s := &w.state
+	previous := s.getLatestIntent()
+	overridden := slices.DeleteFunc(slices.Clone(s.operations), func(o *operation) bool { return !o.isResumed || !s.isOverridden(o, content, issuedAt) })
+	if content.isWithdrawal() && issuedAt > s.knownAt {
+		s.withdrawnAt = issuedAt // The run that withdrew may not have released the ticket.
 	}
-	w.core.SetListed(held)
-	// Until an intent is saved, the provider renews its predecessor, so a later record proves nothing.
-	later, err := recoverIntent(resumed.intent, held).validate(p.getParameters())
-	if err != nil || !isLater || !resumed.stored.IsSaved || later.equals(resumed.intent) {
-		return
+	if content.equals(s.saved) {
+		content = s.saved
 	}
-	p.changeOperation(resumed, func() {
-		p.config.Logger.Warn("replacing a stored registration with its later version", "topic", resumed.intent.Topic)
-		adopted := newOperation(p.store.markSaved(later, held.IssuedAt()))
-		adopted.isResumed = true // A fresher shard can hold a still later record.
-		adopted.gapDeadline = resumed.gapDeadline
-		p.startOperation(adopted)
-	})
+	s.setSaved(content, issuedAt)
+	s.removeOperations(func(o *operation) bool { return o.applyChange == nil && slices.Contains(overridden, o) })
+	for _, o := range overridden {
+		if o.applyChange != nil {
+			w.repeatUpdate(o)
+		}
+	}
+	switch latest := s.getLatestIntent(); {
+	case latest.equals(previous):
+	case latest == nil:
+		w.provider.config.Logger.Warn("dropping a stored registration that was withdrawn later", "topic", s.topic)
+	default:
+		w.provider.config.Logger.Warn("replacing a stored registration with its later version", "topic", s.topic)
+	}
+	w.provider.updateUplink()
 }
 
-// recoverIntent returns the intent for the topic of previous that yields signed.
-func recoverIntent(previous *intent, signed record.Record) *intent {
-	content := signed.Content()
-	advertisement := &Advertisement{
-		Addresses: content.Addresses, Tags: content.Tags, Capacity: content.Capacity, Payload: content.Payload,
-		Endorsements: content.Endorsements, Lease: time.Duration(signed.Lease()) * time.Millisecond,
+// repeatUpdate applies update, which was made to outdated content, to the saved advertisement.
+func (w *worker) repeatUpdate(update *operation) {
+	if w.state.saved == nil {
+		w.refuseOperation(update, fmt.Errorf("%w: topic=%q", ErrNotAdvertised, w.state.topic))
+		return
 	}
-	if previous.usesPublicAddress() && len(content.Addresses) == 1 && parseMultiaddr(content.Addresses[0]).IsValid() {
-		advertisement.Addresses = nil
+	updated, err := w.state.saved.changeAdvertisement(update.applyChange).validate(w.provider.getParameters())
+	if err != nil {
+		w.refuseOperation(update, fmt.Errorf("%w: %w", ErrInvalidArgument, err))
+		return
 	}
-	return &intent{Topic: previous.Topic, Advertisement: advertisement}
+	update.intent = updated
 }

@@ -13,7 +13,7 @@ func TestResumedOperationWaitsForShardWithEverySavedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const startTimestamp, freshTimestamp = 1_000, 1_000 + epoch.ClockAllowance
 		withGap := snapshot.ManifestEntry{Timestamp: freshTimestamp, Incomplete: true, HasGap: true}
-		var resumed operation
+		var resumed reconciliation
 		for index, step := range []struct {
 			delay      time.Duration
 			shard      snapshot.ManifestEntry

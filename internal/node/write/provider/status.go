@@ -1,10 +1,18 @@
 package provider
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+)
+
+var (
+	errNoAddress  = errors.New("the external address is unknown, and the advertisement has no addresses")
+	errNotWritten = errors.New("the write to the data directory has not ended")
 )
 
 // RegistrationStatus describes one registration or unfinished withdrawal.
@@ -38,39 +46,88 @@ type counters struct {
 
 // ListRegistrations returns the status of every registration, ordered by topic.
 func (p *Provider) ListRegistrations() []RegistrationStatus {
-	now := p.config.Clock.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statuses := make([]RegistrationStatus, 0, len(p.operations))
-	for _, o := range p.operations {
-		statuses = append(statuses, o.getStatus(now))
+	statuses := make([]RegistrationStatus, 0, len(p.workers))
+	for _, w := range p.workers {
+		if w.state.getLatestIntent() != nil {
+			statuses = append(statuses, w.getStatus())
+		}
 	}
 	slices.SortFunc(statuses, func(a, b RegistrationStatus) int { return strings.Compare(a.Topic, b.Topic) })
 	return statuses
 }
 
-func (o *operation) getStatus(now time.Time) RegistrationStatus {
-	progress := o.getProgress()
-	status := RegistrationStatus{Topic: o.intent.Topic, Withdrawing: o.intent.isWithdrawal()}
-	if progress.Err != nil {
-		status.LastError = progress.Err.Error()
+// ListWarnings describes, in sorted order, the conditions of the topics that need an operator's attention.
+func (p *Provider) ListWarnings() (warnings []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, w := range p.workers {
+		if w.disk.err != nil {
+			warnings = append(warnings, fmt.Sprintf("the state of topic=%q is not stored, so a restart can lose it: %v", w.state.topic, w.disk.err))
+		}
+		if w.releaseTask.err != nil {
+			warnings = append(warnings, fmt.Sprintf("the authorities have not confirmed the withdrawal from topic=%q: %v", w.state.topic, w.releaseTask.err))
+		}
 	}
-	if progress.Confirmation != nil && !status.Withdrawing {
-		status.ExpiresAt = progress.Confirmation.ExpiresAt
-		status.Saved = now.Before(status.ExpiresAt)
-		status.RenewalLag = max(now.Sub(time.UnixMilli(progress.RenewsAt)), 0)
-		// At least a fifth of the lease remains when a renewal becomes late.
-		status.Lagging = status.RenewalLag >= min(o.intent.Advertisement.Lease/4, 10*time.Second)
+	slices.Sort(warnings)
+	return warnings
+}
+
+func (w *worker) getStatus() RegistrationStatus {
+	now, latest := w.provider.config.Clock.Now(), w.state.getLatestOperation()
+	status := RegistrationStatus{Topic: w.state.topic, Withdrawing: latest != nil && latest.intent.isWithdrawal()}
+	if err := w.getLastError(); err != nil {
+		status.LastError = err.Error()
+	}
+	if w.state.saved == nil {
+		return status
+	}
+	// Until its record is known, the renewal of a resumed advertisement counts as due at the start.
+	status.RenewalLag = time.Since(w.provider.startedAt)
+	if !w.expiresAt.IsZero() {
+		status.RenewalLag = time.Duration(max(now.UnixMilli()-w.progress.RenewsAt, 0)) * time.Millisecond
+	}
+	// At least a fifth of the lease remains when a renewal becomes late.
+	status.Lagging = status.RenewalLag >= min(w.state.saved.Advertisement.Lease/4, 10*time.Second)
+	status.Saved = latest == nil && w.progress.Confirmation != nil && now.Before(w.expiresAt)
+	if latest == nil && w.progress.Confirmation != nil || status.Lagging {
+		status.ExpiresAt = w.expiresAt
 	}
 	return status
+}
+
+// getLastError returns what keeps the worker from saving a record, or nil.
+func (w *worker) getLastError() error {
+	latest := w.state.getLatestOperation()
+	switch {
+	case w.clockTask.err != nil && !w.provider.config.Clock.IsSynchronized():
+		return w.clockTask.err
+	case latest != nil && !latest.isStored && latest.intent.isAdvertisement():
+		return cmp.Or(latest.writeErr, errNotWritten)
+	case !w.isReconciled && w.applied == nil && w.reconcileTask.err != nil:
+		return w.reconcileTask.err
+	case w.lacksAddress(w.state.getLatestIntent()):
+		return errNoAddress
+	}
+	return cmp.Or(w.ticketTask.err, w.progress.Err)
+}
+
+func (w *worker) reportLag() {
+	status := w.getStatus()
+	if status.Lagging && !w.isLagging {
+		w.provider.counters.lateRenewals.Add(1)
+		w.provider.config.Logger.Warn("renewal is late", "topic", status.Topic, "expires_at", status.ExpiresAt, "error", status.LastError)
+	}
+	w.isLagging = status.Lagging
 }
 
 // UsesPublicAddress reports whether any registration advertises the peer's external address.
 func (p *Provider) UsesPublicAddress() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, o := range p.operations {
-		if o.intent.usesPublicAddress() {
+	for _, w := range p.workers {
+		if w.state.usesPublicAddress() {
 			return true
 		}
 	}

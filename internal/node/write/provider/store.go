@@ -24,17 +24,24 @@ const (
 	version1GrantExtension  = ".grant-v1"
 )
 
-// storedIntent is the content of an intent's file.
+// withdrawalTimeFile holds a lower bound of the network's time that covers every topic whose files were removed.
+const withdrawalTimeFile = "withdrawal-time-v1"
+
+// storedIntent is the content of an intent's file. topicState describes the fields. Earlier releases wrote only the first three.
 type storedIntent struct {
+	// Intent is the latest request. A saved withdrawal waits only for its release.
 	Intent *intent
-	// Since is the issue time of the intent's first saved record if IsSaved is set, and otherwise the
-	// time of the request. It is 0 for an intent of version 1.
+	// Since is knownAt, or the time of the request if that is later. It is 0 for an intent of version 1.
 	Since   int64
 	IsSaved bool
+	// Previous is the last saved advertisement, unless IsSaved is set.
+	Previous    *intent `cbor:",omitempty"`
+	SavedAt     int64   `cbor:",omitempty"`
+	WithdrawnAt int64   `cbor:",omitempty"`
+	IsTracked   bool    `cbor:",omitempty"`
 }
 
-// store holds an intent and a grant per topic. A method without an error result logs a failure,
-// because the provider can continue without that write. Callers serialize writes to the same file.
+// store holds an intent and a grant per topic. Callers serialize writes to the same file.
 type store struct {
 	fileSystem storage.FS
 	directory  string
@@ -51,11 +58,11 @@ func (s store) logFailure(err error) {
 	}
 }
 
-func (s store) writeFile(topic record.TopicID, extension string, value any) error {
+func (s store) writeFile(path string, value any) error {
 	if err := s.fileSystem.MkdirAll(s.directory); err != nil {
 		return err
 	}
-	return storage.WriteCheckedFile(s.fileSystem, s.getPath(topic, extension), codec.Encode(value))
+	return storage.WriteCheckedFile(s.fileSystem, path, codec.Encode(value))
 }
 
 func (s store) readFile(path string, value any) (err error) {
@@ -72,46 +79,53 @@ func (s store) readFile(path string, value any) (err error) {
 	return codec.Decode(data, value)
 }
 
-// removeFiles durably removes those of the files that exist.
+// removeFiles durably removes those of the files that exist. It always syncs, because an earlier call can have failed to.
 func (s store) removeFiles(topic record.TopicID, extensions ...string) error {
-	isAnyRemoved := false
-	for _, extension := range extensions {
-		err := s.fileSystem.Remove(s.getPath(topic, extension))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		isAnyRemoved = isAnyRemoved || err == nil
-	}
-	if !isAnyRemoved {
+	names, err := s.fileSystem.List(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	for _, extension := range extensions {
+		if err == nil && slices.Contains(names, topic.String()+extension) {
+			err = s.fileSystem.Remove(s.getPath(topic, extension))
+		}
+	}
+	if err != nil {
+		return err
 	}
 	return s.fileSystem.SyncDirectory(s.directory)
 }
 
+// removeVersion1File only logs a failure, because a file of version 2 takes precedence.
+func (s store) removeVersion1File(topic record.TopicID, extension string) {
+	if _, err := s.fileSystem.ReadFile(s.getPath(topic, extension)); err == nil {
+		s.logFailure(s.removeFiles(topic, extension))
+	}
+}
+
 func (s store) saveIntent(stored storedIntent) error {
-	if err := s.writeFile(stored.Intent.topicID, intentExtension, stored); err != nil {
-		return err
+	err := s.writeFile(s.getPath(stored.Intent.topicID, intentExtension), stored)
+	if err == nil {
+		s.removeVersion1File(stored.Intent.topicID, version1IntentExtension)
 	}
-	s.logFailure(s.removeFiles(stored.Intent.topicID, version1IntentExtension))
-	return nil
+	return err
 }
 
-// saveWithdrawal needs no free space: if it cannot store the withdrawal, it removes the advertisement.
-// After a restart, the lease then ends by itself.
-func (s store) saveWithdrawal(stored storedIntent) {
-	if err := s.saveIntent(stored); err != nil {
-		s.logFailure(errors.Join(err, s.removeFiles(stored.Intent.topicID, version1IntentExtension, intentExtension)))
+// removeTopic needs no free space. It removes the intent last, so that no file outlasts it.
+func (s store) removeTopic(topic record.TopicID) error {
+	return s.removeFiles(topic, version1GrantExtension, grantExtension, version1IntentExtension, intentExtension)
+}
+
+func (s store) saveWithdrawalTime(timestamp int64) error {
+	return s.writeFile(filepath.Join(s.directory, withdrawalTimeFile), timestamp)
+}
+
+// loadWithdrawalTime returns 0 if the file is missing or damaged.
+func (s store) loadWithdrawalTime() (timestamp int64) {
+	if s.readFile(filepath.Join(s.directory, withdrawalTimeFile), &timestamp) != nil {
+		return 0
 	}
-}
-
-func (s store) markSaved(saved *intent, issuedAt int64) storedIntent {
-	stored := storedIntent{Intent: saved, Since: issuedAt, IsSaved: true}
-	s.logFailure(s.saveIntent(stored))
-	return stored
-}
-
-func (s store) removeTopic(topic record.TopicID) {
-	s.logFailure(s.removeFiles(topic, version1IntentExtension, intentExtension, version1GrantExtension, grantExtension))
+	return timestamp
 }
 
 // loadIntents returns the validated intents, or an error that names a damaged file.
@@ -152,18 +166,21 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
 	stored.Intent, err = stored.Intent.validate(parameters)
+	if err == nil && stored.Previous != nil {
+		stored.Previous, err = stored.Previous.validate(parameters)
+	}
 	if err == nil && s.getPath(stored.Intent.topicID, extension) != path {
 		return storedIntent{}, fmt.Errorf("%w: topic=%q does not match the file name", codec.ErrMalformed, stored.Intent.Topic)
 	}
 	return stored, err
 }
 
-func (s store) saveGrant(topic record.TopicID, g grant) {
-	err := s.writeFile(topic, grantExtension, g)
+func (s store) saveGrant(topic record.TopicID, g grant) error {
+	err := s.writeFile(s.getPath(topic, grantExtension), g)
 	if err == nil {
-		err = s.removeFiles(topic, version1GrantExtension)
+		s.removeVersion1File(topic, version1GrantExtension)
 	}
-	s.logFailure(err)
+	return err
 }
 
 // loadGrant returns the zero value if the file is missing or damaged: the authorities can replace it.

@@ -28,7 +28,9 @@ func migrateFixture(t *testing.T) (store, *intent, grant) {
 	if !isVersion1 {
 		t.Fatal("the grant of version 1 did not load")
 	}
-	s.saveGrant(intents[0].Intent.topicID, loaded)
+	if err := s.saveGrant(intents[0].Intent.topicID, loaded); err != nil {
+		t.Fatal(err)
+	}
 	return s, intents[0].Intent, loaded
 }
 

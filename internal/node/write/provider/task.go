@@ -19,7 +19,7 @@ type task struct {
 }
 
 // startTask starts an attempt unless one is running. After a failure, the attempt first backs off.
-// handleResult runs on the worker's goroutine.
+// handleResult runs on the worker's goroutine, with the provider's mutex held.
 func (w *worker) startTask(t *task, runAttempt func(context.Context) error, handleResult func(error)) {
 	if t.isRunning {
 		return
@@ -37,6 +37,8 @@ func (w *worker) startTask(t *task, runAttempt func(context.Context) error, hand
 			err = runAttempt(ctx)
 		}
 		return func() {
+			w.provider.mutex.Lock()
+			defer w.provider.mutex.Unlock()
 			t.isRunning = false
 			t.err = err
 			handleResult(err)

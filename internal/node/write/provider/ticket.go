@@ -3,7 +3,9 @@ package provider
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -11,12 +13,11 @@ import (
 )
 
 const (
-	releaseTimeout = 3 * time.Second
-	// The next request follows a ticket that proves unusable, or a ban, after these delays.
+	// The next request for the same units follows a ticket that proves unusable, or a refusal, after these delays.
 	unusableTicketDelay = 2 * time.Second
-	banDelay            = 15 * time.Second
-	// ticketRetryCount attempts to replace a ticket fit in the second half of its lifetime.
-	ticketRetryCount = 24
+	refusalDelay        = 15 * time.Second
+	// An attempt to replace a ticket follows the previous one after this fraction of the ticket's remaining time.
+	ticketRetryDivisor = 24
 )
 
 // grant is what a registration has learned from the authorities. It is stored so
@@ -25,27 +26,26 @@ type grant struct {
 	Ticket epoch.Ticket
 	// PublicAddress is the address in the latest record, if the intent uses it.
 	PublicAddress netip.AddrPort
+}
 
+// ticketState is a worker's exchange with the authorities. At most one of its tasks runs, so they take effect in order.
+type ticketState struct {
+	grant                   grant
+	ticketTask, releaseTask task
 	// retryAt is when a ticket that is still valid may be requested again.
 	retryAt int64
 	// Until pausedUntil, another request for requestedUnitCount units would have the same result.
 	pausedUntil        time.Time
 	requestedUnitCount int
+	// releasedAt is the withdrawnAt of the latest confirmed release, until the next ticket.
+	releasedAt int64
 }
 
-func (w *worker) loadGrant() {
-	w.grant, w.isGrantDirty = w.provider.store.loadGrant(w.topic)
-	if w.grant.Ticket.ExpiresAt > 0 {
-		w.core.SetTicket(&w.grant.Ticket)
-	}
-}
-
-// storeGrant runs after a record is saved, so that a slow disk delays no submission.
-func (w *worker) storeGrant() {
-	if w.isGrantDirty {
-		w.provider.store.saveGrant(w.topic, w.grant)
-		w.isGrantDirty = false
-	}
+// lacksUnits reports whether requested needs a larger ticket than the provider has, or needs for its saved advertisement.
+// The request then waits outside the core, which keeps that advertisement listed.
+func (w *worker) lacksUnits(requested *intent) bool {
+	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.grant.PublicAddress))
+	return unitLimit > 0 && requested.countUnits(w.grant.PublicAddress) > unitLimit
 }
 
 // isTicketAging reports whether the ticket should be replaced before a renewal has to wait for that.
@@ -53,49 +53,107 @@ func (w *worker) storeGrant() {
 func (w *worker) isTicketAging(now int64) bool {
 	ticket := &w.grant.Ticket
 	isAging := ticket.UnitCount == 0 || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
-	return isAging && now >= w.grant.retryAt && !w.current.intent.isWithdrawal()
+	return isAging && now >= w.retryAt
 }
 
-func (w *worker) startTicketRequest() {
-	p, core := w.provider, w.core
-	unitCount := core.GetUnitCount()
-	if time.Now().Before(w.grant.pausedUntil) && unitCount == w.grant.requestedUnitCount {
-		return
+// updateTicket makes the directory follow the state: an advertisement holds a ticket, and a withdrawal releases it.
+// An advertisement after a withdrawal claims the ticket again once the release is confirmed, which cannot overtake it then.
+func (w *worker) updateTicket(needsTicket bool, now int64) {
+	s, latest := &w.state, w.state.getLatestOperation()
+	isReleased := s.withdrawnAt > 0 && s.withdrawnAt == w.releasedAt
+	isAdvertising := w.applied.isAdvertisement()
+	switch {
+	case w.ticketTask.isRunning || w.releaseTask.isRunning:
+	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
+	case isAdvertising && (isReleased || w.isTicketAging(now)) && w.startTicketRequest(w.core.GetUnitCount(), nil):
+	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.grant.PublicAddress), latest):
+	case s.withdrawnAt > 0 && !isReleased:
+		w.startTicketRelease()
+	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
+		s.withdrawnAt = 0
 	}
-	w.grant.requestedUnitCount = unitCount
-	isSlotBeingReleased := p.releaseCount.Load() > 0
+}
+
+// startTicketRequest reports whether it has started one. blocked is the operation that cannot proceed without the ticket, or nil.
+func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
+	p := w.provider
+	if time.Now().Before(w.pausedUntil) && unitCount == w.requestedUnitCount {
+		return false
+	}
+	w.requestedUnitCount = unitCount
+	isSlotBeingReleased := p.isReleasingOtherTopic(w)
 	var ticket *epoch.Ticket
 	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
 		ticket, err = p.config.RequestTicket(ctx, w.topic, unitCount)
 		return err
 	}, func(err error) {
-		if core != w.core {
-			return // The topic's slot was released meanwhile.
-		}
-		w.grant.retryAt = p.config.Clock.Now().UnixMilli() + p.getParameters().TicketLifetime/2/ticketRetryCount
 		switch {
 		case err == nil:
-			w.grant.Ticket = *ticket
-			w.isGrantDirty = true
-			w.grant.pausedUntil = time.Now().Add(unusableTicketDelay)
-			core.SetTicket(ticket)
-		case errors.Is(err, enrollment.ErrBanned):
-			w.grant.pausedUntil = time.Now().Add(banDelay)
-		case core.Status().Confirmation != nil:
-			p.config.Logger.Warn("cannot renew a ticket", "topic", w.current.intent.Topic,
-				"expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
-		case errors.Is(err, ErrTopicLimit) && !isSlotBeingReleased && !w.current.stored.IsSaved:
-			w.removeOperation(err)
+			w.setTicket(ticket)
+		case errors.Is(err, ErrTopicLimit) && isSlotBeingReleased:
+		case errors.Is(err, ErrTopicLimit) && blocked != nil && blocked == w.state.getLatestOperation() && w.refuseForTopicLimit(blocked, err):
+			w.ticketTask.err = nil
+			return
+		case errors.Is(err, ErrTopicLimit) || errors.Is(err, enrollment.ErrBanned):
+			w.pausedUntil = time.Now().Add(refusalDelay)
+		}
+		now := p.config.Clock.Now().UnixMilli()
+		w.retryAt = now + min(w.grant.Ticket.ExpiresAt-now, p.getParameters().TicketLifetime/2)/ticketRetryDivisor
+		if err != nil && blocked == nil && w.grant.Ticket.ExpiresAt > now {
+			p.config.Logger.Warn("cannot renew a ticket", "topic", w.state.topic, "expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
+		}
+	})
+	return true
+}
+
+func (w *worker) setTicket(ticket *epoch.Ticket) {
+	previous := w.grant.Ticket
+	w.grant.Ticket = *ticket
+	w.disk.isGrantDirty = w.disk.isGrantDirty || ticket.ExpiresAt != previous.ExpiresAt || ticket.UnitCount != previous.UnitCount ||
+		!slices.Equal(ticket.Signatures, previous.Signatures)
+	w.pausedUntil = time.Now().Add(unusableTicketDelay)
+	w.core.SetTicket(ticket)
+	if w.state.withdrawnAt == w.releasedAt && w.state.getLatestIntent().isAdvertisement() {
+		w.state.withdrawnAt = 0
+	}
+	w.releasedAt = 0
+}
+
+// refuseForTopicLimit reports whether blocked has ended. A withdrawal does: the key holds no slot for the topic, so its lease cannot be renewed.
+func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
+	switch {
+	case blocked.intent.isWithdrawal():
+		w.refuseOperation(blocked, fmt.Errorf("%w: topic=%q", ErrNotAdvertised, w.state.topic))
+		for len(w.state.operations) > 0 {
+			w.refuseOperation(w.state.operations[0], w.newNotSavedError(ErrSuperseded))
+		}
+	case blocked.waiterCount > 0:
+		w.refuseOperation(blocked, w.newNotSavedError(err))
+	default:
+		return false
+	}
+	return true
+}
+
+// startTicketRelease frees the topic's slot. The ticket stays valid, so the cohort saves the withdrawal at the same time.
+func (w *worker) startTicketRelease() {
+	withdrawnAt := w.state.withdrawnAt
+	w.startTask(&w.releaseTask, func(ctx context.Context) error {
+		return w.provider.config.ReleaseTicket(ctx, w.topic)
+	}, func(err error) {
+		// A banned key has no slots.
+		if err == nil || errors.Is(err, enrollment.ErrBanned) {
+			w.releasedAt, w.pausedUntil, w.releaseTask.err = withdrawnAt, time.Time{}, nil
 		}
 	})
 }
 
-// releaseTicket frees the topic's slot. If that fails, the slot becomes free when its ticket expires.
-func (w *worker) releaseTicket() {
-	config := &w.provider.config
-	ctx, cancel := context.WithTimeout(w.ctx, releaseTimeout)
-	defer cancel()
-	if err := config.ReleaseTicket(ctx, w.topic); err != nil {
-		config.Logger.Debug("cannot release a ticket", "topic", w.current.intent.Topic, "error", err)
+// isReleasingOtherTopic reports whether a worker besides w is about to free a slot. It requires p.mutex.
+func (p *Provider) isReleasingOtherTopic(w *worker) bool {
+	for _, other := range p.workers {
+		if other != w && other.state.withdrawnAt > other.releasedAt && !other.state.getLatestIntent().isAdvertisement() {
+			return true
+		}
 	}
+	return false
 }

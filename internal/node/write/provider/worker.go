@@ -1,10 +1,10 @@
 package provider
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -20,9 +20,8 @@ const (
 	restartDelay = 2 * epoch.ClockAllowance * time.Millisecond
 )
 
-var errNoAddress = errors.New("the external address is unknown, and the advertisement has no addresses")
-
-// worker carries out the successive operations of one topic. Only its own goroutine uses the fields after completions.
+// worker makes the cohort, the authorities and the disk follow the state of one topic. Only its own
+// goroutine uses core and reported. The provider's mutex guards the fields after them.
 type worker struct {
 	provider *Provider
 	topic    record.TopicID
@@ -33,31 +32,48 @@ type worker struct {
 	completions chan func()
 
 	core *registration.Registration
-	// current is the latest operation, and applied is the one whose content core has.
-	current, applied *operation
 	// reported is the latest confirmation that was passed to OnWrite.
-	reported  *Confirmation
-	isLagging bool
-	// isReconciled is set once a resumed intent has been compared with the cohort's record.
-	isReconciled bool
-	grant        grant
-	isGrantDirty bool
+	reported *Confirmation
 
-	clockTask, ticketTask, reconcileTask task
+	state topicState
+	// finishing holds the refused operations and saved withdrawals whose callers still wait.
+	finishing []*operation
+	// applied is the latest content that core has received, and running the one that it signs.
+	applied, running *intent
+	appliedAddress   netip.AddrPort
+	// progress is a copy of the core's status. expiresAt ends the latest lease that the cohort is known to hold.
+	progress  registration.Status
+	expiresAt time.Time
+	// isResumed is set if the state comes from an earlier run.
+	isResumed, isLagging, needsFinalRenewal bool
+	clockTask                               task
+	disk                                    diskState
+	ticketState
+	reconciliation
 }
 
-func newWorker(p *Provider, topic record.TopicID) *worker {
-	w := &worker{provider: p, topic: topic, wakeup: make(chan struct{}, 1), completions: make(chan func())}
+// startWorker requires p.mutex.
+func (p *Provider) startWorker(topic record.TopicID, state topicState) *worker {
+	w := &worker{provider: p, topic: topic, state: state, wakeup: make(chan struct{}, 1), completions: make(chan func())}
 	w.ctx, w.cancel = context.WithCancel(p.ctx)
-	w.core = w.newCore()
+	w.isReconciled = true
+	w.resetCore()
+	p.workers[topic] = w
+	p.tasks.Go(w.run)
 	return w
 }
 
-func (w *worker) newCore() *registration.Registration {
+// resetCore ends all writes to the cohort.
+func (w *worker) resetCore() {
 	p := w.provider
-	return registration.New(registration.Config{
+	w.core = registration.New(registration.Config{
 		Genesis: p.config.Genesis, Key: p.config.Key, Topic: w.topic, Directory: p.directory, Uplink: p.uplink, Seed: rand.Uint64(),
+		AdjustIssueTime: w.markIssueTime,
 	})
+	w.applied, w.running, w.progress = nil, nil, w.core.Status()
+	if w.grant.Ticket.ExpiresAt > 0 {
+		w.core.SetTicket(&w.grant.Ticket)
+	}
 }
 
 func (w *worker) wake() {
@@ -67,19 +83,33 @@ func (w *worker) wake() {
 	}
 }
 
-// run returns once the provider is closed or the topic has no operation.
+// run returns once the provider is closed or the topic has ended.
 func (w *worker) run() {
+	p, topic := w.provider, w.state.topic
 	defer w.cancel()
-	w.loadGrant()
+	loaded, isVersion1 := p.store.loadGrant(w.topic)
+	p.mutex.Lock()
+	w.grant, w.disk.isGrantDirty = loaded, isVersion1
+	w.resetCore()
+	p.mutex.Unlock()
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
-	for w.ctx.Err() == nil {
-		w.current = w.provider.takeOperation(w.topic)
-		if w.current == nil {
+	for {
+		if saved := w.core.Status().Confirmation; saved != nil && saved != w.reported {
+			w.reported = saved
+			p.counters.saved.Add(1)
+			p.config.OnWrite(Event{topic, saved.Record, saved})
+		}
+		out, delay, hasEnded := w.advanceState()
+		if hasEnded {
 			return
 		}
-		timer.Reset(w.advanceCore())
-		w.publishProgress()
+		for _, signed := range out.Signed {
+			p.counters.submissions.Add(1)
+			p.config.OnWrite(Event{Topic: topic, Record: signed})
+		}
+		w.startCalls(out.Calls)
+		timer.Reset(delay)
 		select {
 		case <-w.ctx.Done():
 		case <-w.wakeup:
@@ -90,138 +120,126 @@ func (w *worker) run() {
 	}
 }
 
-// advanceCore gives the core its inputs, carries out its output, and returns the time until the next call.
-func (w *worker) advanceCore() time.Duration {
-	config := &w.provider.config
-	if !config.Clock.IsSynchronized() {
-		w.startTask(&w.clockTask, config.Clock.Synchronize, func(error) {})
-		return pollInterval
+// advanceState returns the records and calls to send, and the time until the next call.
+func (w *worker) advanceState() (out registration.Output, delay time.Duration, hasEnded bool) {
+	p := w.provider
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	w.applyProgress()
+	if w.ctx.Err() != nil {
+		w.disk.retryAt = time.Time{}
+		w.startFlush()
+		return out, 0, true
 	}
-	if w.needsReconciliation() {
-		w.startReconciliation()
-		return pollInterval
+	w.updateFinalRenewal()
+	delay = pollInterval
+	if p.config.Clock.IsSynchronized() {
+		out, delay = w.advanceCore(p.config.Clock.Now().UnixMilli())
+	} else {
+		w.startTask(&w.clockTask, p.config.Clock.Synchronize, func(error) {})
+	}
+	w.startFlush()
+	w.finishOperations()
+	w.reportLag()
+	hasEnded = w.state.getLatestIntent() == nil && w.state.withdrawnAt == 0 && len(w.finishing) == 0 && !w.disk.isFlushing && w.disk.err == nil
+	if hasEnded {
+		delete(p.workers, w.topic)
+	}
+	return out, delay, hasEnded
+}
+
+// applyProgress updates the state after a response.
+func (w *worker) applyProgress() {
+	previous, status := w.progress, w.core.Status()
+	w.progress = status
+	if status.Confirmation != previous.Confirmation {
+		w.expiresAt = status.Confirmation.ExpiresAt
+	}
+	if status.Answer == previous.Answer {
+		return
+	}
+	w.isReconciled, w.state.isTracked = true, true
+	w.state.setSaved(w.running, status.Answer.Record.IssuedAt())
+	if confirmed := w.state.findOperation(w.running); confirmed != nil {
+		w.confirmOperation(confirmed, status.Answer)
+	}
+}
+
+// advanceCore gives the core its inputs, and starts the background work that it or the state needs.
+func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Duration) {
+	for _, o := range w.state.operations {
+		w.dateOperation(o)
+	}
+	w.updatePublicAddress()
+	target := w.selectIntent()
+	if !w.isReconciled && (target == nil || w.ticketTask.err != nil) {
+		w.startReconciliation(now)
 	}
 	// A liar may hold back a record that this key signed just before a restart. A
 	// withdrawal or replacement needs a later issue time, or a replay would undo it.
-	if remaining := restartDelay - time.Since(w.provider.startedAt); remaining > 0 && (w.current.isReplacement || w.current.intent.isWithdrawal()) {
-		return remaining
+	isReplacement := target != nil && (target.isWithdrawal() || (w.isResumed || w.applied != nil) && target != w.applied && !target.equals(w.state.saved))
+	if remaining := restartDelay - time.Since(w.provider.startedAt); remaining > 0 && isReplacement {
+		return out, remaining
 	}
-	w.updateContent()
-	if w.applied == nil {
-		return pollInterval
+	delay = pollInterval
+	if target != nil {
+		w.applyContent(target)
+		out = w.core.Advance(now)
+		if !w.core.HasQueuedContent() {
+			w.running = w.applied
+		}
+		for _, signed := range out.Signed {
+			w.state.recordSignature(signed, w.running)
+		}
+		w.progress = w.core.Status()
+		delay = time.Duration(min(out.Deadline-now, pollInterval.Milliseconds())) * time.Millisecond
+	} else if w.applied.isAdvertisement() {
+		w.resetCore()
 	}
-
-	now := config.Clock.Now().UnixMilli()
-	out := w.core.Advance(now)
-	for _, signed := range out.Signed {
-		w.provider.counters.submissions.Add(1)
-		config.OnWrite(Event{Topic: w.applied.intent.Topic, Record: signed})
-	}
-	w.startCalls(out.Calls)
 	if out.NeedsHeaders {
 		w.provider.directory.refreshHeaders()
 	}
-	if out.NeedsTicket || w.isTicketAging(now) {
-		w.startTicketRequest()
-	}
-	return time.Duration(min(out.Deadline-now, pollInterval.Milliseconds())) * time.Millisecond
+	w.updateTicket(out.NeedsTicket, now)
+	return out, delay
 }
 
-// updateContent passes a new intent or public address to the core.
-func (w *worker) updateContent() {
-	config := &w.provider.config
-	hasChanged := w.applied != w.current
-	if w.current.intent.usesPublicAddress() {
-		if address := config.GetPublicAddress(); address.IsValid() && address != w.grant.PublicAddress {
-			w.grant.PublicAddress = address
-			w.isGrantDirty = true
-			hasChanged = true
+// selectIntent returns the content to publish: the latest request that can be signed, or else the saved advertisement, or nil.
+func (w *worker) selectIntent() *intent {
+	for _, o := range slices.Backward(w.state.operations) {
+		if w.isReady(o) && !w.lacksUnits(o.intent) && !w.lacksAddress(o.intent) {
+			return o.intent
 		}
 	}
-	if !hasChanged || w.lacksAddress() {
+	if !w.isReconciled || w.lacksAddress(w.state.saved) {
+		return nil
+	}
+	return w.state.saved
+}
+
+// isReady reports whether o may leave the node. A withdrawal does not wait for the disk.
+func (w *worker) isReady(o *operation) bool {
+	return (w.isReconciled || !o.isResumed) && (o.isStored || o.intent.isWithdrawal())
+}
+
+func (w *worker) applyContent(target *intent) {
+	if target == w.applied && (w.appliedAddress == w.grant.PublicAddress || !target.usesPublicAddress()) {
 		return
 	}
-	if err := w.core.SetContent(w.current.intent.buildContent(w.grant.PublicAddress)); err != nil {
+	if err := w.core.SetContent(target.buildContent(w.grant.PublicAddress)); err != nil {
 		panic("provider: a validated intent cannot be signed: " + err.Error())
 	}
-	w.applied = w.current
+	w.applied, w.appliedAddress = target, w.grant.PublicAddress
 }
 
-func (w *worker) lacksAddress() bool {
-	return w.current.intent.usesPublicAddress() && !w.grant.PublicAddress.IsValid()
-}
-
-// publishProgress reports new confirmations and errors, and ends the current operation once it is saved.
-func (w *worker) publishProgress() {
-	status := w.core.Status()
-	if status.Confirmation != nil && status.Confirmation != w.reported {
-		w.reported = status.Confirmation
-		w.provider.counters.saved.Add(1)
-		w.provider.config.OnWrite(Event{w.current.intent.Topic, status.Confirmation.Record, status.Confirmation})
-	}
-	status.IsConfirmed = status.IsConfirmed && w.applied == w.current
-	status.Err = cmp.Or(w.getBlockingError(), status.Err)
-	isFirstConfirmation := status.IsConfirmed && w.current.getProgress().Confirmation == nil
-	w.current.updateProgress(status)
-	if isFirstConfirmation {
-		w.completeOperation()
-	}
-	if status.IsConfirmed {
-		w.storeGrant()
-	}
-	w.reportLag()
-}
-
-// getBlockingError returns what keeps the core from working, or nil.
-func (w *worker) getBlockingError() error {
-	switch {
-	case w.clockTask.err != nil && !w.provider.config.Clock.IsSynchronized():
-		return w.clockTask.err
-	case w.needsReconciliation():
-		return w.reconcileTask.err
-	case w.lacksAddress():
-		return errNoAddress
-	}
-	return w.ticketTask.err
-}
-
-func (w *worker) completeOperation() {
-	p, current := w.provider, w.current
-	if !current.intent.isWithdrawal() {
-		current.finish(nil)
-		if !current.stored.IsSaved {
-			p.changeOperation(current, func() { p.store.markSaved(current.intent, w.reported.Record.IssuedAt()) })
-		}
+func (w *worker) updatePublicAddress() {
+	if !w.state.usesPublicAddress() {
 		return
 	}
-	p.releaseCount.Add(1)
-	defer p.releaseCount.Add(-1)
-	if w.removeOperation(nil) {
-		w.releaseTicket()
+	if address := w.provider.config.GetPublicAddress(); address.IsValid() && address != w.grant.PublicAddress {
+		w.grant.PublicAddress, w.disk.isGrantDirty = address, true
 	}
 }
 
-// removeOperation ends the current operation with err and forgets the topic. It returns false if a
-// later call has replaced the operation.
-func (w *worker) removeOperation(err error) bool {
-	if !w.provider.removeOperation(w.current) {
-		return false
-	}
-	w.current.finish(err)
-	w.core = w.newCore()
-	w.applied = nil
-	w.grant = grant{}
-	w.isGrantDirty = false
-	w.wake()
-	return true
-}
-
-func (w *worker) reportLag() {
-	config := &w.provider.config
-	status := w.current.getStatus(config.Clock.Now())
-	if status.Lagging && !w.isLagging {
-		w.provider.counters.lateRenewals.Add(1)
-		config.Logger.Warn("renewal is late", "topic", status.Topic, "expires_at", status.ExpiresAt, "error", status.LastError)
-	}
-	w.isLagging = status.Lagging
+func (w *worker) lacksAddress(requested *intent) bool {
+	return requested.usesPublicAddress() && !w.grant.PublicAddress.IsValid()
 }

@@ -1,0 +1,66 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+func limitLease(parameters *epoch.Parameters) { parameters.MaxLease = defaultLease.Milliseconds() }
+
+func TestWithdrawalOnReadOnlyDiskIsReportedAndStoredLater(t *testing.T) {
+	runHarness(t, limitLease, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.setDiskFault(diskReadOnly)
+		h.requireError(h.withdrawTopic(), provider.ErrNotStored)
+		h.requireSettledCapacity(absent)
+		h.requireWarning("is not stored", true)
+		h.setDiskFault(diskHealthy)
+		time.Sleep(2 * defaultLease)
+		h.requireWarning("is not stored", false)
+		h.isDirectoryDown.Store(true)
+		h.restartProvider()
+		h.requireCapacity(absent, defaultLease)
+	})
+}
+
+func TestAdvertisementThatFailedToSyncIsNeverPublished(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(time.Second)
+		h.setDiskFault(diskFailsDirectorySync)
+		if h.advertiseCapacity(2) == nil {
+			h.t.Fatal("an advertisement that could not be stored was accepted")
+		}
+		h.restartProvider()
+		h.requireSettledCapacity(1)
+	})
+}
+
+func TestTicketIsStoredOnceTheDiskHasSpace(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.setDiskFault(diskFullForTickets)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.setDiskFault(diskHealthy)
+		time.Sleep(5 * time.Second)
+		h.isDirectoryDown.Store(true)
+		h.restartProvider()
+		h.requireCapacity(1, 2*defaultLease)
+	})
+}
+
+func TestStalledDiskDelaysNoRenewal(t *testing.T) {
+	runHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 3 * p.MaxLease }, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.setDiskFault(diskStalled)
+		h.requireCapacity(1, 4*defaultLease)
+		h.requireError(h.advertiseCapacity(2), provider.ErrNotSaved)
+		h.requireCapacity(1, 0)
+		h.setDiskFault(diskHealthy)
+		h.requireSettledCapacity(2)
+	})
+}

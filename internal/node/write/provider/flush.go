@@ -1,0 +1,119 @@
+package provider
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// flushRetryDelay is the time between attempts to store a topic, unless a request comes first.
+const flushRetryDelay = time.Second
+
+// diskState describes a topic's files. Writes run in the background, so a slow disk delays no renewal.
+type diskState struct {
+	// intent is the content of the intent's file, unless err is set.
+	intent       storedIntent
+	isGrantDirty bool
+	isFlushing   bool
+	// err is the result of the latest attempt, which is repeated at retryAt.
+	err     error
+	retryAt time.Time
+}
+
+func (w *worker) listUnfinishedOperations() []*operation {
+	return slices.Concat(w.state.operations, w.finishing)
+}
+
+// needsFlush reports whether the files differ from the state, and an attempt is due.
+func (w *worker) needsFlush() bool {
+	switch {
+	case slices.ContainsFunc(w.listUnfinishedOperations(), func(o *operation) bool { return o.needsWrite }):
+		return true
+	case w.disk.err != nil:
+		return !time.Now().Before(w.disk.retryAt)
+	}
+	return w.disk.isGrantDirty || !w.disk.intent.equals(w.state.encodeState())
+}
+
+func (w *worker) startFlush() {
+	if w.disk.isFlushing || !w.needsFlush() {
+		return
+	}
+	w.disk.isFlushing = true
+	w.provider.tasks.Go(func() {
+		w.provider.mutex.Lock()
+		defer w.provider.mutex.Unlock()
+		for w.needsFlush() {
+			w.flushState()
+			w.wake()
+		}
+		w.disk.isFlushing = false
+	})
+}
+
+// flushState makes one attempt to store the topic. It releases the provider's mutex during the writes.
+func (w *worker) flushState() {
+	p, stored, storedGrant := w.provider, w.state.encodeState(), w.grant
+	hasFailed, operations := w.disk.err != nil, w.listUnfinishedOperations()
+	isIntentDirty, isGrantDirty := hasFailed || !w.disk.intent.equals(stored), hasFailed || w.disk.isGrantDirty || w.disk.intent.Intent == nil
+	operations = slices.DeleteFunc(operations, func(o *operation) bool { return o.isStored && !o.needsWrite })
+	// An operation that is refused during the writes needs another attempt.
+	wasRefused := make(map[*operation]bool)
+	for _, o := range operations {
+		wasRefused[o] = o.err != nil
+	}
+	w.disk.isGrantDirty = false
+	if stored.Intent == nil {
+		p.withdrawalTime = max(p.withdrawalTime, w.state.knownAt)
+	}
+
+	p.mutex.Unlock()
+	isIntentStored, err := true, error(nil)
+	if isIntentDirty {
+		isIntentStored, err = w.writeIntent(stored, len(operations) > 0)
+	}
+	if err == nil && isGrantDirty && stored.Intent != nil && storedGrant.Ticket.ExpiresAt > 0 {
+		err = p.store.saveGrant(w.topic, storedGrant)
+	}
+	p.mutex.Lock()
+
+	if !hasFailed {
+		p.store.logFailure(err)
+	}
+	w.disk.intent, w.disk.err, w.disk.retryAt = stored, err, time.Now().Add(flushRetryDelay)
+	for _, o := range operations {
+		o.needsWrite, o.isStored, o.writeErr = o.err != nil && !wasRefused[o], o.isStored || isIntentStored, err
+	}
+	for _, o := range operations {
+		if !o.isStored && o.intent.isAdvertisement() && o.waiterCount > 0 {
+			w.refuseOperation(o, fmt.Errorf("%w: topic=%q is unchanged: %w", ErrNotStored, w.state.topic, err))
+		}
+	}
+}
+
+// writeIntent reports whether the requests in stored survive a restart. A new withdrawal does even on a
+// full disk, where it removes the advertisement. After a restart, the lease then ends by itself.
+func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored bool, err error) {
+	p := w.provider
+	if stored.Intent == nil {
+		p.storeWithdrawalTime()
+		err = p.store.removeTopic(w.topic)
+		return err == nil, err
+	}
+	err = p.store.saveIntent(stored)
+	return err == nil || hasNewRequest && stored.Intent.isWithdrawal() && p.store.removeTopic(w.topic) == nil, err
+}
+
+// storeWithdrawalTime lets a later run place a request after the withdrawals of ended topics, even before it
+// has measured its clock. A failure is only logged, because the removal of a topic must not need free space.
+func (p *Provider) storeWithdrawalTime() {
+	_ = p.withdrawalTimeLock.Acquire(context.Background(), 1) // cannot fail without a deadline
+	defer p.withdrawalTimeLock.Release(1)
+	p.mutex.Lock()
+	timestamp := p.withdrawalTime
+	p.mutex.Unlock()
+	if err := p.store.saveWithdrawalTime(timestamp); err != nil {
+		p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
+	}
+}

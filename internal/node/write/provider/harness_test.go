@@ -1,0 +1,329 @@
+package provider_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/storage"
+	"example.com/cohortnet/internal/testing/faultfs"
+	"example.com/cohortnet/internal/testing/testnet/virtualnet"
+)
+
+const (
+	memberCount = 4
+	// writeTimeout is that of the HTTP API, and settleTime covers a restart, a write and its visibility.
+	writeTimeout      = 25 * time.Second
+	settleTime        = 20 * time.Second
+	silentCallTimeout = 3 * time.Second
+	// A ticket for defaultLease has too few units for shortLease.
+	defaultLease = 60 * time.Second
+	shortLease   = 30 * time.Second
+	// absent is the capacity that stands for no live record.
+	absent = 0
+)
+
+// diskFault is a fault of the directory with the registrations.
+type diskFault int32
+
+const (
+	diskHealthy diskFault = iota
+	diskFull
+	diskFullForTickets
+	diskReadOnly
+	diskFailsDirectorySync
+	diskStalled
+	diskFaultCount
+)
+
+// faultyDisk loses unsynced writes at a crash, and has a diskFault.
+type faultyDisk struct {
+	*faultfs.FS
+	fault *atomic.Int32
+}
+
+func (d faultyDisk) hasFault(path string, fault diskFault) bool {
+	return diskFault(d.fault.Load()) == fault && strings.Contains(path, "registrations")
+}
+
+func (d faultyDisk) OpenFile(path string) (storage.File, error) {
+	for d.hasFault(path, diskStalled) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	switch {
+	case d.hasFault(path, diskReadOnly):
+		return nil, syscall.EROFS
+	case d.hasFault(path, diskFull), d.hasFault(path, diskFullForTickets) && strings.Contains(path, ".grant"):
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.OpenFile(path)
+}
+
+func (d faultyDisk) Remove(path string) error {
+	if d.hasFault(path, diskReadOnly) {
+		return syscall.EROFS
+	}
+	return d.FS.Remove(path)
+}
+
+// SyncDirectory fails although the changes reach the disk.
+func (d faultyDisk) SyncDirectory(directory string) error {
+	err := d.FS.SyncDirectory(directory)
+	if d.hasFault(directory, diskFailsDirectorySync) {
+		return syscall.EIO
+	}
+	return err
+}
+
+// harness is a provider and a cohort in virtual time. The test controls the provider's disk, clock and links.
+type harness struct {
+	*node.Peer
+	t            *testing.T
+	network      *virtualnet.Network
+	observer     *node.Peer
+	authorityKey ed25519.PrivateKey
+	disk         faultyDisk
+	diskFault    atomic.Int32
+
+	isOffline, isDirectoryDown, isCohortDown atomic.Bool
+	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
+	unitLimit atomic.Int32
+	// isSlotBound follows the granted ticket requests and releases for the topic.
+	isSlotBound atomic.Bool
+
+	mutex sync.Mutex
+	// signed holds every record that the provider has signed.
+	signed []record.Record
+}
+
+// link is the provider's network during one run.
+type link struct {
+	transport.Network
+	*harness
+}
+
+func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	isAuthority := to == l.network.Genesis.Authorities[0].Address
+	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() {
+		ctx, cancel := context.WithTimeout(ctx, silentCallTimeout)
+		defer cancel()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	frame, err := l.Network.Call(ctx, to, request)
+	if err == nil && rpc.CheckIn.Matches(request) {
+		return l.rewriteCheckIn(request, frame)
+	}
+	return frame, err
+}
+
+func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, error) {
+	request, requestErr := rpc.CheckIn.DecodeRequest(requestFrame)
+	response, err := rpc.CheckIn.DecodeResponse(responseFrame)
+	if err := errors.Join(requestErr, err); err != nil || request.Ticket == nil {
+		return responseFrame, nil //nolint:nilerr // the caller handles the frame
+	}
+	unitCount, unitLimit := int32(request.Ticket.UnitCount), h.unitLimit.Load()
+	if unitCount > 0 && unitLimit != 0 && unitCount > unitLimit {
+		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
+	} else {
+		h.isSlotBound.Store(unitCount > 0)
+	}
+	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
+	return rpc.CheckIn.EncodeResponse(response), nil
+}
+
+// runHarness runs test with a started provider. configure may be nil.
+func runHarness(t *testing.T, configure func(*epoch.Parameters), test func(*harness)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		parameters := epoch.LocalParameters()
+		parameters.CohortSize, parameters.CohortCount = memberCount, 1
+		parameters.DefaultLease = defaultLease.Milliseconds()
+		if configure != nil {
+			configure(&parameters)
+		}
+		h := &harness{t: t}
+		addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
+		genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})
+		h.requireNoError(err)
+		h.network, h.authorityKey = virtualnet.Open(t, genesis, secrets), secrets[0].DeriveSigningKey()
+		for range memberCount {
+			h.network.AddPeer(node.ModeServe)
+		}
+		h.network.StartEpoch(5*time.Second, nil, []int{0, 1, 2, 3})
+		time.Sleep(5 * time.Second)
+		h.network.AddPeer(node.ModeProvide)
+		h.observer = h.network.AddPeer(node.ModeSeek)
+		time.Sleep(time.Second)
+		h.network.StopPeer(memberCount)
+		h.startProvider(0)
+		defer h.setDiskFault(diskHealthy) // A stalled disk would block the end of the test.
+		time.Sleep(5 * time.Second)
+		test(h)
+	})
+}
+
+func (h *harness) requireNoError(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *harness) setDiskFault(fault diskFault) { h.diskFault.Store(int32(fault)) }
+
+// startProvider starts a stopped provider with a local clock that is wrong by clockError.
+func (h *harness) startProvider(clockError time.Duration) {
+	h.disk = faultyDisk{faultfs.New(), &h.diskFault}
+	config := h.network.GetConfig(memberCount)
+	config.FS = h.disk
+	config.Now = func() time.Time { return time.Now().Add(clockError) }
+	config.WrapNetwork = func(inner transport.Network) transport.Network { return link{inner, h} }
+	config.OnWrite = func(event provider.Event) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if event.Confirmation == nil {
+			h.signed = append(h.signed, event.Record)
+		}
+	}
+	h.network.RestartPeer(memberCount)
+	h.Peer = h.network.Peers[memberCount]
+}
+
+// crashProvider cuts the power, which also ends the disk's fault.
+func (h *harness) crashProvider() {
+	synctest.Wait()
+	h.disk.LosePower()
+	h.setDiskFault(diskHealthy)
+	h.network.StopPeer(memberCount)
+}
+
+func (h *harness) restartProvider() {
+	h.crashProvider()
+	h.startProvider(0)
+}
+
+func (h *harness) getRegistrationDirectory() string {
+	return filepath.Join(h.network.GetConfig(memberCount).Directory, "registrations")
+}
+
+func (h *harness) createBackup() (backupDirectory string) {
+	synctest.Wait()
+	backupDirectory = h.t.TempDir()
+	h.requireNoError(os.MkdirAll(h.getRegistrationDirectory(), 0o700))
+	h.requireNoError(os.CopyFS(backupDirectory, os.DirFS(h.getRegistrationDirectory())))
+	return backupDirectory
+}
+
+// restoreFiles replaces the registrations of a stopped provider.
+func (h *harness) restoreFiles(backupDirectory string) {
+	path := h.getRegistrationDirectory()
+	h.requireNoError(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(backupDirectory))))
+}
+
+func (h *harness) restoreBackup(backupDirectory string) {
+	h.crashProvider()
+	h.restoreFiles(backupDirectory)
+	h.startProvider(0)
+}
+
+func (h *harness) runWrite(write func(context.Context) (*provider.Confirmation, error)) error {
+	ctx, cancel := context.WithTimeout(h.t.Context(), writeTimeout)
+	defer cancel()
+	_, err := write(ctx)
+	return err
+}
+
+func (h *harness) advertiseContent(advertisement provider.Advertisement) error {
+	return h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) {
+		return h.Advertise(ctx, topic, advertisement)
+	})
+}
+
+func (h *harness) advertiseCapacity(capacity uint64) error {
+	return h.advertiseContent(provider.Advertisement{Capacity: capacity})
+}
+
+func (h *harness) updateContent(applyChange func(*provider.Advertisement)) error {
+	return h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) {
+		return h.UpdateRegistration(ctx, topic, applyChange)
+	})
+}
+
+func (h *harness) withdrawTopic() error {
+	return h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) { return h.Withdraw(ctx, topic) })
+}
+
+// startWrite returns once write has begun, and is blocked.
+func startWrite(write func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- write() }()
+	synctest.Wait()
+	return result
+}
+
+func (h *harness) requireError(err, expected error) {
+	h.t.Helper()
+	if !errors.Is(err, expected) {
+		h.t.Fatalf("err=%v, expected %v", err, expected)
+	}
+}
+
+// findListedContent returns the provider's content in a complete result, or the zero value.
+func (h *harness) findListedContent() (record.Content, error) {
+	topicID, err := record.NewTopicID(topic)
+	h.requireNoError(err)
+	result, err := h.observer.Seeker().FindProvider(h.t.Context(), topicID, h.ID())
+	if err != nil || len(result.Providers) == 0 {
+		return record.Content{}, err
+	}
+	return result.Providers[0].Record.Content(), nil
+}
+
+// requireCapacity looks the provider up once, and then every 2 s for duration.
+func (h *harness) requireCapacity(expected uint64, duration time.Duration) record.Content {
+	h.t.Helper()
+	for start := time.Now(); ; time.Sleep(2 * time.Second) {
+		content, err := h.findListedContent()
+		if err != nil || content.Capacity != expected {
+			h.t.Fatalf("capacity=%d, err=%v after %v, expected capacity=%d; registrations=%+v", content.Capacity, err, time.Since(start), expected, h.Status().Registrations)
+		}
+		if time.Since(start) >= duration {
+			return content
+		}
+	}
+}
+
+// requireSettledCapacity is requireCapacity after settleTime.
+func (h *harness) requireSettledCapacity(expected uint64) record.Content {
+	h.t.Helper()
+	time.Sleep(settleTime)
+	return h.requireCapacity(expected, 0)
+}
+
+func (h *harness) requireWarning(text string, isExpected bool) {
+	h.t.Helper()
+	if warnings := h.Status().Warnings; strings.Contains(strings.Join(warnings, "\n"), text) != isExpected {
+		h.t.Fatalf("warnings=%q, text=%q, isExpected=%t", warnings, text, isExpected)
+	}
+}

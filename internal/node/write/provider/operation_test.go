@@ -1,0 +1,39 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+func TestOverlappingUpdatesShareTheirReceipt(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		var results []<-chan error
+		for range 5 {
+			results = append(results, startWrite(func() error { return h.updateContent(func(a *provider.Advertisement) { a.Capacity++ }) }))
+		}
+		for _, result := range results {
+			h.requireNoError(<-result)
+		}
+		h.requireSettledCapacity(6)
+	})
+}
+
+func TestReplacedWriteIsSavedOrSuperseded(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(time.Second)
+		sent := startWrite(func() error { return h.advertiseCapacity(2) })
+		unsent := startWrite(func() error { return h.advertiseCapacity(3) })
+		h.requireNoError(h.advertiseCapacity(4))
+		h.requireNoError(<-sent)
+		h.requireError(<-unsent, provider.ErrSuperseded)
+
+		h.isCohortDown.Store(true)
+		unsaved := startWrite(func() error { return h.advertiseCapacity(5) })
+		h.requireError(h.withdrawTopic(), provider.ErrNotSaved)
+		h.requireError(<-unsaved, provider.ErrSuperseded)
+	})
+}

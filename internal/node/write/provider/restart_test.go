@@ -1,0 +1,149 @@
+package provider_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+func setShortLease(advertisement *provider.Advertisement) {
+	advertisement.Lease, advertisement.Capacity = shortLease, 2
+}
+
+func TestChangeThatWaitsForItsTicketKeepsTheSavedAdvertisementAcrossRestarts(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.restartProvider()
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		h.requireCapacity(1, 2*defaultLease)
+
+		h.crashProvider()
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireSettledCapacity(1)
+		h.isDirectoryDown.Store(false)
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(2)
+	})
+}
+
+func TestUpdateAfterRestoreAppliesToTheLaterWrite(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		setCapacity := func(advertisement *provider.Advertisement) { advertisement.Capacity = 3 }
+		h.requireNoError(h.advertiseCapacity(1))
+		backupDirectory := h.createBackup()
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 2, Tags: []string{"later"}}))
+		h.restoreBackup(backupDirectory)
+		h.requireNoError(h.updateContent(setCapacity))
+		if tags := h.requireSettledCapacity(3).Tags; !slices.Equal(tags, []string{"later"}) {
+			h.t.Fatalf("tags=%q, expected those of the later write", tags)
+		}
+
+		h.requireNoError(h.withdrawTopic())
+		h.restoreBackup(backupDirectory)
+		h.requireError(h.updateContent(setCapacity), provider.ErrNotAdvertised)
+		h.requireSettledCapacity(absent)
+	})
+}
+
+func TestRestoredPendingRequestYieldsToLaterWrite(t *testing.T) {
+	for name, write := range map[string]func(*harness) error{
+		"withdrawal": (*harness).withdrawTopic,
+		"change":     func(h *harness) error { return h.advertiseCapacity(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, nil, func(h *harness) {
+				h.requireNoError(h.advertiseCapacity(1))
+				result := startWrite(func() error { return write(h) })
+				backupDirectory := h.createBackup()
+				h.requireNoError(<-result)
+				h.requireNoError(h.advertiseCapacity(1))
+				h.restoreBackup(backupDirectory)
+				h.requireSettledCapacity(1)
+			})
+		})
+	}
+}
+
+func TestRequestOnSlowUnmeasuredClockSurvivesRestart(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.requireNoError(h.withdrawTopic())
+		time.Sleep(time.Second)
+		h.crashProvider()
+		h.isOffline.Store(true)
+		h.startProvider(-5 * time.Minute)
+		h.requireError(h.advertiseCapacity(2), provider.ErrNotSaved)
+		h.isOffline.Store(false)
+		h.restartProvider()
+		h.requireSettledCapacity(2)
+	})
+}
+
+func TestRestoredRequestFromFastUnmeasuredClockYieldsToWithdrawal(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.crashProvider()
+		h.isOffline.Store(true)
+		h.startProvider(2 * time.Hour)
+		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
+		backupDirectory := h.createBackup()
+		h.isOffline.Store(false)
+		time.Sleep(settleTime)
+		h.requireNoError(h.withdrawTopic())
+		h.restoreBackup(backupDirectory)
+		h.requireSettledCapacity(absent)
+	})
+}
+
+func TestRestoreTellsDefaultAddressFromExplicitOne(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		explicit := provider.Advertisement{Capacity: 2, Addresses: []string{"/ip4/127.0.0.2/udp/9000"}}
+		requireAddresses := func(expected []string) {
+			h.t.Helper()
+			if actual, _, err := h.GetRegistration(topic); err != nil || !slices.Equal(actual.Addresses, expected) {
+				h.t.Fatalf("addresses=%q, err=%v, expected %q", actual.Addresses, err, expected)
+			}
+		}
+		h.requireNoError(h.advertiseCapacity(1))
+		defaultBackup := h.createBackup()
+		h.requireNoError(h.advertiseContent(explicit))
+		explicitBackup := h.createBackup()
+		h.restoreBackup(defaultBackup)
+		h.requireSettledCapacity(2)
+		requireAddresses(explicit.Addresses)
+
+		h.requireNoError(h.advertiseCapacity(3))
+		h.restoreBackup(explicitBackup)
+		h.requireSettledCapacity(3)
+		requireAddresses(nil)
+	})
+}
+
+func TestLateRenewalAfterRestartIsReported(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isCohortDown.Store(true)
+		h.restartProvider()
+		time.Sleep(defaultLease / 2)
+		h.requireWarning("the renewal of", true)
+		if writes := h.Status().Writes; writes.LateRenewals != 1 || writes.RenewalLag <= 0 {
+			h.t.Errorf("writes=%+v, expected one late renewal and its lag", writes)
+		}
+	})
+}
+
+func TestCleanStopLeavesTimeForRestart(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(defaultLease / 3)
+		h.requireNoError(h.Shutdown(h.t.Context()))
+		stoppedAt := time.Now()
+		time.Sleep(10 * time.Second)
+		if remaining := time.UnixMilli(h.requireCapacity(1, 0).ExpiresAt).Sub(stoppedAt); remaining < defaultLease/3+settleTime {
+			h.t.Errorf("the lease ends %v after the stop", remaining)
+		}
+	})
+}

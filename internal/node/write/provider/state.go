@@ -1,0 +1,140 @@
+package provider
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cohortnet/internal/format/record"
+)
+
+// topicState is what a provider knows about one topic. Its times are Unix milliseconds, from a record or a
+// measured clock. Only a saved write, or a request to withdraw, changes saved.
+type topicState struct {
+	topic string
+	// saved is the last saved advertisement, or nil. A record that was issued up to savedAt does not replace it.
+	saved   *intent
+	savedAt int64
+	// operations holds the pending requests, oldest first.
+	operations []*operation
+	// withdrawnAt is the issue time of a withdrawal whose clean-up at the authorities is pending, or 0.
+	withdrawnAt int64
+	// knownAt is the latest issue time that this data directory has used or seen. A record of the provider
+	// with a later one shows that the directory is an old copy.
+	knownAt int64
+	// isTracked is not set until the first receipt after an upgrade. Earlier releases did not advance knownAt
+	// with each record, and did not mark default addresses.
+	isTracked bool
+}
+
+func decodeState(stored storedIntent) topicState {
+	s := topicState{
+		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
+		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, isTracked: stored.IsTracked,
+	}
+	// Version 1 did not record receipts.
+	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
+	switch {
+	case stored.Intent.isAdvertisement() && (stored.IsSaved || isVersion1):
+		s.saved, s.savedAt = stored.Intent, stored.Since
+	case !stored.IsSaved:
+		resumed := newOperation(stored.Intent)
+		resumed.isResumed, resumed.isStored, resumed.needsWrite = true, true, false
+		s.operations = []*operation{resumed}
+	}
+	return s
+}
+
+// encodeState returns the content of the topic's file, or the zero value if the topic has ended.
+func (s *topicState) encodeState() storedIntent {
+	stored := storedIntent{Intent: s.saved, Since: s.knownAt, IsSaved: true, SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked}
+	switch latest := s.getLatestOperation(); {
+	case latest != nil:
+		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
+	case s.saved == nil && s.withdrawnAt > 0:
+		topicID, _ := record.NewTopicID(s.topic) // The topic is validated.
+		stored.Intent = &intent{Topic: s.topic, topicID: topicID}
+	case s.saved == nil:
+		return storedIntent{}
+	}
+	return stored
+}
+
+// equals reports whether both values yield the same file.
+func (s storedIntent) equals(other storedIntent) bool {
+	hasEqualIntents := s.Intent.equals(other.Intent) && s.Previous.equals(other.Previous)
+	s.Intent, s.Previous = other.Intent, other.Previous
+	return hasEqualIntents && s == other
+}
+
+func (s *topicState) getLatestOperation() *operation {
+	if len(s.operations) == 0 {
+		return nil
+	}
+	return s.operations[len(s.operations)-1]
+}
+
+// getLatestIntent returns the latest pending request, or else the saved advertisement, or nil.
+func (s *topicState) getLatestIntent() *intent {
+	if latest := s.getLatestOperation(); latest != nil {
+		return latest.intent
+	}
+	return s.saved
+}
+
+func (s *topicState) usesPublicAddress() bool {
+	return s.saved.usesPublicAddress() || slices.ContainsFunc(s.operations, func(o *operation) bool { return o.intent.usesPublicAddress() })
+}
+
+// findOperation returns the pending operation with requested, or nil.
+func (s *topicState) findOperation(requested *intent) *operation {
+	if index := slices.IndexFunc(s.operations, func(o *operation) bool { return o.intent == requested }); index >= 0 {
+		return s.operations[index]
+	}
+	return nil
+}
+
+// removeOperations removes and returns the operations that match.
+func (s *topicState) removeOperations(isRemoved func(*operation) bool) (removed []*operation) {
+	s.operations = slices.DeleteFunc(s.operations, func(o *operation) bool {
+		if isRemoved(o) {
+			removed = append(removed, o)
+			return true
+		}
+		return false
+	})
+	return removed
+}
+
+// setSaved records that content, which can be a withdrawal, was saved with issuedAt, unless a later write is known.
+func (s *topicState) setSaved(content *intent, issuedAt int64) {
+	s.knownAt = max(s.knownAt, issuedAt)
+	if issuedAt <= s.savedAt {
+		return
+	}
+	s.saved, s.savedAt = content, issuedAt
+	if content.isWithdrawal() {
+		s.saved = nil
+	}
+}
+
+// recordSignature must be called for each record that the provider signs while running is the core's content.
+func (s *topicState) recordSignature(signed record.Record, running *intent) {
+	s.knownAt = max(s.knownAt, signed.IssuedAt())
+	switch {
+	case signed.IsWithdrawal():
+		s.withdrawnAt = signed.IssuedAt()
+	case running == s.saved:
+		s.savedAt = max(s.savedAt, signed.IssuedAt())
+	}
+}
+
+// isOverridden reports whether o, a resumed operation, is older than a record with content and issuedAt.
+func (s *topicState) isOverridden(o *operation, content *intent, issuedAt int64) bool {
+	switch {
+	case issuedAt <= s.knownAt || o.applyChange == nil && content.equals(o.intent):
+		return false
+	case s.knownAt == 0 && o.intent.isWithdrawal():
+		return false // Nothing dates the withdrawal, and the record is what it was meant to end.
+	}
+	return s.isTracked || !content.equals(cmp.Or(s.saved, o.intent))
+}

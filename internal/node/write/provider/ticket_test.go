@@ -1,0 +1,91 @@
+package provider_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node/write/provider"
+)
+
+func TestRefusedChangeHasNoEffect(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.unitLimit.Store(int32(epoch.CountUnits(0, defaultLease.Milliseconds())))
+		h.requireError(h.updateContent(setShortLease), provider.ErrTopicLimit)
+		if actual, status, err := h.GetRegistration(topic); err != nil || actual.Capacity != 1 || !status.Saved {
+			h.t.Fatalf("advertisement=%+v, status=%+v, err=%v; expected the saved one", actual, status, err)
+		}
+		h.restartProvider()
+		h.requireCapacity(1, defaultLease)
+		h.unitLimit.Store(0)
+		h.requireCapacity(1, defaultLease)
+	})
+}
+
+func TestRefusalEndsNoResumedRequest(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		h.isDirectoryDown.Store(true)
+		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
+		h.unitLimit.Store(-1)
+		h.isDirectoryDown.Store(false)
+		h.restartProvider()
+		h.requireSettledCapacity(absent)
+		h.unitLimit.Store(0)
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(1)
+	})
+}
+
+// The authority keeps issuing tickets with the lifetime of the genesis, as the ledger does until the held one is due.
+func TestTicketIsRequestedBeforeItsExpiryAfterLifetimeIsRaised(t *testing.T) {
+	runHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 4 * p.MaxLease }, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		parameters, ticketLifetime := &h.network.Genesis.Parameters, 4*defaultLease
+		raised := *h.Resolver().GetLatestHeader()
+		raised.Generation++
+		raised.ActivatesAt = time.Now().UnixMilli()
+		raised.ExpiresAt = raised.ActivatesAt + parameters.HeaderLifetime
+		raised.Parameters.TicketLifetime = (720 * time.Hour).Milliseconds()
+		_, err := h.Resolver().AddHeader(h.network.ServeHeader(&raised, nil))
+		h.requireNoError(err)
+		time.Sleep(ticketLifetime * 2 / 3)
+		h.isDirectoryDown.Store(true)
+		h.requireCapacity(1, ticketLifetime*2/3)
+	})
+}
+
+func TestReleaseIsRepeatedAcrossRestartAndFollowedByNewClaim(t *testing.T) {
+	runHarness(t, nil, func(h *harness) {
+		requireSlot := func(isBound bool) {
+			h.t.Helper()
+			h.isDirectoryDown.Store(false)
+			time.Sleep(2 * settleTime)
+			if h.isSlotBound.Load() != isBound {
+				h.t.Fatalf("expected isBound=%t", isBound)
+			}
+			h.requireWarning("have not confirmed", false)
+		}
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.requireNoError(h.withdrawTopic())
+		h.restartProvider()
+		time.Sleep(settleTime)
+		requireSlot(false)
+
+		h.requireNoError(h.advertiseCapacity(2))
+		h.isDirectoryDown.Store(true)
+		h.requireNoError(h.withdrawTopic())
+		h.requireNoError(h.advertiseCapacity(3))
+		h.isSlotBound.Store(false) // The release reaches the ledger late.
+		requireSlot(true)
+	})
+}
+
+func TestRepeatedWithdrawalAtTheTopicLimitIsNotAdvertised(t *testing.T) {
+	runHarness(t, func(p *epoch.Parameters) { p.TopicSlotCount = 1 }, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.requireError(h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) { return h.Withdraw(ctx, "other") }), provider.ErrNotAdvertised)
+	})
+}

@@ -1,0 +1,33 @@
+# A provider never forgets what was saved
+
+The provider stored one intent per topic, which served as the request, the saved content and the reason to clean up.
+Thirteen bugs in `bugs/` came from that. A topic now has the last saved advertisement, the pending requests and a pending release.
+
+| Rule | Reason |
+|---|---|
+| The file holds the latest issue time that this data directory has used or seen. A later record of the key overrides the whole file. | It shows that the file is an old copy, whatever the file holds. No request needs a date. |
+| Only a saved write or a request to withdraw changes the saved advertisement. | No refusal or error can end it. |
+| A request is refused only while its caller waits. | Every other caller was told that the node keeps trying. |
+| The core signs a change only once the ticket admits it. | A refusal has nothing to undo, and the saved content is published even after its lease has lapsed. |
+| Files follow the state in the background, and the state never follows a failed write. | A disk fault delays nothing but new advertisements. |
+
+The file keeps its name and its three fields, and gains optional ones. Files of both earlier releases load without a migration step.
+
+## Rejected
+
+| Option | Fault |
+|---|---|
+| Store a digest of the predecessor, and adopt a record that matches neither it nor the request | A later write that returns to the predecessor looks like its renewal. |
+| Store each issue time before the record is sent | A stalled disk would stop renewals. |
+| Let a PATCH wait for the reconciliation before it is stored | Its timeout would mean "unchanged", whereas `not_saved` promises retries. |
+
+## What it costs
+
+Each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
+write ends, its disk looks like a backup. It then drops the change, which was never confirmed, and logs that.
+
+## Test
+
+`TestProviderFollowsReferenceModel` runs seeded sequences of requests, refusals, outages, five disk faults, clock errors, power losses
+and restores against a cohort in virtual time. The model knows only the replies. It checks every signed record, and that provider,
+cohort and ticket slot converge. `-seeds N` selects the number of sequences.
