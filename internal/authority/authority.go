@@ -73,6 +73,7 @@ type Authority struct {
 	activity    *activityTable
 	runs        *runTable
 	publisher   *publisher
+	history     *historyGuard
 	description epoch.Authority
 	hostnames   *hostname.Table
 	reviews     atomic.Pointer[[]review]
@@ -96,6 +97,7 @@ func Start(config Config) (*Authority, error) {
 		claims:    newClaimQueue(&config.Genesis.Parameters),
 		activity:  newActivityTable(config.Genesis.Parameters.GetInactivityTimeout()),
 		hostnames: hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil)),
+		history:   newHistoryGuard(&config.Genesis.Parameters),
 		cancel:    cancel,
 	}
 	a.key = record.GetPublicKey(a.signer.SigningKey)
@@ -110,6 +112,7 @@ func Start(config Config) (*Authority, error) {
 	}
 	a.goroutines.Go(func() { a.submitBatches(ctx) })
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
+	a.goroutines.Go(func() { a.reportHeaders(ctx) })
 	a.goroutines.Go(func() { a.reviewApprovals(ctx) })
 	a.goroutines.Go(func() { writer.writeOverviews(ctx) })
 	a.goroutines.Go(func() { a.logStalls(ctx) })
@@ -173,6 +176,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	rpc.ReportHeader.Handle(mux, a.handleReportHeader)
 	a.serveRelay(client, mux)
 	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)

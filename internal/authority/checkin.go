@@ -42,6 +42,9 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		seatAddress = netip.AddrPortFrom(from.Addr(), cmp.Or(request.Seat.Port, from.Port()))
 	}
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		if a.history.recordCheckIn(l, claim.Key, request.CachedGeneration) {
+			response.Announcements = []message.Announcement{{Generation: message.HeaderRequestGeneration}}
+		}
 		err = a.answerClaim(l, claim, request.Seat, response)
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
 			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
@@ -51,7 +54,7 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		response.IsKeyShared = a.runs.recordRun(request.Key, request.RunID, now)
 	}
 	if request.Ticket == nil {
-		response.Announcements = a.publisher.listAnnouncements(seatAddress, request, now)
+		response.Announcements = append(response.Announcements, a.publisher.listAnnouncements(seatAddress, request, now)...)
 	}
 	response.Timestamp = time.Now().UnixMilli()
 	response.Signature = record.SignMessage(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))

@@ -75,7 +75,7 @@ type overviewWriter struct {
 // appendRetirements adds the authority sets that l has superseded and that known lacks. A release that
 // runs only version 2 rejects a genesis file with retirements.
 func appendRetirements(known []epoch.Retirement, l *ledger.Ledger) []epoch.Retirement {
-	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().ProtocolVersion >= epoch.Version3 {
+	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().HasVersion3() {
 		known = append(slices.Clip(known), epoch.ComputeRetirement(l.Headers(), len(known)))
 	}
 	return known

@@ -39,6 +39,8 @@ func (g *generation) buildAnnouncement(recipient netip.AddrPort) message.Announc
 type publisher struct {
 	client   *rpc.Client
 	resolver *resolver.Resolver
+	// publishedGeneration belongs to publishHeaders. The resolver can hold a later header, which a peer reported.
+	publishedGeneration uint64
 
 	mutex       sync.RWMutex
 	generations []*generation // the most recent ones, ascending
@@ -55,7 +57,10 @@ func newPublisher(genesis *epoch.Genesis, client *rpc.Client, mux *rpc.Mux, logg
 func (a *Authority) publishHeaders(ctx context.Context) {
 	for {
 		committed := a.engine.Committed()
-		a.engine.ViewLedger(func(l *ledger.Ledger) { a.publishNewHeaders(ctx, l) })
+		a.engine.ViewLedger(func(l *ledger.Ledger) {
+			a.publishNewHeaders(ctx, l)
+			a.publishReportedHeader(l)
+		})
 		select {
 		case <-ctx.Done():
 			return
@@ -65,17 +70,21 @@ func (a *Authority) publishHeaders(ctx context.Context) {
 }
 
 func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
-	p, latest, publishedGeneration := a.publisher, l.GetLatestHeader(), a.publisher.resolver.GetLatestGeneration()
-	if latest == nil || latest.Generation <= publishedGeneration || a.engine.IsSuperseded(l) {
+	p, latest := a.publisher, l.GetLatestHeader()
+	if latest == nil || latest.Generation <= p.publishedGeneration || a.engine.IsSuperseded(l) {
 		return
 	}
 	for _, signed := range l.Headers() {
-		if signed.Header.Generation > publishedGeneration {
-			if err := p.addGeneration(signed, l.GetDescriptors(&signed.Header)); err != nil {
-				panic(fmt.Sprintf("directory: the ledger produced an invalid header: %v", err))
-			}
+		if signed.Header.Generation <= p.publishedGeneration {
+			continue
+		}
+		if err := p.addGeneration(signed, l.GetDescriptors(&signed.Header)); resolver.IsOtherHistory(err) {
+			a.config.Logger.Warn("header not published", "error", err)
+		} else if err != nil {
+			panic(fmt.Sprintf("directory: the ledger produced an invalid header: %v", err))
 		}
 	}
+	p.publishedGeneration = latest.Generation
 	lead := time.Until(time.UnixMilli(latest.ActivatesAt))
 	a.config.Logger.Info("header published", "generation", latest.Generation, "epoch", latest.Epoch, "roster_size", latest.RosterSize,
 		"cohort_count", latest.Layout.CohortCount, "split_count", len(latest.Layout.Splits),
@@ -84,7 +93,7 @@ func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
 		a.config.Logger.Warn("too few reachable hosts: cohorts are smaller than cohort_size and tolerate fewer liars",
 			"seat_count", size, "cohort_size", latest.Parameters.CohortSize)
 	}
-	if index := a.signer.FindIndex(l); index >= 0 && lead > -maxAnnouncementAge {
+	if index := a.signer.FindIndex(l); index >= 0 && lead > -maxAnnouncementAge && len(p.getGenerations()) > 0 {
 		authorities, generations := l.Authorities(), p.getGenerations()
 		a.goroutines.Go(func() {
 			p.sendAnnouncements(ctx, generations[len(generations)-1], listRecipients(generations, authorities, index))

@@ -82,7 +82,7 @@ func (a *Authority) findProblem(l *ledger.Ledger) string {
 	case versionErr != nil:
 		return versionErr.Error()
 	default:
-		return ""
+		return a.history.findProblem(l)
 	}
 }
 

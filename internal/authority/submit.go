@@ -72,5 +72,6 @@ func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledg
 	if err := s.signer.AddContributions(l, batch); err != nil {
 		s.config.Logger.Warn("batch is incomplete", "error", err)
 	}
+	s.history.guardBatch(l, batch, now)
 	return batch
 }

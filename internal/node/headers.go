@@ -8,6 +8,7 @@ import (
 
 // followHeaders applies what the authorities decide, until ctx ends.
 func (p *Peer) followHeaders(ctx context.Context) {
+	p.tasks.Go(func() { p.resolver.Maintain(ctx) })
 	applied := &epoch.Header{}
 	for {
 		changed := p.resolver.Changed()

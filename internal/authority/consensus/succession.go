@@ -44,6 +44,11 @@ func (e *Engine) adoptReplacements(chain []epoch.Replacement, appliedCount int) 
 	return nil
 }
 
+// AdoptAppliedReplacements takes the chain of a verified header. Its last authorities signed, so all of it is in force.
+func (e *Engine) AdoptAppliedReplacements(chain []epoch.Replacement) error {
+	return e.adoptReplacements(chain, len(chain))
+}
+
 // ListAppliedReplacements returns the longest chain that is known to be in force. It must be called within ViewLedger.
 func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 	if e.IsSuperseded(l) {

@@ -19,7 +19,8 @@ type Batch struct {
 	Claims   []Claim
 	Presence []rules.PresenceVote
 	Activity []ActivityVote
-	Import   *History
+	// Import holds headers of version 1 or, from version 3 on, one that the ledger lacks.
+	Import *History
 
 	Deal *beacon.Deal
 	// AcknowledgedDeals has bit i set if the deal of authority i holds a valid share for the sender.
@@ -69,6 +70,7 @@ func (l *Ledger) applyTransaction(t *rules.Transaction) {
 		l.applyActivityVote(sender, batch.Activity[i])
 	}
 	l.applyImport(sender, batch.Import)
+	l.applyMissingHeader(batch.Import)
 	s.SeedKeys.AddDeal(s.Authorities, sender, batch.Deal)
 	s.SeedKeys.AddAcknowledgements(s.Authorities, sender, batch.AcknowledgedDeals)
 	if s.Shuffle != nil {

@@ -70,6 +70,7 @@ func (l *Ledger) newHeader(layout epoch.Layout, parameters *epoch.Parameters, ac
 	header.Layout = layout
 	header.Cohorts = make([]epoch.CohortInfo, layout.CohortCount)
 	copy(header.Cohorts, previous.Cohorts)
+	l.placeInHistory(&header)
 	return &header
 }
 

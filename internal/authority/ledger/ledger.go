@@ -49,6 +49,9 @@ type state struct {
 	Headers     []epoch.SignedHeader   // ascending
 	Descriptors map[merkle.Hash][]byte // those of Headers and Draft, encoded, by digest
 
+	// Restart is the latest one, or nil.
+	Restart *restart `cbor:",omitempty"`
+
 	// RotationOrigin is rotation.origin.
 	RotationOrigin int64
 	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.

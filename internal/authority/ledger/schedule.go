@@ -60,6 +60,8 @@ func (l *Ledger) canDrawSeats() bool {
 func (l *Ledger) startGeneration() {
 	parameters, latest := l.Parameters(), l.GetLatestHeader()
 	switch {
+	case l.getPendingRestart() != nil:
+		l.startBarrier()
 	case latest == nil:
 		if l.hasSeedKeys() && l.RosterSize() >= parameters.MinRosterSize {
 			l.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})

@@ -27,7 +27,7 @@ func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state
 // freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
 func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 	shuffle.Roster = l.buildRoster()
-	network, generation := l.genesis.NetworkID(), l.getPreviousHeader().Generation+1
+	network, generation := l.genesis.NetworkID(), l.getNextGeneration()
 	shuffle.SeedRound = l.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
 	l.state.Shuffle = shuffle
 }

@@ -29,6 +29,10 @@ type Announcement struct {
 	Replicas []ReplicaSlot
 }
 
+// HeaderRequestGeneration, in an Announcement of a check-in response, asks the peer to report its latest header,
+// which the authority lacks. No header has this generation, so earlier releases ignore the request.
+const HeaderRequestGeneration = 0
+
 // AnnounceResponse acknowledges an Announcement.
 type AnnounceResponse struct {
 	_ struct{} `cbor:",toarray"`

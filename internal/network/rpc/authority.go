@@ -3,9 +3,15 @@ package rpc
 import (
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/transport"
 )
+
+// ReportHeader shows an authority a header that its ledger may lack.
+var ReportHeader = Method[epoch.SignedHeader, Empty]{
+	Kind: 72, Name: "report-header", MaxRequestLength: 512 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond,
+}
 
 // Methods with which an authority catches up when the blocks that it lacks have been pruned.
 var (

@@ -91,6 +91,7 @@ func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
 func FuzzSeatMessage(f *testing.F)     { fuzzMethod(f, rpc.SeatMessage) }
 func FuzzSeatTransfer(f *testing.F)    { fuzzMethod(f, rpc.SeatTransfer) }
 func FuzzManifest(f *testing.F)        { fuzzMethod(f, rpc.Manifest) }
+func FuzzReportHeader(f *testing.F)    { fuzzMethod(f, rpc.ReportHeader) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
 func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 var errMissingHeader = errors.New("the announcement omits a header that is not cached")
@@ -25,6 +26,18 @@ func (c *Client) handleAnnounce(_ context.Context, _ netip.AddrPort, announcemen
 		return &message.AnnounceResponse{NeedsHeader: true}, nil
 	}
 	return &message.AnnounceResponse{}, err
+}
+
+// answerHeaderRequest reports the peer's latest header if response asks for it.
+func (c *Client) answerHeaderRequest(ctx context.Context, authority epoch.Authority, response *message.CheckInResponse) {
+	if c.config.Headers == nil || len(response.Announcements) == 0 || response.Announcements[0].Generation != message.HeaderRequestGeneration {
+		return
+	}
+	if latest := c.config.Headers.GetSignedHeader(c.config.Headers.GetLatestGeneration()); latest != nil {
+		ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+		defer cancel()
+		_, _ = rpc.ReportHeader.Call(ctx, c.config.Client, authority.Address, latest) // the authority asks again at the next check-in
+	}
 }
 
 func (c *Client) deliverAnnouncement(announcement *message.Announcement) error {

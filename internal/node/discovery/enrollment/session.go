@@ -60,6 +60,9 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 			return
 		}
 		c.recordResponse(s, response, err)
+		if err == nil {
+			c.answerHeaderRequest(ctx, s.authority, response)
+		}
 		minDelay := c.recordOutcome(s, response, err)
 
 		delay := interval - rand.N(interval/intervalJitterDivisor)

@@ -1,12 +1,19 @@
 package resolver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 )
+
+// maxConflictReportInterval limits the traffic that a liar causes by replaying a header of an abandoned history.
+const maxConflictReportInterval = 10 * time.Minute
 
 // Errors for a header with valid signatures. An honest peer that lags behind can send either.
 var (
@@ -51,10 +58,39 @@ func (c *headerCache) listCompatible(added *epoch.Header, activeAt int64) ([]*ep
 	return compatible, nil
 }
 
-// ignoreOtherHistory returns nil if err does not prove that the sender of a header is faulty.
-func ignoreOtherHistory(err error) error {
-	if errors.Is(err, ErrSuperseded) || errors.Is(err, ErrConflict) {
-		return nil
+// IsOtherHistory reports whether err rejects a header for its history, which does not prove its sender faulty.
+func IsOtherHistory(err error) bool {
+	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrConflict)
+}
+
+// queueConflict passes signed and a cached header that contradicts it to reportConflicts.
+func (r *Resolver) queueConflict(signed *epoch.SignedHeader) {
+	if cached := r.findNewest(signed.Header.ConflictsWith); cached != nil {
+		select {
+		case r.conflicts <- [2]*epoch.SignedHeader{signed, cached}:
+		default:
+		}
 	}
-	return err
+}
+
+// reportConflicts shows conflicting headers to the authorities until ctx ends. They restart the directory
+// with a header that follows both histories.
+func (r *Resolver) reportConflicts(ctx context.Context) {
+	backoff := request.Backoff{Initial: bootstrapPollInterval, Max: maxConflictReportInterval}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case headers := <-r.conflicts:
+			r.config.Logger.Warn("the authorities have signed two histories", "generation", headers[0].Header.Generation, "cached_generation", headers[1].Header.Generation)
+			for _, address := range SampleAddresses(r.listAuthorities(), hintQuota) {
+				for _, signed := range headers {
+					callContext, cancel := context.WithTimeout(ctx, callTimeout)
+					_, _ = rpc.ReportHeader.Call(callContext, r.config.Client, address, signed) // a lasting conflict recurs with each poll
+					cancel()
+				}
+			}
+			_ = backoff.Wait(ctx) // fails only when ctx ends
+		}
+	}
 }

@@ -151,7 +151,7 @@ func (r *Resolver) AddHeaders(headers []epoch.SignedHeader) error {
 		return fmt.Errorf("%w: headerCount=%d, limit is %d", codec.ErrMalformed, len(headers), maxHeaderCount)
 	}
 	for _, signed := range slices.SortedFunc(slices.Values(headers), func(a, b epoch.SignedHeader) int { return compareGenerations(&b, &a) }) {
-		if _, err := r.AddHeader(&signed); ignoreOtherHistory(err) != nil {
+		if _, err := r.AddHeader(&signed); err != nil && !IsOtherHistory(err) {
 			return err
 		}
 	}

@@ -82,9 +82,10 @@ type Resolver struct {
 
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
-	isDirty         atomic.Bool         // the cache differs from its files
-	requestedTopics chan record.TopicID // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}       // tells Run of the first header and of a changed seated flag
+	isDirty         atomic.Bool                 // the cache differs from its files
+	conflicts       chan [2]*epoch.SignedHeader // for reportConflicts
+	requestedTopics chan record.TopicID         // root cohorts that Run fetches for other peers
+	wakeup          chan struct{}               // tells Run of the first header and of a changed seated flag
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It
@@ -98,6 +99,7 @@ func New(config Config) *Resolver {
 		servers:              recentAddresses{capacity: maxServerCount},
 		authorityPollLimiter: rate.NewLimiter(rate.Every(config.Genesis.Parameters.GetCheckInInterval()), authorityPollBurst),
 		prefetchFraction:     rand.Float64(),
+		conflicts:            make(chan [2]*epoch.SignedHeader, 1),
 		requestedTopics:      make(chan record.TopicID, 4),
 	}
 	r.refreshedAt.Store(&time.Time{})
@@ -139,6 +141,9 @@ func (r *Resolver) addHeader(signed *epoch.SignedHeader, activeAt int64) (*epoch
 	}
 	isFirst := r.GetLatestHeader() == nil
 	header, err := r.insertHeader(signed, activeAt)
+	if errors.Is(err, ErrConflict) {
+		r.queueConflict(signed)
+	}
 	if err != nil {
 		return nil, err
 	}

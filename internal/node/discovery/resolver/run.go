@@ -33,6 +33,9 @@ func (r *Resolver) wakeRun() {
 	}
 }
 
+// Maintain does the background work that every peer needs, also one that does not call Run, until ctx ends.
+func (r *Resolver) Maintain(ctx context.Context) { r.reportConflicts(ctx) }
+
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {
 	var polledAt time.Time

@@ -95,7 +95,7 @@ func (r *Resolver) loadCache() error {
 	}
 	// A stored header was accepted before, so the clock, which is not measured yet, has no say.
 	for i := range slices.Backward(state.Headers) {
-		if _, err := r.addHeader(&state.Headers[i], math.MaxInt64); ignoreOtherHistory(err) != nil {
+		if _, err := r.addHeader(&state.Headers[i], math.MaxInt64); err != nil && !IsOtherHistory(err) {
 			return err
 		}
 	}

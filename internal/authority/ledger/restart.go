@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// maxHeaderLead bounds, in milliseconds, how long after a block a header that exists by then activates.
+const maxHeaderLead = signingAllowance + maxRotationLead + 2*epoch.ClockAllowance
+
+// restart is the ledger's plan after it has seen a header that it did not issue, which happens if all
+// authorities were restored from backups. That other history can have further headers, up to that moment.
+//
+// The ledger continues with a *barrier* header. Its generation follows every generation that can exist, so all
+// peers accept it. Its cohorts never start, because the header before it does not exist, and it expires after every
+// earlier cohort. The next header redraws them. Its cohorts can neither import a seal of their predecessors nor fence
+// them, so they issue no receipt before that expiry, and are incomplete for one longest lease more.
+type restart struct {
+	// Generation and ExpiresAt are those of the barrier.
+	Generation uint64
+	ExpiresAt  int64
+	// ActivatesAt is the barrier's earliest activation.
+	ActivatesAt int64
+}
+
+// listIssuedHeaders returns the retained headers and the draft, whose signatures a liar can complete.
+func (l *Ledger) listIssuedHeaders() []epoch.SignedHeader {
+	if l.state.Draft == nil {
+		return l.state.Headers
+	}
+	return append(slices.Clip(l.state.Headers), *l.state.Draft)
+}
+
+// LacksHeader reports whether header, if its signatures are valid, shows history that l has neither issued
+// nor planned a restart for. The headers of superseded authorities show nothing.
+func (l *Ledger) LacksHeader(header *epoch.Header) bool {
+	if planned := l.state.Restart; planned != nil && header.Generation < planned.Generation {
+		return false
+	}
+	if header.IsVersion1() || !epoch.ExtendsChain(header.Replacements, l.Replacements()) {
+		return false
+	}
+	issued := l.listIssuedHeaders()
+	return len(issued) == 0 || header.Generation > issued[len(issued)-1].Header.Generation || conflictsWithAny(header, issued)
+}
+
+func conflictsWithAny(header *epoch.Header, others []epoch.SignedHeader) bool {
+	return slices.ContainsFunc(others, func(other epoch.SignedHeader) bool { return header.ConflictsWith(&other.Header) })
+}
+
+// applyMissingHeader plans a restart if the first header of history is one that l lacks.
+func (l *Ledger) applyMissingHeader(history *History) {
+	if history == nil || len(history.Headers) == 0 || !l.Policy().HasVersion3() {
+		return
+	}
+	header, err := l.genesis.VerifyHeader(&history.Headers[0])
+	if err != nil || len(header.Replacements) != len(l.Replacements()) || !l.LacksHeader(header) {
+		return
+	}
+	s, issued := &l.state, l.listIssuedHeaders()
+	lastActivation := max(s.Time+maxHeaderLead, header.ActivatesAt)
+	planned := &restart{ActivatesAt: max(s.Time, header.ActivatesAt)}
+	for _, signed := range append(slices.Clip(issued), history.Headers[0]) {
+		known := &signed.Header
+		possibleCount := uint64(max(lastActivation-known.ActivatesAt, 0) / minGenerationDuration)
+		planned.Generation = max(planned.Generation, known.Generation+possibleCount+2)
+		planned.ExpiresAt = max(planned.ExpiresAt, known.ExpiresAt)
+	}
+	planned.ExpiresAt = max(planned.ExpiresAt, lastActivation+max(header.Parameters.HeaderLifetime, l.Parameters().HeaderLifetime))
+	if !conflictsWithAny(header, issued) && len(header.Cohorts) > 0 {
+		// Only the other history's cohorts run, so they may serve until they expire.
+		planned.ActivatesAt = max(lastActivation, getEarliestExpiry(header))
+	}
+	s.Restart = planned
+	s.Shuffle, s.Draft = nil, nil
+}
+
+// getPendingRestart returns nil unless the next header is a barrier.
+func (l *Ledger) getPendingRestart() *restart {
+	if planned := l.state.Restart; planned != nil && l.getPreviousHeader().Generation < planned.Generation {
+		return planned
+	}
+	return nil
+}
+
+// GetRestartTime returns the time until which the ledger waits for the cohorts of another history, or 0.
+func (l *Ledger) GetRestartTime() int64 {
+	if planned := l.getPendingRestart(); planned != nil {
+		return planned.ActivatesAt
+	}
+	return 0
+}
+
+func (l *Ledger) getNextGeneration() uint64 {
+	if planned := l.getPendingRestart(); planned != nil {
+		return planned.Generation
+	}
+	return l.getPreviousHeader().Generation + 1
+}
+
+// startBarrier draws the barrier once it is due, and requests the epoch that replaces it.
+func (l *Ledger) startBarrier() {
+	layout, minRosterSize := epoch.Layout{CohortCount: l.Parameters().CohortCount}, l.Parameters().MinRosterSize
+	if latest := l.GetLatestHeader(); latest != nil {
+		layout, minRosterSize = latest.Layout, 1
+	}
+	if l.state.Time+maxHeaderLead >= l.GetRestartTime() && l.canDrawSeats() && l.RosterSize() >= minRosterSize {
+		l.startEpoch(layout)
+		l.startEpochEarly()
+	}
+}
+
+// placeInHistory makes the next header the pending barrier, or else links it to its predecessor.
+func (l *Ledger) placeInHistory(header *epoch.Header) {
+	header.Extensions = nil
+	if planned := l.getPendingRestart(); planned != nil {
+		header.Generation = planned.Generation
+		header.ActivatesAt = max(header.ActivatesAt, planned.ActivatesAt)
+		header.ExpiresAt = max(header.ActivatesAt+minGenerationDuration, planned.ExpiresAt)
+	} else if previous := l.GetLatestHeader(); previous != nil && l.Policy().HasVersion3() {
+		header.LinkTo(previous)
+	}
+}
