@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -11,7 +12,9 @@ import (
 func limitLease(parameters *epoch.Parameters) { parameters.MaxLease = defaultLease.Milliseconds() }
 
 func TestWithdrawalOnReadOnlyDiskIsReportedAndStoredLater(t *testing.T) {
-	runHarness(t, limitLease, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.setDiskFault(diskReadOnly)
 		h.requireError(h.withdrawTopic(), provider.ErrNotStored)
@@ -27,7 +30,9 @@ func TestWithdrawalOnReadOnlyDiskIsReportedAndStoredLater(t *testing.T) {
 }
 
 func TestAdvertisementThatFailedToSyncIsNeverPublished(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(time.Second)
 		h.setDiskFault(diskFailsDirectorySync)
@@ -40,7 +45,9 @@ func TestAdvertisementThatFailedToSyncIsNeverPublished(t *testing.T) {
 }
 
 func TestTicketIsStoredOnceTheDiskHasSpace(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.setDiskFault(diskFullForTickets)
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(settleTime)
@@ -53,7 +60,9 @@ func TestTicketIsStoredOnceTheDiskHasSpace(t *testing.T) {
 }
 
 func TestStalledDiskDelaysNoRenewal(t *testing.T) {
-	runHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 3 * p.MaxLease }, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 3 * p.MaxLease })
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(settleTime)
 		h.setDiskFault(diskStalled)

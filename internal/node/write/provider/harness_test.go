@@ -152,35 +152,32 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 	return rpc.CheckIn.EncodeResponse(response), nil
 }
 
-// runHarness runs test with a started provider. configure may be nil.
-func runHarness(t *testing.T, configure func(*epoch.Parameters), test func(*harness)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		parameters := epoch.LocalParameters()
-		parameters.CohortSize, parameters.CohortCount = memberCount, 1
-		parameters.DefaultLease = defaultLease.Milliseconds()
-		if configure != nil {
-			configure(&parameters)
-		}
-		h := &harness{t: t}
-		addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
-		genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})
-		h.requireNoError(err)
-		h.network, h.authorityKey = virtualnet.Open(t, genesis, secrets), secrets[0].DeriveSigningKey()
-		for range memberCount {
-			h.network.AddPeer(node.ModeServe)
-		}
-		h.network.StartEpoch(5*time.Second, nil, []int{0, 1, 2, 3})
-		time.Sleep(5 * time.Second)
-		h.network.AddPeer(node.ModeProvide)
-		h.observer = h.network.AddPeer(node.ModeSeek)
-		time.Sleep(time.Second)
-		h.network.StopPeer(memberCount)
-		h.startProvider(0)
-		defer h.setDiskFault(diskHealthy) // A stalled disk would block the end of the test.
-		time.Sleep(5 * time.Second)
-		test(h)
-	})
+// newHarness returns a started provider. Call it inside synctest.Test. configure may be nil.
+func newHarness(t *testing.T, configure func(*epoch.Parameters)) *harness {
+	parameters := epoch.LocalParameters()
+	parameters.CohortSize, parameters.CohortCount = memberCount, 1
+	parameters.DefaultLease = defaultLease.Milliseconds()
+	if configure != nil {
+		configure(&parameters)
+	}
+	h := &harness{t: t}
+	addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
+	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})
+	h.requireNoError(err)
+	h.network, h.authorityKey = virtualnet.Open(t, genesis, secrets), secrets[0].DeriveSigningKey()
+	for range memberCount {
+		h.network.AddPeer(node.ModeServe)
+	}
+	h.network.StartEpoch(5*time.Second, nil, []int{0, 1, 2, 3})
+	time.Sleep(5 * time.Second)
+	h.network.AddPeer(node.ModeProvide)
+	h.observer = h.network.AddPeer(node.ModeSeek)
+	time.Sleep(time.Second)
+	h.network.StopPeer(memberCount)
+	h.startProvider(0)
+	t.Cleanup(func() { h.setDiskFault(diskHealthy) }) // A stalled disk would block the end of the test.
+	time.Sleep(5 * time.Second)
+	return h
 }
 
 func (h *harness) requireNoError(err error) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -35,7 +36,9 @@ type model struct {
 func TestProviderFollowsReferenceModel(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runHarness(t, func(p *epoch.Parameters) { p.MaxLease = time.Hour.Milliseconds() }, func(h *harness) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, func(p *epoch.Parameters) { p.MaxLease = time.Hour.Milliseconds() })
 				m := &model{harness: h, random: rand.New(rand.NewPCG(seed, 0)), allowed: []uint64{absent}, isLatestDurable: true}
 				steps := []func(){m.sendRequest, m.sendRequest, m.sendRequest, m.sendRequest, m.injectFault, m.injectFault, m.restartFromCrash, m.restartFromBackup, m.requireConvergence}
 				for range modelStepCount {

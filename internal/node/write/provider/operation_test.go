@@ -2,13 +2,16 @@ package provider_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
 )
 
 func TestOverlappingUpdatesShareTheirReceipt(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		var results []<-chan error
 		for range 5 {
@@ -22,7 +25,9 @@ func TestOverlappingUpdatesShareTheirReceipt(t *testing.T) {
 }
 
 func TestReplacedWriteIsSavedOrSuperseded(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(time.Second)
 		sent := startWrite(func() error { return h.advertiseCapacity(2) })

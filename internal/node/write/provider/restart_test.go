@@ -3,6 +3,7 @@ package provider_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
@@ -13,7 +14,9 @@ func setShortLease(advertisement *provider.Advertisement) {
 }
 
 func TestChangeThatWaitsForItsTicketKeepsTheSavedAdvertisementAcrossRestarts(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.isDirectoryDown.Store(true)
 		h.restartProvider()
@@ -31,7 +34,9 @@ func TestChangeThatWaitsForItsTicketKeepsTheSavedAdvertisementAcrossRestarts(t *
 }
 
 func TestUpdateAfterRestoreAppliesToTheLaterWrite(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		setCapacity := func(advertisement *provider.Advertisement) { advertisement.Capacity = 3 }
 		h.requireNoError(h.advertiseCapacity(1))
 		backupDirectory := h.createBackup()
@@ -55,7 +60,9 @@ func TestRestoredPendingRequestYieldsToLaterWrite(t *testing.T) {
 		"change":     func(h *harness) error { return h.advertiseCapacity(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runHarness(t, nil, func(h *harness) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
 				h.requireNoError(h.advertiseCapacity(1))
 				result := startWrite(func() error { return write(h) })
 				backupDirectory := h.createBackup()
@@ -69,7 +76,9 @@ func TestRestoredPendingRequestYieldsToLaterWrite(t *testing.T) {
 }
 
 func TestRequestOnSlowUnmeasuredClockSurvivesRestart(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.requireNoError(h.withdrawTopic())
 		time.Sleep(time.Second)
@@ -84,7 +93,9 @@ func TestRequestOnSlowUnmeasuredClockSurvivesRestart(t *testing.T) {
 }
 
 func TestRestoredRequestFromFastUnmeasuredClockYieldsToWithdrawal(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.crashProvider()
 		h.isOffline.Store(true)
 		h.startProvider(2 * time.Hour)
@@ -99,7 +110,9 @@ func TestRestoredRequestFromFastUnmeasuredClockYieldsToWithdrawal(t *testing.T) 
 }
 
 func TestRestoreTellsDefaultAddressFromExplicitOne(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		explicit := provider.Advertisement{Capacity: 2, Addresses: []string{"/ip4/127.0.0.2/udp/9000"}}
 		requireAddresses := func(expected []string) {
 			h.t.Helper()
@@ -123,7 +136,9 @@ func TestRestoreTellsDefaultAddressFromExplicitOne(t *testing.T) {
 }
 
 func TestLateRenewalAfterRestartIsReported(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.isCohortDown.Store(true)
 		h.restartProvider()
@@ -136,7 +151,9 @@ func TestLateRenewalAfterRestartIsReported(t *testing.T) {
 }
 
 func TestCleanStopLeavesTimeForRestart(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(defaultLease / 3)
 		h.requireNoError(h.Shutdown(h.t.Context()))

@@ -16,7 +16,8 @@ const (
 	// The next request for the same units follows a ticket that proves unusable, or a refusal, after these delays.
 	unusableTicketDelay = 2 * time.Second
 	refusalDelay        = 15 * time.Second
-	// An attempt to replace a ticket follows the previous one after this fraction of the ticket's remaining time.
+	// An attempt to replace a ticket follows the previous one after this fraction of the ticket's remaining time,
+	// and after half of the longest lease at the latest.
 	ticketRetryDivisor = 24
 )
 
@@ -98,7 +99,8 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 			w.pausedUntil = time.Now().Add(refusalDelay)
 		}
 		now := p.config.Clock.Now().UnixMilli()
-		w.retryAt = now + min(w.grant.Ticket.ExpiresAt-now, p.getParameters().TicketLifetime/2)/ticketRetryDivisor
+		parameters := p.getParameters()
+		w.retryAt = now + min(min(w.grant.Ticket.ExpiresAt-now, parameters.TicketLifetime/2)/ticketRetryDivisor, parameters.MaxLease/2)
 		if err != nil && blocked == nil && w.grant.Ticket.ExpiresAt > now {
 			p.config.Logger.Warn("cannot renew a ticket", "topic", w.state.topic, "expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
 		}

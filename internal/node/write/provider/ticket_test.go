@@ -3,6 +3,7 @@ package provider_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -10,7 +11,9 @@ import (
 )
 
 func TestRefusedChangeHasNoEffect(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.unitLimit.Store(int32(epoch.CountUnits(0, defaultLease.Milliseconds())))
 		h.requireError(h.updateContent(setShortLease), provider.ErrTopicLimit)
@@ -25,7 +28,9 @@ func TestRefusedChangeHasNoEffect(t *testing.T) {
 }
 
 func TestRefusalEndsNoResumedRequest(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		h.isDirectoryDown.Store(true)
 		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
 		h.unitLimit.Store(-1)
@@ -40,7 +45,9 @@ func TestRefusalEndsNoResumedRequest(t *testing.T) {
 
 // The authority keeps issuing tickets with the lifetime of the genesis, as the ledger does until the held one is due.
 func TestTicketIsRequestedBeforeItsExpiryAfterLifetimeIsRaised(t *testing.T) {
-	runHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 4 * p.MaxLease }, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 4 * p.MaxLease })
 		h.requireNoError(h.advertiseCapacity(1))
 		parameters, ticketLifetime := &h.network.Genesis.Parameters, 4*defaultLease
 		raised := *h.Resolver().GetLatestHeader()
@@ -57,7 +64,9 @@ func TestTicketIsRequestedBeforeItsExpiryAfterLifetimeIsRaised(t *testing.T) {
 }
 
 func TestReleaseIsRepeatedAcrossRestartAndFollowedByNewClaim(t *testing.T) {
-	runHarness(t, nil, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
 		requireSlot := func(isBound bool) {
 			h.t.Helper()
 			h.isDirectoryDown.Store(false)
@@ -84,7 +93,9 @@ func TestReleaseIsRepeatedAcrossRestartAndFollowedByNewClaim(t *testing.T) {
 }
 
 func TestRepeatedWithdrawalAtTheTopicLimitIsNotAdvertised(t *testing.T) {
-	runHarness(t, func(p *epoch.Parameters) { p.TopicSlotCount = 1 }, func(h *harness) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(p *epoch.Parameters) { p.TopicSlotCount = 1 })
 		h.requireNoError(h.advertiseCapacity(1))
 		h.requireError(h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) { return h.Withdraw(ctx, "other") }), provider.ErrNotAdvertised)
 	})
