@@ -1,0 +1,7 @@
+# C10: no port mapping with some routers
+
+- **Found by** a model tester, with mock gateways: two UPnP devices, a floating gateway address, or a NAT-PMP reply after 1 s.
+- **Cause.** Only the first UPnP device was tried, it had to have the gateway's address, and NAT-PMP waited for 1 s.
+- **Fix.** All devices on the gateway's link are tried. One with another address must have the node's public address. NAT-PMP waits for 8 s.
+- **Cost.** A router that ignores NAT-PMP silently delays UPnP by 8 s.
+- **Tests.** `gateway_test.go` in `portmap`. Both scripts pass.
