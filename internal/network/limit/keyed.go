@@ -51,13 +51,14 @@ func (l *Keyed[Key]) Allow(key Key, cost float64) bool {
 	return true
 }
 
-// Charge takes cost tokens from the bucket of key, which can go into a bounded debt.
-func (l *Keyed[Key]) Charge(key Key, cost float64) {
+// Charge takes cost tokens from the bucket of key, which can go into a bounded debt. It reports whether the bucket was in debt before.
+func (l *Keyed[Key]) Charge(key Key, cost float64) (wasInDebt bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Since(l.createdAt)
-	fullAt := max(l.fullAt[key], now) + l.computeRefillTime(cost)
-	l.storeBucket(key, min(fullAt, now+(1+maxDebtFactor)*l.burstDuration), now)
+	previous := max(l.fullAt[key], now)
+	l.storeBucket(key, min(previous+l.computeRefillTime(cost), now+(1+maxDebtFactor)*l.burstDuration), now)
+	return previous-now > l.burstDuration
 }
 
 // GetDelay returns the time until the bucket of key is out of debt.

@@ -31,6 +31,8 @@ const (
 	callTimeout     = 5 * time.Second
 )
 
+var errBudgetExhausted = fmt.Errorf("%w: the relay's budget is exhausted", rpc.ErrOverloaded)
+
 // ForwarderConfig configures a Forwarder. All fields are required.
 type ForwarderConfig struct {
 	Client   *rpc.Client
@@ -68,12 +70,16 @@ func (f *Forwarder) ForwardRead(ctx context.Context, source, destination netip.A
 func (f *Forwarder) forwardFrame(ctx context.Context, client limit.Host, destination netip.AddrPort, frame []byte, validateFrame func([]byte) error) ([]byte, error) {
 	cost := float64(callCost + len(frame))
 	if !f.clientBudgets.Allow(client, cost) || !f.totalBudget.Allow(struct{}{}, cost) || !f.pendingCalls.TryAcquire(1) {
-		return nil, fmt.Errorf("%w: the relay's budget is exhausted", rpc.ErrOverloaded)
+		return nil, errBudgetExhausted
 	}
 	defer f.pendingCalls.Release(1)
 	startedAt := time.Now()
 	response, err := f.callDestination(ctx, destination, frame, validateFrame)
-	f.clientBudgets.Charge(client, float64(len(response))+callCost*time.Since(startedAt).Seconds())
+	// The length of a response is unknown at admission, so concurrent calls can exceed their client's budget.
+	wasInDebt := f.clientBudgets.Charge(client, float64(len(response))+callCost*time.Since(startedAt).Seconds())
+	if wasInDebt && err == nil {
+		return nil, errBudgetExhausted
+	}
 	f.totalBudget.Charge(struct{}{}, float64(len(response)))
 	return response, err
 }
