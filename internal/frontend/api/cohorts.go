@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/health"
 )
 
@@ -17,7 +18,8 @@ type CohortList struct {
 	Cohorts []Cohort `json:"cohorts"`
 }
 
-// Cohort describes a cohort by its latest certificate. Status is that of a lookup in its range.
+// Cohort describes a cohort by its latest certificate. Status is that of a lookup that depends on it.
+// SignerCount and RecordCount are 0 for a cohort that holds only leaves of split topics.
 type Cohort struct {
 	Index           int    `json:"index"`
 	Status          Status `json:"status"`
@@ -38,8 +40,8 @@ func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
 	}
 	cohorts := make([]Cohort, header.Layout.CohortCount)
 	var probes sync.WaitGroup
-	for index := range cohorts {
-		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, len(cohorts)) })
+	for index, topic := range health.ListProbeTopics(&header.Layout) {
+		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, header.Cohorts[index].Size, topic) })
 	}
 	probes.Wait()
 	// The slowest lookup can have taken seconds.
@@ -59,19 +61,14 @@ func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
 	return header, nil
 }
 
-func (l *Local) probeCohort(ctx context.Context, index, cohortCount int) Cohort {
-	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, health.GetProbeTopic(index, cohortCount))
+func (l *Local) probeCohort(ctx context.Context, index, size int, topic record.TopicID) Cohort {
+	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, topic)
 	if err != nil {
-		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error()}
+		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error(), Size: size}
 	}
-	certificate := &result.Pin.Proof.Certificate
-	cohort := Cohort{
-		Index:       index,
-		Status:      Status(result.Status),
-		Size:        result.Pin.CountSeats(),
-		SignerCount: certificate.Multisignature.Signers.Count(),
-		RecordCount: certificate.Checkpoint.RecordCount,
-		certifiedAt: certificate.Checkpoint.Timestamp,
+	cohort := Cohort{Index: index, Status: Status(result.Status), Size: size, certifiedAt: result.SnapshotTime}
+	if certificate := &result.Pin.Proof.Certificate; certificate.Checkpoint.Cohort.Index == index {
+		cohort.SignerCount, cohort.RecordCount = certificate.Multisignature.Signers.Count(), certificate.Checkpoint.RecordCount
 	}
 	if len(result.Faults) > 0 {
 		cohort.Reason = result.Faults[0].Detail

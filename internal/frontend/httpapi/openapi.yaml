@@ -519,7 +519,7 @@ components:
         status: { type: string, enum: [complete, partial, refused] }
         reason: { type: string }
         size: { type: integer }
-        signer_count: { type: integer }
+        signer_count: { type: integer, description: "0 if no lookup returned this cohort's own certificate, as for one that holds only leaves of split topics." }
         record_count: { type: integer }
         age_ms: { type: integer }
 

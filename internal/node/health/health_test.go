@@ -64,7 +64,7 @@ func TestOldSuccessIsNotReported(t *testing.T) {
 
 func TestProbesShrinkAsTheRosterGrows(t *testing.T) {
 	for rosterSize, expectedCount := range map[int]int{160: 16, 5_000: 16, 20_000: 4, 200_000: 1} {
-		header := &epoch.Header{RosterSize: rosterSize, Cohorts: slices.Repeat([]epoch.CohortInfo{{Size: 160}}, 16)}
+		header := &epoch.Header{RosterSize: rosterSize, Layout: epoch.Layout{CohortCount: 16}, Cohorts: slices.Repeat([]epoch.CohortInfo{{Size: 160}}, 16)}
 		if topics := drawTopics(header, false); len(topics) != expectedCount {
 			t.Errorf("rosterSize=%d: %d topics, expected %d", rosterSize, len(topics), expectedCount)
 		}

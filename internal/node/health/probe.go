@@ -2,9 +2,9 @@ package health
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +53,7 @@ func (p *Prober) RunProbe(ctx context.Context) error {
 		return err
 	}
 	hasSeat := p.HasSeat()
-	topics := drawTopics(header, hasSeat)
+	topics, probeTopics := drawTopics(header, hasSeat), ListProbeTopics(&header.Layout)
 	countsByTopic := map[record.TopicID]int{}
 	for _, topic := range topics {
 		countsByTopic[topic] = 1
@@ -66,21 +66,23 @@ func (p *Prober) RunProbe(ctx context.Context) error {
 	p.unconfirmedCohorts.Clear()
 	lookups, ctx := errgroup.WithContext(ctx)
 	for topic, count := range countsByTopic {
-		lookups.Go(func() error { return p.probeTopic(ctx, header, topic, count) })
+		lookups.Go(func() error { return p.probeTopic(ctx, header, probeTopics, topic, count) })
 	}
 	if cohortCount := len(header.Cohorts); !hasSeat && len(topics) < cohortCount {
 		p.querySuspects(ctx, cohortCount, func(index int) {
-			lookups.Go(func() error { return p.probeTopic(ctx, header, GetProbeTopic(index, cohortCount), 1) })
+			lookups.Go(func() error { return p.probeTopic(ctx, header, probeTopics, probeTopics[index], 1) })
 		})
 	}
 	return lookups.Wait()
 }
 
-func (p *Prober) probeTopic(ctx context.Context, header *epoch.Header, topic record.TopicID, count int) error {
-	index := resolver.FindRootCohort(header, topic)
-	representsCohort := topic == GetProbeTopic(index, len(header.Cohorts))
+func (p *Prober) probeTopic(ctx context.Context, header *epoch.Header, probeTopics []record.TopicID, topic record.TopicID, count int) error {
+	index := slices.Index(probeTopics, topic)
+	representsCohort := index >= 0
 	if representsCohort {
 		p.unconfirmedCohorts.Store(index, nil)
+	} else {
+		index = resolver.FindRootCohort(header, topic)
 	}
 	if _, err := p.Seeker.Sample(ctx, topic, seeker.SampleOptions{Count: count}); err != nil {
 		p.failedTopic.CompareAndSwap(nil, &topic)
@@ -94,9 +96,9 @@ func (p *Prober) probeTopic(ctx context.Context, header *epoch.Header, topic rec
 
 // drawTopics returns a topic of each cohort and one split topic, or as many of those as maxLookupsPerSeat allows.
 func drawTopics(header *epoch.Header, hasSeat bool) (topics []record.TopicID) {
+	topics = ListProbeTopics(&header.Layout)
 	seatCount := 0
-	for index, cohort := range header.Cohorts {
-		topics = append(topics, GetProbeTopic(index, len(header.Cohorts)))
+	for _, cohort := range header.Cohorts {
 		seatCount += cohort.Size
 	}
 	if splitTopics := header.Layout.ListSplitTopics(); len(splitTopics) > 0 {
@@ -108,11 +110,4 @@ func drawTopics(header *epoch.Header, hasSeat bool) (topics []record.TopicID) {
 		allowedCount = max(allowedCount, maxLookupsPerSeat)
 	}
 	return topics[:min(len(topics), allowedCount)]
-}
-
-// GetProbeTopic returns the topic ID in the middle of the range of the cohort at index. The proof that
-// this topic is empty carries the cohort's certificate.
-func GetProbeTopic(index, cohortCount int) (topic record.TopicID) {
-	binary.BigEndian.PutUint32(topic[:], uint32(uint64(2*index+1)<<31/uint64(cohortCount)))
-	return topic
 }

@@ -118,7 +118,7 @@ function createCohortTile(cohort) {
           `${cohort.signer_count} of ${cohort.size} signed`,
           `${cohort.record_count.toLocaleString()} records · ${formatAge(cohort.age_ms)}`,
         ]
-      : ["No certificate"];
+      : [cohort.status !== "refused" ? `Shards of split topics · ${formatAge(cohort.age_ms)}` : "No certificate"];
   const state = cohort.status === "complete" && isStale(cohort) ? "stale" : cohort.status;
   if (state !== "complete") {
     details.push(state);

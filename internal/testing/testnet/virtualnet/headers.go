@@ -15,7 +15,13 @@ import (
 // each element of peerIndexes.
 func (n *Network) StartEpoch(lead time.Duration, splits []epoch.ShardID, peerIndexes ...[]int) *epoch.Header {
 	n.t.Helper()
-	header := n.newHeader(lead, epoch.Layout{CohortCount: len(peerIndexes), Splits: splits})
+	return n.StartEpochWithLayout(lead, epoch.Layout{CohortCount: len(peerIndexes), Splits: splits}, peerIndexes...)
+}
+
+// StartEpochWithLayout is StartEpoch for any layout with one cohort for each element of peerIndexes.
+func (n *Network) StartEpochWithLayout(lead time.Duration, layout epoch.Layout, peerIndexes ...[]int) *epoch.Header {
+	n.t.Helper()
+	header := n.newHeader(lead, layout)
 	n.authorities[0].descriptors = make([]*epoch.Descriptor, len(peerIndexes))
 	for cohortIndex, members := range peerIndexes {
 		n.createCohort(header, cohortIndex, members)
