@@ -57,3 +57,21 @@ func TestMembersStayFreshUnderConsecutiveLeadersThatWithholdAnnouncements(t *tes
 		}
 	}
 }
+
+func TestMemberFetchesCertificatesWhoseAnnouncementIsLostWithinItsBudget(t *testing.T) {
+	const slotCount = 20
+	c, nodes := newRunningCluster(t, 19)
+	member := nodes[len(nodes)-1]
+	c.isDelivered = func(_, to *node, body *message.SeatMessage) bool { return body.Certificate == nil || to != member }
+	c.runUntil(c.now - c.now%slotDuration + slotDuration - 1)
+	var repairedSlots []int
+	for slotIndex := range slotCount {
+		c.runFor(slotDuration)
+		if latest, _ := member.seat.View().GetLatest(); c.now-latest.Checkpoint.Timestamp < slotDuration {
+			repairedSlots = append(repairedSlots, slotIndex)
+		}
+	}
+	if count := len(repairedSlots); count < 3 || count > 5 || repairedSlots[0] != 0 {
+		t.Errorf("repairedSlots=%v of slotCount=%d, expected the first, and 3 to 5 in all", repairedSlots, slotCount)
+	}
+}

@@ -78,5 +78,11 @@ func (e *environment) getReplyLimit(seat int) rateLimit {
 // getRepeatLimit bounds how often a member sends a requester a vote that it signed before.
 func (*environment) getRepeatLimit() rateLimit { return rateLimit{rate: 3.0 / repeatDelay, burst: 8} }
 
+// getAnnouncementFetchLimit bounds how often a member asks for a certificate that was not announced to it.
+func (e *environment) getAnnouncementFetchLimit() rateLimit {
+	const slotsPerFetch = 10
+	return rateLimit{rate: 1 / float64(slotsPerFetch*e.slotDuration()), burst: 3}
+}
+
 // getStatusLimit bounds the lane statuses that a member sends to one seat.
 func (*environment) getStatusLimit() rateLimit { return rateLimit{rate: 1.0 / maxQueryDelay, burst: 4} }

@@ -17,11 +17,12 @@ const minDuplicatingSeatCount = 40
 // voter answers vote requests. It holds the rules on which safety depends.
 type voter struct {
 	*environment
-	lifetime  *lifetime
-	history   *history
-	syncer    *syncer
-	writes    *writeQueue
-	validator validator
+	lifetime      *lifetime
+	history       *history
+	syncer        *syncer
+	writes        *writeQueue
+	validator     validator
+	announcements announcementMonitor
 
 	lock       lane.Timeline
 	requesters []*requester
@@ -32,7 +33,8 @@ type voter struct {
 func newVoter(env *environment, lifetime *lifetime, history *history, syncer *syncer, writes *writeQueue, images *imageFetcher) *voter {
 	return &voter{
 		environment: env, lifetime: lifetime, history: history, syncer: syncer, writes: writes,
-		validator: validator{env, images, writes}, ballots: map[ballotKey]*message.Envelope{},
+		validator: validator{env, images, writes}, announcements: announcementMonitor{environment: env, history: history},
+		ballots: map[ballotKey]*message.Envelope{},
 	}
 }
 
@@ -94,6 +96,7 @@ func (v *voter) advance() {
 			r.pending = nil
 		}
 	}
+	v.announcements.advance()
 }
 
 // processRequest advances the pending request of r as far as possible, and reports whether it is finished.
@@ -224,6 +227,7 @@ func (v *voter) sendVote(r *requester) {
 		v.signBallot(key)
 	}
 	if vote := v.ballots[key]; vote != nil {
+		v.announcements.observeVote(key.timestamp, r.seat)
 		v.sendAfterSync(vote, r.seat)
 		if v.seatCount() >= minDuplicatingSeatCount && v.history.lacksSpareSigners() {
 			v.sendAfterSync(vote, r.seat)
