@@ -228,8 +228,8 @@ func (a *admission) chargeEgress(payer source, class Class, size int) {
 }
 
 // sendNotice sends a reply without data, unless too many were sent recently. Its loss costs the client a timeout.
-func (a *admission) sendNotice(notice transmission, to Route, isValidated bool) (isSent bool) {
-	entry := outgoing{transmission: notice, to: to, class: ClassControl, isUnvalidated: true}
+func (a *admission) sendNotice(notice transmission, class Class, to Route, isValidated bool) (isSent bool) {
+	entry := outgoing{transmission: notice, to: to, class: class, isUnvalidated: true}
 	cost := a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds()
 	if a.scheduler.getAdmissionDelay(ClassBackground) == 0 {
 		cost /= idleNoticeFactor

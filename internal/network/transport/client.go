@@ -228,6 +228,6 @@ func (c *datagramClient) handleLateReply(reply *packet, from netip.AddrPort, now
 	}
 	if isOneWay && reply.kind == kindValidate {
 		header := envelope{callID: reply.callID, token: reply.token}
-		endpoint.admission.sendNotice(makeControlTransmission(header, kindPoll, fragmentSet(0).encodeBitmap()), Route{Remote: from}, true)
+		endpoint.admission.sendNotice(makeControlTransmission(header, kindPoll, fragmentSet(0).encodeBitmap()), ClassControl, Route{Remote: from}, true)
 	}
 }

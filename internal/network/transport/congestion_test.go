@@ -221,3 +221,20 @@ func TestReplicationRecoversSoonAfterDisturbance(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowUplinkDropsDatagramsOnlyAtTheStartOfAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bitsPerSecond, maxDroppedCount = 1e6, 385
+		network := newVirtualNetwork(t, 0)
+		server, clients := network.startServer(netem.AccessLink{UplinkBitsPerSecond: bitsPerSecond}), network.startClients(100, 100, transport.Config{})
+		workload{clients, server, transport.ClassRecords, sampleSize, 4 * bitsPerSecond / sampleBits, 70 * time.Second}.startCalls(t)()
+		time.Sleep(time.Second)
+		droppedCount := server.Statistics().SentDatagrams
+		for _, client := range clients {
+			droppedCount -= client.Statistics().ReceivedDatagrams
+		}
+		if droppedCount > maxDroppedCount {
+			t.Errorf("droppedCount=%d, expected at most %d", droppedCount, maxDroppedCount)
+		}
+	})
+}

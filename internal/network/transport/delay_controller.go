@@ -11,8 +11,10 @@ const (
 	// bytes of this endpoint. The second condition keeps a share of a link whose queue a TCP flow fills.
 	congestedDelay   = 30 * time.Millisecond
 	congestedBacklog = 16 << 10
-	// decreaseFactor of the measured rate lets the queue drain.
-	decreaseFactor = 0.9
+	// decreaseFactor of the measured rate lets the queue drain. lossyDecreaseFactor applies if the queue has also
+	// dropped a probe, because the measured rate then includes dropped bytes.
+	decreaseFactor      = 0.9
+	lossyDecreaseFactor = 0.5
 	// The rate grows once per round trip, by increaseStep times the number of consecutive round trips
 	// below emptyQueueDelay, up to maxStepCount.
 	emptyQueueDelay = 5 * time.Millisecond
@@ -38,6 +40,7 @@ type delayController struct {
 	// congestedCount is the number of consecutive samples with congestion, and drainRate their greatest.
 	congestedCount  int
 	drainRate       float64
+	hasLostProbe    bool
 	stepCount       int
 	spacingExponent int
 	latestSample    delaySample
@@ -65,6 +68,7 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	c.spacingExponent = 0
 	c.congestedCount++
 	c.drainRate = max(c.drainRate, sample.drainRate)
+	c.hasLostProbe = c.hasLostProbe || sample.followsLoss
 	if c.congestedCount < referenceCount {
 		return false
 	}
@@ -72,7 +76,11 @@ func (c *delayController) addSample(sample delaySample, now time.Time) bool {
 	if c.isLimiting {
 		floor = min(c.rate/2, lowLinkRate)
 	}
-	c.setRate(min(c.rate, max(decreaseFactor*c.drainRate, floor)), now)
+	factor := decreaseFactor
+	if c.hasLostProbe {
+		factor = lossyDecreaseFactor
+	}
+	c.setRate(min(c.rate, max(factor*c.drainRate, floor)), now)
 	c.resetCongestion()
 	c.decreasedAt = now
 	c.stepCount = 0
@@ -135,14 +143,16 @@ func (c *delayController) setRate(rate float64, now time.Time) {
 func (c *delayController) resetCongestion() {
 	c.congestedCount = 0
 	c.drainRate = 0
+	c.hasLostProbe = false
 }
 
-// estimateBacklogDelay returns the time in which the endpoint's own bytes leave a queue that is not congested.
+// estimateBacklogDelay returns the longest time in which the endpoint's own bytes leave a queue that is not congested.
+// It is zero unless the uplink is busy and was measured to be slow.
 func (c *delayController) estimateBacklogDelay(now time.Time) time.Duration {
-	if now.Sub(c.latestSample.sentAt) > probeTimeout {
+	if now.Sub(c.latestSample.sentAt) > probeTimeout || c.rate >= initialLinkRate {
 		return 0
 	}
-	return min(max(c.latestSample.queueDelay, 0), computeTransferTime(congestedBacklog, c.rate), maxPause)
+	return min(computeTransferTime(congestedBacklog, c.rate), maxPause)
 }
 
 // getProbeSpacing returns the number of bytes between two probes.

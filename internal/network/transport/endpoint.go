@@ -274,7 +274,8 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from Route, arrivedAt time.
 func (e *Endpoint) answerProbe(probe *packet, from Route, arrivedAt time.Time) {
 	if e.server != nil || e.peers.hasRepliedWithin(from.Remote, tokenPeriod) {
 		header := envelope{callID: probe.callID, timestamp: uint32(time.Since(arrivedAt).Microseconds())}
-		e.admission.sendNotice(makeControlTransmission(header, kindEcho, nil), from, false)
+		// In a lower class the echo would wait for the pacer. Its receiver takes that for a CPU stall, and discounts its own queue.
+		e.admission.sendNotice(makeControlTransmission(header, kindEcho, nil), ClassRound, from, false)
 	}
 }
 

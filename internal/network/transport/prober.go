@@ -55,6 +55,8 @@ type delaySample struct {
 	drainRate float64
 	// laterSize is the number of bytes sent after the probe.
 	laterSize int64
+	// followsLoss is set if the previous probe of the same reference was lost.
+	followsLoss bool
 }
 
 // discountStalls reduces the delay by a multiple of the time for which the probe and its echo waited
@@ -97,7 +99,7 @@ func (p *prober) addCandidate(entry *outgoing) {
 // renewReferences returns the new references if size more bytes need probing and no reference is usable. The
 // caller must probe them first. All base round trips then include the same queue, usually an empty one.
 func (p *prober) renewReferences(size int, now time.Time) []*reference {
-	p.trimHistory(now)
+	p.trimHistory(now.Add(-historyDuration))
 	p.references = slices.DeleteFunc(p.references, func(known *reference) bool { return !known.isResponsive(now) })
 	if p.countRecentBytes()+int64(size) < minProbeSpacing || len(p.references) > 0 && now.Sub(p.adoptedAt) < referenceLifetime {
 		return nil
@@ -133,9 +135,9 @@ func (p *prober) recordSent(size, spacing int, now time.Time) *reference {
 	return nil
 }
 
-func (p *prober) trimHistory(now time.Time) {
+func (p *prober) trimHistory(startsAt time.Time) {
 	expiredCount := 0
-	for expiredCount < len(p.history) && now.Sub(p.history[expiredCount].at) > historyDuration {
+	for expiredCount < len(p.history) && p.history[expiredCount].at.Before(startsAt) {
 		expiredCount++
 	}
 	p.history = p.history[expiredCount:]
@@ -169,7 +171,11 @@ func (p *prober) finishProbe(id uint64, echoedAt time.Time) (sample delaySample,
 			known.baseRoundTrip = roundTrip
 		}
 		queueDelay := roundTrip - previousBase
-		return delaySample{probe.at, queueDelay, p.computeDrainRate(probe.sendMark, queueDelay), p.sentSize - probe.sentSize}, previousBase != 0
+		sample = delaySample{probe.at, queueDelay, p.computeDrainRate(probe.sendMark, queueDelay), p.sentSize - probe.sentSize, index > 0}
+		if queueDelay < emptyQueueDelay {
+			p.trimHistory(probe.at.Add(-markInterval)) // Earlier bytes cause no later queue, and those that were dropped overstate the drain rate.
+		}
+		return sample, previousBase != 0 && sample.drainRate > 0
 	}
 	return delaySample{}, false
 }

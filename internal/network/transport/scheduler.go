@@ -160,16 +160,26 @@ func (s *scheduler) writeAllowed(entry *outgoing, now time.Time) error {
 	entry.isStarted = true
 	s.loss.recordSent(entry, size)
 	s.prober.addCandidate(entry)
-	for _, reference := range s.prober.renewReferences(size, now) {
-		s.writeProbe(reference, now)
-		// A base round trip that includes the endpoint's own backlog can hide a full queue. Later probes lower it.
-		s.shaper.pauseUntil(now.Add(s.uplink.estimateBacklogDelay(now)))
-	}
+	s.measureBaseRoundTrips(size, now)
 	err := s.writeDatagrams(entry, count, now)
 	if reference := s.prober.recordSent(size, s.uplink.getProbeSpacing(), now); reference != nil {
 		s.writeProbe(reference, now)
 	}
 	return err
+}
+
+// measureBaseRoundTrips probes all references if they are new, and again after a pause has emptied the queue. A base
+// round trip that includes the endpoint's own backlog can hide a full queue. It requires s.mutex.
+func (s *scheduler) measureBaseRoundTrips(nextSize int, now time.Time) {
+	references := s.prober.renewReferences(nextSize, now)
+	if s.shaper.finishPause(now) {
+		references = s.prober.references
+	} else if delay := s.uplink.estimateBacklogDelay(now); len(references) > 0 && delay > 0 {
+		s.shaper.pauseUntil(now.Add(delay))
+	}
+	for _, reference := range references {
+		s.writeProbe(reference, now)
+	}
 }
 
 // writeProbe requires s.mutex.

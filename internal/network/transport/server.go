@@ -204,7 +204,7 @@ func (s *datagramServer) sendReply(x *exchange) {
 		return
 	}
 	if reply.kind != kindResponse {
-		if !endpoint.admission.sendNotice(reply, x.route, x.isValidated) && x.state == stateDeferred && x.context.isBinding {
+		if !endpoint.admission.sendNotice(reply, ClassControl, x.route, x.isValidated) && x.state == stateDeferred && x.context.isBinding {
 			endpoint.counters.shedWrites.Add(1) // Without a token, its sender cannot get it admitted.
 		}
 		return

@@ -70,6 +70,15 @@ func (s *shaper) pauseUntil(deadline time.Time) {
 	}
 }
 
+// finishPause reports whether a pause has ended since the previous call.
+func (s *shaper) finishPause(now time.Time) bool {
+	if s.pausedUntil.IsZero() || now.Before(s.pausedUntil) {
+		return false
+	}
+	s.pausedUntil = time.Time{}
+	return true
+}
+
 func setPacingRate(pacer *rate.Limiter, linkRate float64, now time.Time) {
 	pacer.SetLimitAt(now, rate.Limit(linkRate))
 	pacer.SetBurstAt(now, computePacingBurstSize(linkRate))
