@@ -13,8 +13,8 @@ import (
 func (p *Peer) newClock() *clock.Clock {
 	config := &p.config
 	return clock.New(clock.Config{
-		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ResolveCohort: p.resolveAnyCohort, Logger: config.Logger,
-		GetAuthorities: p.listAuthorities,
+		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
+		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, Logger: config.Logger,
 	})
 }
 

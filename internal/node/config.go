@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/storage"
@@ -83,6 +84,8 @@ type Config struct {
 
 	// hasOwnSocket is set if the peer has opened Conn itself, so that the system's routes apply to it.
 	hasOwnSocket bool
+	// readRawClock is set if Now is the system's clock.
+	readRawClock func() time.Duration
 }
 
 func (c *Config) validate() error {
@@ -121,7 +124,7 @@ func (c *Config) applyDefaults() {
 		c.FS = storage.OS{}
 	}
 	if c.Now == nil {
-		c.Now = time.Now
+		c.Now, c.readRawClock = time.Now, clock.ReadRawClock
 	}
 }
 

@@ -80,9 +80,10 @@ func (p *Peer) startSeeker() (err error) {
 		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
 	p.addCloser(p.resolver.SaveCache)
+	p.addCloser(p.clock.Close)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
-		Now: p.Now, CheckClock: p.clock.Synchronize, Options: config.Lookup, Logger: config.Logger,
+		Now: p.Now, CheckClock: p.clock.Synchronize, ClockObserver: p.clock, Options: config.Lookup, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

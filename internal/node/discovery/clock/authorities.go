@@ -29,7 +29,7 @@ func (c *Clock) StartReading() (finishReading func(authority record.PublicKey, t
 	}
 }
 
-// queryAuthorities asks all authorities at once, and returns nil as soon as the clock is synchronized.
+// queryAuthorities asks all authorities at once, until a new measurement cancels ctx. The result describes a failure.
 func (c *Clock) queryAuthorities(ctx context.Context) error {
 	authorities := c.config.GetAuthorities()
 	q := c.newQuery(ctx, len(authorities), transport.CallOptions{IsRedundant: len(authorities) > authorities.WeakQuorumSize()})
@@ -43,8 +43,8 @@ func (c *Clock) queryAuthorities(ctx context.Context) error {
 			answerCount++
 			c.addAuthorityReading(*r)
 		}
-		if c.IsSynchronized() {
-			return nil
+		if ctx.Err() != nil {
+			break
 		}
 	}
 	return fmt.Errorf("answerCount=%d, but at least %d of %d must agree", answerCount, authorities.WeakQuorumSize(), len(authorities))
@@ -55,14 +55,15 @@ func (c *Clock) addAuthorityReading(added reading) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.authorityReadings[added.signer] = added
+	now := c.readInstant()
 	maps.DeleteFunc(c.authorityReadings, func(signer record.PublicKey, r reading) bool {
-		return authorities.FindIndex(signer) < 0 || !c.isCurrent(r.sentAt, readingLifetime)
+		return authorities.FindIndex(signer) < 0 || !r.sentAt.isCurrent(now, readingLifetime)
 	})
 	if _, isUsable := c.authorityReadings[added.signer]; !isUsable {
 		return
 	}
 	if offset, ok := c.decideAuthorityOffset(authorities); ok {
-		c.applyMeasurement(&measurement{added.sentAt, offset})
+		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset})
 	}
 }
 

@@ -11,13 +11,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -29,23 +28,23 @@ const (
 	// measurementLifetime keeps the drift of a 50 ppm oscillator below 200 ms.
 	measurementLifetime = time.Hour
 	// jumpThreshold is the divergence between wall and monotonic time that shows
-	// that the wall clock was set or that the machine was suspended.
+	// that the wall clock was set or slewed, or that the machine was suspended.
 	jumpThreshold = 250 * time.Millisecond
 	// reportThreshold is the offset up to which the local clock counts as correct.
 	reportThreshold = 500 * time.Millisecond
-	// fallbackDelay exceeds the round trip to most authorities.
-	fallbackDelay = 350 * time.Millisecond
 )
 
 // ErrUnsynchronized reports that too few authorities and members agreed on the time. A retry may succeed.
 var ErrUnsynchronized = errors.New("clock is not synchronized")
 
-// Config configures a Clock. All fields but Logger are required.
+// Config configures a Clock. All fields but ReadRawClock and Logger are required.
 type Config struct {
 	Network record.NetworkID
 	Client  *rpc.Client
 	// Now reads the local wall clock.
 	Now func() time.Time
+	// ReadRawClock reads a monotonic clock that is never slewed. It defaults to that of package time.
+	ReadRawClock func() time.Duration
 	// GetAuthorities returns the latest known authorities without blocking.
 	GetAuthorities func() epoch.AuthoritySet
 	// ResolveCohort returns any cohort of the latest header. It must not call Synchronize.
@@ -58,37 +57,44 @@ type Clock struct {
 	config Config
 	latest atomic.Pointer[measurement]
 
-	// mutex orders the writes of latest, and guards authorityReadings.
+	refutationLimiter, recheckLimiter *rate.Limiter
+
+	// mutex orders the writes of latest, and guards the fields below.
 	mutex             sync.Mutex
 	authorityReadings map[record.PublicKey]reading
-
-	// measuring is held during Synchronize, and guards the fields below.
-	measuring *semaphore.Weighted
-	backoff   request.Backoff
-	retryAt   time.Time
-	lastError error
+	measurer
 }
 
-// instant is a simultaneous reading of both local clocks.
+// instant is a simultaneous reading of the local clocks.
 type instant struct {
 	wall      time.Time // without a monotonic reading
 	monotonic time.Time
+	raw       time.Duration
 }
 
 // measurement is network time minus local wall time.
 type measurement struct {
 	instant
-	offset time.Duration
+	offset    time.Duration
+	isRefuted bool
 }
 
-// New returns a clock that follows config.Now until it is synchronized.
+var processStartedAt = time.Now()
+
+func readMonotonicClock() time.Duration { return time.Since(processStartedAt) }
+
+// New returns a clock that follows config.Now until it is synchronized. The caller must call Close.
 func New(config Config) *Clock {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ReadRawClock == nil {
+		config.ReadRawClock = readMonotonicClock
+	}
 	return &Clock{
 		config:            config,
+		refutationLimiter: rate.NewLimiter(rate.Every(refutationInterval), refutationBurst),
+		recheckLimiter:    rate.NewLimiter(rate.Every(recheckInterval), 1),
 		authorityReadings: map[record.PublicKey]reading{},
-		measuring:         semaphore.NewWeighted(1),
-		backoff:           request.Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second},
+		measurer:          measurer{backoff: request.Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second}},
 	}
 }
 
@@ -123,79 +129,37 @@ func (c *Clock) getOffset() time.Duration {
 	return 0
 }
 
-// IsSynchronized reports whether a recent measurement exists and the local clock has not jumped since.
+// IsSynchronized reports whether a recent measurement exists, the local clock has not jumped or been slewed
+// since, and no certificate has refuted it.
 func (c *Clock) IsSynchronized() bool {
+	_, isVerified := c.readTime()
+	return isVerified
+}
+
+// ReadVerifiedTime returns the corrected time and true if IsSynchronized holds for that very reading.
+// Otherwise it starts a measurement, for which it does not wait.
+func (c *Clock) ReadVerifiedTime() (now time.Time, isVerified bool) {
+	if now, isVerified = c.readTime(); !isVerified {
+		c.joinAttempt()
+	}
+	return now, isVerified
+}
+
+func (c *Clock) readTime() (_ time.Time, isVerified bool) {
 	latest := c.latest.Load()
-	return latest != nil && c.isCurrent(latest.instant, measurementLifetime)
+	if latest == nil || latest.isRefuted {
+		return time.Time{}, false
+	}
+	now := c.readInstant()
+	return now.wall.Add(latest.offset), latest.isCurrent(now, measurementLifetime)
 }
 
-func (c *Clock) readInstant() instant { return instant{c.config.Now().Round(0), time.Now()} }
-
-// isCurrent reports whether start is less than lifetime ago, and the local clock has not jumped since.
-func (c *Clock) isCurrent(start instant, lifetime time.Duration) bool {
-	elapsed := time.Since(start.monotonic)
-	return elapsed < lifetime && (c.config.Now().Sub(start.wall)-elapsed).Abs() <= jumpThreshold
+func (c *Clock) readInstant() instant {
+	return instant{c.config.Now().Round(0), time.Now(), c.config.ReadRawClock()}
 }
 
-// Synchronize returns immediately while IsSynchronized holds. Otherwise it measures the offset, which
-// normally takes one round trip, or returns ErrUnsynchronized.
-func (c *Clock) Synchronize(ctx context.Context) error {
-	if c.IsSynchronized() {
-		return nil
-	}
-	if err := c.measuring.Acquire(ctx, 1); err != nil {
-		return errors.Join(ErrUnsynchronized, err)
-	}
-	defer c.measuring.Release(1)
-	if !c.IsSynchronized() && c.lastError != nil && request.Sleep(ctx, time.Until(c.retryAt)) != nil {
-		return c.lastError
-	}
-	if c.IsSynchronized() {
-		return nil
-	}
-	c.lastError = c.measureOffset(ctx)
-	if c.lastError == nil {
-		c.backoff.Reset()
-		return nil
-	}
-	c.retryAt = time.Now().Add(c.backoff.NextDelay())
-	return c.lastError
-}
-
-// measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
-func (c *Clock) measureOffset(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var authorityErr, memberErr error
-	authoritiesDone := make(chan struct{})
-	go func() {
-		defer close(authoritiesDone)
-		authorityErr = c.queryAuthorities(ctx)
-		if authorityErr == nil {
-			cancel()
-		}
-	}()
-	select {
-	case <-authoritiesDone:
-	case <-time.After(fallbackDelay):
-	}
-	if ctx.Err() == nil {
-		memberErr = c.queryMembers(ctx)
-	}
-	if memberErr == nil {
-		cancel()
-	}
-	<-authoritiesDone
-	if c.IsSynchronized() {
-		return nil
-	}
-	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
-}
-
-// applyMeasurement requires c.mutex.
-func (c *Clock) applyMeasurement(next *measurement) {
-	if (next.offset - c.getOffset()).Abs() > reportThreshold {
-		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
-	}
-	c.latest.Store(next)
+// isCurrent reports whether i is less than lifetime before now, and the wall clock has run freely in between.
+func (i instant) isCurrent(now instant, lifetime time.Duration) bool {
+	elapsed, wallElapsed := now.monotonic.Sub(i.monotonic), now.wall.Sub(i.wall)
+	return elapsed < lifetime && max((wallElapsed-elapsed).Abs(), (wallElapsed-(now.raw-i.raw)).Abs()) <= jumpThreshold
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -215,5 +216,97 @@ func TestMembersAreFallbackWhileOnlyLyingAuthorityAnswers(t *testing.T) {
 		if latency := time.Since(start); latency > fallbackDelay+2*memnet.RoundTripTime {
 			t.Errorf("latency=%v", latency)
 		}
+	})
+}
+
+func TestWaitingCallersShareOneMeasurementWithinTheirOwnTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		for seat := range cohortSize {
+			f.network.SetHandler(seat, func(ctx context.Context, _ netip.AddrPort, _ []byte) []byte { <-ctx.Done(); return nil })
+		}
+		var callers sync.WaitGroup
+		for index := range 50 {
+			callers.Go(func() {
+				timeout := time.Duration(1+index*index) * 100 * time.Millisecond
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				start := time.Now()
+				if err := f.Synchronize(ctx); !errors.Is(err, ErrUnsynchronized) || time.Since(start) > min(timeout, attemptTimeout) {
+					t.Errorf("timeout=%v: latency=%v, err=%v", timeout, time.Since(start), err)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestMeasurementOutlastsTheCallerThatStartedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(time.Minute)
+		f.addAuthorities(make([]time.Duration, 4))
+		ctx, cancel := context.WithTimeout(t.Context(), memnet.RoundTripTime/4)
+		defer cancel()
+		if err := f.Synchronize(ctx); !errors.Is(err, ErrUnsynchronized) {
+			t.Fatalf("err=%v", err)
+		}
+		if time.Sleep(memnet.RoundTripTime); !f.IsSynchronized() {
+			t.Error("the measurement ended with its first caller")
+		}
+	})
+}
+
+// A slew moves the wall clock and the monotonic clock of package time together, away from the raw clock.
+func TestSlewEndsTheMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		var slew atomic.Int64
+		f.config.ReadRawClock = func() time.Duration { return readMonotonicClock() - time.Duration(slew.Load()) }
+		networkErrors := make([]time.Duration, 4)
+		f.addAuthorities(networkErrors)
+		f.requireCorrectTime(t)
+		for range 50 {
+			time.Sleep(time.Second)
+			slew.Add(int64(-83 * time.Millisecond))
+			for index := range networkErrors {
+				networkErrors[index] = -time.Duration(slew.Load())
+			}
+			if err := f.Synchronize(t.Context()); err != nil || (time.Until(f.Now())-networkErrors[0]).Abs() > maxAuthorityError {
+				t.Fatalf("clockError=%v, err=%v", time.Until(f.Now())-networkErrors[0], err)
+			}
+		}
+	})
+}
+
+func TestCohortWithFastClocksRefutesFewMeasurements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addAuthorities(make([]time.Duration, 4))
+		refutedCount := 0
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(100 * time.Millisecond) {
+			f.requireCorrectTime(t)
+			if f.ObserveCertificate(time.Now().Add(time.Hour).UnixMilli()); !f.IsSynchronized() {
+				refutedCount++
+			}
+		}
+		if limit := refutationBurst + int(time.Minute/refutationInterval); refutedCount < refutationBurst || refutedCount > limit {
+			t.Errorf("refutedCount=%d, expected %d to %d", refutedCount, refutationBurst, limit)
+		}
+	})
+}
+
+func TestFailedRecheckKeepsTheMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addMembers(cohortSize, -time.Hour, false)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		for index := range f.authorities {
+			f.network.SetHandler(cohortSize+index, func(context.Context, netip.AddrPort, []byte) []byte { return nil })
+		}
+		time.Sleep(recheckInterval)
+		f.Recheck()
+		time.Sleep(attemptTimeout)
+		f.requireCorrectTime(t)
 	})
 }

@@ -106,7 +106,7 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 				sample.intervals = append(sample.intervals, r.bounds)
 			}
 			if offset, ok := sample.decideOffset(); ok {
-				c.applyFallback(&measurement{startedAt, offset})
+				c.applyFallback(&measurement{instant: startedAt, offset: offset})
 				return nil
 			}
 			if finishedCount == sample.queriedCount && ctx.Err() == nil {

@@ -50,8 +50,10 @@ type Config struct {
 	// CheckClock, if not nil, returns once Now is known to be within epoch.ClockAllowance.
 	// If that is known already, it returns nil even for a context that has ended.
 	CheckClock func(context.Context) error
-	Logger     *slog.Logger
-	Options    Options
+	// ClockObserver, if not nil, receives the evidence that Now is wrong.
+	ClockObserver ClockObserver
+	Logger        *slog.Logger
+	Options       Options
 }
 
 // Stats counts a peer's requests since its creation.

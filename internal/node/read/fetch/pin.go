@@ -73,6 +73,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	stack.Reserve()
 	c.startClockCheck(ctx)
 	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
+	c.recheckClockIfStale(pin)
 	if err != nil {
 		return nil, err
 	}

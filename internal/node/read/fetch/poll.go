@@ -18,6 +18,7 @@ import (
 // PollSnapshot asks one random member of topic's root cohort for a snapshot that is better than
 // current, which can be nil. It returns nil and no error if that member has none.
 func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current *Pin) (*Pin, error) {
+	c.recheckClockIfStale(current)
 	id, cohort, err := c.resolvePolledCohort(ctx, topic, current)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
@@ -79,8 +80,11 @@ func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool
 // verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.
 func (c *Client) verifyPolled(ctx context.Context, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
 	err := c.cacheResponse(server, response)
-	if err == nil && response.Proof != nil && c.isWorthVerifying(response.Proof, current) {
-		pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
+	if err == nil && response.Proof != nil {
+		c.reportFutureProof(topic, response.Proof)
+		if c.isWorthVerifying(response.Proof, current) {
+			pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
+		}
 	}
 	if errors.Is(err, errUnverifiable) {
 		return nil, err

@@ -176,6 +176,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 	} else if proof == nil {
 		return errNoProof
 	}
+	c.reportFutureProof(s.topic, proof)
 	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil {
 		return request.ErrInsufficient
 	}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/format/epoch"
@@ -77,6 +78,9 @@ func (n *Network) AddConfiguredPeer(config node.Config, address netip.AddrPort) 
 	n.t.Helper()
 	index := len(n.Peers)
 	config.Genesis = n.Genesis
+	if config.Now == nil {
+		config.Now = time.Now // The default would compare virtual time with the system's raw clock.
+	}
 	config.Logger = testnet.NewLogger(n.t, fmt.Sprint("peer-", index))
 	n.configs = append(n.configs, config)
 	n.addresses = append(n.addresses, address)

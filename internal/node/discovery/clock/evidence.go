@@ -1,0 +1,43 @@
+package clock
+
+import (
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+const (
+	// maxCertifiedLead is how far an honest cohort's clocks can be ahead of a synchronized one.
+	maxCertifiedLead = 2 * epoch.ClockAllowance * time.Millisecond
+	// A cohort whose own clocks are wrong can refute refutationBurst measurements, and then one per refutationInterval.
+	refutationInterval = 10 * time.Second
+	refutationBurst    = 3
+	// recheckInterval bounds the requests that failing lookups add to the authorities' load.
+	recheckInterval = 30 * time.Second
+)
+
+// ObserveCertificate takes the timestamp of a verified certificate, in Unix milliseconds. One from the future
+// proves that the clock has fallen behind unnoticed, as in a paused virtual machine, and ends the measurement.
+func (c *Clock) ObserveCertificate(timestamp int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.UnixMilli(timestamp).Sub(c.Now()) > maxCertifiedLead && c.IsSynchronized() && c.refutationLimiter.Allow() {
+		refuted := *c.latest.Load()
+		refuted.isRefuted = true
+		c.latest.Store(&refuted)
+		clear(c.authorityReadings)
+	}
+}
+
+// Recheck reports a failure that a wrong clock could explain, such as a stale snapshot. It asks the authorities
+// in the background. The measurement stays in force, so an outage of one cohort affects nothing else.
+func (c *Clock) Recheck() {
+	latest := c.latest.Load()
+	if latest == nil || time.Since(latest.monotonic) < recheckInterval || !c.recheckLimiter.Allow() {
+		return
+	}
+	c.mutex.Lock()
+	clear(c.authorityReadings) // They would confirm the measurement that they have produced.
+	c.mutex.Unlock()
+	c.joinAttempt()
+}

@@ -1,0 +1,149 @@
+package clock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/network/request"
+)
+
+const (
+	// fallbackDelay exceeds the round trip to most authorities.
+	fallbackDelay = 350 * time.Millisecond
+	// attemptTimeout covers the download of a header and a descriptor, and the query of a cohort.
+	attemptTimeout = 5 * time.Second
+)
+
+var errClosed = fmt.Errorf("%w: the peer is closed", ErrUnsynchronized)
+
+// attempt is one try to measure the offset, shared by all callers that wait for it.
+type attempt struct {
+	// startsAt is the end of the backoff after the previous attempt.
+	startsAt time.Time
+	cancel   context.CancelFunc
+	done     chan struct{}
+}
+
+// measurer runs at most one attempt at a time. Clock.mutex guards its fields.
+type measurer struct {
+	running   *attempt
+	backoff   request.Backoff
+	retryAt   time.Time
+	lastError error
+	isClosed  bool
+	tasks     sync.WaitGroup
+}
+
+// Synchronize returns immediately while IsSynchronized holds. Otherwise it waits for a measurement, which
+// normally takes one round trip. It returns ErrUnsynchronized if ctx ends first, or if an attempt fails
+// that began after the call.
+func (c *Clock) Synchronize(ctx context.Context) error {
+	if c.IsSynchronized() {
+		return nil
+	}
+	for calledAt := time.Now(); ; {
+		shared := c.joinAttempt()
+		if shared == nil {
+			return errClosed
+		}
+		select {
+		case <-shared.done:
+		case <-ctx.Done():
+		}
+		if c.IsSynchronized() {
+			return nil
+		}
+		if ctx.Err() != nil || !shared.startsAt.Before(calledAt) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return cmp.Or(c.lastError, errors.Join(ErrUnsynchronized, ctx.Err()))
+		}
+	}
+}
+
+// Close ends the attempt in progress and prevents further ones.
+func (c *Clock) Close() {
+	c.mutex.Lock()
+	c.isClosed = true
+	c.cancelAttempt()
+	c.mutex.Unlock()
+	c.tasks.Wait()
+}
+
+// cancelAttempt requires c.mutex.
+func (c *Clock) cancelAttempt() {
+	if c.running != nil {
+		c.running.cancel()
+	}
+}
+
+// joinAttempt returns the attempt in progress, and starts one if there is none. After Close it returns nil.
+func (c *Clock) joinAttempt() *attempt {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil
+	}
+	if c.running == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		started := &attempt{startsAt: time.Now(), cancel: cancel, done: make(chan struct{})}
+		if c.lastError != nil && c.retryAt.After(started.startsAt) {
+			started.startsAt = c.retryAt
+		}
+		c.running = started
+		c.tasks.Go(func() { c.runAttempt(ctx, started) })
+	}
+	return c.running
+}
+
+func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
+	defer close(a.done)
+	defer a.cancel()
+	err := errClosed
+	if request.Sleep(ctx, time.Until(a.startsAt)) == nil {
+		err = c.measureOffset(ctx)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.running = nil
+	if !c.IsSynchronized() {
+		c.lastError, c.retryAt = err, time.Now().Add(c.backoff.NextDelay())
+	}
+}
+
+// measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
+// A new measurement cancels ctx. The result describes the failure of both sources.
+func (c *Clock) measureOffset(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var authorityErr, memberErr error
+	authoritiesDone := make(chan struct{})
+	go func() {
+		defer close(authoritiesDone)
+		authorityErr = c.queryAuthorities(ctx)
+	}()
+	select {
+	case <-authoritiesDone:
+	case <-time.After(fallbackDelay):
+	}
+	if ctx.Err() == nil && !c.IsSynchronized() {
+		memberErr = c.queryMembers(ctx)
+	}
+	<-authoritiesDone
+	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
+}
+
+// applyMeasurement requires c.mutex.
+func (c *Clock) applyMeasurement(next *measurement) {
+	if (next.offset - c.getOffset()).Abs() > reportThreshold {
+		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
+	}
+	c.latest.Store(next)
+	c.lastError = nil
+	c.backoff.Reset()
+	c.cancelAttempt()
+}
