@@ -1,9 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -18,22 +18,29 @@ func (p *Peer) newClock() *clock.Clock {
 	})
 }
 
-// resolveAnyCohort returns a cohort of a recent header, a cached one if possible. A wrong clock only affects which.
+// resolveAnyCohort returns a cohort of the two latest headers, a cached one if possible. The clock can be
+// wrong, and no peer retains the descriptors of an old header.
 func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 	if p.resolver.GetLatestHeader() == nil {
 		if err := p.resolver.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	// The download of an announced cohort would be deferred.
-	header := cmp.Or(p.resolver.GetActiveHeader(p.Now().UnixMilli()), p.resolver.GetLatestHeader())
-	indexes := rand.Perm(len(header.Cohorts))
-	for _, index := range indexes {
-		if cohort, _ := p.resolver.GetCachedCohort(header, index); cohort != nil {
-			return cohort, nil
+	headers := []*epoch.Header{p.resolver.GetLatestHeader()}
+	if previous := p.resolver.GetSignedHeader(headers[0].Generation - 1); previous != nil {
+		headers = append(headers, &previous.Header)
+	}
+	if p.Now().UnixMilli() < headers[0].ActivatesAt { // The download of an announced cohort would be deferred.
+		slices.Reverse(headers)
+	}
+	for _, header := range headers {
+		for _, index := range rand.Perm(len(header.Cohorts)) {
+			if cohort, _ := p.resolver.GetCachedCohort(header, index); cohort != nil {
+				return cohort, nil
+			}
 		}
 	}
-	return p.resolver.GetCohort(ctx, header, indexes[0])
+	return p.resolver.GetCohort(ctx, headers[0], rand.N(len(headers[0].Cohorts)))
 }
 
 // CheckClock synchronizes the clock if necessary and returns network time minus local time,

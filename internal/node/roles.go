@@ -86,7 +86,7 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	return seats
 }
 
-// maintainSeats stores what a restart needs, keeps the clock checked, and fetches the descriptor
+// maintainSeats stores what a restart needs, and fetches the descriptor
 // of each seat's successor, for which providers and seekers will ask this peer first.
 func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 	p.resolver.SaveCache()
@@ -97,11 +97,11 @@ func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 	ctx, cancel := context.WithTimeout(ctx, seatInterval)
 	defer cancel()
 	for _, cohort := range seats {
-		err := p.clock.Synchronize(ctx)
-		if latest := p.resolver.GetLatestHeader(); err == nil && cohort.Index < len(latest.Cohorts) {
-			_, err = p.resolver.GetCohort(ctx, latest, cohort.Index)
+		latest := p.resolver.GetLatestHeader()
+		if cohort.Index >= len(latest.Cohorts) {
+			continue
 		}
-		if err != nil {
+		if _, err := p.resolver.GetCohort(ctx, latest, cohort.Index); err != nil {
 			p.config.Logger.Debug("seat maintenance failed", "cohort", cohort.Index, "error", err)
 			return
 		}

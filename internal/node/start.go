@@ -121,7 +121,7 @@ func (p *Peer) startServices() (err error) {
 	clock.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.Now)
 	p.member, err = member.New(member.Config{
 		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
-		Client: p.client, Mux: p.mux, Resolver: p.resolver, Now: p.Now,
+		Client: p.client, Mux: p.mux, Resolver: p.resolver, Clock: p.clock,
 		FS: config.FS, Directory: config.getPath(cohortDirectory), OnOffense: p.reportOffense, Logger: config.Logger,
 	})
 	if err != nil {

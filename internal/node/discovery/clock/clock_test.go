@@ -90,14 +90,14 @@ func (f *fixture) requireCorrectTime(t *testing.T) {
 	}
 }
 
-func TestCorrectClockIsConfirmedOnceInOneRoundTrip(t *testing.T) {
+func TestCorrectClockIsConfirmedOnceInTwoRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(0)
 		f.addMembers(cohortSize, 100*time.Millisecond, false)
 		start := time.Now()
 		f.requireCorrectTime(t)
 		f.requireCorrectTime(t)
-		if latency := time.Since(start); latency != memnet.RoundTripTime || f.requestCount.Load() != sampleSize {
+		if latency := time.Since(start); latency != 2*memnet.RoundTripTime || f.requestCount.Load() != 2*cohortSize/3+1 {
 			t.Fatalf("latency=%v, requestCount=%d", latency, f.requestCount.Load())
 		}
 		if time.Sleep(measurementLifetime); f.IsSynchronized() {
@@ -163,7 +163,7 @@ func TestSilenceCausesBoundedTraffic(t *testing.T) {
 			}
 		}
 		t.Logf("requestCount=%d in one minute", f.requestCount.Load())
-		if f.requestCount.Load() > 25*sampleSize {
+		if f.requestCount.Load() > 25*initialSampleSize {
 			t.Error("expected at most 25 samples")
 		}
 		f.addMembers(cohortSize, 0, false)
@@ -308,5 +308,19 @@ func TestFailedRecheckKeepsTheMeasurement(t *testing.T) {
 		f.Recheck()
 		time.Sleep(attemptTimeout)
 		f.requireCorrectTime(t)
+	})
+}
+
+// The liars know the error of the slow clock, and are the only members that answer.
+func TestLiarsNeverConfirmSlowClock(t *testing.T) {
+	const localError = -time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(localError)
+		f.addMembers(cohortSize/2, localError, false)
+		for range 30 {
+			if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
+				t.Fatalf("err=%v, expected ErrUnsynchronized", err)
+			}
+		}
 	})
 }

@@ -6,18 +6,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/network/transport"
 )
 
 const (
 	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
 	maxMemberError = 600 * time.Millisecond
-	// sampleSize seats are asked first. With 20% liars, they hold the majority
-	// that confirms a wrong clock with probability 0.4%, and must also have
-	// guessed its error.
-	sampleSize = 15
-	// hedgedSampleSize seats are asked if some of the first ones are silent.
-	hedgedSampleSize = 31
+	// initialSampleSize seats are asked until one of them answers.
+	initialSampleSize = 15
 	// While the result is open, the sample can grow after each hedgeDelay.
 	hedgeDelay = 300 * time.Millisecond
 )
@@ -30,42 +27,35 @@ type memberSample struct {
 	intervals []interval
 }
 
-// decideOffset returns the offset to apply, if the answers so far determine one. The majority of any
-// sample can confirm the current offset, but only that of the whole cohort can replace it.
+// decideOffset returns the offset to apply, if the answers so far determine one. That takes a majority of all
+// seats: liars can hold the majority of a sample, and an honest member that has not measured its clock can be wrong.
 func (s *memberSample) decideOffset() (time.Duration, bool) {
-	bounds, ok := combineIntervals(s.intervals, s.queriedCount/2+1)
+	bounds, ok := combineIntervals(s.intervals, s.getMajoritySize())
 	switch {
 	case !ok:
 		return 0, false
 	case bounds.isWithin(s.current, maxMemberError):
 		return s.current, true
-	case s.queriedCount < s.seatCount:
-		return 0, false
 	}
 	return bounds.selectOffset(0, maxMemberError)
 }
 
-// computeSize returns the number of members to query while the result is open. Only disagreement
-// with the current offset involves the whole cohort. Silence can be caused by overload, which more
-// requests would worsen.
+func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
+
+// computeSize returns the number of members to query while the result is open. With 20% liars, a quorum
+// usually holds an honest majority. Complete silence can be caused by overload, which more requests would worsen.
 func (s *memberSample) computeSize() int {
-	dissentCount := 0
-	for _, bounds := range s.intervals {
-		if (s.current < bounds.lower || s.current > bounds.upper) && !bounds.isWithin(s.current, maxMemberError) {
-			dissentCount++
-		}
+	switch quorumSize := certificate.ComputeQuorumSize(s.seatCount); {
+	case len(s.intervals) == 0:
+		return min(initialSampleSize, s.seatCount)
+	case s.queriedCount < quorumSize:
+		return quorumSize
 	}
-	switch {
-	case 3*dissentCount > s.queriedCount:
-		return s.seatCount
-	case len(s.intervals) > 0:
-		return min(max(hedgedSampleSize, s.queriedCount), s.seatCount)
-	}
-	return min(sampleSize, s.seatCount)
+	return s.seatCount
 }
 
 func (s *memberSample) describeFailure() error {
-	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.queriedCount/2+1, s.queriedCount)
+	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.getMajoritySize(), s.seatCount)
 	if bounds, ok := combineIntervals(s.intervals, len(s.intervals)/2+1); ok {
 		return fmt.Errorf("%w; their median offset=%v", err, bounds.getMidpoint().Round(10*time.Millisecond))
 	}
@@ -82,7 +72,7 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 	startedAt := c.readInstant()
 	seats := rand.Perm(len(cohort.Members))
 	sample := memberSample{seatCount: len(seats), current: c.getOffset()}
-	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > hedgedSampleSize})
+	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > 2*initialSampleSize})
 	defer q.close()
 	growSample := func() {
 		size := sample.computeSize()
@@ -109,7 +99,7 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 				c.applyFallback(&measurement{instant: startedAt, offset: offset})
 				return nil
 			}
-			if finishedCount == sample.queriedCount && ctx.Err() == nil {
+			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
 				growSample()
 			}
 		}

@@ -23,9 +23,9 @@ const (
 )
 
 // directoryCache implements local.Directory: it reads the resolver's cache and fills misses in the background.
-// Its methods require the service's mutex.
+// Its methods require the driver's mutex.
 type directoryCache struct {
-	service    *Service
+	driver     *driver
 	isFetching map[epoch.CohortID]bool
 	// isServingRequest is set while the host handles a request, which can name any generation.
 	// requestLimiter keeps the resulting fetches from displacing those that the seats need.
@@ -33,13 +33,13 @@ type directoryCache struct {
 	requestLimiter   *rate.Limiter
 }
 
-func newDirectoryCache(service *Service) *directoryCache {
-	return &directoryCache{service: service, isFetching: map[epoch.CohortID]bool{}, requestLimiter: rate.NewLimiter(requestedFetchRate, requestedFetchBurst)}
+func newDirectoryCache(driver *driver) *directoryCache {
+	return &directoryCache{driver: driver, isFetching: map[epoch.CohortID]bool{}, requestLimiter: rate.NewLimiter(requestedFetchRate, requestedFetchBurst)}
 }
 
 // FindHeader implements local.Directory.
 func (d *directoryCache) FindHeader(generation uint64) *epoch.Header {
-	resolver := d.service.config.Resolver
+	resolver := d.driver.config.Resolver
 	switch signed := resolver.GetSignedHeader(generation); {
 	case signed != nil:
 		return &signed.Header
@@ -56,7 +56,7 @@ func (d *directoryCache) FindHeader(generation uint64) *epoch.Header {
 
 // FindCohort implements local.Directory.
 func (d *directoryCache) FindCohort(id epoch.CohortID) *epoch.Cohort {
-	header, resolver := d.FindHeader(id.Generation), d.service.config.Resolver
+	header, resolver := d.FindHeader(id.Generation), d.driver.config.Resolver
 	if header == nil || !header.HasCohort(id) {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (d *directoryCache) FindCohort(id epoch.CohortID) *epoch.Cohort {
 
 // GetLatestHeader implements local.Directory.
 func (d *directoryCache) GetLatestHeader() *epoch.Header {
-	return d.service.config.Resolver.GetLatestHeader()
+	return d.driver.config.Resolver.GetLatestHeader()
 }
 
 func (d *directoryCache) startFetch(key epoch.CohortID, fetch func(context.Context) error) {
@@ -83,16 +83,16 @@ func (d *directoryCache) startFetch(key epoch.CohortID, fetch func(context.Conte
 		return
 	}
 	d.isFetching[key] = true
-	service := d.service
-	service.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(service.ctx, fetchTimeout)
+	driver := d.driver
+	driver.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(driver.ctx, fetchTimeout)
 		defer cancel()
 		if err := fetch(ctx); err != nil {
-			service.config.Logger.Debug("directory fetch failed", "cohort", key, "error", err)
+			driver.config.Logger.Debug("directory fetch failed", "cohort", key, "error", err)
 		} else if key.Index != headerIndex { // the resolver announces headers itself
-			service.applyInput(service.host.ObserveDirectory)
+			driver.applyInput(driver.host.ObserveDirectory)
 		}
-		_ = request.Sleep(service.ctx, fetchCooldown) // cancellation only shortens the cooldown
-		service.applyInput(func(int64) { delete(d.isFetching, key) })
+		_ = request.Sleep(driver.ctx, fetchCooldown) // cancellation only shortens the cooldown
+		driver.applyInput(func(int64) { delete(d.isFetching, key) })
 	})
 }

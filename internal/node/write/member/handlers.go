@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,27 +31,29 @@ func (s *Service) registerHandlers() {
 	rpc.Submit.Handle(s.config.Mux, s.handleSubmit)
 }
 
-// serveRequest runs handle, which calls the host, for a request that was sent by from.
-func (s *Service) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) error {
-	err := errClosed
-	s.applyInput(func(now int64) {
-		s.directory.isServingRequest = true
+// serveRequest runs handle, which calls the host, for a request that was sent by from. It does not wait
+// for the clock, because waiting requests would displace those for the time.
+func (d *driver) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) (err error) {
+	inputErr := d.tryInput(func(now int64) {
+		d.directory.isServingRequest = true
 		err = handle(now)
-		s.directory.isServingRequest = false
+		d.directory.isServingRequest = false
 	})
-	return s.reportRefusal(ctx, from, err)
+	return d.reportRefusal(ctx, from, cmp.Or(inputErr, err))
 }
 
 func (s *Service) handleEnvelope(ctx context.Context, from netip.AddrPort, envelope *message.Envelope) (*rpc.Empty, error) {
-	return &rpc.Empty{}, s.serveRequest(ctx, from, func(now int64) error { return s.host.HandleEnvelope(now, envelope) })
+	d := s.driver.Load()
+	return &rpc.Empty{}, d.serveRequest(ctx, from, func(now int64) error { return d.host.HandleEnvelope(now, envelope) })
 }
 
 func (s *Service) handleHostRequest(ctx context.Context, from netip.AddrPort, request *message.HostRequest) (response *message.HostResponse, err error) {
 	if err := transport.LowerClass(ctx, rpc.SelectHostMethod(request).Class); err != nil {
 		return nil, err
 	}
-	err = s.serveRequest(ctx, from, func(now int64) (err error) {
-		response, err = s.host.HandleRequest(now, request)
+	d := s.driver.Load()
+	err = d.serveRequest(ctx, from, func(now int64) (err error) {
+		response, err = d.host.HandleRequest(now, request)
 		return err
 	})
 	return response, err
@@ -60,10 +63,11 @@ func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request 
 	sender := limit.GetHost(from)
 	isSender := func(address netip.AddrPort) bool { return limit.GetHost(address) == sender }
 	var class transport.Class
-	err = s.serveRequest(ctx, from, func(now int64) (err error) {
-		class = s.fetchQuota.selectClass(sender, request, s.host.IsNeededBy(request, isSender))
+	d := s.driver.Load()
+	err = d.serveRequest(ctx, from, func(now int64) (err error) {
+		class = s.fetchQuota.selectClass(sender, request, d.host.IsNeededBy(request, isSender))
 		if err = transport.LowerClass(ctx, class); err == nil {
-			response, err = s.host.HandleFetch(now, request)
+			response, err = d.host.HandleFetch(now, request)
 		}
 		return err
 	})
@@ -75,9 +79,13 @@ func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request 
 
 func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
 	responses := make(chan *message.SubmitResponse, 1)
-	err := s.serveRequest(ctx, from, func(now int64) error {
-		return s.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
+	d := s.driver.Load()
+	err := d.serveRequest(ctx, from, func(now int64) error {
+		return d.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
 	})
+	if errors.Is(err, errUnverifiedClock) {
+		s.refusedWriteCount.Add(1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +94,7 @@ func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request
 		return response, nil
 	case <-ctx.Done():
 		return &message.SubmitResponse{}, nil
-	case <-s.ctx.Done():
+	case <-d.ctx.Done():
 		return nil, errClosed
 	}
 }

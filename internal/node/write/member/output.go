@@ -12,67 +12,67 @@ import (
 )
 
 // sendMessages transmits the one-way messages of output.
-func (s *Service) sendMessages(output *host.Output) {
+func (d *driver) sendMessages(output *host.Output) {
 	for _, m := range output.Messages {
 		method := rpc.SeatMessage
 		if m.IsDeferrable {
 			method.Class = transport.ClassControl
 		}
-		method.Send(s.config.Client, m.Envelope, m.Recipients...)
+		method.Send(d.config.Client, m.Envelope, m.Recipients...)
 	}
 	for _, call := range output.Calls {
 		if call.Timeout == 0 {
-			rpc.SelectHostMethod(call.Request).Send(s.config.Client, call.Request, call.Recipients...)
+			rpc.SelectHostMethod(call.Request).Send(d.config.Client, call.Request, call.Recipients...)
 		}
 	}
 }
 
-// startTasks starts the parts of output that block. It requires s.mutex.
-func (s *Service) startTasks(output *host.Output) {
+// startTasks starts the parts of output that block. It requires d.mutex.
+func (d *driver) startTasks(output *host.Output) {
 	for _, write := range output.Writes {
-		s.tasks.Go(func() { s.performWrite(write) })
+		d.tasks.Go(func() { d.performWrite(write) })
 	}
 	for _, offense := range output.Offenses {
-		if s.config.OnOffense != nil {
-			s.tasks.Go(func() { s.config.OnOffense(offense) })
+		if d.config.OnOffense != nil {
+			d.tasks.Go(func() { d.config.OnOffense(offense) })
 		}
 	}
 	for _, fetch := range output.Fetches {
-		s.tasks.Go(func() { s.performFetch(fetch) })
+		d.tasks.Go(func() { d.performFetch(fetch) })
 	}
 	for _, call := range output.Calls {
 		if call.Timeout > 0 {
-			s.tasks.Go(func() { s.performCall(call) })
+			d.tasks.Go(func() { d.performCall(call) })
 		}
 	}
 }
 
-func (s *Service) performWrite(write host.Write) {
+func (d *driver) performWrite(write host.Write) {
 	err := write.Run()
-	s.applyInput(func(now int64) { s.host.CompleteWrite(now, write, err) })
+	d.applyInput(func(now int64) { d.host.CompleteWrite(now, write, err) })
 }
 
-func (s *Service) performFetch(fetch host.Fetch) {
-	ctx, cancel := context.WithTimeout(s.ctx, time.Duration(fetch.Timeout)*time.Millisecond)
+func (d *driver) performFetch(fetch host.Fetch) {
+	ctx, cancel := context.WithTimeout(d.ctx, time.Duration(fetch.Timeout)*time.Millisecond)
 	defer cancel()
 	method := rpc.SeatFetch
 	if fetch.Request.IsBulk() {
 		method = rpc.SeatTransfer
 	}
-	response, err := method.Call(ctx, s.config.Client, fetch.Recipient, fetch.Request)
+	response, err := method.Call(ctx, d.config.Client, fetch.Recipient, fetch.Request)
 	if err != nil {
-		s.config.Logger.Debug("seat fetch failed", "cohort", fetch.Request.Cohort, "error", err)
+		d.config.Logger.Debug("seat fetch failed", "cohort", fetch.Request.Cohort, "error", err)
 	}
-	s.applyInput(func(now int64) { s.host.HandleFetchResponse(now, fetch, response) })
+	d.applyInput(func(now int64) { d.host.HandleFetchResponse(now, fetch, response) })
 }
 
-func (s *Service) performCall(call local.Call) {
-	ctx, cancel := context.WithTimeout(s.ctx, time.Duration(call.Timeout)*time.Millisecond)
+func (d *driver) performCall(call local.Call) {
+	ctx, cancel := context.WithTimeout(d.ctx, time.Duration(call.Timeout)*time.Millisecond)
 	defer cancel()
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: call.Request.Migration == nil})
-	rpc.SelectHostMethod(call.Request).CallEach(ctx, s.config.Client, call.Recipients, call.Request, func(index int, response *message.HostResponse, err error) {
+	rpc.SelectHostMethod(call.Request).CallEach(ctx, d.config.Client, call.Recipients, call.Request, func(index int, response *message.HostResponse, err error) {
 		if err == nil {
-			s.applyInput(func(now int64) { s.host.HandleResponse(now, call, index, response) })
+			d.applyInput(func(now int64) { d.host.HandleResponse(now, call, index, response) })
 		}
 	})
 }

@@ -30,7 +30,7 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (s *Service) Stats() (stats Stats) {
-	view, now := s.view.Load(), s.getTime()
+	view, now := s.getView(), s.getTime()
 	if view.StorageError != nil {
 		stats.StorageError = view.StorageError.Error()
 	}
@@ -65,5 +65,5 @@ func (s *Stats) addSeat(seat host.SeatView, now int64) {
 
 // IsHandedOver reports whether successors have imported the state of every seat of the peer.
 func (s *Service) IsHandedOver() bool {
-	return !slices.ContainsFunc(s.view.Load().Seats, func(seat host.SeatView) bool { return !seat.IsInherited })
+	return !slices.ContainsFunc(s.getView().Seats, func(seat host.SeatView) bool { return !seat.IsInherited })
 }

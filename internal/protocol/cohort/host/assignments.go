@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -29,7 +30,8 @@ var errNotSeated = errors.New("the cohort does not list the peer, or ended long 
 
 // assignment is a seat that has not started yet.
 type assignment struct {
-	id        epoch.CohortID
+	id epoch.CohortID
+	// expiresAt is 0 before the first attempt, which can wait long for the driver's clock.
 	expiresAt int64
 }
 
@@ -42,6 +44,8 @@ type assignments struct {
 	isAssigned map[epoch.CohortID]bool
 	// loggedIDs lists the logs that an earlier process left and that no seat has opened.
 	loggedIDs []epoch.CohortID
+	// loggedHeaders holds the headers that created those cohorts, by generation. The directory drops expired ones.
+	loggedHeaders map[uint64]*epoch.Header
 	// finishedIDs lists the latest cohorts in which the peer has no seat, or a retired one.
 	finishedIDs      []epoch.CohortID
 	retired          *retiredSeats
@@ -64,6 +68,7 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 	a = &assignments{
 		peer:             peer,
 		isAssigned:       map[epoch.CohortID]bool{},
+		loggedHeaders:    map[uint64]*epoch.Header{},
 		retired:          &retiredSeats{file: newStateFile[[]epoch.CohortID](config, retiredFileName)},
 		discoveryLimiter: rate.NewLimiter(discoveryRate, discoveryBurst),
 	}
@@ -74,6 +79,7 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 	a.loggedIDs, err = listLogs(config)
 	for _, id := range a.loggedIDs {
 		a.add(id)
+		a.loggedHeaders[id.Generation] = peer.Directory.FindHeader(id.Generation)
 	}
 	return a, err
 }
@@ -85,7 +91,7 @@ func (a *assignments) isKnown(id epoch.CohortID) bool {
 func (a *assignments) add(id epoch.CohortID) {
 	if !a.isKnown(id) {
 		a.isAssigned[id] = true
-		a.pending = append(a.pending, assignment{id, a.peer.Now + startTimeout})
+		a.pending = append(a.pending, assignment{id: id})
 		a.retryAt = a.peer.Now
 	}
 }
@@ -108,6 +114,7 @@ func (a *assignments) startSeats(startSeat func(id epoch.CohortID, hasLog bool) 
 		attempted := a.pending
 		a.pending = nil
 		for _, next := range attempted {
+			next.expiresAt = cmp.Or(next.expiresAt, a.peer.Now+startTimeout)
 			a.recordAttempt(next, startSeat(next.id, slices.Contains(a.loggedIDs, next.id)))
 		}
 	}

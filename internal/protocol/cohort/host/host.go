@@ -119,6 +119,9 @@ func New(now int64, config Config) (*Host, error) {
 // View returns what the host serves. It returns a new pointer after each Advance that changed it.
 func (h *Host) View() *View { return h.view }
 
+// IsIdle reports whether the host neither runs nor starts a seat, and so needs no input but requests.
+func (h *Host) IsIdle() bool { return len(h.assignments.isAssigned) == 0 }
+
 // Assign starts the peer's seat in the cohort with id, if its descriptor lists the peer. Repeated calls have no effect.
 func (h *Host) Assign(now int64, id epoch.CohortID) {
 	h.setTime(now)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ func (h *Host) startSeat(id epoch.CohortID, hasLog bool) error {
 	if err = h.loadSeat(id, config, log, hasLog); errors.Is(err, storage.ErrCorrupt) && !config.Header.IsVersion1() {
 		// Catch-up treats an empty log like any old one.
 		h.config.Logger.Warn("discarding a damaged seat log", "error", err)
+		config.HasLostLog = true
 		if err = log.remove(); err == nil {
 			err = h.loadSeat(id, config, log, false)
 		}
@@ -48,10 +50,7 @@ func (h *Host) configureSeat(id epoch.CohortID) (seat.Config, error) {
 		Header: directory.FindHeader(id.Generation), IdentityKey: h.config.IdentityKey, SeatKey: h.config.SeatKey,
 		Directory: directory, Witnesses: h.witnesses, ProcessStartedAt: h.peer.StartedAt, GetUplinkRate: h.config.GetUplinkRate,
 	}
-	if latest := directory.GetLatestHeader(); latest != nil && id.Generation+maxGenerationLag < latest.Generation {
-		return config, errNotSeated
-	}
-	if config.Header != nil && !config.Header.HasCohort(id) {
+	if h.isObsolete(id, cmp.Or(config.Header, h.assignments.loggedHeaders[id.Generation])) {
 		return config, errNotSeated
 	}
 	if id.Generation > 1 {
@@ -70,6 +69,15 @@ func (h *Host) configureSeat(id epoch.CohortID) (seat.Config, error) {
 		binary.BigEndian.PutUint64(config.RandomSeed[offset:], h.peer.Random.Uint64())
 	}
 	return config, nil
+}
+
+// isObsolete reports whether the cohort with id never existed or ended long ago. header, which can be nil, has its generation.
+func (h *Host) isObsolete(id epoch.CohortID, header *epoch.Header) bool {
+	latest := h.config.Directory.GetLatestHeader()
+	if latest != nil && id.Generation+maxGenerationLag < latest.Generation {
+		return true
+	}
+	return header != nil && (!header.HasCohort(id) || latest != nil && !header.IsVersion1() && seat.HasExpired(id, header, latest, h.peer.Now))
 }
 
 func (h *Host) loadSeat(id epoch.CohortID, config seat.Config, log *seatLog, hasLog bool) (err error) {

@@ -70,7 +70,7 @@ func newEnvironment(now int64, config Config) *environment {
 
 // mayHaveVotedBefore reports whether an earlier process can have signed for this seat.
 func (e *environment) mayHaveVotedBefore() bool {
-	return len(e.Log) > 0 || e.ProcessStartedAt >= e.startsAt-maxClockDifference
+	return len(e.Log) > 0 || e.HasLostLog || e.ProcessStartedAt >= e.startsAt-maxClockDifference
 }
 
 func (e *environment) seatCount() int { return len(e.Cohort.Members) }

@@ -18,7 +18,7 @@ const (
 	expiryRetention = 15_000
 )
 
-// retirement decides when a sealed seat is no longer needed.
+// retirement decides when a seat is no longer needed.
 type retirement struct {
 	*environment
 	lifetime  *lifetime
@@ -34,10 +34,13 @@ func newRetirement(env *environment, lifetime *lifetime) *retirement {
 }
 
 func (r *retirement) advance() {
+	r.isRetired = r.awaitTime(r.retiresAt) || HasExpired(r.id, r.Header, r.getLatestHeader(), r.now)
+	if latest := r.getLatestHeader(); latest.ActivatesAt > r.info.ExpiresAt {
+		r.awaitTime(latest.ActivatesAt)
+	}
 	if !r.lifetime.isSealed || !r.lifetime.knowsSealingHeader() {
 		return
 	}
-	r.isRetired = r.awaitTime(min(r.retiresAt, r.info.ExpiresAt+r.scope.Parameters.MaxLease+expiryRetention))
 	if r.pollTimer == (timer{}) {
 		r.startTimer(&r.pollTimer, firstConfirmationDelay+r.random.Int64N(firstConfirmationDelay))
 	}
@@ -45,6 +48,13 @@ func (r *retirement) advance() {
 		r.startTimer(&r.pollTimer, r.computeRetryDelay(r.lifetime.sealsAt, minConfirmationDelay, maxConfirmationDelay))
 		r.pollOwners()
 	}
+}
+
+// HasExpired reports whether every lease has ended that the cohort with id, which header created, can have saved.
+// latest must confirm that, because without authorities most members can share a wrong clock.
+func HasExpired(id epoch.CohortID, header, latest *epoch.Header, now int64) bool {
+	expiresAt := header.FindCohortInfo(id).ExpiresAt + header.Parameters.MaxLease + expiryRetention
+	return min(latest.ActivatesAt, now) >= expiresAt && !latest.HasCohort(id)
 }
 
 // pollOwners asks the cohorts that now own the seat's positions. They need not be its direct successors,

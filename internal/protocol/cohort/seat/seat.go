@@ -61,6 +61,8 @@ type Config struct {
 	ProcessStartedAt int64
 	// Log holds the entries that earlier Outputs stored.
 	Log [][]byte
+	// HasLostLog makes the seat catch up although Log is empty.
+	HasLostLog bool
 	// GetUplinkRate returns the bytes per second that the peer can send. Nil stands for a fast link.
 	GetUplinkRate func() int64
 }

@@ -25,6 +25,8 @@ type scriptedAuthority struct {
 	client  *rpc.Client
 	cache   *resolver.Resolver
 	isDown  atomic.Bool
+	// clockError, in nanoseconds, applies to the timestamps from which peers measure their clocks.
+	clockError atomic.Int64
 
 	// descriptors and previousSeats belong to the latest announced header.
 	descriptors   []*epoch.Descriptor
@@ -35,7 +37,7 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 	a := &scriptedAuthority{genesis: n.Genesis, index: index, key: key}
 	mux := rpc.NewMux(n.Genesis.NetworkID())
 	a.cache = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux, Logger: testnet.NewLogger(n.t, "authority")})
-	clock.Serve(mux, n.Genesis.NetworkID(), key, time.Now)
+	clock.Serve(mux, n.Genesis.NetworkID(), key, a.readClock)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
 	endpoint, err := transport.NewEndpoint(transport.Config{
 		Conn: n.sockets.Listen(n.Genesis.Authorities[index].Address),
@@ -59,6 +61,17 @@ func (n *Network) SetAuthoritiesDown(isDown bool) {
 	}
 }
 
+// SetAuthorityClockError makes the authorities report a time that is wrong by clockError.
+func (n *Network) SetAuthorityClockError(clockError time.Duration) {
+	for _, a := range n.authorities {
+		a.clockError.Store(int64(clockError))
+	}
+}
+
+func (a *scriptedAuthority) readClock() time.Time {
+	return time.Now().Add(time.Duration(a.clockError.Load()))
+}
+
 // IssueTicket returns a ticket of the first authority.
 func (n *Network) IssueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
 	return n.authorities[0].issueTicket(key, request)
@@ -78,7 +91,7 @@ func (a *scriptedAuthority) issueTicket(key record.PublicKey, request message.Ti
 
 func (a *scriptedAuthority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
 	response := &message.CheckInResponse{
-		Outcome: message.OutcomeGranted, ObservedAddress: from, ExpiresAt: a.getExpiry(), Reachable: request.Seat != nil, Timestamp: time.Now().UnixMilli(),
+		Outcome: message.OutcomeGranted, ObservedAddress: from, ExpiresAt: a.getExpiry(), Reachable: request.Seat != nil, Timestamp: a.readClock().UnixMilli(),
 	}
 	if request.Ticket != nil && request.Ticket.UnitCount > 0 {
 		response.Ticket = a.issueTicket(request.Key, *request.Ticket)

@@ -1,0 +1,182 @@
+package endtoend
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+const clockCohortSize = 4
+
+// restartWithClockError restarts a peer whose wall clock is wrong by the returned number of nanoseconds.
+func (n *virtualNetwork) restartWithClockError(index int, initialError time.Duration) *atomic.Int64 {
+	var clockError atomic.Int64
+	clockError.Store(int64(initialError))
+	n.GetConfig(index).Now = func() time.Time { return time.Now().Add(time.Duration(clockError.Load())) }
+	n.RestartPeer(index)
+	return &clockError
+}
+
+func (n *virtualNetwork) stopFirstCohort() {
+	for index := range clockCohortSize {
+		n.StopPeer(index)
+	}
+}
+
+// Without authorities, members that all have one wrong clock confirm it to each other.
+func TestMembersWithFastClocksKeepTheirLogs(t *testing.T) {
+	t.Parallel()
+	for _, fastCount := range []int{2, clockCohortSize} {
+		t.Run(fmt.Sprint(fastCount), func(t *testing.T) {
+			runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+				n.StartEpoch(headerLead, nil, listIndexes(clockCohortSize, 2*clockCohortSize))
+				time.Sleep(headerLead - time.Second)
+				n.stopFirstCohort()
+				n.SetAuthoritiesDown(true)
+				for index := range fastCount {
+					n.restartWithClockError(index, 2*time.Hour)
+				}
+				time.Sleep(2 * time.Second)
+				for index := range clockCohortSize {
+					if _, err := os.Stat(n.getFirstLogPath(index)); err != nil {
+						t.Error(err)
+					}
+					if index >= fastCount {
+						n.RestartPeer(index)
+					}
+				}
+				n.SetAuthoritiesDown(false)
+				n.requireRecovery(recoveryTimeout)
+			})
+		})
+	}
+}
+
+func TestMembersWithSlowClocksAndDamagedLogsCatchUp(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.stopFirstCohort()
+		n.SetAuthoritiesDown(true)
+		for index := range clockCohortSize - 1 {
+			requireNoError(t, os.WriteFile(n.getFirstLogPath(index), []byte("not a log"), 0o600))
+			n.restartWithClockError(index, -time.Hour)
+		}
+		time.Sleep(time.Second)
+		n.SetAuthoritiesDown(false)
+		for index := range clockCohortSize - 1 {
+			testnet.WaitUntil(t, time.Minute, "the clock is corrected", func() bool { return n.Peers[index].Status().ClockOffset > 0 })
+		}
+		time.Sleep(2 * time.Second)
+		for index := range clockCohortSize - 1 {
+			if stats := n.Peers[index].Status().Cohorts; stats.CatchingUpSeatCount != 1 {
+				t.Errorf("peer=%d does not catch up: %+v", index, stats)
+			}
+		}
+	})
+}
+
+func TestListingsRecoverAfterMembersHadFastClocks(t *testing.T) {
+	t.Parallel()
+	for name, initialError := range map[string]time.Duration{"fast at boot": 10 * time.Minute, "stepped forward": -10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
+				for index := range 2 {
+					clockError := n.restartWithClockError(index, initialError)
+					n.observeListings(20 * time.Second)
+					slotDuration := n.Genesis.Parameters.RoundInterval // The seat's next round must precede any measurement.
+					time.Sleep(time.Duration(2*slotDuration-time.Now().UnixMilli()%slotDuration-1) * time.Millisecond)
+					clockError.Store(0)
+					n.observeListings(20 * time.Second)
+				}
+				n.requireRecovery(0)
+			})
+		})
+	}
+}
+
+func TestWholeNetworkRestartsWithoutAuthorities(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
+		n.stopFirstCohort()
+		n.SetAuthoritiesDown(true)
+		for index, clockError := range []time.Duration{2 * time.Hour, 0, 0, 0} {
+			n.restartWithClockError(index, clockError)
+		}
+		n.observeListings(visibilityBound)
+		n.StopPeer(1) // The quorum now needs the member with the wrong clock.
+		n.requireRecovery(recoveryTimeout)
+	})
+}
+
+func TestSlowClockIsMeasuredFromTheLatestCohort(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		startedAt := time.Now()
+		for range 2 {
+			n.StartEpoch(headerLead, nil, listIndexes(clockCohortSize, 2*clockCohortSize))
+			n.observeListings(time.Minute)
+		}
+		n.stopFirstCohort()
+		n.SetAuthoritiesDown(true)
+		const index = 2*clockCohortSize - 1
+		n.restartWithClockError(index, -time.Since(startedAt))
+		if offset, err := n.Peers[index].CheckClock(t.Context()); err != nil || (offset-time.Since(startedAt)).Abs() > time.Second {
+			t.Errorf("offset=%v, err=%v", offset, err)
+		}
+	})
+}
+
+// addSeekerWithOutdatedClock adds a seeker whose measured clock is wrong by clockError, as after a pause of its
+// virtual machine, which no local clock shows.
+func (n *virtualNetwork) addSeekerWithOutdatedClock(clockError time.Duration) *node.Peer {
+	n.SetAuthorityClockError(clockError)
+	defer n.SetAuthorityClockError(0)
+	added := n.AddPeer(node.ModeSeek)
+	_, err := added.CheckClock(n.t.Context())
+	requireNoError(n.t, err)
+	return added
+}
+
+func TestCertificateFromTheFutureStartsAMeasurement(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		const clockError = -8 * time.Second
+		if _, err := n.addSeekerWithOutdatedClock(clockError).Seeker().List(t.Context(), topicID, seeker.ListOptions{}); err != nil {
+			t.Error(err)
+		}
+		replica := n.addSeekerWithOutdatedClock(clockError)
+		defer replica.Seeker().Follow(topicID).Close()
+		if time.Sleep(3 * time.Second); time.Until(replica.Now()).Abs() > time.Second {
+			t.Errorf("a local replica has clockError=%v", time.Until(replica.Now()))
+		}
+	})
+}
+
+func TestStaleSnapshotsStartAMeasurement(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
+		n.observer = n.addSeekerWithOutdatedClock(15 * time.Second)
+		n.requireRecovery(recoveryTimeout)
+	})
+}
+
+func TestExpiredSeatRetiresWithoutItsSealingHeader(t *testing.T) {
+	parameters := newOutageParameters()
+	parameters.EpochDuration = time.Minute.Milliseconds()
+	parameters.HeaderLifetime = 2 * time.Minute.Milliseconds()
+	runVirtualTest(t, parameters, clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.StopPeer(0)
+		for range 8 {
+			n.StartEpoch(headerLead, nil, listIndexes(clockCohortSize, 2*clockCohortSize))
+			time.Sleep(time.Minute)
+		}
+		n.RestartPeer(0)
+		time.Sleep(time.Minute)
+		_, err := os.Stat(n.getFirstLogPath(0))
+		if stats := n.Peers[0].Status().Cohorts; !os.IsNotExist(err) || stats.SeatCount+stats.SealedSeatCount > 0 {
+			t.Errorf("log error=%v, status=%+v; expected no log and no seat", err, stats)
+		}
+	})
+}
