@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
@@ -25,15 +27,29 @@ type AuthorityProbe struct {
 	Err     error
 }
 
-// ProbeAuthorities sends one request to each of the latest known authorities.
-func (p *Peer) ProbeAuthorities(ctx context.Context) []AuthorityProbe {
-	authorities := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
+// ProbeAuthorities sends one request, of at most timeout, to each of the latest known authorities. If
+// the peer learns of other authorities meanwhile, it probes those instead.
+func (p *Peer) ProbeAuthorities(ctx context.Context, timeout time.Duration) []AuthorityProbe {
+	known := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
+	probes := p.probeAuthoritySet(ctx, known, timeout)
+	if current := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader()); !slices.Equal(current, known) {
+		return p.probeAuthoritySet(ctx, current, timeout)
+	}
+	return probes
+}
+
+func (p *Peer) probeAuthoritySet(ctx context.Context, authorities epoch.AuthoritySet, timeout time.Duration) []AuthorityProbe {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	query := &message.ResolveRequest{KnownGeneration: p.resolver.GetLatestGeneration()}
 	probes := make([]AuthorityProbe, len(authorities))
 	var calls sync.WaitGroup
 	for index, authority := range authorities {
 		calls.Go(func() {
-			_, err := rpc.Resolve.Call(ctx, p.client, authority.Address, query)
+			response, err := rpc.Resolve.Call(ctx, p.client, authority.Address, query)
+			if err == nil {
+				err = p.resolver.AddHeaders(response.Headers)
+			}
 			probes[index] = AuthorityProbe{authority.Address, err}
 		})
 	}

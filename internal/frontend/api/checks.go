@@ -50,7 +50,7 @@ func (l *Local) RunChecks(ctx context.Context) (*CheckReport, error) {
 	var probes sync.WaitGroup
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	probes.Go(func() { directory = l.peer.ProbeAuthorities(probeContext) })
+	probes.Go(func() { directory = l.peer.ProbeAuthorities(ctx, probeTimeout) })
 	probes.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(probeContext) })
 	if l.peer.Status().Mode != node.ModeSeek {
 		probes.Go(func() { admissionErr = l.peer.CheckAdmission(probeContext) })
