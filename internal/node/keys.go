@@ -37,6 +37,12 @@ type Keys struct {
 	Seat     *certificate.PrivateKey
 }
 
+// HasIdentity reports whether the data directory may hold an identity key.
+func HasIdentity(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, identityKeyFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // loadKeys fills in the missing keys of c.
 func (c *Config) loadKeys() error {
 	if c.Keys.Identity == nil {

@@ -57,6 +57,10 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
+	baseDirectory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
 	keysByFlag := map[*pflag.Flag]string{}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		flag := flags.Lookup(strings.ReplaceAll(strings.ToLower(key), "_", "-"))
@@ -70,7 +74,7 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 		if flag.Changed {
 			continue
 		}
-		if err := applySetting(flags, flag, settings[key], filepath.Dir(path)); err != nil {
+		if err := applySetting(flags, flag, settings[key], baseDirectory); err != nil {
 			return fmt.Errorf("key %q: %w", key, err)
 		}
 	}
@@ -85,7 +89,6 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 	} else if flag.Value.Type() != "stringArray" {
 		return errors.New("expected one value, not an array")
 	}
-	valueName, _ := pflag.UnquoteUsage(flag)
 	for _, item := range items {
 		switch item.(type) {
 		case string, int64, float64, bool:
@@ -93,7 +96,10 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 			return fmt.Errorf("value %v, expected a string, number or boolean", item)
 		}
 		text := fmt.Sprint(item)
-		if (valueName == "file" || valueName == "directory") && text != "" && !filepath.IsAbs(text) {
+		if isPathFlag(flag) && text != "" && !filepath.IsAbs(text) {
+			if _, err := checkExpanded(text); err != nil {
+				return err
+			}
 			text = filepath.Join(baseDirectory, text)
 		}
 		if err := flags.Set(flag.Name, text); err != nil {

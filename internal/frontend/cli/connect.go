@@ -31,6 +31,8 @@ type clientFlags struct {
 	tokenPath   string
 	genesisPath string
 	standalone  node.Config
+	// requiresIdentity keeps the standalone peer from creating a key.
+	requiresIdentity bool
 }
 
 // serviceFunc is the body of a client command.
@@ -111,6 +113,9 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 	if err := loadPeerConfig(command, f.genesisPath, &f.standalone); err != nil {
 		return err
 	}
+	if f.requiresIdentity && !node.HasIdentity(f.standalone.Directory) {
+		return newUsageError("directory=%s has no provider key; pass the provider's data directory as --dir, or its node as --api", f.standalone.Directory)
+	}
 	standalone, err := startPeer(f.standalone)
 	if err != nil {
 		return err
@@ -120,16 +125,19 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 
 // readToken returns the token in the file at path, or the one in the environment if path is empty.
 func readToken(path string) (string, error) {
-	if path == "" {
-		return os.Getenv(tokenVariable), nil
-	}
-	contents, err := storage.ReadLimitedFile(path, maxSettingsSize)
-	if err != nil {
-		return "", newUsageError("read api-token-file: %w", err)
+	source, contents := "$"+tokenVariable, []byte(os.Getenv(tokenVariable))
+	if path != "" {
+		var err error
+		if contents, err = storage.ReadLimitedFile(path, maxSettingsSize); err != nil {
+			return "", newUsageError("read api-token-file: %w", err)
+		}
+		source = "api-token-file=" + path
+	} else if len(contents) == 0 {
+		return "", nil
 	}
 	token := bytes.TrimSpace(bytes.TrimPrefix(contents, []byte("\ufeff")))
 	if len(token) == 0 || bytes.ContainsFunc(token, func(character rune) bool { return character < '!' || character > '~' }) {
-		return "", newUsageError("api-token-file=%s must contain one word of ASCII text", path)
+		return "", newUsageError("%s must contain one word of ASCII text", source)
 	}
 	return string(token), nil
 }

@@ -26,6 +26,18 @@ func writeDocument(path string, document *proof.Document) error {
 	return os.WriteFile(path, encoded, 0o644)
 }
 
+// checkReplaceable refuses a path whose file holds anything but an earlier proof or receipt. A snapshot
+// or a key cannot be produced again.
+func checkReplaceable(path string) (string, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return path, nil // The write reports a path that is unusable.
+	}
+	if document, err := readDocument(path); err != nil || document.Kind == proof.KindSnapshot {
+		return "", errors.New("this would overwrite a file that is no proof or receipt")
+	}
+	return path, nil
+}
+
 func encodeDocument(document *proof.Document) ([]byte, error) {
 	encoded, err := json.MarshalIndent(document, "", "  ")
 	return append(encoded, '\n'), err
@@ -56,10 +68,4 @@ func createFile(path string, data []byte, mode os.FileMode) error {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
-}
-
-func isSameFile(path, otherPath string) bool {
-	info, err := os.Stat(path)
-	otherInfo, otherErr := os.Stat(otherPath)
-	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
 }

@@ -32,9 +32,6 @@ func newDrawCommand() *cobra.Command {
 }
 
 func (f *drawFlags) run(command *cobra.Command, snapshotPath string) error {
-	if isSameFile(snapshotPath, f.proofPath) {
-		return newUsageError("--proof=%s would overwrite the snapshot", f.proofPath)
-	}
 	genesis, err := loadGenesis(f.genesisPath)
 	if err != nil {
 		return err

@@ -73,29 +73,6 @@ func refuseRepetitions(command *cobra.Command) {
 	}
 }
 
-// nonEmptyValue is a flag that refuses an empty value, such as that of an unset shell variable.
-type nonEmptyValue struct{ pflag.Value }
-
-func (n nonEmptyValue) Set(text string) error {
-	if text == "" {
-		return errors.New("expected a value that is not empty")
-	}
-	return n.Value.Set(text)
-}
-
-// refuseEmptyValues applies nonEmptyValue, in the tree of command, to the flags whose absence selects
-// another operation or another identity.
-func refuseEmptyValues(command *cobra.Command) {
-	for _, name := range []string{"id", "resume", "proof", "receipt", "dir"} {
-		if flag := command.Flags().Lookup(name); flag != nil {
-			flag.Value = nonEmptyValue{flag.Value}
-		}
-	}
-	for _, child := range command.Commands() {
-		refuseEmptyValues(child)
-	}
-}
-
 // choiceValue is a flag that accepts one of choices, in any letter case.
 type choiceValue struct {
 	target  *string

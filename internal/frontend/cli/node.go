@@ -104,7 +104,7 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 			return newUsageError("api-listen=%q: %w", f.apiAddress, err)
 		}
 		if err := f.server.Validate(address); err != nil {
-			return newUsageError("%w; see --api-token-file", err)
+			return newUsageError("%w; see --api-token-file and --api-allowed-host", err)
 		}
 	}
 	return loadPeerConfig(command, f.genesisPath, &f.peer)

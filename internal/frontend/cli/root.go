@@ -33,7 +33,7 @@ func NewRootCommand() *cobra.Command {
 		newEvidenceCommand(),
 	)
 	refuseRepetitions(root)
-	refuseEmptyValues(root)
+	checkValues(root)
 	return root
 }
 

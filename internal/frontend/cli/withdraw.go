@@ -9,7 +9,7 @@ import (
 )
 
 func newWithdrawCommand() *cobra.Command {
-	var f writeFlags
+	f := writeFlags{clientFlags: clientFlags{requiresIdentity: true}} // a new key has nothing to withdraw
 	command := f.bindTopicCommand(&cobra.Command{
 		Use:   "withdraw TOPIC",
 		Short: "Stop providing a topic",

@@ -32,6 +32,11 @@ func (a Access) Validate(address net.Addr) error {
 	if a.Token != "" && len(a.Token) < MinTokenLength {
 		return fmt.Errorf("API token has %d characters, expected at least %d", len(a.Token), MinTokenLength)
 	}
+	for _, name := range a.AllowedHosts {
+		if strings.ContainsAny(name, "/*, ") {
+			return fmt.Errorf("allowed host=%q, expected one DNS name such as node.example.org", name)
+		}
+	}
 	return nil
 }
 
@@ -58,13 +63,18 @@ func (a Access) checkOrigin(next http.Handler) http.Handler {
 }
 
 func (a Access) isAllowedHost(header string) bool {
-	host := (&url.URL{Host: header}).Hostname()
+	host := getHostname(header)
 	// Behind NAT, a server with a token cannot know the IP address under which it is reached.
 	if address, err := netip.ParseAddr(host); err == nil && (address.IsLoopback() || a.Token != "") {
 		return true
 	}
-	matchesHost := func(name string) bool { return strings.EqualFold(name, host) }
+	matchesHost := func(name string) bool { return strings.EqualFold(getHostname(name), host) }
 	return matchesHost("localhost") || slices.ContainsFunc(a.AllowedHosts, matchesHost)
+}
+
+// getHostname removes the port and a final dot.
+func getHostname(hostPort string) string {
+	return strings.TrimSuffix((&url.URL{Host: hostPort}).Hostname(), ".")
 }
 
 func (a Access) requireToken(next http.Handler) http.Handler {

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+func TestLeadingZerosAreDecimal(t *testing.T) {
+	if padded, plain := runForText(t, "risk", "quorum", "--size=050"), runForText(t, "risk", "quorum", "--size=50"); padded != plain {
+		t.Errorf("--size=050 prints %q, expected %q", padded, plain)
+	}
+}
+
+func TestPathsAndTokensAreNotMisread(t *testing.T) {
+	directory := t.TempDir()
+	genesis := "--genesis=" + testnet.New(t, testnet.Options{PeerCount: 1}).GenesisPath()
+	keyPath := writeTestFile(t, filepath.Join(directory, "issuer.key"), "secret")
+	for _, arguments := range [][]string{{"sample", "a", genesis, "--proof", keyPath}, {"advertise", "a", genesis, "--dir", t.TempDir(), "--receipt", keyPath}} {
+		startCommand(t, arguments...).requireExit(exitUsage, "overwrite")
+	}
+	startCommand(t, "node", "--check", genesis, "--dir=~/data").requireExit(exitUsage, "not expanded")
+
+	startCommand(t, "withdraw", "a", genesis, "--dir", filepath.Join(directory, "mistyped")).requireExit(exitUsage, "no provider key")
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || readTestFile(t, keyPath) != "secret" {
+		t.Errorf("entries=%v, err=%v, expected only the unchanged key file", entries, err)
+	}
+
+	t.Setenv(tokenVariable, "0123456789abcdef\r")
+	if token, err := readToken(""); token != "0123456789abcdef" {
+		t.Errorf("token=%q, err=%v, expected it without the carriage return", token, err)
+	}
+}
