@@ -12,6 +12,8 @@ import (
 	"example.com/cohortnet/internal/node/relay"
 )
 
+const relayCacheFile = "relays.json"
+
 // addRelays returns the network through which the peer calls: direct, or a wrapper that uses relays.
 func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 	config := &p.config
@@ -28,6 +30,7 @@ func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 	}
 	p.bridge = relay.NewBridge(relay.BridgeConfig{
 		NetworkID: config.Genesis.NetworkID(), Network: direct, ResolveCohort: p.resolveAnyCohort,
+		FS: config.FS, CachePath: config.getPath(relayCacheFile),
 		FindCohort: func(id epoch.CohortID) *epoch.Cohort { return p.resolver.FindCachedCohort(id) },
 		EntryConfig: relay.EntryConfig{
 			HasRoute:       func(to netip.AddrPort) bool { return relay.HasRoute(p.Address().Addr(), to) },

@@ -11,9 +11,10 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/storage"
 )
 
-// BridgeConfig configures a Bridge. Only BootstrapAddresses is optional.
+// BridgeConfig configures a Bridge. BootstrapAddresses and CachePath are optional.
 type BridgeConfig struct {
 	EntryConfig
 	NetworkID record.NetworkID
@@ -21,6 +22,9 @@ type BridgeConfig struct {
 	// FindCohort returns a cached cohort or nil, and ResolveCohort any current one.
 	FindCohort    func(epoch.CohortID) *epoch.Cohort
 	ResolveCohort func(context.Context) (*epoch.Cohort, error)
+	// CachePath is the file in FS that keeps the relays' addresses for the next run.
+	FS        storage.FS
+	CachePath string
 }
 
 // Bridge is a transport.Network that calls through dual-stack peers while the host has no route to the
@@ -34,15 +38,19 @@ type Bridge struct {
 	routes   routeTable
 	// usage tells Run of a relayed call.
 	usage chan struct{}
+	// storedCache is the content of the file at CachePath. After NewBridge, only Run uses it.
+	storedCache []byte
 }
 
 // NewBridge returns a bridge that relays through the authorities and bootstrap peers, until Run has found members.
 func NewBridge(config BridgeConfig, selector *Selector) *Bridge {
 	client := rpc.NewClient(config.Network, config.NetworkID)
-	return &Bridge{
+	b := &Bridge{
 		Network: config.Network, config: config, client: client, selector: selector,
 		entries: entryCache{config: config.EntryConfig}, routes: routeTable{client: client}, usage: make(chan struct{}, 1),
 	}
+	b.loadCache()
+	return b
 }
 
 // Call implements transport.Network.

@@ -36,6 +36,7 @@ func (b *Bridge) Run(ctx context.Context) {
 			return
 		case <-b.usage:
 			b.discoverRelays(ctx)
+			b.saveCache()
 			_ = backoff.Wait(ctx) // the select handles cancellation
 		}
 	}
@@ -128,6 +129,15 @@ func (t *routeTable) addMemberRelay(address netip.AddrPort) {
 	if !slices.ContainsFunc(t.memberRelays, func(r *udpRelay) bool { return r.address == address }) {
 		t.memberRelays = append(t.memberRelays[max(len(t.memberRelays)+1-maxMemberRelayCount, 0):], t.newRelay(address, 1))
 	}
+}
+
+func (t *routeTable) listMemberRelays() (addresses []netip.AddrPort) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, r := range t.memberRelays {
+		addresses = append(addresses, r.address)
+	}
+	return addresses
 }
 
 // listRoutes returns nil while there are no entry relays, which means that the host calls directly.

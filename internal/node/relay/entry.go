@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -13,8 +14,11 @@ import (
 
 const (
 	routeCheckInterval = 5 * time.Second
-	nameCheckInterval  = time.Minute
-	lookupTimeout      = 2 * time.Second
+	// relayedRouteCheckInterval applies without a route, because a host can get its addresses seconds apart.
+	relayedRouteCheckInterval = 250 * time.Millisecond
+	// Names are resolved again after nameCheckInterval, or after routeCheckInterval while no entry point is known.
+	nameCheckInterval = time.Minute
+	lookupTimeout     = 2 * time.Second
 )
 
 // EntryConfig tells a Bridge whether it is needed, and where it enters the network.
@@ -48,9 +52,11 @@ type entryPoints struct {
 type entryCache struct {
 	config EntryConfig
 
-	mutex     sync.Mutex
-	points    entryPoints
-	expiresAt time.Time
+	mutex  sync.Mutex
+	points entryPoints
+	// knownAddresses holds the last address that each authority's name had, as in entryPoints.byAuthority. It is immutable.
+	knownAddresses        map[netip.AddrPort]netip.AddrPort
+	expiresAt, namesDueAt time.Time
 }
 
 func (c *entryCache) resolveEntryPoints() entryPoints {
@@ -59,34 +65,54 @@ func (c *entryCache) resolveEntryPoints() entryPoints {
 	if time.Now().Before(c.expiresAt) {
 		return c.points
 	}
-	interval := routeCheckInterval
-	if authorities := c.config.GetAuthorities(); c.config.HasRoute(authorities[0].Address) {
-		c.points = entryPoints{}
-	} else if points := c.lookUpEntryPoints(authorities); len(points.relays) > 0 { // an outage of the DNS changes nothing
-		c.points = points
-		interval = nameCheckInterval
+	authorities := c.config.GetAuthorities()
+	if c.config.HasRoute(authorities[0].Address) {
+		c.points, c.expiresAt = entryPoints{}, time.Now().Add(routeCheckInterval)
+		return c.points
 	}
-	c.expiresAt = time.Now().Add(interval)
+	isLookupDue := !time.Now().Before(c.namesDueAt)
+	if isLookupDue {
+		c.lookUpAuthorities(authorities)
+		c.namesDueAt = time.Now().Add(nameCheckInterval)
+	}
+	c.points, c.expiresAt = c.listEntryPoints(authorities), time.Now().Add(relayedRouteCheckInterval)
+	if isLookupDue && len(c.points.relays) == 0 {
+		c.namesDueAt = time.Now().Add(routeCheckInterval)
+	}
 	return c.points
 }
 
-// lookUpEntryPoints has no caller's context, because all callers share its result.
-func (c *entryCache) lookUpEntryPoints(authorities epoch.AuthoritySet) entryPoints {
+func (c *entryCache) getKnownAddresses() map[netip.AddrPort]netip.AddrPort {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.knownAddresses
+}
+
+// lookUpAuthorities keeps the known address of a name that fails. It has no caller's context, because all callers share its result.
+func (c *entryCache) lookUpAuthorities(authorities epoch.AuthoritySet) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	addresses := make([]netip.AddrPort, len(authorities))
 	var lookups sync.WaitGroup
 	for index, authority := range authorities {
 		lookups.Go(func() {
-			addresses[index] = hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address)
+			addresses[index] = cmp.Or(hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address), c.knownAddresses[authority.Address])
 		})
 	}
 	lookups.Wait()
-
-	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}
+	c.knownAddresses = map[netip.AddrPort]netip.AddrPort{}
 	for index, address := range addresses {
-		if address.IsValid() && c.config.HasRoute(address) {
-			points.byAuthority[authorities[index].Address] = address
+		if address.IsValid() {
+			c.knownAddresses[authorities[index].Address] = address
+		}
+	}
+}
+
+func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints {
+	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}
+	for _, authority := range authorities {
+		if address := c.knownAddresses[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
+			points.byAuthority[authority.Address] = address
 			points.relays = append(points.relays, address)
 		}
 	}

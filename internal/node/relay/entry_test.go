@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/faultfs"
+)
+
+// mockHost has IPv6, and two named authorities in an IPv4 network.
+type mockHost struct {
+	hasIPv4 bool
+	records map[string]string
+	disk    *faultfs.FS
+}
+
+func newMockHost() *mockHost {
+	return &mockHost{records: map[string]string{"a.example": "2001:db8::1", "b.example": "2001:db8::2"}, disk: faultfs.New()}
+}
+
+func (h *mockHost) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	address, err := netip.ParseAddr(h.records[host])
+	if err != nil {
+		return nil, errors.New("server failure")
+	}
+	return []netip.Addr{address}, nil
+}
+
+func (h *mockHost) startBridge() *Bridge {
+	authorities := epoch.AuthoritySet{
+		{Host: "a.example", Address: netip.MustParseAddrPort("192.0.2.1:7400")}, {Host: "b.example", Address: netip.MustParseAddrPort("192.0.2.2:7400")},
+	}
+	return NewBridge(BridgeConfig{FS: h.disk, CachePath: "relays.json", EntryConfig: EntryConfig{
+		HasRoute: func(to netip.AddrPort) bool { return h.hasIPv4 || to.Addr().Is6() }, GetAuthorities: func() epoch.AuthoritySet { return authorities }, Names: h,
+	}}, &Selector{})
+}
+
+func TestRelaysOutlastFailingNamesAndARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, members := newMockHost(), []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7410")}
+		bridge := host.startBridge()
+		expected := bridge.entries.resolveEntryPoints().byAuthority
+		bridge.routes.addMemberRelay(members[0])
+
+		delete(host.records, "a.example")
+		time.Sleep(nameCheckInterval)
+		if actual := bridge.entries.resolveEntryPoints().byAuthority; len(actual) != 2 || !maps.Equal(actual, expected) {
+			t.Errorf("entries=%v while one name fails, expected %v", actual, expected)
+		}
+
+		bridge.saveCache()
+		clear(host.records)
+		bridge = host.startBridge()
+		if actual := bridge.entries.resolveEntryPoints().byAuthority; !maps.Equal(actual, expected) || !slices.Equal(bridge.routes.listMemberRelays(), members) {
+			t.Errorf("entries=%v and members=%v after a restart, expected %v and %v", actual, bridge.routes.listMemberRelays(), expected, members)
+		}
+	})
+}
+
+func TestLateRouteEndsRelayingWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newMockHost()
+		bridge := host.startBridge()
+		for _, hasIPv4 := range []bool{false, true} {
+			host.hasIPv4 = hasIPv4
+			time.Sleep(time.Second)
+			if relays := bridge.entries.resolveEntryPoints().relays; (len(relays) == 0) != hasIPv4 {
+				t.Errorf("hasIPv4=%t: relays=%v", hasIPv4, relays)
+			}
+		}
+	})
+}
