@@ -25,6 +25,8 @@ var (
 	ErrNotStored = provider.ErrNotStored
 	// ErrNotAdvertised reports a withdrawal from a topic that the node does not advertise, while all its topic slots are in use.
 	ErrNotAdvertised = provider.ErrNotAdvertised
+	// ErrClosed reports a write that was made after Close, or interrupted by it.
+	ErrClosed = provider.ErrClosed
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly
 	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.

@@ -21,6 +21,11 @@ The file keeps its name and its three fields, and gains optional ones. Files of 
 | Store each issue time before the record is sent | A stalled disk would stop renewals. |
 | Let a PATCH wait for the reconciliation before it is stored | Its timeout would mean "unchanged", whereas `not_saved` promises retries. |
 
+## Related leads
+
+- A libp2p application that restarted in a directory outage lost its ticket to the automatic withdrawal. The ticket now stays until its release is confirmed.
+- A late renewal was not reported while changes superseded each other. The lag now belongs to the saved advertisement.
+
 ## What it costs
 
 Each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that

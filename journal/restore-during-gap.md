@@ -22,6 +22,7 @@ because released proofs share the basic encoding.
 
 ## What remains
 
-A backup still revives a withdrawn or replaced record if no older snapshot is served and the gap outlasts the wait.
+A backup still revives a replaced record if no older snapshot is served and the gap outlasts the wait.
+The directory now [remembers withdrawals](bugs/a2-backup-undoes-withdrawal.md).
 A first version accepted only withdrawals from old snapshots, and revived a replaced record in an outage of two minutes.
 Every restart during a gap delays the first renewal by up to 30 s.

@@ -176,6 +176,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.resources = append(a.resources, a.engine)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	rpc.ReportHeader.Handle(mux, a.handleReportHeader)
 	a.serveRelay(client, mux)
 	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)

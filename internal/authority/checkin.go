@@ -76,7 +76,7 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 	claim := &ledger.Claim{Key: request.Key, Address: source, Versions: request.Versions}
 	if request.Ticket != nil {
 		claim.Topic = &request.Ticket.Topic
-		claim.UnitCount = request.Ticket.UnitCount
+		claim.UnitCount, claim.WithdrawnAt = request.Ticket.UnitCount, request.Ticket.WithdrawnAt
 	}
 	if request.Seat != nil {
 		claim.SeatKey = &request.Seat.Key

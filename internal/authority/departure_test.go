@@ -15,7 +15,7 @@ func TestReleasedTopicSlotServesAnotherTopic(t *testing.T) {
 	p := n.startPeer(peerOptions{})
 	for topic := range byte(3) {
 		p.newEntry(t, record.TopicID{1 + topic})
-		requireSuccess(t, p.ReleaseTicket(newTestContext(t), record.TopicID{1 + topic}))
+		requireSuccess(t, p.ReleaseTicket(newTestContext(t), record.TopicID{1 + topic}, 0))
 	}
 }
 

@@ -146,8 +146,9 @@ func (p *Peer) startProvider() (err error) {
 	}
 	p.provider, err = provider.New(provider.Config{
 		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
-		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket,
-		FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
+		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket, FindWithdrawal: p.admission.FindWithdrawal,
+		GetAdmissionError: func() error { return p.admission.Status().Err },
+		FindRecord:        p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,
 		BandwidthBudget: cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget), IsBudgetFixed: config.BandwidthBudget != 0,
 		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
 	})

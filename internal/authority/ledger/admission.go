@@ -32,6 +32,8 @@ type Claim struct {
 	Topic     *record.TopicID
 	UnitCount uint8
 	Versions  epoch.VersionRange
+	// WithdrawnAt is that of the message.TicketRequest. datedBatch encodes it.
+	WithdrawnAt int64 `cbor:"-"`
 }
 
 // IsRelease reports whether c releases a topic slot.
@@ -86,7 +88,7 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 	if claim.Topic == nil {
 		return m.ExpiresAt-l.state.Time > lifetime/2
 	}
-	return l.satisfiesTicketClaim(m, claim)
+	return l.satisfiesTicketClaim(m, claim) && !l.hasNewWithdrawal(claim)
 }
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
@@ -94,7 +96,7 @@ func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
 		return
 	}
 	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
-	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim, l.state.Time) {
+	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim.getVoteSubject(), l.state.Time) {
 		l.grantClaim(claim)
 	}
 }
@@ -119,6 +121,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 
 	if claim.Topic != nil {
 		l.grantTicketClaim(m, claim)
+		l.recordWithdrawal(claim)
 	}
 }
 
@@ -133,6 +136,7 @@ func (l *Ledger) removeExpired() {
 	if s.Time < s.SweptAt+sweepInterval {
 		return
 	}
+	l.removeExpiredWithdrawals()
 	s.SweptAt = s.Time
 	l.removeEndedExclusions()
 	l.removeIdleQueues()

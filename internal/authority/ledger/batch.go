@@ -5,7 +5,6 @@ import (
 
 	"example.com/cohortnet/internal/authority/beacon"
 	"example.com/cohortnet/internal/authority/rules"
-	"example.com/cohortnet/internal/format/codec"
 )
 
 // MaxActivityVoteCount limits a batch. The ledger ignores further votes.
@@ -57,7 +56,7 @@ func (l *Ledger) applyTransaction(t *rules.Transaction) {
 	s, sender := &l.state, int(t.Authority)
 	s.Voters[sender].Sequence = t.Sequence
 	var batch Batch
-	if codec.Decode(t.Batch, &batch) != nil {
+	if l.decodeBatch(t.Batch, &batch) != nil {
 		return
 	}
 	for i := range min(len(batch.Claims), rules.MaxClaimCount) {

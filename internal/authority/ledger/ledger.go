@@ -40,6 +40,7 @@ type state struct {
 	Members        map[record.PublicKey]*member
 	SweptAt        int64
 	TicketQueues   ticketQueues
+	Withdrawals    withdrawalSet  `cbor:",omitempty"`
 	WaitingTickets waitingTickets `cbor:",omitempty"`
 
 	Import      *pendingImport // nil once it is finished

@@ -30,7 +30,7 @@ func (s *Signer) SignBatch(l *Ledger, batch *Batch) []byte {
 		Authority: uint8(index),
 		Sequence:  l.GetSequence(index) + 1,
 		Height:    l.state.Height,
-		Batch:     codec.Encode(batch),
+		Batch:     l.encodeBatch(batch),
 	}
 	copy(t.Signature[:], ed25519.Sign(s.SigningKey, t.ComputeDigest(l.genesis.NetworkID())))
 	return codec.Encode(&t)

@@ -29,7 +29,7 @@ type Announcement struct {
 	Replicas []ReplicaSlot
 }
 
-// HeaderRequestGeneration, in an Announcement of a check-in response, asks the peer to report its latest header,
+// HeaderRequestGeneration in an Announcement of a check-in response asks the peer to report its latest header,
 // which the authority lacks. No header has this generation, so earlier releases ignore the request.
 const HeaderRequestGeneration = 0
 
@@ -88,6 +88,8 @@ type TicketRequest struct {
 	_         struct{} `cbor:",toarray"`
 	Topic     record.TopicID
 	UnitCount uint8
+	// WithdrawnAt is the issue time of the withdrawal behind a release, or 0. It requires epoch.Version3.
+	WithdrawnAt int64
 }
 
 // CheckInRequest asks one authority to admit Key, and shows that the peer is online.

@@ -15,6 +15,9 @@ var (
 	Probe = Method[message.ProbeRequest, message.ProbeResponse]{
 		Kind: 61, Name: "probe", MaxRequestLength: 64, Class: transport.ClassControl,
 	}
+	FindWithdrawal = Method[message.FindWithdrawalRequest, message.FindWithdrawalResponse]{
+		Kind: 69, Name: "find-withdrawal", MaxRequestLength: 128, Class: transport.ClassControl, Cost: 50 * time.Microsecond,
+	}
 	Announce = Method[message.Announcement, message.AnnounceResponse]{
 		Kind: 62, Name: "announce", MaxRequestLength: 512 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond,
 	}

@@ -36,11 +36,11 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCo
 	return ticket, nil
 }
 
-// ReleaseTicket frees the slot of topic for another one. Call it after the topic's withdrawal is saved.
-// If it fails, the slot becomes free when its ticket expires.
-func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID) error {
+// ReleaseTicket frees the slot of topic for another one. The ticket stays valid until it expires.
+// withdrawnAt is the issue time of the withdrawal, for FindWithdrawal. It must be 0 before epoch.Version3.
+func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID, withdrawnAt int64) error {
 	err := c.runPoll(ctx, poll{
-		ticket:     &message.TicketRequest{Topic: topic},
+		ticket:     &message.TicketRequest{Topic: topic, WithdrawnAt: withdrawnAt},
 		isComplete: func(grants []*message.CheckInResponse, quorumSize int) bool { return len(grants) >= quorumSize },
 	})
 	if err != nil {

@@ -73,3 +73,16 @@ func TestStalledDiskDelaysNoRenewal(t *testing.T) {
 		h.requireSettledCapacity(2)
 	})
 }
+
+func TestWritesBehindAStalledDiskTimeOutAsNotSaved(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.setDiskFault(diskStalled)
+		first := startWrite(func() error { return h.advertiseCapacity(1) })
+		h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Capacity = 2 }), provider.ErrNotSaved)
+		h.requireError(<-first, provider.ErrNotSaved)
+		h.setDiskFault(diskHealthy)
+		h.requireSettledCapacity(2)
+	})
+}

@@ -107,6 +107,7 @@ type harness struct {
 	isOffline, isDirectoryDown, isCohortDown atomic.Bool
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit atomic.Int32
+	isBanned  atomic.Bool
 	// isSlotBound follows the granted ticket requests and releases for the topic.
 	isSlotBound atomic.Bool
 
@@ -139,14 +140,17 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, error) {
 	request, requestErr := rpc.CheckIn.DecodeRequest(requestFrame)
 	response, err := rpc.CheckIn.DecodeResponse(responseFrame)
-	if err := errors.Join(requestErr, err); err != nil || request.Ticket == nil {
+	if err := errors.Join(requestErr, err); err != nil {
 		return responseFrame, nil //nolint:nilerr // the caller handles the frame
 	}
-	unitCount, unitLimit := int32(request.Ticket.UnitCount), h.unitLimit.Load()
-	if unitCount > 0 && unitLimit != 0 && unitCount > unitLimit {
+	switch ticket, unitLimit := request.Ticket, h.unitLimit.Load(); {
+	case h.isBanned.Load():
+		response.Outcome, response.Ticket, response.ExpiresAt = message.OutcomeBanned, nil, 0
+	case ticket == nil:
+	case ticket.UnitCount > 0 && unitLimit != 0 && int32(ticket.UnitCount) > unitLimit:
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
-	} else {
-		h.isSlotBound.Store(unitCount > 0)
+	default:
+		h.isSlotBound.Store(ticket.UnitCount > 0)
 	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.CheckIn.EncodeResponse(response), nil
@@ -277,6 +281,12 @@ func startWrite(write func() error) <-chan error {
 	go func() { result <- write() }()
 	synctest.Wait()
 	return result
+}
+
+func (h *harness) countSignedRecords() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.signed)
 }
 
 func (h *harness) requireError(err, expected error) {

@@ -38,7 +38,7 @@ func TestProviderFollowsReferenceModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarness(t, func(p *epoch.Parameters) { p.MaxLease = time.Hour.Milliseconds() })
+				h := newHarness(t, limitLease)
 				m := &model{harness: h, random: rand.New(rand.NewPCG(seed, 0)), allowed: []uint64{absent}, isLatestDurable: true}
 				steps := []func(){m.sendRequest, m.sendRequest, m.sendRequest, m.sendRequest, m.injectFault, m.injectFault, m.restartFromCrash, m.restartFromBackup, m.requireConvergence}
 				for range modelStepCount {
@@ -117,11 +117,11 @@ func (m *model) restartFromCrash() {
 	// A disk that lacks the latest issue time looks like a backup.
 	m.isLatestDurable = m.isLatestDurable && (len(m.allowed) == 1 || diskFault(m.diskFault.Load()) == diskHealthy)
 	m.crashProvider()
-	m.startAfterDowntime()
+	time.Sleep([]time.Duration{0, 0, 5 * time.Second, 2 * defaultLease}[m.random.IntN(4)])
+	m.startWithClockError()
 }
 
-func (m *model) startAfterDowntime() {
-	time.Sleep([]time.Duration{0, 0, 5 * time.Second, 2 * defaultLease}[m.random.IntN(4)])
+func (m *model) startWithClockError() {
 	clockError := []time.Duration{0, 0, -30 * time.Second, 30 * time.Second}[m.random.IntN(4)]
 	m.logStep("start: clockError=%v", clockError)
 	m.startProvider(clockError)
@@ -145,15 +145,15 @@ func (m *model) restartFromBackup() {
 	m.logStep("restore: index=%d", index)
 	m.crashProvider()
 	m.restoreFiles(m.backups[index])
-	m.isOffline.Store(m.random.IntN(3) == 0)
-	m.startAfterDowntime()
-	m.isLatestDurable = !m.isOffline.Load() // A request on an unmeasured clock is as old as the backup.
-}
-
-func (m *model) countSignedRecords() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return len(m.signed)
+	// Only a withdrawal is remembered beyond the longest lease.
+	if m.allowed[0] == absent {
+		time.Sleep([]time.Duration{0, 2 * defaultLease}[m.random.IntN(2)])
+	}
+	m.startWithClockError()
+	if m.random.IntN(2) == 0 {
+		m.sendRequest()
+	}
+	time.Sleep(settleTime)
 }
 
 // checkSignedRecords fails if the provider has signed refused or replaced content.

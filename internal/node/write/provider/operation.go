@@ -40,6 +40,9 @@ func newOperation(requested *intent) *operation {
 	return &operation{intent: requested, origin: requested, startedAt: time.Now(), needsWrite: true, done: make(chan struct{})}
 }
 
+// isIndependent reports whether o is a request of this run whose content owes nothing to the stored state.
+func (o *operation) isIndependent() bool { return !o.isResumed && o.applyChange == nil }
+
 // addOperation makes next the latest request. applyChange is not nil if it has derived next from the
 // previous one. Concurrent calls with equal intents share one operation.
 func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *operation {
@@ -89,6 +92,9 @@ func (w *worker) dateOperation(o *operation) {
 func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmation) {
 	count := slices.Index(w.state.operations, confirmed) + 1
 	for _, o := range w.state.operations[:count] {
+		if o.isIndependent() {
+			w.state.unverifiedSince = 0
+		}
 		switch {
 		case o.origin != confirmed.origin:
 			o.err = w.newNotSavedError(ErrSuperseded)

@@ -86,9 +86,12 @@ type Config struct {
 	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
 	IsBudgetFixed   bool
-	// RequestTicket and ReleaseTicket are the methods of enrollment.Client.
-	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
-	ReleaseTicket func(ctx context.Context, topic record.TopicID) error
+	// RequestTicket, ReleaseTicket and FindWithdrawal are the methods of enrollment.Client.
+	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
+	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
+	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp int64) (withdrawnAt int64, _ error)
+	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
+	GetAdmissionError func() error
 	// FindRecord is seeker.Seeker.FindRecord.
 	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
@@ -265,6 +268,17 @@ func (p *Provider) wakeWorkers() {
 	for _, w := range p.workers {
 		w.wake()
 	}
+}
+
+// getStartTimestamp returns the time of New on the corrected clock.
+func (p *Provider) getStartTimestamp() int64 {
+	return p.config.Clock.Now().Add(-time.Since(p.startedAt)).UnixMilli()
+}
+
+// hasWithdrawalMemory reports whether the directory runs a version that remembers withdrawals.
+func (p *Provider) hasWithdrawalMemory() bool {
+	header := p.config.Resolver.GetLatestHeader()
+	return header != nil && header.ProtocolVersion >= epoch.Version3
 }
 
 func (p *Provider) getParameters() *epoch.Parameters {

@@ -7,33 +7,129 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
-// gapTimeout bounds the wait for a cohort to import its predecessor's records. They may be lost, and the
-// provider must then register before the gap ends, or the first complete snapshot would omit it.
-const gapTimeout = 30 * time.Second
+const (
+	// gapTimeout bounds the wait for a cohort to import its predecessor's records. They may be lost, and the
+	// provider must then register before the gap ends, or the first complete snapshot would omit it.
+	gapTimeout = 30 * time.Second
+	// directoryTimeout bounds the wait for the authorities, during whose outage renewals must continue.
+	directoryTimeout = 30 * time.Second
+)
+
+var errOutdated = fmt.Errorf("the stored registration is over %d days old, so the network cannot tell whether it was withdrawn; advertise or withdraw it again",
+	message.WithdrawalRetention/(24*time.Hour).Milliseconds())
 
 // reconciliation is the comparison of a resumed state with the network. A data directory that was restored
 // from a backup, or that was not writable, lacks later writes. The worker publishes nothing from it until then.
 type reconciliation struct {
-	// isReconciled is also set once a request of this run is saved.
-	isReconciled  bool
-	gapDeadline   time.Time
-	reconcileTask task
+	// isReconciled is also set once a request of this run is saved. isOutdated is set if only that can happen.
+	isReconciled, isOutdated bool
+
+	// isCohortConclusive is set if the cohort would hold any later write.
+	isCohortRead, isCohortConclusive bool
+	gapDeadline                      time.Time
+	cohortTask                       task
+
+	// directoryWithdrawnAt is the directory's answer, once isDirectoryRead is set.
+	isDirectoryRead      bool
+	directoryWithdrawnAt int64
+	directoryDeadline    time.Time
+	directoryTask        task
 }
 
-// startReconciliation reads the provider's latest record, which a cohort keeps for the longest lease after its issue time.
-func (w *worker) startReconciliation(now int64) {
-	// An earlier release dated requests before it had measured its clock.
-	if !w.state.isTracked && w.state.knownAt > now+restartDelay.Milliseconds() {
-		w.state.knownAt = 0
+// advanceReconciliation reads the provider's latest record, which a cohort keeps for the longest lease after
+// its issue time. If the cohort can have deleted or lost that, the directory's latest withdrawal decides.
+func (w *worker) advanceReconciliation(now int64) {
+	p, s := w.provider, &w.state
+	if w.directoryDeadline.IsZero() {
+		w.directoryDeadline = time.Now().Add(directoryTimeout)
 	}
+	// An earlier release dated requests before it had measured its clock.
+	if !s.isTracked && s.knownAt > now+restartDelay.Milliseconds() {
+		s.knownAt = 0
+	}
+	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement() && p.hasWithdrawalMemory()
+	if needsDirectory && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
+		w.startDirectoryRead()
+	}
+	switch {
+	case !w.isCohortRead:
+		w.startCohortRead()
+		return
+	case needsDirectory && time.Now().Before(w.directoryDeadline):
+		return
+	case w.directoryWithdrawnAt > 0:
+		w.adoptWrite(s.newWithdrawal(), w.directoryWithdrawnAt)
+	}
+	w.isOutdated = !w.isCohortConclusive && s.hasResumedAdvertisement() && w.isOlderThanRetention(now)
+	w.isReconciled = !w.isOutdated
+	if w.isOutdated {
+		w.refuseUpdates()
+	} else if needsDirectory && s.unverifiedSince == 0 {
+		s.unverifiedSince = max(s.knownAt, 1)
+	}
+}
+
+// isOlderThanRetention reports whether the directory can have forgotten a later withdrawal. Earlier releases
+// stored no time of a renewal, but their tickets show until when they ran.
+func (w *worker) isOlderThanRetention(now int64) bool {
+	activeAt := w.state.knownAt
+	if !w.state.isTracked && w.grant.Ticket.ExpiresAt > 0 {
+		activeAt = max(activeAt, w.grant.Ticket.ExpiresAt)
+	}
+	return activeAt > 0 && now-activeAt > message.WithdrawalRetention
+}
+
+// refuseUpdates ends the updates of outdated content.
+func (w *worker) refuseUpdates() {
+	for _, o := range slices.Clone(w.state.operations) {
+		if o.isResumed && o.applyChange != nil {
+			w.refuseOperation(o, fmt.Errorf("%w: topic=%q: %w", ErrNotAdvertised, w.state.topic, errOutdated))
+		}
+	}
+}
+
+func (w *worker) startDirectoryRead() {
+	p := w.provider
+	startTimestamp := p.getStartTimestamp()
+	var withdrawnAt int64
+	w.startTask(&w.directoryTask, func(ctx context.Context) (err error) {
+		if withdrawnAt, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp); err != nil {
+			return fmt.Errorf("ask the authorities for a later withdrawal: %w", err)
+		}
+		return nil
+	}, func(err error) {
+		w.isDirectoryRead, w.directoryWithdrawnAt = err == nil, withdrawnAt
+	})
+}
+
+// verifyResumedAdvertisement withdraws one that was published without the directory's answer, if that shows a later withdrawal.
+func (w *worker) verifyResumedAdvertisement() {
+	s := &w.state
+	switch {
+	case s.unverifiedSince == 0 || !w.isReconciled || slices.ContainsFunc(s.operations, (*operation).isIndependent):
+	case !s.getLatestIntent().isAdvertisement() || !w.provider.hasWithdrawalMemory():
+		s.unverifiedSince = 0
+	case !w.isDirectoryRead:
+		w.startDirectoryRead()
+	case w.directoryWithdrawnAt > s.unverifiedSince:
+		w.provider.config.Logger.Warn("withdrawing a stored registration that was withdrawn later", "topic", s.topic)
+		w.addOperation(s.newWithdrawal(), nil)
+	default:
+		s.unverifiedSince = 0
+	}
+}
+
+func (w *worker) startCohortRead() {
 	config := &w.provider.config
 	var held *record.Record
 	var shard *snapshot.ManifestEntry
-	w.startTask(&w.reconcileTask, func(ctx context.Context) (err error) {
+	w.startTask(&w.cohortTask, func(ctx context.Context) (err error) {
 		held, shard, err = config.FindRecord(ctx, w.topic, record.GetPublicKey(config.Key))
 		if err != nil {
 			return fmt.Errorf("read the provider's own record: %w", err)
@@ -41,13 +137,14 @@ func (w *worker) startReconciliation(now int64) {
 		return nil
 	}, func(err error) {
 		if err == nil && !w.isReconciled {
-			w.reconcileTask.err = w.applyOwnRecord(held, shard)
+			w.cohortTask.err = w.applyOwnRecord(held, shard)
 		}
 	})
 }
 
 // applyOwnRecord handles the provider's record in shard, or nil. An error means that it must be read again.
 func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEntry) error {
+	p := w.provider
 	// The provider signed held, so any shard suffices to show that the state is outdated.
 	if held != nil {
 		content, err := w.recoverIntent(*held)
@@ -60,10 +157,16 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 			w.expiresAt = time.UnixMilli(held.ExpiresAt())
 		}
 	}
-	startedAt := w.provider.config.Clock.Now().Add(-time.Since(w.provider.startedAt))
-	err := w.observeShard(shard, startedAt.UnixMilli())
-	w.isReconciled = err == nil
-	return err
+	if err := w.observeShard(shard, p.getStartTimestamp()); err != nil {
+		return err
+	}
+	knownAt := w.state.knownAt
+	if w.state.saved != nil {
+		knownAt = w.state.savedAt
+	}
+	isRecent := p.config.Clock.Now().Add(restartDelay).UnixMilli() < knownAt+p.getParameters().MaxLease
+	w.isCohortRead, w.isCohortConclusive = true, !shard.HasGap && (held != nil || isRecent)
+	return nil
 }
 
 // observeShard returns an error if shard can lack a record that was saved before startTimestamp.
@@ -88,6 +191,9 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 	s := &w.state
 	previous := s.getLatestIntent()
 	overridden := slices.DeleteFunc(slices.Clone(s.operations), func(o *operation) bool { return !o.isResumed || !s.isOverridden(o, content, issuedAt) })
+	if issuedAt > s.knownAt {
+		s.unverifiedSince = 0
+	}
 	if content.isWithdrawal() && issuedAt > s.knownAt {
 		s.withdrawnAt = issuedAt // The run that withdrew may not have released the ticket.
 	}

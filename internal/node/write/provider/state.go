@@ -21,6 +21,8 @@ type topicState struct {
 	// knownAt is the latest issue time that this data directory has used or seen. A record of the provider
 	// with a later one shows that the directory is an old copy.
 	knownAt int64
+	// unverifiedSince is not 0 while saved is published although the directory has not answered. A later withdrawal ends saved.
+	unverifiedSince int64
 	// isTracked is not set until the first receipt after an upgrade. Earlier releases did not advance knownAt
 	// with each record, and did not mark default addresses.
 	isTracked bool
@@ -29,7 +31,7 @@ type topicState struct {
 func decodeState(stored storedIntent) topicState {
 	s := topicState{
 		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
-		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, isTracked: stored.IsTracked,
+		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, unverifiedSince: stored.UnverifiedSince, isTracked: stored.IsTracked,
 	}
 	// Version 1 did not record receipts.
 	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
@@ -46,17 +48,24 @@ func decodeState(stored storedIntent) topicState {
 
 // encodeState returns the content of the topic's file, or the zero value if the topic has ended.
 func (s *topicState) encodeState() storedIntent {
-	stored := storedIntent{Intent: s.saved, Since: s.knownAt, IsSaved: true, SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked}
+	stored := storedIntent{
+		Intent: s.saved, Since: s.knownAt, IsSaved: true,
+		SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, UnverifiedSince: s.unverifiedSince, IsTracked: s.isTracked,
+	}
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
 	case s.saved == nil && s.withdrawnAt > 0:
-		topicID, _ := record.NewTopicID(s.topic) // The topic is validated.
-		stored.Intent = &intent{Topic: s.topic, topicID: topicID}
+		stored.Intent = s.newWithdrawal()
 	case s.saved == nil:
 		return storedIntent{}
 	}
 	return stored
+}
+
+func (s *topicState) newWithdrawal() *intent {
+	topicID, _ := record.NewTopicID(s.topic) // The topic is validated.
+	return &intent{Topic: s.topic, topicID: topicID}
 }
 
 // equals reports whether both values yield the same file.
@@ -83,6 +92,11 @@ func (s *topicState) getLatestIntent() *intent {
 
 func (s *topicState) usesPublicAddress() bool {
 	return s.saved.usesPublicAddress() || slices.ContainsFunc(s.operations, func(o *operation) bool { return o.intent.usesPublicAddress() })
+}
+
+// hasResumedAdvertisement reports whether the state holds an advertisement that an earlier run can have withdrawn.
+func (s *topicState) hasResumedAdvertisement() bool {
+	return s.saved != nil || slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isResumed && o.intent.isAdvertisement() })
 }
 
 // findOperation returns the pending operation with requested, or nil.

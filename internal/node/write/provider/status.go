@@ -19,7 +19,7 @@ var (
 type RegistrationStatus struct {
 	Topic       string `json:"topic"`
 	Withdrawing bool   `json:"withdrawing"`
-	// Saved is set while the provider holds a receipt for an unexpired record.
+	// Saved is set while the provider holds a receipt for an unexpired record, and is not banned.
 	Saved bool `json:"saved"`
 	// Lagging is set while a renewal is so late that the lease is at risk.
 	Lagging   bool      `json:"lagging"`
@@ -66,6 +66,12 @@ func (p *Provider) ListWarnings() (warnings []string) {
 		if w.disk.err != nil {
 			warnings = append(warnings, fmt.Sprintf("the state of topic=%q is not stored, so a restart can lose it: %v", w.state.topic, w.disk.err))
 		}
+		if w.isOutdated || w.isBanned() {
+			warnings = append(warnings, fmt.Sprintf("topic=%q is not advertised: %v", w.state.topic, w.getLastError()))
+		}
+		if w.state.unverifiedSince > 0 {
+			warnings = append(warnings, fmt.Sprintf("topic=%q is advertised from stored state, and the authorities have not yet ruled out a later withdrawal", w.state.topic))
+		}
 		if w.releaseTask.err != nil {
 			warnings = append(warnings, fmt.Sprintf("the authorities have not confirmed the withdrawal from topic=%q: %v", w.state.topic, w.releaseTask.err))
 		}
@@ -80,7 +86,7 @@ func (w *worker) getStatus() RegistrationStatus {
 	if err := w.getLastError(); err != nil {
 		status.LastError = err.Error()
 	}
-	if w.state.saved == nil {
+	if w.state.saved == nil || w.isOutdated {
 		return status
 	}
 	// Until its record is known, the renewal of a resumed advertisement counts as due at the start.
@@ -90,7 +96,7 @@ func (w *worker) getStatus() RegistrationStatus {
 	}
 	// At least a fifth of the lease remains when a renewal becomes late.
 	status.Lagging = status.RenewalLag >= min(w.state.saved.Advertisement.Lease/4, 10*time.Second)
-	status.Saved = latest == nil && w.progress.Confirmation != nil && now.Before(w.expiresAt)
+	status.Saved = latest == nil && w.progress.Confirmation != nil && now.Before(w.expiresAt) && !w.isBanned()
 	if latest == nil && w.progress.Confirmation != nil || status.Lagging {
 		status.ExpiresAt = w.expiresAt
 	}
@@ -105,8 +111,10 @@ func (w *worker) getLastError() error {
 		return w.clockTask.err
 	case latest != nil && !latest.isStored && latest.intent.isAdvertisement():
 		return cmp.Or(latest.writeErr, errNotWritten)
-	case !w.isReconciled && w.applied == nil && w.reconcileTask.err != nil:
-		return w.reconcileTask.err
+	case w.isOutdated && w.applied == nil:
+		return errOutdated
+	case !w.isReconciled && w.applied == nil && cmp.Or(w.cohortTask.err, w.directoryTask.err) != nil:
+		return cmp.Or(w.cohortTask.err, w.directoryTask.err)
 	case w.lacksAddress(w.state.getLatestIntent()):
 		return errNoAddress
 	}

@@ -35,10 +35,11 @@ type storedIntent struct {
 	Since   int64
 	IsSaved bool
 	// Previous is the last saved advertisement, unless IsSaved is set.
-	Previous    *intent `cbor:",omitempty"`
-	SavedAt     int64   `cbor:",omitempty"`
-	WithdrawnAt int64   `cbor:",omitempty"`
-	IsTracked   bool    `cbor:",omitempty"`
+	Previous        *intent `cbor:",omitempty"`
+	SavedAt         int64   `cbor:",omitempty"`
+	WithdrawnAt     int64   `cbor:",omitempty"`
+	UnverifiedSince int64   `cbor:",omitempty"`
+	IsTracked       bool    `cbor:",omitempty"`
 }
 
 // store holds an intent and a grant per topic. Callers serialize writes to the same file.

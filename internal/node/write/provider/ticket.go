@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
 
@@ -57,6 +58,16 @@ func (w *worker) isTicketAging(now int64) bool {
 	return isAging && now >= w.retryAt
 }
 
+// isBanned reports whether the authorities have refused the latest ticket request because of a ban.
+func (w *worker) isBanned() bool { return errors.Is(w.ticketTask.err, enrollment.ErrBanned) }
+
+// mayBeBanned reports whether a ticket request must confirm a ban, or find its end.
+func (w *worker) mayBeBanned() bool {
+	config := &w.provider.config
+	header := config.Resolver.GetLatestHeader()
+	return w.isBanned() || header != nil && header.IsBanned(record.GetPublicKey(config.Key)) || errors.Is(config.GetAdmissionError(), enrollment.ErrBanned)
+}
+
 // updateTicket makes the directory follow the state: an advertisement holds a ticket, and a withdrawal releases it.
 // An advertisement after a withdrawal claims the ticket again once the release is confirmed, which cannot overtake it then.
 func (w *worker) updateTicket(needsTicket bool, now int64) {
@@ -66,9 +77,9 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	switch {
 	case w.ticketTask.isRunning || w.releaseTask.isRunning:
 	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
-	case isAdvertising && (isReleased || w.isTicketAging(now)) && w.startTicketRequest(w.core.GetUnitCount(), nil):
+	case isAdvertising && (isReleased || w.isTicketAging(now) || w.mayBeBanned()) && w.startTicketRequest(w.core.GetUnitCount(), nil):
 	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.grant.PublicAddress), latest):
-	case s.withdrawnAt > 0 && !isReleased:
+	case s.withdrawnAt > 0 && !isReleased && w.provider.config.Resolver.GetLatestHeader() != nil:
 		w.startTicketRelease()
 	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
 		s.withdrawnAt = 0
@@ -125,6 +136,8 @@ func (w *worker) setTicket(ticket *epoch.Ticket) {
 func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 	switch {
 	case blocked.intent.isWithdrawal():
+		w.state.withdrawnAt = max(w.state.withdrawnAt, w.provider.config.Clock.Now().UnixMilli())
+		w.state.knownAt = max(w.state.knownAt, w.state.withdrawnAt)
 		w.refuseOperation(blocked, fmt.Errorf("%w: topic=%q", ErrNotAdvertised, w.state.topic))
 		for len(w.state.operations) > 0 {
 			w.refuseOperation(w.state.operations[0], w.newNotSavedError(ErrSuperseded))
@@ -137,11 +150,15 @@ func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 	return true
 }
 
-// startTicketRelease frees the topic's slot. The ticket stays valid, so the cohort saves the withdrawal at the same time.
+// startTicketRelease frees the topic's slot, and makes the directory remember the withdrawal.
+// The ticket stays valid, so the cohort saves the withdrawal at the same time.
 func (w *worker) startTicketRelease() {
-	withdrawnAt := w.state.withdrawnAt
+	withdrawnAt, statedAt := w.state.withdrawnAt, int64(0)
+	if w.provider.hasWithdrawalMemory() {
+		statedAt = withdrawnAt
+	}
 	w.startTask(&w.releaseTask, func(ctx context.Context) error {
-		return w.provider.config.ReleaseTicket(ctx, w.topic)
+		return w.provider.config.ReleaseTicket(ctx, w.topic, statedAt)
 	}, func(err error) {
 		// A banned key has no slots.
 		if err == nil || errors.Is(err, enrollment.ErrBanned) {

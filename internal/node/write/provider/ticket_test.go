@@ -100,3 +100,19 @@ func TestRepeatedWithdrawalAtTheTopicLimitIsNotAdvertised(t *testing.T) {
 		h.requireError(h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) { return h.Withdraw(ctx, "other") }), provider.ErrNotAdvertised)
 	})
 }
+
+func TestBannedProviderReportsItUntilTheBanIsLifted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		for _, isBanned := range []bool{true, false} {
+			h.isBanned.Store(isBanned)
+			time.Sleep(2 * h.Genesis().Parameters.GetCheckInInterval())
+			h.requireWarning("is not advertised", isBanned)
+			if status := h.Status().Registrations[0]; status.Saved == isBanned {
+				h.t.Fatalf("status=%+v with isBanned=%t", status, isBanned)
+			}
+		}
+	})
+}

@@ -158,7 +158,7 @@ func (w *worker) applyProgress() {
 	if status.Answer == previous.Answer {
 		return
 	}
-	w.isReconciled, w.state.isTracked = true, true
+	w.isReconciled, w.isOutdated, w.state.isTracked = true, false, true
 	w.state.setSaved(w.running, status.Answer.Record.IssuedAt())
 	if confirmed := w.state.findOperation(w.running); confirmed != nil {
 		w.confirmOperation(confirmed, status.Answer)
@@ -171,10 +171,11 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 		w.dateOperation(o)
 	}
 	w.updatePublicAddress()
-	target := w.selectIntent()
-	if !w.isReconciled && (target == nil || w.ticketTask.err != nil) {
-		w.startReconciliation(now)
+	if !w.isReconciled && (w.selectIntent() == nil || w.ticketTask.err != nil) {
+		w.advanceReconciliation(now)
 	}
+	w.verifyResumedAdvertisement()
+	target := w.selectIntent()
 	// A liar may hold back a record that this key signed just before a restart. A
 	// withdrawal or replacement needs a later issue time, or a replay would undo it.
 	isReplacement := target != nil && (target.isWithdrawal() || (w.isResumed || w.applied != nil) && target != w.applied && !target.equals(w.state.saved))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type scriptedAuthority struct {
 	client  *rpc.Client
 	cache   *resolver.Resolver
 	isDown  atomic.Bool
+	// withdrawals maps a registrationKey to the latest TicketRequest.WithdrawnAt.
+	withdrawals sync.Map
 	// clockError, in nanoseconds, applies to the timestamps from which peers measure their clocks.
 	clockError atomic.Int64
 
@@ -39,6 +42,7 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 	a.cache = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux, Logger: testnet.NewLogger(n.t, "authority")})
 	clock.Serve(mux, n.Genesis.NetworkID(), key, a.readClock)
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	endpoint, err := transport.NewEndpoint(transport.Config{
 		Conn: n.sockets.Listen(n.Genesis.Authorities[index].Address),
 		Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
@@ -96,6 +100,22 @@ func (a *scriptedAuthority) handleCheckIn(_ context.Context, from netip.AddrPort
 	if request.Ticket != nil && request.Ticket.UnitCount > 0 {
 		response.Ticket = a.issueTicket(request.Key, *request.Ticket)
 	}
+	if request.Ticket != nil && request.Ticket.WithdrawnAt > 0 {
+		a.withdrawals.Store(registrationKey{request.Key, request.Ticket.Topic}, request.Ticket.WithdrawnAt)
+	}
+	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
+	return response, nil
+}
+
+type registrationKey struct {
+	provider record.PublicKey
+	topic    record.TopicID
+}
+
+func (a *scriptedAuthority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
+	response := &message.FindWithdrawalResponse{LedgerTime: time.Now().UnixMilli()}
+	withdrawnAt, _ := a.withdrawals.Load(registrationKey{request.Key, request.Topic})
+	response.WithdrawnAt, _ = withdrawnAt.(int64)
 	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
 	return response, nil
 }

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+)
+
+const (
+	// maxWithdrawalCount withdrawals take 45 MB of a snapshot.
+	maxWithdrawalCount = codec.MaxArrayLength
+	// withdrawalSweepInterval is the time between searches for expired withdrawals. Each is kept that much
+	// beyond message.WithdrawalRetention, which also covers the difference between a peer's time and the ledger's.
+	withdrawalSweepInterval = 60 * 60 * 1000
+)
+
+// registrationID is the start of a provider's position in a topic.
+type registrationID [16]byte
+
+func computeRegistrationID(key record.PublicKey, topic record.TopicID) registrationID {
+	position := epoch.ComputePosition(topic, key)
+	return registrationID(position[:])
+}
+
+type withdrawal struct {
+	_      struct{} `cbor:",toarray"`
+	Origin origin
+	// WithdrawnAt is the issue time that the key has stated, and RecordedAt the ledger's time then.
+	WithdrawnAt, RecordedAt int64
+}
+
+// withdrawalSet holds the latest withdrawal of each key from each topic. It outlasts tickets
+// and admissions, so that a node that is restored from an old backup learns of its own withdrawal.
+type withdrawalSet map[registrationID]withdrawal
+
+// addWithdrawal keeps at most maxCount withdrawals.
+func (s *withdrawalSet) addWithdrawal(id registrationID, added withdrawal, maxCount int) {
+	if *s == nil {
+		*s = make(withdrawalSet)
+	}
+	if len(*s) >= maxCount {
+		s.evictWithdrawals(maxCount - maxCount/8)
+	}
+	(*s)[id] = added
+}
+
+// evictWithdrawals removes the oldest withdrawals of the origins that have the most, until keptCount
+// remain. An origin with less than an equal share therefore loses none to a flood.
+func (s *withdrawalSet) evictWithdrawals(keptCount int) {
+	type candidate struct {
+		withdrawal
+		id registrationID
+		// newerCount is the number of later withdrawals of the same origin.
+		newerCount int
+	}
+	candidates := make([]candidate, 0, len(*s))
+	for id, stored := range *s {
+		candidates = append(candidates, candidate{withdrawal: stored, id: id})
+	}
+	compareCandidates := func(a, b candidate) int {
+		return cmp.Or(a.newerCount-b.newerCount, cmp.Compare(b.RecordedAt, a.RecordedAt), bytes.Compare(a.id[:], b.id[:]))
+	}
+	slices.SortFunc(candidates, compareCandidates)
+	countsByOrigin := make(map[origin]int)
+	for index, c := range candidates {
+		candidates[index].newerCount = countsByOrigin[c.Origin]
+		countsByOrigin[c.Origin]++
+	}
+	slices.SortFunc(candidates, compareCandidates)
+	for _, evicted := range candidates[keptCount:] {
+		delete(*s, evicted.id)
+	}
+}
+
+// removeExpiredWithdrawals sweeps once per withdrawalSweepInterval. It must precede the update of SweptAt.
+func (l *Ledger) removeExpiredWithdrawals() {
+	if s := &l.state; s.Time/withdrawalSweepInterval > s.SweptAt/withdrawalSweepInterval {
+		maps.DeleteFunc(s.Withdrawals, func(_ registrationID, stored withdrawal) bool {
+			return s.Time > stored.RecordedAt+message.WithdrawalRetention+withdrawalSweepInterval
+		})
+	}
+}
+
+// hasNewWithdrawal reports whether claim is a release with a later withdrawal than the recorded one.
+func (l *Ledger) hasNewWithdrawal(claim *Claim) bool {
+	return l.Policy().HasVersion3() && claim.IsRelease() && claim.WithdrawnAt > l.FindWithdrawal(claim.Key, *claim.Topic)
+}
+
+func (l *Ledger) recordWithdrawal(claim *Claim) {
+	if l.hasNewWithdrawal(claim) {
+		added := withdrawal{Origin: l.computeOrigin(claim), WithdrawnAt: claim.WithdrawnAt, RecordedAt: l.state.Time}
+		l.state.Withdrawals.addWithdrawal(computeRegistrationID(claim.Key, *claim.Topic), added, maxWithdrawalCount)
+	}
+}
+
+// FindWithdrawal returns the issue time of the latest withdrawal of key from topic, or 0.
+func (l *Ledger) FindWithdrawal(key record.PublicKey, topic record.TopicID) (withdrawnAt int64) {
+	return l.state.Withdrawals[computeRegistrationID(key, topic)].WithdrawnAt
+}
+
+// getVoteSubject returns the value on which the votes for c must agree.
+func (c *Claim) getVoteSubject() any {
+	if c.WithdrawnAt == 0 {
+		return c
+	}
+	return []any{c, c.WithdrawnAt}
+}
+
+// datedBatch is the encoding of a batch in which a claim has WithdrawnAt. It requires epoch.Version3.
+type datedBatch struct {
+	_     struct{} `cbor:",toarray"`
+	Batch Batch
+	// WithdrawalTimes holds the WithdrawnAt of each claim.
+	WithdrawalTimes []int64
+}
+
+// datedBatchHead starts a CBOR array of two elements.
+const datedBatchHead = 0x82
+
+func (l *Ledger) encodeBatch(batch *Batch) []byte {
+	if !l.Policy().HasVersion3() || !slices.ContainsFunc(batch.Claims, func(claim Claim) bool { return claim.WithdrawnAt != 0 }) {
+		return codec.Encode(batch)
+	}
+	dated := datedBatch{Batch: *batch}
+	for _, claim := range batch.Claims {
+		dated.WithdrawalTimes = append(dated.WithdrawalTimes, claim.WithdrawnAt)
+	}
+	return codec.Encode(dated)
+}
+
+func (l *Ledger) decodeBatch(encoded []byte, batch *Batch) error {
+	if !l.Policy().HasVersion3() || len(encoded) == 0 || encoded[0] != datedBatchHead {
+		return codec.Decode(encoded, batch)
+	}
+	var dated datedBatch
+	if err := codec.Decode(encoded, &dated); err != nil {
+		return err
+	}
+	if len(dated.WithdrawalTimes) != len(dated.Batch.Claims) {
+		return fmt.Errorf("%w: withdrawalTimeCount=%d, claimCount=%d", codec.ErrMalformed, len(dated.WithdrawalTimes), len(dated.Batch.Claims))
+	}
+	*batch = dated.Batch
+	for index, withdrawnAt := range dated.WithdrawalTimes {
+		batch.Claims[index].WithdrawnAt = withdrawnAt
+	}
+	return nil
+}

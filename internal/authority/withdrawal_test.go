@@ -1,0 +1,33 @@
+package authority_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/testing/testnet"
+)
+
+func TestDirectoryReportsWithdrawalOnlyFromRecentLedger(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	p, topic, withdrawnAt := n.startPeer(peerOptions{}), record.TopicID{1}, time.Now().UnixMilli()
+	requireSuccess(t, p.ReleaseTicket(newTestContext(t), topic, withdrawnAt))
+	if _, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli()); !errors.Is(err, enrollment.ErrNoQuorum) {
+		t.Errorf("err=%v for a start after the ledger's time, expected ErrNoQuorum", err)
+	}
+	startTimestamp := time.Now().UnixMilli()
+	for queried, expected := range map[record.TopicID]int64{topic: withdrawnAt, {2}: 0} {
+		var actual int64
+		testnet.WaitForSuccess(t, func() (err error) {
+			actual, err = p.FindWithdrawal(newTestContext(t), queried, startTimestamp)
+			return err
+		})
+		if actual != expected {
+			t.Errorf("topic=%s: withdrawnAt=%d, expected %d", queried, actual, expected)
+		}
+	}
+}

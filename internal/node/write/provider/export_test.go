@@ -1,0 +1,23 @@
+package provider
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/storage"
+)
+
+// AgeStore moves the times of the registrations in directory into the past by age.
+func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration) error {
+	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	intents, err := s.loadIntents(parameters)
+	for _, stored := range intents {
+		stored.Since -= age.Milliseconds()
+		stored.SavedAt -= age.Milliseconds()
+		if err == nil {
+			err = s.saveIntent(stored)
+		}
+	}
+	return err
+}

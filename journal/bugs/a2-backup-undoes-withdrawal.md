@@ -1,0 +1,30 @@
+# A restored backup undid a withdrawal
+
+- **Found by:** a model tester, with a history checker.
+- **Symptom:** a provider that was restored over one longest lease after its withdrawal, or during a cohort's gap, was listed again.
+- **Cause:** only the cohort knew of the withdrawal, so the node could not tell a restore from a long shutdown.
+- **Fix:** from version 3 on, the release of a ticket carries the withdrawal's issue time, and the ledger keeps it for 30 days.
+  A resumed node asks f+1 authorities whenever the cohort can have deleted or lost a later record. Their ledgers must be dated
+  after its start. State that is older than 30 days is not published until the next request.
+- **Format:** `TicketRequest` has an optional third element, a batch an optional list of withdrawal times, and the ledger a map.
+  All three are encoded as before under version 2. `FindWithdrawal` is a new method.
+- **Cost:** a node that was off for over one longest lease waits for a new block, or for 30 s if the authorities are down. One that was
+  off for over 30 days needs a request. The ledger holds up to 2^20 entries.
+- **Tests:** `backup_test.go` in `internal/node/write/provider`, which failed before the fix, and `withdrawal_test.go` in the ledger and the authority.
+- **Reproduction:** the checker's suites `disk` and `restoregap` failed at f1cdbf1, and pass with seed 1.
+
+## Rejected
+
+| Option | Fault |
+|---|---|
+| Cohorts keep withdrawals for weeks | Every handover would carry them. |
+| The ledger's own time, and a new ticket clears the entry | A late release would end a later advertisement, so that would have to wait for the authorities. |
+| Wait for the authorities without a limit | In their outage, complete results would lack every provider that returns after ten minutes. |
+| A sketch that never misses a withdrawal | A flood makes every answer "perhaps withdrawn", which keeps honest providers out. |
+
+## What remains
+
+- If the cohort has deleted or lost the withdrawal *and* the authorities are down, the restored node is listed from 30 s after its start
+  until they return. It cannot tell a restore from a shutdown, and either choice breaks a promise. The ledger's entry survives, so it then withdraws again.
+- The ledger does not remember changes, since each would be a vote. A change that has lapsed, or that a gap hides for over 30 s, is reverted.
+- A withdrawal is not remembered under version 2, or if the disk is lost before the authorities confirm its release.
