@@ -56,15 +56,6 @@ func removeApproval(directory string, ended *approval) error {
 	return os.RemoveAll(claimedPath)
 }
 
-// CancelApprovals withdraws the approvals in directory that are not yet in force, and returns their number.
-func CancelApprovals(directory string) (approvalCount int, _ error) {
-	paths, err := listApprovalPaths(directory)
-	for _, path := range paths {
-		err = errors.Join(err, os.RemoveAll(path))
-	}
-	return len(paths), errors.Join(err, storage.OS{}.SyncDirectory(filepath.Join(directory, approvalDirectoryName)))
-}
-
 func listApprovalPaths(directory string) (paths []string, _ error) {
 	names, err := storage.OS{}.List(filepath.Join(directory, approvalDirectoryName))
 	for _, name := range names {

@@ -76,7 +76,8 @@ type Authority struct {
 	history     *historyGuard
 	description epoch.Authority
 	hostnames   *hostname.Table
-	reviews     atomic.Pointer[[]review]
+	reviews     atomic.Pointer[reviewList]
+	ballot      ballotProgress
 	resources   []io.Closer
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -101,7 +102,7 @@ func Start(config Config) (*Authority, error) {
 		cancel:    cancel,
 	}
 	a.key = record.GetPublicKey(a.signer.SigningKey)
-	a.reviews.Store(new([]review))
+	a.reviews.Store(new(reviewList))
 	err := a.openResources(ctx)
 	writer := &overviewWriter{Authority: a, retirements: a.config.Genesis.Retirements}
 	if err == nil {

@@ -9,8 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 )
 
-// A review probes the set that results from one change. After another change, the same proposal yields a set that nobody probed.
-func TestChangeOfAuthoritiesOutdatesReviewsOfFurtherChanges(t *testing.T) {
+func generateTestNetwork(t *testing.T) (*epoch.Genesis, []Secret) {
 	var addresses []Addresses
 	for port := range uint16(4) {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 7000+port)
@@ -20,6 +19,12 @@ func TestChangeOfAuthoritiesOutdatesReviewsOfFurtherChanges(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return genesis, secrets
+}
+
+// A review probes the set that results from one change. After another change, the same proposal yields a set that nobody probed.
+func TestChangeOfAuthoritiesOutdatesReviewsOfFurtherChanges(t *testing.T) {
+	genesis, secrets := generateTestNetwork(t)
 	reviews := []review{
 		{proposal: ledger.Proposal{Action: ledger.ActionRemove, Key: genesis.Authorities[2].Key}},
 		{proposal: ledger.Proposal{Action: ledger.ActionRemove, Key: genesis.Authorities[3].Key}},
@@ -29,7 +34,7 @@ func TestChangeOfAuthoritiesOutdatesReviewsOfFurtherChanges(t *testing.T) {
 		var transactions [][]byte
 		for _, secret := range secrets {
 			a, batch := &Authority{signer: secret.deriveSigner()}, &ledger.Batch{}
-			if a.reviews.Store(&reviews); a.signer.FindIndex(l) >= 0 {
+			if a.reviews.Store(&reviewList{reviews: reviews}); a.signer.FindIndex(l) >= 0 {
 				a.addBallot(l, batch)
 				transactions = append(transactions, a.signer.SignBatch(l, batch))
 			}

@@ -113,6 +113,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 		return fmt.Errorf("%w: key=%s is not a current authority", rpc.ErrUnavailable, a.key)
 	}
 	a.activity.recordCheckIn(claim.Key, l.HasInactivityVote(index, claim.Key))
+	a.claims.recordTicketRequest(l, claim)
 	admitted := l.GetAdmission(claim.Key)
 	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
 	response.IsSeatNeeded = seat == nil && l.IsSeatNeeded(claim.Key)
@@ -122,8 +123,14 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	}
 	response.Outcome = l.EvaluateClaim(claim)
 	switch {
+	case response.Outcome == message.OutcomeBanned && l.NeedsVotes(claim):
+		_ = a.claims.addClaim(queuedClaim{claim: claim}) // The peer must learn of its ban, and its next check-in repeats the claim.
+		return nil
 	case response.Outcome == message.OutcomePending:
-		queued := queuedClaim{claim: claim, isPrimary: isPrimary(l.Authorities(), index, claim.Key[:])}
+		queued := queuedClaim{
+			claim: claim, isPrimary: isPrimary(l.Authorities(), index, claim.Key[:]),
+			isAdmitted: admitted.ExpiresAt > 0, subnetKeyCount: l.CountSubnetKeys(claim.Address),
+		}
 		if seat != nil && (admitted.SeatKey == nil || *admitted.SeatKey != seat.Key) {
 			queued.possessionProof, response.RetryAfter = &seat.PossessionProof, a.claims.estimateDelay()
 		}

@@ -10,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/rpc"
@@ -23,7 +22,8 @@ const (
 	// revoteDelay is the least time between two votes on the same key and topic.
 	revoteDelay = 3 * time.Second
 	// A subnet causes at most claimsPerKey * MaxKeysPerSubnet votes per claimWindow. The ledger's caps
-	// do not bound claims that are sent to too few authorities to be granted.
+	// do not bound claims that are sent to too few authorities to be granted. Admitted keys have
+	// a budget of their own, which a lower cap does not reduce.
 	claimWindow  = time.Minute
 	claimsPerKey = 4
 )
@@ -48,13 +48,21 @@ type queuedClaim struct {
 	// possessionProof is nil unless the claim has a seat key that is not yet in the ledger.
 	possessionProof *certificate.Signature
 	isPrimary       bool
+	// subnetKeyCount is the number of admitted keys in the subnet of an admitted key.
+	subnetKeyCount int
+	isAdmitted     bool
+}
+
+type budgetID struct {
+	subnet     netip.Prefix
+	isAdmitted bool
 }
 
 // claimQueue holds the claims on which the authority has yet to vote.
 type claimQueue struct {
 	maxCountPerSubnet int
-	// subnetLimiter holds one token per claimWindow. A claim costs 1/maxCountPerSubnet.
-	subnetLimiter *limit.Keyed[netip.Prefix]
+	// subnetLimiter holds one token per claimWindow. A claim costs 1/getMaxCount.
+	subnetLimiter *limit.Keyed[budgetID]
 	revoteLimiter *limit.Keyed[claimID]
 	// primary and secondary hold the claims with unverified proofs. isQueued bounds their lengths.
 	primary, secondary chan queuedClaim
@@ -62,6 +70,7 @@ type claimQueue struct {
 	mutex    sync.Mutex
 	verified []*ledger.Claim
 	isQueued map[claimID]bool
+	releases map[slotID]recentRelease
 }
 
 func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
@@ -70,23 +79,32 @@ func newClaimQueue(parameters *epoch.Parameters) *claimQueue {
 		primary:           make(chan queuedClaim, maxQueuedClaimCount),
 		secondary:         make(chan queuedClaim, maxQueuedClaimCount),
 		isQueued:          make(map[claimID]bool),
+		releases:          make(map[slotID]recentRelease),
 		revoteLimiter:     limit.NewKeyed[claimID](1/revoteDelay.Seconds(), 1, maxQueuedClaimCount),
-		subnetLimiter:     limit.NewKeyed[netip.Prefix](1/claimWindow.Seconds(), 1, maxQueuedClaimCount),
+		subnetLimiter:     limit.NewKeyed[budgetID](1/claimWindow.Seconds(), 1, maxQueuedClaimCount),
 	}
+}
+
+// getMaxCount returns the claims per claimWindow of the budget that queued uses, if subnets have a cap. It requires q.mutex.
+func (q *claimQueue) getMaxCount(queued *queuedClaim) int {
+	if queued.isAdmitted {
+		return max(q.maxCountPerSubnet, claimsPerKey*max(queued.subnetKeyCount, epoch.DefaultMaxKeysPerSubnet))
+	}
+	return q.maxCountPerSubnet
 }
 
 // addClaim queues a claim unless it is a repetition.
 func (q *claimQueue) addClaim(queued queuedClaim) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	id, subnet := getClaimID(queued.claim), rules.GetSubnet(queued.claim.Address)
+	id, subnet, maxCount := getClaimID(queued.claim), rules.GetSubnet(queued.claim.Address), q.getMaxCount(&queued)
 	switch {
 	case q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
 		return nil
 	case len(q.isQueued) >= maxQueuedClaimCount:
 		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
-	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && !q.subnetLimiter.Allow(subnet, 1/float64(q.maxCountPerSubnet)):
-		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, q.maxCountPerSubnet, claimWindow)
+	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && !q.subnetLimiter.Allow(budgetID{subnet, queued.isAdmitted}, 1/float64(maxCount)):
+		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, maxCount, claimWindow)
 	}
 	q.isQueued[id] = true
 	switch {
@@ -116,11 +134,12 @@ func (q *claimQueue) takeClaims(l *ledger.Ledger) (claims []ledger.Claim) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.maxCountPerSubnet = claimsPerKey * l.Parameters().MaxKeysPerSubnet
+	q.queueRebindings(l)
 	for weight := 0; len(q.verified) > 0 && weight < rules.MaxClaimCount; {
 		claim := q.verified[0]
 		q.verified = q.verified[1:]
 		delete(q.isQueued, getClaimID(claim))
-		if l.EvaluateClaim(claim) == message.OutcomePending {
+		if l.NeedsVotes(claim) {
 			claims = append(claims, *claim)
 			weight += 1 + len(claim.Issuers) // keeps the batch below rules.MaxTransactionLength
 		}

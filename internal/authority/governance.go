@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,22 @@ type review struct {
 	objection error
 	// replacementCount is the length of the chain of authorities against which proposal was reviewed.
 	replacementCount int
+	// lapsesAt is the end of the approval's lifetime, or 0 for a vote that needs no approval.
+	lapsesAt int64
+}
+
+// reviewList covers the approvals that were saved before readAt.
+type reviewList struct {
+	reviews []review
+	readAt  time.Time
+}
+
+// ballotProgress follows the authority's votes into the ledger.
+type ballotProgress struct {
+	// sequence is that of the latest batch with a ballot. Only addBallot uses it.
+	sequence uint64
+	// committedAt is the readAt of the latest reviewList whose votes were those in the ledger, with no others in flight.
+	committedAt atomic.Int64
 }
 
 // reviewApprovals maintains a.reviews until ctx ends.
@@ -39,11 +56,13 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 		if !a.Status().Current {
 			continue // an old ledger could show an approval as in force
 		}
+		readAt := time.Now()
 		approvals, err := loadApprovals(a.config.Directory)
 		var reviews []review
 		for _, approved := range approvals {
 			r := a.reviewProposal(ctx, approved.Proposal)
-			if isInForce := errors.Is(r.objection, ledger.ErrInForce); isInForce || a.engine.Now().Sub(approved.ApprovedAt) > approvalLifetime {
+			r.lapsesAt = approved.ApprovedAt.Add(approvalLifetime).UnixMilli()
+			if isInForce := errors.Is(r.objection, ledger.ErrInForce); isInForce || a.engine.Now().UnixMilli() > r.lapsesAt {
 				a.config.Logger.Info("approval ended", "change", approved.String(), "in_force", isInForce)
 				err = errors.Join(err, removeApproval(a.config.Directory, &approved))
 			} else {
@@ -55,7 +74,7 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 		}) {
 			reviews = append(reviews, review{proposal: proposal})
 		}
-		a.reviews.Store(&reviews)
+		a.reviews.Store(&reviewList{reviews, readAt})
 		if err != nil {
 			warning.Do(func() { a.config.Logger.Warn("approvals not processed", "error", err) })
 		}
@@ -100,12 +119,22 @@ func checkVersionSupport(proposal *ledger.Proposal) error {
 // addBallot adds the authority's votes to batch, unless l has them.
 func (a *Authority) addBallot(l *ledger.Ledger, batch *ledger.Batch) {
 	var proposals []ledger.Proposal
-	for _, r := range *a.reviews.Load() {
+	var lapsesAt int64 // the earliest; a running authority then submits its other votes again
+	list := a.reviews.Load()
+	for _, r := range list.reviews {
 		// After another change, the proposal would yield a set of authorities that the review did not probe.
 		isOutdated := r.proposal.ChangesAuthorities() && r.replacementCount != len(l.Replacements())
 		if r.objection == nil && !isOutdated {
 			proposals = append(proposals, r.proposal)
+			if lapsesAt == 0 || r.lapsesAt != 0 && r.lapsesAt < lapsesAt {
+				lapsesAt = r.lapsesAt
+			}
 		}
 	}
-	a.signer.AddBallot(l, batch, proposals)
+	a.signer.AddBallot(l, batch, proposals, lapsesAt)
+	if sequence := l.GetSequence(a.signer.FindIndex(l)); batch.Ballot != nil {
+		a.ballot.sequence = sequence + 1
+	} else if sequence >= a.ballot.sequence {
+		a.ballot.committedAt.Store(list.readAt.UnixMilli())
+	}
 }

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -172,13 +174,18 @@ func TestHarderPuzzleAppliesToNewKeysOnly(t *testing.T) {
 	peer := n.startPeers(4)[0]
 	peer.waitForGeneration(t, 1)
 	n.enact(ledger.Proposal{Action: ledger.ActionSet, Name: "puzzle_bits", Value: "20"}, 0)
-	header := peer.waitForHeader(t, "a header had the parameter", func(h *epoch.Header) bool { return h.Parameters.PuzzleBits == 20 })
+	peer.waitForHeader(t, "a header had the parameter", func(h *epoch.Header) bool { return h.Parameters.PuzzleBits == 20 })
 	peer.newEntry(t, record.TopicID{1})
 
-	newcomer := n.startPeer(peerOptions{}) // its nonce 0 is a solution with probability 1e-6
-	waitUntil(t, "the solution was rejected", func() bool { return errors.Is(newcomer.Status().Err, rpc.ErrRejected) })
-	requireSuccess(t, newcomer.ApplyHeader(header))
-	requireSuccess(t, newcomer.WaitAdmitted(newTestContext(t)))
+	ctx, recipient, key := newTestContext(t), n.genesis.Authorities[0], fixture.DeriveKey("peer", 0)
+	challenge, err := rpc.CheckIn.Call(ctx, peer.config.Client, recipient.Address, &message.CheckInRequest{})
+	requireSuccess(t, err)
+	request := &message.CheckInRequest{Key: record.GetPublicKey(key), Cookie: challenge.Cookie} // nonce 0 is a solution with probability 1e-6
+	copy(request.Signature[:], ed25519.Sign(key, request.ComputeDigest(n.genesis.NetworkID(), recipient.Key)))
+	if _, err := rpc.CheckIn.Call(ctx, peer.config.Client, recipient.Address, request); !errors.Is(err, rpc.ErrRejected) {
+		t.Errorf("error=%v, expected ErrRejected for a new key with the former solution", err)
+	}
+	requireSuccess(t, n.startPeer(peerOptions{}).WaitAdmitted(newTestContext(t)))
 }
 
 // natPool sends each authority's calls from another IP address.
@@ -220,4 +227,31 @@ func TestInvitedPeerBehindNATPoolIsAdmitted(t *testing.T) {
 	defer cancel()
 	running.Go(func() { client.Run(ctx) })
 	requireSuccess(t, client.WaitAdmitted(ctx))
+}
+
+func TestCancelSucceedsOnlyOnceTheVoteIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	directory := n.configs[0].Directory
+	countVotes := func() int {
+		overview, err := authority.LoadOverview(directory)
+		requireSuccess(t, err)
+		if len(overview.PendingApprovals) == 0 {
+			return 0
+		}
+		return len(overview.PendingApprovals[0].ApprovedBy)
+	}
+	n.approve(ledger.Proposal{Action: ledger.ActionBan, Key: record.PublicKey{1}}, 0)
+	waitUntil(t, "the vote was committed", func() bool { return countVotes() == 1 })
+	n.stopAuthorities(0)
+	for range 2 {
+		if _, err := authority.CancelApprovals(newTestContext(t), directory); err == nil || !strings.Contains(err.Error(), "can still count") {
+			t.Errorf("error=%v, expected a vote that remains", err)
+		}
+	}
+	n.startAuthorities(0)
+	if _, err := authority.CancelApprovals(newTestContext(t), directory); err != nil || countVotes() != 0 {
+		t.Errorf("error=%v, voteCount=%d, expected 0", err, countVotes())
+	}
 }

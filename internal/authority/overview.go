@@ -37,8 +37,13 @@ type Overview struct {
 	ledger.Census
 	Authorities      epoch.AuthoritySet `json:"authorities"`
 	PendingApprovals []PendingApproval  `json:"pending_approvals"`
+	// VotesCommittedAt is a time at which the operator's approvals were those by which the authority votes in the ledger.
+	VotesCommittedAt time.Time `json:"votes_committed_at"`
 	// BannedProviderCount is the number of banned keys whose tickets have not expired.
 	BannedProviderCount int `json:"banned_provider_count"`
+
+	// unreportedDuration is how long after UpdatedAt an authority that crashed can have run.
+	unreportedDuration time.Duration
 }
 
 // PendingApproval is a change that an operator has approved and that is not yet in force.
@@ -57,8 +62,8 @@ func LoadOverview(directory string) (*Overview, error) {
 	if err := loadJSON(filepath.Join(directory, overviewFileName), &overview); err != nil {
 		return nil, fmt.Errorf("no authority has run in dir=%q; start it first: %w", directory, err)
 	}
-	if time.Since(overview.UpdatedAt) > maxOverviewAge {
-		overview.Problem = stoppedProblem
+	if overview.Problem != stoppedProblem && time.Since(overview.UpdatedAt) > maxOverviewAge {
+		overview.Problem, overview.unreportedDuration = stoppedProblem, 2*overviewInterval
 	}
 	return &overview, nil
 }
@@ -133,6 +138,7 @@ func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
 	return &Overview{
 		fileVersion: newFileVersion(), UpdatedAt: now.UTC(), Key: w.key, Status: w.buildStatus(l), Policy: *l.Policy(), Census: w.census,
 		Authorities: l.Authorities(), PendingApprovals: w.listPendingApprovals(l), BannedProviderCount: l.ExclusionCount(),
+		VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
 	}
 }
 
@@ -151,7 +157,7 @@ func (a *Authority) listPendingApprovals(l *ledger.Ledger) []PendingApproval {
 			entry.ApprovedBy = append(entry.ApprovedBy, authorities[vote.Authority].Key)
 		}
 	}
-	for _, r := range *a.reviews.Load() {
+	for _, r := range a.reviews.Load().reviews {
 		if r.objection != nil {
 			findOrAdd(r.proposal).Objection = r.objection.Error()
 		}

@@ -49,6 +49,19 @@ func checkSubnetLimit(t *testing.T) {
 	}
 }
 
+func TestLowerSubnetCapDoesNotLimitAdmittedKeys(t *testing.T) {
+	for _, keyCount := range []int{8, 1000} {
+		q := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: 1})
+		for index := range max(claimsPerKey*keyCount-1, 512) {
+			claim := &ledger.Claim{Key: record.PublicKey{byte(index), byte(index >> 8)}, Address: netip.MustParseAddr("127.0.0.1")}
+			_ = q.addClaim(queuedClaim{claim: &ledger.Claim{Key: claim.Key, Address: claim.Address, Topic: &record.TopicID{1}}}) // exhausts the budget of new keys
+			if err := q.addClaim(queuedClaim{claim: claim, isAdmitted: true, subnetKeyCount: keyCount}); err != nil {
+				t.Fatalf("keyCount=%d, index=%d: %v", keyCount, index, err)
+			}
+		}
+	}
+}
+
 func TestInvalidProofOfPossessionAffectsOnlyItsOwnClaim(t *testing.T) {
 	var batch []queuedClaim
 	for range 3 {

@@ -8,3 +8,5 @@
   `TestSmallSubnetsDelayTicketsOnlyUntilCohortIsRelieved` fail under the rules of version 2. There is no script with real processes.
 - **Still open.** 205 subnets that each ask for one ticket in a full cohort delay honest tickets by 21 s, and 660 subnets by 24 s. They look exactly like
   honest subnets, so no order of the claims helps. `TestKnownIssueProviderWithoutTicketIsDelayed` shows it.
+- **Also open: an outage of the directory.** A provider without a ticket is then absent too. Its write is never reported as saved. A cohort could flag the topic only on the word of
+  an unadmitted key, which would let anyone turn every lookup into a refusal, or for the whole outage, which lookups are promised to survive.

@@ -91,18 +91,26 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 	return l.satisfiesTicketClaim(m, claim) && !l.hasNewWithdrawal(claim)
 }
 
+// NeedsVotes reports whether f+1 votes for claim would change the state: they grant it, or exclude its banned key.
+func (l *Ledger) NeedsVotes(claim *Claim) bool {
+	outcome := l.EvaluateClaim(claim)
+	return outcome == message.OutcomePending || outcome == message.OutcomeBanned && l.causesExclusion(claim)
+}
+
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
-	if !claim.Address.IsValid() || l.EvaluateClaim(claim) != message.OutcomePending {
+	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
+	if !claim.Address.IsValid() || !l.NeedsVotes(claim) || !rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim.getVoteSubject(), l.state.Time) {
 		return
 	}
-	getVotes := func(index int) rules.OpenVotes { return l.state.Voters[index].Claims }
-	if rules.AddClaimVote(l.state.Authorities, getVotes, sender, claim.getVoteSubject(), l.state.Time) {
+	if !l.isBanned(claim) {
 		l.grantClaim(claim)
+	} else if l.excludeKey(claim.Key, claim.Address, claim.Invitation) {
+		l.state.Governance.HasDeferredBans = true
 	}
 }
 
 func (l *Ledger) grantClaim(claim *Claim) {
-	m := l.state.Members[claim.Key]
+	m, previousRosterSize := l.state.Members[claim.Key], l.RosterSize()
 	if m == nil {
 		authorityCount := len(l.state.Authorities)
 		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: l.state.Time}
@@ -117,6 +125,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	m.Versions = claim.Versions
 	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
 	l.countMember(claim.Key, m, 1)
+	l.countNotices(previousRosterSize - l.RosterSize())
 	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
@@ -143,6 +152,9 @@ func (l *Ledger) removeExpired() {
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
 		if m.ExpiresAt <= s.Time {
+			if len(m.Slots) > 0 {
+				l.addFormerHolder(key, exclusion{Address: m.Address, Invitation: m.Invitation, ExpiresAt: l.getRecordExpiry(key)})
+			}
 			l.countMember(key, m, -1)
 			delete(s.Members, key)
 		}

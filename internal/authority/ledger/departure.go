@@ -15,15 +15,32 @@ const (
 	earlyEpochBurst    = 4
 )
 
+// countNotices adds hostCount hosts that left the roster with notice, or joined it if hostCount is negative. A notice shows
+// that the authorities are not cut off from its host. Joins offset notices, so a host that leaves repeatedly counts once.
+func (l *Ledger) countNotices(hostCount int) {
+	if l.Policy().HasVersion3() {
+		l.state.NoticeCount = max(l.state.NoticeCount+hostCount, 0)
+	}
+}
+
+// hasLeftSeat reports whether m has checked in without the seat key or the address by which a descriptor lists it as seat.
+func (l *Ledger) hasLeftSeat(m *member, seat *epoch.Member) bool {
+	if m.SeatKey == nil || !l.Policy().HasVersion3() {
+		return m.SeatKey == nil
+	}
+	port := l.findAgreedPort(m)
+	return *m.SeatKey != seat.SeatKey || m.Address != seat.Address.Addr() || port != 0 && port != seat.Address.Port()
+}
+
 // isDepleted reports whether cohort has lost as many members as it tolerates, at least half of them
-// with notice. A member gives notice by checking in without its seat key. Silence alone does not
+// with notice; see hasLeftSeat. Silence alone does not
 // count, because it can mean that the authorities are partitioned from honest peers, and a draw at
 // that moment would favor the liars.
 func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
 	departedCount, absentCount := 0, 0
 	for seat := range cohort.Members {
 		switch m := l.state.Members[cohort.Members[seat].IdentityKey]; {
-		case m != nil && m.SeatKey == nil:
+		case m != nil && l.hasLeftSeat(m, &cohort.Members[seat]):
 			departedCount++
 		case m == nil || l.findAgreedPort(m) == 0:
 			absentCount++

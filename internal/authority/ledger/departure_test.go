@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"net/netip"
 	"testing"
 
 	"example.com/cohortnet/internal/authority/rules"
@@ -62,4 +63,52 @@ func TestEarlyEpochsAreRateLimited(t *testing.T) {
 		c.commitUnanimously(newNoticeBatch(c.getCohort(c.GetLatestHeader(), 0).Members[:4]))
 	}
 	expectEqual(t, "early epoch count", c.GetLatestHeader().Epoch-1, earlyEpochBurst+intervalCount)
+}
+
+func TestRosterThatShrinksWithNoticeIsRedrawn(t *testing.T) {
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.EpochDuration = 12, 1, 1_000_000 })
+	members := c.getCohort(c.startNetwork(12), 0).Members
+	for index := range 9 {
+		c.commitFor(45_000)
+		c.commitUnanimously(newNoticeBatch(members[index : index+1]))
+	}
+	c.commitFor(2 * minGenerationDuration)
+	expectEqual(t, "RosterSize of the latest draw", c.GetLatestHeader().RosterSize, 3)
+}
+
+func TestRepeatedNoticesDoNotHideACollapseOfTheRoster(t *testing.T) {
+	const hostCount, liarCount = 100, 20
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 1, 1_000_000 })
+	c.startNetwork(hostCount)
+	c.commitUnanimously(newDepartureBatch(liarCount, hostCount-liarCount))
+	c.startEpochEarly()
+	for range hostCount / liarCount {
+		liars := newRosterBatch(liarCount)
+		for index := range liars.Claims {
+			liars.Claims[index].SeatKey = nil
+		}
+		c.commitUnanimously(liars)
+		c.commitUnanimously(newRosterBatch(liarCount))
+	}
+	c.commitFor(2 * c.Parameters().GetAbsenceTimeout().Milliseconds())
+	expectEqual(t, "Generation", c.GetLatestHeader().Generation, 1)
+}
+
+// A member that is reachable under other values than its descriptor's can neither vote nor sign a fence.
+func TestMembersThatMovedDepleteTheirCohort(t *testing.T) {
+	for name, move := range map[string]func(*epoch.Member){
+		"address":  func(m *epoch.Member) { m.Address = netip.AddrPortFrom(m.Address.Addr().Next(), testPort) },
+		"port":     func(m *epoch.Member) { m.Address = netip.AddrPortFrom(m.Address.Addr(), testPort+1) },
+		"seat key": func(m *epoch.Member) { m.SeatKey = deriveSeatKey(m.IdentityKey).PublicKey() },
+	} {
+		c, members := newDepartureChain(t)
+		for index, moved := range members[:4] {
+			expectEqual(t, name+": Epoch after fewer than f moves", c.GetLatestHeader().Epoch, 1)
+			move(&moved)
+			claim := Claim{Key: moved.IdentityKey, Address: moved.Address.Addr(), SeatKey: &moved.SeatKey, Versions: newClaim(index).Versions}
+			c.commitUnanimously(Batch{Claims: []Claim{claim}, Presence: []rules.PresenceVote{{Key: claim.Key, Address: moved.Address}}})
+			c.commitFor(10_000)
+		}
+		expectEqual(t, name+": Epoch after f moves", c.GetLatestHeader().Epoch, 2)
+	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"net/netip"
@@ -11,6 +12,9 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
+
+// deferredBanInterval is the least time in milliseconds between two headers for the exclusions that claims cause.
+const deferredBanInterval = 60_000
 
 // exclusion is a banned key whose tickets, or the records that they admitted, have not expired.
 // Headers list these keys, because cohorts know neither a provider's address nor its invitation.
@@ -31,38 +35,110 @@ func (l *Ledger) isBanned(claim *Claim) bool {
 	return isExcluded || l.Policy().isBanned(claim.Key, claim.Address, claim.Invitation)
 }
 
-// excludeBannedMembers ends the admission of the members that the policy bans.
-func (l *Ledger) excludeBannedMembers() {
-	policy, exclusions := l.Policy(), l.state.Governance.Exclusions
-	for key, m := range l.state.Members {
-		if !policy.isBanned(key, m.Address, m.Invitation) {
-			continue
+// getRecordExpiry returns the time until which the tickets of key can give it a live record, or 0 if it has none.
+func (l *Ledger) getRecordExpiry(key record.PublicKey) int64 {
+	expiresAt := max(l.state.Governance.FormerHolders[key].ExpiresAt, l.state.Governance.Version1RecordsExpireAt)
+	if m := l.state.Members[key]; m != nil && len(m.Slots) > 0 {
+		return max(expiresAt, m.ExpiresAt+l.Parameters().MaxLease)
+	}
+	return expiresAt
+}
+
+func (l *Ledger) addFormerHolder(key record.PublicKey, e exclusion) {
+	if g := &l.state.Governance; g.Policy.HasVersion3() {
+		if g.FormerHolders == nil {
+			g.FormerHolders = make(map[record.PublicKey]exclusion)
 		}
+		g.FormerHolders[key] = e
+	}
+}
+
+// checkVersion2Ban returns ErrNotReady if proposal is a ban that the rules of version 2 would now apply wrongly.
+func (l *Ledger) checkVersion2Ban(proposal *Proposal) error {
+	switch {
+	case l.Policy().HasVersion3() || proposal.Action != ActionBan && proposal.Action != ActionRevoke:
+		return nil
+	case proposal.Subnet.Contains(netip.IPv4Unspecified()):
+		return fmt.Errorf("%w: before %s=%d, subnet=%s would ban all invited keys without a seat", ErrNotReady, ProtocolVersionName, epoch.Version3, proposal.Subnet)
+	case len(l.listUpcomingHeaders()) > 2:
+		return fmt.Errorf("%w: two headers are not yet active", ErrNotReady)
+	default:
+		return nil
+	}
+}
+
+// excludeKey ends the admission of key, and reports whether that voids tickets that no header has voided yet.
+func (l *Ledger) excludeKey(key record.PublicKey, address netip.Addr, invitation *rules.Invitation) (isNew bool) {
+	g, expiresAt := &l.state.Governance, l.getRecordExpiry(key)
+	if m := l.state.Members[key]; m != nil {
+		for index := range m.Slots {
+			l.setSlot(key, m, index, topicSlot{})
+		}
+		l.countMember(key, m, -1)
 		delete(l.state.Members, key)
-		if len(m.Slots) > 0 {
-			exclusions[key] = exclusion{
-				Address: m.Address, Invitation: m.Invitation,
-				ExpiresAt: m.ExpiresAt + policy.Parameters.MaxLease, Generation: l.getPreviousHeader().Generation + 1,
-			}
-			l.state.Governance.HasUnpublishedBans = true
+	}
+	if _, isExcluded := g.Exclusions[key]; isExcluded || expiresAt == 0 {
+		return false
+	}
+	delete(g.FormerHolders, key)
+	g.Exclusions[key] = exclusion{Address: address, Invitation: invitation, ExpiresAt: expiresAt, Generation: l.getPreviousHeader().Generation + 1}
+	return true
+}
+
+// excludeBannedKeys applies the policy's bans to every key that is admitted or can hold a ticket.
+func (l *Ledger) excludeBannedKeys() {
+	g := &l.state.Governance
+	excludeIfBanned := func(key record.PublicKey, address netip.Addr, invitation *rules.Invitation) {
+		if g.Policy.isBanned(key, address, invitation) && l.excludeKey(key, address, invitation) {
+			g.HasUnpublishedBans = true
 		}
+	}
+	for key, m := range l.state.Members {
+		excludeIfBanned(key, m.Address, m.Invitation)
+	}
+	for key, e := range g.FormerHolders {
+		excludeIfBanned(key, e.Address, e.Invitation)
+	}
+	for key := range g.Policy.BannedKeys {
+		excludeIfBanned(key, netip.IPv4Unspecified(), nil)
+	}
+}
+
+// causesExclusion reports whether the banned claim comes from a key that is admitted or can hold a ticket, such as one that
+// has moved into a banned subnet. A key that the ledger does not know gets only an unused entry of the header's list.
+func (l *Ledger) causesExclusion(claim *Claim) bool {
+	g := &l.state.Governance
+	_, isExcluded := g.Exclusions[claim.Key]
+	_, isFormerHolder := g.FormerHolders[claim.Key]
+	return g.Policy.HasVersion3() && !isExcluded &&
+		(isFormerHolder || l.state.Members[claim.Key] != nil || g.Version1RecordsExpireAt > 0 && len(g.Exclusions) < epoch.MaxBannedKeyCount)
+}
+
+// publishDeferredBans is rate-limited, because a header with new bans recreates all cohorts, and peers choose when they claim.
+func (l *Ledger) publishDeferredBans() {
+	if g := &l.state.Governance; g.HasDeferredBans && l.state.Time >= g.NextDeferredBanAt {
+		g.HasDeferredBans, g.HasUnpublishedBans, g.NextDeferredBanAt = false, true, l.state.Time+deferredBanInterval
 	}
 }
 
 // removeEndedExclusions applies an unban only once every record that a cohort saved for the key has expired.
 // A cohort that bans a key drops its withdrawals too, so an earlier unban would let a replay undo them.
 func (l *Ledger) removeEndedExclusions() {
-	exclusions := l.state.Governance.Exclusions
-	oldestGeneration := l.findOldestCohortGeneration()
-	for key, e := range exclusions {
+	g, oldestGeneration := &l.state.Governance, l.findOldestCohortGeneration()
+	for key, e := range g.Exclusions {
 		isLifted := !l.Policy().isBanned(key, e.Address, e.Invitation)
 		if e.ExpiresAt > l.state.Time && (!isLifted || oldestGeneration < e.Generation || l.isListedAfter(key, oldestGeneration)) {
 			continue
 		}
-		delete(exclusions, key)
+		delete(g.Exclusions, key)
 		if isLifted {
 			l.startEpochEarly()
+			l.addFormerHolder(key, e)
 		}
+	}
+	maps.DeleteFunc(g.FormerHolders, func(_ record.PublicKey, e exclusion) bool { return e.ExpiresAt <= l.state.Time })
+	if g.Version1RecordsExpireAt <= l.state.Time {
+		g.Version1RecordsExpireAt = 0
 	}
 }
 

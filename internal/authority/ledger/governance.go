@@ -3,9 +3,11 @@ package ledger
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/codec"
@@ -14,9 +16,10 @@ import (
 )
 
 const (
-	// maxVoteCount bounds a ballot. An authority's further approvals follow as earlier ones apply.
-	maxVoteCount  = 256
-	maxVoteLength = 1024
+	// maxVoteCount bounds a ballot. An authority with more approvals selects others every selectionPeriod milliseconds.
+	maxVoteCount    = 256
+	selectionPeriod = 4_000
+	maxVoteLength   = 1024
 )
 
 // ErrNotReady reports a proposal that is valid, but must wait for more peers or authorities.
@@ -28,6 +31,14 @@ type governance struct {
 	Exclusions map[record.PublicKey]exclusion
 	// HasUnpublishedBans reports that no header lists the newest exclusions. Cohorts need one at once.
 	HasUnpublishedBans bool
+	// HasDeferredBans is HasUnpublishedBans for the exclusions that claims caused, which wait until NextDeferredBanAt.
+	HasDeferredBans   bool  `cbor:",omitempty"`
+	NextDeferredBanAt int64 `cbor:",omitempty"`
+	// FormerHolders holds the keys that can have a live record by a ticket that is in no member's slot: one from before an
+	// unban, or one that has just expired with its key's admission. A ban turns such an entry into an exclusion.
+	FormerHolders map[record.PublicKey]exclusion `cbor:",omitempty"`
+	// Version1RecordsExpireAt is not 0 while any key can have a record with a ticket of version 1, which the ledger does not know.
+	Version1RecordsExpireAt int64 `cbor:",omitempty"`
 	// RevertedVersion is the newest protocol version from which the operators returned to an older one.
 	RevertedVersion int `cbor:",omitempty"`
 }
@@ -75,8 +86,12 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 // CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the
 // conditions that are no replicated rules, because ledgers of version 2 apply a proposal without them.
 func (l *Ledger) CheckVote(proposal *Proposal) error {
-	if err := l.CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
+	if err := cmp.Or(l.CheckProposal(proposal), l.checkVersion2Ban(proposal)); err != nil || proposal.Action != ActionSet {
 		return err
+	}
+	// The checks of a Policy compare names, whereas its assignments follow the laxer rules of JSON.
+	if name, value, err := epoch.ParseAssignment(proposal.Name + "=" + proposal.Value); err != nil || name != proposal.Name || value != proposal.Value {
+		return fmt.Errorf("%w: %.80q does not have the canonical spelling", codec.ErrMalformed, proposal)
 	}
 	changed := l.previewAssignment(proposal)
 	return cmp.Or(l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
@@ -122,9 +137,13 @@ func (p *Policy) allowsSeat(m *member) bool {
 }
 
 // AddBallot adds to batch the signer's votes for proposals and its protocol version, unless l already has exactly those.
-func (s *Signer) AddBallot(l *Ledger, batch *Batch, proposals []Proposal) {
+// Unless lapsesAt is 0, the votes count until that time, even if the signer has stopped.
+func (s *Signer) AddBallot(l *Ledger, batch *Batch, proposals []Proposal, lapsesAt int64) {
 	index, ballot := s.FindIndex(l), Ballot{{Proposal: newVersionProposal(actionSupport, epoch.ProtocolVersion)}}
-	for _, proposal := range proposals[:min(len(proposals), maxVoteCount-len(ballot))] {
+	if lapsesAt != 0 {
+		ballot = append(ballot, Vote{Proposal: Proposal{Action: actionLapse, Value: strconv.FormatInt(lapsesAt, 10)}})
+	}
+	for _, proposal := range l.selectProposals(proposals, maxVoteCount-len(ballot)) {
 		if !proposal.ChangesAuthorities() {
 			ballot = append(ballot, Vote{Proposal: proposal})
 		} else if replacement, err := l.BuildReplacement(&proposal); err == nil {
@@ -135,6 +154,20 @@ func (s *Signer) AddBallot(l *Ledger, batch *Batch, proposals []Proposal) {
 	if !slices.Equal(ballot, l.state.Voters[index].Ballot) {
 		batch.Ballot = &ballot
 	}
+}
+
+// selectProposals returns at most maxCount of proposals. The order of preference is the same on all authorities and changes with
+// each selectionPeriod, so a proposal that a quorum approves soon is on all their ballots, whatever else they approve.
+func (l *Ledger) selectProposals(proposals []Proposal, maxCount int) []Proposal {
+	if len(proposals) <= maxCount {
+		return proposals
+	}
+	ranks := make(map[Proposal]uint64, len(proposals))
+	for _, proposal := range proposals {
+		digest := codec.ComputeDigest("cohortnet/ballot-rank/1", l.state.Time/selectionPeriod, proposal)
+		ranks[proposal] = binary.BigEndian.Uint64(digest[:])
+	}
+	return slices.SortedFunc(slices.Values(proposals), func(a, b Proposal) int { return cmp.Compare(ranks[a], ranks[b]) })[:maxCount]
 }
 
 func (l *Ledger) applyBallot(sender int, ballot *Ballot) {
@@ -158,12 +191,20 @@ func (l *Ledger) isValidVote(sender int, vote *Vote) bool {
 	return l.state.Authorities[sender].Key.VerifySignature(digest[:], vote.Signature[:])
 }
 
+func (l *Ledger) hasLapsed(lapse *Proposal) bool {
+	lapsesAt, err := strconv.ParseInt(lapse.Value, 10, 64)
+	return err == nil && l.Policy().HasVersion3() && lapsesAt <= l.state.Time
+}
+
 // ListTallies returns the proposals that have votes, in an order that is the same on all replicas.
 func (l *Ledger) ListTallies() (tallies []*Tally) {
 	byProposal := make(map[Proposal]*Tally)
 	for index, v := range l.state.Voters {
 		for _, vote := range v.Ballot {
-			if vote.Proposal.Action == actionSupport {
+			if vote.Proposal.Action == actionLapse && l.hasLapsed(&vote.Proposal) {
+				break
+			}
+			if vote.Proposal.Action == actionSupport || vote.Proposal.Action == actionLapse {
 				continue
 			}
 			tally := byProposal[vote.Proposal]
@@ -198,6 +239,9 @@ func (l *Ledger) applyAgreedProposals() {
 	if l.Policy().ProtocolVersion < previousVersion {
 		l.state.Governance.RevertedVersion = max(l.state.Governance.RevertedVersion, previousVersion)
 	}
+	if previousVersion < epoch.Version3 && l.Policy().HasVersion3() && len(l.state.Headers) > 0 && l.state.Headers[0].Header.IsVersion1() {
+		l.state.Governance.Version1RecordsExpireAt = l.state.Time + l.genesis.Parameters.TicketLifetime + l.genesis.Parameters.MaxLease
+	}
 	if hasPolicyChanged {
 		l.enforcePolicy()
 	}
@@ -224,9 +268,12 @@ func (l *Ledger) publishDecisions(header *epoch.Header) {
 func (l *Ledger) enforcePolicy() {
 	memberCount, latest := l.MemberCount(), l.GetLatestHeader()
 	previousRosterSize := l.RosterSize()
-	l.excludeBannedMembers()
+	l.excludeBannedKeys()
 	l.recountMembers()
 	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
+	if l.Policy().HasVersion3() && l.RosterSize() == 0 && previousRosterSize > 0 { // The first host to join would get all cohorts.
+		l.state.ExpectedRosterSize, l.state.NoticeCount = l.Parameters().MinRosterSize, 0
+	}
 	affectsKeys := l.MemberCount() != memberCount
 	if affectsKeys || latest != nil && (latest.Parameters != *l.Parameters() || latest.ProtocolVersion != l.Policy().ProtocolVersion) {
 		l.startEpochEarly()

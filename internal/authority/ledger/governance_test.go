@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/authority/rules"
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -19,7 +20,7 @@ import (
 func (c *chain) approve(voters []int, proposals ...Proposal) {
 	for _, voter := range voters {
 		var batch Batch
-		c.signers[voter].AddBallot(c.Ledger, &batch, proposals)
+		c.signers[voter].AddBallot(c.Ledger, &batch, proposals, 0)
 		c.commitBlock(batch, voter)
 	}
 }
@@ -311,4 +312,44 @@ func TestInvitationOutlivesItsIssuerUnlessThatKeyIsBanned(t *testing.T) {
 	c.enact(Proposal{Action: ActionBan, Key: predecessor})
 	expectEqual(t, "outcome of a new key", c.submitClaim(attachInvitation(newClaim(22), 0, 1)), message.OutcomeInvitationInvalid)
 	expectEqual(t, "outcome of an admitted key", c.submitClaim(attachInvitation(newProviderClaim(20), 0, 1)), message.OutcomeGranted)
+}
+
+func TestAuthorityVotesForCanonicalAssignmentsOnly(t *testing.T) {
+	c := newChain(t, nil)
+	for _, proposal := range []Proposal{
+		newAssignment("max_lea\u017fe_ms", "300000"), newAssignment("MAX_LEASE_MS", "300000"), newAssignment("puzzle_bits", `9,"max_lease_ms":300000`),
+	} {
+		expectEqual(t, proposal.String()+": isMalformed", errors.Is(c.CheckVote(&proposal), codec.ErrMalformed), true)
+	}
+}
+
+func TestBallotOfStoppedAuthorityLapses(t *testing.T) {
+	c, ban := newGovernedChain(t), Proposal{Action: ActionBan, Key: newClaim(0).Key}
+	var batch Batch
+	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{ban}, c.now+10_000)
+	c.commitBlock(batch, 0)
+	c.approve([]int{1}, ban)
+	expectEqual(t, "vote count", len(c.ListTallies()[0].Votes), 2)
+	c.advanceTime(10_000)
+	c.approve([]int{2}, ban)
+	expectEqual(t, "isBanned", c.Policy().BannedKeys[ban.Key], false)
+}
+
+func TestSharedApprovalsApplyBehindAFullBallotOfOthers(t *testing.T) {
+	const ownCount, sharedCount = 400, 8
+	c := newChain(t, nil)
+	for range 40 {
+		for voter := range 3 {
+			var bans []Proposal
+			for index := range ownCount + sharedCount {
+				key := codec.ComputeDigest("shared", index)
+				if index < ownCount {
+					key = codec.ComputeDigest("own", voter, index)
+				}
+				bans = append(bans, Proposal{Action: ActionBan, Key: key})
+			}
+			c.approve([]int{voter}, bans...)
+		}
+	}
+	expectEqual(t, "banned key count", len(c.Policy().BannedKeys), sharedCount)
 }

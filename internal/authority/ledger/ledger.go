@@ -57,6 +57,8 @@ type state struct {
 	RotationOrigin int64
 	// ExpectedRosterSize is the roster size at the start of the latest planned epoch, or a larger one since.
 	ExpectedRosterSize int
+	// NoticeCount is the number of hosts that have left with notice since then, less those that joined after them.
+	NoticeCount int `cbor:",omitempty"`
 	// No seats are drawn before DrawsResumeAt, which follows an outage, or RosterRecoversAt, which follows a collapse.
 	RosterRecoversAt int64
 	DrawsResumeAt    int64

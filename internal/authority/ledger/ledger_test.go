@@ -56,7 +56,7 @@ func (c *chain) replaceAuthority(index int, voters ...int) {
 	predecessor := c.Authorities()[index].Key
 	for _, voter := range voters {
 		var batch Batch
-		c.signers[voter].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: predecessor, Successor: successor}})
+		c.signers[voter].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: predecessor, Successor: successor}}, 0)
 		c.commitBlock(batch, voter)
 	}
 	if signer.FindIndex(c.Ledger) == index {
@@ -110,7 +110,7 @@ func FuzzBatch(f *testing.F) {
 	batch := newJoinBatch(3, 2)
 	batch.Claims = append(batch.Claims, newTicketClaim(0, getTestTopic(), 1))
 	_, successor := newTestAuthority(9)
-	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: c.Authorities()[1].Key, Successor: successor}, {Action: ActionBan, Key: newClaim(0).Key}})
+	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: c.Authorities()[1].Key, Successor: successor}, {Action: ActionBan, Key: newClaim(0).Key}}, c.now)
 	addSeed(&batch)
 
 	f.Fuzz(func(t *testing.T, stateIndex uint8, encodedBatch []byte) {

@@ -130,6 +130,7 @@ func (p *Policy) applyProposal(proposal *Proposal) {
 }
 
 func (p *Policy) isBanned(key record.PublicKey, address netip.Addr, invitation *rules.Invitation) bool {
+	hasAddress := !address.IsUnspecified() || !p.HasVersion3()
 	return p.BannedKeys[key] || invitation != nil && p.RevokedInvitations[invitation.Key] ||
-		slices.ContainsFunc(p.BannedSubnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
+		hasAddress && slices.ContainsFunc(p.BannedSubnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
 }

@@ -29,6 +29,8 @@ const (
 	ActionMove    Action = "move"    // Key, Successor
 	// actionSupport states in Value the newest protocol version that the voter runs. It never applies.
 	actionSupport Action = "support"
+	// actionLapse states in Value the time at which the votes after it in a ballot lapse. It never applies.
+	actionLapse Action = "lapse"
 )
 
 // Proposal is a change that applies once more than two thirds of the authorities approve an equal value.

@@ -13,6 +13,11 @@ func (l *Ledger) listQuotas(address netip.Addr, invitation *rules.Invitation) []
 	return rules.ListQuotas(l.Parameters(), address, invitation)
 }
 
+// CountSubnetKeys returns the number of admitted keys that count against the cap of address's subnet.
+func (l *Ledger) CountSubnetKeys(address netip.Addr) int {
+	return l.keyCounts[rules.Scope{Prefix: rules.GetSubnet(address)}]
+}
+
 // origin is the fingerprint of a key's widest rules.Scope.
 type origin uint64
 

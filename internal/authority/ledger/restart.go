@@ -7,7 +7,8 @@ import (
 )
 
 // maxHeaderLead bounds, in milliseconds, how long after a block a header that exists by then activates.
-const maxHeaderLead = signingAllowance + maxRotationLead + 2*epoch.ClockAllowance
+// That can be an amendment which is queued behind a rotation.
+const maxHeaderLead = signingAllowance + maxRotationLead + minGenerationDuration + 2*epoch.ClockAllowance
 
 // restart is the ledger's plan after it has seen a header that it did not issue, which happens if all
 // authorities were restored from backups. That other history can have further headers, up to that moment.

@@ -39,10 +39,11 @@ func (l *Ledger) IterateReachableKeys(index int) iter.Seq[record.PublicKey] {
 
 func (l *Ledger) applyPresenceVote(sender int, vote rules.PresenceVote) {
 	if l.IsApplicableVote(vote) {
-		m := l.state.Members[vote.Key]
+		m, previousRosterSize := l.state.Members[vote.Key], l.RosterSize()
 		l.countReachability(vote.Key, m, -1)
 		m.Ports[sender] = vote.Address.Port()
 		l.countReachability(vote.Key, m, 1)
+		l.countNotices(min(previousRosterSize-l.RosterSize(), 0))
 	}
 }
 

@@ -46,6 +46,7 @@ func (l *Ledger) advanceSchedule() {
 	default:
 		// A proposal can change the signers, the seed keys and the parameters, so it waits for the cases above.
 		l.applyAgreedProposals()
+		l.publishDeferredBans()
 		l.startGeneration()
 	}
 }
@@ -67,7 +68,7 @@ func (l *Ledger) startGeneration() {
 			l.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})
 		}
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
-		if l.state.Governance.HasUnpublishedBans && !latest.IsVersion1() {
+		if l.state.Governance.HasUnpublishedBans && l.canQueueAmendment(latest) {
 			l.draftAmendment(latest.Layout)
 		}
 	case l.canDrawSeats():
@@ -84,6 +85,13 @@ func (l *Ledger) startGeneration() {
 	}
 }
 
+// canQueueAmendment reports whether a header for new bans may follow latest before that is active. Only a header that draws
+// seats gets such a successor, so at most two headers are pending, and consecutive bans postpone no draw.
+func (l *Ledger) canQueueAmendment(latest *epoch.Header) bool {
+	drawsSeats := slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return info.Term.Generation == latest.Generation })
+	return !latest.IsVersion1() && (drawsSeats || !l.Policy().HasVersion3())
+}
+
 // startEpoch draws all cohorts as soon as possible.
 func (l *Ledger) startEpoch(current epoch.Layout) {
 	s := &l.state
@@ -91,7 +99,7 @@ func (l *Ledger) startEpoch(current epoch.Layout) {
 	if l.expectsKeyCount() {
 		s.ExpectedRosterSize = 0
 	}
-	s.ExpectedRosterSize = max(s.ExpectedRosterSize, l.RosterSize())
+	s.ExpectedRosterSize, s.NoticeCount = max(s.ExpectedRosterSize-s.NoticeCount, l.RosterSize()), 0
 	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
 	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
 }
@@ -100,7 +108,7 @@ func (l *Ledger) startEpoch(current epoch.Layout) {
 func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
 	s, timetable := &l.state, l.getRotation(latest)
 	if dueIndexes[0] == 0 {
-		s.ExpectedRosterSize = l.RosterSize()
+		s.ExpectedRosterSize, s.NoticeCount = l.RosterSize(), 0
 	}
 	layout := l.demand.planLayout(latest.Layout, layoutLimits{
 		maxCohortCount:  l.getMaxCohortCount(),
@@ -159,17 +167,17 @@ func (l *Ledger) postponeDrawsForRoster() {
 	if latest == nil {
 		return
 	}
-	size := l.RosterSize()
+	size, expectedSize := l.RosterSize(), s.ExpectedRosterSize-s.NoticeCount
 	if l.expectsKeyCount() {
 		l.updateReachableList()
 		size = len(l.reachable.members)
 	}
 	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
-	if size == 0 || !isExpiring && 100*size < minRosterPercentage*s.ExpectedRosterSize {
+	if size == 0 || !isExpiring && 100*size < minRosterPercentage*expectedSize {
 		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
 		return
 	}
-	missingPercentage := max(restoredRosterPercentage-100*size/max(s.ExpectedRosterSize, 1), 0)
+	missingPercentage := max(restoredRosterPercentage-100*size/max(expectedSize, 1), 0)
 	delay := parameters.GetAbsenceTimeout().Milliseconds() * int64(missingPercentage) / (restoredRosterPercentage - minRosterPercentage)
 	s.RosterRecoversAt = min(s.RosterRecoversAt, s.Time+delay)
 }
@@ -193,6 +201,10 @@ func (l *Ledger) postponeDrawsAfterOutage(blockTime int64) {
 func (l *Ledger) draftShuffle(seed [32]byte) {
 	s, shuffle := &l.state, l.state.Shuffle
 	s.Shuffle = nil
+	if len(shuffle.Roster) == 0 { // A proposal emptied it in the block that froze it.
+		l.startEpochEarly()
+		return
+	}
 	header := l.newHeader(shuffle.Layout, l.Parameters(), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
 	header.ProtocolVersion = l.Policy().ProtocolVersion
 	header.Seed = seed

@@ -19,7 +19,7 @@ const (
 	maxSharedPercentage = 75
 	// scarceUnitFactor times the reserved units is a key's limit once half of the shared units are taken.
 	scarceUnitFactor = 4
-	// releasedSlotFactor times topic_slot_count bounds a key's unexpired tickets, released ones included.
+	// releasedSlotFactor times topic_slot_count is the number of topics that a key can use within one longest lease.
 	releasedSlotFactor = 4
 )
 
@@ -99,6 +99,23 @@ func (l *Ledger) getSharedUnitLimit() int {
 	return min(sharedCohortCount*capacity, l.getMaxCohortCount()*deferralFactor*capacity*maxSharedPercentage/100)
 }
 
+// getShortTicketLifetime returns the lifetime of a key's first tickets beyond topic_slot_count. A key that uses one renews it
+// within a longest lease, so it lasts through any outage of the directory that the cohorts survive.
+func (l *Ledger) getShortTicketLifetime() int64 {
+	parameters := l.Parameters()
+	if !l.Policy().HasVersion3() {
+		return parameters.MaxLease
+	}
+	return min(parameters.MaxLease+parameters.HeaderLifetime, parameters.TicketLifetime)
+}
+
+// getMaxSlotCount bounds a key's unexpired tickets, released ones included.
+func (l *Ledger) getMaxSlotCount() int {
+	parameters := l.Parameters()
+	shortCount := int64((releasedSlotFactor-1)*parameters.TopicSlotCount) * l.getShortTicketLifetime() / parameters.MaxLease
+	return int(min(int64(parameters.TopicSlotCount)+shortCount, releasedSlotFactor*epoch.MaxTopicSlotCount))
+}
+
 // getRequestedUnitCount returns the units of claim, which no record needs more of than the reserved ones.
 func (l *Ledger) getRequestedUnitCount(claim *Claim) uint8 {
 	return uint8(min(int(claim.UnitCount), l.getReservedUnitCount()))
@@ -117,7 +134,7 @@ func (l *Ledger) satisfiesTicketClaim(m *member, claim *Claim) bool {
 func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 	parameters, now, slot := l.Parameters(), l.state.Time, m.getSlot(*claim.Topic)
 	if !slot.isBound(now) && (m.countBoundSlots(now) >= parameters.TopicSlotCount ||
-		m.chooseSlot(*claim.Topic, now) >= releasedSlotFactor*parameters.TopicSlotCount) {
+		m.chooseSlot(*claim.Topic, now) >= l.getMaxSlotCount()) {
 		return message.OutcomeTopicLimit
 	}
 	addedCount := int(l.getRequestedUnitCount(claim)) - int(slot.UnitCount)
@@ -164,11 +181,11 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 		}
 		return
 	}
-	lifetime := parameters.TicketLifetime
+	lifetime, renewalDelay := parameters.TicketLifetime, parameters.TicketLifetime/4
 	// Released tickets fill the key's regular slots, so this topic is probably short-lived too. Its
-	// slot becomes vacant soon, unless the key renews the ticket.
+	// slot becomes vacant sooner, unless the key renews the ticket.
 	if slot.isVacant() && index >= parameters.TopicSlotCount {
-		lifetime = parameters.MaxLease
+		lifetime, renewalDelay = l.getShortTicketLifetime(), parameters.MaxLease/4
 	}
 	if index == len(m.Slots) {
 		m.Slots = append(m.Slots, topicSlot{})
@@ -180,7 +197,7 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 	if now >= slot.RenewsAt {
 		slot.ExpiresAt = max(slot.ExpiresAt, max(now, slot.IssuesAt)+lifetime)
 		m.ExpiresAt = max(m.ExpiresAt, slot.ExpiresAt)
-		slot.RenewsAt = now + lifetime/4
+		slot.RenewsAt = now + renewalDelay
 	}
 	// The previous ticket stays valid, so the units of a slot never decrease.
 	if unitCount := l.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
@@ -218,6 +235,24 @@ func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
 	m := l.state.Members[claim.Key]
 	index := m.findSlot(*claim.Topic)
 	return &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: m.Slots[index].UnitCount}
+}
+
+// HoldsTicket reports whether key has an unexpired ticket for topic, released or not.
+func (l *Ledger) HoldsTicket(key record.PublicKey, topic record.TopicID) bool {
+	m := l.state.Members[key]
+	return m != nil && m.getSlot(topic).ExpiresAt > l.state.Time
+}
+
+// BuildRebinding returns the claim that undoes the release of key's slot for topic and changes nothing else, or nil if it is not released.
+func (l *Ledger) BuildRebinding(key record.PublicKey, topic record.TopicID) *Claim {
+	m := l.state.Members[key]
+	if m == nil || !m.getSlot(topic).IsReleased {
+		return nil
+	}
+	return &Claim{
+		Key: key, Address: m.Address, SeatKey: m.SeatKey, Invitation: m.Invitation, Versions: m.Versions,
+		Topic: &topic, UnitCount: m.getSlot(topic).UnitCount,
+	}
 }
 
 // ListCohortLoads returns the planned units of each cohort of the latest header.

@@ -8,22 +8,36 @@ import (
 )
 
 func TestReleasedSlotsAreReusedUpToABound(t *testing.T) {
-	const slotCount = 2
-	c := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = slotCount })
-	topics := listTestTopics(releasedSlotFactor*slotCount+1, 0)
+	p := epoch.DefaultParameters()
+	checkReleasedSlots(t, epoch.MinProtocolVersion, 8, p.MaxLease)
+	checkReleasedSlots(t, epoch.Version3, 2+6*7, p.MaxLease+p.HeaderLifetime) // the same 6 further topics per longest lease
+}
+
+func checkReleasedSlots(t *testing.T, protocolVersion, maxTicketCount int, shortLifetime int64) {
+	c := newChainOfVersion(t, protocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.TopicSlotCount = 2 })
+	topics := listTestTopics(maxTicketCount+1, 0)
 	for _, topic := range topics[1:] {
 		expectEqual(t, "outcome of a request", c.submitClaim(newTicketClaim(0, topic, 1)), message.OutcomeGranted)
 		expectEqual(t, "outcome of a release", c.submitClaim(newTicketClaim(0, topic, 0)), message.OutcomeGranted)
 	}
 	expectEqual(t, "topics that still count as demand", len(c.demand.topics), len(topics)-1)
 	expectEqual(t, "outcome beyond the bound", c.submitClaim(newTicketClaim(0, topics[0], 1)), message.OutcomeTopicLimit)
-	c.advanceTime(c.Parameters().MaxLease)
+	c.advanceTime(shortLifetime)
 	claim := newTicketClaim(0, topics[0], 1)
-	expectEqual(t, "outcome one lease later", c.submitClaim(claim), message.OutcomeGranted)
+	expectEqual(t, "outcome after the short tickets expired", c.submitClaim(claim), message.OutcomeGranted)
 
 	c.advanceTime(c.Parameters().MaxLease / 2)
 	expectEqual(t, "outcome of a renewal", c.submitClaim(claim), message.OutcomeGranted)
 	expectEqual(t, "ExpiresAt after a renewal", c.GetTicket(&claim).ExpiresAt, c.now+c.Parameters().TicketLifetime)
+}
+
+func TestTicketBeyondTheRegularSlotsOutlastsTheHeader(t *testing.T) {
+	c, topics := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = 1 }), listTestTopics(2, 0)
+	c.submitClaim(newTicketClaim(0, topics[0], 1))
+	c.submitClaim(newTicketClaim(0, topics[0], 0))
+	claim := newTicketClaim(0, topics[1], 1)
+	expectEqual(t, "outcome", c.submitClaim(claim), message.OutcomeGranted)
+	expectEqual(t, "lifetime", c.GetTicket(&claim).ExpiresAt-c.now, c.Parameters().HeaderLifetime+c.Parameters().MaxLease)
 }
 
 func TestUnitsOfASlotGrowButNeverShrink(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"example.com/cohortnet/internal/format/codec"
 )
@@ -12,6 +13,10 @@ import (
 func ParseAssignment(assignment string) (name, value string, _ error) {
 	name, value, hasValue := strings.Cut(strings.ToLower(assignment), "=")
 	name, value = strings.ReplaceAll(strings.TrimSpace(name), "-", "_"), strings.TrimSpace(value)
+	// SetValue would fold some other letters into those of a parameter's name.
+	if strings.ContainsFunc(name, func(letter rune) bool { return letter > unicode.MaxASCII }) {
+		return "", "", fmt.Errorf("%w: assignment %.80q, expected a name in ASCII", codec.ErrMalformed, assignment)
+	}
 	if number, err := strconv.ParseInt(value, 10, 64); err == nil {
 		return name, strconv.FormatInt(number, 10), nil
 	}

@@ -36,6 +36,8 @@ const (
 	MaxSplitCount      = 2048
 	// MaxTopicSlotCount bounds the directory's state per key.
 	MaxTopicSlotCount = 4096
+	// MaxPuzzleBits makes a key cost about ten minutes of one core.
+	MaxPuzzleBits = 32
 	// DefaultMaxKeysPerSubnet is also the least key count for which the ledger sizes a subnet's ticket units.
 	DefaultMaxKeysPerSubnet = 256
 )
@@ -153,7 +155,7 @@ func (p *Parameters) Validate() error {
 		{"cohort_capacity", int64(p.CohortCapacity), 4, 1 << 20},
 		{"topic_slot_count", int64(p.TopicSlotCount), 1, MaxTopicSlotCount},
 		{"check_in_interval_ms", p.GetCheckInInterval().Milliseconds(), 2 * second, minute},
-		{"puzzle_bits", int64(p.PuzzleBits), 0, 32},
+		{"puzzle_bits", int64(p.PuzzleBits), 0, MaxPuzzleBits},
 		{"max_keys_per_address", int64(p.MaxKeysPerAddress), 0, 1 << 20},
 		{"max_keys_per_subnet", int64(p.MaxKeysPerSubnet), 0, 1 << 20},
 	} {

@@ -130,7 +130,7 @@ func newCancelCommand() *cobra.Command {
 	var dataDirectory string
 	command := &cobra.Command{Use: "cancel", Short: "Withdraw this operator's approvals that are not yet in force", Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		approvalCount, err := authority.CancelApprovals(dataDirectory)
+		approvalCount, err := authority.CancelApprovals(command.Context(), dataDirectory)
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Withdrew %s.\n", formatCount(approvalCount, "approval"))
 		}

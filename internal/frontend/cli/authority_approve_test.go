@@ -43,6 +43,7 @@ func TestApprovalsAreCheckedAndShownInStatus(t *testing.T) {
 		"is not an authority":    {"replace", "--predecessor", stranger, "--successor", strangerPath},
 		"withdrawn records":      {"set", "cohort_size=9", "max_lease_ms=900000"},
 		"header_lifetime_ms":     {"set", "epoch_duration_ms=7200000"},
+		"in ASCII":               {"set", "max_lea\u017fe_ms=300000"},
 		"color":                  {"set", "color=1"},
 		"too old":                {"set", "protocol_version=99"},
 		"is not a peer ID":       {"ban", "203.0.113.0/33"},

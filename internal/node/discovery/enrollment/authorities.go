@@ -12,32 +12,21 @@ import (
 
 // Run solves the puzzle, then checks in with every current authority until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	c.solvePuzzle(ctx)
+	var solver sync.WaitGroup
+	defer solver.Wait()
+	if c.config.Invitation == "" {
+		// An admitted key needs no solution of a puzzle that has become harder, so only a rejection starts that search.
+		c.solvePuzzle(ctx, min(c.config.Genesis.Parameters.PuzzleBits, c.getParameters().PuzzleBits))
+		solver.Go(func() { c.improveRejectedSolutions(ctx) })
+	}
 	for ctx.Err() == nil {
 		c.withSessions(ctx, func(ctx context.Context, sessions []*session) {
 			var group sync.WaitGroup
 			for _, s := range sessions {
 				group.Go(func() { c.runSession(ctx, s) })
 			}
-			c.solvePuzzle(ctx) // an admitted key stays present while it solves a harder one
 			group.Wait()
 		})
-	}
-}
-
-// solvePuzzle returns at once if the key is invited or its solution is still good.
-func (c *Client) solvePuzzle(ctx context.Context) {
-	c.mutex.Lock()
-	request, bitCount := c.template, c.getParameters().PuzzleBits
-	c.mutex.Unlock()
-	puzzle := NewPuzzle(c.config.Genesis.NetworkID(), request.Key, bitCount)
-	if request.Invitation != nil || puzzle.IsSolution(request.PuzzleNonce) {
-		return
-	}
-	if nonce, err := puzzle.FindSolution(ctx); err == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.template.PuzzleNonce = nonce
 	}
 }
 
@@ -66,10 +55,7 @@ func (c *Client) reconfigure() {
 // knows later ones. It lets a peer join through a bootstrap peer after every genesis authority was replaced.
 func (c *Client) ApplyHeader(header *epoch.Header) error {
 	c.mutex.Lock()
-	previous := c.config.Genesis.GetParameters(c.header.Swap(header))
-	if c.getParameters().PuzzleBits != previous.PuzzleBits {
-		c.reconfigure()
-	}
+	c.header.Store(header)
 	c.updateStatus()
 	c.mutex.Unlock()
 	return c.adoptReplacements(header.Replacements)

@@ -56,7 +56,7 @@ type Client struct {
 	authorities  epoch.AuthoritySet
 	replacements []epoch.Replacement
 	sessions     []*session // by authority index
-	// configuration ends when sessions or puzzle_bits changes.
+	// configuration ends when sessions changes.
 	configuration    context.Context
 	endConfiguration context.CancelFunc
 	status           Status

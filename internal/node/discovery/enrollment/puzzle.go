@@ -23,12 +23,14 @@ func NewPuzzle(network record.NetworkID, key record.PublicKey, zeroBitCount int)
 }
 
 // IsSolution reports whether nonce solves p.
-func (p Puzzle) IsSolution(nonce uint64) bool {
+func (p Puzzle) IsSolution(nonce uint64) bool { return p.countZeroBits(nonce) >= p.zeroBitCount }
+
+func (p Puzzle) countZeroBits(nonce uint64) int {
 	var input [sha256.Size + 8]byte
 	copy(input[:], p.challenge[:])
 	binary.BigEndian.PutUint64(input[sha256.Size:], nonce)
 	digest := sha256.Sum256(input[:])
-	return bits.LeadingZeros64(binary.BigEndian.Uint64(digest[:])) >= p.zeroBitCount
+	return bits.LeadingZeros64(binary.BigEndian.Uint64(digest[:]))
 }
 
 // FindSolution returns the smallest solution, or the error of ctx.

@@ -29,6 +29,8 @@ type Status struct {
 	IsKeyShared bool
 	// IsDirectoryUnreachable reports that fewer than f+1 authorities can have answered their latest check-in.
 	IsDirectoryUnreachable bool
+	// isRejected reports that f+1 authorities took their latest check-in for invalid.
+	isRejected bool
 }
 
 // Status returns the current status.
@@ -38,7 +40,7 @@ func (c *Client) Status() Status {
 	return c.status
 }
 
-// Changed returns a channel that is closed when Admitted, Reachable or ObservedAddress next
+// Changed returns a channel that is closed no later than when Admitted, Reachable or ObservedAddress next
 // changes. Call it before Status, and again after each notification.
 func (c *Client) Changed() <-chan struct{} {
 	c.mutex.Lock()
@@ -67,7 +69,8 @@ func (c *Client) WaitAdmitted(ctx context.Context) error {
 func (c *Client) updateStatus() {
 	previous, status := c.status, c.computeStatus()
 	c.status = status
-	if status.Admitted != previous.Admitted || status.Reachable != previous.Reachable || status.ObservedAddress != previous.ObservedAddress {
+	if status.Admitted != previous.Admitted || status.Reachable != previous.Reachable || status.ObservedAddress != previous.ObservedAddress ||
+		status.isRejected != previous.isRejected {
 		c.config.Logger.Debug("admission status changed",
 			"admitted", status.Admitted, "reachable", status.Reachable, "observed_address", status.ObservedAddress)
 		close(c.changed)
@@ -80,13 +83,15 @@ func (c *Client) computeStatus() (status Status) {
 	var responses []*message.CheckInResponse
 	var expiryTimes []int64
 	var cause error
-	unansweredCount := 0
+	unansweredCount, rejectedCount := 0, 0
 	for _, s := range c.sessions {
 		responses, expiryTimes = append(responses, &s.response), append(expiryTimes, s.response.ExpiresAt)
 		if s.err != nil {
 			cause = s.err
 		}
-		if s.err != nil && !errors.Is(s.err, rpc.ErrRejected) && !rpc.IsOverload(s.err) {
+		if errors.Is(s.err, rpc.ErrRejected) {
+			rejectedCount++
+		} else if s.err != nil && !rpc.IsOverload(s.err) {
 			unansweredCount++
 		}
 	}
@@ -98,6 +103,7 @@ func (c *Client) computeStatus() (status Status) {
 	status.ObservedAddress = findAgreedAddress(responses, quorumSize)
 	status.IsKeyShared = isKeyShared(responses, quorumSize)
 	status.IsDirectoryUnreachable = len(c.sessions)-unansweredCount < quorumSize
+	status.isRejected = rejectedCount >= quorumSize
 	status.Err = c.findRefusal(responses, quorumSize)
 	if status.Err == nil && !status.Admitted {
 		status.Err = newQuorumError(responses, quorumSize, cause)
