@@ -60,3 +60,9 @@ With eight stalled cohorts of 25 seats, witness calls grew to 4,000 datagrams/s,
 started at a random coordinator, so all twelve of every witness cohort collected the same signatures, and each successor without
 a quorum searched for a fence that it could not import. Peers now poll coordinators in one order per statement, and a successor
 searches only after it has certified a batch. The gain of these two changes was not measured apart from the others of that stall.
+
+## The later fence can complete first
+
+A coordinator stopped collecting the earliest fence once it held the later one. If the former met several dead witnesses first, writes resumed after 78 s
+instead of 25: in 2 of 96 runs of `TestFenceResumesWritesAfterACohortLosesItsQuorumForGood`.
+The collection now continues, and another lane imports its result.

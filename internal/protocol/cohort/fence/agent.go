@@ -133,12 +133,13 @@ func (a *Agent) RequestFence(term epoch.Term) []byte {
 		a.searches[term] = search
 	}
 	search.requestedAt = now
-	for _, t := range []*tally{search.earliest, search.current} {
-		if t.isComplete() {
-			return codec.Encode(&t.attestation)
-		}
+	if search.earliest.isComplete() {
+		return codec.Encode(&search.earliest.attestation)
 	}
-	search.earliest.pollCoordinators()
+	search.earliest.pollCoordinators() // The other fence can complete first, because it polls other coordinators.
+	if search.current.isComplete() {
+		return codec.Encode(&search.current.attestation)
+	}
 	if sequence := term.CountExtensions(now); sequence > 0 {
 		if search.current == nil || search.current.getSequence() != sequence {
 			search.current = newTally(a.peer, epoch.WitnessStatement{Term: term, IsFence: true, Sequence: sequence}, search.startedAt+laterFenceDelay)

@@ -238,3 +238,22 @@ func TestMembersShareTheCollectionsOfAnExtension(t *testing.T) {
 		t.Errorf("isExtended=%t, collectorCount=%d, expected an extension from at most %d", isExtended, len(collectors), maxCollectorCount)
 	}
 }
+
+func TestEarliestFenceIsCollectedAfterTheLaterOne(t *testing.T) {
+	n := newTestNetwork()
+	for index := range peerCount {
+		n.addHeader(index, endsAt)
+	}
+	n.RunUntil(endsAt)
+	n.IsBlocked = func(_, _ int, request *message.HostRequest) bool {
+		return request.Witness != nil && request.Witness.Sequence == 0
+	}
+	if fencedAt, err := n.agents[1].VerifyFence(n.info.Term, n.collectFence(0, 15_000)); err != nil || fencedAt <= endsAt+epoch.FenceMargin {
+		t.Fatalf("fencedAt=E%+d, error=%v; expected the later fence", fencedAt-endsAt, err)
+	}
+	n.IsBlocked = nil
+	for range 15 {
+		n.collectFence(0, 1_000)
+	}
+	n.requireFenceTime(t, n.collectFence(0, 1_000), endsAt+epoch.FenceMargin)
+}
