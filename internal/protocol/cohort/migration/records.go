@@ -2,6 +2,7 @@ package migration
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -34,13 +35,19 @@ func (r *recordSet) add(entries []snapshot.Entry) *recordSet {
 	return &recordSet{r.scope, r.timestamp, state, transfer.NewImage(state, transfer.Metadata{}), slices.Collect(state.Entries())}
 }
 
-// addUnverified is add after checking the signatures and tickets that verified lacks.
-func (r *recordSet) addUnverified(registrations []snapshot.Registration, verified snapshot.State) (*recordSet, error) {
+// addUnverified is add after checking the signatures and tickets that verified lacks, and that no record is
+// postdated at now. r.timestamp is no bound, because a cohort of version 1 can have run beyond it.
+func (r *recordSet) addUnverified(registrations []snapshot.Registration, verified snapshot.State, now int64) (*recordSet, error) {
 	entries, err := snapshot.ParseRegistrations(registrations)
-	if err == nil {
-		err = snapshot.VerifyEntries(r.scope.Parameters, r.scope.Header, entries, verified)
-	}
 	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if issuedAt := entry.Record.IssuedAt(); issuedAt > now+snapshot.MaxIssueLead {
+			return nil, fmt.Errorf("%w: record with issuedAt=%d is postdated at now=%d", snapshot.ErrInvalid, issuedAt, now)
+		}
+	}
+	if err := snapshot.VerifyEntries(r.scope.Parameters, r.scope.Header, entries, verified); err != nil {
 		return nil, err
 	}
 	return r.add(entries), nil
@@ -126,7 +133,7 @@ func (d *download) addPage(_ int, response *message.MigrationResponse) {
 		return
 	}
 	empty := recordSet{scope: d.known.scope, timestamp: d.known.timestamp}
-	if result, err := empty.addUnverified(d.registrations, d.known.state); err == nil && result.image.Digest() == d.inventory {
+	if result, err := empty.addUnverified(d.registrations, d.known.state, d.peer.Now); err == nil && result.image.Digest() == d.inventory {
 		d.handleResult(result)
 	}
 	d.registrations = nil

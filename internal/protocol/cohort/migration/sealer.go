@@ -167,7 +167,7 @@ func (s *Sealer) signProposal(proposal *message.MigrationProposal) (*certificate
 	records := s.findRecords(proposal.Inventory)
 	if records == nil {
 		var err error
-		if records, err = s.stored.addUnverified(proposal.Additions, s.stored.state); err != nil {
+		if records, err = s.stored.addUnverified(proposal.Additions, s.stored.state, peer.Now); err != nil {
 			return nil, err
 		}
 	}
