@@ -64,3 +64,28 @@ func TestRetiredSeatDeletesItsLogAndStaysRetired(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberWithADamagedLogVersionCatchesUpAndVotes(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), diskCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.StopPeer(0)
+		contents, err := os.ReadFile(n.getFirstLogPath(0))
+		requireNoError(t, err)
+		contents[len("cohortnet-log")] ^= 0x10
+		requireNoError(t, os.WriteFile(n.getFirstLogPath(0), contents, 0o600))
+		n.RestartPeer(0)
+		time.Sleep(visibilityBound)
+		n.StopPeer(1)
+		advertiseTopic(t, n.providers[0], time.Minute)
+	})
+}
+
+func TestMemberWithADamagedListOfRetiredSeatsStartsAndVotes(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), diskCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.StopPeer(0)
+		requireNoError(t, os.WriteFile(filepath.Join(n.GetConfig(0).Directory, "cohort", "retired-seats"), []byte("damaged"), 0o600))
+		n.RestartPeer(0)
+		time.Sleep(visibilityBound)
+		n.StopPeer(1)
+		advertiseTopic(t, n.providers[0], time.Minute)
+	})
+}

@@ -46,8 +46,10 @@ type assignments struct {
 	loggedIDs []epoch.CohortID
 	// loggedHeaders holds the headers that created those cohorts, by generation. The directory drops expired ones.
 	loggedHeaders map[uint64]*epoch.Header
-	// finishedIDs lists the latest cohorts in which the peer has no seat, or a retired one.
-	finishedIDs      []epoch.CohortID
+	// unseatedIDs caches the latest cohorts in which the peer has no seat.
+	unseatedIDs []epoch.CohortID
+	// retiredIDs includes the retirements that retired has not saved yet.
+	retiredIDs       retiredSet
 	retired          *retiredSeats
 	discoveryLimiter *rate.Limiter
 }
@@ -57,11 +59,25 @@ type assignments struct {
 type retiredSeats struct {
 	mutex sync.Mutex
 	file  stateFile[[]epoch.CohortID]
-	ids   []epoch.CohortID
+	ids   retiredSet
 }
 
-func appendBounded(ids []epoch.CohortID, id epoch.CohortID) []epoch.CohortID {
-	return append(ids[max(len(ids)+1-maxRememberedCount, 0):], id)
+// retiredSet holds the maxRememberedCount greatest IDs of retired seats. Once it is full, it
+// also contains every smaller ID, so an eviction never lets a seat start again.
+type retiredSet []epoch.CohortID
+
+func compareIDs(a, b epoch.CohortID) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Index, b.Index))
+}
+
+func (s *retiredSet) addID(id epoch.CohortID) {
+	*s = append(*s, id)
+	slices.SortFunc(*s, compareIDs)
+	*s = (*s)[max(len(*s)-maxRememberedCount, 0):]
+}
+
+func (s *retiredSet) containsID(id epoch.CohortID) bool {
+	return slices.Contains(*s, id) || len(*s) >= maxRememberedCount && compareIDs(id, slices.MinFunc(*s, compareIDs)) < 0
 }
 
 func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err error) {
@@ -73,9 +89,11 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 		discoveryLimiter: rate.NewLimiter(discoveryRate, discoveryBurst),
 	}
 	if a.retired.ids, err = a.retired.file.load(); err != nil {
-		return nil, err
+		// A seat that an earlier process retired is older than this process, so it would catch up first.
+		config.Logger.Warn("discarding the list of retired seats", "error", err)
+		a.retired.ids = nil
 	}
-	a.finishedIDs = slices.Clone(a.retired.ids)
+	a.retiredIDs = slices.Clone(a.retired.ids)
 	a.loggedIDs, err = listLogs(config)
 	for _, id := range a.loggedIDs {
 		a.add(id)
@@ -85,7 +103,7 @@ func loadAssignments(config *Config, peer *local.Peer) (a *assignments, err erro
 }
 
 func (a *assignments) isKnown(id epoch.CohortID) bool {
-	return a.isAssigned[id] || slices.Contains(a.finishedIDs, id) && !slices.Contains(a.loggedIDs, id)
+	return a.isAssigned[id] || (slices.Contains(a.unseatedIDs, id) || a.retiredIDs.containsID(id)) && !slices.Contains(a.loggedIDs, id)
 }
 
 func (a *assignments) add(id epoch.CohortID) {
@@ -127,7 +145,8 @@ func (a *assignments) startSeats(startSeat func(id epoch.CohortID, hasLog bool) 
 func (a *assignments) recordAttempt(attempted assignment, err error) {
 	switch {
 	case errors.Is(err, errNotSeated):
-		a.finish(attempted.id)
+		delete(a.isAssigned, attempted.id)
+		a.unseatedIDs = append(a.unseatedIDs[max(len(a.unseatedIDs)+1-maxRememberedCount, 0):], attempted.id)
 		fallthrough
 	case err == nil:
 		a.loggedIDs = slices.DeleteFunc(a.loggedIDs, func(id epoch.CohortID) bool { return id == attempted.id })
@@ -138,19 +157,15 @@ func (a *assignments) recordAttempt(attempted assignment, err error) {
 	}
 }
 
-func (a *assignments) finish(id epoch.CohortID) {
-	delete(a.isAssigned, id)
-	a.finishedIDs = appendBounded(a.finishedIDs, id)
-}
-
 // retire marks id as finished, and returns the disk operation that records it.
 func (a *assignments) retire(id epoch.CohortID) (save func() error) {
-	a.finish(id)
+	delete(a.isAssigned, id)
+	a.retiredIDs.addID(id)
 	retired := a.retired
 	return func() error {
 		retired.mutex.Lock()
 		defer retired.mutex.Unlock()
-		retired.ids = appendBounded(retired.ids, id)
+		retired.ids.addID(id)
 		return retired.file.save(retired.ids)
 	}
 }

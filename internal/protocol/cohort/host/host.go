@@ -10,6 +10,7 @@ package host
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -104,7 +105,7 @@ func New(now int64, config Config) (*Host, error) {
 	promiseFile := newStateFile[fence.Promises](&config, promiseFileName)
 	promises, err := promiseFile.load()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w (if the file is damaged, delete its directory; the peer then gets new seats next epoch)", err)
 	}
 	h.witnesses = fence.NewAgent(h.peer, promises, func(promises fence.Promises) error {
 		h.setStorageError(promiseFile.save(promises))

@@ -93,10 +93,23 @@ func (l *seatLog) close() {
 	}
 }
 
+// getUnreadablePath returns a path that listLogs ignores.
+func (l *seatLog) getUnreadablePath() string {
+	return filepath.Join(filepath.Dir(l.path), "unreadable-"+filepath.Base(l.path))
+}
+
+// setAside renames an unreadable log. Its version has no checksum, so a later release may have written it.
+func (l *seatLog) setAside() error {
+	l.close()
+	return l.fileSystem.Rename(l.path, l.getUnreadablePath())
+}
+
 func (l *seatLog) remove() error {
 	l.close()
-	if err := l.fileSystem.Remove(l.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, path := range []string{l.getUnreadablePath(), l.path} {
+		if err := l.fileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -29,11 +29,12 @@ func (h *Host) startSeat(id epoch.CohortID, hasLog bool) error {
 	if err != nil {
 		return err
 	}
-	if err = h.loadSeat(id, config, log, hasLog); errors.Is(err, storage.ErrCorrupt) && !config.Header.IsVersion1() {
+	err = h.loadSeat(id, config, log, hasLog)
+	if (errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrUnsupportedVersion)) && !config.Header.IsVersion1() {
 		// Catch-up treats an empty log like any old one.
 		h.config.Logger.Warn("discarding a damaged seat log", "error", err)
 		config.HasLostLog = true
-		if err = log.remove(); err == nil {
+		if err = log.setAside(); err == nil {
 			err = h.loadSeat(id, config, log, false)
 		}
 	}

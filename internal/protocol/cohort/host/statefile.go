@@ -39,7 +39,7 @@ func (f stateFile[Value]) load() (Value, error) {
 		err = codec.Decode(data, &contents)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return contents.Value, fmt.Errorf("read %s (if it is damaged, delete its directory; the peer then gets new seats next epoch): %w", f.path, err)
+		return contents.Value, fmt.Errorf("read %s: %w", f.path, err)
 	}
 	if contents.Version != stateFileVersion {
 		return contents.Value, fmt.Errorf("read %s: version=%d, expected %d", f.path, contents.Version, stateFileVersion)
