@@ -54,6 +54,9 @@ type SealState struct {
 	IsSealed bool
 	// Seal is a certified seal, or nil.
 	Seal *snapshot.Certificate
+	// Latest is the latest unsealed certificate whose state the seat holds, or nil. The certificate of a batch
+	// has the state before it, so a restarted seat needs a later one to serve that batch without a new round.
+	Latest *snapshot.Certificate
 }
 
 // Watermark states that a seat had no unsaved escalation from before HeldSince, and had missed none. That stays true,
@@ -71,6 +74,7 @@ type Journal struct {
 
 	held      snapshot.Vector
 	known     snapshot.Vector
+	certified snapshot.Vector
 	votes     [epoch.CoordinatorCount]lastVote
 	images    []merkle.Hash
 	sealState SealState
@@ -79,6 +83,11 @@ type Journal struct {
 
 // Invalidate makes the next Flush a rewrite. A failed write requires it.
 func (j *Journal) Invalidate() { j.isValid = false }
+
+// LacksState reports whether latest, which can be nil, covers a batch that no logged SealState.Latest does.
+func (j *Journal) LacksState(latest *snapshot.Certificate) bool {
+	return latest != nil && !j.certified.Covers(latest.Checkpoint.Vector)
+}
 
 // Flush returns the entries that bring the log up to date with store, sealState and watermark. If isRewrite
 // is set, they replace the log.
@@ -95,6 +104,10 @@ func (j *Journal) Flush(store *Store, sealState SealState, watermark Watermark) 
 		j.appendEntry(logEntry{Certificate: proof})
 	}
 	j.known = store.known
+	if j.LacksState(sealState.Latest) {
+		j.appendEntry(logEntry{Certificate: sealState.Latest})
+		j.certified = sealState.Latest.Checkpoint.Vector
+	}
 	if sealState.IsSealed && !j.sealState.IsSealed {
 		j.appendEntry(logEntry{IsSealed: true})
 	}

@@ -1,7 +1,9 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/merkle"
@@ -13,7 +15,7 @@ import (
 type Replayed struct {
 	IsSealed  bool
 	Watermark Watermark
-	// Certificates holds every logged certificate.
+	// Certificates holds every logged certificate, those that cover more batches first. Several can share a timestamp.
 	Certificates []*snapshot.Certificate
 }
 
@@ -32,6 +34,9 @@ func Replay(store *Store, entries [][]byte) (Replayed, error) {
 			return Replayed{}, fmt.Errorf("replay seat log: entry at index=%d: %w", index, err)
 		}
 	}
+	slices.SortStableFunc(r.Certificates, func(a, b *snapshot.Certificate) int {
+		return cmp.Compare(b.Checkpoint.Vector.CountBatches(), a.Checkpoint.Vector.CountBatches())
+	})
 	return r.Replayed, nil
 }
 

@@ -202,3 +202,17 @@ func TestBackdatedHeaderLeavesRecoveryPeriodAfterOutage(t *testing.T) {
 		t.Errorf("complete after %d ms, expected at least 10000", duration)
 	}
 }
+
+func TestFrequentHandoversDoNotPreventTheFence(t *testing.T) {
+	const epochDuration = 9_000
+	c := newCluster(t)
+	stopNodes(c.addCohort(startTime, 4)...)
+	c.fencedAt = startTime + 10_000
+	c.runUntil(startTime)
+	var nodes []*node
+	for range 6 {
+		nodes = c.addCohort(c.now+3_000, 4)
+		c.runFor(epochDuration)
+	}
+	nodes[0].saveEntry(c.newEntry(0), 3_000)
+}

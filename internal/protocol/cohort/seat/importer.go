@@ -12,7 +12,7 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
-// Times after a gap appears, in milliseconds, from which a coordinator stops counting on a seal.
+// Times after the end of a gap's source, in milliseconds, from which a coordinator stops counting on a seal.
 const (
 	fenceDelay            = 5_000
 	checkpointImportDelay = 6_000
@@ -37,10 +37,11 @@ type offer struct {
 // gapSource is a coordinator's progress toward closing the gap of one cohort.
 type gapSource struct {
 	message.Gap
-	openedAt  int64
-	pollTimer timer
-	offers    [handover.KindAncestry + 1]offer // by kind
-	fence     *message.ImportedFence
+	// openedAt is when the gap appeared in this cohort, and endedAt when an earlier one can first have had it.
+	openedAt, endedAt int64
+	pollTimer         timer
+	offers            [handover.KindAncestry + 1]offer // by kind
+	fence             *message.ImportedFence
 }
 
 // importer prepares the imports and fences that close the gaps of the state. Only coordinators use it.
@@ -88,6 +89,8 @@ func (i *importer) trackGaps(head *lane.Version) {
 		source := &gapSource{openedAt: i.now}
 		if index := slices.IndexFunc(previous, hasSource); index >= 0 {
 			source = previous[index]
+		} else {
+			source.endedAt = i.findEndTime(gap.Source)
 		}
 		source.Gap = gap
 		i.sources = append(i.sources, source)
@@ -96,6 +99,19 @@ func (i *importer) trackGaps(head *lane.Version) {
 		i.head = nil
 		i.isDone = len(i.ancestry.ListGaps(head.Inheritance, i.startsAt)) == 0
 	}
+}
+
+// findEndTime returns now for a direct predecessor, and otherwise a time by which source had ended. If each
+// cohort waited anew, frequent handovers would keep all of them from closing the gap.
+func (i *importer) findEndTime(source epoch.CohortID) int64 {
+	endedAt := i.now
+	for header := i.Previous; header != nil && header.Generation > source.Generation && !header.HasCohort(source); {
+		if endedAt = min(endedAt, header.ActivatesAt); endedAt+ancestryImportDelay <= i.now {
+			break
+		}
+		header = i.Directory.FindHeader(header.Generation - 1)
+	}
+	return endedAt
 }
 
 func (i *importer) pollSource(source *gapSource) {
@@ -116,7 +132,7 @@ func (i *importer) pollSource(source *gapSource) {
 	}
 	// A cohort that has certified no batch could not import the fence, and a partition leaves many in that state.
 	hasCertifiedBatch := i.head.Vector.CountBatches() > 0
-	if hasCertifiedBatch && i.now >= source.openedAt+fenceDelay && !i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex)) {
+	if hasCertifiedBatch && i.now >= source.endedAt+fenceDelay && !i.head.Inheritance.HasFence(source.Term, uint8(i.SeatIndex)) {
 		i.requestFence(source)
 	}
 }
@@ -126,7 +142,7 @@ func (i *importer) pollSource(source *gapSource) {
 func (i *importer) isBetterOffer(source *gapSource, kind handover.ImportKind, offered *snapshot.Certificate) bool {
 	current := &source.offers[kind]
 	switch {
-	case kind == handover.KindCheckpoint && i.now < source.openedAt+checkpointImportDelay:
+	case kind == handover.KindCheckpoint && i.now < source.endedAt+checkpointImportDelay:
 		return false
 	case current.certificate == nil:
 		return true
@@ -157,7 +173,7 @@ func (i *importer) isNeeded(source *gapSource, kind handover.ImportKind) bool {
 	case inheritance.HasImport(handover.ImportKey{Source: source.Source, Kind: kind, Lane: uint8(i.SeatIndex)}):
 		return false
 	case kind == handover.KindAncestry:
-		return !source.IsExpanded && i.now >= source.openedAt+ancestryImportDelay
+		return !source.IsExpanded && i.now >= source.endedAt+ancestryImportDelay
 	case kind == handover.KindCheckpoint:
 		return offered != nil && !inheritance.HasImportSince(source.Source, kind, offered.Checkpoint.Timestamp)
 	}

@@ -16,3 +16,13 @@ func TestRestartFlagsOnlyWhatTheLogCannotRuleOut(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedMembersWithoutAQuorumHandOverTheLastBatch(t *testing.T) {
+	c, nodes := newRunningCluster(t, 5)
+	nodes[0].saveEntry(c.newEntry(0), 3_000)
+	nodes[0].saveEntry(c.newEntry(1), 3_000)
+	c.runFor(200)
+	stopNodes(nodes...)
+	startNodes(nodes[:3]...)
+	c.addCohort(c.now+3_000, 4)[0].waitForTopic(30_000, 2, false)
+}

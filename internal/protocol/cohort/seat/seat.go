@@ -201,9 +201,12 @@ func (s *Seat) Advance(now int64) Output {
 	s.history.publishView()
 	s.scheduleCallExpiry()
 
-	if len(s.output.AfterSync) > 0 || s.needsFlush {
+	latest := s.history.findLatestUnsealed()
+	// The vote in the round that follows a batch flushes anyway.
+	isLastState := s.journal.LacksState(latest) && latest.Checkpoint.Vector.Covers(s.store.Held())
+	if len(s.output.AfterSync) > 0 || s.needsFlush || isLastState {
 		s.needsFlush = false
-		sealState := lane.SealState{IsSealed: s.lifetime.isSealed, Seal: s.history.findSeal()}
+		sealState := lane.SealState{IsSealed: s.lifetime.isSealed, Seal: s.history.findSeal(), Latest: latest}
 		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, sealState, s.writes.pool.ComputeWatermark(now))
 	}
 	output := s.output
