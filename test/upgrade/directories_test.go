@@ -54,11 +54,15 @@ func copyTestdata(t *testing.T) (directory string) {
 	return directory
 }
 
-func restartNetwork(t *testing.T, directory string, hasAnnouncedHeader bool) *virtualnet.Network {
+func readSnapshotTime(t *testing.T) time.Time {
 	type document struct {
 		SnapshotTime time.Time `json:"snapshot_time"`
 	}
-	time.Sleep(time.Until(readJSON[document](t, "testdata/documents/"+smallTopic+"-snapshot.json").SnapshotTime) + time.Minute)
+	return readJSON[document](t, "testdata/documents/"+smallTopic+"-snapshot.json").SnapshotTime
+}
+
+func restartNetwork(t *testing.T, directory string, hasAnnouncedHeader bool) *virtualnet.Network {
+	time.Sleep(time.Until(readSnapshotTime(t)) + time.Minute)
 	genesis, err := node.LoadGenesis(filepath.Join(directory, "genesis.json"))
 	requireNoError(t, err)
 	secrets := make([]authority.Secret, authorityCount)

@@ -78,6 +78,12 @@ func (p *Pool) InheritIncomplete() {
 	}
 }
 
+// ObserveNetworkRestart records that every provider has restarted, and may sign nothing before it has read its own record
+// in a checkpoint with timestamp. The flag is then incomplete until each has had the time to do so and to escalate.
+func (p *Pool) ObserveNetworkRestart(timestamp int64) {
+	p.extendRecovery(timestamp + EscalationDelay + stallRecoveryPeriod)
+}
+
 // InheritOverdueWrites records that the cohort imported a seal whose few flags may be true or lies. The writes
 // that were waiting at the handover are then overdue, so false flags have no effect once those are saved.
 func (p *Pool) InheritOverdueWrites() { p.extendRecovery(p.getDiscoveryTime()) }

@@ -92,8 +92,10 @@ type Pool struct {
 	registrations map[registrationKey]*registration
 	// length is the bytes of the pooled writes, and pooledCount the number of registrations that have one.
 	length, pooledCount int
-	// postponed is ordered by arrival.
-	postponed []Postponed
+	// postponed is ordered by arrival, and has postponedLength bytes. It gains nothing before postponesFrom.
+	postponed       []Postponed
+	postponedLength int
+	postponesFrom   int64
 
 	// state belongs to the latest certified checkpoint, which has the timestamp certifiedAt. Only such
 	// a state can end a timer: a certified batch may stay outside every later vector.
@@ -296,7 +298,11 @@ func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) 
 	writes := r.writes
 	clear(r.writes[:])
 	for _, w := range writes {
-		if w == nil || isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
+		if w == nil {
+			continue
+		}
+		if isCovered(w.Record, r.stored) || p.isObsolete(w.Record, now) {
+			p.forgetPending(r)
 			continue
 		}
 		wasDue := w.isDue
@@ -307,11 +313,17 @@ func (p *Pool) refreshRegistration(now int64, r *registration, changedAt int64) 
 		}
 		// The receipt for an earlier copy ends the provider's write. Saving the later ones would double a backlog.
 		if wasDue && !w.isDue && w.kind == kindRenewal && !w.isHeld() {
-			p.received.removeEntry(w.Entry)
+			p.forgetPending(r)
 			continue
 		}
 		r.putWrite(w)
 	}
+}
+
+// forgetPending follows the removal of a write of r, which can have replaced entries that members still hold.
+func (p *Pool) forgetPending(r *registration) {
+	p.received.removeEntries(r.pending, r.stored)
+	r.pending = nil
 }
 
 func (p *Pool) isCoordinator() bool { return p.config.SeatIndex < p.config.CoordinatorCount }

@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// maxPostponedCount bounds the unverified escalations of a seat.
-	maxPostponedCount = 4_096
+	// maxPostponedCount and maxPostponedLength, in bytes, bound the unverified escalations of a seat.
+	maxPostponedCount  = 4_096
+	maxPostponedLength = 4 << 20
+	// forgeryPeriod is how long, in ms, a seat verifies at once after a forgery, so that it can charge the sender.
+	forgeryPeriod = 300_000
 	// verificationInterval is the period, in ms, whose postponed escalations are verified in one batch.
 	verificationInterval = 500
 )
@@ -24,7 +27,8 @@ type Postponed struct {
 // Postpone keeps the escalation of entry unverified until it would first be offered, and reports whether it
 // did. Most are saved by then, and the others are verified in batches.
 func (p *Pool) Postpone(now int64, entry snapshot.Entry) bool {
-	if p.isCoordinator() || len(p.postponed) == maxPostponedCount || checkIssueTime(entry.Record, now) != nil {
+	isFull := len(p.postponed) == maxPostponedCount || p.postponedLength+entry.GetFullLength() > maxPostponedLength
+	if p.isCoordinator() || isFull || now < p.postponesFrom || checkIssueTime(entry.Record, now) != nil {
 		return false
 	}
 	r, w := p.prepareWrite(now, entry, Escalated)
@@ -32,8 +36,12 @@ func (p *Pool) Postpone(now int64, entry snapshot.Entry) bool {
 		return false
 	}
 	p.postponed = append(p.postponed, Postponed{entry, now, r.stored})
+	p.postponedLength += entry.GetFullLength()
 	return true
 }
+
+// ObserveForgery records that a postponed escalation was invalid. Its sender is no longer known.
+func (p *Pool) ObserveForgery(now int64) { p.postponesFrom = now + forgeryPeriod }
 
 // canPostpone reports whether the timer of w outlasts its verification in every state, and the certified state
 // leaves the coordinators enough time after that.
@@ -81,6 +89,7 @@ func (p *Pool) extractPostponed(isExtracted func(Postponed) bool) (extracted []P
 	for _, e := range p.postponed {
 		if isExtracted(e) {
 			extracted = append(extracted, e)
+			p.postponedLength -= e.GetFullLength()
 		} else {
 			remaining = append(remaining, e)
 		}

@@ -51,3 +51,20 @@ func TestPostponedEscalationIsReturnedBeforeItMatters(t *testing.T) {
 		}
 	}
 }
+
+func TestPostponedEscalationsAreBoundedInBytes(t *testing.T) {
+	const ticketLength = 60_000
+	p := newMemberPool(newState())
+	for range 2 {
+		count := 0
+		for index := range 200 {
+			entry := newEntry(index, startTime, 300_000, 0)
+			if entry.Ticket = make([]byte, ticketLength); p.Postpone(startTime, entry) {
+				count++
+			}
+		}
+		if count == 0 || count*ticketLength > 4<<20 || len(p.TakePostponed(startTime, true)) != count {
+			t.Fatalf("postponedCount=%d, with ticketLength=%d", count, ticketLength)
+		}
+	}
+}

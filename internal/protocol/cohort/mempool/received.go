@@ -13,6 +13,15 @@ const (
 	maxGenerationSize  = 1 << 15
 )
 
+// maxPendingCount exceeds the number of records that an honest provider signs within two generations.
+const maxPendingCount = 16
+
+// pendingEntry is a received entry that the state does not cover.
+type pendingEntry struct {
+	fingerprint message.Fingerprint
+	issuedAt    int64
+}
+
 // receivedSet holds the entries that a coordinator has recently pooled or found to need no saving.
 // Forgetting one costs only a request.
 type receivedSet struct {
@@ -26,18 +35,29 @@ func (s *receivedSet) rotateGenerations(now int64) {
 	}
 }
 
-// removeEntry lets the coordinator request entry again from a member that holds it.
-func (s *receivedSet) removeEntry(entry snapshot.Entry) {
-	fingerprint := message.ComputeFingerprint(entry)
-	delete(s.current, fingerprint)
-	delete(s.previous, fingerprint)
+// removeEntries lets the coordinator request those of entries that are later than stored, which can be nil, again.
+func (s *receivedSet) removeEntries(entries []pendingEntry, stored *snapshot.Entry) {
+	for _, entry := range entries {
+		if entry.issuedAt > getIssueTime(stored) {
+			delete(s.current, entry.fingerprint)
+			delete(s.previous, entry.fingerprint)
+		}
+	}
 }
 
-// MarkReceived keeps a coordinator from requesting entry again. Add calls it for each entry that it accepts.
+// MarkReceived keeps a coordinator from requesting entry again, until it drops a write of the same registration.
+// Add calls it for each entry that it accepts.
 func (p *Pool) MarkReceived(now int64, entry snapshot.Entry) {
-	if p.isCoordinator() {
-		p.received.rotateGenerations(now)
-		p.received.current[message.ComputeFingerprint(entry)] = true
+	if !p.isCoordinator() {
+		return
+	}
+	marked := pendingEntry{message.ComputeFingerprint(entry), entry.Record.IssuedAt()}
+	p.received.rotateGenerations(now)
+	p.received.current[marked.fingerprint] = true
+	if r := p.registrations[getRegistrationKey(entry.Record)]; r != nil && !isCovered(entry.Record, r.stored) && !slices.Contains(r.pending, marked) {
+		evictedCount := max(len(r.pending)+1-maxPendingCount, 0)
+		p.received.removeEntries(r.pending[:evictedCount], r.stored)
+		r.pending = append(r.pending[evictedCount:], marked)
 	}
 }
 

@@ -125,6 +125,8 @@ type registration struct {
 	// changedAt is the result of getChangeTime when the content of stored last changed, or 0.
 	changedAt int64
 	writes    [kindCount]*write
+	// pending lists the entries that a coordinator does not request because of writes.
+	pending []pendingEntry
 	// log is nil unless the provider has escalated. It outlasts the writes.
 	log *timerLog
 }

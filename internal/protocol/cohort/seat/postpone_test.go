@@ -1,10 +1,12 @@
 package seat_test
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
 )
 
 // The forgery has the ticket of another provider. Members verify both writes in one batch.
@@ -24,4 +26,17 @@ func TestPostponedEscalationIsFlaggedUnlessItIsForged(t *testing.T) {
 	}
 	c.isDelivered = nil
 	nodes[0].waitForTopic(8_000, 1, true)
+}
+
+// The driver charges the sender of a request that fails with an invalid signature.
+func TestForgedEscalationsAreRefusedAfterTheFirstIsFound(t *testing.T) {
+	c, nodes := newRunningCluster(t, 19)
+	member, forged := nodes[epoch.CoordinatorCount], c.newEntry(1)
+	forged.Ticket = c.newEntry(0).Ticket
+	c.runFor(5_000)
+	member.submitEntry(forged, true)
+	c.runFor(5_000)
+	if err := member.seat.Submit(c.now, forged.Registration(), true); !errors.Is(err, record.ErrInvalidSignature) {
+		t.Errorf("err=%v, expected ErrInvalidSignature", err)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/handover"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
@@ -88,7 +89,18 @@ func (q *writeQueue) observeCheckpoint(version *lane.Version) {
 func (q *writeQueue) reportGap(version *lane.Version) {
 	if !q.hasInheritance {
 		q.pool.ObserveGap(version.Timestamp)
+		if slices.ContainsFunc(version.Inheritance.Imports, q.isFromVersion1) {
+			q.pool.ObserveNetworkRestart(version.Timestamp)
+		}
 	}
+}
+
+func (q *writeQueue) isFromVersion1(imported handover.ImportSummary) bool {
+	if !imported.IsIncomplete { // Every seal of version 1 is.
+		return false
+	}
+	header := q.Directory.FindHeader(imported.Key.Source.Generation)
+	return header != nil && header.IsVersion1()
 }
 
 // batchedState lacks exactly the records that are in a certified batch, but not yet in a checkpoint.
@@ -180,6 +192,9 @@ func (q *writeQueue) addPostponed(postponed []mempool.Postponed) {
 			entries = append(entries, e.Entry)
 		}
 		err := q.verifyEntries(entries...)
+		if err != nil {
+			q.pool.ObserveForgery(q.now)
+		}
 		for _, e := range group {
 			if q.checkScope(e.Entry) == nil && (err == nil || q.verifyEntries(e.Entry) == nil) {
 				_ = q.pool.Add(e.ArrivedAt, e.Entry, mempool.Escalated) // a full pool sets the flag
