@@ -67,9 +67,9 @@ func listMutants() []mutant {
 		expected:  checker.CheckMissingProvider,
 	}, {
 		name: "member signs before fsync",
-		edits: []overlay.Edit{overlay.PrependStatements(memberPath, "Service.performWrite", `
-			s.applyInput(func(now int64) { s.host.CompleteWrite(now, write, nil) })
-			import0.AfterFunc(5*import0.Second, func() { s.applyInput(func(int64) { _ = write.Run() }) })
+		edits: []overlay.Edit{overlay.PrependStatements(memberPath, "driver.performWrite", `
+			d.applyInput(func(now int64) { d.host.CompleteWrite(now, write, nil) })
+			import0.AfterFunc(5*import0.Second, func() { d.applyInput(func(int64) { _ = write.Run() }) })
 			return`, "time")},
 		// Most providers keep running, so that they do not repeat their lost writes.
 		overrides: []string{withTurnover, "parameters.split_threshold=2048", `faults=[{"kind": "power_loss", "target": "members", "topic": "transcode-av1", "fraction": 1, "at": "10s", "duration": "1s"}]`},
@@ -79,7 +79,7 @@ func listMutants() []mutant {
 		edits: []overlay.Edit{overlay.PrependStatements(snapshotPath, "Entry.getDeletionTime", "if e.Record.IsWithdrawal() { return e.Record.IssuedAt() + 6_000 }")},
 		// Every submission is replayed every 10 s, as anyone who saw it could do.
 		stimulus: []overlay.Edit{overlay.PrependStatements(memberPath, "Service.handleSubmit", `
-			import0.AfterFunc(10*import0.Second, func() { _, _ = s.handleSubmit(s.ctx, from, request) })`, "time")},
+			import0.AfterFunc(10*import0.Second, func() { _, _ = s.handleSubmit(s.driver.Load().ctx, from, request) })`, "time")},
 		overrides: []string{withTurnover, "parameters.split_threshold=2048"},
 		expected:  checker.CheckSupersededRecord,
 	}, {
