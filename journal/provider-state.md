@@ -26,6 +26,14 @@ The file keeps its name and its three fields, and gains optional ones. Files of 
 - A libp2p application that restarted in a directory outage lost its ticket to the automatic withdrawal. The ticket now stays until its release is confirmed.
 - A late renewal was not reported while changes superseded each other. The lag now belongs to the saved advertisement.
 
+## Faults of the first version
+
+Reading found both, and each test failed before its fix.
+
+- A receipt counted only if it was later than the stored time, which an earlier run's clock can put 2 s ahead. The call succeeded, and the topic
+  ended. The order of the requests now decides (`TestAdvertisementIsKeptIfThePreviousRunHadALaterClock`).
+- A request whose ticket expired after it was sent could be refused, although the cohort can hold its record (`TestRefusalEndsNoRequestThatWasSent`).
+
 ## What it costs
 
 Each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that

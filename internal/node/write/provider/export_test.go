@@ -21,3 +21,8 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 	}
 	return err
 }
+
+// StoreWithdrawalTime makes directory look as if a topic had been withdrawn at withdrawnAt.
+func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
+	return store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}.saveWithdrawalTime(withdrawnAt.UnixMilli())
+}

@@ -29,6 +29,8 @@ type operation struct {
 	writeErr             error
 	// An operation without waiters is never refused: its callers were told that the provider keeps trying.
 	waiterCount int
+	// An operation that was signed is not refused either: the cohort can hold its record.
+	isSigned bool
 
 	// done is closed once confirmation or err is final.
 	done         chan struct{}
@@ -91,6 +93,9 @@ func (w *worker) dateOperation(o *operation) {
 // confirmOperation ends confirmed and all earlier operations. Those that it builds on share its confirmation.
 func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmation) {
 	count := slices.Index(w.state.operations, confirmed) + 1
+	if !slices.ContainsFunc(w.state.operations[count:], func(o *operation) bool { return o.intent.isWithdrawal() }) {
+		w.state.setSaved(confirmed.intent, confirmation.Record.IssuedAt())
+	}
 	for _, o := range w.state.operations[:count] {
 		if o.isIndependent() {
 			w.state.unverifiedSince = 0

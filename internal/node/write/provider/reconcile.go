@@ -200,7 +200,10 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 	if content.equals(s.saved) {
 		content = s.saved
 	}
-	s.setSaved(content, issuedAt)
+	if issuedAt > s.savedAt {
+		s.setSaved(content, issuedAt)
+	}
+	s.knownAt = max(s.knownAt, issuedAt)
 	s.removeOperations(func(o *operation) bool { return o.applyChange == nil && slices.Contains(overridden, o) })
 	for _, o := range overridden {
 		if o.applyChange != nil {

@@ -164,3 +164,16 @@ func TestCleanStopLeavesTimeForRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestAdvertisementIsKeptIfThePreviousRunHadALaterClock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.crashProvider()
+		h.requireNoError(provider.StoreWithdrawalTime(h.getRegistrationDirectory(), time.Now().Add(2*time.Second)))
+		h.startProvider(0)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(defaultLease)
+		h.requireSettledCapacity(1)
+	})
+}

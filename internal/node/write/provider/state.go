@@ -119,13 +119,9 @@ func (s *topicState) removeOperations(isRemoved func(*operation) bool) (removed 
 	return removed
 }
 
-// setSaved records that content, which can be a withdrawal, was saved with issuedAt, unless a later write is known.
+// setSaved records that content, which can be a withdrawal, was saved with issuedAt.
 func (s *topicState) setSaved(content *intent, issuedAt int64) {
-	s.knownAt = max(s.knownAt, issuedAt)
-	if issuedAt <= s.savedAt {
-		return
-	}
-	s.saved, s.savedAt = content, issuedAt
+	s.saved, s.savedAt, s.knownAt = content, issuedAt, max(s.knownAt, issuedAt)
 	if content.isWithdrawal() {
 		s.saved = nil
 	}
@@ -134,6 +130,9 @@ func (s *topicState) setSaved(content *intent, issuedAt int64) {
 // recordSignature must be called for each record that the provider signs while running is the core's content.
 func (s *topicState) recordSignature(signed record.Record, running *intent) {
 	s.knownAt = max(s.knownAt, signed.IssuedAt())
+	if o := s.findOperation(running); o != nil {
+		o.isSigned = true
+	}
 	switch {
 	case signed.IsWithdrawal():
 		s.withdrawnAt = signed.IssuedAt()

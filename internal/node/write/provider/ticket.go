@@ -142,7 +142,7 @@ func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 		for len(w.state.operations) > 0 {
 			w.refuseOperation(w.state.operations[0], w.newNotSavedError(ErrSuperseded))
 		}
-	case blocked.waiterCount > 0:
+	case blocked.waiterCount > 0 && !blocked.isSigned:
 		w.refuseOperation(blocked, w.newNotSavedError(err))
 	default:
 		return false

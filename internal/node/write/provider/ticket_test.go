@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,6 +114,21 @@ func TestBannedProviderReportsItUntilTheBanIsLifted(t *testing.T) {
 			if status := h.Status().Registrations[0]; status.Saved == isBanned {
 				h.t.Fatalf("status=%+v with isBanned=%t", status, isBanned)
 			}
+		}
+	})
+}
+
+func TestRefusalEndsNoRequestThatWasSent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 2 * p.MaxLease })
+		h.requireNoError(h.advertiseCapacity(1))
+		h.unitLimit.Store(-1)
+		h.isCohortDown.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*defaultLease)
+		defer cancel()
+		if _, err := h.Advertise(ctx, topic, provider.Advertisement{Capacity: 2}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("err=%v, expected a timeout, because the cohort can hold the record", err)
 		}
 	})
 }

@@ -159,7 +159,6 @@ func (w *worker) applyProgress() {
 		return
 	}
 	w.isReconciled, w.isOutdated, w.state.isTracked = true, false, true
-	w.state.setSaved(w.running, status.Answer.Record.IssuedAt())
 	if confirmed := w.state.findOperation(w.running); confirmed != nil {
 		w.confirmOperation(confirmed, status.Answer)
 	}
