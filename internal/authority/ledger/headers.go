@@ -123,9 +123,7 @@ func (l *Ledger) isOldestHeaderObsolete() bool {
 		return false
 	}
 	return slices.ContainsFunc(s.Headers[1:], func(later epoch.SignedHeader) bool {
-		return later.Header.ActivatesAt < gapsClosedUntil && !slices.ContainsFunc(later.Header.Cohorts, func(info epoch.CohortInfo) bool {
-			return info.Term.Generation <= oldest.Generation+1
-		})
+		return later.Header.ActivatesAt < gapsClosedUntil && later.Header.IsIndependentOf(oldest.Generation)
 	})
 }
 

@@ -21,8 +21,20 @@ func (h *Header) LinkTo(previous *Header) {
 	h.Extensions = codec.Extensions{digest[:]}
 }
 
+// MarkAsBarrier states that no header of the generation before h exists. The directory issues a barrier to
+// end every earlier history. Its own cohorts never start.
+func (h *Header) MarkAsBarrier() { h.Extensions = codec.Extensions{{}} }
+
+// IsBarrier reports whether MarkAsBarrier was called.
+func (h *Header) IsBarrier() bool { return len(h.Extensions) > 0 && !h.HasLink() }
+
 // HasLink reports whether h commits to the header of the generation before it.
 func (h *Header) HasLink() bool { return len(h.Extensions) > 0 && len(h.Extensions[0]) > 0 }
+
+// IsIndependentOf reports whether the header of generation lists no predecessor or witness of the cohorts of h.
+func (h *Header) IsIndependentOf(generation uint64) bool {
+	return !slices.ContainsFunc(h.Cohorts, func(info CohortInfo) bool { return info.Term.Generation <= generation+1 })
+}
 
 // ConflictsWith reports whether h and other cannot both belong to one history of the directory.
 func (h *Header) ConflictsWith(other *Header) bool {

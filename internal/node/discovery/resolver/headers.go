@@ -14,6 +14,8 @@ const (
 	// Both also retain the headers that created the current cohorts.
 	serverHeaderCount = 128
 	clientHeaderCount = 3
+	// Up to maxUsedHeaderCount further ones stay while requests need them.
+	maxUsedHeaderCount = 32
 	// handoverLag is how long reads stay with a cohort after it has sealed, in milliseconds. Its
 	// successor needs up to 3 s for a first certificate, and its own last one is fresh for 6 s.
 	handoverLag = epoch.MaxSnapshotAge / 2
@@ -23,6 +25,7 @@ const (
 type headerCache struct {
 	genesis  *epoch.Genesis
 	capacity int
+	uses     headerUses
 
 	mutex       sync.RWMutex
 	headers     []*epoch.SignedHeader // by ascending generation; replaced, never modified
@@ -114,9 +117,9 @@ func (c *headerCache) FindReadHeader(shard epoch.ShardID, now int64) *epoch.Head
 // newest one that is active at now.
 func (c *headerCache) FindListingHeader(id epoch.CohortID, now int64) *epoch.SignedHeader {
 	if active := c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) && h.ActivatesAt <= now }); active != nil {
-		return active
+		return c.uses.recordUse(active)
 	}
-	return c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) })
+	return c.uses.recordUse(c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) }))
 }
 
 // HasEnded reports whether a cached header shows that the successors of the cohort with id could
@@ -129,6 +132,19 @@ func (c *headerCache) HasEnded(id epoch.CohortID, timestamp int64) bool {
 	}) != nil
 }
 
+// FindHeaderBefore returns the cached header that precedes generation, or nil. Before a barrier that is the newest earlier one.
+func (c *headerCache) FindHeaderBefore(generation uint64) *epoch.Header {
+	if !c.isBarrier(generation) {
+		return c.getCachedHeader(generation - 1)
+	}
+	return stripSignatures(c.findNewest(func(h *epoch.Header) bool { return h.Generation < generation }))
+}
+
+func (c *headerCache) isBarrier(generation uint64) bool {
+	header := c.getCachedHeader(generation)
+	return header != nil && header.IsBarrier()
+}
+
 // ListHeaders returns the cached headers in ascending order of generation.
 func (c *headerCache) ListHeaders() (headers []*epoch.Header) {
 	for _, signed := range c.getHeaders() {
@@ -138,7 +154,7 @@ func (c *headerCache) ListHeaders() (headers []*epoch.Header) {
 }
 
 // insertHeader retains a verified header unless listCompatible rejects it, and returns the cached copy.
-func (c *headerCache) insertHeader(added *epoch.SignedHeader, activeAt int64) (*epoch.Header, error) {
+func (c *headerCache) insertHeader(added *epoch.SignedHeader, now, activeAt int64) (*epoch.Header, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	headers, err := c.listCompatible(&added.Header, activeAt)
@@ -151,8 +167,10 @@ func (c *headerCache) insertHeader(added *epoch.SignedHeader, activeAt int64) (*
 	}
 	if index == len(headers) {
 		c.announcedAt = time.Now()
+	} else {
+		c.uses.recordUse(added) // an older header arrives because a request needs it
 	}
-	c.headers = c.selectRetained(slices.Insert(headers, index, added), added)
+	c.headers = c.selectRetained(slices.Insert(headers, index, added), added, now)
 	close(c.changed)
 	c.changed = make(chan struct{})
 	return &added.Header, nil
@@ -160,23 +178,4 @@ func (c *headerCache) insertHeader(added *epoch.SignedHeader, activeAt int64) (*
 
 func compareGenerations(a, b *epoch.SignedHeader) int {
 	return cmp.Compare(a.Header.Generation, b.Header.Generation)
-}
-
-// selectRetained omits from headers those beyond the capacity, and those that no handover can refer to any more.
-func (c *headerCache) selectRetained(headers []*epoch.SignedHeader, added *epoch.SignedHeader) (retained []*epoch.SignedHeader) {
-	latest := &headers[len(headers)-1].Header
-	isCreator := map[uint64]bool{}
-	for _, recent := range headers[max(len(headers)-clientHeaderCount, 0):] {
-		for _, info := range recent.Header.Cohorts {
-			isCreator[info.Generation] = true
-		}
-	}
-	for index, signed := range headers {
-		header := &signed.Header
-		isObsolete := header.ExpiresAt+c.genesis.Parameters.MaxLease < latest.ActivatesAt && header.Generation+2 < latest.Generation
-		if signed == added || isCreator[header.Generation] || !isObsolete && len(headers)-index <= c.capacity {
-			retained = append(retained, signed)
-		}
-	}
-	return retained
 }

@@ -37,7 +37,9 @@ const (
 // query describes one fetch. Every response feeds the cache, and the query ends when the cache satisfies it.
 type query struct {
 	request message.ResolveRequest
-	policy  request.Policy
+	// header lists the requested descriptor, if there is one. The cache can drop it while the query runs.
+	header *epoch.Header
+	policy request.Policy
 	// hints are asked before other peers. Responses add to them.
 	hints []netip.AddrPort
 	// prefersNearHints orders the hints by their measured round trips.
@@ -76,6 +78,9 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 		padded := q.request
 		if !isRetry {
 			padded.Padding = client.MakePadding(address, q.responseLength)
+		}
+		if r.isAuthority(address) {
+			r.awaitsAuthority.Store(true)
 		}
 		options := transport.CallOptions{IsRedundant: true, SmallResponse: isRetry || q.responseLength == 0}
 		return rpc.Resolve.Call(transport.WithCallOptions(ctx, options), client, address, &padded)
@@ -117,7 +122,7 @@ func (r *Resolver) sortByRoundTrip(addresses []netip.AddrPort) []netip.AddrPort 
 }
 
 func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *message.ResolveResponse) error {
-	if err := r.applyResponse(from, response); err != nil {
+	if err := r.applyResponse(from, q.header, response); err != nil {
 		return request.MarkInvalid(err)
 	}
 	q.answerCount++
@@ -129,17 +134,18 @@ func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *messa
 	return request.ErrInsufficient
 }
 
-// applyResponse verifies response and adds its contents to the cache.
-func (r *Resolver) applyResponse(from netip.AddrPort, response *message.ResolveResponse) error {
+// applyResponse verifies response and adds its contents to the cache. header is that of the query.
+func (r *Resolver) applyResponse(from netip.AddrPort, header *epoch.Header, response *message.ResolveResponse) error {
 	if err := r.AddHeaders(response.Headers); err != nil {
 		return err
 	}
 	if r.isAuthority(from) {
+		r.awaitsAuthority.Store(false)
 		r.contacts.addAddresses(response.Peers[:min(len(response.Peers), hintCount)]...)
 	}
 	r.AddReferrals(from, &response.Referrals)
 	if len(response.Descriptor) > 0 {
-		return r.addListedDescriptor(response.Descriptor)
+		return r.addListedDescriptor(header, response.Descriptor)
 	}
 	return nil
 }

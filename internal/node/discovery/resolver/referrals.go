@@ -71,6 +71,9 @@ func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referr
 	}
 	for i := range min(len(referrals.Cohorts), len(referrals.Members), message.MaxReferralCohortCount) {
 		members := FilterHints(sender, referrals.Members[i], message.MaxReferralCount)
+		if len(members) > 0 && len(r.referrals.getReferral(referrals.Cohorts[i]).trusted) == 0 {
+			r.isDirty.Store(true)
+		}
 		r.referrals.addMembers(referrals.Cohorts[i], members, r.isAuthority(sender), isObsolete)
 	}
 }
@@ -123,6 +126,9 @@ func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoc
 // FetchReferrals asks the authorities for members of those of ids for which the resolver has no trusted ones.
 func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) error {
 	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), r.hasTrustedMembers), message.MaxReferralCohortCount) {
+		if r.isDirectoryDown() {
+			return fmt.Errorf("resolve referrals: cohortCount=%d: %w: the authorities do not answer", len(missing), ErrNotFound)
+		}
 		authorities := r.listAuthorities()
 		err := r.runQueryOnce(ctx, missing[0], &query{
 			request: message.ResolveRequest{Cohorts: missing},

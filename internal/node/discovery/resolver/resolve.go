@@ -32,7 +32,7 @@ func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Hea
 	if generation > r.GetLatestGeneration() {
 		err = r.Refresh(ctx)
 	}
-	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < maxHeaderAge {
+	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < maxHeaderAge && !r.isBarrier(generation+1) {
 		err = r.runQueryOnce(ctx, generation, &query{
 			request:     message.ResolveRequest{Generation: generation},
 			policy:      request.Policy{InitialCount: 2, HedgeCount: 2, RoundTripCount: 2},
@@ -61,6 +61,7 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 	digest := header.Cohorts[index].Descriptor
 	q := &query{
 		request: message.ResolveRequest{Descriptor: &digest},
+		header:  header,
 		// The first round trip obtains an address token.
 		policy:      request.Policy{RoundTripCount: 2},
 		hints:       slices.Concat(holders, r.sampleHolders(header, index)),
@@ -88,7 +89,7 @@ func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPo
 			return predecessors
 		}
 	}
-	if len(holders) == 0 || r.now() < info.ActivatesAt {
+	if (len(holders) == 0 || r.now() < info.ActivatesAt) && !r.isDirectoryDown() {
 		holders = r.listAuthorities()[:1]
 	}
 	return append(holders, predecessors...)
@@ -118,7 +119,7 @@ func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, erro
 	if err := r.fetchPredecessor(ctx); err != nil && r.GetActiveHeader(r.now()) == nil {
 		return nil, err
 	}
-	for _, repair := range [...]func(context.Context) error{r.Refresh, r.checkClock} {
+	for _, repair := range [...]func(context.Context) error{r.Refresh, r.checkClock, r.fetchAnnouncedHeaders} {
 		if header := r.GetActiveHeader(r.now()); header != nil {
 			return header, nil
 		}
@@ -138,6 +139,15 @@ func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, erro
 func (r *Resolver) fetchPredecessor(ctx context.Context) (err error) {
 	if latest := r.GetLatestHeader(); latest != nil && latest.Generation > 1 && r.now() < latest.ActivatesAt {
 		_, err = r.GetHeader(ctx, latest.Generation-1)
+	}
+	return err
+}
+
+// fetchAnnouncedHeaders walks back from the latest header to the active one. Version 2 can announce any number.
+func (r *Resolver) fetchAnnouncedHeaders(ctx context.Context) (err error) {
+	header := r.GetLatestHeader()
+	for count := 1; err == nil && count < serverHeaderCount && header.Generation > 1 && r.now() < header.ActivatesAt; count++ {
+		header, err = r.GetHeader(ctx, header.Generation-1)
 	}
 	return err
 }
@@ -222,7 +232,11 @@ func (r *Resolver) IsOverdue(lead time.Duration) bool {
 	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > GetRotationTime(&info) })
 }
 
-// listEntryPoints returns the peers that a client without any header asks first.
+// listEntryPoints returns the peers that a client without a header or referrals asks first.
 func (r *Resolver) listEntryPoints() []netip.AddrPort {
-	return append(SampleAddresses(r.config.BootstrapAddresses, refreshPeerCount-1), r.listAuthorities()...)
+	entryPoints := SampleAddresses(r.config.BootstrapAddresses, refreshPeerCount-1)
+	if r.isDirectoryDown() {
+		return append(entryPoints, r.ListServers()...)
+	}
+	return append(entryPoints, r.listAuthorities()...)
 }

@@ -80,6 +80,9 @@ type Resolver struct {
 	prefetchFraction     float64                   // uniform in [0, 1); see deferPrefetch
 	refreshedAt          atomic.Pointer[time.Time] // end of the last refresh that found no newer header
 
+	// awaitsAuthority is set by each call to an authority, and cleared by each response of one.
+	awaitsAuthority atomic.Bool
+
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
 	isDirty         atomic.Bool                 // the cache differs from its files
@@ -140,7 +143,7 @@ func (r *Resolver) addHeader(signed *epoch.SignedHeader, activeAt int64) (*epoch
 		return nil, err
 	}
 	isFirst := r.GetLatestHeader() == nil
-	header, err := r.insertHeader(signed, activeAt)
+	header, err := r.insertHeader(signed, r.now(), activeAt)
 	if errors.Is(err, ErrConflict) {
 		r.queueConflict(signed)
 	}
@@ -155,15 +158,15 @@ func (r *Resolver) addHeader(signed *epoch.SignedHeader, activeAt int64) (*epoch
 	return header, nil
 }
 
-// isObsolete reports whether no cached header lists d, or its cohorts have ended, it was unused for an
-// epoch, and it can be fetched again.
+// isObsolete reports whether d was unused for an epoch, and either no cached header lists it, or its
+// cohorts have ended and it can be fetched again.
 func (r *Resolver) isObsolete(d *descriptor) bool {
-	header, now := r.findDescriptorHeader(d.cohort.Digest), r.now()
-	if header == nil {
-		return true
+	now := r.now()
+	if now-d.usedAt.Load() <= max(r.config.Genesis.GetParameters(r.GetLatestHeader()).EpochDuration, minDescriptorLifetime) {
+		return false
 	}
-	lifetime := max(r.config.Genesis.GetParameters(r.GetLatestHeader()).EpochDuration, minDescriptorLifetime)
-	return r.config.Client != nil && now-d.usedAt.Load() > lifetime && r.HasEnded(header.GetCohortID(header.FindDescriptor(d.cohort.Digest)), now)
+	header := r.findDescriptorHeader(d.cohort.Digest)
+	return header == nil || r.config.Client != nil && r.HasEnded(header.GetCohortID(header.FindDescriptor(d.cohort.Digest)), now)
 }
 
 func (r *Resolver) findDescriptorHeader(digest merkle.Hash) *epoch.Header {
@@ -184,10 +187,12 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	return cached.cohort, nil
 }
 
-// addListedDescriptor retains encoded if any cached header lists it.
-func (r *Resolver) addListedDescriptor(encoded []byte) error {
+// addListedDescriptor retains encoded if header, which can be nil, or any cached header lists it.
+func (r *Resolver) addListedDescriptor(header *epoch.Header, encoded []byte) error {
 	digest := epoch.HashDescriptor(encoded)
-	header := r.findDescriptorHeader(digest)
+	if header == nil || header.FindDescriptor(digest) < 0 {
+		header = r.findDescriptorHeader(digest)
+	}
 	if header == nil {
 		return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
 	}
@@ -249,6 +254,10 @@ func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 func (r *Resolver) listAuthorities() []netip.AddrPort {
 	return SampleAddresses(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), math.MaxInt)
 }
+
+// isDirectoryDown reports whether a rotation is overdue and the authorities do not answer. A query that starts
+// with them then spends the time of its lookup and the retry budget before it reaches a peer.
+func (r *Resolver) isDirectoryDown() bool { return r.awaitsAuthority.Load() && r.IsOverdue(0) }
 
 func (r *Resolver) isAuthority(address netip.AddrPort) bool {
 	return slices.Contains(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), address)

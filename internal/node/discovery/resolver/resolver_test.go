@@ -233,7 +233,7 @@ func FuzzApplyResponse(fuzzer *testing.F) {
 			return
 		}
 		r := New(f.newConfig(""))
-		_ = r.applyResponse(memnet.GetAddress(0), response)
+		_ = r.applyResponse(memnet.GetAddress(0), nil, response)
 		for _, signed := range r.headers {
 			if _, err := f.genesis.VerifyHeader(signed); err != nil {
 				t.Fatal(err)

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
@@ -34,7 +35,14 @@ func (r *Resolver) wakeRun() {
 }
 
 // Maintain does the background work that every peer needs, also one that does not call Run, until ctx ends.
-func (r *Resolver) Maintain(ctx context.Context) { r.reportConflicts(ctx) }
+func (r *Resolver) Maintain(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if r.config.Directory != "" {
+		tasks.Go(func() { r.keepStored(ctx) })
+	}
+	r.reportConflicts(ctx)
+}
 
 // Run keeps the cache current and stored until ctx ends.
 func (r *Resolver) Run(ctx context.Context) {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"io/fs"
@@ -11,12 +12,15 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/storage"
 )
 
 // The file names carry the format version. Descriptors are named by their digest.
 const (
 	stateFileName       = "state.v1"
+	referralFileName    = "referrals.v1"
 	descriptorExtension = ".descriptor-v1"
 )
 
@@ -26,6 +30,26 @@ type storedState struct {
 	_        struct{} `cbor:",toarray"`
 	Headers  []epoch.SignedHeader
 	Contacts []netip.AddrPort
+}
+
+// storedReferral is an element of the referral file. It holds hints, so damage costs only calls.
+type storedReferral struct {
+	_                struct{} `cbor:",toarray"`
+	Cohort           epoch.CohortID
+	Trusted, Members epoch.AddressList
+}
+
+// keepStored saves the cache soon after the first header, and then at growing intervals, until ctx ends.
+func (r *Resolver) keepStored(ctx context.Context) {
+	if changed := r.Changed(); r.GetLatestHeader() == nil {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	for backoff := (request.Backoff{Initial: minRefreshInterval, Max: idlePollInterval}); backoff.Wait(ctx) == nil; {
+		r.SaveCache()
+	}
 }
 
 // SaveCache writes a changed cache to the configured directory. A failure is only
@@ -51,10 +75,12 @@ func (r *Resolver) encodeFiles() map[string][]byte {
 			state.Headers = append(state.Headers, *signed)
 		}
 	}
-	files := map[string][]byte{stateFileName: codec.Encode(state)}
+	files := map[string][]byte{stateFileName: codec.Encode(state), referralFileName: codec.Encode(r.listStoredReferrals())}
 	if r.seated.Load() {
 		for _, cached := range r.descriptors.listDescriptors() {
-			files[hex.EncodeToString(cached.cohort.Digest[:])+descriptorExtension] = cached.encoded
+			if r.findDescriptorHeader(cached.cohort.Digest) != nil {
+				files[hex.EncodeToString(cached.cohort.Digest[:])+descriptorExtension] = cached.encoded
+			}
 		}
 	}
 	return files
@@ -72,7 +98,7 @@ func (r *Resolver) writeFiles(files map[string][]byte) error {
 		}
 	}
 	for name, data := range files {
-		if name == stateFileName || !slices.Contains(storedNames, name) {
+		if filepath.Ext(name) != descriptorExtension || !slices.Contains(storedNames, name) {
 			err = errors.Join(err, storage.WriteFile(fileSystem, filepath.Join(directory, name), data))
 		}
 	}
@@ -100,7 +126,44 @@ func (r *Resolver) loadCache() error {
 		}
 	}
 	r.contacts.addAddresses(state.Contacts...)
-	return r.loadDescriptors()
+	return errors.Join(r.loadReferrals(), r.loadDescriptors())
+}
+
+// listStoredReferrals returns members of the cohorts of the last two headers, from referrals and descriptors.
+// Only the authorities could supply trusted ones again.
+func (r *Resolver) listStoredReferrals() (stored []storedReferral) {
+	headers, isListed := r.getHeaders(), map[epoch.CohortID]bool{}
+	for _, signed := range headers[max(len(headers)-2, 0):] {
+		for index := range signed.Header.Cohorts {
+			id := signed.Header.GetCohortID(index)
+			if members := r.SampleKnownMembers(id, message.MaxReferralCount); len(members) > 0 && !isListed[id] {
+				isListed[id] = true
+				stored = append(stored, storedReferral{Cohort: id, Trusted: r.sampleTrustedMembers(id, message.MaxReferralCount), Members: members})
+			}
+		}
+	}
+	return stored
+}
+
+func (r *Resolver) loadReferrals() error {
+	data, err := r.config.FS.ReadFile(filepath.Join(r.config.Directory, referralFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var stored []storedReferral
+	if err := codec.Decode(data, &stored); err != nil {
+		return err
+	}
+	isObsolete := func(epoch.CohortID) bool { return false }
+	for _, entry := range stored {
+		if r.findNewest(func(h *epoch.Header) bool { return h.HasCohort(entry.Cohort) }) != nil {
+			r.referrals.addMembers(entry.Cohort, entry.Trusted, true, isObsolete)
+			r.referrals.addMembers(entry.Cohort, entry.Members, false, isObsolete)
+		}
+	}
+	return nil
 }
 
 func (r *Resolver) loadDescriptors() error {
@@ -113,7 +176,7 @@ func (r *Resolver) loadDescriptors() error {
 		path := filepath.Join(r.config.Directory, name)
 		encoded, loadErr := r.config.FS.ReadFile(path)
 		if loadErr == nil {
-			loadErr = r.addListedDescriptor(encoded)
+			loadErr = r.addListedDescriptor(nil, encoded)
 		}
 		if loadErr != nil {
 			err = errors.Join(err, loadErr, r.config.FS.Remove(path))

@@ -1,0 +1,9 @@
+# H17: a seeker that was killed needed an authority
+
+**Found by** three model testers. After SIGKILL and a restart without authorities, every lookup was refused with `no_header`.
+
+**Cause.** A seeker stored its cache only at a clean stop. Other modes stored it with their polls, so not in their first minute.
+
+**Fix.** Every peer with a directory stores a changed cache within 250 ms of its first header, and then at intervals that grow to a minute.
+
+**Test.** `TestKilledSeekerKeepsItsHeaderAndReferrals`. All three reproductions pass.
