@@ -66,6 +66,6 @@ func (l *Local) runWrite(ctx context.Context, topic string, write func(context.C
 	if !saved.Record.IsWithdrawal() {
 		confirmation.ExpiresAt = saved.ExpiresAt.UTC()
 	}
-	confirmation.Receipt, err = proof.NewReceipt(topic, saved.Receipt, l.peer.Resolver())
-	return confirmation, err
+	confirmation.Receipt = proof.NewReceipt(topic, saved)
+	return confirmation, nil
 }

@@ -18,6 +18,8 @@ type Directory interface {
 	GetLatestHeader() *epoch.Header
 	FindHeader(generation uint64) *epoch.Header
 	FindCohort(id epoch.CohortID) *epoch.Cohort
+	// FindSignatures reports false if header is no longer cached.
+	FindSignatures(header *epoch.Header) ([]epoch.AuthoritySignature, bool)
 }
 
 // owner is a cohort that owns the registration's shard, with a header that lists it.
@@ -25,6 +27,17 @@ type owner struct {
 	id     epoch.CohortID
 	header *epoch.Header
 	cohort *epoch.Cohort
+	// signatures are those of header. A receipt needs them after the directory has dropped it.
+	signatures []epoch.AuthoritySignature
+}
+
+// findOwner returns nil while the cohort with id, which header lists, is unavailable.
+func findOwner(directory Directory, id epoch.CohortID, header *epoch.Header) *owner {
+	cohort := directory.FindCohort(id)
+	if signatures, isCached := directory.FindSignatures(header); isCached && cohort != nil {
+		return &owner{id, header, cohort, signatures}
+	}
+	return nil
 }
 
 // findOwners returns the cohort that owns the registration at now, and the next one that is
@@ -57,11 +70,11 @@ func (r *Registration) findOwnerID(header *epoch.Header) epoch.CohortID {
 }
 
 func (r *Registration) resolveOwner(now int64, id epoch.CohortID, header *epoch.Header, out *Output) *owner {
-	cohort := r.config.Directory.FindCohort(id)
-	if cohort == nil {
+	found := findOwner(r.config.Directory, id, header)
+	if found == nil {
 		out.addDeadline(now + directoryPollInterval)
 		return nil
 	}
-	r.status.QuorumSize = cohort.Keys.QuorumSize()
-	return &owner{id, header, cohort}
+	r.status.QuorumSize = found.cohort.Keys.QuorumSize()
+	return found
 }

@@ -69,11 +69,11 @@ func (r *Registration) tracePredecessors(now int64) {
 			continue
 		}
 		if id := r.findOwnerID(header); !h.isKnown(id) && now < header.FindCohortInfo(id).ExpiresAt {
-			cohort := directory.FindCohort(id)
-			if cohort == nil {
+			found := findOwner(directory, id, header)
+			if found == nil {
 				continue
 			}
-			h.addPredecessor(&owner{id, header, cohort})
+			h.addPredecessor(found)
 			h.isTraced[id.Generation] = false
 			pending = append(pending, id.Generation)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -28,6 +29,9 @@ type Confirmation struct {
 	QuorumSize int
 	CohortSize int
 	ExpiresAt  time.Time
+	// Header lists Cohort, which issued Receipt.
+	Header *epoch.SignedHeader
+	Cohort *epoch.Cohort
 }
 
 // HandleResponse takes the outcome of call: response, or else err. A timeout need not be reported.
@@ -132,6 +136,8 @@ func (r *Registration) confirmRecord(saved record.Record, signer *owner, receipt
 	r.status.Confirmation = &Confirmation{
 		Record:     saved,
 		Receipt:    receipt,
+		Header:     &epoch.SignedHeader{Header: *signer.header, Signatures: signer.signatures},
+		Cohort:     signer.cohort,
 		AckCount:   receipt.Index.Certificate.CountSigners(),
 		QuorumSize: signer.cohort.Keys.QuorumSize(),
 		CohortSize: len(signer.cohort.Members),

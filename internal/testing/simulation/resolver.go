@@ -30,6 +30,8 @@ func (r *resolver) FindHeader(generation uint64) *epoch.Header {
 	return r.simulation.directory.findHeader(generation)
 }
 
+func (r *resolver) FindSignatures(*epoch.Header) ([]epoch.AuthoritySignature, bool) { return nil, true }
+
 func (r *resolver) FindCohort(id epoch.CohortID) *epoch.Cohort {
 	s := r.simulation
 	if r.FindHeader(id.Generation) == nil || s.directory.cohorts[id] == nil {

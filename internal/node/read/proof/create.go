@@ -11,24 +11,15 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
-// NewReceipt returns the document of a verified receipt. cache holds the cohort that issued it.
-func NewReceipt(topic string, receipt *snapshot.Receipt, cache *resolver.Resolver) (*Document, error) {
-	saved, err := record.Parse(receipt.Key.Record)
-	if err != nil {
-		return nil, err
-	}
-	issuer := receipt.Index.Certificate.Checkpoint.Cohort
-	if signed := cache.FindListingHeader(issuer, receipt.Index.Certificate.Checkpoint.Timestamp); signed != nil {
-		if cohort, descriptor := cache.GetCachedCohort(&signed.Header, issuer.Index); cohort != nil {
-			return buildReceipt(topic, &trustChain{Header: *signed, Descriptor: descriptor, Index: receipt.Index}, receipt.Key, saved.Provider()), nil
-		}
-	}
-	return nil, fmt.Errorf("the record is saved, but its cohort=%s is no longer cached", issuer)
+// NewReceipt returns the document of a saved write.
+func NewReceipt(topic string, saved *registration.Confirmation) *Document {
+	chain := &trustChain{Header: *saved.Header, Descriptor: codec.Encode(&saved.Cohort.Descriptor), Index: saved.Receipt.Index}
+	return buildReceipt(topic, chain, saved.Receipt.Key, saved.Record.Provider())
 }
 
 // NewSample returns the proof of a complete sample that has a transcript.

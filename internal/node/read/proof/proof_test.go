@@ -13,7 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/fixture"
 )
@@ -187,15 +187,13 @@ func TestReceiptNeedsOnlyALaterHeaderThatListsItsCohort(t *testing.T) {
 	topic := certifyTopic(t, "test", nil)
 	later := topic.header.Header
 	later.Generation++
-	cache := resolver.New(resolver.Config{Genesis: topic.genesis, Now: time.Now})
-	must(cache.AddDescriptor(must(cache.AddHeader(new(fixture.NewDirectory().SignHeader(&later)))), 0, topic.descriptor))
 	position := topic.entries[0].ComputePosition()
 	shard := later.Layout.FindShard(topic.root.Topic, position)
 	receipt := &snapshot.Receipt{Index: topic.buildChain(shard).Index, Key: topic.state.GetShard(shard).ProveKey(position)}
-	document, err := NewReceipt(topicName, receipt, cache)
-	if err != nil {
-		t.Fatal(err)
-	}
+	document := NewReceipt(topicName, &registration.Confirmation{
+		Record: topic.entries[0].Record, Receipt: receipt,
+		Header: new(fixture.NewDirectory().SignHeader(&later)), Cohort: must(later.VerifyDescriptor(0, topic.descriptor)),
+	})
 	if _, err := Verify(topic.genesis, document); err != nil {
 		t.Error(err)
 	}

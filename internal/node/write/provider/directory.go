@@ -24,14 +24,22 @@ func (d *directoryCache) GetLatestHeader() *epoch.Header {
 
 func (d *directoryCache) FindHeader(generation uint64) *epoch.Header {
 	resolver := d.provider.config.Resolver
-	if signed := resolver.GetSignedHeader(generation); signed != nil {
-		return &signed.Header
+	// Until a barrier activates, the provider must renew with the cohort of the header before it.
+	if header := resolver.FindHeaderBefore(generation + 1); header != nil {
+		return header
 	}
 	d.startFetch(generation, func(ctx context.Context) error {
 		_, err := resolver.GetHeader(ctx, generation)
 		return err
 	})
 	return nil
+}
+
+func (d *directoryCache) FindSignatures(header *epoch.Header) ([]epoch.AuthoritySignature, bool) {
+	if signed := d.provider.config.Resolver.GetSignedHeader(header.Generation); signed != nil && &signed.Header == header {
+		return signed.Signatures, true
+	}
+	return nil, false
 }
 
 // FindCohort uses any cached header that lists id, because a provider need not have the one that created it.
