@@ -176,6 +176,8 @@ func (a *Authority) startServices(ctx context.Context) error {
 		return err
 	}
 	a.resources = append(a.resources, a.engine)
+	// Only a stored ledger can be a backup. Without one, the delay would follow the first header that is fetched.
+	a.engine.ViewLedger(func(l *ledger.Ledger) { a.history.isConfirmed(l, time.Now()) })
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
 	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	rpc.ReportHeader.Handle(mux, a.handleReportHeader)

@@ -70,14 +70,14 @@ func (g *historyGuard) getReported() *epoch.SignedHeader {
 	return g.reported
 }
 
-// findMissingHeader returns a header that l lacks, or nil. Version 2 has no restart, so there the
+// findMissingHeader returns a header that l lacks, or nil. If the ledger cannot restart, the
 // header counts only until every record that its cohorts can have saved has expired.
 func (g *historyGuard) findMissingHeader(l *ledger.Ledger) *epoch.SignedHeader {
 	reported := g.getReported()
 	if reported == nil || !l.LacksHeader(&reported.Header) {
 		return nil
 	}
-	if !l.Policy().HasVersion3() && l.Time() > reported.Header.ExpiresAt+l.Parameters().MaxLease {
+	if !l.CanRestart(&reported.Header) && l.Time() > reported.Header.ExpiresAt+l.Parameters().MaxLease {
 		return nil
 	}
 	return reported
@@ -101,7 +101,7 @@ func (g *historyGuard) guardBatch(l *ledger.Ledger, batch *ledger.Batch, now tim
 	if missing != nil || !g.isConfirmed(l, now) {
 		batch.SeedShares, batch.HeaderSignature = nil, nil
 	}
-	if missing != nil && l.Policy().HasVersion3() {
+	if missing != nil && l.CanRestart(&missing.Header) {
 		batch.Import = &ledger.History{Headers: []epoch.SignedHeader{*missing}}
 	}
 }
@@ -114,7 +114,7 @@ func (g *historyGuard) findProblem(l *ledger.Ledger) string {
 	}
 	if missing := g.findMissingHeader(l); missing != nil {
 		return fmt.Sprintf("the ledger lacks the signed header with generation=%d; this authority signs no header until it has caught up, "+
-			"or until the authorities restart the directory, which needs %s=%d", missing.Header.Generation, ledger.ProtocolVersionName, epoch.Version3)
+			"or until the authorities restart the directory, for which all must run this release", missing.Header.Generation)
 	}
 	return ""
 }

@@ -13,12 +13,13 @@ appended the second history to the first, and nothing told the authorities.
 - An authority asks a peer that checks in with a later generation for its header, and the authorities report their latest header to each other.
   It contributes to no header while its ledger lacks a reported one, nor after a start until the peers have had time to check in.
 - If all ledgers lack the header, the ledger plans a barrier (`ledger/restart.go`). Its generation, activation and expiry follow
-  from the time, so they also cover headers that no peer showed. Nodes need no new rule for it: the gap that it causes is an ordinary one.
+  from the time, so they also cover headers that no peer showed. The gap that it causes is an ordinary one.
+  Members seal at a barrier, and providers write to the cohort before it until then.
 
 **Rejected.** Adopting the reported header and handing over from its cohorts needs no outage. But it forks again if any peer holds a later one.
 
 **Cost.** After such a restore the running cohorts continue without rotation until they expire. Lookups are then refused until one header
-lifetime plus one longest lease after the report, plus about 30 s. If a second history had started, they are refused for all of that time.
+lifetime plus one longest lease after the report, plus about 40 s. If a second history had started, they are refused for all of that time.
 After an ordinary restart, an authority withholds its header signature until over half of the roster has checked in, for at most one
 check-in interval plus 3 s. A header is 36 bytes longer, and an authority sends one header per second to the others.
 
@@ -27,10 +28,17 @@ check-in interval plus 3 s. A header is 36 bytes longer, and an authority sends 
   lack saved records until such a peer appears, and for the few seconds until the barrier activates.
 - If the backups predate a change of the authorities, the directory stays halted, because that set is superseded.
 - Bans, revocations and parameter changes since the backups are lost with the ledgers. This was also the tester's lead.
-- Nodes of the released version report no header, and version 2 has no barrier. There the authorities only stop issuing headers.
+- Nodes of the released version report no header. While an authority runs that version there is no barrier, and the others only stop issuing headers.
+
+**Found in the first version of this fix** by a model tester:
+- A restored ledger of version 2 could not activate version 3, on which the barrier depended, because its pending draw blocks proposals. The
+  barrier now needs only that all authorities know it. The tester's recovery took 277 s before, and 163 s after.
+- A replacement during the wait for the barrier made `verify` reject genuine proofs of the lost history, and a ban had no effect. Both now wait for the barrier, and `status` says so.
 
 **Tests.** `TestNetworkRecoversAfterAllAuthoritiesAreRestored` and `TestTwoHistoriesBecomeOneWhenTheirPeersMeet` require the recovery.
-`TestBarrierFollowsEveryHeaderOfALostHistory`, `TestOwnOrUnsignedHeadersCauseNoRestart` and `TestPeerDoesNotJoinTwoHistories` cover the rules.
+`TestBarrierFollowsEveryHeaderOfALostHistory`, `TestOwnOrUnsignedHeadersCauseNoRestart` and `TestPeerDoesNotJoinTwoHistories` cover the rules, as do
+`TestNoDraftOfTheLedgerCausesARestart`, `TestLedgerOfVersion2RestartsOnceAllAuthoritiesKnowHow`, `TestChangesThatNeedAHeaderWaitForTheBarrier` and
+`TestCohortServesItsProvidersUntilABarrierSealsIt`.
 
-**Reproductions.** The first failed for the tester in 5 of 5 runs. Now all 400 listings are complete, with 12 providers. The second
-required, as part of its setup, that the restored authorities are healthy and start a second history. It now only waits for that, and keeps its verdict.
+**Reproductions.** The first failed for the tester in 5 of 5 runs. In two runs now, 0 of 400 and 6 of 336 listings were refused, and none lacked a provider. The second
+required, as part of its setup, that the restored authorities are healthy and start a second history. It now only waits for that, and keeps its verdict. It passes.

@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -99,4 +100,26 @@ func TestTwoHistoriesBecomeOneWhenTheirPeersMeet(t *testing.T) {
 		return hasSkipped
 	})
 	requireRestart(t, []*node.Peer{n.Peers[0], newcomer}, secondGeneration, secondGeneration)
+}
+
+func TestCohortServesItsProvidersUntilABarrierSealsIt(t *testing.T) {
+	parameters := newOutageParameters()
+	runVirtualTest(t, parameters, restorePeerCount, func(t *testing.T, n *virtualNetwork) {
+		lead := 2 * time.Duration(parameters.DefaultLease) * time.Millisecond
+		n.AnnounceBarrier(lead, listIndexes(restorePeerCount, 2*restorePeerCount))
+		time.Sleep(time.Second) // the members receive it
+		for _, p := range n.providers {
+			requireNoError(t, p.Resolver().Refresh(t.Context()))
+		}
+		activatesAt := time.UnixMilli(n.providers[0].Resolver().GetLatestHeader().ActivatesAt)
+		_, err := n.providers[0].Advertise(testnet.NewContext(t), "another-topic", provider.Advertisement{})
+		requireNoError(t, err)
+		if failedAfter := n.observeListings(time.Until(activatesAt) - headerLead); failedAfter > 0 {
+			t.Errorf("a listing failed after %v, before the barrier", failedAfter)
+		}
+		n.observeListings(2 * headerLead)
+		if stats := n.Peers[0].Status().Cohorts; stats.SealedSeatCount != 1 {
+			t.Errorf("status=%+v, expected a sealed seat", stats)
+		}
+	})
 }

@@ -18,7 +18,7 @@ type Batch struct {
 	Claims   []Claim
 	Presence []rules.PresenceVote
 	Activity []ActivityVote
-	// Import holds headers of version 1 or, from version 3 on, one that the ledger lacks.
+	// Import holds headers of version 1 or one that the ledger lacks.
 	Import *History
 
 	Deal *beacon.Deal

@@ -6,9 +6,9 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 )
 
-// hasMonotonicExpiry stays true after a return to version 2, whose nodes rely on it too.
+// hasMonotonicExpiry stays true after a return to version 2, whose nodes rely on it too. A restart needs it in any version.
 func (l *Ledger) hasMonotonicExpiry() bool {
-	return l.Policy().HasVersion3() || l.state.Governance.RevertedVersion >= epoch.Version3
+	return l.Policy().HasVersion3() || l.state.Governance.RevertedVersion >= epoch.Version3 || l.state.Restart != nil
 }
 
 // computeExpiry returns the ExpiresAt of the next header, which starts at activatesAt. Successors take the

@@ -75,10 +75,10 @@ func (l *Ledger) Parameters() *epoch.Parameters { return &l.Policy().Parameters 
 func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if proposal.ChangesAuthorities() {
 		_, err := l.BuildReplacement(proposal)
-		return err
+		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
-		return err
+		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
 	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -50,13 +51,19 @@ func conflictsWithAny(header *epoch.Header, others []epoch.SignedHeader) bool {
 	return slices.ContainsFunc(others, func(other epoch.SignedHeader) bool { return header.ConflictsWith(&other.Header) })
 }
 
+// CanRestart reports whether all authorities know the rules of a restart. A verified header of version 3
+// shows that too, even if the ledger was restored to a time before their upgrade.
+func (l *Ledger) CanRestart(header *epoch.Header) bool {
+	return l.CheckAuthorityVersions(epoch.Version3) == nil || header.ProtocolVersion >= epoch.Version3
+}
+
 // applyMissingHeader plans a restart if the first header of history is one that l lacks.
 func (l *Ledger) applyMissingHeader(history *History) {
-	if history == nil || len(history.Headers) == 0 || !l.Policy().HasVersion3() {
+	if history == nil || len(history.Headers) == 0 {
 		return
 	}
 	header, err := l.genesis.VerifyHeader(&history.Headers[0])
-	if err != nil || len(header.Replacements) != len(l.Replacements()) || !l.LacksHeader(header) {
+	if err != nil || !l.CanRestart(header) || len(header.Replacements) != len(l.Replacements()) || !l.LacksHeader(header) {
 		return
 	}
 	s, issued := &l.state, l.listIssuedHeaders()
@@ -93,6 +100,15 @@ func (l *Ledger) GetRestartTime() int64 {
 	return 0
 }
 
+// checkPendingRestart returns ErrNotReady for a proposal that needs a header at once, while the next one is a barrier.
+// The headers of the other history would also outlast the retirement of the authorities that signed them.
+func (l *Ledger) checkPendingRestart(proposal *Proposal) error {
+	if planned := l.getPendingRestart(); planned != nil && proposal.Action != ActionUnban {
+		return fmt.Errorf("%w: the directory issues no header before its restart at generation=%d", ErrNotReady, planned.Generation)
+	}
+	return nil
+}
+
 func (l *Ledger) getNextGeneration() uint64 {
 	if planned := l.getPendingRestart(); planned != nil {
 		return planned.Generation
@@ -106,7 +122,7 @@ func (l *Ledger) startBarrier() {
 	if latest := l.GetLatestHeader(); latest != nil {
 		layout, minRosterSize = latest.Layout, 1
 	}
-	if l.state.Time+maxHeaderLead >= l.GetRestartTime() && l.canDrawSeats() && l.RosterSize() >= minRosterSize {
+	if l.state.Time+seedAllowance+signingAllowance+urgentLead >= l.GetRestartTime() && l.canDrawSeats() && l.RosterSize() >= minRosterSize {
 		l.startEpoch(layout)
 		l.startEpochEarly()
 	}
@@ -116,6 +132,7 @@ func (l *Ledger) startBarrier() {
 func (l *Ledger) placeInHistory(header *epoch.Header) {
 	header.Extensions = nil
 	if planned := l.getPendingRestart(); planned != nil {
+		header.MarkAsBarrier()
 		header.Generation = planned.Generation
 		header.ActivatesAt = max(header.ActivatesAt, planned.ActivatesAt)
 		header.ExpiresAt = max(header.ActivatesAt+minGenerationDuration, planned.ExpiresAt)

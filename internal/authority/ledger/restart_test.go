@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -42,7 +43,8 @@ func TestBarrierFollowsEveryHeaderOfALostHistory(t *testing.T) {
 			}
 			expectEqual(t, "LacksHeader", c.LacksHeader(&signed.Header), false)
 		}
-		const tolerance = 30_000
+		expectEqual(t, "IsBarrier", barrier.IsBarrier(), true)
+		const tolerance = maxHeaderLead + 10_000
 		expectEqual(t, "the barrier expires within a header lifetime", barrier.ExpiresAt < reportedAt+c.Parameters().HeaderLifetime+tolerance, true)
 		expectEqual(t, "the barrier starts at once", barrier.ActivatesAt < reportedAt+tolerance, hasForked)
 
@@ -68,5 +70,77 @@ func TestOwnOrUnsignedHeadersCauseNoRestart(t *testing.T) {
 	for _, signed := range []epoch.SignedHeader{pruned, latest, unsigned} {
 		c.reportHeader(signed)
 		expectEqual(t, "restartTime", c.GetRestartTime(), 0)
+	}
+}
+
+// A liar can complete every draft from the public signatures, and report it at any later time.
+func TestNoDraftOfTheLedgerCausesARestart(t *testing.T) {
+	c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.HeaderLifetime = 2 * p.EpochDuration })
+	var drafts []epoch.Header
+	c.executeBlock = func(blockTime int64, transactions [][]byte) {
+		c.ExecuteBlock(blockTime, transactions)
+		if draft := c.state.Draft; draft != nil {
+			drafts = append(drafts, draft.Header)
+		}
+		for i := range drafts {
+			if c.LacksHeader(&drafts[i]) {
+				t.Fatalf("the ledger lacks its own draft of generation=%d", drafts[i].Generation)
+			}
+		}
+	}
+	c.commitUnanimously(newJoinBatch(0, 8))
+	_, moved := newTestAuthority(0)
+	moved.Host = "authority.example"
+	for _, proposal := range []Proposal{
+		{Action: ActionSet, Name: ProtocolVersionName, Value: "3"},
+		{Action: ActionBan, Key: newClaim(0).Key},
+		{Action: ActionSet, Name: "cohort_size", Value: "5"},
+		{Action: ActionMove, Key: moved.Key, Successor: moved},
+		{Action: ActionSet, Name: ProtocolVersionName, Value: "2"},
+	} {
+		for c.state.Draft == nil { // each change is agreed while a draft awaits its signatures
+			c.commitBlock(Batch{})
+		}
+		var batch Batch
+		c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{proposal}, 0)
+		c.commitUnanimously(batch)
+		c.commitUntilHeader()
+		if err := c.CheckProposal(&proposal); !errors.Is(err, ErrInForce) {
+			t.Fatalf("proposal=%s: err=%v, expected ErrInForce", &proposal, err)
+		}
+	}
+}
+
+func TestLedgerOfVersion2RestartsOnceAllAuthoritiesKnowHow(t *testing.T) {
+	c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.HeaderLifetime = 10 * p.EpochDuration })
+	c.commitUnanimously(newJoinBatch(0, 4))
+	c.commitUntilHeader()
+	lost := c.restoreAfterHeaders(2)
+	c.commitUntilHeader()
+	c.reportHeader(lost[1])
+	expectEqual(t, "restartTime with an authority of version 2", c.GetRestartTime(), 0)
+
+	var batch Batch
+	c.signers[0].AddBallot(c.Ledger, &batch, nil, 0) // states the authority's release
+	c.commitUnanimously(batch)
+	c.reportHeader(lost[1])
+	barrier, next := c.commitUntilHeader(), c.commitUntilHeader()
+	expectEqual(t, "IsBarrier", barrier.IsBarrier() && !next.IsBarrier(), true)
+	expectEqual(t, "the next header outlasts the barrier", next.ExpiresAt >= barrier.ExpiresAt, true)
+}
+
+func TestChangesThatNeedAHeaderWaitForTheBarrier(t *testing.T) {
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 2 * p.EpochDuration })
+	c.commitUnanimously(newJoinBatch(0, 4))
+	c.commitUntilHeader()
+	c.reportHeader(c.restoreAfterHeaders(2)[1])
+	_, successor := newTestAuthority(1)
+	proposals := []Proposal{{Action: ActionBan, Key: newClaim(0).Key}, {Action: ActionAdd, Key: successor.Key, Successor: successor}}
+	for _, proposal := range proposals {
+		expectEqual(t, "the proposal waits", errors.Is(c.CheckProposal(&proposal), ErrNotReady), true)
+	}
+	c.commitUntilHeader()
+	for _, proposal := range proposals {
+		requireSuccess(t, c.CheckProposal(&proposal))
 	}
 }

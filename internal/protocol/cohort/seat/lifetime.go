@@ -45,7 +45,11 @@ func (l *lifetime) searchSealingHeader() {
 		return
 	}
 	for ; ; l.listedGeneration++ {
-		switch header := l.Directory.FindHeader(l.listedGeneration + 1); {
+		header := l.Directory.FindHeader(l.listedGeneration + 1)
+		if header == nil {
+			header = l.findBarrier()
+		}
+		switch {
 		case header == nil:
 			l.startTimer(&l.searchTimer, directoryRetryDelay)
 			return
@@ -54,6 +58,16 @@ func (l *lifetime) searchSealingHeader() {
 			return
 		}
 	}
+}
+
+// findBarrier returns a barrier after listedGeneration, or nil. The generations before a barrier do not all exist.
+func (l *lifetime) findBarrier() *epoch.Header {
+	for header := l.getLatestHeader(); header != nil && header.Generation > l.listedGeneration; header = l.Directory.FindHeader(header.Generation - 1) {
+		if header.IsBarrier() {
+			return header
+		}
+	}
+	return nil
 }
 
 // requestSealingHeader makes the driver look for a newer header, because a member claims to know one.
