@@ -24,14 +24,9 @@ func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Au
 	if err := ledger.ValidateAuthorities(authorities); err != nil {
 		return nil, err
 	}
-	for index, authority := range authorities {
-		if !parameters.IsDialable(authority.Address) {
-			return nil, fmt.Errorf("peers cannot dial address=%s of authorities[%d] with allow_private_addresses=%t",
-				authority.Address, index, parameters.AllowPrivateAddresses)
-		}
-		// Authorities must observe the same source address of a peer.
-		if first := authorities[0].Address; authority.Address.Addr().Is4() != first.Addr().Is4() {
-			return nil, fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
+	for _, authority := range authorities {
+		if err := checkPeerAddress(&parameters, authority, authorities); err != nil {
+			return nil, err
 		}
 	}
 	genesis := &epoch.Genesis{
@@ -41,6 +36,26 @@ func NewGenesis(name string, parameters epoch.Parameters, authorities []epoch.Au
 		return nil, err
 	}
 	return genesis, nil
+}
+
+// checkPeerAddress returns why peers cannot use authority as one of authorities, or nil.
+func checkPeerAddress(parameters *epoch.Parameters, authority epoch.Authority, authorities epoch.AuthoritySet) error {
+	if !parameters.IsDialable(authority.Address) {
+		return fmt.Errorf("peers cannot dial address=%s of an authority with allow_private_addresses=%t", authority.Address, parameters.AllowPrivateAddresses)
+	}
+	// Authorities must observe the same source address of a peer.
+	if first := authorities[0].Address; authority.Address.Addr().Is4() != first.Addr().Is4() {
+		return fmt.Errorf("authority addresses %s and %s have different IP versions", first, authority.Address)
+	}
+	return nil
+}
+
+// checkSuccessorAddress is checkPeerAddress for the successor of proposal, if it has one.
+func checkSuccessorAddress(genesis *epoch.Genesis, current epoch.AuthoritySet, proposal *ledger.Proposal) error {
+	if proposal.Successor == (epoch.Authority{}) {
+		return nil
+	}
+	return checkPeerAddress(&genesis.Parameters, proposal.Successor, current)
 }
 
 // GenerateNetwork returns a genesis with one authority per element of addresses, and their secrets.

@@ -100,13 +100,14 @@ func (a *Authority) reviewProposal(ctx context.Context, proposal ledger.Proposal
 	var successors epoch.AuthoritySet
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
 		r.objection, r.replacementCount = cmp.Or(checkVersionSupport(&proposal), l.CheckVote(&proposal)), len(l.Replacements())
+		r.objection = cmp.Or(r.objection, checkSuccessorAddress(a.config.Genesis, l.Authorities(), &proposal))
 		if r.objection == nil && proposal.ChangesAuthorities() {
 			replacement, _ := l.BuildReplacement(&proposal) // checked
 			successors = l.Authorities().ApplyReplacement(replacement)
 		}
 	})
 	if successors != nil && !a.engine.ProbeQuorum(ctx, successors) {
-		r.objection = fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer",
+		r.objection = fmt.Errorf("%w: the directory would halt, because fewer than %d of the resulting %d authorities answer on both ports",
 			ledger.ErrNotReady, successors.QuorumSize(), len(successors))
 	}
 	return r

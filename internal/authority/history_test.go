@@ -74,3 +74,13 @@ func TestCurrentGenesisBoundsTheSupersededAuthorities(t *testing.T) {
 		t.Errorf("retirements=%+v accept activatesAt=%d", current.Retirements, forged.ActivatesAt)
 	}
 }
+
+func TestSuccessorOfASoleAuthorityFetchesItsLedger(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, nil)
+	n.startAuthorities(0)
+	waitUntil(t, "the first blocks were pruned", func() bool { return n.authorities[0].Status().Height > 2*n.configs[0].SnapshotInterval+1 })
+	index, successor := n.startCandidate("")
+	n.enact(ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[0].Key, Successor: successor}, 0)
+	n.waitForBlocks(index)
+}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/cohortnet/internal/authority/ledger"
@@ -36,7 +37,7 @@ func (s *KnownState) CheckProposals(proposals []ledger.Proposal) error {
 		if proposal.Action == ledger.ActionSet {
 			assignments = append(assignments, proposal)
 		} else if !s.IsInForce(&proposal) {
-			err = s.checkProposal(&proposal)
+			err = cmp.Or(s.checkProposal(&proposal), checkSuccessorAddress(s.genesis, s.Authorities, &proposal))
 		}
 		if err != nil {
 			return err

@@ -79,6 +79,8 @@ func (a *Authority) findProblem(l *ledger.Ledger) string {
 	case l.Authorities()[index] != a.description:
 		return fmt.Sprintf("this authority runs at %s, but the directory lists it at %s or with another consensus_address; see 'cohortnet authority move'",
 			ledger.FormatAddress(a.description), ledger.FormatAddress(l.Authorities()[index]))
+	case a.engine.IsJoining():
+		return "this authority has not voted on a block since its start; it must reach the other authorities' consensus_address"
 	case versionErr != nil:
 		return versionErr.Error()
 	default:

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -41,6 +42,12 @@ func (a *application) Info(context.Context, *abci.RequestInfo) (response *abci.R
 
 // Query implements CometBFT's peer filter: only authorities may connect.
 func (a *application) Query(_ context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if text, isAddressFilter := strings.CutPrefix(request.Path, "/p2p/filter/addr/"); isAddressFilter {
+		address, _ := netip.ParseAddrPort(text) // an invalid one counts as a stranger's
+		if !a.engine.admitConnection(address) {
+			return &abci.ResponseQuery{Code: codeRejected}, nil
+		}
+	}
 	nodeID, isIDFilter := strings.CutPrefix(request.Path, "/p2p/filter/id/")
 	if _, isPeer := a.engine.listPeers()[p2p.ID(nodeID)]; isIDFilter && !isPeer {
 		return &abci.ResponseQuery{Code: codeRejected}, nil
@@ -107,15 +114,22 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	previous := e.ledger.Authorities()
 	e.ledger.ExecuteBlock(blockTime, batches)
 	e.ledgerTime.Store(e.ledger.Time())
+	if request.Height == e.votedHeight.Load() && blockTime >= e.startedAt.Add(-MaxTimeLead).UnixMilli() {
+		e.isJoining.Store(false)
+	}
 	close(e.committed)
 	e.committed = make(chan struct{})
 
 	hash, current := e.ledger.Hash(), e.ledger.Authorities()
-	return &abci.ResponseFinalizeBlock{
+	response := &abci.ResponseFinalizeBlock{
 		AppHash:          hash[:],
 		TxResults:        slices.Repeat([]*abci.ExecTxResult{{}}, len(request.Txs)),
 		ValidatorUpdates: append(buildValidatorUpdates(previous, current, 0), buildValidatorUpdates(current, previous, votingPower)...),
-	}, nil
+	}
+	if e.ledger.Policy().HasVersion3() {
+		response.ConsensusParamUpdates = buildEvidenceBan()
+	}
+	return response, nil
 }
 
 // buildValidatorUpdates assigns power to the elements of authorities that are not in excluded.
@@ -139,14 +153,15 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 				e.config.Logger.Warn("write-ahead log not truncated", "height", l.Height(), "error", err)
 			}
 		}
-		if l.Height()%e.config.SnapshotInterval != 0 {
+		interval := e.getSnapshotInterval(l.Height())
+		if l.Height()%interval != 0 {
 			return
 		}
 		if err := e.snapshots.saveSnapshot(l.Height(), l.Encode()); err != nil {
 			e.config.Logger.Error("ledger snapshot not saved; blocks are retained", "height", l.Height(), "error", err)
 			return
 		}
-		response.RetainHeight = l.Height() - e.config.SnapshotInterval
+		response.RetainHeight = l.Height() - interval
 	})
 	return response, nil
 }

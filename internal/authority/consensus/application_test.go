@@ -1,10 +1,14 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
@@ -34,5 +38,30 @@ func TestProposalWithSkippedTransactionsIsRejected(t *testing.T) {
 		if err != nil || response.IsAccepted() != test.isAccepted {
 			t.Errorf("%s: response=%v, error=%v, expected isAccepted=%t", name, response, err, test.isAccepted)
 		}
+	}
+}
+
+// Authorities of version 2 would compute other consensus parameters.
+func TestBlocksHoldNoEvidenceFromVersion3On(t *testing.T) {
+	for _, version := range []int{epoch.MinProtocolVersion, epoch.Version3} {
+		genesis := &epoch.Genesis{Authorities: make([]epoch.Authority, 1), Parameters: epoch.DefaultParameters(), ProtocolVersion: version}
+		app := &application{engine: &Engine{ledger: ledger.New(genesis), committed: make(chan struct{})}}
+		response, err := app.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: 1, Txs: [][]byte{encodeBlockTime(time.Now())}})
+		requireSuccess(t, err)
+		updated := types.DefaultConsensusParams().Update(response.ConsensusParamUpdates)
+		requireSuccess(t, updated.ValidateBasic())
+		if maxBytes := updated.Evidence.MaxBytes; (maxBytes == 0) != (version == epoch.Version3) {
+			t.Errorf("version=%d: evidence maxBytes=%d", version, maxBytes)
+		}
+	}
+}
+
+func TestFullDiskIsNotReportedAsCorruption(t *testing.T) {
+	load := func() (err error) {
+		defer recoverDatabaseError(&err)
+		panic(fmt.Sprintf("failed to reset the offline state sync height write 000001.log: %s", syscall.ENOSPC))
+	}
+	if err := new(Engine).explainLoadFailure(load()); errors.Is(err, ErrCorruptChain) {
+		t.Errorf("err=%v, expected no advice to remove the chain", err)
 	}
 }

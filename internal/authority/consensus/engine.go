@@ -7,6 +7,7 @@
 // The data directory holds:
 //
 //	last-vote.json   the latest consensus vote, which prevents double signing
+//	recent-votes     the votes for the latest height, which a stalled node repeats
 //	migration-v1     only after an upgrade from version 1: the authorities and headers of that time
 //	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
 package consensus
@@ -29,6 +30,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/rpc"
 )
 
@@ -64,18 +66,23 @@ type Config struct {
 
 // Engine is one replica of the ledger. It is safe for concurrent use.
 type Engine struct {
-	config       Config
-	migration    ledger.Migration // zero unless the authority was upgraded from version 1
-	snapshots    snapshotStore
-	node         atomic.Pointer[runningNode] // nil while stopped
-	offerLimiter *rate.Limiter
-	chunkLimiter *rate.Limiter
-	cancel       context.CancelFunc
-	goroutines   sync.WaitGroup
+	config            Config
+	migration         ledger.Migration // zero unless the authority was upgraded from version 1
+	snapshots         snapshotStore
+	node              atomic.Pointer[runningNode] // nil while stopped
+	offerLimiter      *rate.Limiter
+	chunkLimiter      *rate.Limiter
+	connectionLimiter *limit.Keyed[netip.Addr]
+	votes             *voteLog
+	cancel            context.CancelFunc
+	goroutines        sync.WaitGroup
 
 	startedAt  time.Time
 	clock      steadyClock
 	ledgerTime atomic.Int64 // readable without mutex
+	// votedHeight is that of the latest vote since the start.
+	votedHeight atomic.Int64
+	isJoining   atomic.Bool
 
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger
@@ -92,19 +99,23 @@ type Engine struct {
 func Start(config Config) (*Engine, error) {
 	now := time.Now()
 	e := &Engine{
-		startedAt:    now,
-		clock:        steadyClock{origin: now.Round(0)},
-		config:       config,
-		offerLimiter: rate.NewLimiter(maxOffersPerSecond, maxOffersPerSecond),
-		chunkLimiter: rate.NewLimiter(maxChunksPerSecond, maxChunksPerSecond),
-		committed:    make(chan struct{}),
+		startedAt:         now,
+		clock:             steadyClock{origin: now.Round(0)},
+		config:            config,
+		offerLimiter:      rate.NewLimiter(maxOffersPerSecond, maxOffersPerSecond),
+		chunkLimiter:      rate.NewLimiter(maxChunksPerSecond, maxChunksPerSecond),
+		connectionLimiter: limit.NewKeyed[netip.Addr](connectionsPerSecond, connectionBurst, maxSocketCount),
+		committed:         make(chan struct{}),
 
 		reportedReplacements: config.Genesis.Replacements,
 		reportedAuthorities:  config.Genesis.ListAuthorities(nil),
 		appliedCount:         len(config.Genesis.Replacements),
 	}
 	e.snapshots = newSnapshotStore(e.getChainDirectory())
-	if err := e.loadMigration(); err != nil {
+	e.isJoining.Store(true)
+	votes, err := openVoteLog(config.Directory)
+	e.votes = votes
+	if err := errors.Join(err, e.loadMigration()); err != nil {
 		return nil, fmt.Errorf("open ledger: directory=%q: %w", config.Directory, err)
 	}
 	if err := e.startNode(); err != nil {
@@ -133,6 +144,9 @@ func (e *Engine) ViewLedger(view func(*ledger.Ledger)) {
 	defer e.mutex.RUnlock()
 	view(e.ledger)
 }
+
+// IsJoining reports whether the engine has not yet voted on a new block that was then decided.
+func (e *Engine) IsJoining() bool { return e.isJoining.Load() }
 
 // Committed returns a channel that is closed by the next block.
 func (e *Engine) Committed() <-chan struct{} {

@@ -26,6 +26,16 @@ func getLegacyChainID(genesis *epoch.Genesis) string {
 // History returns the headers that the authority had before its upgrade from version 1, if any.
 func (e *Engine) History() *ledger.History { return &e.migration.History }
 
+// getSnapshotInterval returns the interval that applies to the block at height. If version 1 changed the
+// authorities, only one with the migration file can verify the first blocks, so snapshots soon replace them.
+func (e *Engine) getSnapshotInterval(height int64) int64 {
+	const initialInterval = 4
+	if len(e.migration.Replacements) > 0 && height <= retainedSnapshotCount*initialInterval {
+		return initialInterval
+	}
+	return e.config.SnapshotInterval
+}
+
 // loadMigration converts a chain of version 1 if there is one, and sets e.migration.
 func (e *Engine) loadMigration() error {
 	path := filepath.Join(e.config.Directory, migrationFileName)

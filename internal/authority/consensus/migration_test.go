@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/codec"
@@ -71,5 +74,35 @@ func TestVersion1ReplayThatDivergesLeavesTheChainInPlace(t *testing.T) {
 	requireSuccess(t, e.loadMigration())
 	if len(e.History().Headers) == 0 {
 		t.Error("the second attempt found no header")
+	}
+}
+
+func TestLastVoteOnTheChainOfVersion1IsIgnored(t *testing.T) {
+	e := &Engine{config: Config{Genesis: &epoch.Genesis{}, Directory: t.TempDir(), ConsensusKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}}
+	signVote := func(chainID string, height int64) error {
+		validator, err := e.loadValidator()
+		requireSuccess(t, err)
+		return validator.SignVote(chainID, &typesproto.Vote{Type: typesproto.PrevoteType, Height: height})
+	}
+	requireSuccess(t, signVote(getLegacyChainID(e.config.Genesis), 1000))
+	requireSuccess(t, signVote(getChainID(e.config.Genesis), 2))
+	if signVote(getChainID(e.config.Genesis), 1) == nil {
+		t.Error("the validator signed below its last vote on the current chain")
+	}
+}
+
+func TestFirstBlocksAfterAMigratedReplacementArePruned(t *testing.T) {
+	genesis := &epoch.Genesis{Authorities: make([]epoch.Authority, 1), Parameters: epoch.DefaultParameters()}
+	e := &Engine{config: Config{Directory: t.TempDir(), SnapshotInterval: DefaultSnapshotInterval}, ledger: ledger.New(genesis)}
+	e.snapshots, e.migration.Replacements = newSnapshotStore(e.getChainDirectory()), make([]epoch.Replacement, 1)
+	var retainHeight int64
+	for range 10 {
+		e.ledger.ExecuteBlock(0, nil)
+		response, err := (&application{engine: e}).Commit(t.Context(), nil)
+		requireSuccess(t, err)
+		retainHeight = max(retainHeight, response.RetainHeight)
+	}
+	if heights, _ := e.snapshots.listHeights(); retainHeight <= 1 || !slices.Contains(heights, retainHeight) {
+		t.Errorf("retainHeight=%d, snapshot heights=%v, expected a snapshot in place of block 1", retainHeight, heights)
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
+	"github.com/cometbft/cometbft/blocksync"
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	cometjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/node"
@@ -24,10 +28,17 @@ import (
 
 const lastVoteFileName = "last-vote.json"
 
+// The names under which CometBFT registers its reactors.
+const (
+	blockSyncReactorName = "BLOCKSYNC"
+	evidenceReactorName  = "EVIDENCE"
+)
+
 // runningNode is a CometBFT node with the goroutines that maintain its connections and databases.
 type runningNode struct {
 	*node.Node
 	databases *databases
+	blockSync *boundedBlockSync
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
 }
@@ -38,27 +49,43 @@ func (e *Engine) startNode() error {
 		return e.explainLoadFailure(err)
 	}
 	cometNode, err := e.newNode(stores)
+	blockSync := &boundedBlockSync{}
 	if err == nil {
+		blockSync.Reactor, _ = cometNode.Switch().Reactor(blockSyncReactorName).(*blocksync.Reactor)
+		node.CustomReactors(map[string]p2p.Reactor{
+			blockSyncReactorName: blockSync,
+			evidenceReactorName:  newDiscardingReactor(cometNode.Switch().Reactor(evidenceReactorName)),
+		})(cometNode)
 		err = cometNode.Start()
 	}
 	if err != nil {
 		return errors.Join(err, stores.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	running := &runningNode{Node: cometNode, databases: stores, cancel: cancel}
+	running := &runningNode{Node: cometNode, databases: stores, blockSync: blockSync, cancel: cancel}
 	running.tasks.Go(func() { e.maintainConnections(ctx, cometNode.Switch()) })
 	running.tasks.Go(func() { e.compactAfterPruning(ctx, running) })
+	running.tasks.Go(func() { e.limitBlockSync(ctx, running) })
 	e.node.Store(running)
 	return nil
 }
 
 // explainLoadFailure adds the remedy to cause, unless the operating system refused an operation.
 func (e *Engine) explainLoadFailure(cause error) error {
-	if _, isRefused := errors.AsType[syscall.Errno](cause); isRefused && !errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, errForeignChain) {
+	if isRefusedBySystem(cause) || errors.Is(cause, errForeignChain) {
 		return cause
 	}
 	return fmt.Errorf("%w: %w; if the other authorities are running, remove the directory %q and start again to fetch the ledger from them",
 		ErrCorruptChain, cause, e.getChainDirectory())
+}
+
+// isRefusedBySystem also reads the text of err, because CometBFT formats failed writes into its errors and panics.
+func isRefusedBySystem(err error) bool {
+	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO, syscall.EMFILE},
+		func(refusal syscall.Errno) bool { return strings.Contains(err.Error(), refusal.Error()) })
 }
 
 func (e *Engine) newNode(stores *databases) (*node.Node, error) {
@@ -127,6 +154,10 @@ func (e *Engine) loadValidator() (*privval.FilePV, error) {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("load last vote: path=%q: %w", path, err)
+	}
+	// The signed bytes end with the chain ID. The chain of version 1 can have been removed before its migration.
+	if bytes.HasSuffix(validator.LastSignState.SignBytes, []byte(getLegacyChainID(e.config.Genesis))) {
+		return privval.NewFilePV(validator.Key.PrivKey, "", path), nil
 	}
 	return validator, nil
 }

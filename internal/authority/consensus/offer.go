@@ -73,11 +73,12 @@ func (n *runningNode) reconstructState(height int64) (*cometstate.State, error) 
 		return nil, fmt.Errorf("no block is stored after height=%d", height)
 	}
 	var state cometstate.State
-	var errs [4]error
+	var errs [5]error
 	state, errs[0] = states.Load()
 	state.LastValidators, errs[1] = states.LoadValidators(height)
 	state.Validators, errs[2] = states.LoadValidators(height + 1)
 	state.NextValidators, errs[3] = states.LoadValidators(height + 2)
+	state.ConsensusParams, errs[4] = states.LoadConsensusParams(height + 1)
 	last := n.BlockStore().LoadBlockMeta(height)
 	if last == nil {
 		return nil, fmt.Errorf("no block is stored at height=%d", height)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/request"
 )
@@ -21,13 +21,21 @@ import (
 // 3 s at first and backs off to hours.
 const minDialDelay = 200 * time.Millisecond
 
+// CometBFT counts a socket against maxSocketCount before it checks the key, and lets it idle for 3 s. One
+// source then holds at most connectionBurst + 3 s * connectionsPerSecond, which is under a quarter of them.
+const (
+	maxSocketCount       = 8192
+	connectionBurst      = 1024
+	connectionsPerSecond = 256
+)
+
 func getNodeID(authority epoch.Authority) p2p.ID {
 	return p2p.PubKeyToID(cometkey.PubKey(authority.ConsensusKey[:]))
 }
 
 // listPeers returns the authorities with which the node keeps connections, each with its latest address.
 func (e *Engine) listPeers() map[p2p.ID]epoch.Authority {
-	latest := e.getAuthorities()
+	latest := slices.Concat(e.listPredecessors(), e.getAuthorities())
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	peers := make(map[p2p.ID]epoch.Authority)
@@ -47,7 +55,7 @@ func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switc
 	defer dialers.Wait()
 	cancelDialer := make(map[epoch.Authority]context.CancelFunc)
 	for ctx.Err() == nil {
-		e.config.Hostnames.AddAuthorities(e.getAuthorities())
+		e.config.Hostnames.AddAuthorities(slices.Concat(e.listPredecessors(), e.getAuthorities()))
 		peers := e.listPeers()
 		for authority, cancel := range cancelDialer {
 			if peers[getNodeID(authority)] != authority {
@@ -92,25 +100,15 @@ func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch
 	}
 }
 
-// ProbeQuorum reports whether more than two thirds of authorities are running.
-func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
-	e.config.Hostnames.AddAuthorities(authorities)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
-	defer cancel()
-	ownKey, isRunning := record.GetPublicKey(e.config.SigningKey), make(chan bool, len(authorities))
-	for _, authority := range authorities {
-		calls.Go(func() { isRunning <- authority.Key == ownKey || e.requestOffer(ctx, authority.Address) != nil })
-	}
-	runningCount := 0
-	for range authorities {
-		if <-isRunning {
-			runningCount++
-		}
-		if runningCount == authorities.QuorumSize() {
-			return true
+// admitConnection reports whether a connection with address may start its handshake. The authorities' hosts have
+// their own limits, and all others share one, so that idle connections cannot take every socket.
+func (e *Engine) admitConnection(address netip.AddrPort) bool {
+	var source netip.Addr
+	for _, authority := range e.listPeers() {
+		// The port identifies the node's own connections to an authority whose name has a new address.
+		if known := authority.ConsensusAddress; known.Addr() == address.Addr() || known.Port() == address.Port() {
+			source = address.Addr()
 		}
 	}
-	return false
+	return e.connectionLimiter.Allow(source, 1)
 }

@@ -49,7 +49,7 @@ func (e *Engine) monitorProgress(ctx context.Context) {
 			continue
 		case <-time.After(stallTimeout):
 		}
-		err := e.installNewerSnapshot(ctx)
+		err := errors.Join(e.repeatVotes(), e.installNewerSnapshot(ctx))
 		if time.Since(progressAt) > restartTimeout {
 			e.config.Logger.Warn("no block was decided; restarting the consensus node", "timeout", restartTimeout)
 			err, progressAt = errors.Join(err, e.stopNode()), time.Now()
@@ -99,9 +99,9 @@ func (e *Engine) isBehind(offer *message.LedgerOffer) (isBehind bool) {
 
 // findAgreedOffer returns an offer that f+1 authorities signed and their addresses, or nil.
 func (e *Engine) findAgreedOffer(ctx context.Context) (agreed *message.LedgerOffer, sources []netip.AddrPort) {
-	authorities := e.getAuthorities()
+	authorities := e.listLedgerSources()
 	responses := e.requestOffers(ctx, authorities)
-	if !slices.Equal(authorities, e.getAuthorities()) {
+	if !slices.Equal(authorities, e.listLedgerSources()) {
 		return nil, nil // some of the authorities that were asked have been replaced
 	}
 	signers := make(map[merkle.Hash][]netip.AddrPort)

@@ -30,7 +30,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	c.P2P.AddrBook = "address-book.json"
 	c.P2P.AddrBookStrict = false
 	c.P2P.AllowDuplicateIP = true
-	c.P2P.MaxNumInboundPeers = 2 * epoch.MaxAuthorityCount
+	c.P2P.MaxNumInboundPeers = maxSocketCount
 	c.P2P.FlushThrottleTimeout = 5 * time.Millisecond
 
 	// A block follows a transaction at once. Empty blocks only keep the ledger's time current.
@@ -57,10 +57,8 @@ func newGenesisDocument(genesis *epoch.Genesis, authorities epoch.AuthoritySet) 
 		ChainID:         getChainID(genesis),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
-	// CometBFT retains block headers for the evidence period, and the ledger uses no evidence.
-	document.ConsensusParams.Evidence.MaxAgeNumBlocks = 100
-	document.ConsensusParams.Evidence.MaxAgeDuration = minBlockInterval // both limits must be exceeded
-	const blockOverhead = 2 << 20                                       // header, commit and evidence
+	document.ConsensusParams.Evidence = newEvidenceParameters(document.ConsensusParams.Evidence.MaxBytes)
+	const blockOverhead = 2 << 20 // header, commit and evidence
 	document.ConsensusParams.Block.MaxBytes = int64(len(genesis.Authorities))*rules.MaxTransactionLength + blockOverhead
 	for _, authority := range authorities {
 		document.Validators = append(document.Validators,

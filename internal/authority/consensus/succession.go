@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 )
 
 var errSuperseded = errors.New("the ledger's authorities have been superseded")
@@ -22,6 +23,26 @@ func (e *Engine) getAuthorities() epoch.AuthoritySet {
 		return e.reportedAuthorities
 	}
 	return e.ledger.Authorities()
+}
+
+// listPredecessors returns the set before the latest known one while the ledger lacks that change, and otherwise
+// nil. The successor of a sole authority has no other source of the ledger.
+func (e *Engine) listPredecessors() epoch.AuthoritySet {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if count := len(e.reportedReplacements); count > len(e.ledger.Replacements()) {
+		return e.config.Genesis.ListAuthoritySets(e.reportedReplacements)[count-1]
+	}
+	return nil
+}
+
+// listLedgerSources returns the authorities of which f+1 must agree on a snapshot.
+func (e *Engine) listLedgerSources() epoch.AuthoritySet {
+	authorities := e.getAuthorities()
+	if predecessors := e.listPredecessors(); predecessors != nil && len(authorities) == 1 && authorities[0].Key == record.GetPublicKey(e.config.SigningKey) {
+		return predecessors
+	}
+	return authorities
 }
 
 // adoptReplacements verifies chain, of which appliedCount replacements are in force, and retains it if it
@@ -61,7 +82,8 @@ func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 // blocks are then already decided, and signing on l would start a second history. It must be called within ViewLedger.
 func (e *Engine) IsSuperseded(l *ledger.Ledger) bool { return e.appliedCount > len(l.Replacements()) }
 
-// guardedValidator signs nothing while the ledger is superseded. The node still applies the blocks of the others.
+// guardedValidator signs nothing while the ledger is superseded, and records its votes. The node still
+// applies the blocks of the others.
 type guardedValidator struct {
 	types.PrivValidator
 	engine *Engine
@@ -80,7 +102,14 @@ func (v guardedValidator) SignVote(chainID string, vote *typesproto.Vote) error 
 	if err := v.checkLedger(); err != nil {
 		return err
 	}
-	return v.PrivValidator.SignVote(chainID, vote)
+	if err := v.PrivValidator.SignVote(chainID, vote); err != nil {
+		return err
+	}
+	v.engine.votedHeight.Store(vote.Height)
+	if err := v.engine.votes.addVote(*vote); err != nil {
+		v.engine.config.Logger.Debug("vote not logged", "height", vote.Height, "error", err)
+	}
+	return nil
 }
 
 func (v guardedValidator) SignProposal(chainID string, proposal *typesproto.Proposal) error {

@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"sync"
+
+	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p/conn"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+// ProbeQuorum reports whether more than two thirds of authorities could decide a block.
+func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
+	e.config.Hostnames.AddAuthorities(authorities)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	ownKey, isRunning := record.GetPublicKey(e.config.SigningKey), make(chan bool, len(authorities))
+	for _, authority := range authorities {
+		calls.Go(func() {
+			isRunning <- authority.Key == ownKey || e.probePeerPort(ctx, authority) && e.probeConsensusPort(ctx, authority)
+		})
+	}
+	runningCount := 0
+	for range authorities {
+		if <-isRunning {
+			runningCount++
+		}
+		if runningCount == authorities.QuorumSize() {
+			return true
+		}
+	}
+	return false
+}
+
+// probePeerPort reports whether authority answers over UDP, and runs a release that can follow the ledger.
+func (e *Engine) probePeerPort(ctx context.Context, authority epoch.Authority) bool {
+	var needsVersion3 bool
+	e.ViewLedger(func(l *ledger.Ledger) { needsVersion3 = l.Policy().HasVersion3() })
+	if !needsVersion3 {
+		return e.requestOffer(ctx, authority.Address) != nil
+	}
+	// Only a release with version 3 knows this method. It ignores a header of version 1.
+	_, err := rpc.ReportHeader.Call(ctx, e.config.Client, authority.Address, &epoch.SignedHeader{Header: epoch.Header{ProtocolVersion: 1}})
+	return err == nil
+}
+
+// probeConsensusPort reports whether the holder of authority's consensus key is connected, or accepts a connection.
+func (e *Engine) probeConsensusPort(ctx context.Context, authority epoch.Authority) bool {
+	running := e.node.Load()
+	if running != nil && slices.Contains(e.getAuthorities(), authority) && running.Switch().Peers().Has(getNodeID(authority)) {
+		return true
+	}
+	for _, address := range hostname.NewTarget(net.DefaultResolver, authority.ConsensusHost, authority.ConsensusAddress).ResolveAddresses(ctx) {
+		if socket, err := new(net.Dialer).DialContext(ctx, "tcp", address.String()); err == nil && provesKey(ctx, socket, authority.ConsensusKey) {
+			return true
+		}
+	}
+	return false
+}
+
+// provesKey reports whether the other end of socket, which it closes, completes CometBFT's handshake with key.
+func provesKey(ctx context.Context, socket net.Conn, key record.PublicKey) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	secret, err := conn.MakeSecretConnection(socket, cometkey.GenPrivKey())
+	return err == nil && bytes.Equal(secret.RemotePubKey().Bytes(), key[:])
+}

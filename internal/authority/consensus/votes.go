@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	cometconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/protoio"
+	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const (
+	recentVotesFileName = "recent-votes"
+	// maxRecentVoteCount covers the rounds in which another authority can still be waiting.
+	maxRecentVoteCount = 16
+	maxVoteLength      = 1024
+)
+
+// voteLog keeps the authority's latest votes outside the chain directory. CometBFT repeats a vote only from its
+// write-ahead log, and last-vote.json forbids a second one, so a lost vote can stall its height for good.
+// The file is not synced, because it serves only availability. A voteLog is safe for concurrent use.
+type voteLog struct {
+	path string
+
+	mutex sync.Mutex
+	votes []*typesproto.Vote // of one height
+}
+
+// openVoteLog keeps the votes that precede any damage.
+func openVoteLog(directory string) (*voteLog, error) {
+	log := &voteLog{path: filepath.Join(directory, recentVotesFileName)}
+	data, err := os.ReadFile(log.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for reader := protoio.NewDelimitedReader(bytes.NewReader(data), maxVoteLength); ; {
+		vote := &typesproto.Vote{}
+		if _, err := reader.ReadMsg(vote); err != nil {
+			return log, nil //nolint:nilerr // the end of the file, or a torn write
+		}
+		log.votes = append(log.votes, vote)
+	}
+}
+
+func (l *voteLog) addVote(vote typesproto.Vote) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.votes) > 0 && l.votes[0].Height != vote.Height {
+		l.votes = nil
+	}
+	l.votes = append(l.votes[max(len(l.votes)+1-maxRecentVoteCount, 0):], &vote)
+	var encoded bytes.Buffer
+	for _, kept := range l.votes {
+		if _, err := protoio.NewDelimitedWriter(&encoded).WriteMsg(kept); err != nil {
+			return err
+		}
+	}
+	// Without truncation the file system does not flush the file. Older votes that remain at its end do no harm.
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encoded.Bytes())
+	return errors.Join(err, file.Close())
+}
+
+// listVotes returns the well-formed votes for height.
+func (l *voteLog) listVotes(height int64) (votes []*types.Vote) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, encoded := range l.votes {
+		if vote, err := types.VoteFromProto(encoded); err == nil && vote.ValidateBasic() == nil && vote.Height == height {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+// repeatVotes gives the consensus state the authority's votes that it lacks. It verifies them like those of a peer.
+func (e *Engine) repeatVotes() error {
+	running := e.node.Load()
+	if running == nil || running.ConsensusReactor().WaitSync() {
+		return nil
+	}
+	environment, err := running.ConfigureRPC() // the only accessor of the consensus state
+	if err != nil {
+		return err
+	}
+	state, isState := environment.ConsensusState.(*cometconsensus.State)
+	if !isState {
+		return fmt.Errorf("the consensus state has type=%T", environment.ConsensusState)
+	}
+	for _, vote := range e.votes.listVotes(state.GetLastHeight() + 1) {
+		if _, err := state.AddVote(vote, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+# H3: `authority status` passed before the authority had rejoined
+
+**Found by** a model tester. With consensus connections blocked, a rolling restart that waited for exit code 0 halted the directory.
+
+**Cause.** The status accepted the stored block for 30 s.
+
+**Fix.** `status` and `/healthz` report a problem until the process has voted at the height of a new block that was then decided.
+
+**Test.** `TestRestartedAuthorityIsUnhealthyUntilItVotes`. The reproduction passes.

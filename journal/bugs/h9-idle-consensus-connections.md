@@ -1,0 +1,12 @@
+# H9: idle connections kept a restarted authority disconnected
+
+**Found by** a model tester. A client without a key held 600 connections to each consensus port.
+
+**Cause.** CometBFT's limit of 128 inbound peers also counts sockets before their handshake, for 3 s each.
+
+**Fix.** The limit is 8,192. Each authority's host may open 256 connections per second after a burst of 1,024, and all other hosts share one such
+limit. Further connections are closed before the handshake.
+
+**Remaining.** A flood from an authority's own IP address can exhaust that host's limit.
+
+**Test.** `TestIdleConnectionsDoNotBlockTheConsensusPort`. In the reproduction, blocks continue after 6 of 6 restarts.
