@@ -61,28 +61,55 @@ func TestCallsSucceedWhateverTheNameAnswers(t *testing.T) {
 		for _, step := range []struct {
 			name string
 			conditions
+			// idleTime precedes the step. After retryInterval, only a failed call resolves the name again.
+			idleTime  time.Duration
+			callCount int64
 		}{
-			{"a captive portal answers", conditions{[]string{"192.0.2.99"}, 0, "192.0.2.1"}},
-			{"the name fails", conditions{nil, 0, "192.0.2.1"}},
-			{"the authority moves", conditions{[]string{"::ffff:192.0.2.2"}, 0, "192.0.2.2"}},
-			{"a filter answers with an unspecified address", conditions{[]string{"0.0.0.0"}, 0, "192.0.2.2"}},
-			{"a filter answers with a loopback address", conditions{[]string{"127.0.0.1"}, 0, "192.0.2.2"}},
-			{"only the last address works", conditions{[]string{"192.0.2.4", "192.0.2.2", "192.0.2.3"}, 0, "192.0.2.4"}},
-			{"the authority moves and the DNS is slow", conditions{[]string{"192.0.2.5"}, 7 * time.Second, "192.0.2.5"}},
-			{"the DNS is silent", conditions{nil, time.Hour, "192.0.2.5"}},
+			{"the name fails at first", conditions{nil, 0, "192.0.2.1"}, 0, 1},
+			{"a captive portal answers", conditions{[]string{"192.0.2.99"}, 0, "192.0.2.1"}, refreshInterval, 2},
+			{"the name fails", conditions{nil, 0, "192.0.2.1"}, retryInterval, 2},
+			{"the authority moves", conditions{[]string{"::ffff:192.0.2.2"}, 0, "192.0.2.2"}, retryInterval, 1},
+			{"a filter answers with an unspecified address", conditions{[]string{"0.0.0.0"}, 0, "192.0.2.2"}, refreshInterval, 1},
+			{"a filter answers with a loopback address", conditions{[]string{"127.0.0.1"}, 0, "192.0.2.2"}, refreshInterval, 1},
+			{"only the last address works", conditions{[]string{"192.0.2.4", "192.0.2.2", "192.0.2.3"}, 0, "192.0.2.4"}, retryInterval, 1},
+			{"the authority moves and the DNS is slow", conditions{[]string{"192.0.2.5"}, 7 * time.Second, "192.0.2.5"}, retryInterval, 1},
+			{"the DNS is silent", conditions{nil, time.Hour, "192.0.2.5"}, refreshInterval, 1},
 		} {
+			time.Sleep(step.idleTime)
 			internet.conditions.Store(&step.conditions)
 			for range 2 {
+				synctest.Wait()
 				internet.callCount.Store(0)
 				if _, err := network.Call(t.Context(), authority.Address, nil); err != nil {
 					t.Errorf("%s: %v", step.name, err)
 				}
 			}
 			synctest.Wait()
-			if callCount, lookupCount := internet.callCount.Load(), internet.lookupCount.Swap(0); callCount != 1 || lookupCount != 1 {
-				t.Errorf("%s: callCount=%d for the second request, lookupCount=%d, expected 1 each", step.name, callCount, lookupCount)
+			if callCount, lookupCount := internet.callCount.Load(), internet.lookupCount.Swap(0); callCount != step.callCount || lookupCount != 1 {
+				t.Errorf("%s: callCount=%d for the second request, lookupCount=%d, expected %d and 1", step.name, callCount, lookupCount, step.callCount)
 			}
-			time.Sleep(refreshInterval + lookupTimeout)
+		}
+		time.Sleep(lookupTimeout)
+	})
+}
+
+func TestCallsReturnToTheRecordAfterThePreviousAddressAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		previous, current := netip.MustParseAddrPort("192.0.2.1:7400"), netip.MustParseAddrPort("192.0.2.2:7400")
+		target := NewTarget(newMockInternet(current.Addr().String()), "authority.example", previous)
+		for _, step := range []struct {
+			currentDelay time.Duration
+			expected     netip.AddrPort
+		}{{0, current}, {2 * fallbackDelay, previous}, {0, current}} {
+			responder, err := target.callAnyAddress(t.Context(), nil, func(ctx context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
+				if to == current {
+					return []byte(to.String()), request.Sleep(ctx, step.currentDelay)
+				}
+				return []byte(to.String()), nil
+			})
+			if err != nil || string(responder) != step.expected.String() {
+				t.Errorf("currentDelay=%s: responder=%s, err=%v, expected %s", step.currentDelay, responder, err, step.expected)
+			}
 		}
 	})
 }

@@ -15,9 +15,8 @@ type Target struct {
 	described netip.AddrPort
 
 	mutex sync.Mutex
-	// working answered last, while the name had confirmedRecords.
-	working          netip.AddrPort
-	confirmedRecords []netip.AddrPort
+	// working answered last.
+	working netip.AddrPort
 }
 
 // NewTarget returns the target that was described at address. If host is empty, it has no other.
@@ -34,13 +33,13 @@ func (t *Target) ResolveAddresses(ctx context.Context) []netip.AddrPort {
 	return t.listAddresses()
 }
 
-// listAddresses starts with the working address, unless the records have changed since it answered: a
-// host that has moved may have left its address to somebody else.
+// listAddresses starts with the name's records, and among them with the working one. Any other address follows
+// even if it answered last: a host that has moved may have left it to somebody else, who answers too.
 func (t *Target) listAddresses() (addresses []netip.AddrPort) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	candidates := t.name.listAddresses(t.described.Port())
-	if slices.Equal(candidates, t.confirmedRecords) {
+	if slices.Contains(candidates, t.working) {
 		addresses = append(addresses, t.working)
 	}
 	for _, candidate := range append(candidates, t.working, t.described) {
@@ -51,11 +50,11 @@ func (t *Target) listAddresses() (addresses []netip.AddrPort) {
 	return addresses
 }
 
-// ReportSuccess makes address the first one until the records change.
+// ReportSuccess makes address the working one.
 func (t *Target) ReportSuccess(address netip.AddrPort) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.working, t.confirmedRecords = address, t.name.listAddresses(t.described.Port())
+	t.working = address
 }
 
 // FindListenAddress returns an address of the target that this machine has, or else the described one. If that
