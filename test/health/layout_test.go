@@ -43,3 +43,25 @@ func TestDiagnosticsCoverCohortsThatTheDirectoryAdded(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreachableCohortDoesNotAgeTheOthers(t *testing.T) {
+	// An idle cohort certifies every 2 s, its lookup is repeated every second, and a failed lookup takes 4 s.
+	const maxHealthyAge, minDuration = 3500 * time.Millisecond, 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		layout := epoch.Layout{CohortCount: 2, Ranges: []epoch.TopicRange{{Cohort: 0}, {Start: []byte{0x08}, Cohort: 1}}}
+		n.StartEpochWithLayout(headerLead, layout, []int{0, 1, 2, 3}, []int{4, 5, 6, 7})
+		time.Sleep(headerLead + maxReportDelay)
+		for index := 4; index < 8; index++ {
+			n.StopPeer(index)
+		}
+		time.Sleep(maxReportDelay)
+		startedAt := time.Now()
+		list, err := api.NewLocal(n.Peers[providerIndex]).ListCohorts(t.Context())
+		requireNoError(t, err)
+		duration, age := time.Since(startedAt), time.Duration(list.Cohorts[0].AgeMilliseconds)*time.Millisecond
+		if duration < minDuration || age > maxHealthyAge || list.Cohorts[0].Status != api.StatusComplete {
+			t.Errorf("duration=%s, cohorts=%+v, expected at least %s, and a complete first cohort of at most %s", duration, list.Cohorts, minDuration, maxHealthyAge)
+		}
+	})
+}

@@ -7,11 +7,16 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node/health"
 )
 
-// probeTimeout bounds each network request of a diagnostic operation.
-const probeTimeout = 5 * time.Second
+const (
+	// probeTimeout bounds each network request of a diagnostic operation.
+	probeTimeout = 5 * time.Second
+	// reprobeInterval bounds how much a cohort's result ages while another cohort's lookup is pending.
+	reprobeInterval = time.Second
+)
 
 // CohortList holds all cohorts of the active generation, in index order.
 type CohortList struct {
@@ -39,12 +44,23 @@ func (l *Local) ListCohorts(ctx context.Context) (*CohortList, error) {
 		return nil, err
 	}
 	cohorts := make([]Cohort, header.Layout.CohortCount)
-	var probes sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	var firstProbes, probes sync.WaitGroup
 	for index, topic := range health.ListProbeTopics(&header.Layout) {
-		probes.Go(func() { cohorts[index] = l.probeCohort(ctx, index, header.Cohorts[index].Size, topic) })
+		firstProbes.Add(1)
+		probes.Go(func() {
+			cohorts[index] = l.probeCohort(ctx, index, header.Cohorts[index].Size, topic)
+			firstProbes.Done()
+			for request.Sleep(ctx, reprobeInterval) == nil {
+				if cohort := l.probeCohort(ctx, index, header.Cohorts[index].Size, topic); ctx.Err() == nil {
+					cohorts[index] = cohort
+				}
+			}
+		})
 	}
+	firstProbes.Wait()
+	cancel()
 	probes.Wait()
-	// The slowest lookup can have taken seconds.
 	for index := range cohorts {
 		cohorts[index].AgeMilliseconds = computeAge(cohorts[index].certifiedAt, l.peer.Now())
 	}

@@ -59,6 +59,11 @@ func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 			t.Errorf("host=%s: isReturned=%t, expected %t", host, isReturned, isPublic)
 		}
 	}
+	const public = "/dns4/worker.example.org/tcp/1"
+	provider := api.Provider{Addresses: []string{"/ip4/10.0.0.1/tcp/1", "/ip6/::1/tcp/1", "/dns4/localhost/tcp/1", public}}
+	if record, _ := (routingFilter{requiresPublicAddress: true}).apply(provider); len(record.Addrs) != 1 || record.Addrs[0].String() != public {
+		t.Errorf("addresses=%v, expected only %s", record.Addrs, public)
+	}
 }
 
 // unboundedTopic is a service whose samples always have the requested size.

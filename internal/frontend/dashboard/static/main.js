@@ -19,10 +19,11 @@ const SLOW_RESPONSE_MS = 2_000;
  */
 async function pollWhileVisible(intervalMs, refresh, renderError) {
   for (;;) {
+    const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
     if (!document.hidden) {
       await refresh().catch(renderError);
     }
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+    await interval;
   }
 }
 
