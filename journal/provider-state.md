@@ -34,6 +34,12 @@ Reading found both, and each test failed before its fix.
   ended. The order of the requests now decides (`TestAdvertisementIsKeptIfThePreviousRunHadALaterClock`).
 - A request whose ticket expired after it was sent could be refused, although the cohort can hold its record (`TestRefusalEndsNoRequestThatWasSent`).
 
+A model tester found two more on real processes, in upgrades from f1cdbf1. Both scripts pass now, and `upgrade_test.go` has the tests.
+
+- A date from a fast clock of that release survived if a request came before the first measurement. Future times are now discarded in every case.
+- A change that waited for a larger ticket was dropped, because the renewals of its predecessor looked like a later write. In a file of that release,
+  a record that the stored ticket admits now counts as the predecessor of a request that the ticket does not admit.
+
 ## What it costs
 
 Each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that

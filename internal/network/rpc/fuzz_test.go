@@ -80,6 +80,7 @@ func FuzzSuspectCohort(f *testing.F)   { fuzzMethod(f, rpc.GetSuspectCohort) }
 func FuzzSubmit(f *testing.F)          { fuzzMethod(f, rpc.Submit) }
 func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, rpc.CheckIn) }
 func FuzzFindWithdrawal(f *testing.F)  { fuzzMethod(f, rpc.FindWithdrawal) }
+func FuzzProveKey(f *testing.F)        { fuzzMethod(f, rpc.ProveKey) }
 func FuzzProbe(f *testing.F)           { fuzzMethod(f, rpc.Probe) }
 func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, rpc.Announce) }
 func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }

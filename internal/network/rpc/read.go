@@ -21,6 +21,8 @@ var (
 	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
 	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
 	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
+	// ProveKey is for a restarted provider, and only members answer it.
+	ProveKey = Method[message.ProveKeyRequest, message.ProveKeyResponse]{Kind: 9, Name: "prove-key", MaxRequestLength: 128, Class: transport.ClassReplication}
 	// ActivateReplica is sent one-way by a server whose topic needs more replicas.
 	ActivateReplica = Method[message.ReplicaActivation, Empty]{Kind: 5, Name: "activate-replica", MaxRequestLength: 64, Class: transport.ClassReplication}
 )

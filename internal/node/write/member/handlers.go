@@ -29,6 +29,7 @@ func (s *Service) registerHandlers() {
 	rpc.SeatFetch.Handle(s.config.Mux, s.handleFetch)
 	rpc.SeatTransfer.Handle(s.config.Mux, s.handleFetch)
 	rpc.Submit.Handle(s.config.Mux, s.handleSubmit)
+	rpc.ProveKey.Handle(s.config.Mux, s.handleProveKey)
 }
 
 // serveRequest runs handle, which calls the host, for a request that was sent by from. It does not wait
@@ -97,6 +98,19 @@ func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request
 	case <-d.ctx.Done():
 		return nil, errClosed
 	}
+}
+
+func (s *Service) handleProveKey(_ context.Context, _ netip.AddrPort, request *message.ProveKeyRequest) (*message.ProveKeyResponse, error) {
+	for _, seat := range s.getView().Seats {
+		if seat.Cohort != request.Cohort {
+			continue
+		}
+		if proof := seat.GetIndexProof(request.Shard, s.getTime()); proof != nil {
+			shard, _ := seat.GetShard(request.Shard, proof.Summary.Root) // The seat holds each state that it proves.
+			return &message.ProveKeyResponse{Index: *proof, Key: shard.ProveKey(request.Position)}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: no snapshot of shard=%s in cohort=%s", rpc.ErrUnavailable, request.Shard, request.Cohort)
 }
 
 // reportRefusal logs err, charges the sender of a forgery, and returns the error for the wire.

@@ -26,3 +26,15 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
 	return store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}.saveWithdrawalTime(withdrawnAt.UnixMilli())
 }
+
+// DowngradeStore rewrites the registrations in directory as the release of protocol version 2 stored them, with since as their time.
+func DowngradeStore(directory string, parameters *epoch.Parameters, since time.Time) error {
+	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	intents, err := s.loadIntents(parameters)
+	for _, stored := range intents {
+		if err == nil {
+			err = s.saveIntent(storedIntent{Intent: stored.Intent, Since: since.UnixMilli(), IsSaved: stored.IsSaved})
+		}
+	}
+	return err
+}

@@ -104,7 +104,7 @@ type harness struct {
 	disk         faultyDisk
 	diskFault    atomic.Int32
 
-	isOffline, isDirectoryDown, isCohortDown atomic.Bool
+	isOffline, isDirectoryDown, isCohortDown, areLookupsDown atomic.Bool
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit atomic.Int32
 	isBanned  atomic.Bool
@@ -124,7 +124,8 @@ type link struct {
 
 func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	isAuthority := to == l.network.Genesis.Authorities[0].Address
-	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() {
+	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
+		l.areLookupsDown.Load() && rpc.Pin.Matches(request) {
 		ctx, cancel := context.WithTimeout(ctx, silentCallTimeout)
 		defer cancel()
 		<-ctx.Done()

@@ -33,7 +33,7 @@ type reconciliation struct {
 	// isCohortConclusive is set if the cohort would hold any later write.
 	isCohortRead, isCohortConclusive bool
 	gapDeadline                      time.Time
-	cohortTask                       task
+	lookupTask, memberTask           task
 
 	// directoryWithdrawnAt is the directory's answer, once isDirectoryRead is set.
 	isDirectoryRead      bool
@@ -49,17 +49,16 @@ func (w *worker) advanceReconciliation(now int64) {
 	if w.directoryDeadline.IsZero() {
 		w.directoryDeadline = time.Now().Add(directoryTimeout)
 	}
-	// An earlier release dated requests before it had measured its clock.
-	if !s.isTracked && s.knownAt > now+restartDelay.Milliseconds() {
-		s.knownAt = 0
-	}
 	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement() && p.hasWithdrawalMemory()
 	if needsDirectory && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
 		w.startDirectoryRead()
 	}
 	switch {
 	case !w.isCohortRead:
-		w.startCohortRead()
+		w.startCohortRead(&w.lookupTask, p.config.FindRecord)
+		if time.Since(p.startedAt) >= restartDelay {
+			w.startCohortRead(&w.memberTask, p.findRecordAtMembers)
+		}
 		return
 	case needsDirectory && time.Now().Before(w.directoryDeadline):
 		return
@@ -125,19 +124,19 @@ func (w *worker) verifyResumedAdvertisement() {
 	}
 }
 
-func (w *worker) startCohortRead() {
+func (w *worker) startCohortRead(t *task, findRecord func(context.Context, record.TopicID, record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)) {
 	config := &w.provider.config
 	var held *record.Record
 	var shard *snapshot.ManifestEntry
-	w.startTask(&w.cohortTask, func(ctx context.Context) (err error) {
-		held, shard, err = config.FindRecord(ctx, w.topic, record.GetPublicKey(config.Key))
+	w.startTask(t, func(ctx context.Context) (err error) {
+		held, shard, err = findRecord(ctx, w.topic, record.GetPublicKey(config.Key))
 		if err != nil {
 			return fmt.Errorf("read the provider's own record: %w", err)
 		}
 		return nil
 	}, func(err error) {
-		if err == nil && !w.isReconciled {
-			w.cohortTask.err = w.applyOwnRecord(held, shard)
+		if err == nil && !w.isReconciled && !w.isCohortRead {
+			t.err = w.applyOwnRecord(held, shard)
 		}
 	})
 }
@@ -190,7 +189,9 @@ func (r *reconciliation) observeShard(shard *snapshot.ManifestEntry, startTimest
 func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 	s := &w.state
 	previous := s.getLatestIntent()
-	overridden := slices.DeleteFunc(slices.Clone(s.operations), func(o *operation) bool { return !o.isResumed || !s.isOverridden(o, content, issuedAt) })
+	overridden := slices.DeleteFunc(slices.Clone(s.operations), func(o *operation) bool {
+		return !o.isResumed || !s.isOverridden(o, content, issuedAt) || w.isPredecessor(content, o)
+	})
 	if issuedAt > s.knownAt {
 		s.unverifiedSince = 0
 	}
@@ -218,6 +219,13 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 		w.provider.config.Logger.Warn("replacing a stored registration with its later version", "topic", s.topic)
 	}
 	w.provider.updateUplink()
+}
+
+// isPredecessor reports whether an earlier release has renewed content while o waited for a larger ticket.
+// Its file names neither that content nor the time of those renewals.
+func (w *worker) isPredecessor(content *intent, o *operation) bool {
+	unitCount, address := int(w.grant.Ticket.UnitCount), w.grant.PublicAddress
+	return !w.state.isTracked && w.state.saved == nil && content.isAdvertisement() && content.countUnits(address) <= unitCount && o.intent.countUnits(address) > unitCount
 }
 
 // repeatUpdate applies update, which was made to outdated content, to the saved advertisement.

@@ -177,3 +177,22 @@ func TestAdvertisementIsKeptIfThePreviousRunHadALaterClock(t *testing.T) {
 		h.requireSettledCapacity(1)
 	})
 }
+
+func TestRestartNeedsOnlyTheProvidersOwnCohort(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		backupDirectory := h.createBackup()
+		h.requireNoError(h.advertiseCapacity(2))
+		time.Sleep(settleTime)
+		h.areLookupsDown.Store(true)
+		h.restoreBackup(backupDirectory)
+		h.requireCapacity(2, 2*defaultLease)
+
+		h.crashProvider()
+		time.Sleep(2 * defaultLease) // The shard becomes empty.
+		h.startProvider(0)
+		h.requireSettledCapacity(2)
+	})
+}

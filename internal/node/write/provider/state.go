@@ -127,6 +127,19 @@ func (s *topicState) setSaved(content *intent, issuedAt int64) {
 	}
 }
 
+// discardFutureTimes corrects the times that came from a fast clock, which would hide later writes.
+// An earlier release dated requests before it had measured its clock, so nothing is known of those.
+func (s *topicState) discardFutureTimes(now int64) {
+	if s.knownAt <= now+restartDelay.Milliseconds() {
+		return
+	}
+	s.knownAt = now
+	if !s.isTracked {
+		s.knownAt = 0
+	}
+	s.savedAt = min(s.savedAt, s.knownAt)
+}
+
 // recordSignature must be called for each record that the provider signs while running is the core's content.
 func (s *topicState) recordSignature(signed record.Record, running *intent) {
 	s.knownAt = max(s.knownAt, signed.IssuedAt())

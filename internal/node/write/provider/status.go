@@ -113,8 +113,8 @@ func (w *worker) getLastError() error {
 		return cmp.Or(latest.writeErr, errNotWritten)
 	case w.isOutdated && w.applied == nil:
 		return errOutdated
-	case !w.isReconciled && w.applied == nil && cmp.Or(w.cohortTask.err, w.directoryTask.err) != nil:
-		return cmp.Or(w.cohortTask.err, w.directoryTask.err)
+	case !w.isReconciled && w.applied == nil && cmp.Or(w.lookupTask.err, w.directoryTask.err) != nil:
+		return cmp.Or(w.lookupTask.err, w.directoryTask.err)
 	case w.lacksAddress(w.state.getLatestIntent()):
 		return errNoAddress
 	}

@@ -166,6 +166,7 @@ func (w *worker) applyProgress() {
 
 // advanceCore gives the core its inputs, and starts the background work that it or the state needs.
 func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Duration) {
+	w.state.discardFutureTimes(now)
 	for _, o := range w.state.operations {
 		w.dateOperation(o)
 	}

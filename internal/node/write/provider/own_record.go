@@ -1,0 +1,73 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// queriedMemberCount members are asked at once for the provider's own record.
+const queriedMemberCount = 3
+
+// findRecordAtMembers is Config.FindRecord without the root cohort and the replicas: it needs only the cohort
+// that a renewal needs. It returns the first proof that is verified.
+func (p *Provider) findRecordAtMembers(ctx context.Context, topic record.TopicID, key record.PublicKey) (held *record.Record, shard *snapshot.ManifestEntry, _ error) {
+	header, err := p.config.Resolver.ResolveActiveHeader(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if header.ProtocolVersion < epoch.Version3 {
+		return nil, nil, fmt.Errorf("%w: members of protocolVersion=%d prove no keys", errors.ErrUnsupported, header.ProtocolVersion)
+	}
+	position := epoch.ComputePosition(topic, key)
+	query := &message.ProveKeyRequest{Shard: header.Layout.FindShard(topic, position), Position: position}
+	query.Cohort = header.FindOwner(query.Shard)
+	cohort, err := p.config.Resolver.GetCohort(ctx, header, query.Cohort.Index)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failure error
+	rpc.ProveKey.CallEach(ctx, p.config.Client, resolver.SampleMembers(cohort, queriedMemberCount), query, func(_ int, response *message.ProveKeyResponse, err error) {
+		if shard != nil {
+			return
+		}
+		if err == nil {
+			held, err = verifyKeyProof(response, query, header, cohort)
+		}
+		if failure = errors.Join(failure, err); err == nil {
+			shard = &response.Index.ListEntries()[0]
+			cancel()
+		}
+	})
+	if shard == nil {
+		return nil, nil, failure
+	}
+	return held, shard, nil
+}
+
+// verifyKeyProof returns the record that response proves, or nil for a proven absence.
+func verifyKeyProof(response *message.ProveKeyResponse, query *message.ProveKeyRequest, header *epoch.Header, cohort *epoch.Cohort) (*record.Record, error) {
+	if err := response.Index.Verify(header, cohort, query.Shard); err != nil {
+		return nil, err
+	}
+	held, isHeld, err := response.Key.Verify(response.Index.Summary.Root, query.Position)
+	if err != nil || !isHeld {
+		return nil, err
+	}
+	if epoch.ComputePosition(held.Topic(), held.Provider()) != query.Position {
+		return nil, fmt.Errorf("%w: provider=%s", record.ErrWrongScope, held.Provider())
+	}
+	if _, err := record.VerifyAll(header.Network, query.Shard.Topic, []record.Record{held}); err != nil {
+		return nil, err
+	}
+	return &held, nil
+}
