@@ -67,5 +67,5 @@ four times per ticket lifetime.
 
 ## Cost
 
-A subnet holds at most 2,048 units beyond its keys' reserved ones, where it could hold 65,536. Larger sites need an invitation, whose
+A subnet holds at most 2,048 units beyond its keys' reserved ones, and [512 more for small hosts](bugs/a3-shared-ticket-units.md), where it could hold 65,536. Larger sites need an invitation, whose
 limit grows with its key count. The version 2 rule stays in the code, because stored chains must replay.

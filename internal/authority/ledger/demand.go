@@ -50,11 +50,13 @@ func (d *layoutDemand) addLeaf(leaf epoch.ShardID, sum shardDemand, delta int) {
 type demand struct {
 	// shards has an entry for every depth, whether or not the layout splits that far.
 	shards map[epoch.ShardID]shardDemand
-	// origins holds the units of each origin but uncappedOrigin, by shard of epoch.MaxDepth.
+	// origins holds the units of each origin's scope but uncappedOrigin, by shard of epoch.MaxDepth.
 	origins map[origin]map[epoch.ShardID]int
-	// originTotals holds the units of each origin in all shards, and unitCount their sum.
+	// originTotals holds the units of each scope in all shards, and unitCount their sum.
 	originTotals map[origin]int
 	unitCount    int
+	// hostTotals holds the units of each host origin, and smallHostTotals, by scope, those of the hosts within getSmallHostLimit.
+	hostTotals, smallHostTotals map[origin]int
 	// topics holds the units of each root shard.
 	topics map[record.TopicID]int
 	// layouts holds, by generation, the layouts that are active or will be.
@@ -66,13 +68,15 @@ type demand struct {
 
 func newDemand(parameters *epoch.Parameters) *demand {
 	return &demand{
-		shards:       make(map[epoch.ShardID]shardDemand),
-		origins:      make(map[origin]map[epoch.ShardID]int),
-		originTotals: make(map[origin]int),
-		topics:       make(map[record.TopicID]int),
-		layouts:      make(map[uint64]*layoutDemand),
-		largeTopics:  make(map[record.TopicID]bool),
-		parameters:   *parameters,
+		shards:          make(map[epoch.ShardID]shardDemand),
+		origins:         make(map[origin]map[epoch.ShardID]int),
+		originTotals:    make(map[origin]int),
+		hostTotals:      make(map[origin]int),
+		smallHostTotals: make(map[origin]int),
+		topics:          make(map[record.TopicID]int),
+		layouts:         make(map[uint64]*layoutDemand),
+		largeTopics:     make(map[record.TopicID]bool),
+		parameters:      *parameters,
 	}
 }
 
@@ -105,9 +109,9 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive boo
 	}
 	d.countLeaves(slot.Topic, position, 1)
 	d.unitCount += unitDelta
-	storeUnlessZero(d.originTotals, slot.Origin, d.originTotals[slot.Origin]+unitDelta)
-	if slot.Origin != uncappedOrigin {
-		d.countOriginUnits(slot.Origin, getDeepestShard(slot.Topic, position), unitDelta)
+	if scope := slot.Origin.getScope(); scope != uncappedOrigin {
+		d.countOriginUnits(scope, getDeepestShard(slot.Topic, position), unitDelta)
+		d.countHostUnits(slot.Origin, unitDelta)
 	}
 	root := epoch.GetRootShard(slot.Topic)
 	storeUnlessZero(d.topics, slot.Topic, d.shards[root].unitCount)
@@ -115,12 +119,36 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive boo
 }
 
 func (d *demand) countOriginUnits(o origin, shard epoch.ShardID, unitDelta int) {
+	storeUnlessZero(d.originTotals, o, d.originTotals[o]+unitDelta)
 	if d.origins[o] == nil {
 		d.origins[o] = make(map[epoch.ShardID]int)
 	}
 	if storeUnlessZero(d.origins[o], shard, d.origins[o][shard]+unitDelta); len(d.origins[o]) == 0 {
 		delete(d.origins, o)
 	}
+}
+
+func (d *demand) countHostUnits(host origin, unitDelta int) {
+	otherCount := d.sumOtherSmallHosts(host)
+	storeUnlessZero(d.hostTotals, host, d.hostTotals[host]+unitDelta)
+	storeUnlessZero(d.smallHostTotals, host.getScope(), otherCount+d.getSmallHostUnits(host))
+}
+
+// getSmallHostLimit returns the units of one key that has the most demanding record in each of its slots.
+func (d *demand) getSmallHostLimit() int {
+	return epoch.CountUnits(record.MaxLength, d.parameters.MinLease) * d.parameters.TopicSlotCount
+}
+
+// getSmallHostUnits returns 0 for a host above getSmallHostLimit.
+func (d *demand) getSmallHostUnits(host origin) int {
+	if unitCount := d.hostTotals[host]; unitCount <= d.getSmallHostLimit() {
+		return unitCount
+	}
+	return 0
+}
+
+func (d *demand) sumOtherSmallHosts(host origin) int {
+	return d.smallHostTotals[host.getScope()] - d.getSmallHostUnits(host)
 }
 
 // countLeaves applies addLeaf to the leaf of position in each tracked layout.
@@ -156,7 +184,7 @@ func (d *demand) sumCohorts(layout epoch.Layout) *layoutDemand {
 
 // sumOriginUnits returns the units of o in the cohort of layout at cohortIndex. It costs O(tickets of o).
 func (d *demand) sumOriginUnits(o origin, layout *epoch.Layout, cohortIndex int) (sum int) {
-	for shard, unitCount := range d.origins[o] {
+	for shard, unitCount := range d.origins[o.getScope()] {
 		for shard.Prefix != epoch.RootPrefix && !layout.IsSplit(shard.Parent()) {
 			shard = shard.Parent()
 		}

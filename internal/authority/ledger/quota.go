@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 
 	"example.com/cohortnet/internal/authority/rules"
@@ -32,6 +33,24 @@ func (l *Ledger) computeOrigin(claim *Claim) origin {
 	scope := quotas[len(quotas)-1].Scope
 	digest := codec.ComputeDigest("cohortnet/origin/1", scope.Prefix.Addr().AsSlice(), scope.Invitation)
 	return origin(binary.BigEndian.Uint64(digest[:]))
+}
+
+// getScope returns o without the byte that computeHostOrigin sets.
+func (o origin) getScope() origin { return o &^ math.MaxUint8 }
+
+// computeHostOrigin returns the origin of claim with the index of its host in the last byte, from protocol version 3 on.
+func (l *Ledger) computeHostOrigin(claim *Claim) origin {
+	o, address := l.computeOrigin(claim), claim.Address.As16()
+	switch {
+	case o == uncappedOrigin || !l.Policy().HasVersion3():
+		return o
+	case claim.Address.IsUnspecified():
+		return o.getScope() | origin(claim.Key[0])
+	case claim.Address.Is4():
+		return o.getScope() | origin(address[15])
+	default:
+		return o.getScope() | origin(address[6]^address[7])
+	}
 }
 
 // evaluateQuotas returns OutcomePending unless claim would exceed a cap. m is nil for a new key.

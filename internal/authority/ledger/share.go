@@ -9,21 +9,23 @@ import (
 // origins have taken all that they can, the free share is about 1/k, where a linear threshold leaves e^-k.
 // The factors are multiples of a key's reserved units.
 const (
-	// originUnitFactor, per key that an origin may have, is its limit on an empty network. With the default
-	// parameters that is targetLoad of one cohort, so one subnet causes no split and no further cohort.
-	originUnitFactor = 3
+	// originUnitFactor, per key that an origin may have, is its limit on an empty network. Its small hosts can add a half,
+	// and its keys' reserved units one. By default that is 88% of cohort_capacity, so one subnet causes no further cohort.
+	originUnitFactor = 2
 	// smallOriginFactor is the least limit of an origin. Origins within it also get the last units of a full cohort.
 	smallOriginFactor = 4
+	// hostShareDivisor divides what the other small hosts of an origin leave of their common budget.
+	hostShareDivisor = 4
 )
 
 // getOriginUnitCount returns the units that the origin of claim would hold after its grant to m.
 func (l *Ledger) getOriginUnitCount(m *member, claim *Claim) int {
-	o, slot := l.computeOrigin(claim), m.getSlot(*claim.Topic)
+	o, slot := l.computeOrigin(claim).getScope(), m.getSlot(*claim.Topic)
 	unitCount := int(l.getRequestedUnitCount(claim))
 	switch o {
 	case uncappedOrigin: // each key counts as an origin
 		return unitCount + m.countUnits() - int(slot.UnitCount)
-	case slot.Origin:
+	case slot.Origin.getScope():
 		return unitCount + l.demand.originTotals[o] - int(slot.UnitCount)
 	default:
 		return unitCount + l.demand.originTotals[o]
@@ -40,15 +42,31 @@ func (l *Ledger) exceedsUnitLimit(m *member, claim *Claim, addedCount int) bool 
 	if claim.Invitation != nil {
 		keyCount = max(keyCount, int(min(claim.Invitation.MaxKeyCount, MaxMemberCount)))
 	}
-	factor := originUnitFactor
-	if m.countUnits()+addedCount > reservedCount {
-		factor-- // leaves the origin's other keys their reserved units
+	reserveCount, smallHostReserveCount := originUnitFactor*keyCount, keyCount/2
+	if m.countUnits()+addedCount <= reservedCount {
+		reserveCount += smallHostReserveCount + keyCount
 	}
 	maxTicketsPerKey := releasedSlotFactor * parameters.TopicSlotCount
 	totalCount := int64(l.getMaxCohortCount() * deferralFactor * parameters.CohortCapacity)
 	freeCount := min(max(totalCount-int64(l.demand.unitCount+addedCount-unitCount), 0), totalCount)
-	limit := int64(reservedCount*max(factor*keyCount, maxTicketsPerKey)) * freeCount / totalCount * freeCount / totalCount
-	return int64(unitCount) > max(limit, int64(smallOriginFactor*reservedCount))
+	getLimit := func(reserveCount int) int {
+		return max(int(int64(reservedCount*reserveCount)*freeCount/totalCount*freeCount/totalCount), smallOriginFactor*reservedCount)
+	}
+	return unitCount > getLimit(max(reserveCount, maxTicketsPerKey)) && l.exceedsHostShare(m, claim, getLimit(smallHostReserveCount))
+}
+
+// exceedsHostShare reports whether the host of claim would exceed its share of budget. That budget is common to the small
+// hosts of an origin, so a large host keeps no other out, even if it took its units while the origin's limit was higher.
+func (l *Ledger) exceedsHostShare(m *member, claim *Claim, budget int) bool {
+	host, slot := l.computeHostOrigin(claim), m.getSlot(*claim.Topic)
+	if host == uncappedOrigin {
+		return true
+	}
+	unitCount, freeCount := l.demand.hostTotals[host]+int(l.getRequestedUnitCount(claim)), budget-l.demand.sumOtherSmallHosts(host)
+	if slot.Origin == host {
+		unitCount -= int(slot.UnitCount)
+	}
+	return unitCount > min(max(freeCount/hostShareDivisor, smallOriginFactor*l.getReservedUnitCount()), freeCount, l.demand.getSmallHostLimit())
 }
 
 // isCohortFull reports whether a present or future cohort of claim's record lacks addedCount units for m. A cohort above

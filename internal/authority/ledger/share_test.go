@@ -72,6 +72,37 @@ func TestGreedySubnetsKeepNoProviderOutOfNewTopic(t *testing.T) {
 	}
 }
 
+// The limit of the first host's subnet then falls below its units, because other subnets fill the network.
+func TestOneHostKeepsNoOtherHostOfItsSubnetOut(t *testing.T) {
+	t.Parallel()
+	const keysPerAddress = 16
+	c := newDefaultNetwork(t)
+	expectEqual(t, "tickets of the first host", c.commitUntilDecided(newUnusedClaims(0, keysPerAddress, 64)) >= 512, true)
+	newHostClaims := func(hostIndex, topicCount int) (claims []Claim) {
+		for _, topic := range listTestTopics(topicCount, 0) {
+			claims = append(claims, newSubnetClaim(hostIndex*keysPerAddress, topic, 4))
+		}
+		return claims
+	}
+	expectEqual(t, "tickets of a second host", c.commitUntilDecided(newHostClaims(1, 30)), 30)
+	for subnet := range 30 {
+		c.commitUntilDecided(newUnusedClaims(1+subnet, keysPerAddress, 64))
+	}
+	expectEqual(t, "tickets of a third host", c.commitUntilDecided(newHostClaims(2, 8)), 8)
+}
+
+// Each of the subnet's 256 addresses takes what it can, after one of them has taken the limit of large hosts.
+func TestHostsOfOneSubnetHoldAtMostOneCohort(t *testing.T) {
+	t.Parallel()
+	c, claims := newDefaultNetwork(t), newUnusedClaims(0, keysPerSubnet, 64)
+	for index := range claims {
+		claims[index].Address = netip.AddrFrom4([4]byte{198, 18, 0, byte(max(index/64-7, 0))})
+	}
+	c.commitUntilDecided(claims)
+	t.Logf("unitCount=%d", c.demand.unitCount)
+	expectAtMost(t, "units of the subnet", c.demand.unitCount, c.Parameters().CohortCapacity)
+}
+
 func TestOneSubnetCausesNoHeader(t *testing.T) {
 	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {

@@ -33,7 +33,7 @@ type topicSlot struct {
 	UnitCount uint8
 	// IsReleased is set once the key has stated that it no longer advertises Topic.
 	IsReleased bool
-	// Origin is that of the latest claim that added units. It does not follow a key that moves.
+	// Origin is computeHostOrigin of the latest claim that added units. It does not follow a key that moves.
 	Origin origin
 	// IssuesAt is the result of queueTicket for the first ticket.
 	IssuesAt int64
@@ -157,7 +157,7 @@ func (l *Ledger) exceedsOriginShare(claim *Claim, addedCount int) bool {
 	if l.demand.shards[shard].unitCount+addedCount <= l.Parameters().CohortCapacity {
 		return false
 	}
-	return l.demand.origins[l.computeOrigin(claim)][shard]+addedCount > l.getReservedUnitCount()
+	return l.demand.origins[l.computeOrigin(claim).getScope()][shard]+addedCount > l.getReservedUnitCount()
 }
 
 // getKeyUnitLimit returns the units that m can have under protocol version 2, given those that other keys have.
@@ -202,7 +202,7 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 	// The previous ticket stays valid, so the units of a slot never decrease.
 	if unitCount := l.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
 		slot.UnitCount = unitCount
-		slot.Origin = l.computeOrigin(claim)
+		slot.Origin = l.computeHostOrigin(claim)
 	}
 	slot.Topic = *claim.Topic
 	slot.IsReleased = false

@@ -39,7 +39,7 @@ func explainRefusal(outcome message.Outcome, parameters *epoch.Parameters) error
 	case message.OutcomeDeferred:
 		return fmt.Errorf("%w: the topic's cohort has a queue of new providers or holds twice cohort_capacity=%d units; the network needs more reachable peers if this persists", ErrDeferred, parameters.CohortCapacity)
 	case message.OutcomeUnitLimit:
-		return fmt.Errorf("%w: the network is short of capacity and this key has its share; use longer leases, smaller records or fewer topics", ErrTopicLimit)
+		return fmt.Errorf("%w: this key's subnet or invitation has its share of the network's capacity; use longer leases, smaller records, fewer topics or an invitation", ErrTopicLimit)
 	case message.OutcomeTopicLimit:
 		return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, parameters.TopicSlotCount)
 	case message.OutcomeBanned:
