@@ -32,7 +32,8 @@ type Bundle struct {
 // FetchBundle asks the best of feeders for the snapshot after current, whose trees are shards. One
 // response then replaces a poll and a delta per shard. After a failure the caller asks the members.
 func (c *Client) FetchBundle(ctx context.Context, feeders []netip.AddrPort, current *Pin, shards []snapshot.Shard) (bundle Bundle, _ error) {
-	query := &message.BundleRequest{Poll: *c.buildPoll(current.Topic, current.GetCohortID(), current)}
+	v := c.retainSigners()
+	query := &message.BundleRequest{Poll: *c.buildPoll(v, current.Topic, current.GetCohortID(), current)}
 	for i := range shards {
 		query.BaseRoots = append(query.BaseRoots, shards[i].Root())
 	}
@@ -40,7 +41,7 @@ func (c *Client) FetchBundle(ctx context.Context, feeders []netip.AddrPort, curr
 		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), c, rpc.FetchBundle, feeder, query)
 	}
 	verify := func(feeder netip.AddrPort, response *message.BundleResponse) (err error) {
-		bundle.Pin, err = c.verifyPolled(ctx, feeder, &response.Poll, current.Topic, current)
+		bundle.Pin, err = c.verifyPolled(ctx, v, feeder, &response.Poll, current.Topic, current)
 		if bundle.Pin == nil {
 			return cmp.Or(err, errNoProof)
 		}

@@ -92,7 +92,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
 	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // These fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
-	c.verifier = verifier{config.Resolver, partialKeys}
+	c.verifier = verifier{cache: config.Resolver, partialKeys: partialKeys}
 	c.hints = hintTable{c.engine, topics}
 	c.prober = prober{client: config.Client, tasks: c.tasks}
 	c.sweepReserve = rate.NewLimiter(rate.Every(time.Second), sweepReserveCallCount)

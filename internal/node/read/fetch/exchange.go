@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 const (
@@ -104,6 +105,9 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		if !hasLocated {
 			r, hasLocated = e.client.locateMoreReplicas(ctx, r), true
 		}
+		if len(r.holders) == 0 {
+			return nil
+		}
 		return &request.Pass{Tiers: e.listHolders(r), Delay: backoff.NextDelay()}
 	}
 	err := e.askServers(ctx, e.listHolders(r)...)
@@ -119,12 +123,27 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 
 var errHoldersOverloaded = fmt.Errorf("more than one %w", rpc.ErrOverloaded)
 
-// locateMoreReplicas returns r with the replicas that overloaded servers start, if it can find any.
+// locateMoreReplicas returns r with the replicas that overloaded servers start, if it can find any. If an entry
+// point or the descriptor names none, the hints were false, and their overload must not prevent a sweep.
 func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
-	ctx, cancel := context.WithTimeout(transport.WithMaxClass(ctx, transport.ClassLookup), limitToHalf(ctx, repairTimeout))
+	ctx = transport.WithMaxClass(ctx, transport.ClassLookup)
+	locateCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 	defer cancel()
-	if replicaCount := r.countReplicasToLocate(true); c.locateTopic(ctx, r.topic, replicaCount) != nil {
+	replicaCount := r.countReplicasToLocate(true)
+	replicas, err := c.config.Resolver.LocateTopic(locateCtx, r.topic, replicaCount)
+	if err != nil && !rpc.IsOverload(err) {
+		resolveCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
+		defer cancel()
+		var cohort *epoch.Cohort
+		if cohort, err = c.config.Resolver.GetCohort(resolveCtx, r.header, r.cohort.Index); err == nil {
+			replicas = resolver.SampleReplicas(r.header, cohort, r.topic, replicaCount)
+		}
+	}
+	if err != nil {
 		return r
+	}
+	if c.hints.setReplicas(r.topic, replicas); len(replicas.Addresses) == 0 {
+		c.hints.topics.Remove(r.topic)
 	}
 	return c.planRouteUnder(r.header, r.topic)
 }

@@ -20,7 +20,7 @@ const (
 	DispatchRace  = "race"
 )
 
-// Limits on Options.Timeout. Servers retain a snapshot for 20 s, of which 8 s may have passed when it is pinned.
+// Limits on Options.Timeout. Replicas retain a snapshot for 20 s, of which 8 s may have passed when it is pinned.
 const (
 	DefaultTimeout = 5 * time.Second
 	MaxTimeout     = 12 * time.Second

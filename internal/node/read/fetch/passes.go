@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,8 +13,13 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 )
 
-// repairedPassCount bounds the failed passes after which hints are replaced instead of backing off.
-const repairedPassCount = 3
+const (
+	// repairedPassCount bounds the failed passes after which hints are replaced instead of backing off.
+	repairedPassCount = 3
+	// The last verified pass has lastPassDuration, and ends within pendingPollInterval of its last response.
+	lastPassDuration    = time.Second
+	pendingPollInterval = 100 * time.Millisecond
+)
 
 // planPass chooses the servers to ask after a pass has failed with cause, or returns nil to settle for an offer.
 func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
@@ -35,11 +41,11 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
 	if r.isProbablyReplaced(c.Now()) || len(r.listPinServers()) == 0 {
-		s.request.Store(c.buildPinRequest(r, true))
+		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
 	c.prober.findNearServers(ctx, r)
-	s.request.Store(c.buildPinRequest(r, false))
+	s.request.Store(s.buildPinRequest(false))
 	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
 }
 
@@ -57,29 +63,40 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 
 // planVerifiedPass asks random members of the descriptor, because hints may lead only to liars.
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
-	if s.stalePassCount == verifiedPassCount || time.Now().After(s.settleAt) {
+	switch isLast := s.stalePassCount == verifiedPassCount; {
+	case !time.Now().Before(s.settleAt), isLast && s.pendingCount.Load() == 0:
 		return nil
+	case isLast: // Liars can answer faster than honest members.
+		return &request.Pass{Delay: min(pendingPollInterval, time.Until(s.settleAt))}
 	}
 	c := s.client
 	ctx, cancel := context.WithDeadline(ctx, s.settleAt)
 	defer cancel()
 	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
 	s.route = c.planRoute(s.topic)
-	planned := c.buildPinRequest(s.route, false)
+	planned := s.buildPinRequest(false)
 	if best := s.selectOffer(ctx); best != nil {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		planned.responseLength = 0
 	}
 	s.request.Store(planned)
-	members := request.NewTier(s.route.members)
+	members := s.newUnaskedTier(s.route.members)
 	members.Quota = retryCallCount - 1
 	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
 	pass.IsFree = true
 	if s.stalePassCount > 0 {
-		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt))
+		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt)-lastPassDuration)
 	}
 	s.stalePassCount++
 	return pass
+}
+
+// newUnaskedTier yields servers in order, but last those that have made an offer.
+func (s *pinSearch) newUnaskedTier(servers []netip.AddrPort) request.Tier {
+	hasOffered := func(server netip.AddrPort) bool {
+		return slices.ContainsFunc(s.offers, func(o offer) bool { return o.server == server })
+	}
+	return request.NewTier(append(slices.DeleteFunc(slices.Clone(servers), hasOffered), servers...))
 }
 
 // planRetryPass follows a pass without any snapshot. It replaces the hints, first from the entry points
@@ -100,7 +117,7 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 		pass.Delay = s.backoff.NextDelay()
 	}
 	s.route = c.planRoute(s.topic)
-	s.request.Store(c.buildPinRequest(s.route, false))
+	s.request.Store(s.buildPinRequest(false))
 	pass.Tiers = []request.Tier{
 		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
 	}
@@ -121,7 +138,8 @@ type pinRequest struct {
 	lacksNearServers bool
 }
 
-func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
+func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
+	c, r := s.client, s.route
 	// A client without keys typically lacks those of an eighth of the seats.
 	const provedKeyLength, absentDivisor = 300, 8
 	lacksNearServers := c.prober.needsCandidates(r)
@@ -129,7 +147,7 @@ func (c *Client) buildPinRequest(r *route, expectsHeader bool) *pinRequest {
 	planned := &pinRequest{
 		lacksNearServers: lacksNearServers,
 		PinRequest: message.PinRequest{
-			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: c.describeCohorts(r.cohort, r.successor),
+			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: s.verifier.describeCohorts(r.cohort, r.successor),
 			NeedsMembers:  r.lacksMembers() || needsCandidates && !r.isSplit,
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
 			ReplicaCount:  uint16(r.hints.replicas.Count),

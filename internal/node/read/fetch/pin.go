@@ -72,7 +72,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	}
 	stack.Reserve()
 	c.startClockCheck(ctx)
-	pin, err := (&pinSearch{client: c, topic: topic, backoff: newBackoff()}).findPin(ctx)
+	pin, err := (&pinSearch{client: c, verifier: c.retainSigners(), topic: topic, backoff: newBackoff()}).findPin(ctx)
 	c.recheckClockIfStale(pin)
 	if err != nil {
 		return nil, err

@@ -26,13 +26,14 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
 	}
-	poll := c.buildPoll(topic, id, current)
+	v := c.retainSigners()
+	poll := c.buildPoll(v, topic, id, current)
 	var pin *Pin
 	call := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
 		return callServer(ctx, c, rpc.Poll, server, poll)
 	}
 	verify := func(server netip.AddrPort, response *message.PinResponse) (err error) {
-		pin, err = c.verifyPolled(ctx, server, response, topic, current)
+		pin, err = c.verifyPolled(ctx, v, server, response, topic, current)
 		return err
 	}
 	members := request.NewTier(resolver.SampleMembers(cohort, hintedCallCount))
@@ -57,9 +58,9 @@ func (c *Client) resolvePolledCohort(ctx context.Context, topic record.TopicID, 
 }
 
 // buildPoll returns the request for a snapshot of the cohort with id that is better than current, which can be nil.
-func (c *Client) buildPoll(topic record.TopicID, id epoch.CohortID, current *Pin) *message.PinRequest {
+func (c *Client) buildPoll(v verifier, topic record.TopicID, id epoch.CohortID, current *Pin) *message.PinRequest {
 	latest := c.config.Resolver.GetLatestHeader()
-	poll := &message.PinRequest{Topic: topic, KnownGeneration: latest.Generation, KnownCohorts: c.describeCohorts(id, latest.FindOwner(epoch.GetRootShard(topic)))}
+	poll := &message.PinRequest{Topic: topic, KnownGeneration: latest.Generation, KnownCohorts: v.describeCohorts(id, latest.FindOwner(epoch.GetRootShard(topic)))}
 	if current != nil {
 		checkpoint := &current.Proof.Certificate.Checkpoint
 		poll.KnownRoot, poll.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp
@@ -78,12 +79,12 @@ func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool
 }
 
 // verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.
-func (c *Client) verifyPolled(ctx context.Context, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
-	err := c.cacheResponse(server, response)
+func (c *Client) verifyPolled(ctx context.Context, v verifier, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
+	err := v.cacheResponse(server, response)
 	if err == nil && response.Proof != nil {
 		c.reportFutureProof(topic, response.Proof)
 		if c.isWorthVerifying(response.Proof, current) {
-			pin, err = c.verifyWithDescriptor(ctx, topic, response.Proof, server)
+			pin, err = v.verifyWithDescriptor(ctx, topic, response.Proof, server)
 		}
 	}
 	if errors.Is(err, errUnverifiable) {

@@ -47,12 +47,15 @@ type offer struct {
 	pin *Pin
 }
 
-// pinSearch is one search for a snapshot. Only request is shared with the goroutines of the calls.
+// pinSearch is one search for a snapshot. Only its atomic fields are shared with the goroutines of the calls.
 type pinSearch struct {
-	client  *Client
-	topic   record.TopicID
-	route   *route
-	request atomic.Pointer[pinRequest]
+	client   *Client
+	verifier verifier
+	topic    record.TopicID
+	route    *route
+	request  atomic.Pointer[pinRequest]
+	// pendingCount is the number of calls whose outcome has not been handled.
+	pendingCount atomic.Int32
 
 	pin    *Pin
 	offers []offer
@@ -124,6 +127,7 @@ func (s *pinSearch) askServers(ctx context.Context) error {
 		ResponseLength: snapshot.EstimateIndexProofLength(1), CallTimeout: pinTimeout, PlanPass: s.planPass,
 	}
 	return request.Execute(ctx, s.client.engine, policy, first.Tiers, s.callServer, func(server netip.AddrPort, response *message.PinResponse) error {
+		s.pendingCount.Add(-1)
 		err := s.handleResponse(ctx, server, response)
 		if s.clockErr != nil {
 			cancel()
@@ -147,12 +151,17 @@ func (s *pinSearch) callServer(ctx context.Context, server netip.AddrPort) (*mes
 	planned := s.request.Load()
 	padded := planned.PinRequest
 	padded.Padding = s.client.makePadding(server, planned.responseLength)
-	return callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), s.client, rpc.Pin, server, &padded)
+	s.pendingCount.Add(1)
+	response, err := callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), s.client, rpc.Pin, server, &padded)
+	if err != nil {
+		s.pendingCount.Add(-1)
+	}
+	return response, err
 }
 
 func (s *pinSearch) handleResponse(ctx context.Context, server netip.AddrPort, response *message.PinResponse) error {
 	c := s.client
-	if err := c.cacheResponse(server, response); err != nil {
+	if err := s.verifier.cacheResponse(server, response); err != nil {
 		return request.MarkInvalid(err)
 	}
 	c.hints.setReplicas(s.topic, resolver.ParseReplicas(server, &response.Referrals))
@@ -184,7 +193,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 		s.offers = append(s.offers, offer{server: server, proof: proof})
 		return errNotComplete
 	}
-	if s.pin, err = c.VerifyCached(s.topic, proof); err != nil {
+	if s.pin, err = s.verifier.VerifyCached(s.topic, proof); err != nil {
 		return request.MarkInvalid(err)
 	}
 	isSplit := len(proof.Summary.Manifest) > 0
@@ -216,9 +225,9 @@ func (s *pinSearch) selectOffer(ctx context.Context) *Pin {
 	for index := range s.offers {
 		o := &s.offers[index]
 		if o.pin == nil && o.proof.Certificate.Incomplete == nil {
-			o.pin, _ = s.client.VerifyCached(s.topic, o.proof) // Its server has sent the absent signers' keys.
+			o.pin, _ = s.verifier.VerifyCached(s.topic, o.proof) // Its server has sent the absent signers' keys.
 		} else if o.pin == nil {
-			o.pin, _ = s.client.verifyWithDescriptor(ctx, s.topic, o.proof, o.server) // The search's own error is reported.
+			o.pin, _ = s.verifier.verifyWithDescriptor(ctx, s.topic, o.proof, o.server) // The search's own error is reported.
 		}
 		if o.pin != nil {
 			return o.pin

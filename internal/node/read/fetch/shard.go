@@ -62,7 +62,12 @@ type Base struct {
 	snapshot.Shard
 	// Timestamp is when they were certified.
 	Timestamp int64
+	// ResumeAt, unless nil, is the position from which an interrupted download lacks the records.
+	ResumeAt *merkle.Key
 }
+
+// IsWhole reports whether b has records and covers all positions, so that an update is probably small.
+func (b Base) IsWhole() bool { return b.Len() > 0 && b.ResumeAt == nil }
 
 // Source selects the servers of a download.
 type Source int
@@ -75,24 +80,43 @@ const (
 	SourceMembers
 )
 
-// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base.
-func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result snapshot.Shard, err error) {
+// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base. With an
+// error it returns the unverified base for the next attempt, so that a download can outlast its snapshot.
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source) (Base, error) {
 	entry := &pin.Shards[shard]
-	switch entry.Root {
-	case base.Root():
-		return base.Shard, nil
-	case merkle.Hash{}:
-		return snapshot.Shard{}, nil
+	if entry.Root == (merkle.Hash{}) {
+		return Base{Timestamp: entry.Timestamp}, nil
 	}
+	var err error
+	if base.ResumeAt != nil && base.Root() != entry.Root {
+		if base, err = c.runTransfer(ctx, pin, shard, base, source); err != nil {
+			return base, err
+		}
+	}
+	if base.Root() != entry.Root {
+		if base, err = c.runTransfer(ctx, pin, shard, base, source); err != nil {
+			return base, err
+		}
+	}
+	return Base{Shard: base.Shard, Timestamp: entry.Timestamp}, nil
+}
+
+// runTransfer downloads the records from base.ResumeAt, which yields an unverified base, or else the delta from base.
+func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result Base, err error) {
+	entry := &pin.Shards[shard]
 	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
-	transfer.isBaseUnusable = base.Len() == 0 || entry.Timestamp-base.Timestamp >= baseRetention
+	transfer.isBaseUnusable = !base.IsWhole() || entry.Timestamp-base.Timestamp >= baseRetention
 	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
 	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
+	if base.ResumeAt != nil {
+		transfer.request.BaseRoot, transfer.request.BaseTimestamp, transfer.request.Start = merkle.Hash{}, 0, *base.ResumeAt
+		e.call = transfer.downloadRemainder
+	}
 	e.accept = func(downloaded snapshot.Shard) error {
-		if downloaded.Root() != entry.Root {
+		if base.ResumeAt == nil && downloaded.Root() != entry.Root {
 			return fmt.Errorf("delta does not lead to root=%x", entry.Root[:8])
 		}
-		result = downloaded
+		result = Base{Shard: downloaded, Timestamp: base.Timestamp}
 		return nil
 	}
 	if source == SourceMembers {
@@ -100,7 +124,10 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 	} else {
 		err = e.askAnyServer(ctx, shard)
 	}
-	return result, err
+	if err != nil {
+		return transfer.applyProgress(base, entry.Timestamp), err
+	}
+	return result, nil
 }
 
 // planDownload returns the policy for the delta from base to entry. After an outage all replicas need

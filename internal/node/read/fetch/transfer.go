@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
@@ -78,6 +80,35 @@ func (t *shardTransfer) downloadShard(ctx context.Context, server netip.AddrPort
 		err = errMixedPages
 	}
 	return shard, err
+}
+
+// downloadRemainder returns the base with the records from t.request.Start that server sends. The result is unverified.
+func (t *shardTransfer) downloadRemainder(ctx context.Context, server netip.AddrPort) (snapshot.Shard, error) {
+	return t.finishDownload(ctx, server, new(*cmp.Or(t.findProgress(), &download{base: t.base, query: t.request})))
+}
+
+// applyProgress returns base with the pages of a failed transfer of the shard that was certified at timestamp.
+// It keeps a base from which servers can still send an exact delta.
+func (t *shardTransfer) applyProgress(base Base, timestamp int64) Base {
+	d := t.latest.Load()
+	if d == nil || t.hasExactBase() || base.IsWhole() && d.query.Fingerprints == nil {
+		return base
+	}
+	delta := d.base.JoinPages(d.pages)
+	delta.Deletes = slices.DeleteFunc(delta.Deletes, func(position merkle.Key) bool { return position.Compare(d.query.Start) >= 0 })
+	shard, err := d.base.ApplyDelta(&t.client.config.Genesis.Parameters, delta)
+	if err != nil || shard.Len() > t.pageLimit*recordsPerPage { // A liar could otherwise add to it in every attempt.
+		return Base{}
+	}
+	next := Base{Shard: shard, Timestamp: timestamp}
+	if base.ResumeAt != nil {
+		next.Timestamp = base.Timestamp
+	}
+	// Each bucket spans all positions, so a repair of most of them would start again with the first page.
+	if d.query.Fingerprints == nil || len(d.pages) > 0 && len(d.pages[0].ReplacedBuckets) > len(d.query.Fingerprints)/2 {
+		next.ResumeAt = new(d.query.Start)
+	}
+	return next
 }
 
 // finishDownload fetches the remaining pages of d, and applies all of them.

@@ -31,6 +31,15 @@ type verifier struct {
 	cache *resolver.Resolver
 	// partialKeys holds the keys that servers have proved for cohorts without a cached descriptor.
 	partialKeys *lru.Cache[epoch.CohortID, *certificate.KeySet]
+	// retained is nil, except in the result of retainSigners.
+	retained map[epoch.CohortID]signers
+}
+
+// retainSigners returns the verifier of one request, which is not safe for concurrent use. Servers omit the keys
+// that a request claims, so it keeps those even if other lookups evict them before the response arrives.
+func (v verifier) retainSigners() verifier {
+	v.retained = map[epoch.CohortID]signers{}
+	return v
 }
 
 // signers is what a client holds of one cohort. Unless descriptor is set, cohort has no members.
@@ -47,11 +56,16 @@ func (v verifier) findSigners(id epoch.CohortID) (signers, bool) {
 		return signers{}, false
 	}
 	cohort, descriptor := v.cache.GetCachedCohort(&signed.Header, id.Index)
-	if cohort == nil {
-		info := signed.Header.FindCohortInfo(id)
+	if info, held := signed.Header.FindCohortInfo(id), v.retained[id]; cohort == nil && held.cohort != nil && held.cohort.Digest == info.Descriptor {
+		cohort, descriptor = held.cohort, held.descriptor
+	} else if cohort == nil {
 		cohort = &epoch.Cohort{Descriptor: epoch.Descriptor{Index: id.Index}, Digest: info.Descriptor, Keys: v.getPartialKeys(id, info)}
 	}
-	return signers{signed, cohort, descriptor}, true
+	found := signers{signed, cohort, descriptor}
+	if v.retained != nil {
+		v.retained[id] = found
+	}
+	return found, true
 }
 
 // getPartialKeys also drops the keys of the cohorts that had ended before the one with id started.

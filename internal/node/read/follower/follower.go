@@ -35,6 +35,8 @@ const (
 	updateTimeout = 3 * time.Second
 	// timeoutPerRecord extends it for each record that the topic gains or loses: one takes that long at 2 Mbit/s.
 	timeoutPerRecord = time.Millisecond
+	// refreshTimeout bounds a request for a newer header, which delays the next update.
+	refreshTimeout = 2 * time.Second
 	// loadsPerSecond bounds the downloads that other peers can request.
 	loadsPerSecond = 4
 )
@@ -68,6 +70,9 @@ type Follower struct {
 	loadLimiter *rate.Limiter
 	schedule    pollSchedule
 	feeders     atomic.Pointer[[]netip.AddrPort]
+	// refreshAt is zero while the latest version is complete. Only runUpdates uses it and refreshBackoff.
+	refreshAt      time.Time
+	refreshBackoff request.Backoff
 
 	mutex    sync.RWMutex
 	versions []*Version // by ascending quality
@@ -81,6 +86,7 @@ func Start(config Config) *Follower {
 	f := &Follower{
 		config: config, cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
 		loading: semaphore.NewWeighted(1), loadLimiter: rate.NewLimiter(loadsPerSecond, loadsPerSecond),
+		refreshBackoff: request.Backoff{Initial: 2 * time.Second, Max: 20 * time.Second},
 	}
 	f.schedule.interval = time.Duration(config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	go f.runUpdates(ctx)
@@ -176,6 +182,7 @@ func (f *Follower) runUpdates(ctx context.Context) {
 		f.mutex.Lock()
 		f.lastErr = err
 		f.mutex.Unlock()
+		f.refreshHeaderIfStalled(ctx, err)
 		if request.Sleep(ctx, f.schedule.computePollDelay(f.config.Client.Now())) != nil {
 			return
 		}
@@ -183,6 +190,26 @@ func (f *Follower) runUpdates(ctx context.Context) {
 			f.config.Client.Config().Logger.Debug("topic update failed", "topic", f.config.Topic, "error", err)
 		}
 	}
+}
+
+// refreshHeaderIfStalled asks for a newer header while updates yield no complete version. Members
+// normally supply it, but all of those in the cached one can have left.
+func (f *Follower) refreshHeaderIfStalled(ctx context.Context, updateErr error) {
+	client := f.config.Client
+	if latest := f.GetState().Latest; latest != nil && latest.Pin.IsComplete(client.Now()) {
+		f.refreshBackoff.Reset()
+		f.refreshAt = time.Time{}
+		return
+	}
+	if rpc.IsOverload(updateErr) || time.Now().Before(f.refreshAt) {
+		return
+	}
+	if !f.refreshAt.IsZero() {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		_ = client.Config().Resolver.Refresh(ctx) // The next update reports its own failure.
+	}
+	f.refreshAt = time.Now().Add(f.refreshBackoff.NextDelay())
 }
 
 // runUpdate asks the feeders, and then a member unless they have supplied a version with time to spare.

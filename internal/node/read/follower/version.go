@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
@@ -16,7 +17,11 @@ import (
 	"example.com/cohortnet/internal/node/read/fetch"
 )
 
-const maxConcurrentShards = 32
+const (
+	maxConcurrentShards = 32
+	// maxRetriedDownloadCount whole shards are downloaded at once after a timeout. On a slow link, more would not complete one page.
+	maxRetriedDownloadCount = 2
+)
 
 // Version is a whole topic at one snapshot. It is immutable once it is shared.
 type Version struct {
@@ -29,6 +34,7 @@ type Version struct {
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
 	bases             []fetch.Base
+	hasTimedOut       bool
 	loadedAt          time.Time
 	certificateDigest merkle.Hash
 }
@@ -44,22 +50,26 @@ func (e *ShardError) Error() string { return fmt.Sprintf("prefix=%q: %v", e.Pref
 func (e *ShardError) Unwrap() error { return e.Cause }
 
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
-// Its error is a *ShardError.
+// Its error is a *ShardError. The version is then usable only as the next base.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	version, err := loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
-	if err != nil {
-		return nil, err
-	}
-	return version, nil
+	return loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
 }
 
-// loadShards is LoadVersion, but after an error it still returns a version to use as the next base.
+// CountHeldRecords returns the number of records in v as a base, which shows the progress of a download.
+func (v *Version) CountHeldRecords() (count int) {
+	for _, base := range v.bases {
+		count += base.Len()
+	}
+	return count
+}
+
 func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {
 	pin := bundle.Pin
 	locateShards := sync.OnceFunc(func() { client.LocateShards(ctx, pin) })
 	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
+	downloads := semaphore.NewWeighted(maxRetriedDownloadCount)
 	for i, entry := range pin.Shards {
 		v.bases[i] = base.selectPrefix(entry.Prefix)
 		if supplied, found := bundle.Shards[entry.Root]; found {
@@ -69,21 +79,26 @@ func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, 
 			continue
 		}
 		if entry.Root == v.bases[i].Root() {
-			v.Shards[i], v.bases[i].Timestamp = v.bases[i].Shard, entry.Timestamp
+			v.Shards[i], v.bases[i].Timestamp, v.bases[i].ResumeAt = v.bases[i].Shard, entry.Timestamp, nil
 			continue
 		}
 		locateShards()
-		group.Go(func() error {
-			shard, err := client.FetchShard(ctx, pin, i, v.bases[i], source)
-			if err != nil {
+		group.Go(func() (err error) {
+			if base != nil && base.hasTimedOut && !v.bases[i].IsWhole() {
+				if err := downloads.Acquire(ctx, 1); err != nil {
+					return &ShardError{entry.Prefix, err}
+				}
+				defer downloads.Release(1)
+			}
+			if v.bases[i], err = client.FetchShard(ctx, pin, i, v.bases[i], source); err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
-			v.Shards[i], v.bases[i] = shard, fetch.Base{Shard: shard, Timestamp: entry.Timestamp}
+			v.Shards[i] = v.bases[i].Shard
 			return nil
 		})
 	}
 	err := group.Wait()
-	v.loadedAt = time.Now()
+	v.loadedAt, v.hasTimedOut = time.Now(), err != nil && ctx.Err() != nil
 	return v, err
 }
 

@@ -98,3 +98,24 @@ func TestFalseKeyOfAbsentSignerIsRejected(t *testing.T) {
 		}
 	})
 }
+
+// Every server offers a stale snapshot at once, except for the last one of the six random members.
+func TestSearchWaitsForTheMembersOfItsLastPass(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
+		stale := requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof
+		time.Sleep(visibilityBound)
+		var randomCallCount atomic.Int32
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			pin, err := rpc.Pin.DecodeRequest(request)
+			if err != nil {
+				return response
+			}
+			if pin.KnownTimestamp == 0 || randomCallCount.Add(1) != 6 {
+				return replaceProof(response, stale)
+			}
+			time.Sleep(800 * time.Millisecond)
+			return response
+		})
+		requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10}, 10)
+	})
+}

@@ -60,7 +60,7 @@ func TestInterruptedFalseDeltaCausesNoFullDownload(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount}, func(t *testing.T, network *readnet.Network) {
 		client := network.NewSeeker().Fetcher()
 		basePin := requirePin(t, client, network.Topic)
-		shard, err := client.FetchShard(t.Context(), basePin, 0, fetch.Base{}, fetch.SourceMembers)
+		base, err := client.FetchShard(t.Context(), basePin, 0, fetch.Base{}, fetch.SourceMembers)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -87,7 +87,6 @@ func TestInterruptedFalseDeltaCausesNoFullDownload(t *testing.T) {
 			}
 			return response
 		})
-		base := fetch.Base{Shard: shard, Timestamp: basePin.Shards[0].Timestamp}
 		if _, err := client.FetchShard(t.Context(), requirePin(t, client, network.Topic), 0, base, fetch.SourceMembers); err != nil || putCount.Load() != 1 {
 			t.Errorf("putCount=%d, err=%v; expected only the new record", putCount.Load(), err)
 		}

@@ -41,7 +41,9 @@ type Options struct {
 	Lookup seeker.Options
 	// CohortSize and PoolSize, unless they are 0, replace the default dimensions.
 	CohortSize, PoolSize int
-	Links                *Links
+	// OmitsPool leaves the network without replicas.
+	OmitsPool bool
+	Links     *Links
 }
 
 // Network is one topic with its servers. Its methods are safe for concurrent use.
@@ -70,6 +72,9 @@ type Network struct {
 func Start(t testing.TB, options Options) *Network {
 	options.CohortSize = cmp.Or(options.CohortSize, CohortSize)
 	peerCount := CohortCount*options.CohortSize + cmp.Or(options.PoolSize, PeerCount-MemberCount)
+	if options.OmitsPool {
+		peerCount = CohortCount * options.CohortSize
+	}
 	n := &Network{Topic: sha256.Sum256([]byte(TopicName)), t: t, options: options, peers: fixture.NewPeers(peerCount)}
 	if options.Links != nil {
 		var err error

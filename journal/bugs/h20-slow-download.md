@@ -1,0 +1,20 @@
+# H20: a download of over 12 s started again without end
+
+**Found by** model testers, with a watch on a link of 256 kbit/s. A snapshot download was refused for the same reason.
+
+**Cause.** Each attempt ended after 12 s and kept only whole shards. Up to 32 shards shared the link, so often none was whole.
+
+**Fix.** A failed transfer returns its pages as the next base, with the position at which they end. The next attempt fetches the rest from
+a later snapshot, and then updates the earlier part by renewals and fingerprints. Only the final root is trusted. After a timeout, two shards are
+downloaded at a time. `Download` repeats this while it makes progress.
+
+**Not chosen.** A longer timeout fails because servers retain a snapshot only briefly. The fingerprint repair alone cannot continue a
+download: every bucket spans all positions, so all of them differ.
+
+**What remains.** `snapshot --api` gives up after 35 s without a response, like every command. With `--genesis` it has no limit.
+
+**Tests.** `TestSlowDownloadOutlastsItsSnapshots` fails without the fix. It loads 1.3 MB in 55 to 74 s, with 1.5 to 2.4 MB of traffic.
+`TestDownloadWithoutProgressIsRefused` covers the end.
+
+**Reproduction.** `watch-restarts-download-forever.mjs`: stale after 86 s and 2.6 MB before, synchronized after 17 s and 0.5 MB.
+`watch-slow-link.mjs`: failed after 120 s before, synchronized after 52 s.
