@@ -12,10 +12,11 @@
 //
 // # Outcomes
 //
-// Every lookup is complete, partial or refused. A partial result is returned only
-// to a caller that allows it; otherwise the error matches [ErrRefused]. To finish a
-// failed sample, use [Node.Resume]. Calling Sample again draws new ranks, which
-// lets peers that withhold answers select among samples.
+// Every lookup is complete, partial or refused. A partial sample or listing is returned
+// only to a caller that allows it; otherwise the error matches [ErrRefused].
+// [Node.DescribeTopic] returns no providers, and reports stale shards as a partial result.
+// To finish a failed sample, use [Node.Resume]. Calling Sample again draws new ranks,
+// which lets peers that withhold answers select among samples.
 //
 // [Node.Advertise] and [Node.Withdraw] succeed only with a verified receipt from
 // more than two thirds of the responsible cohort.

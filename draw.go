@@ -36,13 +36,15 @@ func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, fi
 }
 
 // Draw selects Providers from the result of Node.DownloadSnapshot with publicSeed. It judges leases
-// at the snapshot's time, so the members may have left since.
+// at the snapshot's time, so the members may have left since. If too few providers match, it selects
+// all of them, and CountShortfall of the result is positive.
 func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
 	return proof.Draw(genesis, snapshot, publicSeed)
 }
 
 // VerifyDraw checks that draw.Providers is what publicSeed selects from the snapshot with digest.
-// The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones.
+// The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones, and that
+// draw.CountShortfall is 0 if it needs all Rules.Count providers.
 func VerifyDraw(genesis *Genesis, draw *Proof, digest, publicSeed string) error {
 	if _, err := proof.Verify(genesis, draw); err != nil {
 		return err

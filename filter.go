@@ -60,6 +60,9 @@ func parseScope(topic string, filter Filter) (scope, error) {
 		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	parsed := sampling.Filter{RequiredTags: filter.RequiredTags, ExcludedTags: filter.ExcludedTags, MinCapacity: filter.MinCapacity}
+	if err := parsed.Validate(); err != nil {
+		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
 	for _, id := range filter.ExcludedIDs {
 		key, err := parseProviderID(id)
 		if err != nil {

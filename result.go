@@ -32,7 +32,8 @@ type Shard struct {
 	CertifiedAt time.Time
 }
 
-// Result is the answer to a lookup. A complete result without providers proves that none matches.
+// Result is the answer to a lookup. A complete sample without providers proves that none matches.
+// A page of a listing covers only its own range, so it can be empty although NextCursor is set.
 type Result struct {
 	Status    ResultStatus
 	Providers []Provider

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -17,6 +18,10 @@ type Verification struct {
 	Population  uint64    `json:"population,omitzero"`
 	SignerCount int       `json:"signer_count"`
 	ExpiresAt   time.Time `json:"expires_at,omitzero"`
+	// Shortfall is the number of providers that a sample or a draw lacks because no more matched.
+	Shortfall int `json:"shortfall,omitzero"`
+	// LapsedCount is the number of records that a sample skipped because they expired between the snapshot and CheckedAt.
+	LapsedCount int `json:"lapsed_count,omitzero"`
 	// Committed is set for a draw that matches both an expected digest and an expected seed.
 	Committed bool   `json:"committed"`
 	Meaning   string `json:"meaning"`
@@ -57,7 +62,7 @@ func (l *Local) CreateDraw(snapshot *proof.Document, seed string) (*proof.Docume
 
 func newVerification(document *proof.Document, report *proof.Report, isCommitted bool) *Verification {
 	v := &Verification{Valid: true, Document: *document, Population: report.Population, SignerCount: report.SignerCount, Committed: isCommitted}
-	v.Evidence = nil
+	v.Evidence, v.Shortfall, v.LapsedCount = nil, document.CountShortfall(), report.LapsedCount
 	const drawLabel = "This is a draw on a past snapshot, not a live lookup: leases were judged at the snapshot time. "
 	switch {
 	case document.Kind == proof.KindSample:
@@ -74,6 +79,9 @@ func newVerification(document *proof.Document, report *proof.Report, isCommitted
 	default:
 		v.Population, v.Meaning = 0, "A quorum of the cohort saved the registration. It can have been withdrawn or replaced since."
 		v.ExpiresAt = time.UnixMilli(report.Records[0].ExpiresAt()).UTC()
+	}
+	if v.Shortfall > 0 {
+		v.Meaning += fmt.Sprintf(" It has only %d of the %d providers that its rules ask for, because no more matched.", len(document.Providers), document.Rules.Count)
 	}
 	if report.IsSuperseded {
 		v.Meaning += " The authorities behind it have been superseded since, and more than two thirds of them could have backdated it."

@@ -84,6 +84,12 @@ func TestQuorumSelection(t *testing.T) {
 		startCommand(t, "verify", getPath("draw"), genesis, mismatch).requireExit(exitFailure, "expected")
 	}
 
+	startCommand(t, "snapshot", "voters", genesis, "--count=50", "--output", getPath("oversized")).requireExit(exitSuccess)
+	startCommand(t, "draw", getPath("oversized"), genesis, "--seed=1", "--proof", getPath("short")).requireExit(exitSuccess, "Shortfall:", "of the 50 providers")
+	if short := runForJSON[api.Verification](t, "verify", getPath("short"), genesis); short.Shortfall != 50-len(short.Providers) || verified.Shortfall != 0 {
+		t.Errorf("shortfall=%d with %d of 50 providers, and %d with all", short.Shortfall, len(short.Providers), verified.Shortfall)
+	}
+
 	startCommand(t, "issuer", "create", getPath("issuer.key")).requireExit(exitFailure, "exists")
 	startCommand(t, "snapshot", "voters", genesis, "--output", getPath("snapshot")).requireExit(exitFailure, "exists")
 	startCommand(t, "draw", getPath("snapshot"), genesis, "--seed=1", "--proof", getPath("snapshot")).requireExit(exitUsage, "overwrite")

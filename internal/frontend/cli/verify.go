@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,9 @@ func (f *verifyFlags) verifyFile(command *cobra.Command, path string) (*api.Veri
 }
 
 func (f *outputFlags) writeVerification(command *cobra.Command, verification *api.Verification) error {
+	if verification.Shortfall > 0 {
+		printWarning(command, fmt.Sprintf("the %s has providerCount=%d, but its rules ask for count=%d", verification.Kind, len(verification.Providers), verification.Rules.Count))
+	}
 	return f.writeResult(command, verification, func(text *textBuilder) { formatVerification(text, verification) })
 }
 
@@ -73,6 +77,13 @@ func formatVerification(text *textBuilder, v *api.Verification) {
 	formatClaims(text, &v.Document)
 	if v.Kind != proof.KindReceipt {
 		text.addRow("Population:", v.Population)
+	}
+	if v.Shortfall > 0 {
+		text.addRow("Shortfall:", fmt.Sprintf("%d of %d", v.Shortfall, v.Rules.Count))
+	}
+	if v.Kind == proof.KindSample {
+		text.addRow("Leases judged at:", formatTime(v.CheckedAt))
+		text.addRow("Skipped as expired:", v.LapsedCount)
 	}
 	if !v.ExpiresAt.IsZero() {
 		text.addRow("Lease ends:", formatTime(v.ExpiresAt))

@@ -2,8 +2,11 @@ package sampling
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
+	"unicode/utf8"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -33,6 +36,16 @@ func (f *Filter) WithCache() Filter {
 	return cached
 }
 
+// Validate rejects a tag that no record can have, and that JSON would replace by another one.
+func (f *Filter) Validate() error {
+	for _, tag := range slices.Concat(f.RequiredTags, f.ExcludedTags) {
+		if !utf8.ValidString(tag) {
+			return fmt.Errorf("%w: tag %.64q is not UTF-8", codec.ErrMalformed, tag)
+		}
+	}
+	return nil
+}
+
 // IsEmpty reports whether f has no condition.
 func (f *Filter) IsEmpty() bool {
 	return f.MinCapacity == 0 && len(f.RequiredTags)+len(f.ExcludedTags)+len(f.ExcludedProviders)+len(f.Issuers) == 0
@@ -53,6 +66,16 @@ func (f *Filter) ComputeMatchExpiry(candidate record.Record) int64 {
 		return min(candidate.ExpiresAt(), f.getEndorsementExpiry(candidate))
 	}
 	return candidate.ExpiresAt()
+}
+
+// HasLapsed reports whether the lease of candidate, or the endorsement through which it matched f, ends
+// after from and no later than until.
+func (f *Filter) HasLapsed(candidate record.Record, from, until int64) bool {
+	if !candidate.IsLive(until) {
+		return candidate.IsLive(from)
+	}
+	endsInInterval := func(e record.Endorsement) bool { return from < e.ExpiresAt && e.ExpiresAt <= until }
+	return len(f.Issuers) > 0 && slices.ContainsFunc(candidate.Endorsements(), endsInInterval) && f.Accepts(candidate, from) && !f.Accepts(candidate, until)
 }
 
 func (f *Filter) getEndorsementExpiry(candidate record.Record) int64 {
@@ -91,6 +114,9 @@ func (f *Filter) Excludes(tagRanks []snapshot.TagRanks, position Position) bool 
 	return false
 }
 
+// ResumeWindow is the time from the start of a sample within which it must finish, in milliseconds.
+const ResumeWindow = 25_000
+
 // Query holds every input of a draw that the seeker chooses.
 type Query struct {
 	Seed   Seed
@@ -98,6 +124,8 @@ type Query struct {
 	Filter Filter
 	// TagRanks, which the caller has verified, spares the draw some records. It never changes the selections.
 	TagRanks []snapshot.TagRanks
+	// UsesCertifiedCounts stratifies by the certified counts even within maxCensusPopulation.
+	UsesCertifiedCounts bool
 }
 
 // Selection is one member of a sample.
@@ -111,10 +139,10 @@ type RecordSource func(Position) (record.Record, bool)
 
 // Draw returns the first query.Count records of the query's sequence that its filter accepts at
 // timestamp. An unfiltered draw is stratified by shard. A filtered one is not, because the shares
-// of the matching providers are unknown.
+// of the matching providers are unknown. Within maxCensusPopulation, the sequence omits lapsed leases.
 //
 // A position that getRecord does not hold is reported in missing and counts as accepted. The
-// selections are thus always a subset of the full sample, and equal to it if missing is empty.
+// selections thus never replace a missing record, and are the full sample if missing is empty.
 func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
 	return NewSampler(query, shardCounts).Draw(timestamp, getRecord, 0)
 }
@@ -123,6 +151,8 @@ func Draw(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSo
 type Sampler struct {
 	query    Query
 	sequence *Sequence
+	// censusCounts holds the certified counts if the draw examines every record, and is otherwise nil.
+	censusCounts []uint64
 	// candidates holds the positions of sequence so far, without those that query.TagRanks excludes.
 	candidates []Position
 	selections []Selection
@@ -138,12 +168,19 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 	const spareDivisor = 8 // leaves room for prefetched positions
 	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
 	capacity := len(sequence.stratified) + len(sequence.stratified)/spareDivisor
-	return &Sampler{query, sequence, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
+	sampler := &Sampler{query, sequence, nil, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
+	if stratifiedCount > 0 && !query.UsesCertifiedCounts && len(shardCounts) > 1 && slices.Max(sequence.shardEnds) <= maxCensusPopulation {
+		sampler.censusCounts = shardCounts
+	}
+	return sampler
 }
 
 // Draw is the function Draw, continued along the same sequence for extraCount more records. Those can be
 // prefetched in case the filter rejects earlier ones. The next call overwrites both results.
 func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
+	if s.censusCounts != nil {
+		return drawFromCensus(s.query, s.censusCounts, timestamp, getRecord)
+	}
 	s.selections, s.missing = s.selections[:0], s.missing[:0]
 	for index := 0; len(s.selections)+len(s.missing) < s.query.Count+extraCount; index++ {
 		if index == len(s.candidates) && !s.addCandidate() {

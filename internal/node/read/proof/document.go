@@ -16,10 +16,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/protocol/sampling"
@@ -90,6 +88,14 @@ func (d *Document) CheckSeed(expected string) error {
 	return nil
 }
 
+// CountShortfall returns how many of Rules.Count providers a verified sample or draw lacks because no more matched.
+func (d *Document) CountShortfall() int {
+	if d.Rules == nil || d.Kind == KindSnapshot {
+		return 0
+	}
+	return d.Rules.Count - len(d.Providers)
+}
+
 // Rules are the inputs of a selection other than the snapshot and the seed. They are part of the
 // digest, because an organizer who could choose them after seeing the seed could try many selections.
 type Rules struct {
@@ -102,16 +108,12 @@ func (r *Rules) Validate() error {
 	if r.Count < 1 || r.Count > MaxCount {
 		return fmt.Errorf("%w: count=%d, expected 1 to %d", codec.ErrMalformed, r.Count, MaxCount)
 	}
-	for _, tag := range slices.Concat(r.Filter.RequiredTags, r.Filter.ExcludedTags) {
-		if !utf8.ValidString(tag) {
-			return fmt.Errorf("%w: tag %.64q is not UTF-8", codec.ErrMalformed, tag)
-		}
-	}
-	return nil
+	return r.Filter.Validate()
 }
 
+// buildQuery uses the certified counts, because a draw judges leases at the snapshot's time, when none has lapsed.
 func (r *Rules) buildQuery(seed sampling.Seed) sampling.Query {
-	return sampling.Query{Seed: seed, Count: r.Count, Filter: r.Filter}
+	return sampling.Query{Seed: seed, Count: r.Count, Filter: r.Filter, UsesCertifiedCounts: true}
 }
 
 // Parse decodes a document without verifying it.

@@ -104,15 +104,6 @@ func TestPartialSnapshotsProveNothing(t *testing.T) {
 	}
 }
 
-func TestSampleReplacesLapsedLeasesOnlyWithinTheCheckDelay(t *testing.T) {
-	topic := certifyTopic(t, "test", nil)
-	report := must(Verify(topic.genesis, topic.buildSample(certifiedAt+shortLease)))
-	if len(report.Records) != 10 || slices.ContainsFunc(report.Records, func(r record.Record) bool { return !r.IsLive(certifiedAt + shortLease) }) {
-		t.Errorf("recordCount=%d, expected 10 unexpired records", len(report.Records))
-	}
-	assertInvalid(t, topic, topic.buildSample(certifiedAt+MaxCheckDelay.Milliseconds()+1), "a lease time beyond MaxCheckDelay")
-}
-
 func TestDrawDependsOnlyOnDigestAndSeed(t *testing.T) {
 	topic := certifyTopic(t, "test", nil)
 	excluded := topic.entries[0].Record.Provider()

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -14,7 +15,7 @@ import (
 )
 
 // MaxCheckDelay bounds Document.CheckedAt minus Document.SnapshotTime. It covers the age of a
-// snapshot and a resumed lookup. Without it, a late CheckedAt could drop any member as expired.
+// snapshot and a resumed lookup. Within it, lapseCheck limits which members CheckedAt can drop.
 const MaxCheckDelay = time.Minute
 
 // Report holds what a valid document establishes besides its claims.
@@ -26,6 +27,8 @@ type Report struct {
 	ShardCount int
 	// SignerCount members of the cohort signed the certificate.
 	SignerCount int
+	// LapsedCount records were skipped because their lease or endorsement ended between the snapshot and CheckedAt.
+	LapsedCount int
 	// IsSuperseded is set if the genesis names later authorities than those behind the document.
 	IsSuperseded bool
 
@@ -62,6 +65,9 @@ func verifyEvidence(genesis *epoch.Genesis, document *Document) (report *Report,
 	v := verifier{genesis: genesis, document: document}
 	if v.topic, err = record.NewTopicID(document.Topic); err != nil {
 		return nil, err
+	}
+	if len(document.TagEvidence) > 0 && document.Kind != KindSample {
+		return nil, fmt.Errorf("tag_evidence is set in kind=%.64q, expected it only in a sample", document.Kind)
 	}
 	switch document.Kind {
 	case KindReceipt:
@@ -163,7 +169,8 @@ func (v *verifier) verifySelection() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	getRecord, err := verifyOpenings(report.chain.Index.ListEntries(), openings)
+	entries := report.chain.Index.ListEntries()
+	getRecord, err := verifyOpenings(entries, openings)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +179,16 @@ func (v *verifier) verifySelection() (*Report, error) {
 		return nil, err
 	}
 	shardCounts, _ := report.chain.countProviders()
-	selections, missing := sampling.Draw(query, shardCounts, checkedAt.UnixMilli(), getRecord)
+	lapses := &lapseCheck{header: &report.chain.Header.Header, entries: entries, filter: query.Filter, checkedAt: checkedAt.UnixMilli(), getRecord: getRecord}
+	selections, missing := sampling.Draw(query, shardCounts, lapses.checkedAt, lapses.examineRecord)
+	// Stored samples exist for both values of UsesCertifiedCounts. The choice gives a seeker nothing, since it chose the seed.
+	if v.document.Kind == KindSample && !slices.Equal(listProviderIDs(selections), v.document.Providers) {
+		query.UsesCertifiedCounts, lapses.count = false, 0
+		selections, missing = sampling.Draw(query, shardCounts, lapses.checkedAt, lapses.examineRecord)
+	}
+	if report.LapsedCount = lapses.count; lapses.err != nil {
+		return nil, lapses.err
+	}
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("the seed and the rules select %d records that the evidence lacks", len(missing))
 	}
@@ -181,6 +197,39 @@ func (v *verifier) verifySelection() (*Report, error) {
 	}
 	report.claims.Providers = listProviderIDs(selections)
 	return report, nil
+}
+
+// lapseCheck counts the records that a selection skips because of checkedAt, which nobody has signed.
+type lapseCheck struct {
+	header    *epoch.Header
+	entries   []snapshot.ManifestEntry
+	filter    sampling.Filter
+	checkedAt int64
+	getRecord sampling.RecordSource
+
+	count int
+	// err reports a record with which a seeker would have refused the sample as stale.
+	err error
+}
+
+// examineRecord is c.getRecord, and updates c.count and c.err.
+func (c *lapseCheck) examineRecord(position sampling.Position) (record.Record, bool) {
+	held, isHeld := c.getRecord(position)
+	if !isHeld {
+		return held, isHeld
+	}
+	entry, filter := &c.entries[position.Shard], c.filter
+	if c.filter.HasLapsed(held, entry.Timestamp, c.checkedAt) {
+		c.count++
+	}
+	// Seekers have applied this rule to leases since protocol version 2, and to endorsements since version 3.
+	if c.header.ProtocolVersion < epoch.Version3 {
+		filter = sampling.Filter{}
+	}
+	if !c.header.IsVersion1() && filter.HasLapsed(held, entry.Timestamp+epoch.ReadHorizon, c.checkedAt) {
+		c.err = fmt.Errorf("checked_at skips provider=%s, which was valid for more than %d ms after its shard's certificate", held.Provider(), epoch.ReadHorizon)
+	}
+	return held, true
 }
 
 // resolveInputs returns the seed and the lease time of a selection, and copies their sources to claims.
@@ -255,12 +304,12 @@ func compareClaims(claimed, derived *Document) error {
 		{"len(providers)", len(claimed.Providers), len(derived.Providers)},
 	} {
 		if field.claimed != field.derived {
-			return fmt.Errorf("%s=%v, but the evidence gives %v", field.name, field.claimed, field.derived)
+			return fmt.Errorf("%s=%.80q, but the evidence gives %v", field.name, fmt.Sprint(field.claimed), field.derived)
 		}
 	}
 	for i, id := range derived.Providers {
 		if claimed.Providers[i] != id {
-			return fmt.Errorf("providers[%d]=%.64s, but the evidence gives %s", i, claimed.Providers[i], id)
+			return fmt.Errorf("providers[%d]=%.64q, but the evidence gives %s", i, claimed.Providers[i], id)
 		}
 	}
 	return nil

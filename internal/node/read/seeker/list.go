@@ -1,8 +1,10 @@
 package seeker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -22,7 +24,7 @@ const (
 	MaxListLimit     = 5_000
 )
 
-// cursorPrefix versions the cursor format. The hexadecimal position of the page's last record follows it.
+// cursorPrefix versions the cursor format. The hexadecimal position of the page's last record, or of the end of a skipped shard, follows it.
 const cursorPrefix = "c1"
 
 // ListOptions describes one page of a listing.
@@ -43,6 +45,9 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 	if options.Limit < 0 || options.Limit > MaxListLimit {
 		return nil, fmt.Errorf("%w: limit=%d, expected 0 to %d", ErrInvalidArgument, options.Limit, MaxListLimit)
 	}
+	if err := options.Filter.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
 	after, err := parseCursor(options.Cursor)
 	if err != nil {
 		return nil, err
@@ -53,28 +58,51 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 	if err != nil {
 		return nil, err
 	}
-	var start sampling.Position
-	if after != nil {
-		start.Shard = result.findShard(*after)
-		located, err := s.fetcher.FetchKey(ctx, result.Pin, start.Shard, *after)
-		if err != nil {
-			return s.refuseLookup(result, start.Shard, err)
-		}
-		start.Rank = uint64(located.NextRank)
+	start, err := s.locateCursor(ctx, result, after)
+	if err != nil {
+		result.addFault(newFault(result.Shards[start.Shard].Prefix, err))
+		result.skipShard(start.Shard)
+		return s.finishLookup(result, options.AllowPartial)
 	}
 	page, isLastPage := selectPage(result.Shards, start, cmp.Or(options.Limit, DefaultListLimit))
 	removeExcludedRanks(page, &options.Filter, s.fetchTagRanks(ctx, result, &options.Filter))
 	selections := s.fetchPage(ctx, result, page)
-	if !isLastPage {
-		if len(selections) == 0 {
-			return s.finishLookup(result, false) // There is no position from which to continue.
-		}
+	if !isLastPage && len(selections) == 0 {
+		result.skipShard(page[slices.IndexFunc(page, func(selection fetch.Selection) bool { return len(selection.Ranks) > 0 })].Shard)
+	} else if !isLastPage {
 		last := selections[len(selections)-1].Record
-		position := epoch.ComputePosition(last.Topic(), last.Provider())
-		result.NextCursor = cursorPrefix + hex.EncodeToString(position[:])
+		result.NextCursor = formatCursor(epoch.ComputePosition(last.Topic(), last.Provider()))
 	}
 	s.addAccepted(result, selections, options.Filter.WithCache())
 	return s.finishLookup(result, options.AllowPartial)
+}
+
+// locateCursor returns the first position that follows after, which can be nil. With an error, it returns the shard that failed.
+func (s *Seeker) locateCursor(ctx context.Context, result *Result, after *merkle.Key) (sampling.Position, error) {
+	if after == nil {
+		return sampling.Position{}, nil
+	}
+	shard := result.findShard(*after)
+	if *after == computeLastPosition(result.Shards[shard].Prefix) {
+		return sampling.Position{Shard: shard + 1}, nil
+	}
+	located, err := s.fetcher.FetchKey(ctx, result.Pin, shard, *after)
+	return sampling.Position{Shard: shard, Rank: uint64(located.NextRank)}, err
+}
+
+// skipShard lets a partial listing continue behind r.Shards[shard], which is unavailable.
+func (r *Result) skipShard(shard int) {
+	if shard < len(r.Shards)-1 {
+		r.NextCursor = formatCursor(computeLastPosition(r.Shards[shard].Prefix))
+	}
+}
+
+// computeLastPosition returns the digits of prefix, followed by one bits.
+func computeLastPosition(prefix epoch.Prefix) merkle.Key {
+	position := merkle.Key(bytes.Repeat([]byte{0xff}, len(merkle.Key{})))
+	freeBitCount := 16 - 2*prefix.Depth()
+	binary.BigEndian.PutUint16(position[:], uint16(prefix)<<freeBitCount|uint16(1<<freeBitCount-1))
+	return position
 }
 
 // FindProvider returns the registration of provider. A complete result without providers proves
@@ -96,7 +124,8 @@ func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provide
 	result.SnapshotTime = result.Shards[shard].Timestamp
 	located, err := s.fetcher.FetchKey(ctx, result.Pin, shard, position)
 	if err != nil {
-		return s.refuseLookup(result, shard, err)
+		result.addFault(newFault(result.Shards[shard].Prefix, err))
+		return s.finishLookup(result, false)
 	}
 	if located.IsLive {
 		s.addAccepted(result, []sampling.Selection{{Position: sampling.Position{Shard: shard}, Record: located.Record}}, sampling.Filter{})
@@ -105,15 +134,12 @@ func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provide
 	return s.finishLookup(result, false)
 }
 
-func (s *Seeker) refuseLookup(result *Result, shard int, cause error) (*Result, error) {
-	result.addFault(newFault(result.Shards[shard].Prefix, cause))
-	return s.finishLookup(result, false)
-}
-
 // findShard returns the index of the shard that contains position. A verified manifest covers all positions.
 func (r *Result) findShard(position merkle.Key) int {
 	return slices.IndexFunc(r.Shards, func(shard Shard) bool { return shard.Prefix.Contains(position) })
 }
+
+func formatCursor(position merkle.Key) string { return cursorPrefix + hex.EncodeToString(position[:]) }
 
 // parseCursor returns nil for the empty cursor.
 func parseCursor(cursor string) (*merkle.Key, error) {
@@ -179,9 +205,7 @@ func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, fi
 	for isPending := true; isPending; isPending = verifier.verifyPending(selections) || s.hasExpiredSelection(&filter, selections) {
 		result.CheckedAt = s.getLeaseHorizon()
 		selections = slices.DeleteFunc(selections, func(selection sampling.Selection) bool {
-			if !selection.Record.IsLive(result.CheckedAt) {
-				result.addLapse(selection.Position.Shard, selection.Record)
-			}
+			result.addLapse(selection.Position.Shard, selection.Record, &filter)
 			return !filter.Accepts(selection.Record, result.CheckedAt)
 		})
 	}

@@ -137,21 +137,24 @@ func (r *Result) addFault(fault Fault) {
 	}
 }
 
-// addLapse counts a record of Pin.Shards[shard] whose lease ended before CheckedAt. If it ended long after
-// the snapshot, its provider has probably renewed it, and skipping it would favor long leases.
-func (r *Result) addLapse(shard int, lapsed record.Record) {
-	r.LapsedCount++
-	if entry := &r.Pin.Shards[shard]; lapsed.IsLive(entry.Timestamp + epoch.ReadHorizon) {
-		r.addFault(Fault{entry.Prefix, ReasonStale, fmt.Sprintf("a lease in the snapshot of age=%d ms has ended and may have been renewed", r.CheckedAt-entry.Timestamp)})
+// addLapse counts a record of Pin.Shards[shard] whose lease ended before CheckedAt. If that or its endorsement
+// for filter ended long after the snapshot, its provider has probably renewed it, and skipping it would favor long ones.
+func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Filter) {
+	if !examined.IsLive(r.CheckedAt) {
+		r.LapsedCount++
+	}
+	if entry := &r.Pin.Shards[shard]; filter.HasLapsed(examined, entry.Timestamp+epoch.ReadHorizon, r.CheckedAt) {
+		r.addFault(Fault{entry.Prefix, ReasonStale,
+			fmt.Sprintf("a lease or an endorsement in the snapshot of age=%d ms has ended and may have been renewed", r.CheckedAt-entry.Timestamp)})
 	}
 }
 
-// trackLapses wraps getRecord so that it calls addLapse for the records that are not live at CheckedAt.
-func (r *Result) trackLapses(getRecord sampling.RecordSource) sampling.RecordSource {
+// trackLapses wraps getRecord so that it calls addLapse for each record.
+func (r *Result) trackLapses(getRecord sampling.RecordSource, filter *sampling.Filter) sampling.RecordSource {
 	return func(position sampling.Position) (record.Record, bool) {
 		held, isHeld := getRecord(position)
-		if isHeld && !held.IsLive(r.CheckedAt) {
-			r.addLapse(position.Shard, held)
+		if isHeld {
+			r.addLapse(position.Shard, held, filter)
 		}
 		return held, isHeld
 	}

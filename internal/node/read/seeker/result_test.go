@@ -5,6 +5,7 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
@@ -15,7 +16,7 @@ func TestLapseOfALeaseThatMembersHadNotFlaggedIsAFault(t *testing.T) {
 	lapsed := fixture.NewDirectory().NewEntry(0, record.TopicID{}, issuedAt, lease).Record
 	for remaining, expectedFaultCount := range map[int64]int{flaggedDuration: 0, flaggedDuration + 1: 1} {
 		result := Result{Pin: &Pin{Shards: []snapshot.ManifestEntry{{Timestamp: lapsed.ExpiresAt() - remaining}}}, CheckedAt: lapsed.ExpiresAt()}
-		result.addLapse(0, lapsed)
+		result.addLapse(0, lapsed, &sampling.Filter{})
 		if len(result.Faults) != expectedFaultCount {
 			t.Errorf("remaining=%d ms: faults=%v, expected count=%d", remaining, result.Faults, expectedFaultCount)
 		}

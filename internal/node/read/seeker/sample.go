@@ -19,7 +19,7 @@ const (
 	// maxPrefetchCount bounds the candidates that one round trip of a filtered sample examines.
 	maxPrefetchCount = 4096
 	// ResumeWindow is the time from the start of a sample within which it must finish.
-	ResumeWindow = 20*time.Second + fetch.DefaultTimeout
+	ResumeWindow = sampling.ResumeWindow * time.Millisecond
 )
 
 // SampleOptions describes one sample.
@@ -58,6 +58,9 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	if options.Count < 1 || options.Count > MaxSampleCount {
 		return nil, fmt.Errorf("%w: count=%d, expected 1 to %d", ErrInvalidArgument, options.Count, MaxSampleCount)
 	}
+	if err := options.Filter.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
 	query := sampling.Query{Seed: sampling.NewSeed(), Count: options.Count, Filter: options.Filter.WithCache()}
 	if options.Seed != nil {
 		query.Seed = *options.Seed
@@ -71,16 +74,17 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	defer cancel()
 	pinned, err := s.pinSnapshot(ctx, topic, options.AllowPartial)
 	if err == nil && options.Transcript {
-		err = s.attachDescriptor(ctx, pinned)
+		err = s.prepareProof(ctx, pinned, options.AllowPartial)
 	}
 	if err != nil {
 		return nil, err
 	}
 	query.TagRanks = s.fetchTagRanks(ctx, pinned, &query.Filter)
+	capacity := int(min(uint64(options.Count), pinned.Population))
 	return s.runLookup(ctx, &Lookup{
 		options: options, query: query, pinned: *pinned, sampler: sampling.NewSampler(query, pinned.Pin.ListShardCounts()),
 		expiresAt: s.fetcher.Now() + (ResumeWindow - time.Since(calledAt)).Milliseconds(),
-		fetched:   make(map[sampling.Position]record.Record, options.Count), verifier: s.newRecordVerifier(pinned.Pin, options.Count),
+		fetched:   make(map[sampling.Position]record.Record, capacity), verifier: s.newRecordVerifier(pinned.Pin, capacity),
 	})
 }
 
@@ -88,7 +92,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 func (s *Seeker) drawLocally(local *Snapshot, query sampling.Query, pinned Result) *Result {
 	for {
 		result := pinned
-		selections, _ := sampling.Draw(query, local.Pin.ListShardCounts(), result.CheckedAt, result.trackLapses(local.getRecord))
+		selections, _ := sampling.Draw(query, local.Pin.ListShardCounts(), result.CheckedAt, result.trackLapses(local.getRecord, &query.Filter))
 		if !s.hasExpiredSelection(&query.Filter, selections) {
 			result.Providers = local.listProviders(selections)
 			return &result
@@ -138,7 +142,7 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 		result := l.pinned
 		result.Faults = slices.Clone(result.Faults)
 		result.CheckedAt = s.getLeaseHorizon()
-		selections, missing := l.sampler.Draw(result.CheckedAt, result.trackLapses(l.getRecord), 0)
+		selections, missing := l.sampler.Draw(result.CheckedAt, result.trackLapses(l.getRecord, &l.query.Filter), 0)
 		if len(missing) > 0 && len(failures) == 0 {
 			_, missing = l.sampler.Draw(result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
 			l.fetchRecords(ctx, s.fetcher, missing, failures)

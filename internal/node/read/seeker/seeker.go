@@ -117,8 +117,16 @@ func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPar
 	return result, nil
 }
 
-// attachDescriptor prepares result for an offline proof.
-func (s *Seeker) attachDescriptor(ctx context.Context, result *Result) error {
+// prepareProof attaches the descriptor for an offline proof. A verifier does not know when the lookup started,
+// so it also requires shards that were fresh at the earliest time at which the snapshot could be read.
+func (s *Seeker) prepareProof(ctx context.Context, result *Result, allowPartial bool) error {
+	for _, fault := range newResult(result.Pin, result.Pin.Proof.Certificate.Checkpoint.Timestamp-2*epoch.ClockAllowance).Faults {
+		result.addFault(fault)
+	}
+	if len(result.Faults) > 0 && !allowPartial {
+		_, err := s.finishLookup(result, false)
+		return err
+	}
 	attached, err := s.fetcher.AttachDescriptor(ctx, result.Pin)
 	if err != nil {
 		return s.refuseTopic(result.Pin.Topic, newFault(epoch.RootPrefix, err))

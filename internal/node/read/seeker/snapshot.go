@@ -13,30 +13,43 @@ import (
 // Snapshot is a whole topic at one pinned snapshot, with every live record's signature checked.
 type Snapshot follower.Version
 
-// Download returns a complete snapshot of topic with all of its records.
+// Download returns a complete snapshot of topic with all of its records. Servers retain a snapshot only
+// briefly, so a slow download continues on later ones for as long as it makes progress.
 func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot, error) {
-	pinCtx, cancelPin := s.applyTimeout(ctx)
-	defer cancelPin()
-	result, err := s.pinSnapshot(pinCtx, topic, false)
-	if err == nil {
-		err = s.attachDescriptor(pinCtx, result)
+	var base *follower.Version
+	// The first attempt can spread a slow link over so many shards that it completes no page.
+	for heldCount := -1; ; heldCount = base.CountHeldRecords() {
+		result, err := s.pinForDownload(ctx, topic)
+		if err != nil {
+			return nil, err
+		}
+		loadCtx, cancel := context.WithTimeout(ctx, fetch.MaxTimeout)
+		base, err = follower.LoadVersion(loadCtx, s.fetcher, result.Pin, base)
+		hasTimedOut := loadCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil {
+			err = base.VerifyRecords(nil)
+		} else if hasTimedOut && base.CountHeldRecords() > heldCount {
+			continue
+		}
+		if shardErr, ok := errors.AsType[*follower.ShardError](err); ok {
+			result.addFault(newFault(shardErr.Prefix, shardErr.Cause))
+		}
+		if _, err := s.finishLookup(result, false); err != nil {
+			return nil, err
+		}
+		return (*Snapshot)(base), err
 	}
+}
+
+func (s *Seeker) pinForDownload(ctx context.Context, topic record.TopicID) (*Result, error) {
+	ctx, cancel := s.applyTimeout(ctx)
+	defer cancel()
+	result, err := s.pinSnapshot(ctx, topic, false)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetch.MaxTimeout)
-	defer cancel()
-	version, err := follower.LoadVersion(ctx, s.fetcher, result.Pin, nil)
-	if err == nil {
-		err = version.VerifyRecords(nil)
-	}
-	if shardErr, ok := errors.AsType[*follower.ShardError](err); ok {
-		result.addFault(newFault(shardErr.Prefix, shardErr.Cause))
-	}
-	if _, err := s.finishLookup(result, false); err != nil {
-		return nil, err
-	}
-	return (*Snapshot)(version), err
+	return result, s.prepareProof(ctx, result, false)
 }
 
 // Draw returns the sample that query selects, with leases judged at timestamp.

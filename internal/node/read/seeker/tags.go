@@ -3,7 +3,6 @@ package seeker
 import (
 	"context"
 	"slices"
-	"unicode/utf8"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -14,9 +13,7 @@ import (
 // fetchTagRanks returns the ranks that have the first tags of filter, so that a lookup can skip the other records.
 // It returns nothing for a topic that fits one request, where the round trip would cost more than the records.
 func (s *Seeker) fetchTagRanks(ctx context.Context, pinned *Result, filter *sampling.Filter) []snapshot.TagRanks {
-	tags := slices.DeleteFunc(slices.Concat(filter.RequiredTags, filter.ExcludedTags), func(tag string) bool {
-		return len(tag) > record.MaxTagLength || !utf8.ValidString(tag)
-	})
+	tags := slices.DeleteFunc(slices.Concat(filter.RequiredTags, filter.ExcludedTags), func(tag string) bool { return len(tag) > record.MaxTagLength })
 	if len(tags) == 0 || pinned.Population <= message.MaxRankCount {
 		return nil
 	}
