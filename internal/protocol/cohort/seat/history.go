@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/protocol/cohort/transfer"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 const (
-	// stateRetention is how long, in milliseconds, a seat serves a superseded state. It exceeds the age of
-	// a fresh snapshot plus the duration of a lookup. An older certified state becomes the store's base.
+	// stateRetention is how long, in milliseconds, a seat keeps a superseded state for members and successors.
+	// An older certified state becomes the store's base.
 	stateRetention = 20_000
+	// recordRetention is how long a seat serves the records of a superseded state, so that a sample can be resumed.
+	recordRetention = epoch.MaxSnapshotAge + sampling.ResumeWindow
 	// servedImageCount is the number of images that a seat keeps built for transfers.
 	servedImageCount = 4
 )
@@ -40,6 +44,8 @@ type history struct {
 
 	certified []certifiedState // by ascending timestamp
 	signed    []signedState
+	// compacted precedes certified, and holds the states that only seekers can still need.
+	compacted []certifiedState
 	// waiting holds the certificates whose batches the store lacks.
 	waiting      []*snapshot.Certificate
 	servedImages []*transfer.Image
@@ -150,6 +156,9 @@ func (h *history) addCertified(added certifiedState) {
 	})
 	for latest := h.findLatestUnsealed(); !h.certified[0].Checkpoint.IsSealed() && isSuperseded(h.certified[0].Certificate, latest); {
 		h.store.Compact(h.certified[0].version, h.certified[0].Certificate)
+		h.compacted = slices.DeleteFunc(slices.Concat(h.compacted, h.certified[:1]), func(c certifiedState) bool {
+			return c.Checkpoint.Timestamp < latest.Checkpoint.Timestamp-recordRetention
+		})
 		h.certified = h.certified[1:]
 	}
 	h.servedImages = slices.DeleteFunc(h.servedImages, func(image *transfer.Image) bool { return h.findVersion(image.Digest()) == nil })
@@ -232,6 +241,7 @@ func (h *history) publishView() {
 	if !h.isCatchingUp {
 		view.certified = h.certified
 		view.signed = h.signed
+		view.compacted = h.compacted
 	}
 	h.view = new(view)
 	h.isViewOutdated = false

@@ -23,6 +23,7 @@ type View struct {
 	scope     snapshot.Scope
 	certified []certifiedState
 	signed    []signedState
+	compacted []certifiedState
 }
 
 // GetLatest returns the latest certificate, or nil, and its state.
@@ -75,9 +76,11 @@ func (v *View) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, boo
 	if !v.ownsLeaf(id) {
 		return snapshot.Shard{}, false
 	}
-	for _, c := range slices.Backward(v.certified) {
-		if shard := c.version.State.GetShard(id); shard.Root() == root {
-			return shard, true
+	for _, states := range [...][]certifiedState{v.certified, v.compacted} {
+		for _, c := range slices.Backward(states) {
+			if shard := c.version.State.GetShard(id); shard.Root() == root {
+				return shard, true
+			}
 		}
 	}
 	for _, s := range slices.Backward(v.signed) {

@@ -1,0 +1,23 @@
+# M5: a resume token did not work in its last seconds
+
+**Found by** model testers. A resume 17 or 18 s after the refusal was refused, which forces a new draw.
+
+**Cause.** Members served a state for 20 s from its timestamp. A snapshot can be 8 s old when it is pinned, and a sample can then last 25 s.
+
+**Fix.** Members serve the records of a state for 33 s. Compaction still happens after 20 s.
+Replicas keep 20 s, and a seeker falls back on the members.
+
+**Cost.** A seat keeps 13 s more of replaced tree nodes. The memory was not measured.
+
+**What remains.** An old seat retires about 22 s after a handover begins. A sample that started within seconds of that moment can be refused if it is
+resumed after the retirement. Retiring 13 s later exceeds the limit of `TestHandoverKeepsLookupsCompleteAndRetiresOldSeats`, so it was undone.
+
+**Test.** `TestRecordsOfASnapshotOutlastTheResumeWindow` fails without the fix.
+
+**Reproduction.** `resume-before-token-expiry.mjs` and `resume-fails-within-20-s.mjs` failed before and pass after.
+
+## A resume ignored its own parameters
+
+A model tester resumed a sample of 2 with `--count 4` and got 2 providers as complete, and a partial result despite `allow_partial=false`.
+A `count`, `allow_partial` or `proof` that is neither the original value nor the default is now an error, and an explicit `allow_partial=false`
+refuses a partial result. The default count must stay accepted, because earlier clients always send it. `TestRefusedSampleResumesOnItsSnapshot` covers this.
