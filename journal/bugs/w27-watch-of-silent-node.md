@@ -10,6 +10,10 @@ behind the other events of a snapshot.
 `fresh_until`, estimates the node's clock from the least delayed confirmation, and so reports `stale` and expirations by itself.
 Confirmations that were buffered during a pause are recognized as old. Removals precede all other events. After 35 s of silence the command fails.
 
+**Two faults of the first fix,** found by a model tester. Over a slow link the first confirmation arrived behind all records, so the estimated
+clock was that much too slow; `added` and `updated` now carry the time too. With a node of an earlier release, the client held back the node's
+removals while stale; a feed now delivers every removal that it knows. Both are cases of `TestClientWatch`.
+
 **Limits.** A node of an earlier release sends no confirmations, so its silence shows only after 17 s, and the issue times of its records
 are the only bound on its clock. A node that gets no CPU time cannot tell a plain HTTP client anything; that client can request
 the confirmations too.

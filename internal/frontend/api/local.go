@@ -90,7 +90,7 @@ func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter)
 func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		id, err := record.NewTopicID(topic)
-		if err != nil {
+		if err := errors.Join(err, options.Filter.Validate()); err != nil {
 			yield(Event{}, err)
 			return
 		}
@@ -98,8 +98,11 @@ func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.
 		for event := range l.peer.Seeker().IterateEvents(ctx, id, options) {
 			converted := newEvent(event)
 			converted.Warnings, warnings = warnings, nil
+			if options.ConfirmSnapshots && event.Kind != seeker.EventStale && event.Kind != seeker.EventRemoved {
+				converted.CheckedAt = convertTime(event.CheckedAt)
+			}
 			if options.ConfirmSnapshots && event.Kind == seeker.EventSynchronized {
-				converted.CheckedAt, converted.FreshUntil = convertTime(event.CheckedAt), convertTime(event.ValidUntil)
+				converted.FreshUntil = convertTime(event.ValidUntil)
 			}
 			if !yield(converted, nil) {
 				return

@@ -66,8 +66,8 @@ type Event struct {
 	// Population is the number of matching providers after the event.
 	Population int    `json:"population"`
 	Reason     string `json:"reason,omitempty"`
-	// CheckedAt is the node's time, and FreshUntil the end of the snapshot's freshness. Both are set only
-	// for a synchronized event with seeker.WatchOptions.ConfirmSnapshots.
+	// With seeker.WatchOptions.ConfirmSnapshots, CheckedAt is the node's time in the events that require a verified
+	// clock, and FreshUntil is the end of the snapshot's freshness in a synchronized event.
 	CheckedAt  time.Time `json:"checked_at,omitzero"`
 	FreshUntil time.Time `json:"fresh_until,omitzero"`
 	// Warnings name doubtful spellings in the request. Only the first event has them.

@@ -5,17 +5,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/node/read/seeker"
-	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 const (
-	// resumeLifetime is the time for which servers retain a snapshot.
+	// resumeLifetime is what remains of seeker.ResumeWindow after a sample has timed out.
 	resumeLifetime    = 20 * time.Second
 	maxResumableCount = 1024
 )
@@ -25,21 +25,23 @@ func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*R
 	sample, err := l.runSample(ctx, topic, &query)
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
 		failure := ClassifyError(err)
-		failure.ResumeToken = l.resumable.addLookup(topic, query.Filter, refused.Lookup)
+		if !errors.Is(ctx.Err(), context.Canceled) { // Clients that have disconnected would fill the table.
+			failure.ResumeToken = l.resumable.addLookup(topic, query, refused.Lookup)
+		}
 		return nil, failure
 	}
 	if err != nil {
 		return nil, err
 	}
 	result := l.completeLookup(topic, query.Filter, sample)
-	result.ResumeToken = l.resumable.addLookup(topic, query.Filter, sample.Lookup)
+	result.ResumeToken = l.resumable.addLookup(topic, query, sample.Lookup)
 	if sample.Transcript != nil && sample.Status == seeker.StatusComplete {
 		result.Proof = proof.NewSample(topic, sample)
 	}
 	return result, nil
 }
 
-// runSample sets query.Filter to that of the lookup that it resumes.
+// runSample sets query to that of the lookup that it resumes.
 func (l *Local) runSample(ctx context.Context, topic string, query *SampleQuery) (*seeker.Result, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
@@ -49,11 +51,11 @@ func (l *Local) runSample(ctx context.Context, topic string, query *SampleQuery)
 		options := seeker.SampleOptions{Count: query.Count, AllowPartial: query.AllowPartial, Filter: query.Filter, Transcript: query.IncludeProof}
 		return l.peer.Seeker().Sample(ctx, id, options)
 	}
-	resumed, err := l.resumable.takeLookup(resumeKey{topic, query.ResumeToken}, query.Filter)
+	resumed, err := l.resumable.takeLookup(resumeKey{topic, query.ResumeToken}, query)
 	if err != nil {
 		return nil, err
 	}
-	query.Filter = resumed.filter
+	*query = resumed.query
 	return l.peer.Seeker().Resume(ctx, resumed.lookup)
 }
 
@@ -67,11 +69,11 @@ type resumeKey struct{ topic, token string }
 
 type resumableLookup struct {
 	lookup *seeker.Lookup
-	filter sampling.Filter
+	query  SampleQuery
 }
 
 // addLookup returns the token of lookup, or "" if lookup is nil or the table is full.
-func (r *resumableLookups) addLookup(topic string, filter sampling.Filter, lookup *seeker.Lookup) string {
+func (r *resumableLookups) addLookup(topic string, query SampleQuery, lookup *seeker.Lookup) string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if lookup == nil || len(r.lookups) >= maxResumableCount {
@@ -81,21 +83,27 @@ func (r *resumableLookups) addLookup(topic string, filter sampling.Filter, looku
 		r.lookups = map[resumeKey]resumableLookup{}
 	}
 	key := resumeKey{topic, rand.Text()}
-	r.lookups[key] = resumableLookup{lookup, filter}
+	r.lookups[key] = resumableLookup{lookup, query}
 	time.AfterFunc(resumeLifetime, func() { r.removeLookup(key) })
 	return key.token
 }
 
-// takeLookup removes and returns the lookup of key. filter must be empty or that lookup's, since it cannot apply to drawn ranks.
-func (r *resumableLookups) takeLookup(key resumeKey, filter sampling.Filter) (resumableLookup, error) {
+// takeLookup removes and returns the lookup of key. Each field of query must have its default or that lookup's
+// value, since it cannot apply to drawn ranks.
+func (r *resumableLookups) takeLookup(key resumeKey, query *SampleQuery) (resumableLookup, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	resumed, isKnown := r.lookups[key]
 	if !isKnown {
 		return resumed, NewError(StatusInvalid, "resume token %.64q is unknown for topic=%q; a token is valid once, for %s", key.token, key.topic, resumeLifetime)
 	}
-	if !reflect.ValueOf(filter).IsZero() && !reflect.DeepEqual(filter, resumed.filter) {
+	if !reflect.ValueOf(query.Filter).IsZero() && !reflect.DeepEqual(query.Filter, resumed.query.Filter) {
 		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with other filters; repeat those filters, or omit all", key.token)
+	}
+	if first := &resumed.query; !slices.Contains([]int{0, DefaultSampleCount, first.Count}, query.Count) ||
+		query.AllowPartial && !first.AllowPartial || query.IncludeProof && !first.IncludeProof {
+		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with count=%d, allow_partial=%t and proof=%t; repeat those values, or omit them",
+			key.token, first.Count, first.AllowPartial, first.IncludeProof)
 	}
 	delete(r.lookups, key)
 	return resumed, nil

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
@@ -32,6 +34,11 @@ func NewClient(baseURL, token string) (*Client, error) {
 
 // Advertise implements api.Service.
 func (c *Client) Advertise(ctx context.Context, topic string, advertisement api.Advertisement) (*api.Confirmation, error) {
+	for _, text := range slices.Concat(advertisement.Tags, advertisement.Addresses) {
+		if !utf8.ValidString(text) { // JSON would replace the invalid bytes
+			return nil, api.NewError(api.StatusInvalid, "tag or address %.64q is not UTF-8", text)
+		}
+	}
 	body, err := json.Marshal(advertisement)
 	if err != nil {
 		return nil, err
@@ -46,7 +53,11 @@ func (c *Client) Withdraw(ctx context.Context, topic string) (*api.Confirmation,
 
 // Sample implements api.Service.
 func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery) (*api.Result, error) {
-	return getResource(ctx, c, buildTopicPath(topic)+"/sample?"+bindSampleQuery(&query).encode(), isResult)
+	bound := bindSampleQuery(&query)
+	if !query.AllowPartial {
+		delete(bound, "allow_partial") // An explicit false would override that of a resumed lookup.
+	}
+	return getResource(ctx, c, buildTopicPath(topic)+"/sample?"+bound.encode(), isResult)
 }
 
 // List implements api.Service.

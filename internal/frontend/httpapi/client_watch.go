@@ -164,11 +164,13 @@ func (w *remoteWatch) parseListing(provider *api.Provider) (feed.Listing[*api.Pr
 func (w *remoteWatch) applyEvent(event api.Event, listing feed.Listing[*api.Provider]) {
 	w.warnings = append(w.warnings, event.Warnings...)
 	w.source.IsPartial = true
+	if !event.CheckedAt.IsZero() {
+		w.clock.addLowerBound(event.CheckedAt.UnixMilli())
+	}
 	switch event.Kind {
 	case feed.EventSynchronized:
 		w.source = feed.Source{StaleReason: "the node has not confirmed a fresh snapshot"}
 		if w.isUnconfirmed = event.FreshUntil.IsZero(); !w.isUnconfirmed {
-			w.clock.addLowerBound(event.CheckedAt.UnixMilli())
 			w.source.FreshUntil = event.FreshUntil.UnixMilli()
 		}
 	case feed.EventStale:
@@ -177,6 +179,9 @@ func (w *remoteWatch) applyEvent(event api.Event, listing feed.Listing[*api.Prov
 		w.feed.SetListing(listing.Record.Provider(), feed.Listing[*api.Provider]{})
 	default:
 		w.clock.addLowerBound(listing.Record.IssuedAt() - snapshot.MaxIssueLead)
+		if w.isUnconfirmed {
+			w.feed.Peek(w.describeSource()) // The estimate may have jumped, which is no lag of the receiver.
+		}
 		w.feed.SetListing(listing.Record.Provider(), listing)
 	}
 }
@@ -190,7 +195,7 @@ type nodeClock struct {
 
 func (c *nodeClock) addLowerBound(timestamp int64) {
 	// The estimate of a fast oscillator would otherwise gain without limit.
-	const driftDivisor = 1_000
+	const driftDivisor = 5_000
 	if elapsed := time.Since(c.receivedAt).Milliseconds(); c.timestamp == 0 || timestamp >= c.timestamp+elapsed-elapsed/driftDivisor {
 		c.timestamp, c.receivedAt = timestamp, time.Now()
 	}

@@ -33,10 +33,14 @@ func (scriptedNode) getTime() time.Time { return time.Now().Add(time.Hour) }
 
 func (n scriptedNode) sendEvent(event api.Event) { _ = json.NewEncoder(n).Encode(event) }
 
-func (n scriptedNode) sendRecord(kind seeker.EventKind, name string, lease time.Duration) {
-	issuedAt := n.getTime().UnixMilli()
+func (n scriptedNode) buildEvent(kind seeker.EventKind, name string, age, lease time.Duration) api.Event {
+	issuedAt := n.getTime().Add(-age).UnixMilli()
 	signed := must(record.Sign(fixture.DeriveKey(name, 0), record.Content{IssuedAt: issuedAt, ExpiresAt: issuedAt + lease.Milliseconds()}))
-	n.sendEvent(api.Event{Kind: kind, Provider: &api.Provider{ProviderID: name, SignedBytes: signed.SignedBytes(), Signature: signed.Signature()}})
+	return api.Event{Kind: kind, Provider: &api.Provider{ProviderID: name, SignedBytes: signed.SignedBytes(), Signature: signed.Signature()}}
+}
+
+func (n scriptedNode) sendRecord(kind seeker.EventKind, name string, lease time.Duration) {
+	n.sendEvent(n.buildEvent(kind, name, 0, lease))
 }
 
 // confirmSnapshots confirms one snapshot of age 2 s per second, for duration.
@@ -90,6 +94,40 @@ func TestClientWatch(t *testing.T) {
 			},
 			firstEventDuration: 20 * time.Second,
 			expected:           []string{"0s added first 1", "20s added renewed 2", "20s synchronized 2", "22s error"},
+		},
+		"first confirmation behind a long queue": {
+			runNode: func(n scriptedNode) {
+				delayed := api.Event{Kind: seeker.EventSynchronized, CheckedAt: n.getTime(), FreshUntil: n.getTime().Add(6 * time.Second)}
+				added := n.buildEvent(seeker.EventAdded, "a", time.Minute, 4*time.Minute)
+				added.CheckedAt = n.getTime()
+				n.sendEvent(added)
+				time.Sleep(20 * time.Second)
+				n.sendEvent(delayed)
+				time.Sleep(time.Second)
+				_ = n.Close()
+			},
+			expected: []string{"20s stale 0", "21s error"},
+		},
+		"removal by a stale node of an earlier release": {
+			runNode: func(n scriptedNode) {
+				n.sendEvent(n.buildEvent(seeker.EventAdded, "a", 50*time.Second, time.Minute))
+				n.sendEvent(api.Event{Kind: seeker.EventSynchronized})
+				time.Sleep(time.Second)
+				n.sendEvent(api.Event{Kind: seeker.EventStale, Reason: "outage"})
+				time.Sleep(8 * time.Second)
+				n.sendRecord(seeker.EventRemoved, "a", time.Minute)
+				_ = n.Close()
+			},
+			expected: []string{"0s added a 1", "0s synchronized 1", "1s stale 1", "9s removed a 0", "9s error"},
+		},
+		"first provider from a node of an earlier release": {
+			runNode: func(n scriptedNode) {
+				n.sendEvent(api.Event{Kind: seeker.EventSynchronized})
+				time.Sleep(time.Second)
+				n.sendRecord(seeker.EventAdded, "a", time.Minute)
+				_ = n.Close()
+			},
+			expected: []string{"0s synchronized 0", "1s added a 1", "1s error"},
 		},
 		"paused node of an earlier release": {
 			runNode: func(n scriptedNode) {

@@ -33,7 +33,10 @@ func TestHeartbeatsKeepOneEventPerLine(t *testing.T) {
 
 func TestStreamConfirmsEachSnapshotOnRequest(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, Config{Peer: testnet.Start(t, testnet.Options{}).Peers[0]})
+	network := testnet.Start(t, testnet.Options{})
+	network.AddProviders("a", 1)
+	server := startServer(t, Config{Peer: network.Peers[0]})
+	server.waitForPopulation(t, "a", 1)
 	body := must(server.sendRequest(testnet.NewContext(t), http.MethodGet, "/v1/topics/a/events", http.Header{confirmSnapshotsHeader: {"true"}}, nil))
 	defer closeBody(body)
 	decoder := json.NewDecoder(body)
@@ -42,7 +45,8 @@ func TestStreamConfirmsEachSnapshotOnRequest(t *testing.T) {
 		if err := decoder.Decode(&event); err != nil {
 			t.Fatal(err)
 		}
-		if event.Kind == seeker.EventSynchronized && (event.CheckedAt.IsZero() || event.FreshUntil.Before(event.CheckedAt)) {
+		if event.Kind == seeker.EventAdded && event.CheckedAt.IsZero() ||
+			event.Kind == seeker.EventSynchronized && (event.CheckedAt.IsZero() || event.FreshUntil.Before(event.CheckedAt)) {
 			t.Fatalf("checkedAt=%s, freshUntil=%s", event.CheckedAt, event.FreshUntil)
 		}
 		if event.Kind == seeker.EventSynchronized && previous.Kind == event.Kind && event.FreshUntil.After(previous.FreshUntil) {

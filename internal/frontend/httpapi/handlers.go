@@ -47,7 +47,11 @@ func (h *handlers) sample(request *http.Request) (any, error) {
 	if err := bindSampleQuery(&query).decode(request.URL.RawQuery); err != nil {
 		return nil, err
 	}
-	return h.service.Sample(request.Context(), request.PathValue("topic"), query)
+	result, err := h.service.Sample(request.Context(), request.PathValue("topic"), query)
+	if err == nil && result.Status == api.StatusPartial && !query.AllowPartial && request.URL.Query().Has("allow_partial") {
+		return nil, &api.Error{Status: api.StatusRefused, Reason: "the resumed sample is partial, and allow_partial=false", Faults: result.Faults, ResumeToken: result.ResumeToken}
+	}
+	return result, err
 }
 
 func (h *handlers) list(request *http.Request) (any, error) {

@@ -76,7 +76,8 @@ paths:
           in: query
           description: >-
             The `resume_token` of a refused or partial sample. The lookup continues with its
-            original snapshot, ranks and parameters.
+            original snapshot, ranks and parameters. A parameter that has neither its original value nor
+            its default is an error, and `allow_partial=false` refuses a partial result.
           schema: { type: string }
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
@@ -409,6 +410,8 @@ components:
         population: { type: integer }
         signer_count: { type: integer }
         expires_at: { $ref: "#/components/schemas/Time" }
+        shortfall: { type: integer, description: The providers that a sample or a draw lacks because no more matched. }
+        lapsed_count: { type: integer, description: The records that a sample skipped because they expired after the snapshot. }
         committed: { type: boolean, description: The draw matches both a given digest and a given seed. }
         meaning: { type: string }
 

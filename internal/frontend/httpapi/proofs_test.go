@@ -24,6 +24,9 @@ func TestDrawAndVerification(t *testing.T) {
 	snapshot := must(organizer.DownloadSnapshot(t.Context(), "voters", proof.Rules{Count: 2}))
 	expected := must(proof.Draw(network.Genesis, snapshot, "beacon")).Providers
 	_, draw := organizer.send(t, exchange{"POST /v1/draws?seed=beacon " + encodeJSON(snapshot), "", 200, encodeJSON(expected)})
+	if _, err := organizer.Advertise(t.Context(), "other", api.Advertisement{Tags: []string{"\xff"}}); err == nil || api.ClassifyError(err).Status != api.StatusInvalid {
+		t.Errorf("err=%v, expected the rejection of a tag that is not UTF-8", err)
+	}
 	auditor.sendAll(t, []exchange{
 		{"POST /v1/verifications?seed=beacon&digest=" + snapshot.Digest + " " + draw, "", 200, `"committed":true`},
 		{"POST /v1/verifications " + draw, "", 200, `"committed":false`},
@@ -31,6 +34,8 @@ func TestDrawAndVerification(t *testing.T) {
 		{"POST /v1/verifications?digest= " + draw, "", 400, "digest"},
 		{"POST /v1/verifications " + strings.Replace(draw, expected[0], expected[1], 1), "", 400, "providers[0]"},
 		{"POST /v1/draws " + encodeJSON(snapshot), "", 400, "seed"},
+		{"GET /v1/topics/voters/sample?proof=true&exclude_tag=z%FCrich", "", 400, "UTF-8"},
+		{"GET /v1/topics/voters/events?tag=%FF", "", 400, "UTF-8"},
 		{"POST /v1/identity/proofs", "", 409, "no identity"},
 	})
 }

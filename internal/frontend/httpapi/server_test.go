@@ -98,6 +98,9 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 
 	withholdsRecords.Store(true)
 	server.send(t, exchange{"GET /v1/topics/workers/sample?allow_partial=true", "", 200, `"status":"partial"`})
+	partial := must(server.Sample(t.Context(), "workers", api.SampleQuery{Count: 1, AllowPartial: true}))
+	server.send(t, exchange{"GET /v1/topics/workers/sample?proof=true&resume=" + partial.ResumeToken, "", 400, "proof=false"})
+	server.send(t, exchange{"GET /v1/topics/workers/sample?allow_partial=false&resume=" + partial.ResumeToken, "", 503, `"resume_token"`})
 	server.send(t, exchange{"GET /routing/v1/providers/" + computeCID("workers"), "", 503, `"status":"refused"`})
 	_, err := server.Sample(t.Context(), "workers", api.SampleQuery{Count: 1, IncludeProof: true})
 	if err == nil || api.ClassifyError(err).ResumeToken == "" {
@@ -105,6 +108,7 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 	}
 	withholdsRecords.Store(false)
 	server.send(t, exchange{"GET /v1/topics/workers/sample?tag=odd&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "other filters"})
+	server.send(t, exchange{"GET /v1/topics/workers/sample?count=4&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "count=1"})
 	resumed := must(server.Sample(t.Context(), "workers", api.SampleQuery{ResumeToken: api.ClassifyError(err).ResumeToken}))
 	if _, err := proof.Verify(network.Genesis, resumed.Proof); err != nil || len(resumed.Providers) != 1 {
 		t.Errorf("resumed sample=%+v, err=%v", resumed, err)

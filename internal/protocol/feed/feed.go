@@ -185,13 +185,13 @@ func (f *Feed[Provider]) recordProgress() (isCaughtUp bool) {
 }
 
 // compareViews judges e at f.source.Now. A source that is not fresh can still list a withdrawn or
-// replaced record, so only the expiry of the delivered record counts then.
+// replaced record, so only removals count then, and no renewal prevents one.
 func (f *Feed[Provider]) compareViews(e *entry[Provider]) difference {
 	current := &e.latest
 	if !f.source.isFresh() {
 		current = &e.delivered
 	}
-	switch isMatched := f.source.Now+epoch.ClockAllowance < current.MatchesUntil; {
+	switch isMatched := f.source.Now+epoch.ClockAllowance < min(current.MatchesUntil, e.latest.MatchesUntil); {
 	case !isMatched && e.isDelivered():
 		return differenceRemoval
 	case !isMatched:

@@ -70,10 +70,10 @@ func (m *model) isAllowed(event feed.Event[record.Record]) bool {
 	latest, isListed := m.latest[key]
 	if event.Kind == feed.EventRemoved {
 		delete(m.received, key)
-		if m.isFresh() {
-			return wasReceived && (!isListed || !m.isLive(latest))
+		if !isListed || !m.isLive(latest) {
+			return wasReceived && (m.isFresh() || m.state == feed.EventStale)
 		}
-		return wasReceived && m.state == feed.EventStale && !m.isLive(previous)
+		return wasReceived && !m.isFresh() && m.state == feed.EventStale && !m.isLive(previous)
 	}
 	m.received[key] = event.Provider
 	return m.isFresh() && isListed && m.isLive(latest) && !latest.Supersedes(event.Provider) &&
@@ -102,7 +102,7 @@ func (m *model) receiveAllEvents() {
 		m.t.Fatalf("state=%s with population=%d has no further event for source=%+v", m.state, len(m.received), m.source)
 	}
 	for _, held := range m.received {
-		if !m.isLive(held) {
+		if _, isListed := m.latest[held.Provider()]; !isListed || !m.isLive(held) {
 			m.t.Fatalf("expiresAt=%d was not removed at now=%d", held.ExpiresAt(), m.source.Now)
 		}
 	}
