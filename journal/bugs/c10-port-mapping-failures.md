@@ -5,3 +5,6 @@
 - **Fix.** All devices on the gateway's link are tried. One with another address must have the node's public address. NAT-PMP waits for 8 s.
 - **Cost.** A router that ignores NAT-PMP silently delays UPnP by 8 s.
 - **Tests.** `gateway_test.go` in `portmap`. Both scripts pass.
+- **A gap in the fix,** found by a model tester: after a restart behind a floating gateway, or before the router's UPnP service, the first attempt failed and
+  no other followed for 10 minutes, since the authorities still held the node reachable. A node that has once needed a mapping now keeps trying, at
+  most every 10 minutes in the end. `TestPreviousPortIsMappedAfterAFailedFirstAttempt` shows it.

@@ -47,7 +47,7 @@ type Config struct {
 	PreviousPort uint16
 	// ListGateways returns the protocols to try, in order. It sends nothing.
 	ListGateways func() ([]Gateway, error)
-	// IsNeeded reports whether to look for a router. Nothing is sent before it holds.
+	// IsNeeded reports whether to look for a router. Without a PreviousPort, nothing is sent before it holds.
 	IsNeeded func() bool
 	// OnChange receives each new external port, and 0 when the mapping has expired or could not be created.
 	OnChange func(externalPort uint16)
@@ -61,12 +61,15 @@ type mapper struct {
 	expiresAt    time.Time
 	reportedPort uint16
 	backoff      request.Backoff
+	// wasNeeded stays set, because the evidence that a host is reachable can date from a mapping that has ended.
+	wasNeeded bool
 }
 
 // MaintainMapping creates and renews a mapping until ctx ends, and then deletes it.
 func MaintainMapping(ctx context.Context, config Config) {
 	m := &mapper{
-		Config: config, reportedPort: config.PreviousPort, backoff: request.Backoff{Initial: minRetryDelay, Max: maxRetryDelay},
+		Config: config, reportedPort: config.PreviousPort, wasNeeded: config.PreviousPort != 0,
+		backoff: request.Backoff{Initial: minRetryDelay, Max: maxRetryDelay},
 		mapping: Mapping{InternalPort: config.InternalPort, ExternalPort: cmp.Or(config.PreviousPort, config.InternalPort)},
 	}
 	for delay := time.Duration(0); request.Sleep(ctx, delay) == nil; {
@@ -84,7 +87,7 @@ func MaintainMapping(ctx context.Context, config Config) {
 
 // updateMapping returns the delay until its next call.
 func (m *mapper) updateMapping(ctx context.Context) time.Duration {
-	if m.reportedPort == 0 && !m.IsNeeded() {
+	if m.wasNeeded = m.wasNeeded || m.IsNeeded(); !m.wasNeeded {
 		return pollInterval
 	}
 	err := m.requestMapping(ctx)

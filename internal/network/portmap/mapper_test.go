@@ -87,3 +87,10 @@ func TestOnlyAPreviousPortIsMappedWithoutNeed(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviousPortIsMappedAfterAFailedFirstAttempt(t *testing.T) {
+	router := &mockRouter{lifetime: time.Hour, outageEnd: 4 * time.Second}
+	if ports := runForOneHour(t, router, 20001, false); !slices.Equal(ports, []uint16{0, 20001}) {
+		t.Errorf("reported ports=%v, expected 0 and then 20001", ports)
+	}
+}
