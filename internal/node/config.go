@@ -58,6 +58,8 @@ type Config struct {
 	RelayURLs []string
 	// BootstrapAddresses are peers to ask for headers before the authorities.
 	BootstrapAddresses []netip.AddrPort
+	// BootstrapNames are further such peers as host:port. Their addresses follow the DNS.
+	BootstrapNames []string
 	// Invitation admits the peer to a network that requires one.
 	Invitation string
 	// BandwidthBudget limits all that a serving peer sends, in bit/s. Zero selects DefaultBandwidthBudget.

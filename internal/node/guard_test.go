@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/netem"
 )
@@ -15,7 +16,8 @@ func TestPublicNetworkNeverDialsPrivateAddresses(t *testing.T) {
 		bootstrapAddress := netip.MustParseAddrPort("192.168.1.9:4000")
 		genesis := &epoch.Genesis{Authorities: []epoch.Authority{{Address: netip.MustParseAddrPort("203.0.113.1:4000")}}}
 		conn := netem.NewMemoryNetwork().Listen(netip.MustParseAddrPort("203.0.113.2:4000"))
-		peer := &Peer{config: Config{Genesis: genesis, Mode: ModeSeek, Conn: conn, BootstrapAddresses: []netip.AddrPort{bootstrapAddress}}}
+		bootstrapPeers, _ := hostname.NewPeerList(nil, []netip.AddrPort{bootstrapAddress}, nil) // fails only for a name
+		peer := &Peer{config: Config{Genesis: genesis, Mode: ModeSeek, Conn: conn}, bootstrapPeers: bootstrapPeers}
 		endpoint, err := transport.NewEndpoint(peer.configureEndpoint())
 		if err != nil {
 			t.Fatal(err)

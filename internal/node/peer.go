@@ -47,13 +47,14 @@ type Peer struct {
 	// isStarted keeps requests away from parts that New has not yet connected.
 	isStarted atomic.Bool
 
-	mux       *rpc.Mux // nil outside ModeServe
-	endpoint  *transport.Endpoint
-	client    *rpc.Client
-	hostnames *hostname.Table
-	resolver  *resolver.Resolver
-	clock     *clock.Clock
-	seeker    *seeker.Seeker
+	mux            *rpc.Mux // nil outside ModeServe
+	endpoint       *transport.Endpoint
+	client         *rpc.Client
+	hostnames      *hostname.Table
+	bootstrapPeers *hostname.PeerList
+	resolver       *resolver.Resolver
+	clock          *clock.Clock
+	seeker         *seeker.Seeker
 
 	probeSeeker    *seeker.Seeker
 	monitor        *health.Monitor

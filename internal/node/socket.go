@@ -48,6 +48,9 @@ func (c *Config) listenUDP(address netip.AddrPort) (*net.UDPConn, error) {
 
 func (p *Peer) startTransport() (err error) {
 	config := &p.config
+	if p.bootstrapPeers, err = hostname.NewPeerList(net.DefaultResolver, config.BootstrapAddresses, config.BootstrapNames); err != nil {
+		return fmt.Errorf("%w: bootstrapNames: %w", ErrInvalidConfig, err)
+	}
 	if config.Conn == nil {
 		config.hasOwnSocket = true
 		if config.Conn, err = config.openSocket(); err != nil {
@@ -83,7 +86,7 @@ func (p *Peer) configureEndpoint() transport.Config {
 	config := &p.config
 	endpoint := transport.Config{
 		Conn: config.Conn, MaxFlowCount: config.MaxFlowCount, Secret: config.Keys.Identity,
-		IsDialable: newDialGuard(config.Genesis, config.BootstrapAddresses),
+		IsDialable: newDialGuard(config.Genesis, p.bootstrapPeers.ListAddresses),
 	}
 	if config.Mode != ModeServe {
 		return endpoint

@@ -77,7 +77,7 @@ func (p *Peer) startSeeker() (err error) {
 	p.resolver = resolver.New(resolver.Config{
 		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
-		BootstrapAddresses: config.BootstrapAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
+		ListBootstrapPeers: p.bootstrapPeers.ListAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})
 	p.addCloser(p.resolver.SaveCache)
 	p.addCloser(p.clock.Close)

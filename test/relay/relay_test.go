@@ -187,7 +187,7 @@ func (n *testNetwork) newBridgeClient(network transport.Network, relayAddress ne
 		EntryConfig: relay.EntryConfig{
 			HasRoute:           func(to netip.AddrPort) bool { return to.Addr().Is6() },
 			GetAuthorities:     func() epoch.AuthoritySet { return n.Genesis.Authorities },
-			BootstrapAddresses: []netip.AddrPort{relayAddress},
+			ListBootstrapPeers: func() []netip.AddrPort { return []netip.AddrPort{relayAddress} },
 		},
 	}, &relay.Selector{})
 	return rpc.NewClient(bridge, n.Genesis.NetworkID())

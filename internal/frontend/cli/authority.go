@@ -56,7 +56,7 @@ func newAuthorityCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.TextVar(&f.config.ListenHost, "listen-host", netip.Addr{}, "local `IP` address, if the public one is on no interface")
 	flags.TextVar(&f.config.ProbeHost, "probe-host", netip.Addr{}, "second local `IP` address for probes, which detects more kinds of NAT")
-	flags.Var(newBootstrapValue(command, &f.config.BootstrapAddresses), "bootstrap",
+	flags.Var(newBootstrapValue(command, &f.config.BootstrapAddresses, nil), "bootstrap",
 		"`host:port` of a current authority, if none of the genesis remains (repeatable)")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "", "`host:port` at which to serve /metrics and /healthz")
 	command.AddCommand(newKeygenCommand(), newAddressCommand(), newInviteCommand(), newAuthorityStatusCommand(), newCancelCommand())

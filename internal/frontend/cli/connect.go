@@ -51,7 +51,7 @@ func (f *clientFlags) bindCommand(command *cobra.Command, run serviceFunc) *cobr
 	f.registerRemote(command)
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "", "run without a node, on the network of this genesis `file`")
-	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.standalone.BootstrapAddresses, &f.standalone.BootstrapNames), "bootstrap", "with --genesis: `host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringArrayVar(&f.standalone.RelayURLs, "relay", nil, "with --genesis: `URL` of an untrusted node that carries lookups instead of UDP (repeatable)")
 	command.MarkFlagsMutuallyExclusive("api", "genesis")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -57,7 +57,7 @@ func newNodeCommand() *cobra.Command {
 	flags.TextVar(&f.peer.PublicAddress, "public-address", netip.AddrPort{}, "`ip:port` at which peers reach the node (default: as the authorities observe it)")
 	flags.BoolVar(&f.peer.DisablePortMapping, "no-port-mapping", false, "do not ask the router for a port with NAT-PMP or UPnP")
 	flags.StringArrayVar(&f.peer.RelayURLs, "relay", nil, "with --mode seek: `URL` of an untrusted node to use instead of UDP (repeatable)")
-	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
+	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses, &f.peer.BootstrapNames), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
 	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on all that a serving node sends, in `bit/s`; if set, it also limits the advertised topics (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")

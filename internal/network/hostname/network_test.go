@@ -3,6 +3,7 @@ package hostname
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -129,4 +130,22 @@ func TestListenAddressIsLocalAndNotLoopbackForPublicAuthority(t *testing.T) {
 	if other := LookUpOtherVersion(t.Context(), newMockInternet("::1", "::"), "authority.example", netip.MustParseAddrPort("192.0.2.1:7400")); other.IsValid() {
 		t.Errorf("address=%s of the other IP version, expected none", other)
 	}
+}
+
+func TestPeerListFollowsItsNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet := newMockInternet()
+		peers, err := NewPeerList(internet, nil, []string{"peer.example:7410"})
+		for _, step := range []struct{ record, expected string }{
+			{"0.0.0.0", "[]"}, {"192.0.2.1", "[192.0.2.1:7410]"}, {"192.0.2.2", "[192.0.2.2:7410]"}, {"::", "[192.0.2.2:7410]"},
+		} {
+			internet.conditions.Store(&conditions{records: []string{step.record}})
+			peers.ListAddresses()
+			synctest.Wait()
+			if actual := fmt.Sprint(peers.ListAddresses()); err != nil || actual != step.expected {
+				t.Errorf("%+v: addresses=%s, err=%v", step, actual, err)
+			}
+			time.Sleep(peerRefreshInterval)
+		}
+	})
 }

@@ -14,7 +14,7 @@ import (
 	"example.com/cohortnet/internal/storage"
 )
 
-// BridgeConfig configures a Bridge. BootstrapAddresses and CachePath are optional.
+// BridgeConfig configures a Bridge. CachePath is optional.
 type BridgeConfig struct {
 	EntryConfig
 	NetworkID record.NetworkID

@@ -27,7 +27,7 @@ type EntryConfig struct {
 	HasRoute           func(netip.AddrPort) bool
 	GetAuthorities     func() epoch.AuthoritySet
 	Names              hostname.Resolver
-	BootstrapAddresses []netip.AddrPort
+	ListBootstrapPeers func() []netip.AddrPort
 }
 
 // HasRoute reports whether a socket that is bound to local can send to remote. It sends nothing.
@@ -116,7 +116,7 @@ func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints
 			points.relays = append(points.relays, address)
 		}
 	}
-	for _, address := range c.config.BootstrapAddresses {
+	for _, address := range c.config.ListBootstrapPeers() {
 		if !hasSameVersion(address, authorities[0].Address) && c.config.HasRoute(address) {
 			points.relays = append(points.relays, address)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -16,13 +17,13 @@ import (
 
 // mockHost has IPv6, and two named authorities in an IPv4 network.
 type mockHost struct {
-	hasIPv4 bool
-	records map[string]string
-	disk    *faultfs.FS
+	hasIPv4   bool
+	records   map[string]string
+	cachePath string
 }
 
-func newMockHost() *mockHost {
-	return &mockHost{records: map[string]string{"a.example": "2001:db8::1", "b.example": "2001:db8::2"}, disk: faultfs.New()}
+func newMockHost(t *testing.T) *mockHost {
+	return &mockHost{records: map[string]string{"a.example": "2001:db8::1", "b.example": "2001:db8::2"}, cachePath: filepath.Join(t.TempDir(), "relays.json")}
 }
 
 func (h *mockHost) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
@@ -37,14 +38,15 @@ func (h *mockHost) startBridge() *Bridge {
 	authorities := epoch.AuthoritySet{
 		{Host: "a.example", Address: netip.MustParseAddrPort("192.0.2.1:7400")}, {Host: "b.example", Address: netip.MustParseAddrPort("192.0.2.2:7400")},
 	}
-	return NewBridge(BridgeConfig{FS: h.disk, CachePath: "relays.json", EntryConfig: EntryConfig{
+	return NewBridge(BridgeConfig{FS: faultfs.New(), CachePath: h.cachePath, EntryConfig: EntryConfig{
 		HasRoute: func(to netip.AddrPort) bool { return h.hasIPv4 || to.Addr().Is6() }, GetAuthorities: func() epoch.AuthoritySet { return authorities }, Names: h,
+		ListBootstrapPeers: func() []netip.AddrPort { return nil },
 	}}, &Selector{})
 }
 
 func TestRelaysOutlastFailingNamesAndARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host, members := newMockHost(), []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7410")}
+		host, members := newMockHost(t), []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7410")}
 		bridge := host.startBridge()
 		expected := bridge.entries.resolveEntryPoints().byAuthority
 		bridge.routes.addMemberRelay(members[0])
@@ -66,7 +68,7 @@ func TestRelaysOutlastFailingNamesAndARestart(t *testing.T) {
 
 func TestLateRouteEndsRelayingWithinASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := newMockHost()
+		host := newMockHost(t)
 		bridge := host.startBridge()
 		for _, hasIPv4 := range []bool{false, true} {
 			host.hasIPv4 = hasIPv4

@@ -101,7 +101,7 @@ func (r *Resolver) listTiers(q *query) []request.Tier {
 		hints.List = func() []netip.AddrPort { return r.sortByRoundTrip(q.hints) }
 	}
 	// Bootstrap addresses precede the contacts, which may all be dead after a long absence.
-	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.BootstrapAddresses, maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
+	peers := request.NewTier(slices.Concat(SampleAddresses(r.config.ListBootstrapPeers(), maxAttemptCount), r.ListServers(), SampleAddresses(r.ListContacts(), maxAttemptCount)))
 	addresses := r.listAuthorities()
 	authorities := request.Tier{List: func() []netip.AddrPort {
 		if q.sparesAuthorities && q.answerCount > 0 {

@@ -157,7 +157,7 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 	}
 	if r.GetActiveHeader(r.now()) == nil {
 		// Every new seeker passes through the authorities, so it asks only one of them at first.
-		initialCount := min(len(r.config.BootstrapAddresses)+1, refreshPeerCount)
+		initialCount := min(len(r.config.ListBootstrapPeers())+1, refreshPeerCount)
 		q.policy = request.Policy{InitialCount: initialCount, PlanPass: r.planRetries(q)}
 		// Later queries choose at random, because the nearest peer may have supplied the hints that failed.
 		q.prefersNearHints = true

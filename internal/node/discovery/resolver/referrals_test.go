@@ -84,7 +84,7 @@ func TestFirstLookupOutlastsOverloadOfEntryPoints(t *testing.T) {
 			f.seatPeer(recovered, cohortSize)
 		})
 		config := f.newConfig("")
-		config.BootstrapAddresses = []netip.AddrPort{memnet.GetAddress(0)}
+		config.ListBootstrapPeers = func() []netip.AddrPort { return []netip.AddrPort{memnet.GetAddress(0)} }
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := New(config).LocateTopic(ctx, record.TopicID{}, 0)

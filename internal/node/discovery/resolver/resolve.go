@@ -214,7 +214,7 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 func (r *Resolver) planRefresh(policy request.Policy) *query {
 	switch {
 	case r.GetLatestHeader() == nil:
-		policy.InitialCount = min(policy.InitialCount, len(r.config.BootstrapAddresses)+1)
+		policy.InitialCount = min(policy.InitialCount, len(r.config.ListBootstrapPeers())+1)
 		return &query{policy: policy, hints: r.listEntryPoints()}
 	case r.IsOverdue(0) && r.authorityPollLimiter.Allow():
 		return &query{policy: policy, sufficientAnswerCount: max(authorityInterval, policy.InitialCount+2)}
@@ -234,7 +234,7 @@ func (r *Resolver) IsOverdue(lead time.Duration) bool {
 
 // listEntryPoints returns the peers that a client without a header or referrals asks first.
 func (r *Resolver) listEntryPoints() []netip.AddrPort {
-	entryPoints := SampleAddresses(r.config.BootstrapAddresses, refreshPeerCount-1)
+	entryPoints := SampleAddresses(r.config.ListBootstrapPeers(), refreshPeerCount-1)
 	if r.isDirectoryDown() {
 		return append(entryPoints, r.ListServers()...)
 	}

@@ -56,8 +56,8 @@ type Config struct {
 	// FS and Directory hold the cache across restarts, unless Directory is empty.
 	FS        storage.FS
 	Directory string
-	// BootstrapAddresses are peers to ask besides those that the resolver learns.
-	BootstrapAddresses []netip.AddrPort
+	// ListBootstrapPeers, if not nil, returns peers to ask besides those that the resolver learns.
+	ListBootstrapPeers func() []netip.AddrPort
 	// CheckClock, if not nil, is called when Now makes every header look inactive.
 	CheckClock func(context.Context) error
 	Logger     *slog.Logger
@@ -95,6 +95,9 @@ type Resolver struct {
 // starts no goroutine; see Run.
 func New(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ListBootstrapPeers == nil {
+		config.ListBootstrapPeers = func() []netip.AddrPort { return nil }
+	}
 	r := &Resolver{
 		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
 		config:               config,

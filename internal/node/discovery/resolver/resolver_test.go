@@ -3,6 +3,7 @@ package resolver
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,9 +31,11 @@ func TestFirstResolutionSurvivesLiarsWithoutAuthorities(t *testing.T) {
 			latencies := make([]time.Duration, 200)
 			for i := range latencies {
 				config := f.newConfig("")
+				var peers []netip.AddrPort
 				for _, index := range append(rand.Perm(peerCount)[:8], 1) { // peer 1 is honest
-					config.BootstrapAddresses = append(config.BootstrapAddresses, memnet.GetAddress(index))
+					peers = append(peers, memnet.GetAddress(index))
 				}
+				config.ListBootstrapPeers = func() []netip.AddrPort { return peers }
 				start := time.Now()
 				header, cohort, err := New(config).ResolveCohort(t.Context(), record.TopicID{})
 				if err != nil || header.Generation != 1 || len(cohort.Members) != cohortSize {

@@ -1,0 +1,12 @@
+# C7: the DNS dropped working addresses, or new ones were never found
+
+- **Found by** a model tester: a DNS filter answered 0.0.0.0, a lookup took over 1 s, or the record of a `--bootstrap` name changed.
+- **Cause.** A name's records replaced the known address, lookups ended with their caller's deadline, and `--bootstrap` resolved its name once.
+- **Fix.** Records only add addresses, which a call tries 400 ms apart. Lookups run in the background for up to 15 s. A node resolves a bootstrap
+  name again when it uses it, at most every 10 s, and ignores unspecified addresses. An authority's `--bootstrap` is still resolved once, at its start.
+- **Failed attempt.** The address that answered last stayed first. A model tester showed that after one slow response, whoever had taken over a moved
+  authority's previous address got all later calls. Now only a current record can be first.
+- **Cost.** While the DNS gives a wrong but routable address, each call to that authority takes 400 ms longer.
+- **Tests.** `TestCallsSucceedWhateverTheNameAnswers`, `TestCallsReturnToTheRecordAfterThePreviousAddressAnswered` and `TestPeerListFollowsItsNames` in
+  `hostname`. The first replaces `TestCallsFollowTheName`, which expected failed calls. A tester found the replacement weaker, since it no longer checked
+  that a failed call resolves the name again; it does now. Both testers' scripts pass.
