@@ -19,5 +19,5 @@ resumed after the retirement. Retiring 13 s later exceeds the limit of `TestHand
 ## A resume ignored its own parameters
 
 A model tester resumed a sample of 2 with `--count 4` and got 2 providers as complete, and a partial result despite `allow_partial=false`.
-A `count`, `allow_partial` or `proof` that is neither the original value nor the default is now an error, and an explicit `allow_partial=false`
+A `count` or `proof` that is neither the original value nor the default is now an error, and an explicit `allow_partial=false`
 refuses a partial result. The default count must stay accepted, because earlier clients always send it. `TestRefusedSampleResumesOnItsSnapshot` covers this.

@@ -53,20 +53,9 @@ func writeEvents(writer http.ResponseWriter, events iter.Seq2[api.Event, error])
 		}
 		return http.NewResponseController(writer).Flush()
 	}
-	var heartbeats sync.WaitGroup
-	defer heartbeats.Wait()
-	done := make(chan struct{})
-	defer close(done)
-	heartbeats.Go(func() {
-		for ticks := time.Tick(heartbeatInterval); ; {
-			select {
-			case <-ticks:
-				_ = sendData(func() error { return writeHeartbeat(writer) }) // The server cancels the request after a failed write.
-			case <-done:
-				return
-			}
-		}
-	})
+	defer repeatInBackground(heartbeatInterval, func() {
+		_ = sendData(func() error { return writeHeartbeat(writer) }) // The server cancels the request after a failed write.
+	})()
 	for event, err := range events {
 		if err == nil {
 			err = sendData(func() error { return writeLine(writer, event) })

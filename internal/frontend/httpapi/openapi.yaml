@@ -76,8 +76,8 @@ paths:
           in: query
           description: >-
             The `resume_token` of a refused or partial sample. The lookup continues with its
-            original snapshot, ranks and parameters. A parameter that has neither its original value nor
-            its default is an error, and `allow_partial=false` refuses a partial result.
+            original snapshot, ranks and parameters. A filter, `count` or `proof` with neither its original
+            value nor its default is an error, and `allow_partial=false` refuses a partial result.
           schema: { type: string }
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"

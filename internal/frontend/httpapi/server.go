@@ -114,7 +114,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		"GET /v1/topics/{topic}/sample":                  requests(jsonHandler(h.sample)),
 		"GET /v1/topics/{topic}/providers":               requests(jsonHandler(h.list)),
 		"GET /v1/topics/{topic}/providers/{provider_id}": requests(refuseQuery(h.findProvider)),
-		"GET /v1/topics/{topic}/snapshot":                limitConcurrency(maxDownloadCount)(jsonHandler(h.downloadSnapshot)),
+		"GET /v1/topics/{topic}/snapshot":                limitConcurrency(maxDownloadCount)(reportProgress(h.downloadSnapshot)),
 		"GET /v1/topics/{topic}/events":                  limitConcurrency(maxWatchCount)(http.HandlerFunc(h.streamEvents)),
 		"POST /v1/draws":                                 documents(jsonHandler(h.createDraw)),
 		"POST /v1/verifications":                         documents(jsonHandler(h.verifyDocument)),
