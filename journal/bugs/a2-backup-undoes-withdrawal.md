@@ -13,6 +13,9 @@
 - **Tests:** `backup_test.go` in `internal/node/write/provider`, which failed before the fix, and `withdrawal_test.go` in the ledger and the authority.
 - **Reproduction:** the checker's suites `disk` and `restoregap` failed at f1cdbf1, and pass with seed 1.
 
+A model tester then showed that a node asked only under a header of version 3, so a return to version 2 hid the ledger's entries.
+It now always asks (`TestBackupYieldsToWithdrawalAfterAReturnToVersion2`). Under version 2, an authority without the method counts as "none".
+
 ## Rejected
 
 | Option | Fault |

@@ -22,7 +22,7 @@ type FindWithdrawalResponse struct {
 	_ struct{} `cbor:",toarray"`
 	// WithdrawnAt is the largest TicketRequest.WithdrawnAt that the ledger holds, or 0.
 	WithdrawnAt int64
-	// LedgerTime is the time of the latest block that the authority has applied.
+	// LedgerTime is the time of the latest block that the authority has applied, or 0 if its ledger is not current.
 	LedgerTime int64
 	Signature  []byte
 }

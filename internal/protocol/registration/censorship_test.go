@@ -338,3 +338,21 @@ func TestRepeatedPassDoesNotDelayNextRecord(t *testing.T) {
 		}
 	}
 }
+
+// As in TestLateReceiptDoesNotDelayEscalationOfRenewal, but the queued request repeats the saved content.
+func TestRepeatedRequestDoesNotDelayEscalationOfRenewal(t *testing.T) {
+	h := newHarness(t, 4)
+	h.silentCount = 4
+	for range 2 {
+		h.requestContent(record.Content{ExpiresAt: 30_000})
+	}
+	escalatesAt := startTime + h.getSchedule(h.signed[0]).GetEscalationAge()
+	h.runUntil(escalatesAt - 250)
+	if err := h.answerCall(h.signed[0], h.signed[0]); err != nil {
+		t.Fatal(err)
+	}
+	h.runUntil(escalatesAt)
+	if len(cmp.Or(h.renewal, h.requested).escalations) == 0 {
+		t.Error("no renewal is being escalated")
+	}
+}

@@ -157,7 +157,7 @@ func (r *Registration) finishRequestedWrite(saved record.Record) {
 	switch {
 	case !r.requested.isSigned() || !r.requested.entry.Record.Supersedes(saved):
 		r.requested = nil
-	case r.queued != nil:
+	case r.queued != nil && !r.queued.sample.HasSameContent(saved):
 		r.renewal = r.requested
 		r.requested = nil
 	}

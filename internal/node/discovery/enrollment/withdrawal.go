@@ -54,6 +54,10 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 
 func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime int64) (int64, error) {
 	response, err := rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request)
+	// Under version 2, an authority can lack the method. Its ledger has then never run version 3, and holds no withdrawal.
+	if header := c.header.Load(); errors.Is(err, rpc.ErrUnavailable) && header != nil && header.ProtocolVersion < epoch.Version3 {
+		return 0, nil
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
@@ -123,5 +124,17 @@ func TestStateOlderThanTheRetentionWaitsForARequest(t *testing.T) {
 		h.requireNoError(h.advertiseCapacity(3))
 		h.requireSettledCapacity(3)
 		h.requireWarning("over 30 days old", false)
+	})
+}
+
+func TestBackupYieldsToWithdrawalAfterAReturnToVersion2(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.stopAfterWithdrawal()
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.announceHeader(func(header *epoch.Header) { header.ProtocolVersion = epoch.MinProtocolVersion })
+		h.requireNoSignature(defaultLease)
 	})
 }

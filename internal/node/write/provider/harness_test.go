@@ -225,6 +225,17 @@ func (h *harness) restartProvider() {
 	h.startProvider(0)
 }
 
+// announceHeader gives the provider the next header, with the same cohort and applyChange.
+func (h *harness) announceHeader(applyChange func(*epoch.Header)) {
+	next := *h.network.Peers[0].Resolver().GetLatestHeader()
+	next.Generation++
+	next.ActivatesAt = time.Now().UnixMilli()
+	next.ExpiresAt = next.ActivatesAt + next.Parameters.HeaderLifetime
+	applyChange(&next)
+	_, err := h.Resolver().AddHeader(h.network.ServeHeader(&next, nil))
+	h.requireNoError(err)
+}
+
 func (h *harness) getRegistrationDirectory() string {
 	return filepath.Join(h.network.GetConfig(memberCount).Directory, "registrations")
 }

@@ -49,7 +49,7 @@ func (w *worker) advanceReconciliation(now int64) {
 	if w.directoryDeadline.IsZero() {
 		w.directoryDeadline = time.Now().Add(directoryTimeout)
 	}
-	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement() && p.hasWithdrawalMemory()
+	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement()
 	if needsDirectory && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
 		w.startDirectoryRead()
 	}
@@ -112,7 +112,7 @@ func (w *worker) verifyResumedAdvertisement() {
 	s := &w.state
 	switch {
 	case s.unverifiedSince == 0 || !w.isReconciled || slices.ContainsFunc(s.operations, (*operation).isIndependent):
-	case !s.getLatestIntent().isAdvertisement() || !w.provider.hasWithdrawalMemory():
+	case !s.getLatestIntent().isAdvertisement():
 		s.unverifiedSince = 0
 	case !w.isDirectoryRead:
 		w.startDirectoryRead()

@@ -50,14 +50,8 @@ func TestTicketIsRequestedBeforeItsExpiryAfterLifetimeIsRaised(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, func(p *epoch.Parameters) { limitLease(p); p.TicketLifetime = 4 * p.MaxLease })
 		h.requireNoError(h.advertiseCapacity(1))
-		parameters, ticketLifetime := &h.network.Genesis.Parameters, 4*defaultLease
-		raised := *h.Resolver().GetLatestHeader()
-		raised.Generation++
-		raised.ActivatesAt = time.Now().UnixMilli()
-		raised.ExpiresAt = raised.ActivatesAt + parameters.HeaderLifetime
-		raised.Parameters.TicketLifetime = (720 * time.Hour).Milliseconds()
-		_, err := h.Resolver().AddHeader(h.network.ServeHeader(&raised, nil))
-		h.requireNoError(err)
+		const ticketLifetime = 4 * defaultLease
+		h.announceHeader(func(header *epoch.Header) { header.Parameters.TicketLifetime = (720 * time.Hour).Milliseconds() })
 		time.Sleep(ticketLifetime * 2 / 3)
 		h.isDirectoryDown.Store(true)
 		h.requireCapacity(1, ticketLifetime*2/3)
