@@ -9,10 +9,10 @@ Replicas keep 20 s, and a seeker falls back on the members.
 
 **Cost.** A seat keeps 13 s more of replaced tree nodes. The memory was not measured.
 
-**What remains.** An old seat retires about 22 s after a handover begins. A sample that started within seconds of that moment can be refused if it is
-resumed after the retirement. Retiring 13 s later exceeds the limit of `TestHandoverKeepsLookupsCompleteAndRetiresOldSeats`, so it was undone.
+A host also keeps the last view of a retired seat for 13 s. Retiring the seat itself later was tried first, and exceeded the limit of
+`TestHandoverKeepsLookupsCompleteAndRetiresOldSeats`.
 
-**Test.** `TestRecordsOfASnapshotOutlastTheResumeWindow` fails without the fix.
+**Tests.** `TestRecordsOfASnapshotOutlastTheResumeWindow` and `TestSnapshotOfARetiredSeatOutlastsTheResumeWindow` fail without the fix.
 
 **Reproduction.** `resume-before-token-expiry.mjs` and `resume-fails-within-20-s.mjs` failed before and pass after.
 

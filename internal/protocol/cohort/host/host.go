@@ -88,6 +88,7 @@ type Host struct {
 	assignments    *assignments
 	seats          []*hostedSeat       // in the order of their start
 	sealers        []*migration.Sealer // the seats of protocol version 1
+	retiredViews   []retiredView
 	output         Output
 	view           *View
 	shedWriteCount uint64
@@ -120,8 +121,8 @@ func New(now int64, config Config) (*Host, error) {
 // View returns what the host serves. It returns a new pointer after each Advance that changed it.
 func (h *Host) View() *View { return h.view }
 
-// IsIdle reports whether the host neither runs nor starts a seat, and so needs no input but requests.
-func (h *Host) IsIdle() bool { return len(h.assignments.isAssigned) == 0 }
+// IsIdle reports whether the host has no running, starting or just retired seat, and so needs no input but requests.
+func (h *Host) IsIdle() bool { return len(h.assignments.isAssigned) == 0 && len(h.retiredViews) == 0 }
 
 // Assign starts the peer's seat in the cohort with id, if its descriptor lists the peer. Repeated calls have no effect.
 func (h *Host) Assign(now int64, id epoch.CohortID) {
@@ -254,7 +255,12 @@ func (h *Host) retireSeats() {
 	for _, s := range h.seats {
 		if s.isRemovable() {
 			h.retireSeat(s.id, s.writer.log)
+			h.retiredViews = append(h.retiredViews, retiredView{s.core.View(), h.peer.Now + seat.RetiredViewRetention})
 		}
+	}
+	h.retiredViews = slices.DeleteFunc(h.retiredViews, func(v retiredView) bool { return h.peer.Now >= v.dropAt })
+	for _, retired := range h.retiredViews {
+		h.output.Deadline = min(h.output.Deadline, retired.dropAt)
 	}
 	for _, sealer := range h.sealers {
 		if sealer.IsRetired() {

@@ -17,6 +17,14 @@ type View struct {
 	Seats []SeatView
 	// StorageError is the result of the latest disk operation.
 	StorageError error
+
+	retired []retiredView
+}
+
+// retiredView is the last view of a retired seat, whose records are served until dropAt.
+type retiredView struct {
+	*seat.View
+	dropAt int64
 }
 
 // SeatView describes one running seat.
@@ -43,10 +51,10 @@ func (s *hostedSeat) getView() SeatView {
 
 func (h *Host) publishView() {
 	isCurrent := func(s *hostedSeat, view SeatView) bool { return s.getView() == view }
-	if slices.EqualFunc(h.seats, h.view.Seats, isCurrent) && errors.Is(h.view.StorageError, h.storageError) {
+	if slices.EqualFunc(h.seats, h.view.Seats, isCurrent) && slices.Equal(h.retiredViews, h.view.retired) && errors.Is(h.view.StorageError, h.storageError) {
 		return
 	}
-	h.view = &View{Seats: make([]SeatView, len(h.seats)), StorageError: h.storageError}
+	h.view = &View{Seats: make([]SeatView, len(h.seats)), StorageError: h.storageError, retired: slices.Clone(h.retiredViews)}
 	for index, s := range h.seats {
 		h.view.Seats[index] = s.getView()
 	}
@@ -70,6 +78,11 @@ func (v *View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.In
 func (v *View) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool) {
 	for i := range v.Seats {
 		if shard, found := v.Seats[i].GetShard(id, root); found {
+			return shard, true
+		}
+	}
+	for _, retired := range v.retired {
+		if shard, found := retired.GetShard(id, root); found {
 			return shard, true
 		}
 	}

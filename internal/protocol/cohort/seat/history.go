@@ -19,6 +19,8 @@ const (
 	stateRetention = 20_000
 	// recordRetention is how long a seat serves the records of a superseded state, so that a sample can be resumed.
 	recordRetention = epoch.MaxSnapshotAge + sampling.ResumeWindow
+	// RetiredViewRetention is how long the last View of a retired seat can still be needed for that.
+	RetiredViewRetention = recordRetention - stateRetention
 	// servedImageCount is the number of images that a seat keeps built for transfers.
 	servedImageCount = 4
 )
