@@ -2,6 +2,7 @@ package cohortnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/cohortnet/internal/node/read/proof"
@@ -11,11 +12,17 @@ import (
 // file format of "cohortnet draw" and "cohortnet verify".
 type Proof = proof.Document
 
-// ErrInvalidProof reports a Proof whose evidence does not establish its claims.
+// ErrInvalidProof reports a Proof that is malformed, or whose evidence does not establish its claims.
 var ErrInvalidProof = proof.ErrInvalid
 
 // ParseProof decodes the JSON encoding of a Proof without verifying it.
-func ParseProof(data []byte) (*Proof, error) { return proof.Parse(data) }
+func ParseProof(data []byte) (*Proof, error) {
+	parsed, err := proof.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	return parsed, nil
+}
 
 // DownloadSnapshot returns all records of topic. Its Digest commits to them, to count and to filter.
 // Publish the digest before the seed of the draw exists, and the caller cannot influence the draw.
@@ -39,7 +46,11 @@ func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, fi
 // at the snapshot's time, so the members may have left since. If too few providers match, it selects
 // all of them, and CountShortfall of the result is positive.
 func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
-	return proof.Draw(genesis, snapshot, publicSeed)
+	draw, err := proof.Draw(genesis, snapshot, publicSeed)
+	if err != nil && !errors.Is(err, ErrInvalidProof) {
+		err = fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return draw, err
 }
 
 // VerifyDraw checks that draw.Providers is what publicSeed selects from the snapshot with digest.

@@ -28,10 +28,13 @@ func TestPublicDrawVerifiesOnlyWithItsDigestAndSeed(t *testing.T) {
 	if len(received.Providers) != 5 {
 		t.Errorf("providerCount=%d, expected 5", len(received.Providers))
 	}
+	expectError(t, getError(cohortnet.Draw(network.Genesis, snapshot, "")), cohortnet.ErrInvalidArgument, "seed")
+	expectError(t, getError(cohortnet.Draw(network.Genesis, draw, "beacon")), cohortnet.ErrInvalidArgument, "kind")
 	for description, err := range map[string]error{
 		"another seed":   cohortnet.VerifyDraw(network.Genesis, received, snapshot.Digest, "other"),
 		"another digest": cohortnet.VerifyDraw(network.Genesis, received, "00", "beacon"),
 		"a snapshot":     cohortnet.VerifyDraw(network.Genesis, snapshot, snapshot.Digest, ""),
+		"truncated JSON": getError(cohortnet.ParseProof(encoded[:len(encoded)/2])),
 	} {
 		if !errors.Is(err, cohortnet.ErrInvalidProof) {
 			t.Errorf("%s: err=%v, expected ErrInvalidProof", description, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ func TestInvalidConfigIsNamed(t *testing.T) {
 		"publicAddress=0.0.0.0:1":   func(c *cohortnet.Config) { c.PublicAddress = "0.0.0.0:1" },
 		`BootstrapAddresses[0]="x"`: func(c *cohortnet.Config) { c.BootstrapAddresses = []string{"x"} },
 		"bandwidthBudget=-1":        func(c *cohortnet.Config) { c.BandwidthBudget = -1 },
+		"create data directory":     func(c *cohortnet.Config) { c.DataDirectory = os.DevNull },
 		"invitation":                func(c *cohortnet.Config) { c.Invitation = "?" },
 	} {
 		config := cohortnet.Config{Genesis: genesis, DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0"}
@@ -43,12 +45,17 @@ func TestInvalidConfigIsNamed(t *testing.T) {
 func TestInvalidArgumentIsNamedAndNotStored(t *testing.T) {
 	network := testnet.New(t, testnet.Options{PeerCount: 1})
 	ctx, node := testnet.NewContext(t), startNode(t, network, cohortnet.ModeProvide)
+	var longTags []string
+	for letter := range 16 {
+		longTags = append(longTags, strings.Repeat(string(rune('a'+letter)), 64))
+	}
 	for expectedText, err := range map[string]error{
 		"topic has 0 bytes":     getError(node.Advertise(ctx, "", cohortnet.Advertisement{})),
 		"control characters":    getError(node.Withdraw(ctx, "a\nb")),
 		"lease=1s":              getError(node.Advertise(ctx, "t", cohortnet.Advertisement{Lease: time.Second})),
 		`"localhost:80"`:        getError(node.Advertise(ctx, "t", cohortnet.Advertisement{Addresses: []string{"localhost:80"}})),
 		"payload has 257 bytes": getError(node.Advertise(ctx, "t", cohortnet.Advertisement{Payload: make([]byte, 257)})),
+		"shorten the addresses": getError(node.Advertise(ctx, "t", cohortnet.Advertisement{Payload: make([]byte, 256), Tags: longTags, Addresses: []string{"/dns4/gpu-worker-1.example.org/tcp/9000"}})),
 		"count=-1":              getError(node.Sample(ctx, "t", cohortnet.SampleOptions{Count: -1})),
 		"topic has 256 bytes":   getError(node.DescribeTopic(ctx, strings.Repeat("t", 256))),
 		"cursor":                getError(node.List(ctx, "t", cohortnet.ListOptions{Cursor: "?"})),

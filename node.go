@@ -3,6 +3,7 @@ package cohortnet
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -99,6 +100,9 @@ func New(config Config) (*Node, error) {
 		}
 	}
 	started, err := node.New(peerConfig)
+	if err != nil && !errors.Is(err, ErrInvalidConfig) {
+		err = fmt.Errorf("%w: %w", ErrInvalidConfig, err) // such as a directory or a port in use
+	}
 	if err != nil {
 		return nil, err
 	}
