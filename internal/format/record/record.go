@@ -99,6 +99,9 @@ func Sign(key ed25519.PrivateKey, content Content) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("%w: encode record: %w", codec.ErrMalformed, err)
 	}
+	if length := len(signedBytes) + ed25519.SignatureSize; length > MaxLength {
+		return Record{}, fmt.Errorf("%w: record has %d bytes, limit is %d; shorten the addresses, tags, payload or endorsements", codec.ErrMalformed, length, MaxLength)
+	}
 	return Parse(append(signedBytes, ed25519.Sign(key, signedBytes)...))
 }
 

@@ -339,6 +339,7 @@ components:
 
     Advertisement:
       type: object
+      description: Addresses, tags, payload and endorsements take at most 1,334 bytes together. Each address and tag takes one more than its length, and each endorsement 104.
       additionalProperties: false
       properties:
         addresses: { type: array, maxItems: 8, items: { type: string }, description: Multiaddrs. The default is the node's public address. }
