@@ -34,7 +34,7 @@ func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 		FindCohort: func(id epoch.CohortID) *epoch.Cohort { return p.resolver.FindCachedCohort(id) },
 		EntryConfig: relay.EntryConfig{
 			HasRoute:       func(to netip.AddrPort) bool { return relay.HasRoute(p.Address().Addr(), to) },
-			GetAuthorities: p.listAuthorities, Names: net.DefaultResolver, ListBootstrapPeers: p.bootstrapPeers.ListAddresses,
+			GetAuthorities: p.listAuthorities, Names: net.DefaultResolver, Hostnames: p.hostnames, ListBootstrapPeers: p.bootstrapPeers.ListAddresses,
 		},
 	}, &p.relaySelector)
 	return p.bridge, nil

@@ -7,4 +7,4 @@
 - **Tests.** `gateway_test.go` in `portmap`. Both scripts pass.
 - **A gap in the fix,** found by a model tester: after a restart behind a floating gateway, or before the router's UPnP service, the first attempt failed and
   no other followed for 10 minutes, since the authorities still held the node reachable. A node that has once needed a mapping now keeps trying, at
-  most every 10 minutes in the end. `TestPreviousPortIsMappedAfterAFailedFirstAttempt` shows it.
+  most every 10 minutes in the end. `TestPreviousPortIsMappedAfterAFailedFirstAttempt` shows it, and the script gets its mapping after 8 s.

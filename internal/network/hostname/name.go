@@ -7,6 +7,8 @@ package hostname
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -54,7 +56,7 @@ func (n *name) startLookup(maxAge time.Duration) <-chan struct{} {
 func (n *name) updateAddresses() {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	addresses := lookUpAddresses(ctx, n.resolver, n.network, n.host)
+	addresses, _ := lookUpAddresses(ctx, n.resolver, n.network, n.host) // A failure has no records.
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if len(addresses) > 0 {
@@ -75,18 +77,18 @@ func (n *name) listAddresses(port uint16) (addresses []netip.AddrPort) {
 }
 
 // lookUpAddresses returns the unicast addresses of host in ascending order. DNS filters answer with an unspecified one.
-func lookUpAddresses(ctx context.Context, resolver Resolver, network, host string) (addresses []netip.Addr) {
+func lookUpAddresses(ctx context.Context, resolver Resolver, network, host string) (addresses []netip.Addr, _ error) {
 	if host == "" {
-		return nil
+		return nil, nil
 	}
-	records, _ := resolver.LookupNetIP(ctx, network, host) // A failure has no records.
+	records, err := resolver.LookupNetIP(ctx, network, host)
 	for _, record := range records {
 		if address := record.Unmap(); address.IsGlobalUnicast() || address.IsLoopback() {
 			addresses = append(addresses, address)
 		}
 	}
 	slices.SortFunc(addresses, netip.Addr.Compare)
-	return slices.Compact(addresses)
+	return slices.Compact(addresses), err
 }
 
 func getNetwork(isIPv4 bool) string {
@@ -103,12 +105,14 @@ func canReplace(record, described netip.Addr) bool {
 }
 
 // LookUpOtherVersion returns an address of host with the port of address and the other IP version.
-// It returns the zero value if host is empty, has no such record or does not resolve.
-func LookUpOtherVersion(ctx context.Context, resolver Resolver, host string, address netip.AddrPort) netip.AddrPort {
-	for _, record := range lookUpAddresses(ctx, resolver, getNetwork(!address.Addr().Is4()), host) {
+// It returns the zero value if there is none, and isAnswered is false if that is because the DNS failed.
+func LookUpOtherVersion(ctx context.Context, resolver Resolver, host string, address netip.AddrPort) (_ netip.AddrPort, isAnswered bool) {
+	records, err := lookUpAddresses(ctx, resolver, getNetwork(!address.Addr().Is4()), host)
+	for _, record := range records {
 		if canReplace(record, address.Addr()) {
-			return netip.AddrPortFrom(record, address.Port())
+			return netip.AddrPortFrom(record, address.Port()), true
 		}
 	}
-	return netip.AddrPort{}
+	failure, isDNSError := errors.AsType[*net.DNSError](err)
+	return netip.AddrPort{}, !isDNSError || failure.IsNotFound
 }

@@ -127,7 +127,7 @@ func TestListenAddressIsLocalAndNotLoopbackForPublicAuthority(t *testing.T) {
 			t.Errorf("%+v: address=%s", test, actual)
 		}
 	}
-	if other := LookUpOtherVersion(t.Context(), newMockInternet("::1", "::"), "authority.example", netip.MustParseAddrPort("192.0.2.1:7400")); other.IsValid() {
+	if other, _ := LookUpOtherVersion(t.Context(), newMockInternet("::1", "::"), "authority.example", netip.MustParseAddrPort("192.0.2.1:7400")); other.IsValid() {
 		t.Errorf("address=%s of the other IP version, expected none", other)
 	}
 }

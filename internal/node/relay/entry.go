@@ -24,9 +24,11 @@ const (
 // EntryConfig tells a Bridge whether it is needed, and where it enters the network.
 type EntryConfig struct {
 	// HasRoute reports whether the peer's socket can send to an address.
-	HasRoute           func(netip.AddrPort) bool
-	GetAuthorities     func() epoch.AuthoritySet
-	Names              hostname.Resolver
+	HasRoute       func(netip.AddrPort) bool
+	GetAuthorities func() epoch.AuthoritySet
+	Names          hostname.Resolver
+	// Hostnames wraps the network of the Bridge, so that a call to an entry point tries each address of its name.
+	Hostnames          *hostname.Table
 	ListBootstrapPeers func() []netip.AddrPort
 }
 
@@ -96,7 +98,8 @@ func (c *entryCache) lookUpAuthorities(authorities epoch.AuthoritySet) {
 	var lookups sync.WaitGroup
 	for index, authority := range authorities {
 		lookups.Go(func() {
-			addresses[index] = cmp.Or(hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address), c.knownAddresses[authority.Address])
+			address, _ := hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address)
+			addresses[index] = cmp.Or(address, c.knownAddresses[authority.Address])
 		})
 	}
 	lookups.Wait()
@@ -112,6 +115,7 @@ func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints
 	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}
 	for _, authority := range authorities {
 		if address := c.knownAddresses[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
+			c.config.Hostnames.AddAuthorities(epoch.AuthoritySet{{Host: authority.Host, Address: address}})
 			points.byAuthority[authority.Address] = address
 			points.relays = append(points.relays, address)
 		}

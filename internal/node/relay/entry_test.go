@@ -7,16 +7,20 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/faultfs"
 )
 
 // mockHost has IPv6, and two named authorities in an IPv4 network.
 type mockHost struct {
+	transport.Network
 	hasIPv4   bool
 	records   map[string]string
 	cachePath string
@@ -26,21 +30,32 @@ func newMockHost(t *testing.T) *mockHost {
 	return &mockHost{records: map[string]string{"a.example": "2001:db8::1", "b.example": "2001:db8::2"}, cachePath: filepath.Join(t.TempDir(), "relays.json")}
 }
 
-func (h *mockHost) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
-	address, err := netip.ParseAddr(h.records[host])
-	if err != nil {
+func (h *mockHost) LookupNetIP(_ context.Context, _, host string) (addresses []netip.Addr, _ error) {
+	if h.records[host] == "" {
 		return nil, errors.New("server failure")
 	}
-	return []netip.Addr{address}, nil
+	for text := range strings.FieldsSeq(h.records[host]) {
+		addresses = append(addresses, netip.MustParseAddr(text))
+	}
+	return addresses, nil
+}
+
+// Call is answered only at the address of a.example.
+func (h *mockHost) Call(_ context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
+	if to.Addr() != netip.MustParseAddr("2001:db8::1") {
+		return nil, transport.ErrTimeout
+	}
+	return nil, nil
 }
 
 func (h *mockHost) startBridge() *Bridge {
 	authorities := epoch.AuthoritySet{
 		{Host: "a.example", Address: netip.MustParseAddrPort("192.0.2.1:7400")}, {Host: "b.example", Address: netip.MustParseAddrPort("192.0.2.2:7400")},
 	}
-	return NewBridge(BridgeConfig{FS: faultfs.New(), CachePath: h.cachePath, EntryConfig: EntryConfig{
+	hostnames := hostname.NewTable(h, nil)
+	return NewBridge(BridgeConfig{Network: hostnames.WrapNetwork(h), FS: faultfs.New(), CachePath: h.cachePath, EntryConfig: EntryConfig{
 		HasRoute: func(to netip.AddrPort) bool { return h.hasIPv4 || to.Addr().Is6() }, GetAuthorities: func() epoch.AuthoritySet { return authorities }, Names: h,
-		ListBootstrapPeers: func() []netip.AddrPort { return nil },
+		Hostnames: hostnames, ListBootstrapPeers: func() []netip.AddrPort { return nil },
 	}}, &Selector{})
 }
 
@@ -76,6 +91,16 @@ func TestLateRouteEndsRelayingWithinASecond(t *testing.T) {
 			if relays := bridge.entries.resolveEntryPoints().relays; (len(relays) == 0) != hasIPv4 {
 				t.Errorf("hasIPv4=%t: relays=%v", hasIPv4, relays)
 			}
+		}
+	})
+}
+
+func TestCallTriesEachIPv6AddressOfAnAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newMockHost(t)
+		host.records["a.example"] = "2001:db8:: 2001:db8::1"
+		if _, err := host.startBridge().Call(t.Context(), netip.MustParseAddrPort("192.0.2.1:7400"), nil); err != nil {
+			t.Error(err)
 		}
 	})
 }
