@@ -63,7 +63,8 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 func buildQueries(operation *openapi3.Operation, values map[string]string) (requiredQuery, fullQuery string) {
 	required, full := url.Values{}, url.Values{}
 	for _, reference := range operation.Parameters {
-		if parameter := reference.Value; parameter.In == openapi3.ParameterInQuery {
+		// Only a failed sample has a token for resume.
+		if parameter := reference.Value; parameter.In == openapi3.ParameterInQuery && parameter.Name != "resume" {
 			full.Set(parameter.Name, values[parameter.Name])
 			if parameter.Required {
 				required.Set(parameter.Name, values[parameter.Name])
