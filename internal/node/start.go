@@ -145,7 +145,7 @@ func (p *Peer) startProvider() (err error) {
 		return nil
 	}
 	p.provider, err = provider.New(provider.Config{
-		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock,
+		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock.Coarse(),
 		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket, FindWithdrawal: p.admission.FindWithdrawal,
 		GetAdmissionError: func() error { return p.admission.Status().Err },
 		FindRecord:        p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress,

@@ -29,7 +29,7 @@ func (c *Clock) StartReading() (finishReading func(authority record.PublicKey, t
 	}
 }
 
-// queryAuthorities asks all authorities at once, until a new measurement cancels ctx. The result describes a failure.
+// queryAuthorities asks all authorities at once, until a precise measurement cancels ctx. The result describes a failure.
 func (c *Clock) queryAuthorities(ctx context.Context) error {
 	authorities := c.config.GetAuthorities()
 	q := c.newQuery(ctx, len(authorities), transport.CallOptions{IsRedundant: len(authorities) > authorities.WeakQuorumSize()})
@@ -57,19 +57,21 @@ func (c *Clock) addAuthorityReading(added reading) {
 	c.authorityReadings[added.signer] = added
 	now := c.readInstant()
 	maps.DeleteFunc(c.authorityReadings, func(signer record.PublicKey, r reading) bool {
-		return authorities.FindIndex(signer) < 0 || !r.sentAt.isCurrent(now, readingLifetime)
+		return authorities.FindIndex(signer) < 0 || !r.sentAt.isCurrent(now, readingLifetime, renewalJump)
 	})
 	if _, isUsable := c.authorityReadings[added.signer]; !isUsable {
 		return
 	}
-	if offset, ok := c.decideAuthorityOffset(authorities); ok {
+	if offset, ok := c.decideAuthorityOffset(authorities, maxAuthorityError); ok {
 		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset})
+	} else if offset, ok := c.decideAuthorityOffset(authorities, maxCoarseError); ok && !c.IsSynchronized() {
+		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset, isCoarse: true})
 	}
 }
 
 // decideAuthorityOffset requires c.mutex. f+1 authorities include an honest one, and suffice for a
 // plausible offset. Any other takes 2f+1, because honest authorities can share a faulty time source.
-func (c *Clock) decideAuthorityOffset(authorities epoch.AuthoritySet) (time.Duration, bool) {
+func (c *Clock) decideAuthorityOffset(authorities epoch.AuthoritySet, maxError time.Duration) (time.Duration, bool) {
 	intervals := make([]interval, 0, len(c.authorityReadings))
 	for _, r := range c.authorityReadings {
 		intervals = append(intervals, r.bounds)
@@ -82,7 +84,7 @@ func (c *Clock) decideAuthorityOffset(authorities epoch.AuthoritySet) (time.Dura
 	if c.IsSynchronized() {
 		expected, maxCorrection = c.getOffset(), epoch.ClockAllowance*time.Millisecond
 	}
-	offset, ok := bounds.selectOffset(expected, maxAuthorityError)
+	offset, ok := bounds.selectOffset(expected, maxError)
 	isPlausible := (offset - expected).Abs() <= maxCorrection
-	return offset, ok && (isPlausible || countAgreeing(intervals, offset, maxAuthorityError) >= authorities.QuorumSize())
+	return offset, ok && (isPlausible || countAgreeing(intervals, offset, maxError) >= authorities.QuorumSize())
 }

@@ -30,6 +30,9 @@ const (
 	// jumpThreshold is the divergence between wall and monotonic time that shows
 	// that the wall clock was set or slewed, or that the machine was suspended.
 	jumpThreshold = 250 * time.Millisecond
+	// From renewalAge or a divergence of renewalJump on, seats have a measurement replaced in the background.
+	renewalAge  = measurementLifetime - 5*time.Minute
+	renewalJump = jumpThreshold / 2
 	// reportThreshold is the offset up to which the local clock counts as correct.
 	reportThreshold = 500 * time.Millisecond
 )
@@ -75,8 +78,21 @@ type instant struct {
 // measurement is network time minus local wall time.
 type measurement struct {
 	instant
-	offset    time.Duration
-	isRefuted bool
+	offset time.Duration
+	// isCoarse is set if the offset is known only within maxCoarseError.
+	isCoarse, isRefuted bool
+}
+
+// isInForce is false for a nil measurement.
+func (m *measurement) isInForce(now instant) bool {
+	return m != nil && !m.isRefuted && m.isCurrent(now, measurementLifetime, jumpThreshold)
+}
+
+func (m *measurement) isPrecise(now instant) bool { return m.isInForce(now) && !m.isCoarse }
+
+// needsRenewal reports whether m is not precise, or will soon end.
+func (m *measurement) needsRenewal(now instant) bool {
+	return !m.isPrecise(now) || !m.isCurrent(now, renewalAge, renewalJump)
 }
 
 var processStartedAt = time.Now()
@@ -131,35 +147,29 @@ func (c *Clock) getOffset() time.Duration {
 
 // IsSynchronized reports whether a recent measurement exists, the local clock has not jumped or been slewed
 // since, and no certificate has refuted it.
-func (c *Clock) IsSynchronized() bool {
-	_, isVerified := c.readTime()
-	return isVerified
-}
+func (c *Clock) IsSynchronized() bool { return c.latest.Load().isPrecise(c.readInstant()) }
+
+func (c *Clock) needsRenewal() bool { return c.latest.Load().needsRenewal(c.readInstant()) }
 
 // ReadVerifiedTime returns the corrected time and true if IsSynchronized holds for that very reading.
-// Otherwise it starts a measurement, for which it does not wait.
-func (c *Clock) ReadVerifiedTime() (now time.Time, isVerified bool) {
-	if now, isVerified = c.readTime(); !isVerified {
+// It starts a measurement, for which it does not wait, if there is none or the latest will soon end.
+func (c *Clock) ReadVerifiedTime() (_ time.Time, isVerified bool) {
+	latest, now := c.latest.Load(), c.readInstant()
+	if latest.needsRenewal(now) {
 		c.joinAttempt()
 	}
-	return now, isVerified
-}
-
-func (c *Clock) readTime() (_ time.Time, isVerified bool) {
-	latest := c.latest.Load()
-	if latest == nil || latest.isRefuted {
+	if !latest.isPrecise(now) {
 		return time.Time{}, false
 	}
-	now := c.readInstant()
-	return now.wall.Add(latest.offset), latest.isCurrent(now, measurementLifetime)
+	return now.wall.Add(latest.offset), true
 }
 
 func (c *Clock) readInstant() instant {
 	return instant{c.config.Now().Round(0), time.Now(), c.config.ReadRawClock()}
 }
 
-// isCurrent reports whether i is less than lifetime before now, and the wall clock has run freely in between.
-func (i instant) isCurrent(now instant, lifetime time.Duration) bool {
+// isCurrent reports whether i is less than lifetime before now, and the wall clock has since diverged by at most maxJump.
+func (i instant) isCurrent(now instant, lifetime, maxJump time.Duration) bool {
 	elapsed, wallElapsed := now.monotonic.Sub(i.monotonic), now.wall.Sub(i.wall)
-	return elapsed < lifetime && max((wallElapsed-elapsed).Abs(), (wallElapsed-(now.raw-i.raw)).Abs()) <= jumpThreshold
+	return elapsed < lifetime && max((wallElapsed-elapsed).Abs(), (wallElapsed-(now.raw-i.raw)).Abs()) <= maxJump
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
@@ -323,4 +325,58 @@ func TestLiarsNeverConfirmSlowClock(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSlowLinkYieldsAMeasurementForRecordsButNotForLookups(t *testing.T) {
+	const oneWayDelay, localError = 700 * time.Millisecond, -20 * time.Second
+	for _, hasAuthorities := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(localError)
+			defer f.Close()
+			f.config.Client = rpc.NewClient(slowLink{&f.network, oneWayDelay}, record.NetworkID{})
+			if hasAuthorities {
+				f.addAuthorities([]time.Duration{localError, 0, 0, 0})
+			} else {
+				f.addMembers(cohortSize, 0, false)
+			}
+			if err := f.Coarse().Synchronize(t.Context()); err != nil || time.Until(f.Now()).Abs() > time.Millisecond {
+				t.Errorf("hasAuthorities=%t: clockError=%v, err=%v", hasAuthorities, time.Until(f.Now()), err)
+			}
+			if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
+				t.Errorf("hasAuthorities=%t: err=%v, expected ErrUnsynchronized", hasAuthorities, err)
+			}
+		})
+	}
+}
+
+type slowLink struct {
+	*memnet.Network
+	oneWayDelay time.Duration
+}
+
+func (l slowLink) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
+	if err := request.Sleep(ctx, l.oneWayDelay); err != nil {
+		return nil, err
+	}
+	response, err := l.Network.Call(ctx, to, frame)
+	return response, errors.Join(err, request.Sleep(ctx, l.oneWayDelay))
+}
+
+// NTP corrects the frequency of the oscillator by 500 ppm, and the authorities are down.
+func TestSeatsKeepAVerifiedTimeForHours(t *testing.T) {
+	for _, driftDivisor := range []time.Duration{2_000, math.MaxInt64} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFixture(0), time.Now()
+			defer f.Close()
+			f.config.ReadRawClock = func() time.Duration { return time.Since(start) + time.Since(start)/driftDivisor }
+			f.cohort.Members = f.cohort.Members[:7]
+			f.addMembers(7, 0, false)
+			f.requireCorrectTime(t)
+			for ; time.Since(start) < 2*measurementLifetime; time.Sleep(2 * time.Second) {
+				if _, isVerified := f.ReadVerifiedTime(); !isVerified {
+					t.Fatalf("driftDivisor=%d: the measurement ended after %v", driftDivisor, time.Since(start))
+				}
+			}
+		})
+	}
 }

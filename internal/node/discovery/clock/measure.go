@@ -42,7 +42,11 @@ type measurer struct {
 // normally takes one round trip. It returns ErrUnsynchronized if ctx ends first, or if an attempt fails
 // that began after the call.
 func (c *Clock) Synchronize(ctx context.Context) error {
-	if c.IsSynchronized() {
+	return c.waitForMeasurement(ctx, c.IsSynchronized)
+}
+
+func (c *Clock) waitForMeasurement(ctx context.Context, isSynchronized func() bool) error {
+	if isSynchronized() {
 		return nil
 	}
 	for calledAt := time.Now(); ; {
@@ -54,7 +58,7 @@ func (c *Clock) Synchronize(ctx context.Context) error {
 		case <-shared.done:
 		case <-ctx.Done():
 		}
-		if c.IsSynchronized() {
+		if isSynchronized() {
 			return nil
 		}
 		if ctx.Err() != nil || !shared.startsAt.Before(calledAt) {
@@ -110,13 +114,13 @@ func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.running = nil
-	if !c.IsSynchronized() {
+	if c.needsRenewal() {
 		c.lastError, c.retryAt = err, time.Now().Add(c.backoff.NextDelay())
 	}
 }
 
 // measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
-// A new measurement cancels ctx. The result describes the failure of both sources.
+// A precise measurement cancels ctx. The result describes the failure of both sources.
 func (c *Clock) measureOffset(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -130,7 +134,7 @@ func (c *Clock) measureOffset(ctx context.Context) error {
 	case <-authoritiesDone:
 	case <-time.After(fallbackDelay):
 	}
-	if ctx.Err() == nil && !c.IsSynchronized() {
+	if ctx.Err() == nil && c.needsRenewal() {
 		memberErr = c.queryMembers(ctx)
 	}
 	<-authoritiesDone
@@ -143,6 +147,9 @@ func (c *Clock) applyMeasurement(next *measurement) {
 		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
 	}
 	c.latest.Store(next)
+	if next.isCoarse {
+		return // A faster reply can follow.
+	}
 	c.lastError = nil
 	c.backoff.Reset()
 	c.cancelAttempt()

@@ -29,15 +29,15 @@ type memberSample struct {
 
 // decideOffset returns the offset to apply, if the answers so far determine one. That takes a majority of all
 // seats: liars can hold the majority of a sample, and an honest member that has not measured its clock can be wrong.
-func (s *memberSample) decideOffset() (time.Duration, bool) {
+func (s *memberSample) decideOffset(maxError time.Duration) (time.Duration, bool) {
 	bounds, ok := combineIntervals(s.intervals, s.getMajoritySize())
 	switch {
 	case !ok:
 		return 0, false
-	case bounds.isWithin(s.current, maxMemberError):
+	case bounds.isWithin(s.current, maxError):
 		return s.current, true
 	}
-	return bounds.selectOffset(0, maxMemberError)
+	return bounds.selectOffset(0, maxError)
 }
 
 func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
@@ -95,23 +95,27 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 				ticker.Reset(hedgeDelay) // Answers that are still arriving indicate load, not silence.
 				sample.intervals = append(sample.intervals, r.bounds)
 			}
-			if offset, ok := sample.decideOffset(); ok {
-				c.applyFallback(&measurement{instant: startedAt, offset: offset})
-				return nil
+			if offset, ok := sample.decideOffset(maxMemberError); ok {
+				return c.applyFallback(&measurement{instant: startedAt, offset: offset})
 			}
 			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
 				growSample()
 			}
 		}
 	}
+	if offset, ok := sample.decideOffset(maxCoarseError); ok {
+		_ = c.applyFallback(&measurement{instant: startedAt, offset: offset, isCoarse: true}) // The query has failed for lookups either way.
+	}
 	return sample.describeFailure()
 }
 
-// applyFallback applies next unless the authorities have synchronized the clock meanwhile.
-func (c *Clock) applyFallback(next *measurement) {
+// applyFallback applies next. Members can renew a precise measurement that is in force, but not change it.
+func (c *Clock) applyFallback(next *measurement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.IsSynchronized() {
-		c.applyMeasurement(next)
+	if c.IsSynchronized() && (next.isCoarse || next.offset != c.getOffset()) {
+		return fmt.Errorf("offset=%v does not confirm the measurement in force", next.offset)
 	}
+	c.applyMeasurement(next)
+	return nil
 }

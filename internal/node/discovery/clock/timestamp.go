@@ -16,7 +16,7 @@ import (
 
 const (
 	// callTimeout is the round trip beyond which a timestamp is too imprecise to be of use.
-	callTimeout = 2 * maxMemberError
+	callTimeout = 2 * maxCoarseError
 	// maxOffset keeps the arithmetic on a false timestamp from overflowing.
 	maxOffset = 100 * 365 * 24 * time.Hour
 )

@@ -82,7 +82,7 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Client   *rpc.Client
 	Resolver *resolver.Resolver
-	Clock    *clock.Clock
+	Clock    clock.Coarse
 	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
 	IsBudgetFixed   bool
