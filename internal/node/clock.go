@@ -14,13 +14,13 @@ func (p *Peer) newClock() *clock.Clock {
 	config := &p.config
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
-		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, Logger: config.Logger,
+		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, DrawCohort: p.drawCohort, Logger: config.Logger,
 	})
 }
 
-// resolveAnyCohort returns a cohort of the two latest headers, a cached one if possible. The clock can be
+// listRecentHeaders returns the latest header and its predecessor, the active one first. The clock can be
 // wrong, and no peer retains the descriptors of an old header.
-func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
+func (p *Peer) listRecentHeaders(ctx context.Context) ([]*epoch.Header, error) {
 	if p.resolver.GetLatestHeader() == nil {
 		if err := p.resolver.Refresh(ctx); err != nil {
 			return nil, err
@@ -33,6 +33,15 @@ func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 	if p.Now().UnixMilli() < headers[0].ActivatesAt { // The download of an announced cohort would be deferred.
 		slices.Reverse(headers)
 	}
+	return headers, nil
+}
+
+// resolveAnyCohort returns a cohort of a recent header, a cached one if possible.
+func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
+	headers, err := p.listRecentHeaders(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, header := range headers {
 		for _, index := range rand.Perm(len(header.Cohorts)) {
 			if cohort, _ := p.resolver.GetCachedCohort(header, index); cohort != nil {
@@ -41,6 +50,20 @@ func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 		}
 	}
 	return p.resolver.GetCohort(ctx, headers[0], rand.N(len(headers[0].Cohorts)))
+}
+
+// drawCohort is resolveAnyCohort in half of the calls, because no download may be possible. Otherwise it
+// returns any cohort of a recent header.
+func (p *Peer) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
+	if rand.N(2) == 0 {
+		return p.resolveAnyCohort(ctx)
+	}
+	headers, err := p.listRecentHeaders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header := headers[rand.N(len(headers))]
+	return p.resolver.GetCohort(ctx, header, rand.N(len(header.Cohorts)))
 }
 
 // CheckClock synchronizes the clock if necessary and returns network time minus local time,

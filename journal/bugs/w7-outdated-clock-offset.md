@@ -23,6 +23,7 @@ so only the Go test shows the certificate's effect.
 
 - **A sample of liars confirmed a slow clock.** Eight of 15 sampled members sufficed. It now takes a majority of all seats: f+1 is too few, since an honest member that
   has not measured its clock can share the error. Without authorities a measurement costs 107 to 160 requests and two round trips, instead of 15 and one.
+  A new seeker whose second nearest authority is over 350 ms away starts that query too, until the authorities answer.
   `TestLiarsNeverConfirmSlowClock` shows it.
 - **One lying authority and one with a wrong clock** can still shift a new node by up to 60 s. That is two faulty authorities of four. Requiring 2f+1 would
   leave the time to unmeasured members whenever two authorities are merely down.

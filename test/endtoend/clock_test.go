@@ -3,6 +3,7 @@ package endtoend
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -177,6 +178,25 @@ func TestExpiredSeatRetiresWithoutItsSealingHeader(t *testing.T) {
 		_, err := os.Stat(n.getFirstLogPath(0))
 		if stats := n.Peers[0].Status().Cohorts; !os.IsNotExist(err) || stats.SeatCount+stats.SealedSeatCount > 0 {
 			t.Errorf("log error=%v, status=%+v; expected no log and no seat", err, stats)
+		}
+	})
+}
+
+func TestPausedProviderMeasuresItsClockWithoutAuthorities(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		index := slices.Index(n.Peers, n.providers[0])
+		localError := n.restartWithClockError(index, 0)
+		paused := n.Peers[index]
+		time.Sleep(visibilityBound)
+		// The step starts a measurement, after which the clock is as far behind as after a pause.
+		n.SetAuthorityClockError(-40 * time.Second)
+		localError.Store(int64(-time.Second))
+		_, err := paused.CheckClock(t.Context())
+		requireNoError(t, err)
+		n.SetAuthoritiesDown(true)
+		renewalDelay := time.Duration(n.Genesis.Parameters.DefaultLease) * time.Millisecond
+		if time.Sleep(renewalDelay + visibilityBound); time.Until(paused.Now()).Abs() > time.Second {
+			t.Errorf("clockError=%v", time.Until(paused.Now()))
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (c *Clock) StartReading() (finishReading func(authority record.PublicKey, t
 	}
 }
 
-// queryAuthorities asks all authorities at once, until a precise measurement cancels ctx. The result describes a failure.
+// queryAuthorities asks all authorities at once, until their precise measurement cancels ctx. The result describes a failure.
 func (c *Clock) queryAuthorities(ctx context.Context) error {
 	authorities := c.config.GetAuthorities()
 	q := c.newQuery(ctx, len(authorities), transport.CallOptions{IsRedundant: len(authorities) > authorities.WeakQuorumSize()})
@@ -80,11 +80,11 @@ func (c *Clock) decideAuthorityOffset(authorities epoch.AuthoritySet, maxError t
 	if !ok {
 		return 0, false
 	}
-	expected, maxCorrection := time.Duration(0), maxInitialCorrection
+	expected, isInitial := time.Duration(0), true
 	if c.IsSynchronized() {
-		expected, maxCorrection = c.getOffset(), epoch.ClockAllowance*time.Millisecond
+		expected, isInitial = c.getOffset(), c.latest.Load().isFromMembers
 	}
 	offset, ok := bounds.selectOffset(expected, maxError)
-	isPlausible := (offset - expected).Abs() <= maxCorrection
+	isPlausible := (offset-expected).Abs() <= epoch.ClockAllowance*time.Millisecond || isInitial && offset.Abs() <= maxInitialCorrection
 	return offset, ok && (isPlausible || countAgreeing(intervals, offset, maxError) >= authorities.QuorumSize())
 }

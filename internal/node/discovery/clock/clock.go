@@ -40,7 +40,7 @@ const (
 // ErrUnsynchronized reports that too few authorities and members agreed on the time. A retry may succeed.
 var ErrUnsynchronized = errors.New("clock is not synchronized")
 
-// Config configures a Clock. All fields but ReadRawClock and Logger are required.
+// Config configures a Clock. All fields but ReadRawClock, DrawCohort and Logger are required.
 type Config struct {
 	Network record.NetworkID
 	Client  *rpc.Client
@@ -52,7 +52,9 @@ type Config struct {
 	GetAuthorities func() epoch.AuthoritySet
 	// ResolveCohort returns any cohort of the latest header. It must not call Synchronize.
 	ResolveCohort func(context.Context) (*epoch.Cohort, error)
-	Logger        *slog.Logger
+	// DrawCohort replaces ResolveCohort after a failure. It can return every cohort, since some may have lost their members.
+	DrawCohort func(context.Context) (*epoch.Cohort, error)
+	Logger     *slog.Logger
 }
 
 // Clock is a corrected wall clock. It is safe for concurrent use.
@@ -60,7 +62,7 @@ type Clock struct {
 	config Config
 	latest atomic.Pointer[measurement]
 
-	refutationLimiter, recheckLimiter *rate.Limiter
+	refutationLimiter, recheckLimiter, claimLimiter *rate.Limiter
 
 	// mutex orders the writes of latest, and guards the fields below.
 	mutex             sync.Mutex
@@ -80,7 +82,10 @@ type measurement struct {
 	instant
 	offset time.Duration
 	// isCoarse is set if the offset is known only within maxCoarseError.
-	isCoarse, isRefuted bool
+	isCoarse      bool
+	isFromMembers bool
+	// isRefuted follows a verified certificate from the future, and isSuspect an unverified one.
+	isRefuted, isSuspect bool
 }
 
 // isInForce is false for a nil measurement.
@@ -90,9 +95,9 @@ func (m *measurement) isInForce(now instant) bool {
 
 func (m *measurement) isPrecise(now instant) bool { return m.isInForce(now) && !m.isCoarse }
 
-// needsRenewal reports whether m is not precise, or will soon end.
+// needsRenewal reports whether m is not precise, is suspect, or will soon end.
 func (m *measurement) needsRenewal(now instant) bool {
-	return !m.isPrecise(now) || !m.isCurrent(now, renewalAge, renewalJump)
+	return !m.isPrecise(now) || m.isSuspect || !m.isCurrent(now, renewalAge, renewalJump)
 }
 
 var processStartedAt = time.Now()
@@ -109,14 +114,15 @@ func New(config Config) *Clock {
 		config:            config,
 		refutationLimiter: rate.NewLimiter(rate.Every(refutationInterval), refutationBurst),
 		recheckLimiter:    rate.NewLimiter(rate.Every(recheckInterval), 1),
+		claimLimiter:      rate.NewLimiter(rate.Every(recheckInterval), 1),
 		authorityReadings: map[record.PublicKey]reading{},
-		measurer:          measurer{backoff: request.Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second}},
+		measurer:          measurer{measured: make(chan struct{}), backoff: request.Backoff{Initial: 250 * time.Millisecond, Max: 4 * time.Second}},
 	}
 }
 
 // Now returns the corrected time. While IsSynchronized holds, its error is at most epoch.ClockAllowance.
-// It then ignores a backward step of the local clock. It follows a forward step until the next
-// measurement, because a suspended machine looks the same.
+// It then ignores a backward step of the local clock, and one that cancels the offset. It follows any other
+// forward step until the next measurement, because a suspended machine looks the same.
 func (c *Clock) Now() time.Time {
 	latest := c.latest.Load()
 	if latest == nil {
@@ -124,7 +130,9 @@ func (c *Clock) Now() time.Time {
 	}
 	expected := latest.wall.Add(time.Since(latest.monotonic))
 	local := c.config.Now()
-	if expected.Sub(local) > jumpThreshold {
+	step := local.Sub(expected)
+	isCorrection := step > jumpThreshold && (step-latest.offset).Abs() < min(step, epoch.ClockAllowance*time.Millisecond)
+	if step < -jumpThreshold || isCorrection {
 		local = expected
 	}
 	return local.Add(latest.offset)

@@ -210,6 +210,7 @@ func TestOnlyQuorumOfAuthoritiesStepsSynchronizedClock(t *testing.T) {
 func TestMembersAreFallbackWhileOnlyLyingAuthorityAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(-5 * time.Second)
+		defer f.Close()
 		f.addMembers(cohortSize, 0, false)
 		f.addAuthorities([]time.Duration{-5 * time.Second})
 		f.authorities = append(f.authorities, slices.Repeat(epoch.AuthoritySet{{Address: memnet.GetAddress(cohortSize + 1)}}, 3)...)
@@ -379,4 +380,70 @@ func TestSeatsKeepAVerifiedTimeForHours(t *testing.T) {
 			}
 		})
 	}
+}
+
+// addDistantAuthorities adds four correct authorities, which answer later than the members.
+func (f *fixture) addDistantAuthorities() {
+	for index := range 4 {
+		mux, key := newTimeServer(func() time.Duration { return 0 })
+		f.network.SetHandler(cohortSize+index, func(ctx context.Context, from netip.AddrPort, frame []byte) []byte {
+			_ = request.Sleep(ctx, 300*time.Millisecond)
+			defer func() { _ = request.Sleep(ctx, 300*time.Millisecond) }()
+			return mux.Serve(ctx, from, frame)
+		})
+		f.authorities = append(f.authorities, epoch.Authority{Key: key, Address: memnet.GetAddress(cohortSize + index)})
+	}
+}
+
+func TestDistantAuthoritiesOverruleMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.addMembers(cohortSize, 2*time.Minute, false)
+		f.addDistantAuthorities()
+		_ = f.Synchronize(t.Context()) // A first measurement does not wait for the authorities.
+		time.Sleep(time.Second)
+		f.requireCorrectTime(t)
+		f.localError.Store(int64(2 * time.Minute))
+		f.requireCorrectTime(t)
+	})
+}
+
+// Members answer with Now before they have measured again, and would confirm a common error to each other.
+func TestStepToTheTrueTimeDoesNotMoveTheCorrectedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(-2 * time.Minute)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		if f.localError.Store(0); f.IsSynchronized() || time.Until(f.Now()).Abs() > time.Millisecond {
+			t.Errorf("synchronized=%t, clockError=%v", f.IsSynchronized(), time.Until(f.Now()))
+		}
+	})
+}
+
+func TestAnotherCohortIsAskedAfterAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(time.Minute)
+		f.addMembers(cohortSize, 0, false)
+		lost := &epoch.Cohort{Descriptor: epoch.Descriptor{Members: []epoch.Member{{Address: memnet.GetAddress(2 * cohortSize)}}}}
+		f.config.DrawCohort = f.config.ResolveCohort
+		f.config.ResolveCohort = func(context.Context) (*epoch.Cohort, error) { return lost, nil }
+		if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
+			t.Fatalf("err=%v, expected ErrUnsynchronized", err)
+		}
+		f.requireCorrectTime(t)
+	})
+}
+
+func TestFalseClaimDoesNotLetMembersSetTheClockBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		f.addMembers(cohortSize, -time.Hour, false)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		f.authorities = nil
+		f.Coarse().ObserveClaim(time.Now().Add(time.Hour).UnixMilli())
+		time.Sleep(attemptTimeout)
+		f.requireCorrectTime(t)
+	})
 }

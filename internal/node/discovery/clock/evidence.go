@@ -12,7 +12,7 @@ const (
 	// A cohort whose own clocks are wrong can refute refutationBurst measurements, and then one per refutationInterval.
 	refutationInterval = 10 * time.Second
 	refutationBurst    = 3
-	// recheckInterval bounds the requests that failing lookups add to the authorities' load.
+	// recheckInterval bounds the requests that failing lookups, or a lying member, add to the authorities' load.
 	recheckInterval = 30 * time.Second
 )
 
@@ -27,6 +27,21 @@ func (c *Clock) ObserveCertificate(timestamp int64) {
 		c.latest.Store(&refuted)
 		clear(c.authorityReadings)
 	}
+}
+
+// ObserveClaim is Clock.ObserveCertificate for a certificate that nobody has verified. It only starts a measurement
+// in the background.
+func (c Coarse) ObserveClaim(timestamp int64) {
+	if time.UnixMilli(timestamp).Sub(c.Now()) <= maxCertifiedLead || !c.IsSynchronized() || !c.clock.claimLimiter.Allow() {
+		return
+	}
+	c.clock.mutex.Lock()
+	suspect := *c.clock.latest.Load()
+	suspect.isSuspect = true
+	c.clock.latest.Store(&suspect)
+	clear(c.clock.authorityReadings)
+	c.clock.mutex.Unlock()
+	c.clock.joinAttempt()
 }
 
 // Recheck reports a failure that a wrong clock could explain, such as a stale snapshot. It asks the authorities

@@ -30,7 +30,9 @@ type attempt struct {
 
 // measurer runs at most one attempt at a time. Clock.mutex guards its fields.
 type measurer struct {
-	running   *attempt
+	running *attempt
+	// measured is closed and replaced at each measurement.
+	measured  chan struct{}
 	backoff   request.Backoff
 	retryAt   time.Time
 	lastError error
@@ -50,18 +52,24 @@ func (c *Clock) waitForMeasurement(ctx context.Context, isSynchronized func() bo
 		return nil
 	}
 	for calledAt := time.Now(); ; {
-		shared := c.joinAttempt()
+		shared, measured := c.joinAttempt()
 		if shared == nil {
 			return errClosed
 		}
-		select {
-		case <-shared.done:
-		case <-ctx.Done():
+		hasFailed := false
+		if !isSynchronized() {
+			select {
+			case <-measured:
+			case <-shared.done:
+				hasFailed = !shared.startsAt.Before(calledAt)
+			case <-ctx.Done():
+				hasFailed = true
+			}
 		}
 		if isSynchronized() {
 			return nil
 		}
-		if ctx.Err() != nil || !shared.startsAt.Before(calledAt) {
+		if hasFailed {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			return cmp.Or(c.lastError, errors.Join(ErrUnsynchronized, ctx.Err()))
@@ -86,11 +94,11 @@ func (c *Clock) cancelAttempt() {
 }
 
 // joinAttempt returns the attempt in progress, and starts one if there is none. After Close it returns nil.
-func (c *Clock) joinAttempt() *attempt {
+func (c *Clock) joinAttempt() (_ *attempt, measured <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
-		return nil
+		return nil, nil
 	}
 	if c.running == nil {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -101,7 +109,7 @@ func (c *Clock) joinAttempt() *attempt {
 		c.running = started
 		c.tasks.Go(func() { c.runAttempt(ctx, started) })
 	}
-	return c.running
+	return c.running, c.measured
 }
 
 func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
@@ -120,7 +128,7 @@ func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
 }
 
 // measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
-// A precise measurement cancels ctx. The result describes the failure of both sources.
+// A precise measurement by the authorities cancels ctx. The result describes the failure of both sources.
 func (c *Clock) measureOffset(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -135,7 +143,7 @@ func (c *Clock) measureOffset(ctx context.Context) error {
 	case <-time.After(fallbackDelay):
 	}
 	if ctx.Err() == nil && c.needsRenewal() {
-		memberErr = c.queryMembers(ctx)
+		memberErr = c.queryMembers(ctx, authoritiesDone)
 	}
 	<-authoritiesDone
 	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
@@ -147,10 +155,14 @@ func (c *Clock) applyMeasurement(next *measurement) {
 		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
 	}
 	c.latest.Store(next)
+	close(c.measured)
+	c.measured = make(chan struct{})
 	if next.isCoarse {
 		return // A faster reply can follow.
 	}
 	c.lastError = nil
 	c.backoff.Reset()
-	c.cancelAttempt()
+	if !next.isFromMembers { // A slow reply of the authorities overrules the members.
+		c.cancelAttempt()
+	}
 }

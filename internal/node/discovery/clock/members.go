@@ -1,12 +1,14 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -62,11 +64,34 @@ func (s *memberSample) describeFailure() error {
 	return err
 }
 
-// queryMembers synchronizes the clock with the members of a cohort.
-func (c *Clock) queryMembers(ctx context.Context) error {
-	cohort, err := c.config.ResolveCohort(ctx)
-	if err != nil {
+// queryMembers synchronizes the clock with the members of a cohort. authoritiesDone is closed once the
+// authorities have failed. Only a first measurement does not wait for that.
+func (c *Clock) queryMembers(ctx context.Context, authoritiesDone <-chan struct{}) error {
+	next, err := c.measureWithMembers(ctx)
+	if next == nil {
 		return err
+	}
+	if c.latest.Load() != nil {
+		<-authoritiesDone
+	}
+	return cmp.Or(c.applyFallback(next), err)
+}
+
+func (c *Clock) selectCohort(ctx context.Context) (*epoch.Cohort, error) {
+	c.mutex.Lock()
+	isRetry := c.lastError != nil
+	c.mutex.Unlock()
+	if isRetry && c.config.DrawCohort != nil {
+		return c.config.DrawCohort(ctx)
+	}
+	return c.config.ResolveCohort(ctx)
+}
+
+// measureWithMembers returns a precise measurement, or else an error and possibly a coarse one.
+func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
+	cohort, err := c.selectCohort(ctx)
+	if err != nil {
+		return nil, err
 	}
 	// Both clocks are read first, so that a jump during the measurement voids it.
 	startedAt := c.readInstant()
@@ -96,7 +121,7 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 				sample.intervals = append(sample.intervals, r.bounds)
 			}
 			if offset, ok := sample.decideOffset(maxMemberError); ok {
-				return c.applyFallback(&measurement{instant: startedAt, offset: offset})
+				return &measurement{instant: startedAt, offset: offset, isFromMembers: true}, nil
 			}
 			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
 				growSample()
@@ -104,17 +129,21 @@ func (c *Clock) queryMembers(ctx context.Context) error {
 		}
 	}
 	if offset, ok := sample.decideOffset(maxCoarseError); ok {
-		_ = c.applyFallback(&measurement{instant: startedAt, offset: offset, isCoarse: true}) // The query has failed for lookups either way.
+		return &measurement{instant: startedAt, offset: offset, isCoarse: true, isFromMembers: true}, sample.describeFailure()
 	}
-	return sample.describeFailure()
+	return nil, sample.describeFailure()
 }
 
-// applyFallback applies next. Members can renew a precise measurement that is in force, but not change it.
+// applyFallback applies next, unless the authorities have answered meanwhile. Members can renew a precise
+// measurement that is in force, and advance a suspect one. They never set it back, which would revive expired leases.
 func (c *Clock) applyFallback(next *measurement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.IsSynchronized() && (next.isCoarse || next.offset != c.getOffset()) {
-		return fmt.Errorf("offset=%v does not confirm the measurement in force", next.offset)
+	if latest, now := c.latest.Load(), c.readInstant(); latest.isPrecise(now) {
+		isAcceptable := next.offset == latest.offset || latest.isSuspect && next.offset > latest.offset
+		if next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {
+			return fmt.Errorf("offset=%v does not replace the measurement in force", next.offset)
+		}
 	}
 	c.applyMeasurement(next)
 	return nil

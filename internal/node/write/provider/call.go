@@ -39,8 +39,20 @@ func (w *worker) performCalls(core *registration.Registration, calls []registrat
 	defer cancel()
 	w.provider.extendBudget(calls)
 	rpc.Submit.CallEach(ctx, w.provider.config.Client, recipients, calls[0].Request, func(index int, response *message.SubmitResponse, err error) {
+		if err == nil {
+			w.observeCohortTime(response)
+		}
 		w.queueCompletion(func() { w.reportOutcome(calls[index], core.HandleResponse(calls[index], response, err)) })
 	})
+}
+
+// observeCohortTime lets the clock notice that it is behind, as after a pause of the virtual machine.
+func (w *worker) observeCohortTime(response *message.SubmitResponse) {
+	if response.Receipt != nil {
+		w.provider.config.Clock.ObserveClaim(response.Receipt.Index.Certificate.Checkpoint.Timestamp)
+	} else if response.Certificate != nil {
+		w.provider.config.Clock.ObserveClaim(response.Certificate.Checkpoint.Timestamp)
+	}
 }
 
 func (w *worker) reportOutcome(call registration.Call, failure error) {
