@@ -6,7 +6,7 @@ Found by two model testers. Complete results held expired leases, and lookups we
 
 **Fix.** The clock also compares with `CLOCK_MONOTONIC_RAW`, which NTP does not slew. A valid certificate that is over 2 s ahead ends the measurement,
 in a lookup, a replica's poll or a seat. Stale or missing snapshots only cause a background request to the authorities: ending the measurement
-would turn the outage of one cohort into refusals of all topics. Members cannot replace a measurement that is in force.
+would turn the outage of one cohort into refusals of all topics.
 
 **Rejected.** Measuring every few seconds while the offset is large: every node with a wrong clock would load the authorities for good.
 

@@ -182,21 +182,42 @@ func TestExpiredSeatRetiresWithoutItsSealingHeader(t *testing.T) {
 	})
 }
 
+// setBackUnnoticed leaves the peer at index with a measured clock that is 40 s behind, as after a pause of its
+// virtual machine. localError is its result of restartWithClockError, and a step of it starts the measurement.
+func (n *virtualNetwork) setBackUnnoticed(index int, localError *atomic.Int64) {
+	n.SetAuthorityClockError(-40 * time.Second)
+	localError.Add(int64(-time.Second))
+	_, err := n.Peers[index].CheckClock(n.t.Context())
+	requireNoError(n.t, err)
+}
+
 func TestPausedProviderMeasuresItsClockWithoutAuthorities(t *testing.T) {
 	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
 		index := slices.Index(n.Peers, n.providers[0])
 		localError := n.restartWithClockError(index, 0)
-		paused := n.Peers[index]
 		time.Sleep(visibilityBound)
-		// The step starts a measurement, after which the clock is as far behind as after a pause.
-		n.SetAuthorityClockError(-40 * time.Second)
-		localError.Store(int64(-time.Second))
-		_, err := paused.CheckClock(t.Context())
-		requireNoError(t, err)
+		n.setBackUnnoticed(index, localError)
 		n.SetAuthoritiesDown(true)
-		renewalDelay := time.Duration(n.Genesis.Parameters.DefaultLease) * time.Millisecond
-		if time.Sleep(renewalDelay + visibilityBound); time.Until(paused.Now()).Abs() > time.Second {
-			t.Errorf("clockError=%v", time.Until(paused.Now()))
+		time.Sleep(time.Duration(n.Genesis.Parameters.DefaultLease)*time.Millisecond + visibilityBound)
+		if clockError := time.Until(n.Peers[index].Now()); clockError.Abs() > time.Second {
+			t.Errorf("clockError=%v", clockError)
 		}
+	})
+}
+
+// No certificate can show them the time, because a quorum needs their votes.
+func TestPausedMembersMeasureTheirClocksWithoutAuthorities(t *testing.T) {
+	const cohortSize, pausedCount = 5, 2
+	runVirtualTest(t, epoch.LocalParameters(), cohortSize, func(t *testing.T, n *virtualNetwork) {
+		var localErrors []*atomic.Int64
+		for index := range pausedCount {
+			localErrors = append(localErrors, n.restartWithClockError(index, 0))
+			time.Sleep(visibilityBound)
+		}
+		for index, localError := range localErrors {
+			n.setBackUnnoticed(index, localError)
+		}
+		n.SetAuthoritiesDown(true)
+		n.requireRecovery(recoveryTimeout)
 	})
 }

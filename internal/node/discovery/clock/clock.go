@@ -84,7 +84,7 @@ type measurement struct {
 	// isCoarse is set if the offset is known only within maxCoarseError.
 	isCoarse      bool
 	isFromMembers bool
-	// isRefuted follows a verified certificate from the future, and isSuspect an unverified one.
+	// isRefuted follows a verified certificate from the future, and isSuspect a mere claim.
 	isRefuted, isSuspect bool
 }
 

@@ -28,3 +28,6 @@ func (c Coarse) IsSynchronized() bool {
 func (c Coarse) Synchronize(ctx context.Context) error {
 	return c.clock.waitForMeasurement(ctx, c.IsSynchronized)
 }
+
+// ObserveClaim is Clock.ObserveClaim.
+func (c Coarse) ObserveClaim(timestamp int64) { c.clock.ObserveClaim(timestamp) }

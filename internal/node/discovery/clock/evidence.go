@@ -29,19 +29,19 @@ func (c *Clock) ObserveCertificate(timestamp int64) {
 	}
 }
 
-// ObserveClaim is Clock.ObserveCertificate for a certificate that nobody has verified. It only starts a measurement
-// in the background.
-func (c Coarse) ObserveClaim(timestamp int64) {
-	if time.UnixMilli(timestamp).Sub(c.Now()) <= maxCertifiedLead || !c.IsSynchronized() || !c.clock.claimLimiter.Allow() {
+// ObserveClaim takes a timestamp, in Unix milliseconds, that another peer claims to have passed. One from the
+// future starts a measurement in the background.
+func (c *Clock) ObserveClaim(timestamp int64) {
+	if time.UnixMilli(timestamp).Sub(c.Now()) <= maxCertifiedLead || !c.Coarse().IsSynchronized() || !c.claimLimiter.Allow() {
 		return
 	}
-	c.clock.mutex.Lock()
-	suspect := *c.clock.latest.Load()
+	c.mutex.Lock()
+	suspect := *c.latest.Load()
 	suspect.isSuspect = true
-	c.clock.latest.Store(&suspect)
-	clear(c.clock.authorityReadings)
-	c.clock.mutex.Unlock()
-	c.clock.joinAttempt()
+	c.latest.Store(&suspect)
+	clear(c.authorityReadings)
+	c.mutex.Unlock()
+	c.joinAttempt()
 }
 
 // Recheck reports a failure that a wrong clock could explain, such as a stale snapshot. It asks the authorities

@@ -139,6 +139,9 @@ func (d *driver) advanceHost(input func(now int64)) (host.Output, error) {
 	input(now)
 	output := d.host.Advance(now + time.Since(d.lastReadAt).Milliseconds())
 	d.publishView()
+	if output.ClaimedTime != 0 {
+		d.config.Clock.ObserveClaim(output.ClaimedTime)
+	}
 	d.setTimer(output.Deadline, now+time.Since(d.lastReadAt).Milliseconds())
 	d.startTasks(&output)
 	return output, nil

@@ -61,7 +61,9 @@ type Output struct {
 	// Writes can run concurrently with each other and with inputs. CompleteWrite takes each result.
 	Writes   []Write
 	Offenses []seat.Offense
-	Deadline int64
+	// ClaimedTime is the latest seat.Output.ClaimedTime.
+	ClaimedTime int64
+	Deadline    int64
 }
 
 // Fetch is a call of the seat in Cohort.

@@ -90,6 +90,8 @@ type Output struct {
 	Messages []Message
 	Calls    []Call
 	Offenses []Offense
+	// ClaimedTime, unless it is 0, is the timestamp of a request from the future. The seat's own clock may be behind.
+	ClaimedTime int64
 	// Log holds entries to append to the seat's log or, if IsRewrite is set, to replace it with atomically.
 	Log       [][]byte
 	IsRewrite bool

@@ -62,7 +62,11 @@ func (v *voter) handleRequest(envelope *message.Envelope, request *message.VoteR
 	if err := v.checkRequest(envelope.Sender, request); err != nil {
 		return err
 	}
-	if request.Timestamp > v.now+maxClockDifference || v.hasWindowEnded(request.Timestamp) {
+	if request.Timestamp > v.now+maxClockDifference {
+		v.output.ClaimedTime = max(v.output.ClaimedTime, request.Timestamp)
+		return nil
+	}
+	if v.hasWindowEnded(request.Timestamp) {
 		return nil
 	}
 	r := v.openRequester(envelope.Sender)
