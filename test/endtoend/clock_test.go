@@ -208,7 +208,7 @@ func TestPausedProviderMeasuresItsClockWithoutAuthorities(t *testing.T) {
 // No certificate can show them the time, because a quorum needs their votes.
 func TestPausedMembersMeasureTheirClocksWithoutAuthorities(t *testing.T) {
 	const cohortSize, pausedCount = 5, 2
-	runVirtualTest(t, epoch.LocalParameters(), cohortSize, func(t *testing.T, n *virtualNetwork) {
+	runVirtualTest(t, epoch.LocalParameters(), cohortSize, func(_ *testing.T, n *virtualNetwork) {
 		var localErrors []*atomic.Int64
 		for index := range pausedCount {
 			localErrors = append(localErrors, n.restartWithClockError(index, 0))

@@ -270,6 +270,7 @@ func TestSlewEndsTheMeasurement(t *testing.T) {
 		f.requireCorrectTime(t)
 		for range 50 {
 			time.Sleep(time.Second)
+			synctest.Wait()
 			slew.Add(int64(-83 * time.Millisecond))
 			for index := range networkErrors {
 				networkErrors[index] = -time.Duration(slew.Load())
@@ -343,8 +344,9 @@ func TestSlowLinkYieldsAMeasurementForRecordsButNotForLookups(t *testing.T) {
 			if err := f.Coarse().Synchronize(t.Context()); err != nil || time.Until(f.Now()).Abs() > time.Millisecond {
 				t.Errorf("hasAuthorities=%t: clockError=%v, err=%v", hasAuthorities, time.Until(f.Now()), err)
 			}
-			if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
-				t.Errorf("hasAuthorities=%t: err=%v, expected ErrUnsynchronized", hasAuthorities, err)
+			start := time.Now()
+			if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) || time.Since(start) > 2*attemptTimeout+time.Second {
+				t.Errorf("hasAuthorities=%t: latency=%v, err=%v, expected ErrUnsynchronized", hasAuthorities, time.Since(start), err)
 			}
 		})
 	}
@@ -441,6 +443,7 @@ func TestFalseClaimDoesNotLetMembersSetTheClockBack(t *testing.T) {
 		f.addMembers(cohortSize, -time.Hour, false)
 		f.addAuthorities(make([]time.Duration, 4))
 		f.requireCorrectTime(t)
+		synctest.Wait()
 		f.authorities = nil
 		f.Coarse().ObserveClaim(time.Now().Add(time.Hour).UnixMilli())
 		time.Sleep(attemptTimeout)

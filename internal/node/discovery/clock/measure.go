@@ -52,27 +52,36 @@ func (c *Clock) waitForMeasurement(ctx context.Context, isSynchronized func() bo
 		return nil
 	}
 	for calledAt := time.Now(); ; {
-		shared, measured := c.joinAttempt()
+		shared := c.joinAttempt()
 		if shared == nil {
 			return errClosed
 		}
-		hasFailed := false
-		if !isSynchronized() {
-			select {
-			case <-measured:
-			case <-shared.done:
-				hasFailed = !shared.startsAt.Before(calledAt)
-			case <-ctx.Done():
-				hasFailed = true
-			}
-		}
-		if isSynchronized() {
+		if c.waitForAttempt(ctx, shared, isSynchronized) {
 			return nil
 		}
-		if hasFailed {
+		if ctx.Err() != nil || !shared.startsAt.Before(calledAt) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			return cmp.Or(c.lastError, errors.Join(ErrUnsynchronized, ctx.Err()))
+		}
+	}
+}
+
+// waitForAttempt reports whether isSynchronized holds by the end of shared or of ctx. An attempt can outlast its first measurement.
+func (c *Clock) waitForAttempt(ctx context.Context, shared *attempt, isSynchronized func() bool) bool {
+	for {
+		c.mutex.Lock()
+		measured := c.measured
+		c.mutex.Unlock()
+		if isSynchronized() {
+			return true
+		}
+		select {
+		case <-measured:
+		case <-shared.done:
+			return isSynchronized()
+		case <-ctx.Done():
+			return isSynchronized()
 		}
 	}
 }
@@ -94,11 +103,11 @@ func (c *Clock) cancelAttempt() {
 }
 
 // joinAttempt returns the attempt in progress, and starts one if there is none. After Close it returns nil.
-func (c *Clock) joinAttempt() (_ *attempt, measured <-chan struct{}) {
+func (c *Clock) joinAttempt() *attempt {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
-		return nil, nil
+		return nil
 	}
 	if c.running == nil {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -109,7 +118,7 @@ func (c *Clock) joinAttempt() (_ *attempt, measured <-chan struct{}) {
 		c.running = started
 		c.tasks.Go(func() { c.runAttempt(ctx, started) })
 	}
-	return c.running, c.measured
+	return c.running
 }
 
 func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
