@@ -7,3 +7,4 @@
   and a chain of version 2 executes the block in which it stopped. From version 3, the next draw expects `min_roster_size` hosts, so the first newcomer does not get all seats.
 - **Tests.** `TestBanOfTheWholeRosterPostponesTheDraw` covers both versions, and panics without the fix.
 - **Reproduction.** `revoke-empties-roster.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+  Four authorities of f1cdbf1 that had crashed this way, and failed to restart, resumed from the same directories with the fix (1 run).
