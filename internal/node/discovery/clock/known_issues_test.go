@@ -1,0 +1,49 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/testnet/memnet"
+)
+
+func TestSynchronizedClockIsWithinItsAllowance(t *testing.T) {
+	const lag = 30 * time.Second
+	// Each case prepares f, and returns by how much the network's time is then ahead of time.Now.
+	for id, prepare := range map[string]func(*testing.T, *fixture) time.Duration{
+		"two-wrong-authorities": func(_ *testing.T, f *fixture) time.Duration {
+			f.addAuthorities([]time.Duration{-lag, -lag})
+			f.authorities = append(f.authorities, epoch.Authority{Address: memnet.GetAddress(2 * cohortSize)}, epoch.Authority{Address: memnet.GetAddress(2 * cohortSize)})
+			return 0
+		},
+		"common-clock-error": func(_ *testing.T, f *fixture) time.Duration {
+			f.addMembers(cohortSize, -lag, false)
+			return 0
+		},
+		"unnoticed-pause": func(t *testing.T, f *fixture) time.Duration {
+			networkErrors := make([]time.Duration, 1)
+			f.addAuthorities(networkErrors)
+			f.requireCorrectTime(t)
+			synctest.Wait()
+			networkErrors[0] = lag
+			return lag
+		},
+	} {
+		t.Run(id, func(t *testing.T) {
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(0)
+				defer f.Close()
+				networkLead := prepare(t, f)
+				if err := f.Synchronize(t.Context()); err == nil && (time.Until(f.Now())-networkLead).Abs() > epoch.ClockAllowance*time.Millisecond {
+					failure = fmt.Errorf("the clock is synchronized with clockError=%v", time.Until(f.Now())-networkLead)
+				}
+			})
+			knownissue.Report(t, id, failure)
+		})
+	}
+}
