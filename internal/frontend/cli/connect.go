@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -125,19 +127,21 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 
 // readToken returns the token in the file at path, or the one in the environment if path is empty.
 func readToken(path string) (string, error) {
-	source, contents := "$"+tokenVariable, []byte(os.Getenv(tokenVariable))
-	if path != "" {
-		var err error
-		if contents, err = storage.ReadLimitedFile(path, maxSettingsSize); err != nil {
-			return "", newUsageError("read api-token-file: %w", err)
+	if path == "" {
+		value := os.Getenv(tokenVariable)
+		token := strings.TrimSpace(value)
+		if value != "" && (token == "" || strings.ContainsFunc(token, unicode.IsControl)) {
+			return "", newUsageError("$%s must contain one line of text", tokenVariable)
 		}
-		source = "api-token-file=" + path
-	} else if len(contents) == 0 {
-		return "", nil
+		return token, nil
+	}
+	contents, err := storage.ReadLimitedFile(path, maxSettingsSize)
+	if err != nil {
+		return "", newUsageError("read api-token-file: %w", err)
 	}
 	token := bytes.TrimSpace(bytes.TrimPrefix(contents, []byte("\ufeff")))
 	if len(token) == 0 || bytes.ContainsFunc(token, func(character rune) bool { return character < '!' || character > '~' }) {
-		return "", newUsageError("%s must contain one word of ASCII text", source)
+		return "", newUsageError("api-token-file=%s must contain one word of ASCII text", path)
 	}
 	return string(token), nil
 }

@@ -28,8 +28,8 @@ func TestPathsAndTokensAreNotMisread(t *testing.T) {
 		t.Errorf("entries=%v, err=%v, expected only the unchanged key file", entries, err)
 	}
 
-	t.Setenv(tokenVariable, "0123456789abcdef\r")
-	if token, err := readToken(""); token != "0123456789abcdef" {
+	t.Setenv(tokenVariable, "correct horse battery\r")
+	if token, err := readToken(""); token != "correct horse battery" {
 		t.Errorf("token=%q, err=%v, expected it without the carriage return", token, err)
 	}
 }

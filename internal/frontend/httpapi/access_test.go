@@ -18,7 +18,8 @@ const testToken = "0123456789abcdef"
 func TestBrowserRequestsFromOtherSitesAreDenied(t *testing.T) {
 	t.Parallel()
 	node := testnet.New(t, testnet.Options{PeerCount: 1}).Peers[0]
-	startServer(t, Config{Peer: node, Access: Access{AllowedHosts: []string{"node.test", "proxy.test:7482"}}}).sendAll(t, []exchange{
+	startServer(t, Config{Peer: node, Access: Access{AllowedHosts: []string{"node.test", "proxy.test:7482", "2001:db8::1"}}}).sendAll(t, []exchange{
+		{"GET /v1/status", "Host: [2001:db8::1]:8080", 200, "network_id"},
 		{"GET /v1/status", "Host: proxy.test:7482", 200, "network_id"},
 		{"GET /v1/status", "Host: LOCALHOST:1", 200, "network_id"},
 		{"GET /v1/status", "Host: [::1]:7480", 200, "network_id"},

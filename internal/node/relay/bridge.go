@@ -38,8 +38,9 @@ type Bridge struct {
 	routes   routeTable
 	// usage tells Run of a relayed call.
 	usage chan struct{}
-	// storedCache is the content of the file at CachePath. After NewBridge, only Run uses it.
-	storedCache []byte
+	// storedCache is the content of the file at CachePath, and storedRelays its members. After NewBridge, only Run uses them.
+	storedCache  []byte
+	storedRelays []netip.AddrPort
 }
 
 // NewBridge returns a bridge that relays through the authorities and bootstrap peers, until Run has found members.

@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/netip"
 
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -26,13 +28,28 @@ func (b *Bridge) loadCache() {
 		return
 	}
 	b.storedCache, b.entries.knownAddresses = encoded, cache.Authorities
-	for _, address := range cache.Members {
-		b.routes.addMemberRelay(address)
+	b.storedRelays = cache.Members[:min(len(cache.Members), maxMemberRelayCount)]
+}
+
+// restoreRelays adds the stored relays that answer, unless there are member relays. Dead ones would outweigh the authorities.
+func (b *Bridge) restoreRelays(ctx context.Context) {
+	if len(b.routes.listMemberRelays()) > 0 {
+		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	rpc.ObserveAddress.CallEach(ctx, b.client, b.storedRelays, &rpc.Empty{}, func(index int, _ *netip.AddrPort, err error) {
+		if err == nil {
+			b.routes.addMemberRelay(b.storedRelays[index])
+		}
+	})
 }
 
 func (b *Bridge) saveCache() {
-	encoded, _ := json.Marshal(relayCache{b.entries.getKnownAddresses(), b.routes.listMemberRelays()}) // addresses always encode
+	if relays := b.routes.listMemberRelays(); len(relays) > 0 {
+		b.storedRelays = relays
+	}
+	encoded, _ := json.Marshal(relayCache{b.entries.getKnownAddresses(), b.storedRelays}) // addresses always encode
 	if b.config.CachePath != "" && !bytes.Equal(encoded, b.storedCache) && storage.WriteFile(b.config.FS, b.config.CachePath, encoded) == nil {
 		b.storedCache = encoded
 	}

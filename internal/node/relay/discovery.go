@@ -30,11 +30,13 @@ var errTokenRefused = errors.New("the relay asked twice for an address token")
 // descriptor and sign their own addresses, so no relay can recommend another.
 func (b *Bridge) Run(ctx context.Context) {
 	backoff := request.Backoff{Initial: callTimeout, Max: discoveryInterval}
+	b.restoreRelays(ctx)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-b.usage:
+			b.restoreRelays(ctx)
 			b.discoverRelays(ctx)
 			b.saveCache()
 			_ = backoff.Wait(ctx) // the select handles cancellation

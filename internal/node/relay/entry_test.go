@@ -14,6 +14,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/faultfs"
 )
@@ -40,12 +41,12 @@ func (h *mockHost) LookupNetIP(_ context.Context, _, host string) (addresses []n
 	return addresses, nil
 }
 
-// Call is answered only at the address of a.example.
+// Call is answered only at the IP address of a.example.
 func (h *mockHost) Call(_ context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
 	if to.Addr() != netip.MustParseAddr("2001:db8::1") {
 		return nil, transport.ErrTimeout
 	}
-	return nil, nil
+	return rpc.ObserveAddress.EncodeResponse(&to), nil
 }
 
 func (h *mockHost) startBridge() *Bridge {
@@ -61,10 +62,11 @@ func (h *mockHost) startBridge() *Bridge {
 
 func TestRelaysOutlastFailingNamesAndARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host, members := newMockHost(t), []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7410")}
+		host, members := newMockHost(t), []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7410")}
 		bridge := host.startBridge()
 		expected := bridge.entries.resolveEntryPoints().byAuthority
 		bridge.routes.addMemberRelay(members[0])
+		bridge.routes.addMemberRelay(netip.MustParseAddrPort("[2001:db8::9]:7410")) // is gone after the restart
 
 		delete(host.records, "a.example")
 		time.Sleep(nameCheckInterval)
@@ -75,6 +77,7 @@ func TestRelaysOutlastFailingNamesAndARestart(t *testing.T) {
 		bridge.saveCache()
 		clear(host.records)
 		bridge = host.startBridge()
+		bridge.restoreRelays(t.Context())
 		if actual := bridge.entries.resolveEntryPoints().byAuthority; !maps.Equal(actual, expected) || !slices.Equal(bridge.routes.listMemberRelays(), members) {
 			t.Errorf("entries=%v and members=%v after a restart, expected %v and %v", actual, bridge.routes.listMemberRelays(), expected, members)
 		}
