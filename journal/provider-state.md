@@ -34,11 +34,14 @@ Reading found both, and each test failed before its fix.
   ended. The order of the requests now decides (`TestAdvertisementIsKeptIfThePreviousRunHadALaterClock`).
 - A request whose ticket expired after it was sent could be refused, although the cohort can hold its record (`TestRefusalEndsNoRequestThatWasSent`).
 
-A model tester found two more on real processes, in upgrades from f1cdbf1. Both scripts pass now, and `upgrade_test.go` has the tests.
+A model tester found more on real processes, all with files of f1cdbf1. `upgrade_test.go` and `address_test.go` have the tests.
 
 - A date from a fast clock of that release survived if a request came before the first measurement. Future times are now discarded in every case.
-- A change that waited for a larger ticket was dropped, because the renewals of its predecessor looked like a later write. In a file of that release,
-  a record that the stored ticket admits now counts as the predecessor of a request that the ticket does not admit.
+- After a rollback and a second upgrade, unmarked renewals made the default address explicit. The stored address now always counts as the default one.
+- An explicit address with the node's port number counted as the default one. For any unknown address, the issue time now decides.
+- **Open:** an upgrade drops a pending change, with a log line, if f1cdbf1 has renewed the previous content since. Its file names neither that content nor
+  those renewals, so they look like a later write. Keeping a change that the stored ticket does not admit passed the script, but let a restored backup
+  override a saved write. That is worse, so it was undone.
 
 ## What it costs
 

@@ -77,16 +77,16 @@ func (w *worker) recoverIntent(signed record.Record) (*intent, error) {
 	return recovered.validate(w.provider.getParameters())
 }
 
-// hasDefaultAddress compares IP addresses if the record can be from a release that did not mark issue times.
+// hasDefaultAddress relies on the issue time only for an unknown address. A known one can be in a record
+// of an earlier release, which marked none.
 func (w *worker) hasDefaultAddress(content record.Content) bool {
-	address, latest := findDefaultAddress(content), w.state.getLatestIntent()
+	s, stored := &w.state, w.grant.PublicAddress
+	address, latest := findDefaultAddress(content), s.getLatestIntent()
 	switch {
-	case !address.IsValid() || latest.listsExplicitly(content) || w.state.saved.listsExplicitly(content):
+	case !address.IsValid() || latest.listsExplicitly(content) || s.saved.listsExplicitly(content):
 		return false
-	case w.state.isTracked:
-		return content.IssuedAt%2 == 1
+	case s.usesPublicAddress() && (address == stored || !stored.IsValid() && !s.isTracked):
+		return true
 	}
-	return slices.ContainsFunc([]netip.AddrPort{w.grant.PublicAddress, w.provider.config.GetPublicAddress()}, func(public netip.AddrPort) bool {
-		return public == address || latest.usesPublicAddress() && (!public.IsValid() || public.Addr().Unmap() == address.Addr() || public.Port() == address.Port())
-	})
+	return content.IssuedAt%2 == 1 || !s.isTracked && address == w.provider.config.GetPublicAddress()
 }

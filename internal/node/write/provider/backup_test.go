@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // stopAfterWithdrawal leaves a stopped provider with the files from before its withdrawal.
@@ -136,5 +138,41 @@ func TestBackupYieldsToWithdrawalAfterAReturnToVersion2(t *testing.T) {
 		h.startProvider(0)
 		h.announceHeader(func(header *epoch.Header) { header.ProtocolVersion = epoch.MinProtocolVersion })
 		h.requireNoSignature(defaultLease)
+	})
+}
+
+// reportListedBackup reports the known issue id if the restored provider publishes the capacity of its backup, which is 1.
+func (h *harness) reportListedBackup(id string) {
+	time.Sleep(2 * defaultLease)
+	h.startProvider(0)
+	time.Sleep(defaultLease)
+	content, err := h.findListedContent()
+	h.requireNoError(err)
+	if content.Capacity == 1 {
+		err = errors.New("a complete result has the content of the backup")
+	}
+	knownissue.Report(h.t, id, err)
+}
+
+func TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.stopAfterWithdrawal()
+		h.isDirectoryDown.Store(true)
+		h.reportListedBackup("restore-during-directory-outage")
+	})
+}
+
+func TestBackupYieldsToChangeThatTheCohortNoLongerHolds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		backupDirectory := h.createBackup()
+		h.requireNoError(h.advertiseCapacity(2))
+		h.crashProvider()
+		h.restoreFiles(backupDirectory)
+		h.reportListedBackup("restore-reverts-lost-change")
 	})
 }

@@ -190,7 +190,7 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 	s := &w.state
 	previous := s.getLatestIntent()
 	overridden := slices.DeleteFunc(slices.Clone(s.operations), func(o *operation) bool {
-		return !o.isResumed || !s.isOverridden(o, content, issuedAt) || w.isPredecessor(content, o)
+		return !o.isResumed || !s.isOverridden(o, content, issuedAt)
 	})
 	if issuedAt > s.knownAt {
 		s.unverifiedSince = 0
@@ -219,13 +219,6 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 		w.provider.config.Logger.Warn("replacing a stored registration with its later version", "topic", s.topic)
 	}
 	w.provider.updateUplink()
-}
-
-// isPredecessor reports whether an earlier release has renewed content while o waited for a larger ticket.
-// Its file names neither that content nor the time of those renewals.
-func (w *worker) isPredecessor(content *intent, o *operation) bool {
-	unitCount, address := int(w.grant.Ticket.UnitCount), w.grant.PublicAddress
-	return !w.state.isTracked && w.state.saved == nil && content.isAdvertisement() && content.countUnits(address) <= unitCount && o.intent.countUnits(address) > unitCount
 }
 
 // repeatUpdate applies update, which was made to outdated content, to the saved advertisement.

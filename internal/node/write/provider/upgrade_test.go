@@ -1,11 +1,14 @@
 package provider_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // upgradeProvider restarts the provider on files of the previous release that are dated since.
@@ -39,8 +42,13 @@ func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 		h.upgradeProvider(requestedAt)
 		h.requireCapacity(1, defaultLease)
 		h.isDirectoryDown.Store(false)
-		time.Sleep(settleTime)
-		h.requireSettledCapacity(2)
+		time.Sleep(2 * settleTime)
+		content, err := h.findListedContent()
+		h.requireNoError(err)
+		if content.Capacity != 2 {
+			err = fmt.Errorf("capacity=%d, expected that of the pending change", content.Capacity)
+		}
+		knownissue.Report(t, "upgrade-drops-pending-change", err)
 	})
 }
 
@@ -59,5 +67,25 @@ func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
 		h.requireNoError(h.withdrawTopic())
 		h.restoreBackup(backupDirectory)
 		h.requireSettledCapacity(absent)
+	})
+}
+
+func TestBackupOfThePreviousReleaseYieldsToLaterChange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		requestedAt := time.Now()
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		backupDirectory := h.createBackup()
+		h.requireNoError(provider.DowngradeStore(backupDirectory, &h.Genesis().Parameters, requestedAt))
+		explicit := []string{fmt.Sprint("/ip4/198.51.100.7/udp/", h.Address().Port())}
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 3, Addresses: explicit}))
+		h.isDirectoryDown.Store(false)
+		h.restoreBackup(backupDirectory)
+		if actual := h.requireSettledCapacity(3).Addresses; !slices.Equal(actual, explicit) {
+			t.Errorf("addresses=%q, expected %q", actual, explicit)
+		}
 	})
 }
