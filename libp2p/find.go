@@ -8,6 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/discovery"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/multiformats/go-multiaddr"
 
 	"example.com/cohortnet"
@@ -37,7 +38,8 @@ func (r *Router) FindPeers(ctx context.Context, namespace string, options ...dis
 }
 
 // FindProvidersAsync implements routing.ContentDiscovery. A count of 0 requests the largest sample.
-// The interface has no error result, so a refusal is logged and closes the channel without providers.
+// The interface has no error result, so a refusal closes the channel without providers. It is logged, and published
+// as a routing.QueryError to a caller that uses routing.RegisterForQueryEvents.
 func (r *Router) FindProvidersAsync(ctx context.Context, key cid.Cid, count int) <-chan peer.AddrInfo {
 	output := make(chan peer.AddrInfo)
 	go func() {
@@ -45,6 +47,7 @@ func (r *Router) FindProvidersAsync(ctx context.Context, key cid.Cid, count int)
 		peers, err := r.samplePeers(ctx, cidtopic.GetName(key), cmp.Or(count, seeker.MaxSampleCount))
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("provider lookup failed", "cid", key, "error", err)
+			routing.PublishQueryEvent(ctx, &routing.QueryEvent{Type: routing.QueryError, Extra: err.Error()})
 		}
 		for _, info := range peers {
 			select {

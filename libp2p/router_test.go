@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/discovery"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
 	routingdiscovery "github.com/libp2p/go-libp2p/p2p/discovery/routing"
 	"github.com/libp2p/go-libp2p/p2p/discovery/util"
 	"github.com/multiformats/go-multiaddr"
@@ -174,6 +175,18 @@ func TestRefusalYieldsNoPeers(t *testing.T) {
 	router := startRouter(t, testnet.New(t, testnet.Options{PeerCount: 1})) // no authority runs
 	if _, err := router.FindPeers(t.Context(), "chat"); !errors.Is(err, cohortnet.ErrRefused) {
 		t.Errorf("err=%v, expected ErrRefused", err)
+	}
+}
+
+func TestRefusedProviderLookupPublishesAQueryError(t *testing.T) {
+	t.Parallel()
+	router := startRouter(t, testnet.New(t, testnet.Options{PeerCount: 1})) // no authority runs
+	ctx, events := routing.RegisterForQueryEvents(t.Context())
+	if _, isOpen := <-router.FindProvidersAsync(ctx, cid.NewCidV1(cid.Raw, must(multihash.Sum([]byte("chat"), multihash.SHA2_256, -1))), 1); isOpen {
+		t.Error("a refused lookup yielded a provider")
+	}
+	if len(events) != 1 || (<-events).Type != routing.QueryError {
+		t.Error("the refusal published no QueryError")
 	}
 }
 

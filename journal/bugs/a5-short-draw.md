@@ -10,4 +10,4 @@ and on standard error. Go has `Proof.CountShortfall`.
 **Not chosen.** Unreleased work made a short draw an error, with exit code 3. But such a draw is correct, as is a complete sample with
 all matching providers. Stored short draws would stop verifying, and so would the documented commands on any topic below 50 providers.
 
-**Test.** The command line's test of draws fails without the fix. There is no script.
+**Test.** The command line's test of draws requires the row and the field, which did not exist before. There is no script.

@@ -11,10 +11,11 @@ downloaded at a time. `Download` repeats this while it makes progress.
 **Not chosen.** A longer timeout fails because servers retain a snapshot only briefly. The fingerprint repair alone cannot continue a
 download: every bucket spans all positions, so all of them differ.
 
-`snapshot --api` would give up after 35 s without a response, so the node sends interim responses to a client that asks for them.
+`snapshot --api` would give up after 35 s without a response, so the node sends spaces to a client that asks for them.
+Interim 102 responses came first; a model tester wrote a case for them behind nginx, so they were replaced. `slow-snapshot-behind-nginx.mjs` then passed.
 
 **Tests.** `TestSlowDownloadOutlastsItsSnapshots` fails without the fix. It loads 1.3 MB in 55 to 74 s, with 1.5 to 2.4 MB of traffic.
-`TestDownloadWithoutProgressIsRefused` covers the end, and `TestClientWaitsForALongDownloadOfARunningNode` the interim responses.
+`TestDownloadWithoutProgressIsRefused` covers the end, and `TestClientWaitsForALongDownloadOfARunningNode` the spaces.
 
 **Reproduction.** `watch-restarts-download-forever.mjs`: stale after 86 s and 2.6 MB before, synchronized after 17 s and 0.5 MB.
 `watch-slow-link.mjs`: failed after 120 s before, synchronized after 52 s.

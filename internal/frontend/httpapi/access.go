@@ -68,7 +68,9 @@ func (a Access) isAllowedHost(header string) bool {
 	if address, err := netip.ParseAddr(host); err == nil && (address.IsLoopback() || a.Token != "") {
 		return true
 	}
-	matchesHost := func(name string) bool { return strings.EqualFold(name, host) || strings.EqualFold(getHostname(name), host) }
+	matchesHost := func(name string) bool {
+		return strings.EqualFold(name, host) || strings.EqualFold(getHostname(name), host)
+	}
 	return matchesHost("localhost") || slices.ContainsFunc(a.AllowedHosts, matchesHost)
 }
 

@@ -77,8 +77,20 @@ func (c *Client) DescribeTopic(ctx context.Context, topic string) (*api.Topic, e
 
 // DownloadSnapshot implements api.Service.
 func (c *Client) DownloadSnapshot(ctx context.Context, topic string, rules proof.Rules) (*proof.Document, error) {
-	return getResource(ctx, c, buildTopicPath(topic)+"/snapshot?"+bindRules(&rules).encode(),
-		func(document *proof.Document) bool { return document.Kind == proof.KindSnapshot })
+	// A failure follows the heartbeats of a long download in a 200 response.
+	type outcome struct {
+		proof.Document
+		api.Error
+	}
+	received, err := getResource(ctx, c, buildTopicPath(topic)+"/snapshot?"+bindRules(&rules).encode(),
+		func(received *outcome) bool { return received.Kind == proof.KindSnapshot || received.Reason != "" })
+	if err != nil {
+		return nil, err
+	}
+	if received.Reason != "" {
+		return nil, &received.Error
+	}
+	return &received.Document, nil
 }
 
 // ListCohorts implements api.Service.

@@ -9,8 +9,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"time"
 
 	"example.com/cohortnet/internal/frontend/api"
@@ -47,16 +45,12 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 			closeBody(body)
 		}
 	}()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		body.timer.Reset(responseTimeout)
-		return nil
-	}})
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(request.Header, header)
-	request.Header.Set("Prefer", processingPreference)
+	request.Header.Set("Prefer", heartbeatPreference)
 	if requestBody != nil {
 		request.Header.Set("Content-Type", mediaTypeJSON)
 	}

@@ -4,30 +4,45 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"example.com/cohortnet/internal/frontend/api"
 )
 
-const (
-	// processingPreference is the Prefer header that requests interim responses. Some clients take one for the final response.
-	processingPreference = "processing"
-	// progressInterval is just below responseTimeout, because some proxies fail on an interim response too.
-	progressInterval = responseTimeout - 5*time.Second
-)
+// heartbeatPreference is the Prefer header of a client that accepts a failure in the body of a 200 response.
+const heartbeatPreference = "heartbeats"
 
-// reportProgress sends 102 Processing while next runs, so that a client can tell a long operation from a silent node.
+// reportProgress sends heartbeats while next runs, so that a client can tell a long operation from a silent node.
+// The first one fixes the status code at 200. Interim responses would not, but some proxies fail on them.
 func reportProgress(next jsonHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get("Prefer") != processingPreference {
+		if request.Header.Get("Prefer") != heartbeatPreference {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		jsonHandler(func(request *http.Request) (any, error) {
-			defer repeatInBackground(progressInterval, func() {
-				if extendWriteDeadline(writer) == nil {
-					writer.WriteHeader(http.StatusProcessing)
+		hasResponded := false
+		result, err := func() (any, error) {
+			defer repeatInBackground(heartbeatInterval, func() {
+				if !hasResponded {
+					hasResponded = true
+					writer.Header().Set("Content-Type", mediaTypeJSON)
+					writer.Header().Set("X-Accel-Buffering", "no")
+				}
+				if writeHeartbeat(writer) == nil {
+					_ = http.NewResponseController(writer).Flush() // The server cancels the request after a failed write.
 				}
 			})()
 			return next(request)
-		}).ServeHTTP(writer, request)
+		}()
+		switch {
+		case hasResponded && err != nil:
+			_ = writeLine(writer, api.ClassifyError(err)) // fails only if the client has disconnected
+		case hasResponded:
+			_ = writeLine(writer, result)
+		case err != nil:
+			writeError(writer, err)
+		default:
+			writeJSON(writer, http.StatusOK, result)
+		}
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/node/read/proof"
 )
 
@@ -38,7 +40,9 @@ func TestClientWaitsForALongDownloadOfARunningNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := make(pipeListener)
 		server := &http.Server{ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Handler: reportProgress(func(request *http.Request) (any, error) {
-			time.Sleep(5 * time.Minute)
+			if time.Sleep(5 * time.Minute); strings.Contains(request.URL.Path, "refused") {
+				return nil, api.NewError(api.StatusRefused, "no progress")
+			}
 			return proof.Document{Kind: proof.KindSnapshot}, request.Context().Err()
 		})}
 		go func() { _ = server.Serve(listener) }()
@@ -47,6 +51,9 @@ func TestClientWaitsForALongDownloadOfARunningNode(t *testing.T) {
 		client.httpClient.Transport = &http.Transport{DialContext: listener.dial, DisableKeepAlives: true}
 		if _, err := client.DownloadSnapshot(t.Context(), "t", proof.Rules{Count: 1}); err != nil {
 			t.Error(err)
+		}
+		if _, err := client.DownloadSnapshot(t.Context(), "refused", proof.Rules{Count: 1}); err == nil || api.ClassifyError(err).Status != api.StatusRefused {
+			t.Errorf("err=%v, expected a refusal", err)
 		}
 	})
 }

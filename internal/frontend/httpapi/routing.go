@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/frontend/publicaddress"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 const (
@@ -80,21 +81,30 @@ func prefersStream(request *http.Request) bool {
 }
 
 func findPeerRecords(ctx context.Context, service api.Service, key cid.Cid, filter routingFilter, isStreamed bool) ([]peerRecord, error) {
-	query := api.SampleQuery{Count: maxJSONRecordCount}
+	query, maxRecordCount := api.SampleQuery{Count: maxJSONRecordCount}, maxJSONRecordCount
+	if isStreamed {
+		maxRecordCount = largeSampleCount
+	}
 	if isStreamed || len(filter.addresses) > 0 || !filter.acceptsProtocols(nil) {
 		query.Count = largeSampleCount
 	}
-	result, err := service.Sample(ctx, cidtopic.GetName(key), query)
-	if err != nil {
-		return nil, err
-	}
-	records := []peerRecord{}
-	for _, index := range rand.Perm(len(result.Providers)) { // clients often read only the first records
-		if record, ok := filter.apply(result.Providers[index]); ok && (isStreamed || len(records) < maxJSONRecordCount) {
-			records = append(records, record)
+	// A sample without a match proves that there is none only if it is the whole topic.
+	for _, query.Count = range []int{query.Count, seeker.MaxSampleCount} {
+		result, err := service.Sample(ctx, cidtopic.GetName(key), query)
+		if err != nil {
+			return nil, err
+		}
+		records := []peerRecord{}
+		for _, index := range rand.Perm(len(result.Providers)) { // clients often read only the first records
+			if record, ok := filter.apply(result.Providers[index]); ok && len(records) < maxRecordCount {
+				records = append(records, record)
+			}
+		}
+		if len(records) > 0 || len(result.Providers) < query.Count {
+			return records, nil
 		}
 	}
-	return records, nil
+	return nil, api.NewError(api.StatusRefused, "none of %d random providers matches the filters, and the topic may have more", query.Count)
 }
 
 func writePeerRecords(writer http.ResponseWriter, records []peerRecord, isStreamed bool) {

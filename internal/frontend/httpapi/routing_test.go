@@ -92,3 +92,30 @@ func TestAcceptHeaderSelectsFormatAndSize(t *testing.T) {
 		}
 	}
 }
+
+// rareMatchTopic is a service whose one provider with an address is only in a sample of all providers.
+type rareMatchTopic struct {
+	api.Service
+	population int
+}
+
+func (r rareMatchTopic) Sample(_ context.Context, _ string, query api.SampleQuery) (*api.Result, error) {
+	providers := make([]api.Provider, min(query.Count, r.population))
+	if len(providers) == r.population {
+		providers[0].Addresses = []string{"/ip4/192.0.2.1/tcp/1"}
+	}
+	return &api.Result{Providers: providers}, nil
+}
+
+func TestFilteredResponseIsEmptyOnlyIfNoProviderMatches(t *testing.T) {
+	path := "GET /routing/v1/providers/" + computeCID("a") + "?filter-addrs="
+	for population, expected := range map[int]exchange{
+		2_000:  {path + "tcp", "", 200, "192.0.2.1"},
+		3_000:  {path + "udp", "", 200, `"Providers":[]`},
+		20_000: {path + "tcp", "", 503, `"status":"refused"`},
+	} {
+		server := httptest.NewServer(newRoutingHandler(rareMatchTopic{population: population}, true))
+		(&testServer{url: server.URL}).send(t, expected)
+		server.Close()
+	}
+}
