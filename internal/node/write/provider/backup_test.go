@@ -141,31 +141,34 @@ func TestBackupYieldsToWithdrawalAfterAReturnToVersion2(t *testing.T) {
 	})
 }
 
-// reportListedBackup reports the known issue id if the restored provider publishes the capacity of its backup, which is 1.
-func (h *harness) reportListedBackup(id string) {
+// checkRestoredContent returns an error if the restored provider publishes the capacity of its backup, which is 1.
+func (h *harness) checkRestoredContent() error {
 	time.Sleep(2 * defaultLease)
 	h.startProvider(0)
 	time.Sleep(defaultLease)
 	content, err := h.findListedContent()
 	h.requireNoError(err)
 	if content.Capacity == 1 {
-		err = errors.New("a complete result has the content of the backup")
+		return errors.New("a complete result has the content of the backup")
 	}
-	knownissue.Report(h.t, id, err)
+	return nil
 }
 
 func TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown(t *testing.T) {
 	t.Parallel()
+	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, limitLease)
 		h.stopAfterWithdrawal()
 		h.isDirectoryDown.Store(true)
-		h.reportListedBackup("restore-during-directory-outage")
+		failure = h.checkRestoredContent()
 	})
+	knownissue.Report(t, "restore-during-directory-outage", failure)
 }
 
 func TestBackupYieldsToChangeThatTheCohortNoLongerHolds(t *testing.T) {
 	t.Parallel()
+	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, limitLease)
 		h.requireNoError(h.advertiseCapacity(1))
@@ -173,6 +176,7 @@ func TestBackupYieldsToChangeThatTheCohortNoLongerHolds(t *testing.T) {
 		h.requireNoError(h.advertiseCapacity(2))
 		h.crashProvider()
 		h.restoreFiles(backupDirectory)
-		h.reportListedBackup("restore-reverts-lost-change")
+		failure = h.checkRestoredContent()
 	})
+	knownissue.Report(t, "restore-reverts-lost-change", failure)
 }

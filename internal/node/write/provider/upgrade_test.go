@@ -32,6 +32,7 @@ func TestUpgradeKeepsAnAdvertisementThatWasFirstSavedLongAgo(t *testing.T) {
 
 func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 	t.Parallel()
+	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
@@ -46,10 +47,10 @@ func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 		content, err := h.findListedContent()
 		h.requireNoError(err)
 		if content.Capacity != 2 {
-			err = fmt.Errorf("capacity=%d, expected that of the pending change", content.Capacity)
+			failure = fmt.Errorf("capacity=%d, expected that of the pending change", content.Capacity)
 		}
-		knownissue.Report(t, "upgrade-drops-pending-change", err)
 	})
+	knownissue.Report(t, "upgrade-drops-pending-change", failure)
 }
 
 func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
