@@ -16,6 +16,9 @@ import (
 // MaxLedgerLead bounds a block's lead over a peer's clock: consensus.MaxTimeLead, and the errors of a voter and the peer.
 const MaxLedgerLead = 4 * epoch.ClockAllowance
 
+// ErrLedgerBehind reports a running authority whose latest block is too early for an answer. A retry succeeds after a further block.
+var ErrLedgerBehind = errors.New("the ledger has no block after the node's start yet")
+
 // FindWithdrawal returns the latest withdrawnAt that ReleaseTicket has reported for topic, or 0 if there
 // is none within message.WithdrawalRetention. It asks each authority once, and returns ErrNoQuorum unless f+1 agree whose
 // ledgers hold every release that was granted before startTimestamp.
@@ -64,8 +67,11 @@ func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority,
 	if !authority.Key.VerifySignature(response.ComputeDigest(c.config.Genesis.NetworkID(), request), response.Signature) {
 		return 0, fmt.Errorf("%w: withdrawal response from address=%s", record.ErrInvalidSignature, authority.Address)
 	}
+	if response.LedgerTime == 0 {
+		return 0, fmt.Errorf("address=%s has no current ledger", authority.Address)
+	}
 	if response.LedgerTime < minLedgerTime {
-		return 0, fmt.Errorf("address=%s has ledgerTime=%d, minLedgerTime=%d", authority.Address, response.LedgerTime, minLedgerTime)
+		return 0, fmt.Errorf("%w: address=%s has ledgerTime=%d, minLedgerTime=%d", ErrLedgerBehind, authority.Address, response.LedgerTime, minLedgerTime)
 	}
 	return response.WithdrawnAt, nil
 }

@@ -180,3 +180,20 @@ func TestBackupYieldsToChangeThatTheCohortNoLongerHolds(t *testing.T) {
 	})
 	knownissue.Report(t, "restore-reverts-lost-change", failure)
 }
+
+// Members that restart with the provider flag their first 15 s.
+func TestSilentDirectoryDelaysALapsedAdvertisementForLessThanTheRestartFlag(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.crashProvider()
+		time.Sleep(2 * defaultLease)
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		time.Sleep(15 * time.Second)
+		if status := h.Status().Registrations[0]; !status.Saved {
+			t.Errorf("status=%+v, expected a saved registration", status)
+		}
+	})
+}

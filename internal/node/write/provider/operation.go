@@ -66,7 +66,7 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 	w.state.operations = append(w.state.operations, added)
 	w.dateOperation(added)
 	if next.isWithdrawal() {
-		w.state.saved, w.state.savedAt = nil, max(w.state.knownAt, added.requestedAt)
+		w.state.saved, w.state.savedAt, w.state.unverifiedSince = nil, max(w.state.knownAt, added.requestedAt), 0
 	}
 	w.state.withdrawnAt = max(w.state.withdrawnAt, w.releasedAt) // A released ticket must be claimed again.
 	w.pausedUntil = time.Time{}

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ const (
 	gapTimeout = 30 * time.Second
 	// directoryTimeout bounds the wait for the authorities, during whose outage renewals must continue.
 	directoryTimeout = 30 * time.Second
+	// silentDirectoryTimeout, from the provider's start, applies unless they are about to answer. The first
+	// record must be saved while members that restarted with the provider still flag their snapshots.
+	silentDirectoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
 )
 
 var errOutdated = fmt.Errorf("the stored registration is over %d days old, so the network cannot tell whether it was withdrawn; advertise or withdraw it again",
@@ -60,7 +64,7 @@ func (w *worker) advanceReconciliation(now int64) {
 			w.startCohortRead(&w.memberTask, p.findRecordAtMembers)
 		}
 		return
-	case needsDirectory && time.Now().Before(w.directoryDeadline):
+	case needsDirectory && w.isWaitingForDirectory():
 		return
 	case w.directoryWithdrawnAt > 0:
 		w.adoptWrite(s.newWithdrawal(), w.directoryWithdrawnAt)
@@ -72,6 +76,11 @@ func (w *worker) advanceReconciliation(now int64) {
 	} else if needsDirectory && s.unverifiedSince == 0 {
 		s.unverifiedSince = max(s.knownAt, 1)
 	}
+}
+
+func (w *worker) isWaitingForDirectory() bool {
+	isSilent := w.directoryTask.err != nil && !errors.Is(w.directoryTask.err, enrollment.ErrLedgerBehind)
+	return time.Now().Before(w.directoryDeadline) && (!isSilent || time.Since(w.provider.startedAt) < silentDirectoryTimeout)
 }
 
 // isOlderThanRetention reports whether the directory can have forgotten a later withdrawal. Earlier releases

@@ -126,3 +126,16 @@ func TestRefusalEndsNoRequestThatWasSent(t *testing.T) {
 		}
 	})
 }
+
+func TestTicketOutlivesAWithdrawalWhileItsReleaseIsPending(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.restartProvider()
+		h.requireNoError(h.withdrawTopic())
+		time.Sleep(settleTime)
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 2}))
+	})
+}
