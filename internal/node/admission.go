@@ -73,11 +73,15 @@ func (p *Peer) maintainAdmission(ctx context.Context) {
 		if wallTime.Sub(previous) > suspensionThreshold {
 			p.admission.TriggerCheckIn()
 		}
-		if p.config.PublicAddress.IsValid() || !p.provider.UsesPublicAddress() || p.countRelays() > 0 {
+		// A serving peer finds its replica slots by its address, also after a restart without authorities.
+		lacksAddress := p.config.Mode == ModeServe && !p.getPublicAddress().IsValid()
+		if p.config.PublicAddress.IsValid() || !lacksAddress && !p.provider.UsesPublicAddress() || p.countRelays() > 0 {
 			continue
 		}
 		if err := p.addressTracker.CheckAddress(ctx); err != nil {
 			p.config.Logger.Debug("cannot check the external address", "error", err)
+		} else if lacksAddress {
+			p.wakeRoles()
 		}
 	}
 }

@@ -37,10 +37,15 @@ func (p *Peer) handleAnnouncement(announcement *message.Announcement) {
 		p.replica.Assign(header.Generation, slot.Cohort)
 	}
 	if len(announcement.Seats) > 0 {
-		select {
-		case p.seatAssigned <- struct{}{}:
-		default:
-		}
+		p.wakeRoles()
+	}
+}
+
+// wakeRoles makes maintainRoles inspect the roles now, and frequently for a while.
+func (p *Peer) wakeRoles() {
+	select {
+	case p.seatAssigned <- struct{}{}:
+	default:
 	}
 }
 

@@ -8,4 +8,6 @@ request had declared as known, so the honest answer looked invalid.
 **Fix.** A descriptor query keeps its header. A header also stays for 30 s after a request has used it, up to 32 of them, and a descriptor stays
 for an epoch after its last use even if no cached header lists it.
 
+That should also end two testers' lead that an import which needs several old headers evicts each with the next. It was not reproduced.
+
 **Test.** `TestNewerHeadersDoNotInvalidateARequest`. This cause has no script.

@@ -80,7 +80,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 			padded.Padding = client.MakePadding(address, q.responseLength)
 		}
 		if r.isAuthority(address) {
-			r.awaitsAuthority.Store(true)
+			r.unansweredAt.Store(new(time.Now()))
 		}
 		options := transport.CallOptions{IsRedundant: true, SmallResponse: isRetry || q.responseLength == 0}
 		return rpc.Resolve.Call(transport.WithCallOptions(ctx, options), client, address, &padded)
@@ -140,7 +140,7 @@ func (r *Resolver) applyResponse(from netip.AddrPort, header *epoch.Header, resp
 		return err
 	}
 	if r.isAuthority(from) {
-		r.awaitsAuthority.Store(false)
+		r.unansweredAt.Store(nil)
 		r.contacts.addAddresses(response.Peers[:min(len(response.Peers), hintCount)]...)
 	}
 	r.AddReferrals(from, &response.Referrals)

@@ -126,7 +126,7 @@ func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoc
 // FetchReferrals asks the authorities for members of those of ids for which the resolver has no trusted ones.
 func (r *Resolver) FetchReferrals(ctx context.Context, ids []epoch.CohortID) error {
 	for missing := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), r.hasTrustedMembers), message.MaxReferralCohortCount) {
-		if r.isDirectoryDown() {
+		if r.IsDirectoryDown() {
 			return fmt.Errorf("resolve referrals: cohortCount=%d: %w: the authorities do not answer", len(missing), ErrNotFound)
 		}
 		authorities := r.listAuthorities()

@@ -89,7 +89,7 @@ func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPo
 			return predecessors
 		}
 	}
-	if (len(holders) == 0 || r.now() < info.ActivatesAt) && !r.isDirectoryDown() {
+	if (len(holders) == 0 || r.now() < info.ActivatesAt) && !r.IsDirectoryDown() {
 		holders = r.listAuthorities()[:1]
 	}
 	return append(holders, predecessors...)
@@ -235,7 +235,7 @@ func (r *Resolver) IsOverdue(lead time.Duration) bool {
 // listEntryPoints returns the peers that a client without a header or referrals asks first.
 func (r *Resolver) listEntryPoints() []netip.AddrPort {
 	entryPoints := SampleAddresses(r.config.ListBootstrapPeers(), refreshPeerCount-1)
-	if r.isDirectoryDown() {
+	if r.IsDirectoryDown() {
 		return append(entryPoints, r.ListServers()...)
 	}
 	return append(entryPoints, r.listAuthorities()...)

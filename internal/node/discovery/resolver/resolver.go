@@ -40,6 +40,8 @@ const (
 	authorityPollBurst = 2
 	// minDescriptorLifetime keeps an unused descriptor through a handover if epochs are short, in milliseconds.
 	minDescriptorLifetime = 60_000
+	// outageEvidenceLifetime is the time after an unanswered call from which queries start with an authority again.
+	outageEvidenceLifetime = 3 * time.Second
 )
 
 // ErrNotFound reports that no reachable peer supplied a header or descriptor. A retry may succeed.
@@ -80,8 +82,8 @@ type Resolver struct {
 	prefetchFraction     float64                   // uniform in [0, 1); see deferPrefetch
 	refreshedAt          atomic.Pointer[time.Time] // end of the last refresh that found no newer header
 
-	// awaitsAuthority is set by each call to an authority, and cleared by each response of one.
-	awaitsAuthority atomic.Bool
+	// unansweredAt is the time of the latest call to an authority, or nil if one has responded since.
+	unansweredAt atomic.Pointer[time.Time]
 
 	seated          atomic.Bool
 	saveMutex       sync.Mutex
@@ -258,9 +260,13 @@ func (r *Resolver) listAuthorities() []netip.AddrPort {
 	return SampleAddresses(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), math.MaxInt)
 }
 
-// isDirectoryDown reports whether a rotation is overdue and the authorities do not answer. A query that starts
+// IsDirectoryDown reports whether a rotation is overdue and the authorities do not answer. A query that starts
 // with them then spends the time of its lookup and the retry budget before it reaches a peer.
-func (r *Resolver) isDirectoryDown() bool { return r.awaitsAuthority.Load() && r.IsOverdue(0) }
+// The evidence expires, because the peer's own link can have been down.
+func (r *Resolver) IsDirectoryDown() bool {
+	calledAt := r.unansweredAt.Load()
+	return calledAt != nil && time.Since(*calledAt) < outageEvidenceLifetime && r.IsOverdue(0)
+}
 
 func (r *Resolver) isAuthority(address netip.AddrPort) bool {
 	return slices.Contains(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), address)

@@ -1,10 +1,12 @@
 package resolver
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
@@ -32,6 +34,35 @@ func TestKilledSeekerKeepsItsHeaderAndReferrals(t *testing.T) {
 	})
 }
 
+// callSilentAuthority makes r give up on a call before it can count the authority as failed.
+func (f *fixture) callSilentAuthority(r *Resolver) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), memnet.RoundTripTime/2)
+	defer cancel()
+	if r.FetchReferrals(ctx, []epoch.CohortID{r.GetLatestHeader().GetCohortID(1)}) == nil {
+		f.t.Fatal("the authority answered")
+	}
+}
+
+func TestSeekerAsksTheAuthoritiesAgainAfterItsLinkWasDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		r, signed := New(f.newConfig("")), f.publishEpoch()
+		_, err := r.AddHeader(signed)
+		f.check(err)
+		for index := range maxServerCount {
+			r.AddServer(memnet.GetAddress(index)) // all have left
+		}
+		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(&signed.Header.Cohorts[0]) + 1)))
+		f.callSilentAuthority(r)
+		time.Sleep(outageEvidenceLifetime)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 2*memnet.RoundTripTime)
+		defer cancel()
+		_, err = r.LocateTopic(ctx, record.TopicID{}, 0)
+		f.check(err)
+	})
+}
+
 func TestDescriptorIsFetchedFromPeersFirstDuringAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
@@ -46,8 +77,7 @@ func TestDescriptorIsFetchedFromPeersFirstDuringAnOutage(t *testing.T) {
 		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(&signed.Header.Cohorts[0]) + 1)))
 		r := peers[0]
 		f.network.SetHandler(0, peers[1].config.Mux.Serve) // r can select its own address
-		f.check(r.Refresh(t.Context()))
-		time.Sleep(10 * time.Minute) // r no longer avoids the authority for that failure
+		f.callSilentAuthority(r)
 
 		start := time.Now()
 		_, err := r.GetCohort(t.Context(), &signed.Header, 1)

@@ -77,6 +77,8 @@ type Client struct {
 
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
+	// latePinAt is the latest time, in Unix milliseconds, at which a cohort served although it was due to be replaced.
+	latePinAt atomic.Int64
 }
 
 // New validates config and returns a client.

@@ -40,13 +40,19 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
-	if r.isProbablyReplaced(c.Now()) || len(r.listPinServers()) == 0 {
+	if r.isProbablyReplaced(c.Now()) && !c.areRotationsLate() || len(r.listPinServers()) == 0 {
 		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
 	c.prober.findNearServers(ctx, r)
 	s.request.Store(s.buildPinRequest(false))
 	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
+}
+
+// areRotationsLate reports whether the directory has recently left a cohort in place beyond its rotation time.
+func (c *Client) areRotationsLate() bool {
+	const evidenceLifetime = 60_000
+	return c.Now()-c.latePinAt.Load() < evidenceLifetime || c.config.Resolver.IsDirectoryDown()
 }
 
 // newHintedPass asks as many servers at once as a hedge would cost time.

@@ -81,6 +81,9 @@ func (s *pinSearch) findPin(ctx context.Context) (*Pin, error) {
 	if s.pin != nil {
 		// The search may have found new holders, or lost near ones.
 		finalRoute := s.client.planRouteUnder(s.pin.Header, s.topic)
+		if now := s.client.Now(); finalRoute.isProbablyReplaced(now) {
+			s.client.latePinAt.Store(now)
+		}
 		if !knewReplicas {
 			s.client.prober.reportLookupToReplica(*finalRoute)
 		}
