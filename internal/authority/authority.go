@@ -114,6 +114,7 @@ func Start(config Config) (*Authority, error) {
 	a.goroutines.Go(func() { a.submitBatches(ctx) })
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
 	a.goroutines.Go(func() { a.reportHeaders(ctx) })
+	a.goroutines.Go(func() { a.fetchReportedCohorts(ctx) })
 	a.goroutines.Go(func() { a.reviewApprovals(ctx) })
 	a.goroutines.Go(func() { writer.writeOverviews(ctx) })
 	a.goroutines.Go(func() { a.logStalls(ctx) })

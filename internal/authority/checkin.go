@@ -47,6 +47,7 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		}
 		err = a.answerClaim(l, claim, request.Seat, response)
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
+			a.history.recordPeer(l, seatAddress)
 			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
 		}
 	})

@@ -155,7 +155,7 @@ func (n *network) startPeer(options peerOptions) *testPeer {
 	if !options.isSeatless {
 		p.config.SeatKey = certificate.GenerateKey()
 	}
-	p.resolver = resolver.New(resolver.Config{Genesis: n.genesis, Now: time.Now, Client: p.config.Client})
+	p.resolver = resolver.New(resolver.Config{Genesis: n.genesis, Now: time.Now, Client: p.config.Client, Mux: mux})
 	p.config.Headers = p.resolver
 	p.Client, err = enrollment.New(p.config)
 	requireSuccess(n.t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 const (
@@ -33,6 +35,8 @@ type historyGuard struct {
 	confirmingKeys map[record.PublicKey]bool
 	// reported is the latest verified header that the ledger lacked, or nil.
 	reported *epoch.SignedHeader
+	// peers holds the latest serving peers that checked in during a restart.
+	peers []netip.AddrPort
 }
 
 func newHistoryGuard(parameters *epoch.Parameters) *historyGuard {
@@ -53,6 +57,25 @@ func (g *historyGuard) recordCheckIn(l *ledger.Ledger, key record.PublicKey, gen
 		g.confirmingKeys[key] = true
 	}
 	return false
+}
+
+// recordPeer remembers the address of a peer that offers seats, if the authority may need descriptors from it.
+func (g *historyGuard) recordPeer(l *ledger.Ledger, address netip.AddrPort) {
+	const maxPeerCount = 16
+	if l.GetRestartTime() == 0 {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !slices.Contains(g.peers, address) {
+		g.peers = append(g.peers[max(len(g.peers)+1-maxPeerCount, 0):], address)
+	}
+}
+
+func (g *historyGuard) listPeers() []netip.AddrPort {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return resolver.SampleAddresses(g.peers, len(g.peers))
 }
 
 // recordHeader keeps the verified header signed, unless the one that it holds matters more.
@@ -145,6 +168,32 @@ func (a *Authority) handleReportHeader(_ context.Context, _ netip.AddrPort, sign
 func (a *Authority) publishReportedHeader(l *ledger.Ledger) {
 	if reported := a.history.getReported(); reported != nil && (l.GetRestartTime() != 0 || a.engine.IsSuperseded(l)) {
 		_, _ = a.publisher.resolver.AddHeader(reported) // fails if the ledger has published another history
+	}
+}
+
+// fetchReportedCohorts obtains the descriptors of a header that publishReportedHeader serves, until ctx ends.
+// Without them the authority could refer new peers only to the members in its backup.
+func (a *Authority) fetchReportedCohorts(ctx context.Context) {
+	published := a.publisher.resolver
+	for request.Sleep(ctx, headerReportInterval) == nil {
+		var isWaiting bool
+		a.engine.ViewLedger(func(l *ledger.Ledger) { isWaiting = l.GetRestartTime() != 0 })
+		header := published.GetLatestHeader()
+		if !isWaiting || header == nil {
+			continue
+		}
+		fetcher := resolver.New(resolver.Config{Genesis: a.config.Genesis, Now: time.Now, Client: a.publisher.client})
+		for index := range header.Cohorts {
+			if cohort, _ := published.GetCachedCohort(header, index); cohort != nil {
+				continue
+			}
+			fetchContext, cancel := context.WithTimeout(ctx, headerReportAllowance)
+			if _, err := fetcher.GetCohort(fetchContext, header, index, a.history.listPeers()...); err == nil {
+				_, encoded := fetcher.GetCachedCohort(header, index)
+				_, _ = published.AddDescriptor(header, index, encoded) // the fetcher has verified it
+			}
+			cancel()
+		}
 	}
 }
 

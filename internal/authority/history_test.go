@@ -3,6 +3,7 @@ package authority_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 // growNetwork adds authorities to a network whose authorities all run, until it has authorityCount.
@@ -83,4 +86,68 @@ func TestSuccessorOfASoleAuthorityFetchesItsLedger(t *testing.T) {
 	index, successor := n.startCandidate("")
 	n.enact(ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[0].Key, Successor: successor}, 0)
 	n.waitForBlocks(index)
+}
+
+// restoreChains gives each stopped authority a copy of the chain directory in backup, and no record of a vote.
+func (n *network) restoreChains(backup string, indexes ...int) {
+	for _, index := range indexes {
+		n.configs[index].Directory = n.t.TempDir()
+		requireSuccess(n.t, os.CopyFS(filepath.Join(n.configs[index].Directory, "chain"), os.DirFS(filepath.Join(backup, "chain"))))
+	}
+}
+
+func TestAuthoritiesContinueFromCopiesOfOneChain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	n.waitForBlocks(0)
+	n.stopAuthorities(0, 1, 2, 3)
+	n.restoreChains(n.configs[0].Directory, 1, 2, 3)
+	n.startAuthorities(0, 1, 2, 3)
+	n.waitForBlocks(3)
+}
+
+func TestRestoredAuthoritySuppliesTheDescriptorsOfTheRunningCohorts(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, func(p *epoch.Parameters) { p.CheckInInterval = 2_000 })
+	n.startAuthorities(0)
+	peers := n.startPeers(4)
+	peers[0].waitForGeneration(t, 1)
+	n.stopAuthorities(0)
+	backup := n.configs[0].Directory
+	n.restoreChains(backup, 0)
+	n.startAuthorities(0)
+	peers[0].waitForGeneration(t, peers[0].resolver.GetLatestGeneration()+2)
+	waitUntil(t, "a peer had the latest descriptor", func() bool {
+		latest := peers[0].resolver.GetLatestHeader()
+		_, err := peers[0].resolver.GetCohort(t.Context(), latest, 0)
+		n.stopAuthorities(0)
+		if err == nil && latest.Generation == n.authorities[0].Status().Generation {
+			return true
+		}
+		n.startAuthorities(0)
+		return false
+	})
+	lost := peers[0].resolver.GetLatestHeader()
+	n.restoreChains(backup, 0)
+	n.startAuthorities(0)
+
+	waitUntil(t, "the authority referred to the running cohort", func() bool {
+		request := &message.ResolveRequest{Cohorts: []epoch.CohortID{lost.GetCohortID(0)}}
+		response, err := rpc.Resolve.Call(t.Context(), peers[0].config.Client, n.genesis.Authorities[0].Address, request)
+		return err == nil && slices.Contains(response.Referrals.Cohorts, lost.GetCohortID(0))
+	})
+}
+
+func TestCurrentGenesisHasNoRetirementsAfterAReturnToVersion2(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, nil)
+	n.startAuthorities(0)
+	n.startPeers(4)[0].waitForGeneration(t, 1)
+	n.growNetwork(2)
+	n.enact(ledger.Proposal{Action: ledger.ActionSet, Name: ledger.ProtocolVersionName, Value: "2"}, 0, 1)
+	waitUntil(t, "the previous release could read the genesis file", func() bool {
+		current, err := authority.LoadCurrentGenesis(n.configs[0].Directory)
+		return err == nil && len(current.Replacements) == 1 && len(current.Retirements) == 0
+	})
 }

@@ -109,6 +109,9 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 		genesis.Replacements = w.engine.ListAppliedReplacements(l)
 		w.retirements = appendRetirements(w.retirements, l)
 		genesis.Retirements = w.retirements
+		if !l.Policy().HasVersion3() && w.isCurrent(l) { // after a return to version 2
+			genesis.Retirements = nil
+		}
 	})
 	// The overview is not synced, because the next one restores it.
 	path := filepath.Join(w.config.Directory, overviewFileName)
@@ -119,7 +122,7 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 }
 
 func (w *overviewWriter) saveGenesis(genesis *epoch.Genesis) error {
-	if saved := w.savedGenesis; saved != nil && len(genesis.Replacements) <= len(saved.Replacements) && len(genesis.Retirements) <= len(saved.Retirements) {
+	if saved := w.savedGenesis; saved != nil && len(genesis.Replacements) <= len(saved.Replacements) && len(genesis.Retirements) == len(saved.Retirements) {
 		return nil
 	}
 	if err := SaveGenesis(filepath.Join(w.config.Directory, CurrentGenesisFileName), genesis); err != nil {

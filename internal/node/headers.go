@@ -25,11 +25,11 @@ func (p *Peer) followHeaders(ctx context.Context) {
 }
 
 func (p *Peer) applyHeader(header, previous *epoch.Header) {
-	if len(header.Replacements) > len(previous.Replacements) {
+	if !epoch.ExtendsChain(previous.Replacements, header.Replacements) {
 		p.hostnames.AddAuthorities(p.config.Genesis.ListAuthorities(header))
 	}
 	if p.admission != nil {
-		_ = p.admission.ApplyHeader(header) // fails only if the client knows another chain of replacements
+		_ = p.admission.ApplyHeader(header) // cannot fail for a verified header
 	}
 	if err := epoch.CheckProtocolVersion(header.ProtocolVersion); err != nil && header.ProtocolVersion != previous.ProtocolVersion {
 		p.config.Logger.Error("this node holds no seat, and its lookups and registrations can fail", "error", err)

@@ -6,4 +6,7 @@
 
 **Fix.** `status` and `/healthz` report a problem until the process has voted at the height of a new block that was then decided.
 
+**A regression of this fix**, found by a model tester: "new" was judged by the clock reading at the start, so an authority that started with a
+fast clock stayed unhealthy. It is judged by the present time now (`TestVoteOnANewBlockEndsJoiningWhateverTheClockWasAtTheStart`).
+
 **Test.** `TestRestartedAuthorityIsUnhealthyUntilItVotes`. The reproduction passes.

@@ -12,11 +12,12 @@ the cached ones that it contradicts. Such headers do not count as lies of their 
 
 The same mistake was in three places that adopted the *longest* valid chain of replacements: check-ins, ledger offers and
 the search for an authority's description. A superseded set can sign a longer chain that branches off. All three now
-require a chain that extends the known one.
+require a chain that extends the known one. A liar can complete a last replacement from public votes, so a peer
+takes one from a check-in as final only once a header has it (a tester's lead; `TestOnlyAHeaderMakesTheLastReplacementFinal`).
 
 **Cost.** A new peer whose genesis file already has a change is refused until the header with that change appears, about 6 s later.
 
-**Remaining.** A peer that has seen no evidence of the change trusts the earlier set. A superseded set can still supply a
+**Remaining.** A peer or a new authority that has seen no evidence of the change trusts the earlier set. A superseded set can still supply a
 *past* header that a peer lacks and that no cached header commits to. It cannot serve reads with it.
 
 **Tests.** `TestPeerNeverReturnsToAnEarlierAuthoritySet`, `TestGenesisFileExcludesEarlierAuthoritySets`,

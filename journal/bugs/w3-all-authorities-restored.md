@@ -25,15 +25,24 @@ check-in interval plus 3 s. A header is 36 bytes longer, and an authority sends 
 
 **Remaining.**
 - If no peer of the first history reaches the authorities, they cannot tell the restore from an outage. Lookups of the second history can
-  lack saved records until such a peer appears, and for the few seconds until the barrier activates.
-- If the backups predate a change of the authorities, the directory stays halted, because that set is superseded.
-- Bans, revocations and parameter changes since the backups are lost with the ledgers. This was also the tester's lead.
+  lack saved records until such a peer appears, and for the few seconds until the barrier activates (`TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory`, expected to fail).
+- If the backups predate a change of the authorities, the directory stays halted, because that set is superseded. So it does after a mere move
+  (`TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts`, expected to fail).
+- Bans, revocations and parameter changes since the backups are lost with the ledgers. In a second tester's script, whose backups also predate a
+  replacement, no excluded provider returns, because the directory halts. That script still fails, since `status` lists the old authorities.
+- By reading, backups that are over 2,048 blocks apart cannot catch up with each other. The operators must copy the newest `chain/` to all
+  (`TestAuthoritiesContinueFromCopiesOfOneChain`).
 - Nodes of the released version report no header. While an authority runs that version there is no barrier, and the others only stop issuing headers.
 
 **Found in the first version of this fix** by a model tester:
 - A restored ledger of version 2 could not activate version 3, on which the barrier depended, because its pending draw blocks proposals. The
   barrier now needs only that all authorities know it. The tester's recovery took 277 s before, and 163 s after.
 - A replacement during the wait for the barrier made `verify` reject genuine proofs of the lost history, and a ban had no effect. Both now wait for the barrier, and `status` says so.
+  The tester's script needs the replacement to apply during the wait, so it cannot finish its setup any more.
+- During the wait, the authorities referred new peers only to the members in their backups. They now fetch the running cohorts' descriptors
+  from the peers that check in (`TestRestoredAuthoritySuppliesTheDescriptorsOfTheRunningCohorts`). First-time listings went from 0 to 5 of 5.
+- A lead: the first report, from a liar or a peer that was offline, could be an expired header, which started the outage at once. A later
+  report now postpones the barrier until it is drawn (`TestLaterReportPostponesTheBarrier`).
 
 **Tests.** `TestNetworkRecoversAfterAllAuthoritiesAreRestored` and `TestTwoHistoriesBecomeOneWhenTheirPeersMeet` require the recovery.
 `TestBarrierFollowsEveryHeaderOfALostHistory`, `TestOwnOrUnsignedHeadersCauseNoRestart` and `TestPeerDoesNotJoinTwoHistories` cover the rules, as do

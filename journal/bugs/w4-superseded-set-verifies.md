@@ -11,7 +11,8 @@ the file's. For any other document of an earlier set it says that the set is sup
 alter that file can also remove the replacements. So the format of replacements stays, and changes made under version 2 get bounds too.
 
 **Cost.** The released version rejects unknown keys in a genesis file, so authorities write `retirements` only once protocol
-version 3 is in force. For a change that is older than the retained headers by then, the oldest retained header is the bound.
+version 3 is in force. A model tester found that they stayed after a return to version 2, which is fixed
+(`TestCurrentGenesisHasNoRetirementsAfterAReturnToVersion2`). For a change that is older than the retained headers by then, the oldest retained header is the bound.
 
 **Remaining.** More than two thirds of an earlier set can backdate a document into their own period. An offline check cannot exclude that.
 

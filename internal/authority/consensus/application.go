@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/p2p"
@@ -21,6 +22,8 @@ const (
 	votingPower = 1000
 	// maxMempoolCountPerSender keeps a lying authority from filling the mempool.
 	maxMempoolCountPerSender = 4
+	// maxNewBlockAge separates a block that is being decided from one that a lagging node votes on while it catches up.
+	maxNewBlockAge = 10 * time.Second
 )
 
 // application adapts the ledger to ABCI. CometBFT serializes all calls.
@@ -114,7 +117,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	previous := e.ledger.Authorities()
 	e.ledger.ExecuteBlock(blockTime, batches)
 	e.ledgerTime.Store(e.ledger.Time())
-	if request.Height == e.votedHeight.Load() && blockTime >= e.startedAt.Add(-MaxTimeLead).UnixMilli() {
+	if request.Height == e.votedHeight.Load() && e.Now().Sub(time.UnixMilli(blockTime)) < maxNewBlockAge {
 		e.isJoining.Store(false)
 	}
 	close(e.committed)

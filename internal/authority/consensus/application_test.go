@@ -65,3 +65,18 @@ func TestFullDiskIsNotReportedAsCorruption(t *testing.T) {
 		t.Errorf("err=%v, expected no advice to remove the chain", err)
 	}
 }
+
+func TestVoteOnANewBlockEndsJoiningWhateverTheClockWasAtTheStart(t *testing.T) {
+	genesis := &epoch.Genesis{Authorities: make([]epoch.Authority, 1), Parameters: epoch.DefaultParameters()}
+	e := &Engine{ledger: ledger.New(genesis), committed: make(chan struct{}), startedAt: time.Now().Add(time.Hour)}
+	e.isJoining.Store(true)
+	for index, age := range []time.Duration{time.Minute, 0} {
+		height := int64(index + 1)
+		e.votedHeight.Store(height)
+		e.clock = steadyClock{origin: e.startedAt.Round(0)}
+		_, err := (&application{engine: e}).FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: height, Txs: [][]byte{encodeBlockTime(time.Now().Add(-age))}})
+		if err != nil || e.IsJoining() != (age > 0) {
+			t.Errorf("age=%s: isJoining=%t, err=%v", age, e.IsJoining(), err)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type restart struct {
 	ExpiresAt  int64
 	// ActivatesAt is the barrier's earliest activation.
 	ActivatesAt int64
+	// AwaitedGeneration is that of the header for whose cohorts the barrier waits, or 0.
+	AwaitedGeneration uint64
 }
 
 // listIssuedHeaders returns the retained headers and the draft, whose signatures a liar can complete.
@@ -37,7 +39,7 @@ func (l *Ledger) listIssuedHeaders() []epoch.SignedHeader {
 // LacksHeader reports whether header, if its signatures are valid, shows history that l has neither issued
 // nor planned a restart for. The headers of superseded authorities show nothing.
 func (l *Ledger) LacksHeader(header *epoch.Header) bool {
-	if planned := l.state.Restart; planned != nil && header.Generation < planned.Generation {
+	if planned := l.state.Restart; planned != nil && header.Generation < planned.Generation && !l.canPostponeBarrier(header) {
 		return false
 	}
 	if header.IsVersion1() || !epoch.ExtendsChain(header.Replacements, l.Replacements()) {
@@ -45,6 +47,13 @@ func (l *Ledger) LacksHeader(header *epoch.Header) bool {
 	}
 	issued := l.listIssuedHeaders()
 	return len(issued) == 0 || header.Generation > issued[len(issued)-1].Header.Generation || conflictsWithAny(header, issued)
+}
+
+// canPostponeBarrier reports whether header is later than the one that the barrier waits for. The first
+// report can come from a liar or from a peer that was offline.
+func (l *Ledger) canPostponeBarrier(header *epoch.Header) bool {
+	planned, isDrawn := l.getPendingRestart(), l.state.Shuffle != nil || l.state.Draft != nil
+	return planned != nil && !isDrawn && planned.AwaitedGeneration != 0 && header.Generation > planned.AwaitedGeneration
 }
 
 func conflictsWithAny(header *epoch.Header, others []epoch.SignedHeader) bool {
@@ -75,10 +84,14 @@ func (l *Ledger) applyMissingHeader(history *History) {
 		planned.Generation = max(planned.Generation, known.Generation+possibleCount+2)
 		planned.ExpiresAt = max(planned.ExpiresAt, known.ExpiresAt)
 	}
+	if earlier := s.Restart; earlier != nil {
+		planned.Generation, planned.ExpiresAt = max(planned.Generation, earlier.Generation), max(planned.ExpiresAt, earlier.ExpiresAt)
+	}
 	planned.ExpiresAt = max(planned.ExpiresAt, lastActivation+max(header.Parameters.HeaderLifetime, l.Parameters().HeaderLifetime))
 	if !conflictsWithAny(header, issued) && len(header.Cohorts) > 0 {
 		// Only the other history's cohorts run, so they may serve until they expire.
 		planned.ActivatesAt = max(lastActivation, getEarliestExpiry(header))
+		planned.AwaitedGeneration = header.Generation
 	}
 	s.Restart = planned
 	s.Shuffle, s.Draft = nil, nil

@@ -144,3 +144,15 @@ func TestChangesThatNeedAHeaderWaitForTheBarrier(t *testing.T) {
 		requireSuccess(t, c.CheckProposal(&proposal))
 	}
 }
+
+func TestLaterReportPostponesTheBarrier(t *testing.T) {
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 3 * p.EpochDuration })
+	c.commitUnanimously(newJoinBatch(0, 4))
+	c.commitUntilHeader()
+	lost := c.restoreAfterHeaders(8)
+	last := lost[len(lost)-1]
+	c.reportHeader(lost[0]) // its cohorts have expired
+	c.reportHeader(last)
+	c.reportHeader(lost[1])
+	expectEqual(t, "the barrier's activation", c.commitUntilHeader().ActivatesAt, getEarliestExpiry(&last.Header))
+}

@@ -55,21 +55,35 @@ func (c *Client) reconfigure() {
 // knows later ones. It lets a peer join through a bootstrap peer after every genesis authority was replaced.
 func (c *Client) ApplyHeader(header *epoch.Header) error {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.header.Store(header)
 	c.updateStatus()
-	c.mutex.Unlock()
-	return c.adoptReplacements(header.Replacements)
+	if epoch.ExtendsChain(c.replacements, header.Replacements) {
+		return nil
+	}
+	return c.switchChain(header.Replacements)
 }
 
+// adoptReplacements takes the chain of a check-in response. It must extend the known one, except for a last
+// replacement that no header confirms: a liar can complete that from public votes, although no ledger applies it.
 func (c *Client) adoptReplacements(replacements []epoch.Replacement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(replacements) <= len(c.replacements) {
 		return nil
 	}
-	if !epoch.ExtendsChain(replacements, c.replacements) {
+	confirmedCount := max(len(c.replacements)-1, len(c.config.Genesis.Replacements))
+	if header := c.header.Load(); header != nil {
+		confirmedCount = max(confirmedCount, len(header.Replacements))
+	}
+	if !epoch.ExtendsChain(replacements, c.replacements[:min(confirmedCount, len(c.replacements))]) {
 		return fmt.Errorf("%w: the chain with replacementCount=%d omits known changes of the authorities", codec.ErrMalformed, len(replacements))
 	}
+	return c.switchChain(replacements)
+}
+
+// switchChain verifies replacements and uses the authorities at their end. It requires c.mutex.
+func (c *Client) switchChain(replacements []epoch.Replacement) error {
 	authorities, err := c.config.Genesis.ApplyReplacements(replacements)
 	if err != nil {
 		return err
