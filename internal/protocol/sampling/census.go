@@ -1,6 +1,10 @@
 package sampling
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
 
 // maxCensusPopulation is the largest split topic whose samples examine every record. It fits one request.
 //
@@ -9,27 +13,41 @@ import "slices"
 // by up to about 1/(4 × population), which is 0.22 percentage points just above this limit. See journal/bugs/a7-lapsed-lease-share.md.
 const maxCensusPopulation = 112
 
-// drawFromCensus stratifies by each shard's records that are live at timestamp, so all of those are exactly equally
-// likely. It reports every position that getRecord does not hold as missing, and counts it as live.
-func drawFromCensus(query Query, shardCounts []uint64, timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
-	candidates, liveCounts := make([][]Selection, len(shardCounts)), make([]uint64, len(shardCounts))
-	for shard, shardCount := range shardCounts {
+// drawFromCensus stratifies by each shard's records that are live at timestamp or may have been renewed, so all of those
+// are exactly equally likely. It reports every position that getRecord does not hold as missing, and counts it as live.
+func (s *Sampler) drawFromCensus(timestamp int64, getRecord RecordSource) (selections []Selection, missing []Position) {
+	candidates, liveCounts := make([][]Selection, len(s.censusCounts)), make([]uint64, len(s.censusCounts))
+	for shard, shardCount := range s.censusCounts {
+		cutoff := timestamp
+		if s.query.Shards != nil {
+			cutoff = min(timestamp, s.query.Shards[shard].Timestamp+epoch.ReadHorizon)
+		}
 		for rank := range shardCount {
 			held, isHeld := getRecord(Position{shard, rank})
 			if !isHeld {
 				missing = append(missing, Position{shard, rank})
+			} else if !held.IsLive(cutoff) {
+				s.skipped = append(s.skipped, Position{shard, rank})
+				continue
 			}
-			if !isHeld || held.IsLive(timestamp) {
-				candidates[shard] = append(candidates[shard], Selection{Position{shard, rank}, held})
-				liveCounts[shard]++
-			}
+			candidates[shard] = append(candidates[shard], Selection{Position{shard, rank}, held})
+			liveCounts[shard]++
 		}
 	}
-	sequence := NewSequence(query.Seed, liveCounts, query.Count)
-	for _, topicRank := range sequence.stratified {
-		position := sequence.locateRank(topicRank)
-		if selection := candidates[position.Shard][position.Rank]; !slices.Contains(missing, selection.Position) {
+	sequence := NewSequence(s.query.Seed, liveCounts, s.query.Count)
+	for drawnCount := 0; drawnCount < s.query.Count; {
+		position, ok := sequence.Next()
+		if !ok {
+			break
+		}
+		switch selection := candidates[position.Shard][position.Rank]; {
+		case slices.Contains(missing, selection.Position):
+			drawnCount++
+		case selection.Record.IsLive(timestamp):
+			drawnCount++
 			selections = append(selections, selection)
+		default:
+			s.skipped = append(s.skipped, selection.Position)
 		}
 	}
 	return selections, missing

@@ -126,6 +126,9 @@ type Query struct {
 	TagRanks []snapshot.TagRanks
 	// UsesCertifiedCounts stratifies by the certified counts even within maxCensusPopulation.
 	UsesCertifiedCounts bool
+	// Shards, unless it is nil, holds the shards' timestamps. Within maxCensusPopulation, a lease that outlasts its
+	// shard's timestamp by epoch.ReadHorizon keeps its position after it ends, because it may have been renewed.
+	Shards []snapshot.ManifestEntry
 }
 
 // Selection is one member of a sample.
@@ -139,7 +142,7 @@ type RecordSource func(Position) (record.Record, bool)
 
 // Draw returns the first query.Count records of the query's sequence that its filter accepts at
 // timestamp. An unfiltered draw is stratified by shard. A filtered one is not, because the shares
-// of the matching providers are unknown. Within maxCensusPopulation, the sequence omits lapsed leases.
+// of the matching providers are unknown. Within maxCensusPopulation, the sequence omits lapsed leases; see Query.Shards.
 //
 // A position that getRecord does not hold is reported in missing and counts as accepted. The
 // selections thus never replace a missing record, and are the full sample if missing is empty.
@@ -157,6 +160,7 @@ type Sampler struct {
 	candidates []Position
 	selections []Selection
 	missing    []Position
+	skipped    []Position
 }
 
 // NewSampler returns the sampler of query for shards with the populations shardCounts.
@@ -168,7 +172,7 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 	const spareDivisor = 8 // leaves room for prefetched positions
 	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
 	capacity := len(sequence.stratified) + len(sequence.stratified)/spareDivisor
-	sampler := &Sampler{query, sequence, nil, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity)}
+	sampler := &Sampler{query, sequence, nil, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity), nil}
 	if stratifiedCount > 0 && !query.UsesCertifiedCounts && len(shardCounts) > 1 && slices.Max(sequence.shardEnds) <= maxCensusPopulation {
 		sampler.censusCounts = shardCounts
 	}
@@ -178,8 +182,9 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 // Draw is the function Draw, continued along the same sequence for extraCount more records. Those can be
 // prefetched in case the filter rejects earlier ones. The next call overwrites both results.
 func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
+	s.skipped = s.skipped[:0]
 	if s.censusCounts != nil {
-		return drawFromCensus(s.query, s.censusCounts, timestamp, getRecord)
+		return s.drawFromCensus(timestamp, getRecord)
 	}
 	s.selections, s.missing = s.selections[:0], s.missing[:0]
 	for index := 0; len(s.selections)+len(s.missing) < s.query.Count+extraCount; index++ {
@@ -191,10 +196,16 @@ func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) 
 			s.missing = append(s.missing, position)
 		} else if s.query.Filter.Accepts(candidate, timestamp) {
 			s.selections = append(s.selections, Selection{position, candidate})
+		} else {
+			s.skipped = append(s.skipped, position)
 		}
 	}
 	return s.selections, s.missing
 }
+
+// ListSkipped returns the positions of the records that the last Draw rejected, or omitted from its sequence as lapsed.
+// The next Draw overwrites the result.
+func (s *Sampler) ListSkipped() []Position { return s.skipped }
 
 // addCandidate reports false at the end of the sequence.
 func (s *Sampler) addCandidate() bool {

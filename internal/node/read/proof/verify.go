@@ -175,16 +175,17 @@ func (v *verifier) verifySelection() (*Report, error) {
 		return nil, err
 	}
 	query := v.document.Rules.buildQuery(seed)
+	query.Shards = entries
 	if query.TagRanks, err = verifyTagEvidence(&report.chain.Index, v.document.TagEvidence); err != nil {
 		return nil, err
 	}
 	shardCounts, _ := report.chain.countProviders()
 	lapses := &lapseCheck{header: &report.chain.Header.Header, entries: entries, filter: query.Filter, checkedAt: checkedAt.UnixMilli(), getRecord: getRecord}
-	selections, missing := sampling.Draw(query, shardCounts, lapses.checkedAt, lapses.examineRecord)
+	selections, missing := lapses.drawSample(query, shardCounts)
 	// Stored samples exist for both values of UsesCertifiedCounts. The choice gives a seeker nothing, since it chose the seed.
-	if v.document.Kind == KindSample && !slices.Equal(listProviderIDs(selections), v.document.Providers) {
-		query.UsesCertifiedCounts, lapses.count = false, 0
-		selections, missing = sampling.Draw(query, shardCounts, lapses.checkedAt, lapses.examineRecord)
+	if v.document.Kind == KindSample && (lapses.err != nil || !slices.Equal(listProviderIDs(selections), v.document.Providers)) {
+		query.UsesCertifiedCounts = false
+		selections, missing = lapses.drawSample(query, shardCounts)
 	}
 	if report.LapsedCount = lapses.count; lapses.err != nil {
 		return nil, lapses.err
@@ -212,12 +213,20 @@ type lapseCheck struct {
 	err error
 }
 
-// examineRecord is c.getRecord, and updates c.count and c.err.
-func (c *lapseCheck) examineRecord(position sampling.Position) (record.Record, bool) {
-	held, isHeld := c.getRecord(position)
-	if !isHeld {
-		return held, isHeld
+// drawSample draws query at c.checkedAt, and sets c.count and c.err from the records that this draw skips.
+func (c *lapseCheck) drawSample(query sampling.Query, shardCounts []uint64) ([]sampling.Selection, []sampling.Position) {
+	c.count, c.err = 0, nil
+	sampler := sampling.NewSampler(query, shardCounts)
+	selections, missing := sampler.Draw(c.checkedAt, c.getRecord, 0)
+	for _, position := range sampler.ListSkipped() {
+		c.examineRecord(position)
 	}
+	return selections, missing
+}
+
+// examineRecord updates c.count and c.err for the skipped record at position.
+func (c *lapseCheck) examineRecord(position sampling.Position) {
+	held, _ := c.getRecord(position)
 	entry, filter := &c.entries[position.Shard], c.filter
 	if c.filter.HasLapsed(held, entry.Timestamp, c.checkedAt) {
 		c.count++
@@ -229,7 +238,6 @@ func (c *lapseCheck) examineRecord(position sampling.Position) (record.Record, b
 	if !c.header.IsVersion1() && filter.HasLapsed(held, entry.Timestamp+epoch.ReadHorizon, c.checkedAt) {
 		c.err = fmt.Errorf("checked_at skips provider=%s, which was valid for more than %d ms after its shard's certificate", held.Provider(), epoch.ReadHorizon)
 	}
-	return held, true
 }
 
 // resolveInputs returns the seed and the lease time of a selection, and copies their sources to claims.

@@ -149,15 +149,14 @@ func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Fi
 	}
 }
 
-// trackLapses wraps getRecord so that it calls addLapse for each record.
-func (r *Result) trackLapses(getRecord sampling.RecordSource, filter *sampling.Filter) sampling.RecordSource {
-	return func(position sampling.Position) (record.Record, bool) {
-		held, isHeld := getRecord(position)
-		if isHeld {
-			r.addLapse(position.Shard, held, filter)
-		}
-		return held, isHeld
+// drawSample draws from sampler at r.CheckedAt, and calls addLapse for each record that the draw skips.
+func (r *Result) drawSample(sampler *sampling.Sampler, getRecord sampling.RecordSource, filter *sampling.Filter) ([]sampling.Selection, []sampling.Position) {
+	selections, missing := sampler.Draw(r.CheckedAt, getRecord, 0)
+	for _, position := range sampler.ListSkipped() {
+		skipped, _ := getRecord(position)
+		r.addLapse(position.Shard, skipped, filter)
 	}
+	return selections, missing
 }
 
 // Transcript holds what a third party needs to repeat a draw offline.

@@ -79,6 +79,7 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 	if err != nil {
 		return nil, err
 	}
+	query.Shards = pinned.Pin.Shards
 	query.TagRanks = s.fetchTagRanks(ctx, pinned, &query.Filter)
 	capacity := int(min(uint64(options.Count), pinned.Population))
 	return s.runLookup(ctx, &Lookup{
@@ -90,9 +91,10 @@ func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options Sampl
 
 // drawLocally returns pinned, which describes local, with the sample that query selects at the time of return.
 func (s *Seeker) drawLocally(local *Snapshot, query sampling.Query, pinned Result) *Result {
+	query.Shards = local.Pin.Shards
 	for {
 		result := pinned
-		selections, _ := sampling.Draw(query, local.Pin.ListShardCounts(), result.CheckedAt, result.trackLapses(local.getRecord, &query.Filter))
+		selections, _ := result.drawSample(sampling.NewSampler(query, local.Pin.ListShardCounts()), local.getRecord, &query.Filter)
 		if !s.hasExpiredSelection(&query.Filter, selections) {
 			result.Providers = local.listProviders(selections)
 			return &result
@@ -142,7 +144,7 @@ func (s *Seeker) runLookup(ctx context.Context, l *Lookup) (*Result, error) {
 		result := l.pinned
 		result.Faults = slices.Clone(result.Faults)
 		result.CheckedAt = s.getLeaseHorizon()
-		selections, missing := l.sampler.Draw(result.CheckedAt, result.trackLapses(l.getRecord, &l.query.Filter), 0)
+		selections, missing := result.drawSample(l.sampler, l.getRecord, &l.query.Filter)
 		if len(missing) > 0 && len(failures) == 0 {
 			_, missing = l.sampler.Draw(result.CheckedAt, l.getRecord, l.countPrefetch(len(selections)))
 			l.fetchRecords(ctx, s.fetcher, missing, failures)
