@@ -1,7 +1,9 @@
 package provider
 
 import (
+	"errors"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -35,6 +37,18 @@ func DowngradeStore(directory string, parameters *epoch.Parameters, since time.T
 		if err == nil {
 			err = s.saveIntent(storedIntent{Intent: stored.Intent, Since: since.UnixMilli(), IsSaved: stored.IsSaved})
 		}
+	}
+	return err
+}
+
+// StoreDefaultAddress makes the advertisements in directory use the default address, which was last address.
+func StoreDefaultAddress(directory string, parameters *epoch.Parameters, address netip.AddrPort) error {
+	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	intents, err := s.loadIntents(parameters)
+	for _, stored := range intents {
+		storedGrant, _ := s.loadGrant(stored.Intent.topicID)
+		stored.Intent.Advertisement.Addresses, storedGrant.PublicAddress = nil, address
+		err = errors.Join(err, s.saveIntent(stored), s.saveGrant(stored.Intent.topicID, storedGrant))
 	}
 	return err
 }

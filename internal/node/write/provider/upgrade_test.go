@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -27,6 +28,32 @@ func TestUpgradeKeepsAnAdvertisementThatWasFirstSavedLongAgo(t *testing.T) {
 		time.Sleep(2 * defaultLease)
 		h.upgradeProvider(time.Now().AddDate(-1, 0, 0))
 		h.requireSettledCapacity(1)
+	})
+}
+
+func TestUpgradeReplacesThePreviousDefaultAddress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		requestedAt := time.Now().Add(-time.Second)
+		// An explicit address yields an even issue time, which the previous release also used for the default address.
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 1, Addresses: []string{"/ip4/198.51.100.7/udp/9000"}}))
+		h.crashProvider()
+		directory, parameters := h.getRegistrationDirectory(), &h.Genesis().Parameters
+		h.requireNoError(provider.StoreDefaultAddress(directory, parameters, netip.MustParseAddrPort("198.51.100.7:9000")))
+		h.requireNoError(provider.DowngradeStore(directory, parameters, requestedAt))
+
+		// The first run learns its address, but crashes before it has read its record.
+		h.isCohortDown.Store(true)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		h.crashProvider()
+		h.isCohortDown.Store(false)
+		h.startProvider(0)
+		expected := []string{fmt.Sprintf("/ip4/%s/udp/%d", h.Address().Addr(), h.Address().Port())}
+		if actual := h.requireSettledCapacity(1).Addresses; !slices.Equal(actual, expected) {
+			t.Errorf("addresses=%q, expected %q", actual, expected)
+		}
 	})
 }
 

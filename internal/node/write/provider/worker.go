@@ -232,8 +232,11 @@ func (w *worker) applyContent(target *intent) {
 	w.applied, w.appliedAddress = target, w.grant.PublicAddress
 }
 
+// updatePublicAddress keeps the stored address until the provider's own record has been compared with it,
+// unless a request of this run can be signed earlier.
 func (w *worker) updatePublicAddress() {
-	if !w.state.usesPublicAddress() {
+	canSign := func(o *operation) bool { return w.isReady(o) && !w.lacksUnits(o.intent) }
+	if !w.state.usesPublicAddress() || !w.isReconciled && !w.isCohortRead && !slices.ContainsFunc(w.state.operations, canSign) {
 		return
 	}
 	if address := w.provider.config.GetPublicAddress(); address.IsValid() && address != w.grant.PublicAddress {
