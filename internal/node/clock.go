@@ -15,6 +15,7 @@ func (p *Peer) newClock() *clock.Clock {
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
 		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, DrawCohort: p.drawCohort, Logger: config.Logger,
+		IsLookupOnly: config.Mode == ModeSeek,
 	})
 }
 

@@ -64,7 +64,7 @@ func (c *Clock) addAuthorityReading(added reading) {
 	}
 	if offset, ok := c.decideAuthorityOffset(authorities, maxAuthorityError); ok {
 		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset})
-	} else if offset, ok := c.decideAuthorityOffset(authorities, maxCoarseError); ok && !c.IsSynchronized() {
+	} else if offset, ok := c.decideAuthorityOffset(authorities, maxCoarseError); ok && !c.latest.Load().isPrecise(now) {
 		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset, isCoarse: true})
 	}
 }

@@ -40,7 +40,7 @@ const (
 // ErrUnsynchronized reports that too few authorities and members agreed on the time. A retry may succeed.
 var ErrUnsynchronized = errors.New("clock is not synchronized")
 
-// Config configures a Clock. All fields but ReadRawClock, DrawCohort and Logger are required.
+// Config configures a Clock. All fields but ReadRawClock, DrawCohort, Logger and IsLookupOnly are required.
 type Config struct {
 	Network record.NetworkID
 	Client  *rpc.Client
@@ -55,6 +55,8 @@ type Config struct {
 	// DrawCohort replaces ResolveCohort after a failure. It can return every cohort, since some may have lost their members.
 	DrawCohort func(context.Context) (*epoch.Cohort, error)
 	Logger     *slog.Logger
+	// IsLookupOnly is set for a peer without seats and records, which discards a disputed measurement.
+	IsLookupOnly bool
 }
 
 // Clock is a corrected wall clock. It is safe for concurrent use.
@@ -67,6 +69,8 @@ type Clock struct {
 	// mutex orders the writes of latest, and guards the fields below.
 	mutex             sync.Mutex
 	authorityReadings map[record.PublicKey]reading
+	// baseline is the latest precise measurement that is not disputed.
+	baseline *measurement
 	measurer
 }
 
@@ -86,6 +90,9 @@ type measurement struct {
 	isFromMembers bool
 	// isRefuted follows a verified certificate from the future, and isSuspect a mere claim.
 	isRefuted, isSuspect bool
+	// isDisputed is set if members contradict Clock.baseline. Either this machine was paused or their clocks are
+	// wrong. Seats and records need the members' time in both cases, but lookups cannot judge leases by it.
+	isDisputed bool
 }
 
 // isInForce is false for a nil measurement.
@@ -154,12 +161,18 @@ func (c *Clock) getOffset() time.Duration {
 }
 
 // IsSynchronized reports whether a recent measurement exists, the local clock has not jumped or been slewed
-// since, and no certificate has refuted it.
-func (c *Clock) IsSynchronized() bool { return c.latest.Load().isPrecise(c.readInstant()) }
+// since, no certificate has refuted it, and it is not disputed.
+func (c *Clock) IsSynchronized() bool {
+	latest := c.latest.Load()
+	return latest.isPrecise(c.readInstant()) && !latest.isDisputed
+}
 
-func (c *Clock) needsRenewal() bool { return c.latest.Load().needsRenewal(c.readInstant()) }
+func (c *Clock) needsRenewal() bool {
+	latest := c.latest.Load()
+	return latest.needsRenewal(c.readInstant()) || latest.isDisputed
+}
 
-// ReadVerifiedTime returns the corrected time and true if IsSynchronized holds for that very reading.
+// ReadVerifiedTime returns the corrected time and true if a precise measurement, even a disputed one, covers that very reading.
 // It starts a measurement, for which it does not wait, if there is none or the latest will soon end.
 func (c *Clock) ReadVerifiedTime() (_ time.Time, isVerified bool) {
 	latest, now := c.latest.Load(), c.readInstant()

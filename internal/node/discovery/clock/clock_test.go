@@ -450,3 +450,59 @@ func TestFalseClaimDoesNotLetMembersSetTheClockBack(t *testing.T) {
 		f.requireCorrectTime(t)
 	})
 }
+
+func TestMembersThatContradictAMeasurementDoNotSynchronizeLookups(t *testing.T) {
+	const memberError = 25 * time.Second
+	for _, observe := range []func(*Clock, int64){(*Clock).ObserveCertificate, (*Clock).ObserveClaim} {
+		for _, doAuthoritiesReturn := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(0)
+				defer f.Close()
+				f.addMembers(cohortSize, memberError, false)
+				f.addAuthorities(make([]time.Duration, 4))
+				f.requireCorrectTime(t)
+				synctest.Wait()
+				authorities := f.authorities
+				f.authorities = nil
+				observe(f.Clock, time.Now().Add(memberError).UnixMilli())
+				time.Sleep(attemptTimeout)
+				for range 5 {
+					if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) {
+						t.Fatalf("clockError=%v, err=%v, expected ErrUnsynchronized", time.Until(f.Now()), err)
+					}
+				}
+				if now, isVerified := f.ReadVerifiedTime(); !isVerified || (time.Until(now)-memberError).Abs() > time.Millisecond {
+					t.Errorf("isVerified=%t, clockError=%v, expected the members' time for seats", isVerified, time.Until(now))
+				}
+				if doAuthoritiesReturn {
+					f.authorities = authorities
+				} else {
+					f.memberCount = 0
+					f.addMembers(cohortSize, 0, false)
+				}
+				f.requireCorrectTime(t)
+			})
+		}
+	}
+}
+
+func TestLookupOnlyClockDiscardsADisputedMeasurement(t *testing.T) {
+	const memberError = 25 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.config.IsLookupOnly = true
+		f.addMembers(cohortSize, memberError, false)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		synctest.Wait()
+		authorities := f.authorities
+		f.authorities = nil
+		f.ObserveCertificate(time.Now().Add(memberError).UnixMilli())
+		if err := f.Synchronize(t.Context()); !errors.Is(err, ErrUnsynchronized) || f.Offset() != 0 {
+			t.Fatalf("offset=%v, err=%v, expected 0 and ErrUnsynchronized", f.Offset(), err)
+		}
+		f.authorities = authorities
+		f.requireCorrectTime(t)
+	})
+}

@@ -21,7 +21,7 @@ const (
 func (c *Clock) ObserveCertificate(timestamp int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.UnixMilli(timestamp).Sub(c.Now()) > maxCertifiedLead && c.IsSynchronized() && c.refutationLimiter.Allow() {
+	if time.UnixMilli(timestamp).Sub(c.Now()) > maxCertifiedLead && c.latest.Load().isPrecise(c.readInstant()) && c.refutationLimiter.Allow() {
 		refuted := *c.latest.Load()
 		refuted.isRefuted = true
 		c.latest.Store(&refuted)

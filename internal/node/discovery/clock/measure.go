@@ -47,6 +47,11 @@ func (c *Clock) Synchronize(ctx context.Context) error {
 	return c.waitForMeasurement(ctx, c.IsSynchronized)
 }
 
+// WaitForVerifiedTime is Synchronize for callers of ReadVerifiedTime: a disputed measurement suffices.
+func (c *Clock) WaitForVerifiedTime(ctx context.Context) error {
+	return c.waitForMeasurement(ctx, func() bool { return c.latest.Load().isPrecise(c.readInstant()) })
+}
+
 func (c *Clock) waitForMeasurement(ctx context.Context, isSynchronized func() bool) error {
 	if isSynchronized() {
 		return nil
@@ -166,9 +171,10 @@ func (c *Clock) applyMeasurement(next *measurement) {
 	c.latest.Store(next)
 	close(c.measured)
 	c.measured = make(chan struct{})
-	if next.isCoarse {
-		return // A faster reply can follow.
+	if next.isCoarse || next.isDisputed {
+		return // A faster reply, or one of the authorities, can follow.
 	}
+	c.baseline = next
 	c.lastError = nil
 	c.backoff.Reset()
 	if !next.isFromMembers { // A slow reply of the authorities overrules the members.

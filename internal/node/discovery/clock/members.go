@@ -135,16 +135,24 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 }
 
 // applyFallback applies next, unless the authorities have answered meanwhile. Members can renew a precise
-// measurement that is in force, and advance a suspect one. They never set it back, which would revive expired leases.
+// measurement that is in force, and advance a suspect one. They never set it back, which would revive expired leases,
+// except from a disputed one, by which no lookup has judged.
 func (c *Clock) applyFallback(next *measurement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if latest, now := c.latest.Load(), c.readInstant(); latest.isPrecise(now) {
+	latest, now := c.latest.Load(), c.readInstant()
+	next.isDisputed = c.baseline.isInForce(now) && (next.offset-c.baseline.offset).Abs() > maxMemberError
+	if latest.isPrecise(now) && (!latest.isDisputed || next.isDisputed || next.isCoarse) {
 		isAcceptable := next.offset == latest.offset || latest.isSuspect && next.offset > latest.offset
 		if next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {
-			return fmt.Errorf("offset=%v does not replace the measurement in force", next.offset)
+			return fmt.Errorf("offset=%v does not replace the measurement in force, isDisputed=%t", next.offset, latest.isDisputed)
 		}
 	}
-	c.applyMeasurement(next)
+	if !next.isDisputed || !c.config.IsLookupOnly {
+		c.applyMeasurement(next)
+	}
+	if next.isDisputed {
+		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", next.offset, c.baseline.offset)
+	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (d *driver) isIdle() bool {
 // applyInput is tryInput once the clock is verified. After the driver has stopped it does nothing.
 func (d *driver) applyInput(input func(now int64)) {
 	for d.tryInput(input) != nil && d.ctx.Err() == nil {
-		_ = d.config.Clock.Synchronize(d.ctx) // It backs off after a failure.
+		_ = d.config.Clock.WaitForVerifiedTime(d.ctx) // It backs off after a failure.
 	}
 }
 
