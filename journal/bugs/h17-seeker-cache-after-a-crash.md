@@ -7,3 +7,7 @@
 **Fix.** Every peer with a directory stores a changed cache within 250 ms of its first header, and then at intervals that grow to a minute.
 
 **Test.** `TestKilledSeekerKeepsItsHeaderAndReferrals`. All three reproductions pass.
+
+**A regression of this fix.** The cache was now saved before the first poll, and the contacts from that poll did not mark it as changed. A peer without a seat
+then restarted without any contact. `TestEveryPeerRestartsWhileAllAuthoritiesAreDown` failed in 5 of 38 runs. An authority's response now marks the cache
+(`TestContactsThatFollowTheFirstSaveAreStored`).

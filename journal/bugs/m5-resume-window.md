@@ -21,3 +21,6 @@ A host also keeps the last view of a retired seat for 13 s. Retiring the seat it
 A model tester resumed a sample of 2 with `--count 4` and got 2 providers as complete, and a partial result despite `allow_partial=false`.
 A `count` or `proof` that is neither the original value nor the default is now an error, and an explicit `allow_partial=false`
 refuses a partial result. The default count must stay accepted, because earlier clients always send it. `TestRefusedSampleResumesOnItsSnapshot` covers this.
+
+`TestMemoryLevelsOffWithShortLivedTopics` waits for the retention before it measures the heap. With the former 20 s it counted retained states as a leak, and
+failed at random. It now waits for 33 s, with the same workload and limit.

@@ -63,8 +63,8 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	// The peak capacity of maps and slices, and the runtime's threads, vary by about 1 MB with the machine's load.
 	// topicCount makes a leak of one record per topic and member more than twice that.
 	const topicCount, peerCount = 3000, 4
-	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 20 s more.
-	const retention = (4 + 10 + 20 + 2) * time.Second
+	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 33 s more.
+	const retention = (4 + 10 + 33 + 2) * time.Second
 	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
 		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
 		p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)

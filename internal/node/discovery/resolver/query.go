@@ -142,6 +142,7 @@ func (r *Resolver) applyResponse(from netip.AddrPort, header *epoch.Header, resp
 	if r.isAuthority(from) {
 		r.unansweredAt.Store(nil)
 		r.contacts.addAddresses(response.Peers[:min(len(response.Peers), hintCount)]...)
+		r.isDirty.Store(true)
 	}
 	r.AddReferrals(from, &response.Referrals)
 	if len(response.Descriptor) > 0 {

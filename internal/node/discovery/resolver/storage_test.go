@@ -34,6 +34,22 @@ func TestKilledSeekerKeepsItsHeaderAndReferrals(t *testing.T) {
 	})
 }
 
+func TestContactsThatFollowTheFirstSaveAreStored(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		r := New(f.newConfig(directory))
+		_, err := r.AddHeader(f.publishEpoch()) // as from an announcement
+		f.check(err)
+		r.SaveCache()
+		time.Sleep(bootstrapPollInterval)
+		r.PollHeaders(t.Context())
+		if stored := New(f.newConfig(directory)).ListContacts(); len(stored) == 0 {
+			t.Errorf("no contact was stored, expected %v", r.ListContacts())
+		}
+	})
+}
+
 // callSilentAuthority makes r give up on a call before it can count the authority as failed.
 func (f *fixture) callSilentAuthority(r *Resolver) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), memnet.RoundTripTime/2)
