@@ -51,3 +51,4 @@ check-in interval plus 3 s. A header is 36 bytes longer, and an authority sends 
 
 **Reproductions.** The first failed for the tester in 5 of 5 runs. In two runs now, 0 of 400 and 6 of 336 listings were refused, and none lacked a provider. The second
 required, as part of its setup, that the restored authorities are healthy and start a second history. It now only waits for that, and keeps its verdict. It passes.
+A model tester noted that it would now also pass if every listing were refused; the two end-to-end tests require the recovery.

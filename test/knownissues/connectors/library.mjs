@@ -6,7 +6,7 @@ import dgram from "node:dgram";
 import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
-import { runConcurrently, sendRequest, sleep, waitUntil } from "../stress/library.mjs";
+import { runConcurrently, sendRequest, sleep, waitUntil } from "./library.mjs";
 
 export { runConcurrently, sendRequest, sleep, waitUntil };
 export const isControl = process.argv.includes("--control");

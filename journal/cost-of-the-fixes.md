@@ -1,0 +1,13 @@
+# What the fixes cost
+
+Each file in [bugs/](bugs) states its own cost. Together they changed nothing measurable in `scenarios/regions.json`. Three runs each of f1cdbf1 and
+26df730 alternated on an otherwise idle 32-core AMD EPYC virtual machine, with `cohortnet-bench run scenarios/regions.json`.
+
+| | f1cdbf1 | 26df730 |
+|---|---|---|
+| Complete lookups, violations | 100%, 0 | 100%, 0 |
+| p99 of all lookups, ms | 189, 189, 189 | 189, 189, 189 |
+| p99 of first lookups, ms | 245, 467, 276 | 299, 287, 222 |
+| CPU time per lookup, ms | 49.4, 48.5, 42.2 | 48.9, 45.4, 44.8 |
+| p50 of writes, s | 2.9, 2.9, 2.8 | 3.0, 2.9, 2.9 |
+| Memory of the 1,000 peers, MiB | 1,862, 1,848, 1,836 | 1,905, 1,872, 1,907 |
