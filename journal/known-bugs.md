@@ -42,7 +42,7 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 - Lying or exhausted relays of an IPv6-only provider. A coordinator's lane that stays closed until the next rotation. A damaged last log entry that counts as a torn append.
 - A record signature that ZIP-215 accepts and `crypto/ed25519` rejects. Denial of service by about 100 hosts, or by a lying authority's large blocks.
 - With 53 liars in 160 seats, 9 of 10,000 simulation seeds have a late receipt (docs/adversaries.md).
-- Without the authorities, a node whose virtual machine was paused [refuses its lookups](bugs/w7-outdated-clock-offset.md) for up to an hour.
+- Without the authorities, a node whose virtual machine was paused [refuses its lookups](bugs/w7-seeker-adopts-members-error.md) for up to an hour.
 - Under protocol version 2, H7 and most bugs of the ledger's rules remain.
 
 ## Suspicions
