@@ -7,7 +7,7 @@
 // The data directory holds:
 //
 //	last-vote.json   the latest consensus vote, which prevents double signing
-//	recent-votes     the votes for the latest height, which a stalled node repeats
+//	recent-votes     the latest votes, which a stalled node repeats
 //	migration-v1     only after an upgrade from version 1: the authorities and headers of that time
 //	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
 package consensus
@@ -80,6 +80,8 @@ type Engine struct {
 	startedAt  time.Time
 	clock      steadyClock
 	ledgerTime atomic.Int64 // readable without mutex
+	// signingMutex serializes the validator, which CometBFT and endPrevoteStep both use.
+	signingMutex sync.Mutex
 	// votedHeight is that of the latest vote since the start.
 	votedHeight atomic.Int64
 	isJoining   atomic.Bool

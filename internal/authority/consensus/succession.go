@@ -102,6 +102,8 @@ func (v guardedValidator) SignVote(chainID string, vote *typesproto.Vote) error 
 	if err := v.checkLedger(); err != nil {
 		return err
 	}
+	v.engine.signingMutex.Lock()
+	defer v.engine.signingMutex.Unlock()
 	if err := v.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
@@ -116,5 +118,7 @@ func (v guardedValidator) SignProposal(chainID string, proposal *typesproto.Prop
 	if err := v.checkLedger(); err != nil {
 		return err
 	}
+	v.engine.signingMutex.Lock()
+	defer v.engine.signingMutex.Unlock()
 	return v.PrivValidator.SignProposal(chainID, proposal)
 }

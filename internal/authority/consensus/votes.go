@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	cometconsensus "github.com/cometbft/cometbft/consensus"
+	roundtypes "github.com/cometbft/cometbft/consensus/types"
+	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/protoio"
 	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -17,7 +19,7 @@ import (
 
 const (
 	recentVotesFileName = "recent-votes"
-	// maxRecentVoteCount covers the rounds in which another authority can still be waiting.
+	// maxRecentVoteCount covers the rounds, also of the previous height, in which another authority can still be waiting.
 	maxRecentVoteCount = 16
 	maxVoteLength      = 1024
 )
@@ -29,7 +31,7 @@ type voteLog struct {
 	path string
 
 	mutex sync.Mutex
-	votes []*typesproto.Vote // of one height
+	votes []*typesproto.Vote
 }
 
 // openVoteLog keeps the votes that precede any damage.
@@ -51,9 +53,7 @@ func openVoteLog(directory string) (*voteLog, error) {
 func (l *voteLog) addVote(vote typesproto.Vote) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.votes) > 0 && l.votes[0].Height != vote.Height {
-		l.votes = nil
-	}
+	vote.ExtensionSignature = nil // the validator adds one, which a chain without vote extensions rejects
 	l.votes = append(l.votes[max(len(l.votes)+1-maxRecentVoteCount, 0):], &vote)
 	var encoded bytes.Buffer
 	for _, kept := range l.votes {
@@ -101,5 +101,25 @@ func (e *Engine) repeatVotes() error {
 			return err
 		}
 	}
-	return nil
+	return e.endPrevoteStep(running, state)
+}
+
+// endPrevoteStep precommits nil, which is always safe, if state has missed the start of its prevote timeout. CometBFT starts
+// that only when a new prevote arrives, and an earlier prevote of this authority can have arrived before the step began.
+func (e *Engine) endPrevoteStep(running *runningNode, state *cometconsensus.State) error {
+	round, address := state.GetRoundState(), cometkey.PrivKey(e.config.ConsensusKey).PubKey().Address()
+	if round.Step != roundtypes.RoundStepPrevote || !round.Votes.Prevotes(round.Round).HasTwoThirdsAny() {
+		return nil
+	}
+	index, _ := state.GetState().Validators.GetByAddress(address)
+	vote := &types.Vote{Type: typesproto.PrecommitType, Height: round.Height, Round: round.Round, ValidatorAddress: address, ValidatorIndex: index}
+	if index < 0 {
+		return nil
+	}
+	if _, err := types.SignAndCheckVote(vote, running.PrivValidator(), getChainID(e.config.Genesis), false); err != nil {
+		e.config.Logger.Debug("precommit not signed", "height", round.Height, "error", err) // repeatVotes has repeated the earlier one
+		return nil
+	}
+	_, err := state.AddVote(vote, "")
+	return err
 }
