@@ -43,6 +43,8 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 - A record signature that ZIP-215 accepts and `crypto/ed25519` rejects. Denial of service by about 100 hosts, or by a lying authority's large blocks.
 - With 53 liars in 160 seats, 9 of 10,000 simulation seeds have a late receipt (docs/adversaries.md).
 - Without the authorities, a node whose virtual machine was paused [refuses its lookups](bugs/w7-seeker-adopts-members-error.md) for up to an hour.
+- While a restart of the directory is pending, bans and changes of the authorities wait for up to an hour.
+- Superseded authorities can mislead a newcomer that has the first genesis file, and can backdate proofs.
 - Under protocol version 2, H7 and most bugs of the ledger's rules remain.
 
 ## Suspicions
