@@ -63,7 +63,12 @@ func (c *chain) hasSeat(header *epoch.Header, peerIndex int) bool {
 // newGovernedChain returns a chain in which each of 8 peers has a seat, and the next epoch is 10 minutes away.
 // A replica that is restored before each block with batches must reach the same state.
 func newGovernedChain(t *testing.T) *chain {
-	c := newChain(t, func(p *epoch.Parameters) { p.CohortSize, p.EpochDuration = 8, 600_000 })
+	return newGovernedChainOfVersion(t, epoch.ProtocolVersion)
+}
+
+// newGovernedChainOfVersion is newGovernedChain with peers that know no later version than protocolVersion.
+func newGovernedChainOfVersion(t *testing.T, protocolVersion int) *chain {
+	c := newChainOfVersion(t, protocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortSize, p.EpochDuration = 8, 600_000 })
 	c.executeBlock = func(blockTime int64, transactions [][]byte) {
 		if len(transactions) == 0 {
 			c.ExecuteBlock(blockTime, nil)
@@ -75,7 +80,11 @@ func newGovernedChain(t *testing.T) *chain {
 		c.ExecuteBlock(blockTime, transactions)
 		expectEqual(t, "replicas are equal", bytes.Equal(replica.Encode(), c.Encode()), true)
 	}
-	c.commitUnanimously(newJoinBatch(0, 8))
+	batch := newJoinBatch(0, 8)
+	for index := range batch.Claims {
+		batch.Claims[index].Versions.Max = uint16(protocolVersion)
+	}
+	c.commitUnanimously(batch)
 	c.commitUntilHeader()
 	return c
 }
@@ -223,7 +232,7 @@ func TestBanOfMostOfTheRosterDoesNotPostponeEpoch(t *testing.T) {
 }
 
 func TestVersionWaitsForAdoptionAndUnseatsOldPeers(t *testing.T) {
-	c, proposal := newVersion2Chain(t), newAssignment(ProtocolVersionName, "3")
+	c, proposal := newGovernedChainOfVersion(t, epoch.MinProtocolVersion), newAssignment(ProtocolVersionName, "3")
 	c.approve([]int{0, 1, 2}, proposal)
 	for _, claim := range newJoinBatch(0, 6).Claims {
 		expectEqual(t, "isNotReady", errors.Is(c.CheckProposal(&proposal), ErrNotReady), true)
