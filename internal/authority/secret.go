@@ -51,6 +51,9 @@ func SaveSecret(directory string, secret Secret) error {
 func LoadSecret(directory string) (Secret, error) {
 	path := filepath.Join(directory, SecretFileName)
 	data, err := readFile(path)
+	if err == nil {
+		_, err = storage.CheckKeyMode(path)
+	}
 	if err != nil {
 		return Secret{}, fmt.Errorf("load authority secret: %w", err)
 	}

@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -129,13 +128,12 @@ func (c *Config) loadSeed(path string) ([]byte, error) {
 	return block.Bytes, nil
 }
 
-// checkKeyMode allows access by the file's group, which container platforms grant on every start.
 func (c *Config) checkKeyMode(path string) error {
-	switch info, err := os.Stat(path); {
-	case err != nil || runtime.GOOS == "windows":
-	case info.Mode().Perm()&0o007 != 0:
-		return fmt.Errorf("%w: key file %q has mode=%04o and is open to other users; run chmod 600 on it", ErrInvalidConfig, path, info.Mode().Perm())
-	case info.Mode().Perm()&0o070 != 0:
+	isOpenToGroup, err := storage.CheckKeyMode(path)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	if isOpenToGroup {
 		c.Logger.Warn("a key file is open to its group", "path", path)
 	}
 	return nil
