@@ -10,3 +10,9 @@ limit. Further connections are closed before the handshake.
 **Remaining.** A flood from an authority's own IP address can exhaust that host's limit.
 
 **Test.** `TestIdleConnectionsDoNotBlockTheConsensusPort`. In the reproduction, blocks continue after 6 of 6 restarts.
+
+**Regression of that fix**, found by a model tester: 1,500 idle connections crashed an authority that may open only 1,024 files, because CometBFT
+panics when `accept` fails. The limit is now at most half of the process's limit on open files, and the hosts' rates shrink with it. The metrics
+port, which had no limit, takes 128 connections. `TestIdleConnectionsDoNotExhaustTheOpenFiles` panics without the fix, and the tester's script passes.
+
+**Cost.** With 1,024 files, a host may open 16 connections per second after a burst of 64. Idle clients of the metrics port delay others by 10 s per 128 connections.

@@ -23,6 +23,7 @@ const minDialDelay = 200 * time.Millisecond
 
 // CometBFT counts a socket against maxSocketCount before it checks the key, and lets it idle for 3 s. One
 // source then holds at most connectionBurst + 3 s * connectionsPerSecond, which is under a quarter of them.
+// With a lower getSocketLimit, each connection costs proportionally more.
 const (
 	maxSocketCount       = 8192
 	connectionBurst      = 1024
@@ -110,5 +111,5 @@ func (e *Engine) admitConnection(address netip.AddrPort) bool {
 			source = address.Addr()
 		}
 	}
-	return e.connectionLimiter.Allow(source, 1)
+	return e.connectionLimiter.Allow(source, maxSocketCount/float64(getSocketLimit()))
 }

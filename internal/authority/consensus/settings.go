@@ -30,7 +30,7 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	c.P2P.AddrBook = "address-book.json"
 	c.P2P.AddrBookStrict = false
 	c.P2P.AllowDuplicateIP = true
-	c.P2P.MaxNumInboundPeers = maxSocketCount
+	c.P2P.MaxNumInboundPeers = getSocketLimit()
 	c.P2P.FlushThrottleTimeout = 5 * time.Millisecond
 
 	// A block follows a transaction at once. Empty blocks only keep the ledger's time current.

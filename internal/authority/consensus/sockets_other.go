@@ -1,0 +1,5 @@
+//go:build !unix
+
+package consensus
+
+func getSocketLimit() int { return maxSocketCount }
