@@ -3,8 +3,10 @@ package integration
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,6 +41,11 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 		"verifyDocument":     must(json.Marshal(must(proof.Draw(network.Genesis, snapshot, values["seed"])))),
 		"proveIdentity":      must(json.Marshal(statement)),
 		"verifyIdentity":     must(json.Marshal(api.IdentityClaim{Statement: statement, IdentityProof: *must(api.NewLocal(network.Peers[1]).ProveIdentity(statement))})),
+	}
+	sample := specification.Paths.Find("/v1/topics/{topic}/sample").Get
+	validateResponse(t, http.MethodGet, baseURL+"/v1/topics/workers/sample?proof=true&tag=even", nil, http.StatusOK, sample.Responses.Status(http.StatusOK))
+	if sample.Parameters.GetByInAndName(openapi3.ParameterInQuery, "resume") == nil {
+		t.Error("the parameter resume of a sample is not in the OpenAPI file")
 	}
 	specification.Paths.Delete("/v1/relay/{destination}") // carries binary frames; see test/relay
 	for pattern, item := range specification.Paths.Map() {
@@ -87,4 +94,34 @@ func validateResponse(t *testing.T, method, target string, requestBody []byte, e
 		t.Fatalf("%s %s: code=%d, header=%v, body=%v", method, target, response.StatusCode, response.Header, body)
 	}
 	requireNoError(t, mediaType.Schema.Value.VisitJSON(body, openapi3.EnableFormatValidation()))
+	requireDocumentedFields(t, mediaType.Schema.Value, body, method+" "+target+": body")
+}
+
+// requireDocumentedFields checks that schema names every field of value. Validation accepts additional ones.
+func requireDocumentedFields(t *testing.T, schema *openapi3.Schema, value any, path string) {
+	t.Helper()
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			requireDocumentedFields(t, schema.Items.Value, item, path+"[]")
+		}
+	case map[string]any:
+		properties := collectProperties(schema)
+		for name, field := range value {
+			if property := properties[name]; property != nil {
+				requireDocumentedFields(t, property.Value, field, path+"."+name)
+			} else if additional := schema.AdditionalProperties; additional.Has == nil && additional.Schema == nil {
+				t.Errorf("%s.%s is not in the OpenAPI file", path, name)
+			}
+		}
+	}
+}
+
+func collectProperties(schema *openapi3.Schema) openapi3.Schemas {
+	properties := openapi3.Schemas{}
+	for _, part := range slices.Concat(schema.AllOf, schema.OneOf) {
+		maps.Copy(properties, collectProperties(part.Value))
+	}
+	maps.Copy(properties, schema.Properties)
+	return properties
 }

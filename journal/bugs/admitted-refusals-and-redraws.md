@@ -7,4 +7,3 @@
 | Delegated Routing filtered a sample of 500, and returned 200 without a rare match | Fixed. Without a match it samples up to 10,000, and refuses if that is not the whole topic. Such a request costs up to 20 times the bytes. `TestFilteredResponseIsEmptyOnlyIfNoProviderMatches` fails without the fix. |
 | `FindProvidersAsync` only logged a refusal | Fixed as far as the interface allows: it has no error result, so the refusal is now libp2p's `QueryError` event. `TestRefusedProviderLookupPublishesAQueryError` fails without the fix. A caller that reads only the channel still sees no provider. |
 | Servers that withhold selectively bias the samples of a caller that draws again | Open. The node cannot tell a retry from a new sample, and a sole relay can outlast the 25 s of `Resume`, after which the snapshot must not be used. `TestRepeatedSamplesResistSelectiveWithholding` shows it. |
-| A resume with an explicit `count=50` continues a lookup of another count | Open, found by a model tester. Earlier clients always send that value. `TestResumeRejectsTheDefaultCountOfALookupWithAnother` shows it. |

@@ -10,5 +10,6 @@
 - **Cost.** The previous release's `sample --api` always sends `resume=`, so it fails against this release's node. The changelog has the step.
 - **Tests.** `TestMalformedRequestsNameTheParameter` and `TestRefusedSampleResumesOnItsSnapshot` in `httpapi`, and `TestUsageErrorsNameTheValue` in `cli`.
   Each fails without its part of the fix. The four scripts pass.
-- **Not changed.** A later tester noted that `count` and `allow_partial` beside `resume` have no effect. The released API documents that the lookup
-  keeps its original parameters, and clients send defaults there. The flag's help and docs/cli.md now say so too.
+- **Later finds.** `count` beside `resume` had no effect, so a sample of 2 could answer `count=50` as complete, which reads as "no further provider".
+  The first fix exempted the default of 50, which the released command always sends. That command already fails on its empty `resume`, so the
+  exemption is gone, and clients omit `count` beside `resume`. `TestRefusedSampleResumesOnItsSnapshot` covers it.

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -88,8 +87,8 @@ func (r *resumableLookups) addLookup(topic string, query SampleQuery, lookup *se
 	return key.token
 }
 
-// takeLookup removes and returns the lookup of key. The filter, the count and IncludeProof of query must have
-// their default or that lookup's value, since they cannot apply to drawn ranks.
+// takeLookup removes and returns the lookup of key. The filter, the count and IncludeProof of query must be
+// zero or have that lookup's value, since they cannot apply to drawn ranks.
 func (r *resumableLookups) takeLookup(key resumeKey, query *SampleQuery) (resumableLookup, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -100,7 +99,7 @@ func (r *resumableLookups) takeLookup(key resumeKey, query *SampleQuery) (resuma
 	if !reflect.ValueOf(query.Filter).IsZero() && !reflect.DeepEqual(query.Filter, resumed.query.Filter) {
 		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with other filters; repeat those filters, or omit all", key.token)
 	}
-	if first := &resumed.query; !slices.Contains([]int{0, DefaultSampleCount, first.Count}, query.Count) || query.IncludeProof && !first.IncludeProof {
+	if first := &resumed.query; query.Count != 0 && query.Count != first.Count || query.IncludeProof && !first.IncludeProof {
 		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with count=%d and proof=%t; repeat those values, or omit them",
 			key.token, first.Count, first.IncludeProof)
 	}

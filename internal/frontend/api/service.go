@@ -73,7 +73,7 @@ type SampleQuery struct {
 	// IncludeProof requests Result.Proof, which only a complete result has.
 	IncludeProof bool
 	// ResumeToken continues a refused or partial lookup on the same snapshot and ranks.
-	// The other fields then keep the values of that lookup.
+	// The other fields then keep the values of that lookup, and Count can be 0.
 	ResumeToken string
 }
 

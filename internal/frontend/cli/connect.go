@@ -44,6 +44,7 @@ func (f *clientFlags) registerRemote(command *cobra.Command) {
 	f.register(command)
 	flags := command.Flags()
 	flags.StringVar(&f.apiURL, "api", cmp.Or(os.Getenv(apiVariable), "http://"+httpapi.DefaultAddress), "`URL` of a running node, also read from $"+apiVariable)
+	flags.Lookup("api").DefValue = "http://" + httpapi.DefaultAddress // The variable can hold a password.
 	flags.StringVar(&f.tokenPath, "api-token-file", "", "`file` with the node's API token (default $"+tokenVariable+")")
 }
 

@@ -25,6 +25,7 @@ func TestEachFailurePrintsOneObjectWithJSON(t *testing.T) {
 		{[]string{"draw", file, genesis, "--seed=1"}, api.StatusInvalid},
 		{[]string{"risk", "quorum", "--size=0"}, api.StatusInvalid},
 		{[]string{"watch", "a", genesis, "--until=1", "--timeout=1ms"}, api.StatusFailed},
+		{[]string{"watch", "a", genesis, "--timeout=1ns"}, api.StatusRefused},
 	} {
 		command := startCommand(t, append(test.arguments, "--json")...)
 		code := command.waitForExit()

@@ -35,6 +35,9 @@ Exit code: 0 complete, 3 partial, 4 refused, 2 usage error, 1 other failure.`,
 
 func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic string) error {
 	f.query.IncludeProof = f.proofPath != ""
+	if f.query.ResumeToken != "" && !command.Flags().Changed("count") {
+		f.query.Count = 0
+	}
 	result, err := service.Sample(command.Context(), topic, f.query)
 	if err != nil {
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)

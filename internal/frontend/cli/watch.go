@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,8 @@ type watchFlags struct {
 	filter        sampling.Filter
 	minPopulation uint
 	timeout       time.Duration
+	// hasSynchronized is set once the output has listed the whole topic.
+	hasSynchronized bool
 }
 
 func newWatchCommand() *cobra.Command {
@@ -29,7 +32,7 @@ A "stale" event means that changes may be missing until the next "synchronized".
 		Example: "  cohortnet watch verify-proofs --until 200 --timeout 10m >/dev/null && cohortnet sample verify-proofs",
 	}, f.run)
 	command.Flags().UintVar(&f.minPopulation, "until", 0, "exit once at least this many providers match")
-	command.Flags().DurationVar(&f.timeout, "timeout", 0, "exit after this time, with code 1 if --until is not met")
+	command.Flags().DurationVar(&f.timeout, "timeout", 0, "exit after this time, with code 1 if --until is not met, or else 4 if the watch never synchronized")
 	registerFilterFlags(command, &f.filter)
 	return command
 }
@@ -43,6 +46,8 @@ func (f *watchFlags) run(command *cobra.Command, service api.Service, topic stri
 	}
 	population, err := f.printEvents(ctx, command, service, topic)
 	switch {
+	case f.minPopulation == 0 && !f.hasSynchronized && errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return api.NewError(api.StatusRefused, "the watch did not synchronize within --timeout=%s, so providers may be missing", f.timeout)
 	case err == nil, ctx.Err() != nil && f.minPopulation == 0:
 		return nil
 	case ctx.Err() != nil:
@@ -64,6 +69,7 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 		}
 		population = event.Population
 		isSynchronized = event.Kind == seeker.EventSynchronized || isSynchronized && event.Kind != seeker.EventStale
+		f.hasSynchronized = f.hasSynchronized || isSynchronized
 		if isSynchronized && f.minPopulation > 0 && uint(population) >= f.minPopulation {
 			break
 		}

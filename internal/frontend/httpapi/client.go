@@ -18,7 +18,8 @@ import (
 
 // Client is the api.Service of a node in another process. It trusts that node's verification.
 type Client struct {
-	baseURL    string
+	baseURL    string // without credentials, because errors show it
+	user       *url.Userinfo
 	token      string
 	httpClient *http.Client
 }
@@ -27,9 +28,13 @@ type Client struct {
 func NewClient(baseURL, token string) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.RawQuery != "" {
-		return nil, api.NewError(api.StatusInvalid, "API URL=%q, expected a URL such as http://%s", baseURL, DefaultAddress)
+		afterCredentials := baseURL[strings.LastIndex(baseURL, "@")+1:]
+		return nil, api.NewError(api.StatusInvalid, "API URL=%q, expected a URL such as http://%s", afterCredentials, DefaultAddress)
 	}
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), token: token, httpClient: &http.Client{CheckRedirect: checkRedirect}}, nil
+	client := &Client{user: parsed.User, token: token, httpClient: &http.Client{CheckRedirect: checkRedirect}}
+	parsed.User = nil
+	client.baseURL = strings.TrimRight(parsed.String(), "/")
+	return client, nil
 }
 
 // Advertise implements api.Service.

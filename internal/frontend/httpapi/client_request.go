@@ -45,10 +45,12 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 			closeBody(body)
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(requestBody))
+	target := c.baseURL + path
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err
 	}
+	request.URL.User = c.user
 	maps.Copy(request.Header, header)
 	request.Header.Set("Prefer", heartbeatPreference)
 	if requestBody != nil {
@@ -66,11 +68,11 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 		return body, nil
 	}
 	if location := response.Header.Get("Location"); location != "" {
-		return nil, fmt.Errorf("%s %s returned %s with Location=%q; use the node's final URL", method, request.URL, response.Status, location)
+		return nil, fmt.Errorf("%s %s returned %s with Location=%q; use the node's final URL", method, target, response.Status, location)
 	}
 	var failure api.Error
 	if json.NewDecoder(io.LimitReader(body, proof.MaxLength)).Decode(&failure) != nil || failure.Reason == "" {
-		return nil, fmt.Errorf("%s %s returned %s", method, request.URL, response.Status)
+		return nil, fmt.Errorf("%s %s returned %s", method, target, response.Status)
 	}
 	return nil, &failure
 }

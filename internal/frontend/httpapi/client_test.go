@@ -65,6 +65,29 @@ func TestClientRejectsObjectsOfAnotherKind(t *testing.T) {
 	}
 }
 
+func TestClientSendsThePasswordOfItsURLAndNeverShowsIt(t *testing.T) {
+	const password = "secret-of-the-proxy"
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, received, _ := request.BasicAuth(); received != password {
+			t.Errorf("password=%q, expected %q", received, password)
+		}
+		if strings.Contains(request.URL.Path, "failing") {
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	client, err := NewClient(strings.Replace(server.URL, "//", "//user:"+password+"@", 1), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	errs := []error{getError(client.DescribeTopic(t.Context(), "failing")), getError(client.DescribeTopic(t.Context(), "empty"))}
+	server.Close()
+	for _, err := range append(errs, getError(client.DescribeTopic(t.Context(), "closed")), getError(NewClient(":"+password+"@127.0.0.1", ""))) {
+		if err == nil || strings.Contains(err.Error(), password) || !strings.Contains(err.Error(), "127.0.0.1") {
+			t.Errorf("err=%v, expected one with the host and without the password", err)
+		}
+	}
+}
+
 func TestClientTimesOutOnASilentNode(t *testing.T) {
 	for _, sentText := range []string{"", "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{"} {
 		synctest.Test(t, func(t *testing.T) {

@@ -43,7 +43,10 @@ func (h *handlers) describeTopic(request *http.Request) (any, error) {
 }
 
 func (h *handlers) sample(request *http.Request) (any, error) {
-	query := api.SampleQuery{Count: api.DefaultSampleCount}
+	var query api.SampleQuery
+	if !request.URL.Query().Has("resume") {
+		query.Count = api.DefaultSampleCount
+	}
 	if err := bindSampleQuery(&query).decode(request.URL.RawQuery); err != nil {
 		return nil, err
 	}

@@ -76,8 +76,8 @@ paths:
           in: query
           description: >-
             The `resume_token` of a refused or partial sample. The lookup continues with its
-            original snapshot, ranks and parameters. A filter, `count` or `proof` with neither its original
-            value nor its default is an error, and `allow_partial=false` refuses a partial result.
+            original snapshot, ranks and parameters. A filter, a `count` or `proof=true` that differs from the
+            original is an error, and `allow_partial=false` refuses a partial result.
           schema: { type: string }
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
@@ -401,12 +401,19 @@ components:
 
     Verification:
       type: object
-      description: Also has the fields of the Document, without its evidence.
+      description: Repeats the fields of the Document, without its evidence.
       required: [valid, kind, topic, signer_count, committed, meaning]
       properties:
         valid: { type: boolean, enum: [true] }
+        format: { type: string, enum: [cohortnet/proof/1] }
         kind: { type: string, enum: [receipt, sample, snapshot, draw] }
+        network: { type: string }
         topic: { type: string }
+        snapshot_time: { $ref: "#/components/schemas/Time" }
+        rules: { type: object, additionalProperties: true }
+        digest: { type: string }
+        seed: { type: string }
+        checked_at: { $ref: "#/components/schemas/Time" }
         providers: { $ref: "#/components/schemas/PeerIDs" }
         population: { type: integer }
         signer_count: { type: integer }
@@ -514,6 +521,7 @@ components:
         checked_at: { $ref: "#/components/schemas/Time" }
         providers: { $ref: "#/components/schemas/PeerIDs" }
         evidence: { type: string, format: byte }
+        tag_evidence: { type: string, format: byte, description: "In a sample with a tag condition, the certified ranks of each tag." }
 
     Cohort:
       type: object

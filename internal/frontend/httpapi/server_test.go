@@ -109,6 +109,7 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 	withholdsRecords.Store(false)
 	server.send(t, exchange{"GET /v1/topics/workers/sample?tag=odd&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "other filters"})
 	server.send(t, exchange{"GET /v1/topics/workers/sample?count=4&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "count=1"})
+	server.send(t, exchange{"GET /v1/topics/workers/sample?count=50&resume=" + api.ClassifyError(err).ResumeToken, "", 400, "count=1"})
 	resumed := must(server.Sample(t.Context(), "workers", api.SampleQuery{ResumeToken: api.ClassifyError(err).ResumeToken}))
 	if _, err := proof.Verify(network.Genesis, resumed.Proof); err != nil || len(resumed.Providers) != 1 {
 		t.Errorf("resumed sample=%+v, err=%v", resumed, err)
