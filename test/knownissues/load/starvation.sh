@@ -17,5 +17,7 @@ for core in "${cores[@]:0:2}"; do
 done
 wait
 recovery_seconds=$(jq '[(.windows[] | select(.partial_count + .refused_count > 0) | .start_seconds + 1 - 50), 0] | max | ceil' "$output_directory/report.json") || exit 2
-echo "lookups failed until $recovery_seconds s after the starvation"
-((recovery_seconds <= 10))
+verdict=PASS
+((recovery_seconds <= 10)) || verdict=FAIL
+echo "$verdict: lookups failed until $recovery_seconds s after the starvation"
+[[ $verdict == PASS ]]
