@@ -19,3 +19,16 @@ Interim 102 responses came first; a model tester wrote a case for them behind ng
 
 **Reproduction.** `watch-restarts-download-forever.mjs`: stale after 86 s and 2.6 MB before, synchronized after 17 s and 0.5 MB.
 `watch-slow-link.mjs`: failed after 120 s before, synchronized after 52 s.
+
+## Records that change during the download
+
+A model tester changed all 420 records during a download, which was refused. Progress meant more held records, and replacing them adds none.
+The same measure also kept a download going forever while one shard was silent and another grew.
+
+Progress now means a new minimum of missing records, and each such attempt allows four more. After a timeout, the limit of two shards also covers
+those whose base servers no longer hold. Without that limit, the case with four shards took up to 86 s instead of 56 s (20 runs each).
+
+**Cost.** A download that cannot finish is refused later: after 121 s instead of 49 s if all records change every 5 s.
+
+`TestSlowDownloadOutlastsAChangeOfAllRecords` and `TestDownloadIsRefusedWhileOnlyOtherShardsGrow` fail without the fix.
+`download-refused-after-changes.mjs` now completes both downloads.

@@ -69,6 +69,11 @@ type Base struct {
 // IsWhole reports whether b has records and covers all positions, so that an update is probably small.
 func (b Base) IsWhole() bool { return b.Len() > 0 && b.ResumeAt == nil }
 
+// IsUsableFor reports whether servers probably retain b, so that they can send the exact delta to entry.
+func (b Base) IsUsableFor(entry *snapshot.ManifestEntry) bool {
+	return b.IsWhole() && entry.Timestamp-b.Timestamp < baseRetention
+}
+
 // Source selects the servers of a download.
 type Source int
 
@@ -105,7 +110,7 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result Base, err error) {
 	entry := &pin.Shards[shard]
 	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
-	transfer.isBaseUnusable = !base.IsWhole() || entry.Timestamp-base.Timestamp >= baseRetention
+	transfer.isBaseUnusable = !base.IsUsableFor(entry)
 	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
 	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
 	if base.ResumeAt != nil {

@@ -55,10 +55,10 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 	return loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
 }
 
-// CountHeldRecords returns the number of records in v as a base, which shows the progress of a download.
-func (v *Version) CountHeldRecords() (count int) {
-	for _, base := range v.bases {
-		count += base.Len()
+// CountMissingRecords returns how many fewer records v holds as a base than its pin counts.
+func (v *Version) CountMissingRecords() (count int) {
+	for i, base := range v.bases {
+		count += max(int(v.Pin.Shards[i].Count)-int(base.Weight()), 0)
 	}
 	return count
 }
@@ -84,7 +84,7 @@ func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, 
 		}
 		locateShards()
 		group.Go(func() (err error) {
-			if base != nil && base.hasTimedOut && !v.bases[i].IsWhole() {
+			if base != nil && base.hasTimedOut && !v.bases[i].IsUsableFor(&entry) {
 				if err := downloads.Acquire(ctx, 1); err != nil {
 					return &ShardError{entry.Prefix, err}
 				}

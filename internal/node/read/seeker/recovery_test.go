@@ -61,6 +61,55 @@ func TestSlowDownloadOutlastsItsSnapshots(t *testing.T) {
 	}
 }
 
+func TestSlowDownloadOutlastsAChangeOfAllRecords(t *testing.T) {
+	for _, depth := range []int{0, 2} {
+		for _, changeDelay := range []time.Duration{11 * time.Second, 17 * time.Second} {
+			t.Run(fmt.Sprintf("depth=%d/changeDelay=%s", depth, changeDelay), func(t *testing.T) {
+				duration, err := downloadDuringChanges(t, depth, changeDelay, 1)
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Logf("duration=%s", duration)
+			})
+		}
+	}
+}
+
+func TestDownloadOfATopicThatChangesFasterThanTheLinkIsRefused(t *testing.T) {
+	duration, err := downloadDuringChanges(t, 0, 5*time.Second, 1_000)
+	t.Logf("duration=%s", duration)
+	if _ = requireRefusal(t, err, seeker.ReasonUnavailable); duration > 4*time.Minute {
+		t.Errorf("the refusal took %s", duration)
+	}
+}
+
+// downloadDuringChanges downloads 0.55 MB at 256 kbit/s, which takes about 20 s, while all records change changeCount times.
+func downloadDuringChanges(t *testing.T, depth int, changeInterval time.Duration, changeCount int) (duration time.Duration, err error) {
+	const providerCount = 420
+	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
+	runOnNetwork(t, readnet.Options{Depth: depth, Links: links, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		registerAll := func(capacity int) {
+			for index := range providerCount {
+				network.Register(index, 5*time.Minute, record.Content{Capacity: uint64(capacity), Tags: slices.Repeat([]string{fmt.Sprintf("%064d", 0)}, record.MaxTagCount)})
+			}
+		}
+		registerAll(0)
+		time.Sleep(5 * time.Second)
+		go func() {
+			for index := 1; index <= changeCount && request.Sleep(t.Context(), changeInterval) == nil; index++ {
+				registerAll(index)
+			}
+		}()
+		client := network.NewLinkedSeeker(0, netem.AccessLink{UplinkBitsPerSecond: 256e3, DownlinkBitsPerSecond: 256e3})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		startedAt := time.Now()
+		_, err = client.Download(ctx, network.Topic)
+		duration = time.Since(startedAt)
+	})
+	return duration, err
+}
+
 func TestDownloadWithoutProgressIsRefused(t *testing.T) {
 	runOnNetwork(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
 		network.Intercept(func(_ int, request, response []byte) []byte {
@@ -71,6 +120,29 @@ func TestDownloadWithoutProgressIsRefused(t *testing.T) {
 		})
 		startedAt := time.Now()
 		_, err := network.NewSeeker().Download(t.Context(), network.Topic)
+		if _ = requireRefusal(t, err, seeker.ReasonUnavailable); time.Since(startedAt) > 2*fetch.MaxTimeout+time.Second {
+			t.Errorf("the refusal took %s", time.Since(startedAt))
+		}
+	})
+}
+
+func TestDownloadIsRefusedWhileOnlyOtherShardsGrow(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 20, Depth: 1, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if delta, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && delta.Shard.Prefix == epoch.RootPrefix.Children()[0] {
+				return nil
+			}
+			return response
+		})
+		go func() {
+			for index := 20; request.Sleep(t.Context(), time.Second) == nil; index++ {
+				network.Register(index, 5*time.Minute, record.Content{})
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		startedAt := time.Now()
+		_, err := network.NewSeeker().Download(ctx, network.Topic)
 		if _ = requireRefusal(t, err, seeker.ReasonUnavailable); time.Since(startedAt) > 2*fetch.MaxTimeout+time.Second {
 			t.Errorf("the refusal took %s", time.Since(startedAt))
 		}

@@ -17,8 +17,8 @@ type Snapshot follower.Version
 // briefly, so a slow download continues on later ones for as long as it makes progress.
 func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot, error) {
 	var base *follower.Version
-	// The first attempt can spread a slow link over so many shards that it completes no page.
-	for heldCount := -1; ; heldCount = base.CountHeldRecords() {
+	var budget downloadBudget
+	for {
 		result, err := s.pinForDownload(ctx, topic)
 		if err != nil {
 			return nil, err
@@ -29,7 +29,7 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 		cancel()
 		if err == nil {
 			err = base.VerifyRecords(nil)
-		} else if hasTimedOut && base.CountHeldRecords() > heldCount {
+		} else if hasTimedOut && budget.allowRetry(base.CountMissingRecords()) {
 			continue
 		}
 		if shardErr, ok := errors.AsType[*follower.ShardError](err); ok {
@@ -40,6 +40,29 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 		}
 		return (*Snapshot)(base), err
 	}
+}
+
+// retriesPerProgress pays for the next attempt, and for downloading the same records again if they change.
+// That takes several attempts, since an interrupted update starts again until servers have dropped its base.
+const retriesPerProgress = 4
+
+// downloadBudget limits the attempts of a download, which would never end if records changed faster than they arrive.
+type downloadBudget struct {
+	minMissingCount, retryCount int
+	hasRetried                  bool
+}
+
+// allowRetry reports whether an attempt that timed out with missingCount records left can be repeated.
+func (b *downloadBudget) allowRetry(missingCount int) bool {
+	if !b.hasRetried { // The first attempt can spread a slow link over so many shards that it completes no page.
+		b.hasRetried, b.minMissingCount = true, missingCount
+		return true
+	}
+	if missingCount < b.minMissingCount {
+		b.minMissingCount, b.retryCount = missingCount, b.retryCount+retriesPerProgress
+	}
+	b.retryCount--
+	return b.retryCount >= 0
 }
 
 func (s *Seeker) pinForDownload(ctx context.Context, topic record.TopicID) (*Result, error) {
