@@ -32,6 +32,10 @@ func (k PublicKey) VerifySignature(message, signature []byte) bool {
 type Batch struct {
 	verifier       *ed25519.BatchVerifier
 	signatureCount int
+	// IsCofactorless makes AddRecord accept only what verifiers without ZIP-215, such as crypto/ed25519, accept too.
+	// It then checks each record singly, since no batch equation gives their result.
+	IsCofactorless bool
+	recordErr      error
 }
 
 // NewBatch returns an empty batch with memory reserved for capacity signatures.
@@ -46,14 +50,25 @@ func (b *Batch) Add(key PublicKey, message, signature []byte) {
 }
 
 // AddRecord queues the provider's signature of r.
-func (b *Batch) AddRecord(r Record) { b.Add(r.Provider(), r.SignedBytes(), r.Signature()) }
+func (b *Batch) AddRecord(r Record) {
+	if !b.IsCofactorless {
+		b.Add(r.Provider(), r.SignedBytes(), r.Signature())
+	} else if b.recordErr == nil && !r.verifyCofactorless() {
+		b.recordErr = fmt.Errorf("%w of provider=%s", ErrInvalidSignature, r.Provider())
+	}
+}
+
+func (r Record) verifyCofactorless() bool {
+	key := r.Provider()
+	return ed25519.VerifyWithOptions(key[:], r.SignedBytes(), r.Signature(), &ed25519.Options{Verify: &ed25519.VerifyOptions{CofactorlessVerify: true}})
+}
 
 // Verify returns ErrInvalidSignature unless every queued signature is valid.
 func (b *Batch) Verify() error {
-	if b.signatureCount > 0 && !b.verifier.VerifyBatchOnly(nil) {
+	if b.recordErr == nil && b.signatureCount > 0 && !b.verifier.VerifyBatchOnly(nil) {
 		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, b.signatureCount)
 	}
-	return nil
+	return b.recordErr
 }
 
 type checkedRecord = Record

@@ -85,7 +85,7 @@ func (v validator) checkRecords(entries []snapshot.Entry, version *lane.Version)
 	header := *v.getLatestHeader()
 	header.Layout = v.Header.Layout
 	unverified := slices.DeleteFunc(slices.Clone(entries), v.writes.pool.Contains)
-	return snapshot.VerifyEntries(v.scope.Parameters, &header, unverified, version.State)
+	return snapshot.VerifyEntriesInBatch(v.writes.newSignatureBatch(len(unverified)), v.scope.Parameters, &header, unverified, version.State)
 }
 
 // checkHandover checks the imports and the fences of batch, and sets its images. The caller repeats

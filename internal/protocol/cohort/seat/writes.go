@@ -148,8 +148,15 @@ func (q *writeQueue) checkScope(entry snapshot.Entry) error {
 	return nil
 }
 
+// newSignatureBatch follows the cohort's own header, on which all members agree.
+func (q *writeQueue) newSignatureBatch(capacity int) *record.Batch {
+	batch := record.NewBatch(capacity)
+	batch.IsCofactorless = q.Header.ProtocolVersion >= epoch.Version3
+	return batch
+}
+
 func (q *writeQueue) verifyEntries(entries ...snapshot.Entry) error {
-	batch := record.NewBatch(len(entries))
+	batch := q.newSignatureBatch(len(entries))
 	for _, entry := range entries {
 		if err := entry.QueueChecks(batch, q.scope.Parameters, q.getLatestHeader(), q.pool.FindByTicket(entry)); err != nil {
 			return err
