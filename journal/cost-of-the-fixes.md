@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each file in [bugs/](bugs) states its own cost. Together they changed nothing measurable in `scenarios/regions.json`. Three runs each of f1cdbf1 and
+Each file in [bugs/](bugs) states its own cost, which comes from reading the change unless it names a run. Together they changed nothing measurable in `scenarios/regions.json`. Three runs each of f1cdbf1 and
 26df730 alternated on an otherwise idle 32-core AMD EPYC virtual machine, with `cohortnet-bench run scenarios/regions.json`.
 
 | | f1cdbf1 | 26df730 |

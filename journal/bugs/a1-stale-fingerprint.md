@@ -12,3 +12,5 @@ one, it forgot only the later fingerprint. Members kept offering the escalated r
 
 **Test.** `TestOneKeyCannotKeepRunningCohortIncomplete` (157 of 200 slots refused before, 0 after) and `TestTwoKeysCannotKeepSuccessorsIncomplete`
 (393 of 400, then 0), with 19 seats.
+
+**Cost.** Up to 16 fingerprints of memory per registration.

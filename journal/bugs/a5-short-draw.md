@@ -11,3 +11,5 @@ and on standard error. Go has `Proof.CountShortfall`.
 all matching providers. Stored short draws would stop verifying, and so would the documented commands on any topic below 50 providers.
 
 **Test.** The command line's test of draws requires the row and the field, which did not exist before. There is no script.
+
+**Cost.** One more optional field in a verification.

@@ -15,3 +15,5 @@ samples that remain complete can favor the other providers of that lease's shard
 same providers as before the lease ended, and that its proof verifies.
 
 **Reproduction.** `resume-stale-for-undrawn-lease.mjs`: 30 of 30 resumes failed before, and 0 of 30 after (one run). Both scripts of W30 still pass.
+
+**Cost.** The previous release's `verify` can reject a proof that relies on the new rule.

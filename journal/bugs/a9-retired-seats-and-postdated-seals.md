@@ -8,3 +8,5 @@ Leads of a model's audit.
 | A migration seal could hold postdated records | Sealers did not apply `MaxIssueLead` to what other members sent. | They apply it against their clock. The seal's timestamp would refuse records that a version 1 cohort saved later. | `TestSealAcceptsNoPostdatedRecord` |
 
 Both tests fail without their fix.
+
+**Cost.** A second stored list of up to 1,024 cohort IDs.

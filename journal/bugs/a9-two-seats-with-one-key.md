@@ -5,3 +5,4 @@
   `TestCopiedSeatKeysDoNotReduceTheHonestSignersOfACertificate` tries all votes and bitmaps of 7 seats with 2 copies: a certificate still needs 3 honest signers.
   Nodes that share a private seat key, such as copies of one `cohort/seat.key`, count as faulty.
 - **No change.** A proof of possession names no identity, and a lying authority sees it first. Refusing duplicates would therefore let a copier evict the owner from the roster.
+- **Cost.** None: nothing changed.

@@ -6,3 +6,4 @@
 - **Fix:** no lock is held during I/O. A write begins at once, and a timeout always means that the node keeps trying.
 - **Test:** `TestWritesBehindAStalledDiskTimeOutAsNotSaved` in `internal/node/write/provider`. Before the fix, it never ended.
 - **Reproduction:** the bug has no script.
+- **Cost:** No message, format or wait changes.

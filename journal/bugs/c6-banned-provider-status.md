@@ -7,3 +7,4 @@
   `pending` with their error, and the status warns.
 - **Test:** `TestBannedProviderReportsItUntilTheBanIsLifted` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** the bug has no script.
+- **Cost:** A banned provider repeats a ticket request while the ban lasts.

@@ -22,3 +22,5 @@ The test then passed 90 of 90 runs, 20 of them under the race detector.
 **Remaining.** The file is not synced, so a power loss that damages `chain/` can take the last vote too.
 
 **Tests.** `TestVoteOutlastsTheRemovalOfTheChain`, `TestFullDiskIsNotReportedAsCorruption`. Both reproductions pass.
+
+**Cost.** One more file write for each consensus vote.

@@ -10,3 +10,5 @@ Found by two model testers. After a forward step, or a boot with a fast clock, t
 
 **Test.** Both cases of `TestListingsRecoverAfterMembersHadFastClocks` fail at f1cdbf1. `member-clock-step.mjs`, `flag-after-restart-with-fast-clock.mjs`
 and `flag-after-clock-correction.mjs` failed for the testers, and pass.
+
+**Cost.** A member whose clock was wrong restarts its seats, and misses rounds meanwhile.

@@ -8,3 +8,5 @@ healthy cohorts refuse lookups for up to 13 s.
 **Fix.** The age comes from the clock, and a descriptor stays at least until its cohorts have ended.
 
 **Test.** `TestLateHeaderEvictsNoDescriptorInUse`. The reproduction now has no refusal.
+
+**Cost.** Descriptors stay in memory longer.

@@ -10,3 +10,5 @@ have run for one longest lease, counted back from the start of the oldest curren
 
 **Test.** `TestHeadersBeforeAnOutageOutlastTheGapsAfterIt`. Both reproductions failed for the tester. Now all 40 writes are saved and lookups
 are complete when the gap ends, and all lookups are complete from 15 s after the restart.
+
+**Cost.** More headers stay cached after a long outage.

@@ -19,3 +19,5 @@ had all left, never asked an authority again (`TestSeekerAsksTheAuthoritiesAgain
 
 **Tests.** `TestServingPeerLearnsItsAddressAfterARestartWithoutAuthorities`, `TestKilledSeekerKeepsItsHeaderAndReferrals`,
 `TestDescriptorIsFetchedFromPeersFirstDuringAnOutage`, `TestLookupsAskTheMembersFirstWhileARotationIsLate`. With all four fixes, 3 of 3 runs of the reproduction refused no lookup from 45 s after the restart.
+
+**Cost.** One more stored file, and one address query to a cohort after such a restart.

@@ -11,3 +11,5 @@
 **A regression of this fix.** The cache was now saved before the first poll, and the contacts from that poll did not mark it as changed. A peer without a seat
 then restarted without any contact. `TestEveryPeerRestartsWhileAllAuthoritiesAreDown` failed in 5 of 38 runs. An authority's response now marks the cache
 (`TestContactsThatFollowTheFirstSaveAreStored`).
+
+**Cost.** A few more disk writes in a peer's first minute.

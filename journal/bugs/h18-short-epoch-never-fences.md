@@ -7,3 +7,5 @@ Found by a model tester. With epochs of 12 s, writes still failed as provisional
 **Fix.** For an inherited gap, the waits count from the earliest known header that omits its source. That covers frequent splits and bans too.
 
 **Test.** `TestFrequentHandoversDoNotPreventTheFence` fails without the fix. `short-epoch-never-fences.mjs` failed for the tester, and passes.
+
+**Cost.** No message, format or wait changes.

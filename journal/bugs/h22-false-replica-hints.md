@@ -10,3 +10,5 @@ ignored an answer without any.
 **Test.** `TestFalseReplicasInANetworkWithoutAnyOnlyDelaySamples` fails without the fix.
 
 **Reproduction.** `false-replica-hints.mjs`: 0 of 10 samples complete before, 59 of 59 after.
+
+**Cost.** Such a lookup takes the slower sweep.

@@ -10,3 +10,5 @@ takes one of the 1,024 resume tokens; that was a lead, and has no test.
 **Test.** `TestSampleAllocatesForThePopulationAndNotForTheCount` measured 1.9 MB per sample without the fix, against 66 kB with a count of 20.
 
 **Reproduction.** `large-count-allocates-memory.mjs`: a peak of 892 MiB before, 66 MiB after.
+
+**Cost.** No message, format or wait changes.

@@ -10,3 +10,5 @@
 fast clock stayed unhealthy. It is judged by the present time now (`TestVoteOnANewBlockEndsJoiningWhateverTheClockWasAtTheStart`).
 
 **Test.** `TestRestartedAuthorityIsUnhealthyUntilItVotes`. The reproduction passes.
+
+**Cost.** An authority reports ready at least one block later.

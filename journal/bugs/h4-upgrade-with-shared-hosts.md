@@ -8,3 +8,4 @@
   reachable host. An authority that has not returned does not delay that.
 - **Test.** `TestKeysThatShareHostsCompleteTheRosterOfVersion1` fails without the fix.
 - **Reproduction.** `upgrade-with-shared-hosts.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** A rule of protocol version 3.

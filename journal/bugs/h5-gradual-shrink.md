@@ -7,3 +7,4 @@
   hide a partition of the authorities.
 - **Tests.** `TestRosterThatShrinksWithNoticeIsRedrawn` fails without the fix, and `TestRepeatedNoticesDoNotHideACollapseOfTheRoster` without the offset.
 - **Reproduction.** `gradual-shrink-stalls.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** A rule of protocol version 3.

@@ -12,3 +12,5 @@ Evidence that is never committed expires, which should also end the tester's lea
 **Remaining.** Under version 2 a block can still hold evidence, because earlier releases would compute other parameters.
 
 **Test.** `TestBlocksHoldNoEvidenceFromVersion3On`. The reproduction now catches up within 13 s.
+
+**Cost.** The chain no longer records evidence of double votes, which no rule used.

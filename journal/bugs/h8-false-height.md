@@ -9,3 +9,5 @@
 **Rejected.** Bounding the height by the (f+1)-th greatest report would let restored authorities ignore the only one that still has the ledger.
 
 **Test.** `TestFalseHeightDoesNotKeepAnAuthorityOutOfConsensus`. In the reproduction, blocks follow within 13 s.
+
+**Cost.** A false height still delays a start by 5 s.

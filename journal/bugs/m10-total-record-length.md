@@ -7,3 +7,4 @@
   or be missing from complete results without a flag.
 - **Change.** docs/cli.md and the OpenAPI file state the total, and the error names the fields to shorten. The testers' scripts expect the record to be saved, and still fail.
 - **Test.** `TestInvalidArgumentIsNamedAndNotStored` checks the error.
+- **Cost.** None: only a message and the documents changed.

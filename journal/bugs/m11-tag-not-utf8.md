@@ -9,3 +9,5 @@
 **Tests.** `TestFilterTagMustBeUTF8` fails without the fix, and `TestDrawAndVerification` covers HTTP.
 
 **Reproduction.** `proof-with-invalid-tag.mjs` failed before and passes after.
+
+**Cost.** Such a filter is now an error, which the changelog lists.

@@ -6,3 +6,4 @@
 - **Fix:** It counts from the start of the process until the provider has read its record, and from that record afterwards.
 - **Test:** `TestLateRenewalAfterRestartIsReported` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** the script failed at f1cdbf1, and passes.
+- **Cost:** No message, format or wait changes.

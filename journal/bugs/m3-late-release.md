@@ -9,3 +9,4 @@
   each request would close that, and needs a new format of requests, claims and slots.
 - **Tests.** `TestLateReleaseLeavesNewerTicketBound` fails without the fix.
 - **Reproduction.** `late-release.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** Memory for recent releases, and one more vote in that race.

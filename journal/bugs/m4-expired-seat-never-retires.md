@@ -8,3 +8,5 @@ Found by two model testers. The seat stayed in the status as stalled, and polled
 keeps that header from the stored cache, which drops it at the first new one.
 
 **Test.** `TestExpiredSeatRetiresWithoutItsSealingHeader` fails at f1cdbf1. `expired-seat-never-retires.mjs` and `returning-node-keeps-seat.mjs` failed for the testers, and pass.
+
+**Cost.** One more header stays in memory per stored seat.

@@ -9,3 +9,5 @@
 **Test.** `TestPartialListingContinuesBehindAnUnavailableShard` fails without the fix.
 
 **Reproduction.** `partial-listing-refused.mjs`: none of the available providers listed before, all after.
+
+**Cost.** No message, format or wait changes.

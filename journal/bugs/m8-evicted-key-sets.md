@@ -10,3 +10,5 @@
 **Test.** `TestEvictionOfClaimedKeysBansNoServer` fails without the fix.
 
 **Reproduction.** `honest-servers-banned.mjs`: 144 bans before, none after.
+
+**Cost.** Claimed keys stay in memory until their search ends.

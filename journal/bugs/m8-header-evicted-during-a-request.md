@@ -11,3 +11,5 @@ for an epoch after its last use even if no cached header lists it.
 That should also end two testers' lead that an import which needs several old headers evicts each with the next. It was not reproduced.
 
 **Test.** `TestNewerHeadersDoNotInvalidateARequest`. This cause has no script.
+
+**Cost.** Up to 32 more headers, and their descriptors, stay in memory.

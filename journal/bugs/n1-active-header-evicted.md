@@ -9,3 +9,5 @@ listings lacked them.
 to the active one. Neither needs protocol version 3.
 
 **Test.** `TestClientFindsAndKeepsTheActiveHeaderBehindManyAnnouncedOnes`.
+
+**Cost.** A cache can hold 128 headers, and a new peer fetches those between the latest and the active one.

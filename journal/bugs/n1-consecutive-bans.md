@@ -7,3 +7,4 @@
   In version 2, an authority withholds its vote for a ban while two headers are pending.
 - **Tests.** `TestConsecutiveBansKeepAtMostTwoHeadersPending` fails without the fix.
 - **Reproduction.** `consecutive-bans.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** A later ban can wait until the pending header is active.

@@ -6,3 +6,4 @@
 - **Fix:** the ticket stays until the authorities confirm its release, and a new advertisement uses it meanwhile.
 - **Test:** `TestTicketOutlivesAWithdrawalWhileItsReleaseIsPending` in `internal/node/write/provider`.
 - **Reproduction:** the script failed at f1cdbf1, and passes.
+- **Cost:** The ticket stays on disk until its release.

@@ -8,3 +8,4 @@
 - **Tests.** `TestBanOfTheWholeRosterPostponesTheDraw` covers both versions, and panics without the fix.
 - **Reproduction.** `revoke-empties-roster.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
   Four authorities of f1cdbf1 that had crashed this way, and failed to restart, resumed from the same directories with the fix (1 run).
+- **Cost.** After such a ban, no cohort is drawn until `min_roster_size` hosts have joined.

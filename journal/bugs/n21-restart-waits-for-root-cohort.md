@@ -9,3 +9,4 @@
 - **Format:** the new method `ProveKey`, from version 3 on. Under version 2 the wait remains.
 - **Test:** `TestRestartNeedsOnlyTheProvidersOwnCohort` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** both variants of the script failed at f1cdbf1, and pass.
+- **Cost:** A new method of protocol version 3, and three requests per topic after a slow start.

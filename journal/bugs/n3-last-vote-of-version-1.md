@@ -7,3 +7,5 @@
 **Fix.** A last vote whose signed bytes name the chain of version 1 is ignored. An authority that casts no vote is also unhealthy now (H3).
 
 **Test.** `TestLastVoteOnTheChainOfVersion1IsIgnored`. The reproduction passes.
+
+**Cost.** No message, format or wait changes.

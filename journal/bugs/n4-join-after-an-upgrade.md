@@ -9,3 +9,5 @@
 **Remaining.** A chain that the released version has already taken past height 8 still waits for height 1,024.
 
 **Test.** `TestFirstBlocksAfterAMigratedReplacementArePruned`. The reproduction passes.
+
+**Cost.** Two more snapshots.

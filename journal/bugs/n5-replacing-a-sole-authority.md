@@ -10,3 +10,5 @@
 next change. It now applies only to an authority that starts with a stored header.
 
 **Test.** `TestSuccessorOfASoleAuthorityFetchesItsLedger`. The reproduction passes.
+
+**Cost.** Former authorities stay connected a little longer.

@@ -6,3 +6,4 @@
 - **Fix.** From protocol version 3, the placeholder is in no subnet. In version 2, an authority withholds its vote for such a ban.
 - **Tests.** `TestSubnetBanSparesKeysWithoutAnAddress` fails without the fix.
 - **Reproduction.** `bogon-ban-removes-invited-providers.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** Under protocol version 2, such a ban waits for version 3.

@@ -5,3 +5,4 @@
 - **Cause:** the running write became the renewal of *previous* content, which the provider discards if the queued request has the same content.
 - **Fix:** it then stays the running write.
 - **Test:** `TestRepeatedRequestDoesNotDelayEscalationOfRenewal` in `internal/protocol/registration`, which failed before the fix.
+- **Cost:** No message, format or wait changes.

@@ -6,3 +6,4 @@
 - **Fix.** The scenario now kills 40% of the members for 15 s, 10 s after the measurement starts. The mutant, its control and the expected check are unchanged.
 - **Failed attempt.** A `pause` applies only to whole processes.
 - **Result.** Mutant and control passed 10 of 10 runs on three busy cores. The first had 542 violations.
+- **Cost.** None: only a test changed.

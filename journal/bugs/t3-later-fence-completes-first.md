@@ -7,3 +7,5 @@ Found as a random failure of `TestFenceResumesWritesAfterACohortLosesItsQuorumFo
 **Fix.** `RequestFence` keeps polling for the earliest fence.
 
 **Test.** `TestEarliestFenceIsCollectedAfterTheLaterOne` fails without the fix. With it, the end-to-end test passed 50 of 50 runs.
+
+**Cost.** A few more polls of witnesses.

@@ -6,3 +6,4 @@
 - **Fix:** The saved advertisement and the pending requests are separate. A refusal ends only a request whose caller receives it; any other is retried every 15 s. A change that needs a larger ticket is not signed before it has one. See [the design](../provider-state.md).
 - **Test:** `TestRefusedChangeHasNoEffect` and `TestRefusalEndsNoResumedRequest` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** all three scripts failed at f1cdbf1, and pass.
+- **Cost:** A refused ticket is requested again every 15 s, and a larger record waits for its ticket.

@@ -7,3 +7,4 @@
 - **Related lead:** if such a change and a restart outlasted the lease, the saved content was never published again. The second test covers that.
 - **Test:** `TestUpdateAfterRestoreAppliesToTheLaterWrite` and `TestChangeThatWaitsForItsTicketKeepsTheSavedAdvertisementAcrossRestarts` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** both scripts failed at f1cdbf1, and pass.
+- **Cost:** A PATCH just after a restart waits until the provider has read its record.

@@ -7,3 +7,4 @@
 - **Rejected:** comparing addresses alone. Behind a NAT the port can differ in each run, so an outdated default address would become fixed.
 - **Test:** `TestRestoreTellsDefaultAddressFromExplicitOne` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** both scripts failed at f1cdbf1, and pass.
+- **Cost:** An issue time can move by 1 ms.

@@ -8,3 +8,4 @@
 - **Open, by reading:** A new advertisement before that read still replaces the stored address. If the authorities then refuse its ticket, the parity decides again.
 - **Test:** `TestUpgradeReplacesThePreviousDefaultAddress` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** `upgrade-freezes-address.mjs` now finds the old address in 0 of 8 topics, also with `PAUSE_MS=8000`. The scripts for restored and rolled-back addresses pass.
+- **Cost:** No message, format or wait changes.

@@ -7,3 +7,4 @@
 - **Limit:** a disk that accepts the rename and then no further write keeps the refused content. The status warns meanwhile.
 - **Test:** `TestAdvertisementThatFailedToSyncIsNeverPublished` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** the script failed at f1cdbf1, and passes.
+- **Cost:** One more write after a failed one.

@@ -6,3 +6,4 @@
 - **Fix:** A write that was sent waits for its own receipt. A write that later PATCH requests build on shares their receipt. Any other replaced write fails with `ErrSuperseded` (409).
 - **Test:** `TestOverlappingUpdatesShareTheirReceipt` and `TestReplacedWriteIsSavedOrSuperseded` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** all four scripts failed at f1cdbf1, and pass.
+- **Cost:** Clients must handle 409, which the changelog lists.

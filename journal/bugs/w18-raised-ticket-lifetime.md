@@ -6,3 +6,4 @@
 - **Fix:** The delay is at most a 24th of the held ticket's remaining time. That also extends the short ticket of a key with many released topics as soon as the ledger allows.
 - **Test:** `TestTicketIsRequestedBeforeItsExpiryAfterLifetimeIsRaised` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** the script failed at f1cdbf1, and passes.
+- **Cost:** A short ticket is requested more often.

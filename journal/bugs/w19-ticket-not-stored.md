@@ -6,3 +6,4 @@
 - **Fix:** Every failed write of a topic is repeated each second, and the status warns until it succeeds.
 - **Test:** `TestTicketIsStoredOnceTheDiskHasSpace` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** the script failed at f1cdbf1, and passes.
+- **Cost:** One attempt per second while the disk fails.

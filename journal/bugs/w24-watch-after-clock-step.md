@@ -13,3 +13,5 @@ guards the hourly measurement.
 
 **Reproduction.** Both `watch-after-clock-step.mjs`: population 0 before, 4 after. `paused-watch-removes-providers.mjs`: 4 removals
 while synchronized before, none after. That script is also the first lead of the clients' tester.
+
+**Cost.** A pass over the watched records after a clock step.

@@ -9,3 +9,5 @@ so that an outage which ended before its call does not refuse it.
 
 **Test.** `TestWaitingCallersShareOneMeasurementWithinTheirOwnTimeouts` and `TestMeasurementOutlastsTheCallerThatStartedIt`. With this change alone the ten samples of
 `replica-sample-without-timeout.mjs` took 6.3 to 8.2 s. With the seeker's timeout too, they take 4.1 s.
+
+**Cost.** No message, format or wait changes.

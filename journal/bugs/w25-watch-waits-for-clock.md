@@ -12,3 +12,5 @@ waits once for 500 ms, then reports `stale`, and goes on expiring providers. It 
 
 **Reproduction.** `clock-step-during-outage.mjs`: samples of up to 57 s and providers 34 s overdue before; 5.1 s and none after.
 `replica-sample-without-timeout.mjs`: up to 41 s before, 4.6 s after. The script that takes 63 minutes was not run.
+
+**Cost.** A watch adds no provider while the clock is unverified.

@@ -13,3 +13,5 @@ Local samples may still use the seal, which is within the 10 s that they promise
 **Test.** `TestWatchIgnoresThePredecessorsLaterSeal` fails without the fix.
 
 **Reproduction.** `watch-reverts-at-handover.js`: 2 repeated additions in 394 events before, none in 2,990 after.
+
+**Cost.** A checkpoint ID of memory per watched provider.

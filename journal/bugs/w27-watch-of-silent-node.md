@@ -25,3 +25,5 @@ the confirmations too.
 
 **Reproduction.** `cli-unresponsive-node.mjs`: `added, synchronized` and exit code 0 before; `stale`, `removed` and exit code 1 after.
 A8 has no script, and was not repeated under CPU starvation.
+
+**Cost.** One confirmation per snapshot on the command's stream.

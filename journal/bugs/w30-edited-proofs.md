@@ -22,5 +22,6 @@ Genuine proofs of earlier releases must verify, so the rule holds for leases fro
 
 - A sample that waited for its snapshot could be complete with a proof that does not verify, because the verifier judges freshness from the
   manifest's time. `TestSampleWhoseProofWouldNotVerifyIsRefused` reproduced it. A sample with a proof and a download now apply both rules.
-- A line break in `providers` or `digest` reached standard error, so a rejected document could print its own lines. Errors now quote
-  all of a document's text: `TestErrorsQuoteTheTextOfADocument`.
+- A rejected document could [print its own lines](n20-verify-prints-forged-lines.md).
+
+**Cost.** No message, format or wait changes.

@@ -8,3 +8,4 @@
   They now count hosts. The other uses of `RosterSize` compare hosts with hosts, except [H4](h4-upgrade-with-shared-hosts.md).
 - **Test.** `TestKeysOfOneHostMeetNoStricterSeatPolicy` fails without the fix.
 - **Reproduction.** `seat-invitation-counts-keys.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** A rule of protocol version 3.

@@ -7,3 +7,4 @@
   field inside a value. It is no replicated rule, so it protects version 2 too.
 - **Tests.** `TestAuthorityVotesForCanonicalAssignmentsOnly` and a case of `TestApprovalsAreCheckedAndShownInStatus` fail without the fix.
 - **Reproduction.** `fixed-parameter-spelling.mjs` is recorded as failing at f1cdbf1, and passes (1 run).
+- **Cost.** No message, format or wait changes.

@@ -9,3 +9,5 @@
 
 **Test.** `TestReceiptOutlivesTheCachedHeaderOfItsCohort` builds and verifies a receipt after its header was evicted, the state in which
 the former function returned its error. It cannot run against that function, whose signature differs.
+
+**Cost.** A registration keeps its owners' headers and descriptors in memory.

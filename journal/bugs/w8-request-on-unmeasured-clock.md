@@ -7,3 +7,4 @@
 - **Limit:** a request that a *restored* node takes offline, before another restart, yields to the writes that its backup lacks. Nothing orders the two.
 - **Test:** `TestRequestOnSlowUnmeasuredClockSurvivesRestart` and `TestRestoredRequestFromFastUnmeasuredClockYieldsToWithdrawal` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** both scripts failed at f1cdbf1, and pass.
+- **Cost:** A request that a restored node takes offline can yield to a write that its backup lacks.

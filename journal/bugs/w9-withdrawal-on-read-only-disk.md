@@ -6,3 +6,4 @@
 - **Fix:** The withdrawal is still sent. The call fails with `ErrNotStored` (500) while the advertisement is on disk, the write is repeated every second, and the status warns.
 - **Test:** `TestWithdrawalOnReadOnlyDiskIsReportedAndStoredLater` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** both scripts failed at f1cdbf1, and pass.
+- **Cost:** Such a withdrawal now fails with 500, which the changelog lists.

@@ -9,3 +9,5 @@
 
 A tester's lead was a third statement: a partial result does not always hold the older state of a stale shard, because a manifest drops
 that shard's report after 8 s. The shard is then reported as a fault, and the page on lookups says so.
+
+**Cost.** None: only documents changed.
