@@ -7,16 +7,33 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/clock"
 )
 
 func (p *Peer) newClock() *clock.Clock {
 	config := &p.config
+	var memberKey *record.PublicKey
+	if config.Mode == ModeServe {
+		memberKey = new(record.GetPublicKey(config.Keys.Identity))
+	}
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
 		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, DrawCohort: p.drawCohort, Logger: config.Logger,
-		IsLookupOnly: config.Mode == ModeSeek,
+		GetProtocolVersion: p.getOldestRecentVersion, MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
 	})
+}
+
+// getOldestRecentVersion returns the protocol version that the members of all recent headers run.
+func (p *Peer) getOldestRecentVersion() int {
+	latest := p.resolver.GetLatestHeader()
+	if latest == nil {
+		return p.config.Genesis.ProtocolVersion
+	}
+	if previous := p.resolver.GetSignedHeader(latest.Generation - 1); previous != nil {
+		return min(latest.ProtocolVersion, previous.Header.ProtocolVersion)
+	}
+	return latest.ProtocolVersion
 }
 
 // listRecentHeaders returns the latest header and its predecessor, the active one first. The clock can be

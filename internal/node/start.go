@@ -119,6 +119,7 @@ func (p *Peer) startServices() (err error) {
 	p.seatAssigned = make(chan struct{}, 1)
 	address.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity)
 	clock.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.Now)
+	clock.ServeBounded(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.clock.ReadBoundedTime)
 	p.member, err = member.New(member.Config{
 		Genesis: config.Genesis, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		Client: p.client, Mux: p.mux, Resolver: p.resolver, Clock: p.clock,

@@ -25,8 +25,7 @@ so only the Go test shows the certificate's effect.
   has not measured its clock can share the error. Without authorities a measurement costs 107 to 160 requests and two round trips, instead of 15 and one.
   A new seeker whose second nearest authority is over 350 ms away starts that query too, until the authorities answer.
   `TestLiarsNeverConfirmSlowClock` shows it.
-- **One lying authority and one with a wrong clock** can still shift a new node by up to 60 s. That is two faulty authorities of four. Requiring 2f+1 would
-  leave the time to unmeasured members whenever two authorities are merely down.
+- **One lying authority and one with a wrong clock** [no longer shift a new node](l10-two-wrong-authorities.md).
 - **`Resume` with a slow clock** is no fault at f1cdbf1, which checks the clock first (by reading).
 - **The time of an expired cohort** (a lead, by reading): a sole relay that replays an old header needs the keys of a majority of that cohort. Nothing but an authority
   can refute it, and the guarantees assume that every cohort is over two thirds honest.

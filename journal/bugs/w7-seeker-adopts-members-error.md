@@ -9,17 +9,11 @@ The seeker took their time, and 71 of 105 complete listings lacked a running pro
 system clock has not been stepped or slewed. Lookups are then refused with `clock`. Seats and records use the disputed time, so paused members and
 providers still recover. A node in the mode `seek` discards it.
 
-**Cost.** No node can tell its own pause from members that run fast. So **a paused virtual machine no longer recovers its own lookups without
-authorities**: it refuses them until the authorities answer or its measurement is an hour old. One cohort with fast clocks can also make a node refuse
-all topics, until a retry draws a cohort that confirms the earlier measurement.
+**Cost.** Under protocol version 2, no node can tell its own pause from members that run fast. So a paused virtual machine refuses its lookups until the
+authorities answer or its measurement is an hour old, and then takes the members' time. [Version 3 tells them apart](w7-members-state-their-error.md).
+One cohort with fast clocks can also make a node refuse all topics, until a retry draws a cohort that confirms the earlier measurement.
 
-**Remains.** After that hour, or a step or slew of its own clock, a node takes the members' time (`common-clock-error`). By reading, a lookup that is
-already fetching records on a node with seats or records can finish with the disputed time.
+**Remains.** By reading, a lookup that is already fetching records on a node with seats or records can finish with the disputed time.
 
 **Test.** `TestMembersThatContradictAMeasurementDoNotSynchronizeLookups` fails without the fix. `TestLookupOnlyClockDiscardsADisputedMeasurement` covers the mode `seek`.
 `seeker-adopts-members-error.mjs` failed for the tester, and passes in both variants with `clock_offset_ms=0`.
-
-## Open: seats do not start if the members cannot agree on the time
-
-`member-skew-blocks-restart.mjs` still fails: after a restart without authorities, two members 0.9 s fast and two 0.9 s slow never measure their clocks.
-No fix was tried. A wider bound than 600 ms would use up the part of `epoch.ClockAllowance` that covers the median member's own error.

@@ -78,3 +78,19 @@ func (r *TimestampRequest) ComputeDigest(network record.NetworkID, timestamp int
 	digest := codec.ComputeDigest("cohortnet/timestamp/1", network[:], r.Nonce[:], timestamp)
 	return digest[:]
 }
+
+// BoundedTimestampResponse is a TimestampResponse that also states how well the member knows the time.
+type BoundedTimestampResponse struct {
+	_         struct{} `cbor:",toarray"`
+	Timestamp int64
+	// ErrorBound is the largest distance of Timestamp from the true time, in milliseconds. It is 0 if the member's
+	// time does not derive from the authorities.
+	ErrorBound uint16
+	Signature  []byte
+}
+
+// ComputeDigest returns the message that a member signs in its response r to request.
+func (r *BoundedTimestampResponse) ComputeDigest(network record.NetworkID, request *TimestampRequest) []byte {
+	digest := codec.ComputeDigest("cohortnet/bounded-timestamp/1", network[:], request.Nonce[:], r.Timestamp, r.ErrorBound)
+	return digest[:]
+}

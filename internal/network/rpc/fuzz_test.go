@@ -97,3 +97,5 @@ func FuzzReportHeader(f *testing.F)    { fuzzMethod(f, rpc.ReportHeader) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
 func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }
+
+func FuzzGetBoundedTimestamp(f *testing.F) { fuzzMethod(f, rpc.GetBoundedTimestamp) }

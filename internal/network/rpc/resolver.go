@@ -14,4 +14,8 @@ var (
 	GetTimestamp = Method[message.TimestampRequest, message.TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond}
 	// ObserveAddress returns the source address of the request, unverified.
 	ObserveAddress = Method[Empty, netip.AddrPort]{Kind: 42, Name: "observe-address", MaxRequestLength: 8}
+	// GetBoundedTimestamp replaces GetTimestamp for members from protocol version 3 on.
+	GetBoundedTimestamp = Method[message.TimestampRequest, message.BoundedTimestampResponse]{
+		Kind: 43, Name: "get-bounded-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond,
+	}
 )

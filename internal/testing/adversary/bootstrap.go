@@ -21,6 +21,12 @@ func (l *Liar) backdateTimestamp(c *call[message.TimestampRequest, message.Times
 	return altered
 }
 
+func (l *Liar) backdateBoundedTimestamp(c *call[message.TimestampRequest, message.BoundedTimestampResponse]) verdict {
+	c.response.Timestamp, c.response.ErrorBound = c.response.Timestamp-claimedClockLag, 1
+	c.response.Signature = l.signDigest([32]byte(c.response.ComputeDigest(l.networkID(), c.request)))
+	return altered
+}
+
 // withholdLatestHeader presents a superseded generation, with its genuine signatures, as the latest.
 func withholdLatestHeader(_ *Liar, c *resolveCall) verdict {
 	if len(c.response.Headers) == 0 {

@@ -89,9 +89,10 @@ func buildServerRules() map[Behavior][]rule {
 // buildBootstrapRules returns what liars do as sources of headers, descriptors and time.
 func buildBootstrapRules() map[Behavior][]rule {
 	backdate := newRule(OutgoingResponse, rpc.GetTimestamp, (*Liar).backdateTimestamp)
+	backdateBounded := newRule(OutgoingResponse, rpc.GetBoundedTimestamp, (*Liar).backdateBoundedTimestamp)
 	return map[Behavior][]rule{
-		StaleReplay:    {backdate, newRule(OutgoingResponse, rpc.Resolve, withholdLatestHeader)},
-		ExpiredRecords: {backdate},
+		StaleReplay:    {backdate, backdateBounded, newRule(OutgoingResponse, rpc.Resolve, withholdLatestHeader)},
+		ExpiredRecords: {backdate, backdateBounded},
 		Misroute:       {newRule(OutgoingResponse, rpc.Resolve, (*Liar).misrouteResolution)},
 	}
 }

@@ -14,10 +14,12 @@ import (
 const (
 	// maxAuthorityError leaves half of epoch.ClockAllowance to drift and to the authorities' own clocks.
 	maxAuthorityError = 500 * time.Millisecond
+	// authorityClockError is the assumed bound on the error of an honest authority's clock.
+	authorityClockError = 250 * time.Millisecond
 	// readingLifetime exceeds the longest check-in interval.
 	readingLifetime = 90 * time.Second
-	// maxInitialCorrection covers the drift of a machine that has run for weeks without NTP.
-	maxInitialCorrection = time.Minute
+	// maxProposedCorrection covers the drift of a machine that has run for weeks without NTP.
+	maxProposedCorrection = time.Minute
 )
 
 // StartReading is called before a request with a fresh nonce is sent to an authority. The returned
@@ -62,29 +64,73 @@ func (c *Clock) addAuthorityReading(added reading) {
 	if _, isUsable := c.authorityReadings[added.signer]; !isUsable {
 		return
 	}
-	if offset, ok := c.decideAuthorityOffset(authorities, maxAuthorityError); ok {
-		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset})
-	} else if offset, ok := c.decideAuthorityOffset(authorities, maxCoarseError); ok && !c.latest.Load().isPrecise(now) {
-		c.applyMeasurement(&measurement{instant: added.sentAt, offset: offset, isCoarse: true})
+	next, isSupported := c.measureWithAuthorities(authorities, added.sentAt, maxAuthorityError)
+	if len(c.authorityReadings) >= authorities.WeakQuorumSize() {
+		c.proposal = nil
+	}
+	switch latest := c.latest.Load(); {
+	case isSupported:
+		c.applyMeasurement(next)
+	case next == nil && !latest.isPrecise(now):
+		if coarse, isSupported := c.measureWithAuthorities(authorities, added.sentAt, maxCoarseError); isSupported {
+			coarse.isCoarse, coarse.errorBound = true, 0
+			c.applyMeasurement(coarse)
+		}
+	case next != nil:
+		c.proposal = next
+		if latest.isPrecise(now) && latest.isFromMembers && latest.errorBound == 0 && c.contradictsProposal(latest, now) {
+			disputed := *latest
+			disputed.isDisputed, c.baseline = true, nil
+			c.latest.Store(&disputed)
+		}
 	}
 }
 
-// decideAuthorityOffset requires c.mutex. f+1 authorities include an honest one, and suffice for a
-// plausible offset. Any other takes 2f+1, because honest authorities can share a faulty time source.
-func (c *Clock) decideAuthorityOffset(authorities epoch.AuthoritySet, maxError time.Duration) (time.Duration, bool) {
+// measureWithAuthorities returns the measurement on which f+1 authorities agree, or nil. They include an honest one, and
+// suffice to confirm the clock. A correction is supported only by 2f+1, because an honest one can have a faulty time source.
+// It requires c.mutex.
+func (c *Clock) measureWithAuthorities(authorities epoch.AuthoritySet, at instant, maxError time.Duration) (_ *measurement, isSupported bool) {
 	intervals := make([]interval, 0, len(c.authorityReadings))
 	for _, r := range c.authorityReadings {
 		intervals = append(intervals, r.bounds)
 	}
 	bounds, ok := combineIntervals(intervals, authorities.WeakQuorumSize())
 	if !ok {
-		return 0, false
+		return nil, false
 	}
-	expected, isInitial := time.Duration(0), true
-	if c.IsSynchronized() {
-		expected, isInitial = c.getOffset(), c.latest.Load().isFromMembers
+	expected, isSynchronized := time.Duration(0), c.IsSynchronized()
+	if isSynchronized {
+		expected = c.latest.Load().extrapolateOffset(at)
 	}
 	offset, ok := bounds.selectOffset(expected, maxError)
-	isPlausible := (offset-expected).Abs() <= epoch.ClockAllowance*time.Millisecond || isInitial && offset.Abs() <= maxInitialCorrection
-	return offset, ok && (isPlausible || countAgreeing(intervals, offset, maxError) >= authorities.QuorumSize())
+	if !ok {
+		return nil, false
+	}
+	next := &measurement{instant: at, offset: offset, errorBound: authorityClockError + bounds.computeMaxDistance(offset)}
+	isConfirmation := c.confirmsLocalTime(next)
+	if isSynchronized && !c.latest.Load().isFromMembers {
+		isConfirmation = (offset - expected).Abs() <= allowance
+	}
+	return next, isConfirmation || countAgreeing(intervals, offset, maxError) >= authorities.QuorumSize()
+}
+
+// confirmsLocalTime reports whether the system clock or the baseline is within allowance of m. It requires c.mutex.
+func (c *Clock) confirmsLocalTime(m *measurement) bool {
+	return m.offset.Abs() <= allowance || (m.offset-c.baseline.extrapolateOffset(m.instant)).Abs() <= allowance
+}
+
+// contradictsProposal requires c.mutex.
+func (c *Clock) contradictsProposal(m *measurement, now instant) bool {
+	return c.proposal.isInForce(now) && (m.offset-c.proposal.offset).Abs() > allowance
+}
+
+// applyProposal gives seats and records the time of f+1 authorities, if no other source has supplied one.
+func (c *Clock) applyProposal() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.readInstant(); c.proposal.isInForce(now) && c.proposal.offset.Abs() <= maxProposedCorrection && !c.latest.Load().isInForce(now) {
+		disputed := *c.proposal
+		disputed.isDisputed = true
+		c.applyMeasurement(&disputed)
+	}
 }

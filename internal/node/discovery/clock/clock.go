@@ -4,7 +4,8 @@
 // judges either. Each timestamp is bound to a nonce, and so proves an interval for the local clock's
 // offset, as wide as the round trip. The authorities are the source: a serving peer reads them in its
 // check-in replies, and a seeker asks them all at once. While they are unreachable, the members of a
-// cohort, whose clocks they corrected earlier, take their place.
+// cohort, whose clocks they corrected earlier, take their place. Members state whether their time derives
+// from the authorities. If it does not, it can confirm a clock for lookups, but not correct it.
 package clock
 
 import (
@@ -25,6 +26,9 @@ import (
 )
 
 const (
+	allowance = epoch.ClockAllowance * time.Millisecond
+	// driftDivisor converts an elapsed time to the drift of a 50 ppm oscillator.
+	driftDivisor = 20_000
 	// measurementLifetime keeps the drift of a 50 ppm oscillator below 200 ms.
 	measurementLifetime = time.Hour
 	// jumpThreshold is the divergence between wall and monotonic time that shows
@@ -40,7 +44,7 @@ const (
 // ErrUnsynchronized reports that too few authorities and members agreed on the time. A retry may succeed.
 var ErrUnsynchronized = errors.New("clock is not synchronized")
 
-// Config configures a Clock. All fields but ReadRawClock, DrawCohort, Logger and IsLookupOnly are required.
+// Config configures a Clock. All fields but ReadRawClock, DrawCohort, MemberKey, Logger and IsLookupOnly are required.
 type Config struct {
 	Network record.NetworkID
 	Client  *rpc.Client
@@ -54,7 +58,11 @@ type Config struct {
 	ResolveCohort func(context.Context) (*epoch.Cohort, error)
 	// DrawCohort replaces ResolveCohort after a failure. It can return every cohort, since some may have lost their members.
 	DrawCohort func(context.Context) (*epoch.Cohort, error)
-	Logger     *slog.Logger
+	// GetProtocolVersion returns the lowest version of the cohorts that those two functions can return.
+	GetProtocolVersion func() int
+	// MemberKey is the identity of a peer that can hold seats. It reads its own seat's time locally, because not every NAT hairpins.
+	MemberKey *record.PublicKey
+	Logger    *slog.Logger
 	// IsLookupOnly is set for a peer without seats and records, which discards a disputed measurement.
 	IsLookupOnly bool
 }
@@ -71,6 +79,8 @@ type Clock struct {
 	authorityReadings map[record.PublicKey]reading
 	// baseline is the latest precise measurement that is not disputed.
 	baseline *measurement
+	// proposal is a correction on which f+1 authorities agree, but fewer than 2f+1.
+	proposal *measurement
 	measurer
 }
 
@@ -85,13 +95,15 @@ type instant struct {
 type measurement struct {
 	instant
 	offset time.Duration
+	// errorBound is the largest distance from the true time at instant, or 0 if the time does not derive from the authorities.
+	errorBound time.Duration
 	// isCoarse is set if the offset is known only within maxCoarseError.
 	isCoarse      bool
 	isFromMembers bool
 	// isRefuted follows a verified certificate from the future, and isSuspect a mere claim.
 	isRefuted, isSuspect bool
-	// isDisputed is set if members contradict Clock.baseline. Either this machine was paused or their clocks are
-	// wrong. Seats and records need the members' time in both cases, but lookups cannot judge leases by it.
+	// isDisputed is set if the sources contradict each other or the local clock, and nothing shows which is wrong.
+	// Seats and records need the time of their cohort in either case, but lookups cannot judge leases by it.
 	isDisputed bool
 }
 
@@ -105,6 +117,34 @@ func (m *measurement) isPrecise(now instant) bool { return m.isInForce(now) && !
 // needsRenewal reports whether m is not precise, is suspect, or will soon end.
 func (m *measurement) needsRenewal(now instant) bool {
 	return !m.isPrecise(now) || m.isSuspect || !m.isCurrent(now, renewalAge, renewalJump)
+}
+
+// extrapolateOffset returns the offset to add to now.wall, which is 0 for a nil measurement. It deducts what a slew or
+// a step has since corrected, and compensates a backward step. Any other forward step can be a suspension.
+func (m *measurement) extrapolateOffset(now instant) time.Duration {
+	if m == nil {
+		return 0
+	}
+	elapsed := now.monotonic.Sub(m.monotonic)
+	slew, step := elapsed-(now.raw-m.raw), now.wall.Sub(m.wall)-elapsed
+	offset := m.offset - newInterval(0, m.offset).clampOffset(slew)
+	if step < -jumpThreshold || step > jumpThreshold && (step-offset).Abs() < min(step, allowance) {
+		return offset - step
+	}
+	return offset
+}
+
+// extrapolateErrorBound returns errorBound at now, or 0 if m is not in force or the result would exceed allowance.
+func (m *measurement) extrapolateErrorBound(now instant) time.Duration {
+	if !m.isInForce(now) || m.errorBound == 0 {
+		return 0
+	}
+	elapsed := now.raw - m.raw
+	divergence := now.wall.Sub(m.wall) + m.extrapolateOffset(now) - m.offset - elapsed
+	if bound := m.errorBound + max(elapsed/driftDivisor, divergence.Abs()); bound <= allowance {
+		return bound
+	}
+	return 0
 }
 
 var processStartedAt = time.Now()
@@ -128,21 +168,18 @@ func New(config Config) *Clock {
 }
 
 // Now returns the corrected time. While IsSynchronized holds, its error is at most epoch.ClockAllowance.
-// It then ignores a backward step of the local clock, and one that cancels the offset. It follows any other
+// It ignores a backward step of the local clock, and a step or slew that cancels the offset. It follows any other
 // forward step until the next measurement, because a suspended machine looks the same.
 func (c *Clock) Now() time.Time {
 	latest := c.latest.Load()
 	if latest == nil {
 		return c.config.Now()
 	}
-	expected := latest.wall.Add(time.Since(latest.monotonic))
-	local := c.config.Now()
-	step := local.Sub(expected)
-	isCorrection := step > jumpThreshold && (step-latest.offset).Abs() < min(step, epoch.ClockAllowance*time.Millisecond)
-	if step < -jumpThreshold || isCorrection {
-		local = expected
+	now := instant{wall: c.config.Now().Round(0), monotonic: time.Now()}
+	if latest.offset != 0 { // The raw clock costs a system call, and only shows how much of an offset is left.
+		now.raw = c.config.ReadRawClock()
 	}
-	return local.Add(latest.offset)
+	return now.wall.Add(latest.extrapolateOffset(now))
 }
 
 // Offset returns network time minus local time as last measured, or 0 if that is at most half a second.
@@ -182,7 +219,16 @@ func (c *Clock) ReadVerifiedTime() (_ time.Time, isVerified bool) {
 	if !latest.isPrecise(now) {
 		return time.Time{}, false
 	}
-	return now.wall.Add(latest.offset), true
+	return now.wall.Add(latest.extrapolateOffset(now)), true
+}
+
+// ReadBoundedTime returns the corrected time and its largest error, which is 0 unless the time derives from the authorities.
+func (c *Clock) ReadBoundedTime() (_ time.Time, errorBound time.Duration) {
+	latest, now := c.latest.Load(), c.readInstant()
+	if latest != nil && !latest.isDisputed {
+		errorBound = latest.extrapolateErrorBound(now)
+	}
+	return now.wall.Add(latest.extrapolateOffset(now)), errorBound
 }
 
 func (c *Clock) readInstant() instant {

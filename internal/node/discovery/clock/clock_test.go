@@ -31,12 +31,13 @@ type fixture struct {
 	cohort       epoch.Cohort
 	authorities  epoch.AuthoritySet
 	memberCount  int
+	version      int
 	localError   atomic.Int64
 	requestCount atomic.Int64
 }
 
 func newFixture(localError time.Duration) *fixture {
-	f := &fixture{}
+	f := &fixture{version: epoch.Version3}
 	f.localError.Store(int64(localError))
 	for seat := range cohortSize {
 		f.cohort.Members = append(f.cohort.Members, epoch.Member{Address: memnet.GetAddress(seat)})
@@ -46,35 +47,48 @@ func newFixture(localError time.Duration) *fixture {
 		Now:            func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
 		GetAuthorities: func() epoch.AuthoritySet { return f.authorities },
 		ResolveCohort:  func(context.Context) (*epoch.Cohort, error) { return &f.cohort, nil },
+
+		GetProtocolVersion: func() int { return f.version },
 	})
 	return f
 }
 
-func newTimeServer(getClockError func() time.Duration) (*rpc.Mux, record.PublicKey) {
+func newTimeServer(getClockError func() time.Duration, errorBound time.Duration) (*rpc.Mux, record.PublicKey) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	mux := rpc.NewMux(record.NetworkID{})
 	Serve(mux, record.NetworkID{}, key, func() time.Time { return time.Now().Add(getClockError()) })
+	ServeBounded(mux, record.NetworkID{}, key, func() (time.Time, time.Duration) { return time.Now().Add(getClockError()), errorBound })
 	return mux, record.GetPublicKey(key)
 }
 
 // addAuthorities adds one authority for each element of clockErrors.
 func (f *fixture) addAuthorities(clockErrors []time.Duration) {
 	for i := range clockErrors {
-		mux, key := newTimeServer(func() time.Duration { return clockErrors[i] })
+		mux, key := newTimeServer(func() time.Duration { return clockErrors[i] }, 0)
 		f.network.SetHandler(cohortSize+i, mux.Serve)
 		f.authorities = append(f.authorities, epoch.Authority{Key: key, Address: memnet.GetAddress(cohortSize + i)})
 	}
 }
 
-// addMembers seats count members with clockError. If replay is set, they answer a request with another nonce.
+// addMembers seats count members with clockError that claim to have measured their clocks with the authorities.
+// If replay is set, they answer a request with another nonce.
 func (f *fixture) addMembers(count int, clockError time.Duration, replay bool) {
+	f.addMembersWithBound(count, clockError, authorityClockError, replay)
+}
+
+// addUnmeasuredMembers seats count members whose time does not derive from the authorities.
+func (f *fixture) addUnmeasuredMembers(count int, clockError time.Duration) {
+	f.addMembersWithBound(count, clockError, 0, false)
+}
+
+func (f *fixture) addMembersWithBound(count int, clockError, errorBound time.Duration, replay bool) {
 	for range count {
-		mux, key := newTimeServer(func() time.Duration { return clockError })
+		mux, key := newTimeServer(func() time.Duration { return clockError }, errorBound)
 		f.cohort.Members[f.memberCount].IdentityKey = key
 		f.network.SetHandler(f.memberCount, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 			f.requestCount.Add(1)
 			if replay {
-				request = rpc.GetTimestamp.EncodeRequest(f.config.Client, &message.TimestampRequest{})
+				request = rpc.GetBoundedTimestamp.EncodeRequest(f.config.Client, &message.TimestampRequest{})
 			}
 			return mux.Serve(ctx, from, request)
 		})
@@ -387,7 +401,7 @@ func TestSeatsKeepAVerifiedTimeForHours(t *testing.T) {
 // addDistantAuthorities adds four correct authorities, which answer later than the members.
 func (f *fixture) addDistantAuthorities() {
 	for index := range 4 {
-		mux, key := newTimeServer(func() time.Duration { return 0 })
+		mux, key := newTimeServer(func() time.Duration { return 0 }, 0)
 		f.network.SetHandler(cohortSize+index, func(ctx context.Context, from netip.AddrPort, frame []byte) []byte {
 			_ = request.Sleep(ctx, 300*time.Millisecond)
 			defer func() { _ = request.Sleep(ctx, 300*time.Millisecond) }()
@@ -458,7 +472,7 @@ func TestMembersThatContradictAMeasurementDoNotSynchronizeLookups(t *testing.T) 
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(0)
 				defer f.Close()
-				f.addMembers(cohortSize, memberError, false)
+				f.addUnmeasuredMembers(cohortSize, memberError)
 				f.addAuthorities(make([]time.Duration, 4))
 				f.requireCorrectTime(t)
 				synctest.Wait()
@@ -492,7 +506,7 @@ func TestLookupOnlyClockDiscardsADisputedMeasurement(t *testing.T) {
 		f := newFixture(0)
 		defer f.Close()
 		f.config.IsLookupOnly = true
-		f.addMembers(cohortSize, memberError, false)
+		f.addUnmeasuredMembers(cohortSize, memberError)
 		f.addAuthorities(make([]time.Duration, 4))
 		f.requireCorrectTime(t)
 		synctest.Wait()

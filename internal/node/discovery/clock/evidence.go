@@ -1,14 +1,10 @@
 package clock
 
-import (
-	"time"
-
-	"example.com/cohortnet/internal/format/epoch"
-)
+import "time"
 
 const (
 	// maxCertifiedLead is how far an honest cohort's clocks can be ahead of a synchronized one.
-	maxCertifiedLead = 2 * epoch.ClockAllowance * time.Millisecond
+	maxCertifiedLead = 2 * allowance
 	// A cohort whose own clocks are wrong can refute refutationBurst measurements, and then one per refutationInterval.
 	refutationInterval = 10 * time.Second
 	refutationBurst    = 3

@@ -8,27 +8,43 @@ import (
 // interval bounds an offset: network time minus local wall time.
 type interval struct{ lower, upper time.Duration }
 
-// combineIntervals returns the tightest bounds that signerCount intervals each support. They hold if
-// any signerCount of the signers include an honest one, whoever answered first. ok is false if there
-// are too few intervals.
-func combineIntervals(intervals []interval, signerCount int) (combined interval, ok bool) {
-	if len(intervals) < signerCount {
-		return interval{}, false
-	}
+func newInterval(a, b time.Duration) interval { return interval{min(a, b), max(a, b)} }
+
+// findBounds returns the tightest bounds that signerCount intervals each support. They hold if any signerCount of the
+// signers include an honest one, whoever answered first. They cross if the honest clocks differ by more than a round trip.
+// It requires signerCount intervals.
+func findBounds(intervals []interval, signerCount int) interval {
 	lowerBounds, upperBounds := make([]time.Duration, len(intervals)), make([]time.Duration, len(intervals))
 	for i, bounds := range intervals {
 		lowerBounds[i], upperBounds[i] = bounds.lower, bounds.upper
 	}
 	slices.Sort(lowerBounds)
 	slices.Sort(upperBounds)
-	lower, upper := lowerBounds[len(intervals)-signerCount], upperBounds[signerCount-1]
-	// The bounds cross if the honest clocks differ by more than a round trip.
-	return interval{min(lower, upper), max(lower, upper)}, true
+	return interval{lowerBounds[len(intervals)-signerCount], upperBounds[signerCount-1]}
+}
+
+// combineIntervals is findBounds with its bounds in order. ok is false if there are too few intervals.
+func combineIntervals(intervals []interval, signerCount int) (combined interval, ok bool) {
+	if len(intervals) < signerCount {
+		return interval{}, false
+	}
+	bounds := findBounds(intervals, signerCount)
+	return newInterval(bounds.lower, bounds.upper), true
+}
+
+// clampOffset returns the offset between the bounds of i that is nearest to offset.
+func (i interval) clampOffset(offset time.Duration) time.Duration {
+	return min(max(offset, min(i.lower, i.upper)), max(i.lower, i.upper))
+}
+
+// computeMaxDistance returns the distance of offset from the farther bound of i.
+func (i interval) computeMaxDistance(offset time.Duration) time.Duration {
+	return max(offset-i.lower, i.upper-offset)
 }
 
 // isWithin reports whether every offset of i is within maxError of offset.
 func (i interval) isWithin(offset, maxError time.Duration) bool {
-	return i.lower >= offset-maxError && i.upper <= offset+maxError
+	return i.computeMaxDistance(offset) <= maxError
 }
 
 func (i interval) getMidpoint() time.Duration { return i.lower/2 + i.upper/2 }

@@ -8,18 +8,13 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/testing/knownissue"
-	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
 func TestSynchronizedClockIsWithinItsAllowance(t *testing.T) {
 	const lag = 30 * time.Second
 	// Each case prepares f, and returns by how much the network's time is then ahead of time.Now.
 	for id, prepare := range map[string]func(*testing.T, *fixture) time.Duration{
-		"two-wrong-authorities": func(_ *testing.T, f *fixture) time.Duration {
-			f.addAuthorities([]time.Duration{-lag, -lag})
-			f.authorities = append(f.authorities, epoch.Authority{Address: memnet.GetAddress(2 * cohortSize)}, epoch.Authority{Address: memnet.GetAddress(2 * cohortSize)})
-			return 0
-		},
+		// The members were paused together, so they still claim the error bounds of their measurements.
 		"common-clock-error": func(_ *testing.T, f *fixture) time.Duration {
 			f.addMembers(cohortSize, -lag, false)
 			return 0

@@ -160,11 +160,15 @@ func (c *Clock) measureOffset(ctx context.Context) error {
 		memberErr = c.queryMembers(ctx, authoritiesDone)
 	}
 	<-authoritiesDone
+	c.applyProposal()
 	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
 }
 
 // applyMeasurement requires c.mutex.
 func (c *Clock) applyMeasurement(next *measurement) {
+	if next.isDisputed && c.config.IsLookupOnly {
+		return
+	}
 	if (next.offset - c.getOffset()).Abs() > reportThreshold {
 		c.config.Logger.Warn("correcting the local clock", "offset", next.offset.Round(time.Millisecond))
 	}

@@ -7,75 +7,30 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/transport"
 )
 
-const (
-	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
-	maxMemberError = 600 * time.Millisecond
-	// initialSampleSize seats are asked until one of them answers.
-	initialSampleSize = 15
-	// While the result is open, the sample can grow after each hedgeDelay.
-	hedgeDelay = 300 * time.Millisecond
-)
-
-// memberSample collects the intervals of a growing random sample of a cohort.
-type memberSample struct {
-	seatCount, queriedCount int
-	// current is the offset that the clock applies.
-	current   time.Duration
-	intervals []interval
-}
-
-// decideOffset returns the offset to apply, if the answers so far determine one. That takes a majority of all
-// seats: liars can hold the majority of a sample, and an honest member that has not measured its clock can be wrong.
-func (s *memberSample) decideOffset(maxError time.Duration) (time.Duration, bool) {
-	bounds, ok := combineIntervals(s.intervals, s.getMajoritySize())
-	switch {
-	case !ok:
-		return 0, false
-	case bounds.isWithin(s.current, maxError):
-		return s.current, true
-	}
-	return bounds.selectOffset(0, maxError)
-}
-
-func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
-
-// computeSize returns the number of members to query while the result is open. With 20% liars, a quorum
-// usually holds an honest majority. Complete silence can be caused by overload, which more requests would worsen.
-func (s *memberSample) computeSize() int {
-	switch quorumSize := certificate.ComputeQuorumSize(s.seatCount); {
-	case len(s.intervals) == 0:
-		return min(initialSampleSize, s.seatCount)
-	case s.queriedCount < quorumSize:
-		return quorumSize
-	}
-	return s.seatCount
-}
-
-func (s *memberSample) describeFailure() error {
-	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.getMajoritySize(), s.seatCount)
-	if bounds, ok := combineIntervals(s.intervals, len(s.intervals)/2+1); ok {
-		return fmt.Errorf("%w; their median offset=%v", err, bounds.getMidpoint().Round(10*time.Millisecond))
-	}
-	return err
-}
+// While the result is open, the sample can grow after each hedgeDelay.
+const hedgeDelay = 300 * time.Millisecond
 
 // queryMembers synchronizes the clock with the members of a cohort. authoritiesDone is closed once the
-// authorities have failed. Only a first measurement does not wait for that.
+// authorities have failed. Only a first measurement that is not disputed does not wait for that.
 func (c *Clock) queryMembers(ctx context.Context, authoritiesDone <-chan struct{}) error {
 	next, err := c.measureWithMembers(ctx)
 	if next == nil {
 		return err
 	}
-	if c.latest.Load() != nil {
+	c.mutex.Lock()
+	isFirst := c.latest.Load() == nil && c.findDispute(next, c.readInstant()) == nil
+	c.mutex.Unlock()
+	if !isFirst {
 		<-authoritiesDone
 	}
 	return cmp.Or(c.applyFallback(next), err)
 }
+
+func (c *Clock) hasBoundedTimestamps() bool { return c.config.GetProtocolVersion() >= epoch.Version3 }
 
 func (c *Clock) selectCohort(ctx context.Context) (*epoch.Cohort, error) {
 	c.mutex.Lock()
@@ -96,9 +51,10 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 	// Both clocks are read first, so that a jump during the measurement voids it.
 	startedAt := c.readInstant()
 	seats := rand.Perm(len(cohort.Members))
-	sample := memberSample{seatCount: len(seats), current: c.getOffset()}
+	sample := memberSample{seatCount: len(seats), startedAt: startedAt, current: c.latest.Load().extrapolateOffset(startedAt)}
 	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > 2*initialSampleSize})
 	defer q.close()
+	q.isBounded = c.hasBoundedTimestamps()
 	growSample := func() {
 		size := sample.computeSize()
 		for _, seat := range seats[sample.queriedCount:size] {
@@ -118,20 +74,54 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 			finishedCount++
 			if r != nil {
 				ticker.Reset(hedgeDelay) // Answers that are still arriving indicate load, not silence.
-				sample.intervals = append(sample.intervals, r.bounds)
+				sample.addReading(r)
 			}
-			if offset, ok := sample.decideOffset(maxMemberError); ok {
-				return &measurement{instant: startedAt, offset: offset, isFromMembers: true}, nil
+			if agreed := sample.findAgreement(maxMemberError); agreed != nil && (!q.isBounded || c.isConclusive(agreed)) {
+				return agreed, nil
 			}
 			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
 				growSample()
 			}
 		}
 	}
-	if offset, ok := sample.decideOffset(maxCoarseError); ok {
-		return &measurement{instant: startedAt, offset: offset, isCoarse: true, isFromMembers: true}, sample.describeFailure()
+	if agreed := sample.findAgreement(maxMemberError); agreed != nil && agreed.offset == sample.current {
+		return agreed, nil
 	}
-	return nil, sample.describeFailure()
+	if compromise := sample.findCompromise(); compromise != nil {
+		return compromise, nil
+	}
+	coarse := sample.findAgreement(maxCoarseError)
+	if coarse != nil {
+		coarse.isCoarse, coarse.errorBound = true, 0
+	}
+	return coarse, sample.describeFailure()
+}
+
+// isConclusive reports whether m bounds the true time, or leaves the system clock or the baseline unchanged.
+func (c *Clock) isConclusive(m *measurement) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return m.errorBound > 0 || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
+}
+
+// findDispute returns the reason for which lookups cannot rely on the members' measurement m, or nil. Members whose
+// time derives from the authorities can advance a baseline, since only a pause of this machine explains the difference.
+// It requires c.mutex.
+func (c *Clock) findDispute(m *measurement, now instant) error {
+	hasBaseline, baselineOffset := c.baseline.isInForce(now), c.baseline.extrapolateOffset(m.instant)
+	switch shift := m.offset - baselineOffset; {
+	case hasBaseline && shift.Abs() <= maxMemberError, m.errorBound > 0 && (!hasBaseline || shift > 0):
+		return nil
+	case c.contradictsProposal(m, now):
+		return fmt.Errorf("offset=%v contradicts offset=%v of the authorities that answer", m.offset, c.proposal.offset)
+	case c.proposal.isInForce(now) && (!hasBaseline || shift > 0):
+		return nil
+	case hasBaseline:
+		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
+	case c.hasBoundedTimestamps() && !c.confirmsLocalTime(m):
+		return fmt.Errorf("offset=%v contradicts the system clock, and most members have not measured theirs with the authorities", m.offset)
+	}
+	return nil
 }
 
 // applyFallback applies next, unless the authorities have answered meanwhile. Members can renew a precise
@@ -141,18 +131,18 @@ func (c *Clock) applyFallback(next *measurement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latest, now := c.latest.Load(), c.readInstant()
-	next.isDisputed = c.baseline.isInForce(now) && (next.offset-c.baseline.offset).Abs() > maxMemberError
+	dispute := c.findDispute(next, now)
+	next.isDisputed = dispute != nil
 	if latest.isPrecise(now) && (!latest.isDisputed || next.isDisputed || next.isCoarse) {
-		isAcceptable := next.offset == latest.offset || latest.isSuspect && next.offset > latest.offset
-		if next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {
-			return fmt.Errorf("offset=%v does not replace the measurement in force, isDisputed=%t", next.offset, latest.isDisputed)
+		shift := next.offset - latest.extrapolateOffset(next.instant)
+		if isAcceptable := shift == 0 || latest.isSuspect && shift > 0; next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {
+			return cmp.Or(dispute, fmt.Errorf("offset=%v does not replace the measurement in force", next.offset))
 		}
 	}
-	if !next.isDisputed || !c.config.IsLookupOnly {
-		c.applyMeasurement(next)
+	inherited := c.baseline.extrapolateErrorBound(now)
+	if inherited > 0 && next.offset == c.baseline.extrapolateOffset(next.instant) && !next.isCoarse {
+		next.errorBound = min(cmp.Or(next.errorBound, inherited), inherited)
 	}
-	if next.isDisputed {
-		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", next.offset, c.baseline.offset)
-	}
-	return nil
+	c.applyMeasurement(next)
+	return dispute
 }

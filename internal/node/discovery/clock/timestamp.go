@@ -29,18 +29,30 @@ func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, now f
 	})
 }
 
+// ServeBounded answers the requests for a member's time with the result of readTime, which is Clock.ReadBoundedTime.
+func ServeBounded(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, readTime func() (time.Time, time.Duration)) {
+	rpc.GetBoundedTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *message.TimestampRequest) (*message.BoundedTimestampResponse, error) {
+		now, errorBound := readTime()
+		response := &message.BoundedTimestampResponse{Timestamp: now.UnixMilli(), ErrorBound: uint16(errorBound.Milliseconds())}
+		response.Signature = record.SignMessage(key, response.ComputeDigest(network, request))
+		return response, nil
+	})
+}
+
 // reading is what one verified timestamp proves if its signer is honest.
 type reading struct {
 	signer record.PublicKey
 	sentAt instant
 	bounds interval
+	// errorBound is the signer's message.BoundedTimestampResponse.ErrorBound.
+	errorBound time.Duration
 }
 
 // newReading takes a timestamp that has just arrived, in reply to a request that left at sentAt.
 func newReading(signer record.PublicKey, sentAt instant, timestamp int64) reading {
 	offset := min(max(time.UnixMilli(timestamp).Sub(sentAt.wall), -maxOffset), maxOffset)
 	const resolution = time.Millisecond
-	return reading{signer, sentAt, interval{offset - time.Since(sentAt.monotonic), offset + resolution}}
+	return reading{signer: signer, sentAt: sentAt, bounds: interval{offset - time.Since(sentAt.monotonic), offset + resolution}}
 }
 
 // query collects timestamps for one nonce.
@@ -49,7 +61,9 @@ type query struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	request message.TimestampRequest
-	calls   sync.WaitGroup
+	// isBounded selects rpc.GetBoundedTimestamp.
+	isBounded bool
+	calls     sync.WaitGroup
 	// readings receives one value per call: nil if the call failed.
 	readings chan *reading
 }
@@ -77,13 +91,37 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 	ctx, cancel := context.WithTimeout(q.ctx, callTimeout)
 	defer cancel()
 	sentAt := q.clock.readInstant()
-	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &q.request)
+	if config.MemberKey != nil && signer == *config.MemberKey {
+		now, errorBound := q.clock.ReadBoundedTime()
+		result := newReading(signer, sentAt, now.UnixMilli())
+		result.errorBound = errorBound
+		return &result
+	}
+	response, digest, err := q.requestTimestamp(ctx, address)
 	if err != nil {
 		return nil
 	}
 	result := newReading(signer, sentAt, response.Timestamp)
-	if !signer.VerifySignature(q.request.ComputeDigest(config.Network, response.Timestamp), response.Signature) {
+	result.errorBound = time.Duration(response.ErrorBound) * time.Millisecond
+	if !signer.VerifySignature(digest, response.Signature) {
 		return nil
 	}
 	return &result
+}
+
+// requestTimestamp returns an unverified response and the digest that it must sign.
+func (q *query) requestTimestamp(ctx context.Context, address netip.AddrPort) (_ *message.BoundedTimestampResponse, digest []byte, _ error) {
+	config := &q.clock.config
+	if q.isBounded {
+		response, err := rpc.GetBoundedTimestamp.Call(ctx, config.Client, address, &q.request)
+		if err != nil {
+			return nil, nil, err
+		}
+		return response, response.ComputeDigest(config.Network, &q.request), nil
+	}
+	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &q.request)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &message.BoundedTimestampResponse{Timestamp: response.Timestamp, Signature: response.Signature}, q.request.ComputeDigest(config.Network, response.Timestamp), nil
 }

@@ -1,0 +1,101 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cohortnet/internal/format/certificate"
+)
+
+const (
+	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
+	maxMemberError = 600 * time.Millisecond
+	// maxErrorBound leaves jumpThreshold of epoch.ClockAllowance to the local clock.
+	maxErrorBound = allowance - jumpThreshold
+	// initialSampleSize seats are asked until one of them answers.
+	initialSampleSize = 15
+)
+
+// memberSample collects the readings of a growing random sample of a cohort.
+type memberSample struct {
+	seatCount, queriedCount int
+	startedAt               instant
+	// current is the offset that the clock applies.
+	current time.Duration
+	// intervals bound the members' clocks. trueIntervals bound the true time, and exist for members with an error bound.
+	intervals, trueIntervals []interval
+}
+
+func (s *memberSample) addReading(r *reading) {
+	s.intervals = append(s.intervals, r.bounds)
+	if r.errorBound > 0 {
+		s.trueIntervals = append(s.trueIntervals, interval{r.bounds.lower - r.errorBound, r.bounds.upper + r.errorBound})
+	}
+}
+
+// findAgreement returns the measurement on which the answers so far agree, or nil. That takes a majority of all
+// seats: liars can hold the majority of a sample, and an honest member that has not measured its clock can be wrong.
+func (s *memberSample) findAgreement(maxError time.Duration) *measurement {
+	bounds, ok := combineIntervals(s.intervals, s.getMajoritySize())
+	if !ok {
+		return nil
+	}
+	if bounds.isWithin(s.current, maxError) {
+		return s.newMeasurement(s.current)
+	}
+	if offset, ok := bounds.selectOffset(0, maxError); ok {
+		return s.newMeasurement(offset)
+	}
+	return nil
+}
+
+// findCompromise is for a complete sample whose majority neither confirms the clock nor bounds the true time. It returns nil
+// if the members' clocks differ by more than honest ones can, or if the round trips are too long.
+func (s *memberSample) findCompromise() *measurement {
+	bounds, ok := combineIntervals(s.intervals, s.getMajoritySize())
+	if !ok || !bounds.isWithin(bounds.getMidpoint(), allowance+maxMemberError) {
+		return nil
+	}
+	if !bounds.isWithin(bounds.getMidpoint(), maxMemberError) {
+		bounds = findBounds(s.intervals, certificate.ComputeFaultLimit(s.seatCount)+1)
+	}
+	if !bounds.isWithin(bounds.getMidpoint(), maxMemberError) {
+		return nil
+	}
+	// This offset is between the system clock and an honest member's, and within allowance of both. So it
+	// is right if both are within their allowance, and also if either is exact, however asymmetric the path is.
+	if offset := (interval{-allowance, allowance}).clampOffset(bounds.clampOffset(0)); bounds.isWithin(offset, allowance) {
+		return s.newMeasurement(offset)
+	}
+	return s.newMeasurement(bounds.getMidpoint())
+}
+
+func (s *memberSample) newMeasurement(offset time.Duration) *measurement {
+	result := &measurement{instant: s.startedAt, offset: offset, isFromMembers: true}
+	if bounds, ok := combineIntervals(s.trueIntervals, s.getMajoritySize()); ok && bounds.isWithin(offset, maxErrorBound) {
+		result.errorBound = bounds.computeMaxDistance(offset)
+	}
+	return result
+}
+
+func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
+
+// computeSize returns the number of members to query while the result is open. With 20% liars, a quorum
+// usually holds an honest majority. Complete silence can be caused by overload, which more requests would worsen.
+func (s *memberSample) computeSize() int {
+	switch quorumSize := certificate.ComputeQuorumSize(s.seatCount); {
+	case len(s.intervals) == 0:
+		return min(initialSampleSize, s.seatCount)
+	case s.queriedCount < quorumSize:
+		return quorumSize
+	}
+	return s.seatCount
+}
+
+func (s *memberSample) describeFailure() error {
+	err := fmt.Errorf("answerCount=%d, but %d of %d must agree", len(s.intervals), s.getMajoritySize(), s.seatCount)
+	if bounds, ok := combineIntervals(s.intervals, len(s.intervals)/2+1); ok {
+		return fmt.Errorf("%w; their median offset=%v", err, bounds.getMidpoint().Round(10*time.Millisecond))
+	}
+	return err
+}
