@@ -6,7 +6,13 @@
   name again when it uses it, at most every 10 s, and ignores unspecified addresses. An authority's `--bootstrap` is still resolved once, at its start.
 - **Failed attempt.** The address that answered last stayed first. A model tester showed that after one slow response, whoever had taken over a moved
   authority's previous address got all later calls. Now only a current record can be first.
-- **Cost.** While the DNS gives a wrong but routable address, each call to that authority takes 400 ms longer.
+- **Second failed attempt.** That made each wrong record cost 400 ms in every call. Five exceeded the timeout between authorities, and a silent one failed
+  the probe of a consensus port. Now a call tries all records together, and all other addresses 400 ms later. Records that lost wait 2 s for their next
+  turn, doubling up to 5 minutes. The probe and the dialer of consensus connections search the same way.
+- **Cost.** With wrong records, at most 10 of 600 calls in 10 minutes take 400 ms longer. A first call goes to every record. A consensus connection to a
+  named authority takes a second handshake. After a slow first response at a new address, the previous one gets the calls for 2 s.
 - **Tests.** `TestCallsSucceedWhateverTheNameAnswers`, `TestCallsReturnToTheRecordAfterThePreviousAddressAnswered` and `TestPeerListFollowsItsNames` in
   `hostname`. The first replaces `TestCallsFollowTheName`, which expected failed calls. A tester found the replacement weaker, since it no longer checked
   that a failed call resolves the name again; it does now. Both testers' scripts pass.
+  It expects one call in every step again, as at f1cdbf1. `TestWrongRecordsDelayFewCallsAndNoneByMoreThanTheFallbackDelay`,
+  `TestRecordWhoseFirstResponseWasSlowIsTriedAgain` and `TestSilentRecordDoesNotHideTheConsensusPort` cover the rest.

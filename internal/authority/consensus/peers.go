@@ -88,15 +88,15 @@ func (e *Engine) maintainConnection(ctx context.Context, connections *p2p.Switch
 		if connections.Peers().Has(id) {
 			continue
 		}
-		for _, address := range target.ResolveAddresses(ctx) {
-			err := connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address)))
-			if err == nil {
-				target.ReportSuccess(address)
-			}
-			if connections.Peers().Has(id) || ctx.Err() != nil {
-				break
-			}
-			e.config.Logger.Debug("authority not connected", "address", address, "error", err)
+		address, err := authority.ConsensusAddress, error(nil)
+		if authority.ConsensusHost != "" { // CometBFT dials only one address of a peer at a time.
+			address, err = findConsensusAddress(ctx, target, authority.ConsensusKey)
+		}
+		if err == nil && !connections.Peers().Has(id) {
+			err = connections.DialPeerWithAddress(p2p.NewNetAddress(id, net.TCPAddrFromAddrPort(address)))
+		}
+		if err != nil {
+			e.config.Logger.Debug("authority not connected", "address", authority.ConsensusAddress, "host", authority.ConsensusHost, "error", err)
 		}
 	}
 }

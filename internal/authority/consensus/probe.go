@@ -3,9 +3,12 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p/conn"
@@ -16,6 +19,9 @@ import (
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
 )
+
+// addressSearchTimeout covers a connection and its handshake. A slower lookup of the name serves the next search.
+const addressSearchTimeout = 5 * time.Second
 
 // ProbeQuorum reports whether more than two thirds of authorities could decide a block.
 func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet) bool {
@@ -60,12 +66,21 @@ func (e *Engine) probeConsensusPort(ctx context.Context, authority epoch.Authori
 	if running != nil && slices.Contains(e.getAuthorities(), authority) && running.Switch().Peers().Has(getNodeID(authority)) {
 		return true
 	}
-	for _, address := range hostname.NewTarget(net.DefaultResolver, authority.ConsensusHost, authority.ConsensusAddress).ResolveAddresses(ctx) {
-		if socket, err := new(net.Dialer).DialContext(ctx, "tcp", address.String()); err == nil && provesKey(ctx, socket, authority.ConsensusKey) {
-			return true
+	_, err := findConsensusAddress(ctx, hostname.NewTarget(net.DefaultResolver, authority.ConsensusHost, authority.ConsensusAddress), authority.ConsensusKey)
+	return err == nil
+}
+
+// findConsensusAddress returns an address of target at which the holder of key accepts a connection.
+func findConsensusAddress(ctx context.Context, target *hostname.Target, key record.PublicKey) (netip.AddrPort, error) {
+	ctx, cancel := context.WithTimeout(ctx, addressSearchTimeout)
+	defer cancel()
+	return target.FindAddress(ctx, func(ctx context.Context, address netip.AddrPort) error {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address.String())
+		if err == nil && !provesKey(ctx, socket, key) {
+			return fmt.Errorf("address=%s does not prove the consensus key", address)
 		}
-	}
-	return false
+		return err
+	})
 }
 
 // provesKey reports whether the other end of socket, which it closes, completes CometBFT's handshake with key.

@@ -1,8 +1,8 @@
 // Package hostname reaches authorities that are named in the DNS.
 //
 // A named authority is still identified by the address that its name had when it was described. The DNS
-// only adds addresses to try, so a name that fails or is slow costs nothing unless the authority has moved, and a wrong
-// record costs fallbackDelay. The DNS is not trusted: everything that an authority says is signed.
+// only adds addresses to try, so a name that fails or is slow costs nothing unless the authority has moved, and wrong
+// records cost fallbackDelay at growing intervals. The DNS is not trusted: everything that an authority says is signed.
 package hostname
 
 import (

@@ -18,6 +18,8 @@ const (
 	maxLookupWait = 100 * time.Millisecond
 	// fallbackDelay exceeds the round trip to most authorities.
 	fallbackDelay = 400 * time.Millisecond
+	// maxBatchSize bounds the addresses that a call adds at once.
+	maxBatchSize = 16
 )
 
 // Table holds the targets of the named authorities. It is safe for concurrent use.
@@ -76,8 +78,19 @@ func (t *Table) redirectCall(ctx context.Context, to netip.AddrPort, request []b
 	return target.callAnyAddress(ctx, request, call)
 }
 
-// callAnyAddress returns the first response. It adds the next address whenever a call fails or fallbackDelay
-// passes, as in RFC 8305, and then also resolves the name again.
+// FindAddress returns the first address for which probe succeeds, and tries them like a call.
+func (t *Target) FindAddress(ctx context.Context, probe func(context.Context, netip.AddrPort) error) (address netip.AddrPort, _ error) {
+	encoded, err := t.callAnyAddress(ctx, nil, func(ctx context.Context, to netip.AddrPort, _ []byte) ([]byte, error) {
+		return to.AppendTo(nil), probe(ctx, to)
+	})
+	if err != nil {
+		return address, err
+	}
+	return netip.ParseAddrPort(string(encoded))
+}
+
+// callAnyAddress returns the first response. It starts with the preferred addresses, adds the others when a call fails
+// or fallbackDelay passes, and then also resolves the name again.
 func (t *Target) callAnyAddress(ctx context.Context, request []byte, call callFunc) (_ []byte, err error) {
 	type outcome struct {
 		address  netip.AddrPort
@@ -92,18 +105,20 @@ func (t *Target) callAnyAddress(ctx context.Context, request []byte, call callFu
 	var tried []netip.AddrPort
 	var lookupDone <-chan struct{}
 	outcomes, startLookup := make(chan outcome), sync.OnceFunc(func() { lookupDone = t.name.startLookup(retryInterval) })
-	for pendingCount := 0; ; startLookup() {
-		if untried := slices.DeleteFunc(t.listAddresses(), func(a netip.AddrPort) bool { return slices.Contains(tried, a) }); len(untried) > 0 {
-			tried = append(tried, untried[0])
+	preferred := t.listPreferredAddresses()
+	for pendingCount, candidates := 0, preferred; ; candidates = t.listUntriedAddresses(tried) {
+		for _, address := range candidates[:min(len(candidates), maxBatchSize)] {
+			tried = append(tried, address)
 			pendingCount++
 			calls.Go(func() {
-				response, err := call(ctx, untried[0], request)
+				response, err := call(ctx, address, request)
 				select {
-				case outcomes <- outcome{untried[0], response, err}:
+				case outcomes <- outcome{address, response, err}:
 				case <-ctx.Done():
 				}
 			})
-		} else if pendingCount == 0 && lookupDone == nil {
+		}
+		if pendingCount == 0 && lookupDone == nil {
 			return nil, err
 		}
 		select {
@@ -114,11 +129,12 @@ func (t *Target) callAnyAddress(ctx context.Context, request []byte, call callFu
 			lookupDone = nil
 		case result := <-outcomes:
 			if pendingCount--; result.err == nil || errors.Is(result.err, transport.ErrOverloaded) {
-				t.ReportSuccess(result.address)
+				t.reportSuccess(result.address, preferred)
 				return result.response, result.err
 			}
 			err = cmp.Or(err, result.err)
 		}
+		startLookup()
 	}
 }
 

@@ -67,8 +67,8 @@ func TestCallsSucceedWhateverTheNameAnswers(t *testing.T) {
 			callCount int64
 		}{
 			{"the name fails at first", conditions{nil, 0, "192.0.2.1"}, 0, 1},
-			{"a captive portal answers", conditions{[]string{"192.0.2.99"}, 0, "192.0.2.1"}, refreshInterval, 2},
-			{"the name fails", conditions{nil, 0, "192.0.2.1"}, retryInterval, 2},
+			{"a captive portal answers", conditions{[]string{"192.0.2.99"}, 0, "192.0.2.1"}, refreshInterval, 1},
+			{"the name fails", conditions{nil, 0, "192.0.2.1"}, retryInterval, 1},
 			{"the authority moves", conditions{[]string{"::ffff:192.0.2.2"}, 0, "192.0.2.2"}, retryInterval, 1},
 			{"a filter answers with an unspecified address", conditions{[]string{"0.0.0.0"}, 0, "192.0.2.2"}, refreshInterval, 1},
 			{"a filter answers with a loopback address", conditions{[]string{"127.0.0.1"}, 0, "192.0.2.2"}, refreshInterval, 1},
@@ -111,6 +111,53 @@ func TestCallsReturnToTheRecordAfterThePreviousAddressAnswered(t *testing.T) {
 			if err != nil || string(responder) != step.expected.String() {
 				t.Errorf("currentDelay=%s: responder=%s, err=%v, expected %s", step.currentDelay, responder, err, step.expected)
 			}
+		}
+	})
+}
+
+func TestWrongRecordsDelayFewCallsAndNoneByMoreThanTheFallbackDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, internet := epoch.Authority{Host: "authority.example", Address: netip.MustParseAddrPort("192.0.2.100:7400")}, newMockInternet()
+		wrong := conditions{liveAddress: "192.0.2.100"}
+		for index := range 8 {
+			wrong.records = append(wrong.records, fmt.Sprint("192.0.2.", 1+index))
+		}
+		internet.conditions.Store(&wrong)
+		network := NewTable(internet, epoch.AuthoritySet{authority}).WrapNetwork(internet)
+		delayedCount := 0
+		for range 600 {
+			start := time.Now()
+			if _, err := network.Call(t.Context(), authority.Address, nil); err != nil || time.Since(start) > fallbackDelay {
+				t.Fatalf("latency=%v, err=%v", time.Since(start), err)
+			} else if time.Since(start) > 0 {
+				delayedCount++
+			}
+			time.Sleep(time.Second)
+		}
+		if delayedCount > 10 {
+			t.Errorf("delayedCount=%d in 10 minutes, expected at most 10", delayedCount)
+		}
+	})
+}
+
+func TestRecordWhoseFirstResponseWasSlowIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		previous, current := netip.MustParseAddrPort("192.0.2.1:7400"), netip.MustParseAddrPort("192.0.2.2:7400")
+		target := NewTarget(newMockInternet(current.Addr().String()), "authority.example", previous)
+		for _, step := range []struct {
+			currentDelay time.Duration
+			expected     netip.AddrPort
+		}{{2 * fallbackDelay, previous}, {fallbackDelay / 2, current}, {fallbackDelay / 2, current}} {
+			responder, err := target.FindAddress(t.Context(), func(ctx context.Context, to netip.AddrPort) error {
+				if to == current {
+					return request.Sleep(ctx, step.currentDelay)
+				}
+				return nil
+			})
+			if err != nil || responder != step.expected {
+				t.Errorf("currentDelay=%s: responder=%s, err=%v, expected %s", step.currentDelay, responder, err, step.expected)
+			}
+			time.Sleep(retryInterval)
 		}
 	})
 }
