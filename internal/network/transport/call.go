@@ -17,6 +17,10 @@ const (
 	// The end of a burst counts as lost after gapTimeoutFactor mean gaps, but not before minGapTimeout.
 	gapTimeoutFactor = 3
 	minGapTimeout    = 50 * time.Millisecond
+	// On a link that reorders, missing fragments count as lost after a quarter of the round trip, as in RFC 8985,
+	// but not before minReorderingTimeout.
+	reorderingDivisor    = 4
+	minReorderingTimeout = 10 * time.Millisecond
 	// maxReactionCount bounds the retransmissions and buffers that a server can elicit from one call without progress.
 	maxReactionCount = 16
 )
@@ -58,8 +62,10 @@ type call struct {
 	burst    burstArrival
 	// heldAtBurstStart is response.received when the current burst was requested.
 	heldAtBurstStart fragmentSet
-	response         assembly
-	err              error
+	// expectsReordering makes the burst outlast its last fragment, which sets hasLastFragment.
+	expectsReordering, hasLastFragment bool
+	response                           assembly
+	err                                error
 }
 
 func (c *call) isFinished() bool { return c.err != nil || c.response.isComplete() }
@@ -85,7 +91,7 @@ func (c *call) handleTimeout(now time.Duration) callAction {
 		c.err = ErrTimeout
 		return actionNone
 	}
-	if c.burst.minGap > slowFragmentGap { // A slow link has dropped the end of the burst.
+	if c.hasLastFragment || c.burst.minGap > slowFragmentGap { // In the second case, a slow link has dropped the end of the burst.
 		return actionNextBurst
 	}
 	c.timeout = min(2*c.timeout, maxBackoff)
@@ -131,8 +137,8 @@ func (c *call) addResponseFragment(p *packet, arrivedAt time.Time, now time.Dura
 	if !c.response.acceptsPacket(p) && c.limitReaction(actionNextBurst) != actionNone {
 		c.response = assembly{} // The server lost its state and ran the handler again.
 	}
-	isCurrent := p.sequence == c.sequence
-	if c.response.addFragment(p) {
+	isCurrent, isNew := p.sequence == c.sequence, c.response.addFragment(p)
+	if isNew {
 		if isCurrent {
 			c.burst.addFragment(p, arrivedAt)
 		}
@@ -143,13 +149,28 @@ func (c *call) addResponseFragment(p *packet, arrivedAt time.Time, now time.Dura
 		c.timeout = c.path.roundTrip.getRetransmissionTimeout()
 	}
 	switch {
-	case !p.isLast || !isCurrent:
+	case !isCurrent || !p.isLast && !c.hasLastFragment:
 		return actionNone
 	case c.response.received == c.heldAtBurstStart:
 		return c.limitReaction(actionNextBurst)
+	case c.expectsReordering && p.burstLength != 0 && c.burst.receivedCount < c.burst.sentCount:
+		if isNew || !c.hasLastFragment {
+			c.deadline = now + max(minReorderingTimeout, c.path.roundTrip.smoothed/reorderingDivisor)
+		}
+		c.hasLastFragment = true
+		return actionNone
 	default:
 		return actionNextBurst
 	}
+}
+
+// isOvertaken reports whether p is a response fragment that arrives after a later one of its burst.
+func (c *call) isOvertaken(p *packet) bool {
+	earlier := c.heldAtBurstStart
+	if p.sequence == c.sequence {
+		earlier = c.response.received &^ earlier
+	}
+	return p.kind == kindResponse && p.burstLength != 0 && !c.response.received.hasIndex(p.fragmentIndex) && earlier>>p.fragmentIndex != 0
 }
 
 // limitReaction counts a reaction, and returns action unless there were too many.
@@ -165,7 +186,7 @@ func (c *call) limitReaction(action callAction) callAction {
 func (c *call) startBurst(share windowShare, now time.Duration) transmission {
 	c.sequence++
 	c.share = share
-	c.burst = burstArrival{}
+	c.burst, c.hasLastFragment = burstArrival{}, false
 	c.heldAtBurstStart = c.response.received
 	return c.makeRepetition(now)
 }

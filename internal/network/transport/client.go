@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// reorderingLifetime is the time for which one reordered fragment delays the detection of loss.
+const reorderingLifetime = 10 * time.Minute
+
 // datagramClient connects call state machines to the scheduler and to timers.
 type datagramClient struct {
 	endpoint *Endpoint
@@ -18,6 +21,8 @@ type datagramClient struct {
 	mutex  sync.Mutex // Also guards the calls and their groups.
 	calls  map[uint64]*pendingCall
 	window receiveWindow
+	// reorderingEndsAt is the uptime until which calls expect reordered fragments.
+	reorderingEndsAt time.Duration
 }
 
 // callGroup is the calls for which one goroutine waits.
@@ -180,6 +185,10 @@ func (c *datagramClient) handleReply(reply *packet, from netip.AddrPort, arrived
 	if !pending.hasReply {
 		pending.path = peers.recordReply(pending.to, reply.token, measureRoundTrip(reply, now-pending.startedAt, now))
 	}
+	if pending.isOvertaken(reply) {
+		c.reorderingEndsAt = now + reorderingLifetime
+	}
+	pending.expectsReordering = now < c.reorderingEndsAt
 	action := pending.handleReply(reply, arrivedAt, now)
 	if reply.kind == kindOverloaded {
 		peers.recordOverload(pending.to, GetRetryAfter(pending.err))

@@ -329,3 +329,50 @@ func TestBackoffOutlastsACallAndEndsWithAReply(t *testing.T) {
 		}
 	})
 }
+
+// reversingSocket delivers the datagrams that are written within reorderingDelay in reverse order, spread over as long again.
+type reversingSocket struct {
+	transport.BatchConn
+	mutex sync.Mutex
+	held  [][]byte
+}
+
+const reorderingDelay = 3 * time.Millisecond
+
+func (s *reversingSocket) WriteBatch(datagrams []byte, datagramSize int, to transport.Route) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.held) == 0 {
+		time.AfterFunc(reorderingDelay, func() { s.releaseDatagrams(to) })
+	}
+	s.held = slices.AppendSeq(s.held, slices.Chunk(slices.Clone(datagrams), datagramSize))
+	return nil
+}
+
+func (s *reversingSocket) releaseDatagrams(to transport.Route) {
+	s.mutex.Lock()
+	held := s.held
+	s.held = nil
+	s.mutex.Unlock()
+	for _, datagram := range slices.Backward(held) {
+		_ = s.BatchConn.WriteBatch(datagram, len(datagram), to) // It fails only after the test.
+		time.Sleep(reorderingDelay / time.Duration(len(held)))
+	}
+}
+
+func TestReorderedFragmentsDoNotCountAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newVirtualNetwork(t, 0)
+		client := network.startEndpoint(clientPort, transport.Config{})
+		conn := &reversingSocket{BatchConn: network.emulator.Wrap(network.memory.Listen(getLoopbackAddress(serverPort)))}
+		server := startEndpoint(t, transport.Config{Conn: conn, Handler: answerRequest})
+		checkCall(t, client.Call, server, 4, 0)
+		for index := range 20 {
+			// The first calls show the reordering.
+			if duration := checkCall(t, client.Call, server, 4, 48_000); index >= 3 && duration >= 2*roundTripTime {
+				t.Fatalf("index=%d: duration=%v, expected one round trip", index, duration)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
