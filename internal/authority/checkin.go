@@ -33,6 +33,7 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
 		return response, nil
 	}
+	offeredSeat := request.Seat
 	claim, err := a.verifyCheckIn(request, from.Addr())
 	if err != nil {
 		return nil, err
@@ -44,6 +45,10 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
 		if a.history.recordCheckIn(l, claim.Key, request.CachedGeneration) {
 			response.Announcements = []message.Announcement{{Generation: message.HeaderRequestGeneration}}
+		}
+		if offeredSeat != nil && request.Seat == nil {
+			// A host can get its addresses seconds apart. If the other one stays away, the peer becomes absent.
+			l.KeepReachableSeat(claim, offeredSeat.Key)
 		}
 		err = a.answerClaim(l, claim, request.Seat, response)
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
