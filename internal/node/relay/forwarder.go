@@ -22,6 +22,8 @@ import (
 const (
 	// All clients together get budgetShare of the peer's bandwidth budget, and each host clientShare of that.
 	budgetShare, clientShare = 0.25, 0.25
+	// Writes that exceed that budget have a reserve of the same size, of which each host gets clientReserveShare.
+	clientReserveShare = 1.0 / 32
 	// burstSeconds of a client's rate cover an escalation to a whole cohort.
 	burstSeconds = 20
 	// callCost is billed in bytes for each call, and to its client again for each second that it is pending.
@@ -41,24 +43,38 @@ type ForwarderConfig struct {
 	BandwidthBudget int
 }
 
+// budget bounds the bytes and the pending calls of a relay's clients.
+type budget struct {
+	clients      *limit.Keyed[limit.Host]
+	total        *limit.Keyed[struct{}]
+	pendingCalls *semaphore.Weighted
+}
+
+// newBudget takes totalRate in bytes per second, and the part of it for one host.
+func newBudget(totalRate, hostShare float64) *budget {
+	return &budget{
+		clients:      limit.NewKeyed[limit.Host](hostShare*totalRate, burstSeconds*hostShare*totalRate, maxClientCount),
+		total:        limit.NewKeyed[struct{}](totalRate, burstSeconds*totalRate, 1),
+		pendingCalls: semaphore.NewWeighted(maxPendingCount),
+	}
+}
+
+// admitCall bills cost to client. After a success, the caller must release one of b.pendingCalls.
+func (b *budget) admitCall(client limit.Host, cost float64) bool {
+	return b.clients.Allow(client, cost) && b.total.Allow(struct{}{}, cost) && b.pendingCalls.TryAcquire(1)
+}
+
 // Forwarder is the serving side of a relay. It is safe for concurrent use.
 type Forwarder struct {
-	config        ForwarderConfig
-	clientBudgets *limit.Keyed[limit.Host]
-	totalBudget   *limit.Keyed[struct{}]
-	pendingCalls  *semaphore.Weighted
+	config ForwarderConfig
+	// writeReserve keeps lookups from starving renewals, without which complete results would omit the provider.
+	sharedBudget, writeReserve *budget
 }
 
 // NewForwarder returns a forwarder with full budgets.
 func NewForwarder(config ForwarderConfig) *Forwarder {
 	totalRate := budgetShare * float64(config.BandwidthBudget) / 8
-	clientRate := clientShare * totalRate
-	return &Forwarder{
-		config:        config,
-		clientBudgets: limit.NewKeyed[limit.Host](clientRate, burstSeconds*clientRate, maxClientCount),
-		totalBudget:   limit.NewKeyed[struct{}](totalRate, burstSeconds*totalRate, 1),
-		pendingCalls:  semaphore.NewWeighted(maxPendingCount),
-	}
+	return &Forwarder{config: config, sharedBudget: newBudget(totalRate, clientShare), writeReserve: newBudget(totalRate, clientReserveShare)}
 }
 
 // ForwardRead sends the read request frame to destination for the client at source, whose address the
@@ -68,19 +84,21 @@ func (f *Forwarder) ForwardRead(ctx context.Context, source, destination netip.A
 }
 
 func (f *Forwarder) forwardFrame(ctx context.Context, client limit.Host, destination netip.AddrPort, frame []byte, validateFrame func([]byte) error) ([]byte, error) {
-	cost := float64(callCost + len(frame))
-	if !f.clientBudgets.Allow(client, cost) || !f.totalBudget.Allow(struct{}{}, cost) || !f.pendingCalls.TryAcquire(1) {
-		return nil, errBudgetExhausted
+	cost, billed := float64(callCost+len(frame)), f.sharedBudget
+	if !billed.admitCall(client, cost) {
+		if billed = f.writeReserve; !rpc.AttestResponse.Matches(frame) || !billed.admitCall(client, cost) {
+			return nil, errBudgetExhausted
+		}
 	}
-	defer f.pendingCalls.Release(1)
+	defer billed.pendingCalls.Release(1)
 	startedAt := time.Now()
 	response, err := f.callDestination(ctx, destination, frame, validateFrame)
 	// The length of a response is unknown at admission, so concurrent calls can exceed their client's budget.
-	wasInDebt := f.clientBudgets.Charge(client, float64(len(response))+callCost*time.Since(startedAt).Seconds())
+	wasInDebt := billed.clients.Charge(client, float64(len(response))+callCost*time.Since(startedAt).Seconds())
 	if wasInDebt && err == nil {
 		return nil, errBudgetExhausted
 	}
-	f.totalBudget.Charge(struct{}{}, float64(len(response)))
+	billed.total.Charge(struct{}{}, float64(len(response)))
 	return response, err
 }
 
