@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/netem"
 )
 
@@ -94,6 +95,22 @@ func TestOneHostWithManyPortsCannotStarveOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueAHundredHostsTakeTheCapacityForLookups(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Second
+		network := newVirtualNetwork(t, 0)
+		server := network.startServer(netem.AccessLink{})
+		waitForFlood := workload{network.startClients(1000, 100, transport.Config{}), server, transport.ClassRecords, sampleSize, 200, duration}.startCalls(t)
+		time.Sleep(2 * time.Second)
+		others := workload{network.startClients(100, 20, transport.Config{}), server, transport.ClassLookup, sampleSize, 5, duration}.startCalls(t)()
+		if waitForFlood(); others.countFailures() > 0 {
+			failure = fmt.Errorf("%d of %d other calls failed", others.countFailures(), others.callCount)
+		}
+	})
+	knownissue.Report(t, "lookup-flood", failure)
 }
 
 func TestUnvalidatedFloodCostsOthersAtMostOneRoundTrip(t *testing.T) {

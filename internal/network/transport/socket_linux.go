@@ -51,7 +51,7 @@ func newOffloadConn(conn *net.UDPConn) BatchConn {
 		})
 	}
 	if err != nil {
-		return &portableConn{PacketConn: conn}
+		return newProbedConn(conn)
 	}
 	c := &offloadConn{UDPConn: conn, rawConn: rawConn}
 	c.receiveCallback = c.receiveBatch
@@ -151,10 +151,4 @@ func getReceiveBufferSize(conn BatchConn) (size int) {
 	return size / 2 // Linux reports twice the requested size, to cover its bookkeeping.
 }
 
-// getOverflowCount returns a count that grows while the receive buffer of conn is full for most of the time.
-func getOverflowCount(conn BatchConn) uint64 {
-	if socket, ok := conn.(*offloadConn); ok {
-		return socket.overflows.overflowCount.Load()
-	}
-	return 0
-}
+func (c *offloadConn) getOverflowCount() uint64 { return c.overflows.overflowCount.Load() }

@@ -5,10 +5,7 @@ package transport
 import "net"
 
 // newOffloadConn has no segmentation offload to use outside Linux.
-func newOffloadConn(conn *net.UDPConn) BatchConn { return &portableConn{PacketConn: conn} }
+func newOffloadConn(conn *net.UDPConn) BatchConn { return newProbedConn(conn) }
 
 // getReceiveBufferSize returns zero, for unknown. Only Linux reduces the requested size silently.
 func getReceiveBufferSize(BatchConn) int { return 0 }
-
-// getOverflowCount returns zero. Only Linux reports the drops of one socket.
-func getOverflowCount(BatchConn) uint64 { return 0 }
