@@ -55,7 +55,7 @@ type Config struct {
 	BootstrapAddresses []string
 	// Invitation admits the node to a network that requires one.
 	Invitation string
-	// BandwidthBudget limits all that a node in ModeServe sends, in bit/s. In every mode, Advertise fails for
+	// BandwidthBudget limits the UDP traffic that a node in ModeServe sends, in bit/s. In every mode, Advertise fails for
 	// more than one topic per 700,000. Zero selects the default, which unsaved writes of over 7 topics can exceed.
 	BandwidthBudget int
 	// MaxFlowCount bounds the distinct peers contacted per minute, and thus the entries in a

@@ -59,7 +59,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringArrayVar(&f.peer.RelayURLs, "relay", nil, "with --mode seek: `URL` of an untrusted node to use instead of UDP (repeatable)")
 	flags.Var(newBootstrapValue(command, &f.peer.BootstrapAddresses, &f.peer.BootstrapNames), "bootstrap", "`host:port` of a peer to ask before the authorities (repeatable)")
 	flags.StringVar(&f.peer.Invitation, "invitation", "", "admission invitation, if the network requires one")
-	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on all that a serving node sends, in `bit/s`; if set, it also limits the advertised topics (default 5000000)")
+	flags.IntVar(&f.peer.BandwidthBudget, "bandwidth-budget", 0, "limit on the UDP traffic that a serving node sends, in `bit/s`; if set, it also limits the advertised topics (default 5000000)")
 	flags.IntVar(&f.peer.MaxFlowCount, "max-flow-count", 0, "limit on distinct peers contacted per minute, for home routers (default unbounded)")
 	flags.Var(newListValue(&f.server.TopicNames, validateTopicName), "replicate", "keep a local replica of this `topic`, which samples without a round trip (repeatable)")
 	flags.StringVar(&f.apiAddress, "api-listen", httpapi.DefaultAddress, "TCP `host:port` of the HTTP API; empty disables it")
