@@ -11,3 +11,4 @@ Found by a model tester. With 3 ms of jitter on a round trip of 150 ms, half of 
 **Cost.** For 10 minutes after a reordering, each burst with more loss than its parity covers takes that much longer.
 
 **Test.** `TestReorderedFragmentsDoNotCountAsLost`: a call of 48 kB took 2.2 s without the fix, and takes one round trip.
+`reordering-refuses-listings.mjs` refused 4 or 5 of 8 listings for the tester. In one later run without the fix it refused none, but the slowest took 2.3 s. With the fix that was 0.6 s.

@@ -8,4 +8,4 @@
 - **Failed attempt.** The faster route check alone left 12 s of refusals.
 - **Cost.** Four route lookups per second on an IPv6-only host with traffic. They send nothing. A member that has lost IPv4 stays in the roster for about 2 minutes.
 - **Tests.** `entry_test.go` in `relay`, and `TestCheckInOverTheOtherIPVersionKeepsTheSeatUntilThePeerIsAbsent`, which fails without the fix.
-  `late-ipv4-disables-cohort.mjs` passes, without a refusal.
+  `late-ipv4-disables-cohort.mjs` ended with 1 of 4 seats before, and passes without a refusal.
