@@ -12,8 +12,10 @@ import (
 func (a *Authority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
 	var response message.FindWithdrawalResponse
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
+		// An old ledger can lack a withdrawal, but the key has stated each one that it holds.
+		response.WithdrawnAt = l.FindWithdrawal(request.Key, request.Topic)
 		if a.isCurrent(l) {
-			response.WithdrawnAt, response.LedgerTime = l.FindWithdrawal(request.Key, request.Topic), l.Time()
+			response.LedgerTime = l.Time()
 		}
 	})
 	response.Signature = record.SignMessage(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))

@@ -16,14 +16,17 @@ func TestDirectoryReportsWithdrawalOnlyFromRecentLedger(t *testing.T) {
 	n.startAuthorities(0, 1, 2, 3)
 	p, topic, withdrawnAt := n.startPeer(peerOptions{}), record.TopicID{1}, time.Now().UnixMilli()
 	requireSuccess(t, p.ReleaseTicket(newTestContext(t), topic, withdrawnAt))
-	if _, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli()); !errors.Is(err, enrollment.ErrNoQuorum) {
+	if _, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt); !errors.Is(err, enrollment.ErrNoQuorum) {
 		t.Errorf("err=%v for a start after the ledger's time, expected ErrNoQuorum", err)
+	}
+	if actual, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt-1); err != nil || actual != withdrawnAt {
+		t.Errorf("withdrawnAt=%d, err=%v; expected the unknown withdrawal from any ledger", actual, err)
 	}
 	startTimestamp := time.Now().UnixMilli()
 	for queried, expected := range map[record.TopicID]int64{topic: withdrawnAt, {2}: 0} {
 		var actual int64
 		testnet.WaitForSuccess(t, func() (err error) {
-			actual, err = p.FindWithdrawal(newTestContext(t), queried, startTimestamp)
+			actual, err = p.FindWithdrawal(newTestContext(t), queried, startTimestamp, withdrawnAt)
 			return err
 		})
 		if actual != expected {

@@ -16,13 +16,10 @@ import (
 // MaxLedgerLead bounds a block's lead over a peer's clock: consensus.MaxTimeLead, and the errors of a voter and the peer.
 const MaxLedgerLead = 4 * epoch.ClockAllowance
 
-// ErrLedgerBehind reports a running authority whose latest block is too early for an answer. A retry succeeds after a further block.
-var ErrLedgerBehind = errors.New("the ledger has no block after the node's start yet")
-
 // FindWithdrawal returns the latest withdrawnAt that ReleaseTicket has reported for topic, or 0 if there
 // is none within message.WithdrawalRetention. It asks each authority once, and returns ErrNoQuorum unless f+1 agree whose
-// ledgers hold every release that was granted before startTimestamp.
-func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, startTimestamp int64) (withdrawnAt int64, _ error) {
+// ledgers hold every release that was granted before startTimestamp, or one that is later than knownAt.
+func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (withdrawnAt int64, _ error) {
 	c.mutex.Lock()
 	authorities, request := c.authorities, &message.FindWithdrawalRequest{Key: c.template.Key, Topic: topic}
 	c.mutex.Unlock()
@@ -39,7 +36,7 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 	replies := make(chan reply, len(authorities))
 	for _, authority := range authorities {
 		group.Go(func() {
-			withdrawnAt, err := c.queryWithdrawal(ctx, authority, request, startTimestamp+MaxLedgerLead)
+			withdrawnAt, err := c.queryWithdrawal(ctx, authority, request, startTimestamp+MaxLedgerLead, knownAt)
 			replies <- reply{withdrawnAt, err}
 		})
 	}
@@ -55,11 +52,17 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 	return 0, errors.Join(failures...)
 }
 
-func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime int64) (int64, error) {
+func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime, knownAt int64) (int64, error) {
 	response, err := rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request)
 	// Under version 2, an authority can lack the method. Its ledger has then never run version 3, and holds no withdrawal.
 	if header := c.header.Load(); errors.Is(err, rpc.ErrUnavailable) && header != nil && header.ProtocolVersion < epoch.Version3 {
-		return 0, nil
+		// A starting authority lacks every method, and adds GetTimestamp last.
+		if _, err := rpc.GetTimestamp.Call(ctx, c.config.Client, authority.Address, &message.TimestampRequest{}); err != nil {
+			return 0, err
+		}
+		if response, err = rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request); errors.Is(err, rpc.ErrUnavailable) {
+			return 0, nil
+		}
 	}
 	if err != nil {
 		return 0, err
@@ -67,11 +70,8 @@ func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority,
 	if !authority.Key.VerifySignature(response.ComputeDigest(c.config.Genesis.NetworkID(), request), response.Signature) {
 		return 0, fmt.Errorf("%w: withdrawal response from address=%s", record.ErrInvalidSignature, authority.Address)
 	}
-	if response.LedgerTime == 0 {
-		return 0, fmt.Errorf("address=%s has no current ledger", authority.Address)
-	}
-	if response.LedgerTime < minLedgerTime {
-		return 0, fmt.Errorf("%w: address=%s has ledgerTime=%d, minLedgerTime=%d", ErrLedgerBehind, authority.Address, response.LedgerTime, minLedgerTime)
+	if response.LedgerTime < minLedgerTime && response.WithdrawnAt <= knownAt {
+		return 0, fmt.Errorf("address=%s has no block after the node's start: ledgerTime=%d, minLedgerTime=%d", authority.Address, response.LedgerTime, minLedgerTime)
 	}
 	return response.WithdrawnAt, nil
 }

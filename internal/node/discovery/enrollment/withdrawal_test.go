@@ -2,31 +2,52 @@ package enrollment
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/clock"
 )
 
-// previousRelease is a network of authorities that lack every method.
-type previousRelease struct{ transport.Network }
+// muxNetwork is a network whose authorities have only the methods of mux.
+type muxNetwork struct {
+	transport.Network
+	mux *rpc.Mux
+}
 
-func (previousRelease) Call(context.Context, netip.AddrPort, []byte) ([]byte, error) {
-	return rpc.EncodeError(rpc.ErrUnavailable), nil
+func (n muxNetwork) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
+	return n.mux.Serve(ctx, to, request), nil
+}
+
+func TestStartingAuthoritiesRuleOutNoWithdrawal(t *testing.T) {
+	genesis := newMockDirectory(t).genesis
+	network := muxNetwork{mux: rpc.NewMux(genesis.NetworkID())}
+	client, err := New(Config{Genesis: genesis, Client: rpc.NewClient(network, genesis.NetworkID()), IdentityKey: getPeerKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.header.Store(&epoch.Header{ProtocolVersion: epoch.MinProtocolVersion})
+	if _, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); !errors.Is(err, ErrNoQuorum) {
+		t.Errorf("err=%v, expected ErrNoQuorum", err)
+	}
 }
 
 func TestMissingMethodMeansNoWithdrawalOnlyUnderVersion2(t *testing.T) {
 	genesis := newMockDirectory(t).genesis
-	client, err := New(Config{Genesis: genesis, Client: rpc.NewClient(previousRelease{}, genesis.NetworkID()), IdentityKey: getPeerKey()})
+	network := muxNetwork{mux: rpc.NewMux(genesis.NetworkID())}
+	clock.Serve(network.mux, genesis.NetworkID(), getPeerKey(), time.Now)
+	client, err := New(Config{Genesis: genesis, Client: rpc.NewClient(network, genesis.NetworkID()), IdentityKey: getPeerKey()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for version, isAnswered := range map[int]bool{epoch.MinProtocolVersion: true, epoch.Version3: false} {
 		client.header.Store(&epoch.Header{ProtocolVersion: version})
-		if withdrawnAt, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0); withdrawnAt != 0 || (err == nil) != isAnswered {
+		if withdrawnAt, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); withdrawnAt != 0 || (err == nil) != isAnswered {
 			t.Errorf("version=%d: withdrawnAt=%d, err=%v", version, withdrawnAt, err)
 		}
 	}

@@ -197,3 +197,33 @@ func TestSilentDirectoryDelaysALapsedAdvertisementForLessThanTheRestartFlag(t *t
 		}
 	})
 }
+
+func TestStalledDirectoryDelaysALapsedAdvertisementForLessThanTheRestartFlag(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.crashProvider()
+		time.Sleep(2 * defaultLease)
+		h.isDirectoryStalled.Store(true)
+		h.startProvider(0)
+		time.Sleep(15 * time.Second)
+		if status := h.Status().Registrations[0]; !status.Saved {
+			t.Errorf("status=%+v, expected a saved registration", status)
+		}
+	})
+}
+
+func TestBackupYieldsToWithdrawalInAStalledLedger(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.stopAfterWithdrawal()
+		time.Sleep(2 * defaultLease)
+		h.isDirectoryStalled.Store(true)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		_, _, err := h.GetRegistration(topic)
+		h.requireError(err, provider.ErrNotAdvertised)
+	})
+}

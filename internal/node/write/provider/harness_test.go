@@ -105,6 +105,8 @@ type harness struct {
 	diskFault    atomic.Int32
 
 	isOffline, isDirectoryDown, isCohortDown, areLookupsDown atomic.Bool
+	// isDirectoryStalled makes the authority answer from a ledger that gets no blocks.
+	isDirectoryStalled atomic.Bool
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit atomic.Int32
 	isBanned  atomic.Bool
@@ -135,7 +137,21 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 	if err == nil && rpc.CheckIn.Matches(request) {
 		return l.rewriteCheckIn(request, frame)
 	}
+	if err == nil && rpc.FindWithdrawal.Matches(request) && l.isDirectoryStalled.Load() {
+		return l.backdateLedger(request, frame)
+	}
 	return frame, err
+}
+
+func (h *harness) backdateLedger(requestFrame, responseFrame []byte) ([]byte, error) {
+	request, requestErr := rpc.FindWithdrawal.DecodeRequest(requestFrame)
+	response, err := rpc.FindWithdrawal.DecodeResponse(responseFrame)
+	if err := errors.Join(requestErr, err); err != nil {
+		return nil, err
+	}
+	response.LedgerTime = 1
+	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
+	return rpc.FindWithdrawal.EncodeResponse(response), nil
 }
 
 func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, error) {

@@ -89,7 +89,7 @@ type Config struct {
 	// RequestTicket, ReleaseTicket and FindWithdrawal are the methods of enrollment.Client.
 	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
-	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp int64) (withdrawnAt int64, _ error)
+	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (withdrawnAt int64, _ error)
 	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
 	GetAdmissionError func() error
 	// FindRecord is seeker.Seeker.FindRecord.

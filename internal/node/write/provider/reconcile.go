@@ -1,8 +1,8 @@
 package provider
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,11 +18,9 @@ const (
 	// gapTimeout bounds the wait for a cohort to import its predecessor's records. They may be lost, and the
 	// provider must then register before the gap ends, or the first complete snapshot would omit it.
 	gapTimeout = 30 * time.Second
-	// directoryTimeout bounds the wait for the authorities, during whose outage renewals must continue.
-	directoryTimeout = 30 * time.Second
-	// silentDirectoryTimeout, from the provider's start, applies unless they are about to answer. The first
-	// record must be saved while members that restarted with the provider still flag their snapshots.
-	silentDirectoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
+	// directoryTimeout, from the provider's start, bounds the wait for the authorities. The first record
+	// must be saved while members that restarted with the provider still flag their snapshots.
+	directoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
 )
 
 var errOutdated = fmt.Errorf("the stored registration is over %d days old, so the network cannot tell whether it was withdrawn; advertise or withdraw it again",
@@ -42,7 +40,6 @@ type reconciliation struct {
 	// directoryWithdrawnAt is the directory's answer, once isDirectoryRead is set.
 	isDirectoryRead      bool
 	directoryWithdrawnAt int64
-	directoryDeadline    time.Time
 	directoryTask        task
 }
 
@@ -50,9 +47,6 @@ type reconciliation struct {
 // its issue time. If the cohort can have deleted or lost that, the directory's latest withdrawal decides.
 func (w *worker) advanceReconciliation(now int64) {
 	p, s := w.provider, &w.state
-	if w.directoryDeadline.IsZero() {
-		w.directoryDeadline = time.Now().Add(directoryTimeout)
-	}
 	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement()
 	if needsDirectory && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
 		w.startDirectoryRead()
@@ -64,7 +58,7 @@ func (w *worker) advanceReconciliation(now int64) {
 			w.startCohortRead(&w.memberTask, p.findRecordAtMembers)
 		}
 		return
-	case needsDirectory && w.isWaitingForDirectory():
+	case needsDirectory && w.isWaitingForDirectory(now):
 		return
 	case w.directoryWithdrawnAt > 0:
 		w.adoptWrite(s.newWithdrawal(), w.directoryWithdrawnAt)
@@ -78,9 +72,9 @@ func (w *worker) advanceReconciliation(now int64) {
 	}
 }
 
-func (w *worker) isWaitingForDirectory() bool {
-	isSilent := w.directoryTask.err != nil && !errors.Is(w.directoryTask.err, enrollment.ErrLedgerBehind)
-	return time.Now().Before(w.directoryDeadline) && (!isSilent || time.Since(w.provider.startedAt) < silentDirectoryTimeout)
+// isWaitingForDirectory allows the authorities at least one attempt. Without a valid ticket, nothing can be published before they return.
+func (w *worker) isWaitingForDirectory(now int64) bool {
+	return w.directoryTask.err == nil || time.Since(w.provider.startedAt) < directoryTimeout || w.grant.Ticket.ExpiresAt <= now
 }
 
 // isOlderThanRetention reports whether the directory can have forgotten a later withdrawal. Earlier releases
@@ -104,10 +98,10 @@ func (w *worker) refuseUpdates() {
 
 func (w *worker) startDirectoryRead() {
 	p := w.provider
-	startTimestamp := p.getStartTimestamp()
+	startTimestamp, knownAt := p.getStartTimestamp(), cmp.Or(w.state.unverifiedSince, w.state.knownAt)
 	var withdrawnAt int64
 	w.startTask(&w.directoryTask, func(ctx context.Context) (err error) {
-		if withdrawnAt, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp); err != nil {
+		if withdrawnAt, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
 			return fmt.Errorf("ask the authorities for a later withdrawal: %w", err)
 		}
 		return nil
