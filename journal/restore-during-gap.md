@@ -22,7 +22,6 @@ because released proofs share the basic encoding.
 
 ## What remains
 
-A backup still revives a replaced record if no older snapshot is served and the gap outlasts the wait.
-The directory now [remembers withdrawals](bugs/a2-backup-undoes-withdrawal.md).
+If the gap outlasts the wait, the directory decides: it [remembers withdrawals and changes](bugs/a2-backup-undoes-withdrawal.md).
 A first version accepted only withdrawals from old snapshots, and revived a replaced record in an outage of two minutes.
 Every restart during a gap delays the first renewal by up to 30 s.

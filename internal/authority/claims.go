@@ -32,11 +32,12 @@ type claimID struct {
 	key        record.PublicKey
 	topic      record.TopicID
 	isRelease  bool
+	isDated    bool
 	offersSeat bool
 }
 
 func getClaimID(claim *ledger.Claim) claimID {
-	id := claimID{key: claim.Key, isRelease: claim.IsRelease(), offersSeat: claim.SeatKey != nil}
+	id := claimID{key: claim.Key, isRelease: claim.IsRelease(), isDated: claim.WithdrawnAt != 0, offersSeat: claim.SeatKey != nil}
 	if claim.Topic != nil {
 		id.topic = *claim.Topic
 	}

@@ -12,8 +12,8 @@ import (
 func (a *Authority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
 	var response message.FindWithdrawalResponse
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		// An old ledger can lack a withdrawal, but the key has stated each one that it holds.
-		response.WithdrawnAt = l.FindWithdrawal(request.Key, request.Topic)
+		// An old ledger can lack a write, but the key has stated each one that it holds.
+		response.Times = l.FindWriteTimes(request.Key, request.Topic)
 		if a.isCurrent(l) {
 			response.LedgerTime = l.Time()
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/testing/testnet"
@@ -19,18 +20,19 @@ func TestDirectoryReportsWithdrawalOnlyFromRecentLedger(t *testing.T) {
 	if _, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt); !errors.Is(err, enrollment.ErrNoQuorum) {
 		t.Errorf("err=%v for a start after the ledger's time, expected ErrNoQuorum", err)
 	}
-	if actual, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt-1); err != nil || actual != withdrawnAt {
-		t.Errorf("withdrawnAt=%d, err=%v; expected the unknown withdrawal from any ledger", actual, err)
+	if actual, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt-1); err != nil || actual.WithdrawnAt != withdrawnAt {
+		t.Errorf("times=%+v, err=%v; expected the unknown withdrawal from any ledger", actual, err)
 	}
+	requireSuccess(t, p.ReportChange(newTestContext(t), record.TopicID{3}, 1, withdrawnAt))
 	startTimestamp := time.Now().UnixMilli()
-	for queried, expected := range map[record.TopicID]int64{topic: withdrawnAt, {2}: 0} {
-		var actual int64
+	for queried, expected := range map[record.TopicID]message.WriteTimes{topic: {WithdrawnAt: withdrawnAt}, {2}: {}, {3}: {ChangedAt: withdrawnAt}} {
+		var actual message.WriteTimes
 		testnet.WaitForSuccess(t, func() (err error) {
 			actual, err = p.FindWithdrawal(newTestContext(t), queried, startTimestamp, withdrawnAt)
 			return err
 		})
 		if actual != expected {
-			t.Errorf("topic=%s: withdrawnAt=%d, expected %d", queried, actual, expected)
+			t.Errorf("topic=%s: times=%+v, expected %+v", queried, actual, expected)
 		}
 	}
 }

@@ -17,7 +17,7 @@ A model tester then showed that a node asked only under a header of version 3, s
 It now always asks (`TestBackupYieldsToWithdrawalAfterAReturnToVersion2`). Under version 2, an authority without the method counts as "none".
 
 The first version waited 30 s for silent authorities. A model tester restarted members and providers together: the members' flag ended first, and complete
-results were empty. The wait now ends after 9 s unless an authority answers from a current ledger (`TestSilentDirectoryDelaysALapsedAdvertisementForLessThanTheRestartFlag`).
+results were empty. The wait now ends after 9 s (`TestSilentDirectoryDelaysALapsedAdvertisementForLessThanTheRestartFlag`).
 
 ## Rejected
 
@@ -28,11 +28,30 @@ results were empty. The wait now ends after 9 s unless an authority answers from
 | Wait for the authorities without a limit | In their outage, complete results would lack every provider that returns after ten minutes. |
 | A sketch that never misses a withdrawal | A flood makes every answer "perhaps withdrawn", which keeps honest providers out. |
 
+## Three remainders
+
+A model tester and reading found them. Each test is in `backup_test.go`, and failed without its fix.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A backup reverted a change that had lapsed, or that a gap hid. | The ledger also keeps the time of the latest change. A node with older state says so and publishes nothing. | `TestBackupYieldsToChangeThatTheCohortNoLongerHolds`, `TestBackupYieldsToChangeThatALostCohortHolds` |
+| A backup undid a withdrawal while the authorities were down, or under version 2. | A file holds its own birth time, which no copy keeps. A copy waits for the authorities without a timeout, and under version 2 for a request. | `TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestCopyWaitsForARequestUnderVersion2` |
+| A second restore took the first one's record for a later advertisement, and kept it for good. | One bit of the issue time marks a record that the authorities have not confirmed. A run that adopts it asks them too. | `TestSecondRestoreInAnOutageYieldsToLaterWrite` |
+
+- **Format:** under version 3, a claim with units can be dated, and the ledger's entry and the reply to `FindWithdrawal` have a second time. The file has five more optional fields.
+- **Cost:** one vote of the authorities per change, for 8 changes of a topic and then once in 5 minutes. A withdrawal's release waits for a running report. An issue time is up to 3 ms late.
+  A current copy, such as a moved directory, is not published while the cohort lacks its record and the authorities are down, or the network runs version 2.
+- **Reproduction:** `second-restore-keeps-withdrawn-topic.mjs` failed at 2d30f40. Its first restore now publishes nothing. With hard links in place of copies, which keep
+  the birth time as a snapshot does, it passes. A script that restores hard links from before a lapsed change failed at 2d30f40, and passes.
+
 ## What remains
 
-- If the cohort has deleted or lost the withdrawal *and* the authorities are down, the restored node is listed from 9 s after its start
-  until they return. It cannot tell a restore from a shutdown, and either choice breaks a promise. The ledger's entry survives, so it then withdraws again.
-- The ledger does not remember changes, since each would be a vote. A change that has lapsed, or that a gap hides for over 30 s, is reverted.
-- A withdrawal is not remembered under version 2, or if the disk is lost before the authorities confirm its release.
-- A second restore of the same backup, after the first has published without the authorities, takes that record for a later advertisement and keeps it.
-- A withdrawal on a full disk removes the file, so a restart before the release forgets that release.
+**A snapshot of the disk, restored while the authorities are down.** Compare two histories in which a node starts after one longest lease. In one, it was off.
+In the other, it withdrew, and its disk was then rolled back. Its files, their metadata and the cohort's replies are equal, and the authorities give none. So it acts alike in both.
+If it publishes, the second lists a withdrawn provider. If it waits, the first lacks a running one, and after a power failure of the whole network every complete result is empty.
+Neither is a refusal: only a cohort can mark a result, and a provider that could make it do so could refuse every lookup. The node publishes, and withdraws once the authorities answer
+(`TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`). Cohorts that kept each last record until its ticket expires would close this outside gaps, but hold it 24 times as long. That was not built.
+
+The same holds for a copy of a file from an earlier release, and wherever birth times are not read: outside Linux, and on file systems without them. Under version 2 such a restore is never corrected.
+
+**A write that was not reported.** The disk is lost while the authorities are down, within the seconds of a report, or while the rate limit defers one. Only a backup from after the last reported write is then published.

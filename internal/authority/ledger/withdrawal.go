@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxWithdrawalCount withdrawals take 45 MB of a snapshot.
+	// maxWithdrawalCount withdrawals take 55 MB of a snapshot.
 	maxWithdrawalCount = codec.MaxArrayLength
 	// withdrawalSweepInterval is the time between searches for expired withdrawals. Each is kept that much
 	// beyond message.WithdrawalRetention, which also covers the difference between a peer's time and the ledger's.
@@ -32,12 +32,13 @@ func computeRegistrationID(key record.PublicKey, topic record.TopicID) registrat
 type withdrawal struct {
 	_      struct{} `cbor:",toarray"`
 	Origin origin
-	// WithdrawnAt is the issue time that the key has stated, and RecordedAt the ledger's time then.
-	WithdrawnAt, RecordedAt int64
+	// Times holds what the key has stated, and RecordedAt the ledger's time at its latest statement.
+	Times      message.WriteTimes
+	RecordedAt int64
 }
 
-// withdrawalSet holds the latest withdrawal of each key from each topic. It outlasts tickets
-// and admissions, so that a node that is restored from an old backup learns of its own withdrawal.
+// withdrawalSet holds the latest withdrawal and change of each key in each topic. It outlasts tickets
+// and admissions, so that a node that is restored from an old backup learns of its own later writes.
 type withdrawalSet map[registrationID]withdrawal
 
 // addWithdrawal keeps at most maxCount withdrawals.
@@ -88,21 +89,36 @@ func (l *Ledger) removeExpiredWithdrawals() {
 	}
 }
 
-// hasNewWithdrawal reports whether claim is a release with a later withdrawal than the recorded one.
+// hasNewWithdrawal reports whether claim states a later withdrawal or change than the recorded one.
 func (l *Ledger) hasNewWithdrawal(claim *Claim) bool {
-	return l.Policy().HasVersion3() && claim.IsRelease() && claim.WithdrawnAt > l.FindWithdrawal(claim.Key, *claim.Topic)
+	if !l.Policy().HasVersion3() || claim.WithdrawnAt == 0 {
+		return false
+	}
+	recorded := l.FindWriteTimes(claim.Key, *claim.Topic)
+	return claim.advanceWriteTimes(recorded) != recorded
+}
+
+// advanceWriteTimes returns times with the one that c states.
+func (c *Claim) advanceWriteTimes(times message.WriteTimes) message.WriteTimes {
+	if c.IsRelease() {
+		times.WithdrawnAt = max(times.WithdrawnAt, c.WithdrawnAt)
+	} else {
+		times.ChangedAt = max(times.ChangedAt, c.WithdrawnAt)
+	}
+	return times
 }
 
 func (l *Ledger) recordWithdrawal(claim *Claim) {
 	if l.hasNewWithdrawal(claim) {
-		added := withdrawal{Origin: l.computeOrigin(claim), WithdrawnAt: claim.WithdrawnAt, RecordedAt: l.state.Time}
+		times := claim.advanceWriteTimes(l.FindWriteTimes(claim.Key, *claim.Topic))
+		added := withdrawal{Origin: l.computeOrigin(claim), Times: times, RecordedAt: l.state.Time}
 		l.state.Withdrawals.addWithdrawal(computeRegistrationID(claim.Key, *claim.Topic), added, maxWithdrawalCount)
 	}
 }
 
-// FindWithdrawal returns the issue time of the latest withdrawal of key from topic, or 0.
-func (l *Ledger) FindWithdrawal(key record.PublicKey, topic record.TopicID) (withdrawnAt int64) {
-	return l.state.Withdrawals[computeRegistrationID(key, topic)].WithdrawnAt
+// FindWriteTimes returns what key has stated about its writes to topic.
+func (l *Ledger) FindWriteTimes(key record.PublicKey, topic record.TopicID) message.WriteTimes {
+	return l.state.Withdrawals[computeRegistrationID(key, topic)].Times
 }
 
 // getVoteSubject returns the value on which the votes for c must agree.

@@ -24,9 +24,22 @@ func TestLatestWithdrawalOutlastsTicketsAndAdmissionUntilItsRetentionEnds(t *tes
 	restored, err := Decode(c.genesis, c.Encode())
 	requireSuccess(t, err)
 	expectEqual(t, "member count", restored.MemberCount(), 0)
-	expectEqual(t, "withdrawnAt in a snapshot", restored.FindWithdrawal(claim.Key, *claim.Topic), 7)
+	expectEqual(t, "withdrawnAt in a snapshot", restored.FindWriteTimes(claim.Key, *claim.Topic).WithdrawnAt, 7)
 	c.advanceTime(2 * withdrawalSweepInterval)
 	expectEqual(t, "withdrawal count after the retention", len(c.state.Withdrawals), 0)
+}
+
+func TestLatestChangeIsRecordedBesideTheWithdrawalAndKeepsTheTicket(t *testing.T) {
+	c := newChainOfVersion(t, epoch.Version3, 4, nil)
+	claim := newTicketClaim(0, getTestTopic(), 1)
+	expectEqual(t, "outcome", c.submitClaim(newWithdrawalClaim(5)), message.OutcomeGranted)
+	expectEqual(t, "outcome", c.submitClaim(claim), message.OutcomeGranted)
+	expiresAt := c.GetTicket(&claim).ExpiresAt
+	for _, claim.WithdrawnAt = range []int64{7, 9, 8} {
+		expectEqual(t, "outcome", c.submitClaim(claim), message.OutcomeGranted)
+	}
+	expectEqual(t, "times", c.FindWriteTimes(claim.Key, *claim.Topic), message.WriteTimes{WithdrawnAt: 5, ChangedAt: 9})
+	expectEqual(t, "expiry of the ticket", c.GetTicket(&claim).ExpiresAt, expiresAt)
 }
 
 func TestVotesMustAgreeOnTheTimeOfAWithdrawal(t *testing.T) {
@@ -35,7 +48,7 @@ func TestVotesMustAgreeOnTheTimeOfAWithdrawal(t *testing.T) {
 	c.commitBlock(Batch{Claims: []Claim{honest}}, 0)
 	c.commitBlock(Batch{Claims: []Claim{newWithdrawalClaim(9)}}, 1)
 	c.commitBlock(Batch{Claims: []Claim{honest}}, 2)
-	expectEqual(t, "withdrawnAt", c.FindWithdrawal(honest.Key, *honest.Topic), 5)
+	expectEqual(t, "withdrawnAt", c.FindWriteTimes(honest.Key, *honest.Topic).WithdrawnAt, 5)
 }
 
 func TestVersion2KeepsItsBatchFormat(t *testing.T) {

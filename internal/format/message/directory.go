@@ -88,7 +88,8 @@ type TicketRequest struct {
 	_         struct{} `cbor:",toarray"`
 	Topic     record.TopicID
 	UnitCount uint8
-	// WithdrawnAt is the issue time of the withdrawal behind a release, or 0. It requires epoch.Version3.
+	// WithdrawnAt is the issue time of the withdrawal behind a release, or 0. With units, it is
+	// that of a change. It requires epoch.Version3.
 	WithdrawnAt int64
 }
 

@@ -5,10 +5,19 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// WithdrawalRetention is the time, in milliseconds, for which a directory of epoch.Version3 remembers a withdrawal.
+// WithdrawalRetention is the time, in milliseconds, for which a directory of epoch.Version3 remembers a withdrawal or change.
 const WithdrawalRetention = 30 * 24 * 60 * 60 * 1000
 
-// FindWithdrawalRequest asks an authority for the latest withdrawal of Key from Topic.
+// WriteTimes holds the issue times of a key's latest withdrawal from a topic and of its latest reported change, or 0.
+type WriteTimes struct {
+	_                      struct{} `cbor:",toarray"`
+	WithdrawnAt, ChangedAt int64
+}
+
+// GetLatest returns the later of the times.
+func (t WriteTimes) GetLatest() int64 { return max(t.WithdrawnAt, t.ChangedAt) }
+
+// FindWithdrawalRequest asks an authority for the WriteTimes of Key in Topic.
 type FindWithdrawalRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Key   record.PublicKey
@@ -19,9 +28,8 @@ type FindWithdrawalRequest struct {
 
 // FindWithdrawalResponse is one authority's view. A peer believes what f+1 authorities agree on.
 type FindWithdrawalResponse struct {
-	_ struct{} `cbor:",toarray"`
-	// WithdrawnAt is the largest TicketRequest.WithdrawnAt that the ledger holds, or 0.
-	WithdrawnAt int64
+	_     struct{} `cbor:",toarray"`
+	Times WriteTimes
 	// LedgerTime is the time of the latest block that the authority has applied, or 0 if its ledger is not current.
 	LedgerTime int64
 	Signature  []byte
@@ -29,7 +37,7 @@ type FindWithdrawalResponse struct {
 
 // ComputeDigest returns the message that the authority signs in its response to request.
 func (r *FindWithdrawalResponse) ComputeDigest(network record.NetworkID, request *FindWithdrawalRequest) []byte {
-	digest := codec.ComputeDigest("cohortnet/withdrawal/1", network[:], request, r.WithdrawnAt, r.LedgerTime)
+	digest := codec.ComputeDigest("cohortnet/withdrawal/1", network[:], request, r.Times, r.LedgerTime)
 	return digest[:]
 }
 

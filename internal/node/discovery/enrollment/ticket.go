@@ -21,7 +21,7 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCo
 	}
 	var ticket *epoch.Ticket
 	err := c.runPoll(ctx, poll{
-		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(max(unitCount, 1), math.MaxUint8))},
+		ticket: &message.TicketRequest{Topic: topic, UnitCount: clampUnitCount(unitCount)},
 		verifyGrant: func(authority record.PublicKey, response *message.CheckInResponse) error {
 			return c.verifyTicketShare(authority, topic, response.Ticket)
 		},
@@ -39,14 +39,28 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCo
 // ReleaseTicket frees the slot of topic for another one. The ticket stays valid until it expires.
 // withdrawnAt is the issue time of the withdrawal, for FindWithdrawal. It must be 0 before epoch.Version3.
 func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID, withdrawnAt int64) error {
-	err := c.runPoll(ctx, poll{
-		ticket:     &message.TicketRequest{Topic: topic, WithdrawnAt: withdrawnAt},
-		isComplete: func(grants []*message.CheckInResponse, quorumSize int) bool { return len(grants) >= quorumSize },
-	})
-	if err != nil {
+	if err := c.waitForGrants(ctx, &message.TicketRequest{Topic: topic, WithdrawnAt: withdrawnAt}); err != nil {
 		return fmt.Errorf("release ticket: %w", err)
 	}
 	return nil
+}
+
+// ReportChange states changedAt, the issue time of a change, for FindWithdrawal. It also claims the
+// slot of topic with unitCount units, as RequestTicket does. It requires epoch.Version3.
+func (c *Client) ReportChange(ctx context.Context, topic record.TopicID, unitCount int, changedAt int64) error {
+	if err := c.waitForGrants(ctx, &message.TicketRequest{Topic: topic, UnitCount: clampUnitCount(unitCount), WithdrawnAt: changedAt}); err != nil {
+		return fmt.Errorf("report change: %w", err)
+	}
+	return nil
+}
+
+func clampUnitCount(unitCount int) uint8 { return uint8(min(max(unitCount, 1), math.MaxUint8)) }
+
+func (c *Client) waitForGrants(ctx context.Context, request *message.TicketRequest) error {
+	return c.runPoll(ctx, poll{
+		ticket:     request,
+		isComplete: func(grants []*message.CheckInResponse, quorumSize int) bool { return len(grants) >= quorumSize },
+	})
 }
 
 func (c *Client) verifyTicketShare(signer record.PublicKey, topic record.TopicID, ticket *epoch.Ticket) error {

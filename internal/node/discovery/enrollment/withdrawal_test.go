@@ -47,8 +47,8 @@ func TestMissingMethodMeansNoWithdrawalOnlyUnderVersion2(t *testing.T) {
 	}
 	for version, isAnswered := range map[int]bool{epoch.MinProtocolVersion: true, epoch.Version3: false} {
 		client.header.Store(&epoch.Header{ProtocolVersion: version})
-		if withdrawnAt, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); withdrawnAt != 0 || (err == nil) != isAnswered {
-			t.Errorf("version=%d: withdrawnAt=%d, err=%v", version, withdrawnAt, err)
+		if times, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); times.GetLatest() != 0 || (err == nil) != isAnswered {
+			t.Errorf("version=%d: times=%+v, err=%v", version, times, err)
 		}
 	}
 }

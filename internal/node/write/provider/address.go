@@ -51,15 +51,16 @@ func (i *intent) listsExplicitly(content record.Content) bool {
 	return i.isAdvertisement() && slices.Equal(i.Advertisement.Addresses, content.Addresses)
 }
 
-// markIssueTime returns the first time from earliest on whose parity describes the address of content.
+// markIssueTime returns the first time from earliest on whose parity describes the address of content,
+// and whose unverifiedBit describes the state.
 func (w *worker) markIssueTime(content record.Content, earliest int64) int64 {
-	if !findDefaultAddress(content).IsValid() {
-		return earliest
+	hasAddressMark := findDefaultAddress(content).IsValid()
+	isExplicit := slices.ContainsFunc([]*intent{w.applied, w.running, w.state.saved}, func(i *intent) bool { return i.listsExplicitly(content) })
+	issuedAt := earliest
+	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != w.state.isUnverified() {
+		issuedAt++
 	}
-	if slices.ContainsFunc([]*intent{w.applied, w.running, w.state.saved}, func(i *intent) bool { return i.listsExplicitly(content) }) {
-		return earliest + earliest%2
-	}
-	return earliest | 1
+	return issuedAt
 }
 
 // recoverIntent returns the intent that yields signed, a record of an earlier run.

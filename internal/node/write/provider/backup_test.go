@@ -13,13 +13,22 @@ import (
 	"example.com/cohortnet/internal/testing/knownissue"
 )
 
-// stopAfterWithdrawal leaves a stopped provider with the files from before its withdrawal.
-func (h *harness) stopAfterWithdrawal() {
+// stopAfterWithdrawal leaves a stopped provider with the files from before its withdrawal, as a snapshot restores them.
+func (h *harness) stopAfterWithdrawal() (backupDirectory string) {
+	return h.stopAfterWrite(h.withdrawTopic)
+}
+
+func (h *harness) stopAfterChange() (backupDirectory string) {
+	return h.stopAfterWrite(func() error { return h.advertiseCapacity(2) })
+}
+
+func (h *harness) stopAfterWrite(write func() error) (backupDirectory string) {
 	h.requireNoError(h.advertiseCapacity(1))
-	backupDirectory := h.createBackup()
-	h.requireNoError(h.withdrawTopic())
+	backupDirectory = h.createBackup()
+	h.requireNoError(write())
 	h.crashProvider()
-	h.restoreFiles(backupDirectory)
+	h.rollBackFiles(backupDirectory)
+	return backupDirectory
 }
 
 func (h *harness) requireNoSignature(duration time.Duration) {
@@ -141,44 +150,182 @@ func TestBackupYieldsToWithdrawalAfterAReturnToVersion2(t *testing.T) {
 	})
 }
 
-// checkRestoredContent returns an error if the restored provider publishes the capacity of its backup, which is 1.
-func (h *harness) checkRestoredContent() error {
-	time.Sleep(2 * defaultLease)
-	h.startProvider(0)
-	time.Sleep(defaultLease)
-	content, err := h.findListedContent()
-	h.requireNoError(err)
-	if content.Capacity == 1 {
-		return errors.New("a complete result has the content of the backup")
-	}
-	return nil
+func TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.restoreFiles(h.stopAfterWithdrawal())
+		h.isDirectoryDown.Store(true)
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("is a copy", true)
+
+		// The update rewrites the file.
+		h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Capacity = 3 }), provider.ErrNotSaved)
+		h.restartProvider()
+		h.requireNoSignature(defaultLease)
+		h.isDirectoryDown.Store(false)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("is a copy", false)
+	})
 }
 
-func TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown(t *testing.T) {
+func TestCurrentCopyIsPublishedOnceTheDirectoryReturns(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.requireNoError(h.advertiseCapacity(2))
+		h.isDirectoryDown.Store(true)
+		h.restoreBackup(h.createBackup())
+		h.requireCapacity(2, 2*defaultLease) // The cohort confirms it.
+
+		h.crashProvider()
+		h.restoreFiles(h.createBackup())
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.isDirectoryDown.Store(false)
+		h.requireSettledCapacity(2)
+		h.requireWarning("is a copy", false)
+	})
+}
+
+// The node's files and the network's replies equal those of TestLapsedAdvertisementReturnsWithoutTheDirectory.
+func TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown(t *testing.T) {
 	t.Parallel()
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, limitLease)
 		h.stopAfterWithdrawal()
 		h.isDirectoryDown.Store(true)
-		failure = h.checkRestoredContent()
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		time.Sleep(defaultLease)
+		content, err := h.findListedContent()
+		h.requireNoError(err)
+		if content.Capacity != absent {
+			failure = errors.New("a complete result has the content of the snapshot")
+		}
 	})
-	knownissue.Report(t, "restore-during-directory-outage", failure)
+	knownissue.Report(t, "snapshot-during-directory-outage", failure)
+}
+
+func TestSecondRestoreInAnOutageYieldsToLaterWrite(t *testing.T) {
+	for name, stopAfterWrite := range map[string]func(*harness) string{"withdrawal": (*harness).stopAfterWithdrawal, "change": (*harness).stopAfterChange} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, limitLease)
+				backupDirectory := stopAfterWrite(h)
+				time.Sleep(2 * defaultLease)
+				h.isDirectoryDown.Store(true)
+				h.startProvider(0)
+				time.Sleep(defaultLease)
+				h.restoreBackup(backupDirectory)
+				time.Sleep(settleTime)
+				h.isDirectoryDown.Store(false)
+				time.Sleep(settleTime)
+				h.requireSettledCapacity(absent)
+				h.requireWarning("older than a change", name == "change")
+			})
+		})
+	}
 }
 
 func TestBackupYieldsToChangeThatTheCohortNoLongerHolds(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, limitLease)
-		h.requireNoError(h.advertiseCapacity(1))
-		backupDirectory := h.createBackup()
-		h.requireNoError(h.advertiseCapacity(2))
+		h.stopAfterChange()
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("older than a change", true)
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotAdvertised)
+		h.requireNoError(h.advertiseCapacity(3))
+		h.requireWarning("older than a change", false)
+
+		// The node's own change does not outdate its file.
 		h.crashProvider()
-		h.restoreFiles(backupDirectory)
-		failure = h.checkRestoredContent()
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireSettledCapacity(3)
 	})
-	knownissue.Report(t, "restore-reverts-lost-change", failure)
+}
+
+func TestBackupYieldsToChangeThatALostCohortHolds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		for range memberCount {
+			h.network.AddPeer(node.ModeServe)
+		}
+		h.stopAfterChange()
+		for index := range memberCount {
+			h.network.StopPeer(index)
+		}
+		h.network.StartEpoch(5*time.Second, nil, []int{6, 7, 8, 9})
+		time.Sleep(2 * settleTime)
+		h.startProvider(0)
+		h.requireNoSignature(2 * defaultLease)
+		h.requireWarning("older than a change", true)
+	})
+}
+
+func TestCleanStopReportsTheChangeThatExceededTheRateLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		var backupDirectory string
+		for capacity := range uint64(provider.ChangeBurst + 4) {
+			backupDirectory = h.createBackup()
+			h.requireNoError(h.advertiseCapacity(1 + capacity))
+		}
+		if count := h.changeReportCount.Load(); count != provider.ChangeBurst {
+			t.Errorf("changeReportCount=%d, expected %d", count, provider.ChangeBurst)
+		}
+		h.requireNoError(h.Shutdown(t.Context()))
+		h.crashProvider()
+		h.rollBackFiles(backupDirectory)
+		time.Sleep(time.Duration(h.Genesis().Parameters.MaxLease)*time.Millisecond + settleTime)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("older than a change", true)
+	})
+}
+
+func TestCopyWaitsForARequestUnderVersion2(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.announceHeader(func(header *epoch.Header) { header.ProtocolVersion = epoch.MinProtocolVersion })
+		h.restoreFiles(h.stopAfterWithdrawal())
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("before protocol version 3", true)
+		h.requireNoError(h.advertiseCapacity(2))
+	})
+}
+
+func TestRequestAfterAnUnverifiedRestoreSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.stopAfterWithdrawal()
+		time.Sleep(2 * defaultLease)
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 2, Lease: shortLease}), provider.ErrNotSaved)
+		h.restartProvider()
+		time.Sleep(settleTime)
+		h.isDirectoryDown.Store(false)
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(2)
+	})
 }
 
 // Members that restart with the provider flag their first 15 s.

@@ -10,9 +10,17 @@ import (
 	"example.com/cohortnet/internal/storage"
 )
 
+// ChangeBurst is changeBurst.
+const ChangeBurst = changeBurst
+
+// openStore returns a store that writes no birth times.
+func openStore(directory string) store {
+	return store{struct{ storage.FS }{storage.OS{}}, directory, slog.New(slog.DiscardHandler)}
+}
+
 // AgeStore moves the times of the registrations in directory into the past by age.
 func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration) error {
-	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	s := openStore(directory)
 	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		stored.Since -= age.Milliseconds()
@@ -26,12 +34,12 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 
 // StoreWithdrawalTime makes directory look as if a topic had been withdrawn at withdrawnAt.
 func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
-	return store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}.saveWithdrawalTime(withdrawnAt.UnixMilli())
+	return openStore(directory).saveWithdrawalTime(withdrawnAt.UnixMilli())
 }
 
 // DowngradeStore rewrites the registrations in directory as the release of protocol version 2 stored them, with since as their time.
 func DowngradeStore(directory string, parameters *epoch.Parameters, since time.Time) error {
-	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	s := openStore(directory)
 	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		if err == nil {
@@ -43,7 +51,7 @@ func DowngradeStore(directory string, parameters *epoch.Parameters, since time.T
 
 // StoreDefaultAddress makes the advertisements in directory use the default address, which was last address.
 func StoreDefaultAddress(directory string, parameters *epoch.Parameters, address netip.AddrPort) error {
-	s := store{storage.OS{}, directory, slog.New(slog.DiscardHandler)}
+	s := openStore(directory)
 	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		storedGrant, _ := s.loadGrant(stored.Intent.topicID)

@@ -59,7 +59,11 @@ const (
 type faultyDisk struct {
 	*faultfs.FS
 	fault *atomic.Int32
+	// birthTime is that of all files.
+	birthTime *atomic.Int64
 }
+
+func (d faultyDisk) ReadBirthTime(string) int64 { return d.birthTime.Load() }
 
 func (d faultyDisk) hasFault(path string, fault diskFault) bool {
 	return diskFault(d.fault.Load()) == fault && strings.Contains(path, "registrations")
@@ -103,6 +107,9 @@ type harness struct {
 	authorityKey ed25519.PrivateKey
 	disk         faultyDisk
 	diskFault    atomic.Int32
+	birthTime    atomic.Int64
+	// backupBirthTimes maps each backup to birthTime at its creation.
+	backupBirthTimes map[string]int64
 
 	isOffline, isDirectoryDown, isCohortDown, areLookupsDown atomic.Bool
 	// isDirectoryStalled makes the authority answer from a ledger that gets no blocks.
@@ -111,7 +118,8 @@ type harness struct {
 	unitLimit atomic.Int32
 	isBanned  atomic.Bool
 	// isSlotBound follows the granted ticket requests and releases for the topic.
-	isSlotBound atomic.Bool
+	isSlotBound       atomic.Bool
+	changeReportCount atomic.Int32
 
 	mutex sync.Mutex
 	// signed holds every record that the provider has signed.
@@ -168,6 +176,9 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
 	default:
 		h.isSlotBound.Store(ticket.UnitCount > 0)
+		if ticket.UnitCount > 0 && ticket.WithdrawnAt > 0 {
+			h.changeReportCount.Add(1)
+		}
 	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.CheckIn.EncodeResponse(response), nil
@@ -181,7 +192,8 @@ func newHarness(t *testing.T, configure func(*epoch.Parameters)) *harness {
 	if configure != nil {
 		configure(&parameters)
 	}
-	h := &harness{t: t}
+	h := &harness{t: t, backupBirthTimes: map[string]int64{}}
+	h.birthTime.Store(time.Now().UnixMilli())
 	addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
 	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})
 	h.requireNoError(err)
@@ -212,7 +224,7 @@ func (h *harness) setDiskFault(fault diskFault) { h.diskFault.Store(int32(fault)
 
 // startProvider starts a stopped provider with a local clock that is wrong by clockError.
 func (h *harness) startProvider(clockError time.Duration) {
-	h.disk = faultyDisk{faultfs.New(), &h.diskFault}
+	h.disk = faultyDisk{faultfs.New(), &h.diskFault, &h.birthTime}
 	config := h.network.GetConfig(memberCount)
 	config.FS = h.disk
 	config.Now = func() time.Time { return time.Now().Add(clockError) }
@@ -261,11 +273,19 @@ func (h *harness) createBackup() (backupDirectory string) {
 	backupDirectory = h.t.TempDir()
 	h.requireNoError(os.MkdirAll(h.getRegistrationDirectory(), 0o700))
 	h.requireNoError(os.CopyFS(backupDirectory, os.DirFS(h.getRegistrationDirectory())))
+	h.backupBirthTimes[backupDirectory] = h.birthTime.Load()
 	return backupDirectory
 }
 
-// restoreFiles replaces the registrations of a stopped provider.
+// restoreFiles replaces the registrations of a stopped provider with copies.
 func (h *harness) restoreFiles(backupDirectory string) {
+	h.rollBackFiles(backupDirectory)
+	h.birthTime.Store(time.Now().Add(time.Second).UnixMilli())
+}
+
+// rollBackFiles is restoreFiles with a snapshot of the file system, which keeps the birth times.
+func (h *harness) rollBackFiles(backupDirectory string) {
+	h.birthTime.Store(h.backupBirthTimes[backupDirectory])
 	path := h.getRegistrationDirectory()
 	h.requireNoError(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(backupDirectory))))
 }

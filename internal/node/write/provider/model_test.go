@@ -22,12 +22,14 @@ const modelStepCount = 24
 // model predicts the records of a provider from its replies alone. Each advertisement has a new, larger capacity.
 type model struct {
 	*harness
-	random       *rand.Rand
-	lastCapacity uint64
+	random, restoreRandom *rand.Rand
+	lastCapacity          uint64
 	// allowed holds the last saved capacity and those of the later requests that were not refused, oldest first.
 	allowed []uint64
 	// isLatestDurable is set if the last element of allowed must take effect.
 	isLatestDurable bool
+	// isOutdated is set while the provider can hold a backup from before a change, and no later request was saved.
+	isOutdated bool
 	// checkedCount elements of signed are checked.
 	checkedCount int
 	backups      []string
@@ -39,7 +41,7 @@ func TestProviderFollowsReferenceModel(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				h := newHarness(t, limitLease)
-				m := &model{harness: h, random: rand.New(rand.NewPCG(seed, 0)), allowed: []uint64{absent}, isLatestDurable: true}
+				m := &model{harness: h, random: rand.New(rand.NewPCG(seed, 0)), restoreRandom: rand.New(rand.NewPCG(seed, 1)), allowed: []uint64{absent}, isLatestDurable: true}
 				steps := []func(){m.sendRequest, m.sendRequest, m.sendRequest, m.sendRequest, m.injectFault, m.injectFault, m.restartFromCrash, m.restartFromBackup, m.requireConvergence}
 				for range modelStepCount {
 					steps[m.random.IntN(len(steps))]()
@@ -80,7 +82,7 @@ func (m *model) sendRequest() {
 	case err == nil, capacity == absent && errors.Is(err, provider.ErrNotStored):
 		m.allowed = append(m.allowed, capacity)
 		m.checkSignedRecords()
-		m.allowed, m.isLatestDurable = []uint64{capacity}, true
+		m.allowed, m.isLatestDurable, m.isOutdated = []uint64{capacity}, true, false
 	case capacity == absent && errors.Is(err, provider.ErrNotAdvertised):
 		// Without a ticket, the provider only stops renewing.
 		m.allowed, m.isLatestDurable = append(m.allowed, absent), false
@@ -144,10 +146,19 @@ func (m *model) restartFromBackup() {
 	m.checkedCount = m.countSignedRecords()
 	m.logStep("restore: index=%d", index)
 	m.crashProvider()
-	m.restoreFiles(m.backups[index])
-	// Only a withdrawal is remembered beyond the longest lease.
+	isCopy, isLapsed := m.restoreRandom.IntN(2) == 0, m.restoreRandom.IntN(2) == 0
+	if m.rollBackFiles(m.backups[index]); isCopy {
+		m.restoreFiles(m.backups[index])
+		m.isDirectoryDown.Store(m.restoreRandom.IntN(2) == 0)
+	}
 	if m.allowed[0] == absent {
-		time.Sleep([]time.Duration{0, 2 * defaultLease}[m.random.IntN(2)])
+		isLapsed = m.random.IntN(2) == 1
+	}
+	m.logStep("restore: isCopy=%t, isLapsed=%t, isDirectoryDown=%t", isCopy, isLapsed, m.isDirectoryDown.Load())
+	if isLapsed {
+		time.Sleep(2 * defaultLease)
+		// The network then remembers only the time of the last change, so the provider publishes nothing until it is asked.
+		m.allowed, m.isOutdated = []uint64{absent}, m.allowed[0] != absent
 	}
 	m.startWithClockError()
 	if m.random.IntN(2) == 0 {
@@ -178,7 +189,17 @@ func (m *model) requireConvergence() {
 	m.setDiskFault(diskHealthy)
 	time.Sleep(defaultLease + 5*time.Second)
 	m.checkSignedRecords()
-	advertisement, _, _ := m.GetRegistration(topic)
+	advertisement, status, _ := m.GetRegistration(topic)
+	if m.isOutdated && advertisement.Capacity != absent && !status.Saved {
+		m.requireWarning("older than a change", true)
+		m.requireCapacity(absent, 0)
+	}
+	if m.isOutdated && !status.Saved {
+		m.requireNoError(m.withdrawTopic())
+		m.allowed, m.isLatestDurable, advertisement = []uint64{absent}, true, provider.Advertisement{}
+		m.checkSignedRecords()
+	}
+	m.isOutdated = false
 	if !slices.Contains(m.allowed, advertisement.Capacity) || m.isLatestDurable && advertisement.Capacity != m.allowed[len(m.allowed)-1] {
 		m.t.Fatalf("the provider has capacity=%d, allowed=%v, isLatestDurable=%t", advertisement.Capacity, m.allowed, m.isLatestDurable)
 	}

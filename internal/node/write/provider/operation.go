@@ -19,6 +19,8 @@ type operation struct {
 	origin *intent
 	// isResumed is set if the content comes from an earlier run, or updates such content. It can then be outdated.
 	isResumed bool
+	// isIndependent is set for a request of this run whose content owes nothing to the stored state.
+	isIndependent bool
 	// applyChange holds the updates of this run to resumed content, or is nil.
 	applyChange func(*Advertisement)
 	// requestedAt is 0 while the operation is resumed or the clock is not synchronized.
@@ -42,17 +44,19 @@ func newOperation(requested *intent) *operation {
 	return &operation{intent: requested, origin: requested, startedAt: time.Now(), needsWrite: true, done: make(chan struct{})}
 }
 
-// isIndependent reports whether o is a request of this run whose content owes nothing to the stored state.
-func (o *operation) isIndependent() bool { return !o.isResumed && o.applyChange == nil }
+// isStoredRequest reports whether o was read from the topic's file.
+func (o *operation) isStoredRequest() bool { return o.isResumed && o.applyChange == nil }
 
 // addOperation makes next the latest request. applyChange is not nil if it has derived next from the
 // previous one. Concurrent calls with equal intents share one operation.
 func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *operation {
 	previous := w.state.getLatestOperation()
 	if previous != nil && !previous.isResumed && previous.intent.equals(next) {
+		previous.isIndependent = previous.isIndependent || applyChange == nil
 		return previous
 	}
 	added := newOperation(next)
+	added.isIndependent = applyChange == nil || previous != nil && previous.isIndependent
 	if applyChange != nil {
 		added.isResumed, added.applyChange = !w.isReconciled, applyChange
 	}
@@ -97,7 +101,7 @@ func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmati
 		w.state.setSaved(confirmed.intent, confirmation.Record.IssuedAt())
 	}
 	for _, o := range w.state.operations[:count] {
-		if o.isIndependent() {
+		if o.isIndependent {
 			w.state.unverifiedSince = 0
 		}
 		switch {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
@@ -86,10 +87,11 @@ type Config struct {
 	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
 	IsBudgetFixed   bool
-	// RequestTicket, ReleaseTicket and FindWithdrawal are the methods of enrollment.Client.
+	// RequestTicket, ReleaseTicket, ReportChange and FindWithdrawal are the methods of enrollment.Client.
 	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
-	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (withdrawnAt int64, _ error)
+	ReportChange   func(ctx context.Context, topic record.TopicID, unitCount int, changedAt int64) error
+	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteTimes, error)
 	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
 	GetAdmissionError func() error
 	// FindRecord is seeker.Seeker.FindRecord.
@@ -126,6 +128,8 @@ type Provider struct {
 	workers map[record.TopicID]*worker
 	// withdrawalTime is the largest knownAt of a topic that has ended.
 	withdrawalTime int64
+	// dropReasons holds why a stored registration was dropped in this run, until the next request for its topic.
+	dropReasons map[record.TopicID]error
 }
 
 // New resumes the registrations and withdrawals stored in config.Directory.
@@ -141,6 +145,7 @@ func New(config Config) (*Provider, error) {
 		startedAt:          time.Now(),
 		withdrawalTimeLock: semaphore.NewWeighted(1),
 		workers:            map[record.TopicID]*worker{},
+		dropReasons:        map[record.TopicID]error{},
 	}
 	p.directory = &directoryCache{provider: p}
 	intents, err := p.store.loadIntents(p.getParameters())
@@ -234,6 +239,7 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 	if w == nil {
 		w = p.startWorker(next.topicID, topicState{topic: next.Topic, savedAt: p.withdrawalTime, knownAt: p.withdrawalTime, isTracked: true})
 	}
+	delete(p.dropReasons, next.topicID)
 	started := w.addOperation(next, applyChange)
 	started.waiterCount++
 	p.updateUplink()
@@ -275,7 +281,7 @@ func (p *Provider) getStartTimestamp() int64 {
 	return p.config.Clock.Now().Add(-time.Since(p.startedAt)).UnixMilli()
 }
 
-// hasWithdrawalMemory reports whether the directory runs a version that remembers withdrawals.
+// hasWithdrawalMemory reports whether the directory runs a version that remembers withdrawals and changes.
 func (p *Provider) hasWithdrawalMemory() bool {
 	header := p.config.Resolver.GetLatestHeader()
 	return header != nil && header.ProtocolVersion >= epoch.Version3

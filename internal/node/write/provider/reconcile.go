@@ -3,6 +3,7 @@ package provider
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,30 +22,39 @@ const (
 	// directoryTimeout, from the provider's start, bounds the wait for the authorities. The first record
 	// must be saved while members that restarted with the provider still flag their snapshots.
 	directoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
+	// unverifiedBit is set in the issue time of a record that was signed while topicState.isUnverified held.
+	// Such a record is later than a write that it may undo, so it proves nothing to a run from the same backup.
+	unverifiedBit = 2
 )
 
-var errOutdated = fmt.Errorf("the stored registration is over %d days old, so the network cannot tell whether it was withdrawn; advertise or withdraw it again",
-	message.WithdrawalRetention/(24*time.Hour).Milliseconds())
+var (
+	errOutdated = fmt.Errorf("the stored registration is over %d days old, so the network cannot tell whether it was withdrawn; advertise or withdraw it again",
+		message.WithdrawalRetention/(24*time.Hour).Milliseconds())
+	errChangedLater      = errors.New("the stored registration is older than a change that the cohort no longer holds; advertise or withdraw it again")
+	errCopyNotRemembered = errors.New("the stored registration is a copy, and before protocol version 3 the network cannot rule out a later write; advertise or withdraw it again")
+	errCopyUnverified    = errors.New("the stored registration is a copy, so it waits until the authorities rule out a later write, or it is advertised again")
+)
 
 // reconciliation is the comparison of a resumed state with the network. A data directory that was restored
 // from a backup, or that was not writable, lacks later writes. The worker publishes nothing from it until then.
 type reconciliation struct {
-	// isReconciled is also set once a request of this run is saved. isOutdated is set if only that can happen.
-	isReconciled, isOutdated bool
+	// isReconciled is also set once a request of this run is saved. outdatedErr is not nil if only that can happen.
+	isReconciled bool
+	outdatedErr  error
 
 	// isCohortConclusive is set if the cohort would hold any later write.
 	isCohortRead, isCohortConclusive bool
 	gapDeadline                      time.Time
 	lookupTask, memberTask           task
 
-	// directoryWithdrawnAt is the directory's answer, once isDirectoryRead is set.
-	isDirectoryRead      bool
-	directoryWithdrawnAt int64
-	directoryTask        task
+	// directoryTimes is the directory's answer, once isDirectoryRead is set.
+	isDirectoryRead bool
+	directoryTimes  message.WriteTimes
+	directoryTask   task
 }
 
 // advanceReconciliation reads the provider's latest record, which a cohort keeps for the longest lease after
-// its issue time. If the cohort can have deleted or lost that, the directory's latest withdrawal decides.
+// its issue time. If the cohort can have deleted or lost that, the directory's latest withdrawal and change decide.
 func (w *worker) advanceReconciliation(now int64) {
 	p, s := w.provider, &w.state
 	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement()
@@ -60,21 +70,52 @@ func (w *worker) advanceReconciliation(now int64) {
 		return
 	case needsDirectory && w.isWaitingForDirectory(now):
 		return
-	case w.directoryWithdrawnAt > 0:
-		w.adoptWrite(s.newWithdrawal(), w.directoryWithdrawnAt)
+	case w.directoryTimes.WithdrawnAt > w.directoryTimes.ChangedAt:
+		w.adoptWrite(s.newWithdrawal(), w.directoryTimes.WithdrawnAt)
 	}
-	w.isOutdated = !w.isCohortConclusive && s.hasResumedAdvertisement() && w.isOlderThanRetention(now)
-	w.isReconciled = !w.isOutdated
-	if w.isOutdated {
+	if w.outdatedErr = w.checkResumedState(now); w.outdatedErr != nil {
 		w.refuseUpdates()
-	} else if needsDirectory && s.unverifiedSince == 0 {
+		return
+	}
+	w.isReconciled = true
+	if w.lacksChange() {
+		s.saved = nil // A stored request is later than that change.
+	}
+	if needsDirectory && s.unverifiedSince == 0 {
 		s.unverifiedSince = max(s.knownAt, 1)
 	}
 }
 
 // isWaitingForDirectory allows the authorities at least one attempt. Without a valid ticket, nothing can be published before they return.
+// A copy has no timeout, because it is likely to be a backup.
 func (w *worker) isWaitingForDirectory(now int64) bool {
-	return w.directoryTask.err == nil || time.Since(w.provider.startedAt) < directoryTimeout || w.grant.Ticket.ExpiresAt <= now
+	return w.directoryTask.err == nil || time.Since(w.provider.startedAt) < directoryTimeout || w.grant.Ticket.ExpiresAt <= now || w.state.isCopy
+}
+
+// isCopyWaiting reports whether only the authorities' failure keeps a copy from being published.
+func (w *worker) isCopyWaiting() bool {
+	return w.state.isCopy && w.applied == nil && w.directoryTask.err != nil && time.Since(w.provider.startedAt) >= directoryTimeout
+}
+
+// lacksChange reports whether the directory knows of a change that is later than the saved advertisement, and that this state did not make.
+func (w *worker) lacksChange() bool {
+	times := w.directoryTimes
+	return !w.isCohortConclusive && times.ChangedAt > max(times.WithdrawnAt, w.state.savedAt, w.state.changedAt)
+}
+
+// checkResumedState returns an error if the resumed advertisement must not be published unless the cohort confirms it.
+func (w *worker) checkResumedState(now int64) error {
+	switch s := &w.state; {
+	case w.isCohortConclusive || !s.hasResumedAdvertisement():
+		return nil
+	case w.lacksChange() && (w.directoryTimes.ChangedAt > s.knownAt || !slices.ContainsFunc(s.operations, (*operation).isStoredRequest)):
+		return errChangedLater
+	case w.isOlderThanRetention(now):
+		return errOutdated
+	case s.isCopy && !(s.isRemembered && w.provider.hasWithdrawalMemory()):
+		return errCopyNotRemembered
+	}
+	return nil
 }
 
 // isOlderThanRetention reports whether the directory can have forgotten a later withdrawal. Earlier releases
@@ -91,7 +132,7 @@ func (w *worker) isOlderThanRetention(now int64) bool {
 func (w *worker) refuseUpdates() {
 	for _, o := range slices.Clone(w.state.operations) {
 		if o.isResumed && o.applyChange != nil {
-			w.refuseOperation(o, fmt.Errorf("%w: topic=%q: %w", ErrNotAdvertised, w.state.topic, errOutdated))
+			w.refuseOperation(o, fmt.Errorf("%w: topic=%q: %w", ErrNotAdvertised, w.state.topic, w.outdatedErr))
 		}
 	}
 }
@@ -99,28 +140,32 @@ func (w *worker) refuseUpdates() {
 func (w *worker) startDirectoryRead() {
 	p := w.provider
 	startTimestamp, knownAt := p.getStartTimestamp(), cmp.Or(w.state.unverifiedSince, w.state.knownAt)
-	var withdrawnAt int64
+	var times message.WriteTimes
 	w.startTask(&w.directoryTask, func(ctx context.Context) (err error) {
-		if withdrawnAt, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
-			return fmt.Errorf("ask the authorities for a later withdrawal: %w", err)
+		if times, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
+			return fmt.Errorf("ask the authorities for a later write: %w", err)
 		}
 		return nil
 	}, func(err error) {
-		w.isDirectoryRead, w.directoryWithdrawnAt = err == nil, withdrawnAt
+		w.isDirectoryRead, w.directoryTimes = err == nil, times
 	})
 }
 
-// verifyResumedAdvertisement withdraws one that was published without the directory's answer, if that shows a later withdrawal.
+// verifyResumedAdvertisement withdraws one that was published without the directory's answer, if that shows a later write.
 func (w *worker) verifyResumedAdvertisement() {
-	s := &w.state
+	p, s, times := w.provider, &w.state, w.directoryTimes
 	switch {
-	case s.unverifiedSince == 0 || !w.isReconciled || slices.ContainsFunc(s.operations, (*operation).isIndependent):
+	case !s.isUnverified() || !w.isReconciled:
 	case !s.getLatestIntent().isAdvertisement():
 		s.unverifiedSince = 0
 	case !w.isDirectoryRead:
 		w.startDirectoryRead()
-	case w.directoryWithdrawnAt > s.unverifiedSince:
-		w.provider.config.Logger.Warn("withdrawing a stored registration that was withdrawn later", "topic", s.topic)
+	case times.WithdrawnAt > max(s.unverifiedSince, times.ChangedAt):
+		p.config.Logger.Warn("withdrawing a stored registration that was withdrawn later", "topic", s.topic)
+		w.addOperation(s.newWithdrawal(), nil)
+	case times.ChangedAt > max(s.unverifiedSince, s.changedAt):
+		p.config.Logger.Warn("withdrawing a stored registration that was changed later", "topic", s.topic)
+		p.dropReasons[w.topic] = fmt.Errorf("topic=%q is not advertised: %w", s.topic, errChangedLater)
 		w.addOperation(s.newWithdrawal(), nil)
 	default:
 		s.unverifiedSince = 0
@@ -153,7 +198,7 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 		if err != nil {
 			return fmt.Errorf("parse the provider's own record: %w", err)
 		}
-		w.adoptWrite(content, held.IssuedAt())
+		w.adoptRecord(content, held.IssuedAt())
 		if w.state.saved.equals(content) {
 			w.core.SetListed(*held)
 			w.expiresAt = time.UnixMilli(held.ExpiresAt())
@@ -161,6 +206,13 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 	}
 	if err := w.observeShard(shard, p.getStartTimestamp()); err != nil {
 		return err
+	}
+	// As long as nothing would be published anyway, the end of the gap can still supply the latest record.
+	if shard.HasGap {
+		w.outdatedErr = w.checkResumedState(p.config.Clock.Now().UnixMilli())
+		if w.outdatedErr != nil || w.state.isCopy && !w.isDirectoryRead && w.state.hasResumedAdvertisement() {
+			return newGapError(shard)
+		}
 	}
 	knownAt := w.state.knownAt
 	if w.state.saved != nil {
@@ -183,9 +235,28 @@ func (r *reconciliation) observeShard(shard *snapshot.ManifestEntry, startTimest
 	case shard.Timestamp < minTimestamp:
 		return fmt.Errorf("the snapshot with the provider's own record has timestamp=%d, minTimestamp=%d", shard.Timestamp, minTimestamp)
 	case shard.HasGap && time.Now().Before(r.gapDeadline):
-		return fmt.Errorf("cohort=%s lacks the records of a predecessor, which can include the provider's own", shard.Cohort)
+		return newGapError(shard)
 	}
 	return nil
+}
+
+func newGapError(shard *snapshot.ManifestEntry) error {
+	return fmt.Errorf("cohort=%s lacks the records of a predecessor, which can include the provider's own", shard.Cohort)
+}
+
+// adoptRecord is adoptWrite for the provider's record in the cohort. It also resumes what the run that signed it still owed to the directory.
+func (w *worker) adoptRecord(content *intent, issuedAt int64) {
+	s, previous := &w.state, w.state
+	w.adoptWrite(content, issuedAt)
+	if issuedAt <= previous.knownAt || content.isWithdrawal() || !w.provider.hasWithdrawalMemory() {
+		return
+	}
+	if !content.equals(previous.saved) {
+		s.changedAt = issuedAt
+	}
+	if issuedAt&unverifiedBit != 0 {
+		s.unverifiedSince = cmp.Or(previous.unverifiedSince, previous.knownAt, 1)
+	}
 }
 
 // adoptWrite applies a write with content that the network holds. It replaces everything in the state that is older than issuedAt.

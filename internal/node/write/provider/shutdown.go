@@ -15,7 +15,7 @@ const (
 )
 
 // PrepareShutdown renews each lease that could end before the provider has renewed it after a downtime of
-// a third of that lease. It returns once those renewals are saved, or ctx or the provider has ended.
+// a third of that lease, and reports pending changes. It returns once those are confirmed, or ctx or the provider has ended.
 func (p *Provider) PrepareShutdown(ctx context.Context) {
 	p.mutex.Lock()
 	for _, w := range p.workers {
@@ -47,5 +47,6 @@ func (w *worker) updateFinalRenewal() {
 		return
 	}
 	now := clock.Now()
-	w.needsFinalRenewal = w.core.RenewEarly(now.UnixMilli(), now.Add(saved.Advertisement.Lease/3+restartMargin).UnixMilli())
+	isRenewing := w.core.RenewEarly(now.UnixMilli(), now.Add(saved.Advertisement.Lease/3+restartMargin).UnixMilli())
+	w.needsFinalRenewal = isRenewing || w.needsChangeReport() && w.changeTask.err == nil
 }

@@ -21,17 +21,24 @@ type topicState struct {
 	// knownAt is the latest issue time that this data directory has used or seen. A record of the provider
 	// with a later one shows that the directory is an old copy.
 	knownAt int64
-	// unverifiedSince is not 0 while saved is published although the directory has not answered. A later withdrawal ends saved.
+	// unverifiedSince is not 0 while saved is published although the directory has not answered. A later write ends saved.
 	unverifiedSince int64
 	// isTracked is not set until the first receipt after an upgrade. Earlier releases did not advance knownAt
 	// with each record, and did not mark default addresses.
 	isTracked bool
+	// changedAt is the issue time of the latest change. The directory has confirmed the one of reportedAt.
+	changedAt, reportedAt int64
+	// isRemembered is set if the directory ran a version that remembers writes when the state was last known to be current.
+	isRemembered bool
+	// isCopy is set if the state comes from a copy of the file that the node wrote, until it is known to be current.
+	isCopy bool
 }
 
 func decodeState(stored storedIntent) topicState {
 	s := topicState{
 		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
 		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, unverifiedSince: stored.UnverifiedSince, isTracked: stored.IsTracked,
+		changedAt: stored.ChangedAt, reportedAt: stored.ReportedAt, isRemembered: stored.IsRemembered, isCopy: stored.IsCopy,
 	}
 	// Version 1 did not record receipts.
 	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
@@ -50,7 +57,11 @@ func decodeState(stored storedIntent) topicState {
 func (s *topicState) encodeState() storedIntent {
 	stored := storedIntent{
 		Intent: s.saved, Since: s.knownAt, IsSaved: true,
-		SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, UnverifiedSince: s.unverifiedSince, IsTracked: s.isTracked,
+		SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked,
+		ChangedAt: s.changedAt, ReportedAt: s.reportedAt, IsRemembered: s.isRemembered, IsCopy: s.isCopy,
+	}
+	if s.isUnverified() {
+		stored.UnverifiedSince = s.unverifiedSince
 	}
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
@@ -97,6 +108,11 @@ func (s *topicState) usesPublicAddress() bool {
 // hasResumedAdvertisement reports whether the state holds an advertisement that an earlier run can have withdrawn.
 func (s *topicState) hasResumedAdvertisement() bool {
 	return s.saved != nil || slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isResumed && o.intent.isAdvertisement() })
+}
+
+// isUnverified reports whether the latest intent builds on resumed content that the directory has yet to confirm.
+func (s *topicState) isUnverified() bool {
+	return s.unverifiedSince > 0 && !slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isIndependent })
 }
 
 // findOperation returns the pending operation with requested, or nil.

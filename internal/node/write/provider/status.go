@@ -66,15 +66,18 @@ func (p *Provider) ListWarnings() (warnings []string) {
 		if w.disk.err != nil {
 			warnings = append(warnings, fmt.Sprintf("the state of topic=%q is not stored, so a restart can lose it: %v", w.state.topic, w.disk.err))
 		}
-		if w.isOutdated || w.isBanned() {
+		if w.outdatedErr != nil || w.isBanned() || w.isCopyWaiting() {
 			warnings = append(warnings, fmt.Sprintf("topic=%q is not advertised: %v", w.state.topic, w.getLastError()))
 		}
 		if w.state.unverifiedSince > 0 {
-			warnings = append(warnings, fmt.Sprintf("topic=%q is advertised from stored state, and the authorities have not yet ruled out a later withdrawal", w.state.topic))
+			warnings = append(warnings, fmt.Sprintf("topic=%q is advertised from stored state, and the authorities have not yet ruled out a later write", w.state.topic))
 		}
 		if w.releaseTask.err != nil {
 			warnings = append(warnings, fmt.Sprintf("the authorities have not confirmed the withdrawal from topic=%q: %v", w.state.topic, w.releaseTask.err))
 		}
+	}
+	for _, reason := range p.dropReasons {
+		warnings = append(warnings, reason.Error())
 	}
 	slices.Sort(warnings)
 	return warnings
@@ -86,7 +89,7 @@ func (w *worker) getStatus() RegistrationStatus {
 	if err := w.getLastError(); err != nil {
 		status.LastError = err.Error()
 	}
-	if w.state.saved == nil || w.isOutdated {
+	if w.state.saved == nil || w.outdatedErr != nil {
 		return status
 	}
 	// Until its record is known, the renewal of a resumed advertisement counts as due at the start.
@@ -111,8 +114,10 @@ func (w *worker) getLastError() error {
 		return w.clockTask.err
 	case latest != nil && !latest.isStored && latest.intent.isAdvertisement():
 		return cmp.Or(latest.writeErr, errNotWritten)
-	case w.isOutdated && w.applied == nil:
-		return errOutdated
+	case w.outdatedErr != nil && w.applied == nil:
+		return w.outdatedErr
+	case w.isCopyWaiting():
+		return fmt.Errorf("%w: %w", errCopyUnverified, w.directoryTask.err)
 	case !w.isReconciled && w.applied == nil && cmp.Or(w.lookupTask.err, w.directoryTask.err) != nil:
 		return cmp.Or(w.lookupTask.err, w.directoryTask.err)
 	case w.lacksAddress(w.state.getLatestIntent()):

@@ -27,6 +27,9 @@ const (
 // withdrawalTimeFile holds a lower bound of the network's time that covers every topic whose files were removed.
 const withdrawalTimeFile = "withdrawal-time-v1"
 
+// birthTimeTolerance, in milliseconds, covers file systems that round a birth time when they write it to the disk.
+const birthTimeTolerance = 20
+
 // storedIntent is the content of an intent's file. topicState describes the fields. Earlier releases wrote only the first three.
 type storedIntent struct {
 	// Intent is the latest request. A saved withdrawal waits only for its release.
@@ -40,6 +43,12 @@ type storedIntent struct {
 	WithdrawnAt     int64   `cbor:",omitempty"`
 	UnverifiedSince int64   `cbor:",omitempty"`
 	IsTracked       bool    `cbor:",omitempty"`
+	ChangedAt       int64   `cbor:",omitempty"`
+	ReportedAt      int64   `cbor:",omitempty"`
+	IsRemembered    bool    `cbor:",omitempty"`
+	IsCopy          bool    `cbor:",omitempty"`
+	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
+	BirthTime int64 `cbor:",omitempty"`
 }
 
 // store holds an intent and a grant per topic. Callers serialize writes to the same file.
@@ -105,7 +114,14 @@ func (s store) removeVersion1File(topic record.TopicID, extension string) {
 }
 
 func (s store) saveIntent(stored storedIntent) error {
-	err := s.writeFile(s.getPath(stored.Intent.topicID, intentExtension), stored)
+	path := s.getPath(stored.Intent.topicID, intentExtension)
+	err := s.fileSystem.MkdirAll(s.directory)
+	if err == nil {
+		stored.BirthTime, err = storage.ReserveBirthTime(s.fileSystem, path)
+	}
+	if err == nil {
+		err = s.writeFile(path, stored)
+	}
 	if err == nil {
 		s.removeVersion1File(stored.Intent.topicID, version1IntentExtension)
 	}
@@ -166,6 +182,9 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if stored.Intent == nil {
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
+	if stored.BirthTime != 0 && !isWithin(storage.ReadBirthTime(s.fileSystem, path), stored.BirthTime, birthTimeTolerance) {
+		stored.IsCopy = true
+	}
 	stored.Intent, err = stored.Intent.validate(parameters)
 	if err == nil && stored.Previous != nil {
 		stored.Previous, err = stored.Previous.validate(parameters)
@@ -175,6 +194,8 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	}
 	return stored, err
 }
+
+func isWithin(a, b, tolerance int64) bool { return max(a-b, b-a) <= tolerance }
 
 func (s store) saveGrant(topic record.TopicID, g grant) error {
 	err := s.writeFile(s.getPath(topic, grantExtension), g)

@@ -49,6 +49,7 @@ type worker struct {
 	clockTask                               task
 	disk                                    diskState
 	ticketState
+	changeState
 	reconciliation
 }
 
@@ -56,7 +57,7 @@ type worker struct {
 func (p *Provider) startWorker(topic record.TopicID, state topicState) *worker {
 	w := &worker{provider: p, topic: topic, state: state, wakeup: make(chan struct{}, 1), completions: make(chan func())}
 	w.ctx, w.cancel = context.WithCancel(p.ctx)
-	w.isReconciled = true
+	w.isReconciled, w.changeLimiter = true, p.newChangeLimiter()
 	w.resetCore()
 	p.workers[topic] = w
 	p.tasks.Go(w.run)
@@ -131,6 +132,9 @@ func (w *worker) advanceState() (out registration.Output, delay time.Duration, h
 		w.startFlush()
 		return out, 0, true
 	}
+	if w.isReconciled {
+		w.state.isCopy, w.state.isRemembered = false, p.hasWithdrawalMemory()
+	}
 	w.updateFinalRenewal()
 	delay = pollInterval
 	if p.config.Clock.IsSynchronized() {
@@ -158,7 +162,7 @@ func (w *worker) applyProgress() {
 	if status.Answer == previous.Answer {
 		return
 	}
-	w.isReconciled, w.isOutdated, w.state.isTracked = true, false, true
+	w.isReconciled, w.outdatedErr, w.state.isTracked = true, nil, true
 	if confirmed := w.state.findOperation(w.running); confirmed != nil {
 		w.confirmOperation(confirmed, status.Answer)
 	}
@@ -190,6 +194,7 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 			w.running = w.applied
 		}
 		for _, signed := range out.Signed {
+			w.recordChange(signed)
 			w.state.recordSignature(signed, w.running)
 		}
 		w.progress = w.core.Status()
@@ -201,6 +206,7 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 		w.provider.directory.refreshHeaders()
 	}
 	w.updateTicket(out.NeedsTicket, now)
+	w.reportChange()
 	return out, delay
 }
 

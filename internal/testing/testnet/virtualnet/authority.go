@@ -26,8 +26,8 @@ type scriptedAuthority struct {
 	client  *rpc.Client
 	cache   *resolver.Resolver
 	isDown  atomic.Bool
-	// withdrawals maps a registrationKey to the latest TicketRequest.WithdrawnAt.
-	withdrawals sync.Map
+	// withdrawals and changes map a registrationKey to the latest TicketRequest.WithdrawnAt without and with units.
+	withdrawals, changes sync.Map
 	// clockError, in nanoseconds, applies to the timestamps from which peers measure their clocks.
 	clockError atomic.Int64
 
@@ -101,7 +101,11 @@ func (a *scriptedAuthority) handleCheckIn(_ context.Context, from netip.AddrPort
 		response.Ticket = a.issueTicket(request.Key, *request.Ticket)
 	}
 	if request.Ticket != nil && request.Ticket.WithdrawnAt > 0 {
-		a.withdrawals.Store(registrationKey{request.Key, request.Ticket.Topic}, request.Ticket.WithdrawnAt)
+		times := &a.withdrawals
+		if request.Ticket.UnitCount > 0 {
+			times = &a.changes
+		}
+		times.Store(registrationKey{request.Key, request.Ticket.Topic}, request.Ticket.WithdrawnAt)
 	}
 	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
 	return response, nil
@@ -115,7 +119,9 @@ type registrationKey struct {
 func (a *scriptedAuthority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, request *message.FindWithdrawalRequest) (*message.FindWithdrawalResponse, error) {
 	response := &message.FindWithdrawalResponse{LedgerTime: time.Now().UnixMilli()}
 	withdrawnAt, _ := a.withdrawals.Load(registrationKey{request.Key, request.Topic})
-	response.WithdrawnAt, _ = withdrawnAt.(int64)
+	changedAt, _ := a.changes.Load(registrationKey{request.Key, request.Topic})
+	response.Times.WithdrawnAt, _ = withdrawnAt.(int64)
+	response.Times.ChangedAt, _ = changedAt.(int64)
 	response.Signature = ed25519.Sign(a.key, response.ComputeDigest(a.genesis.NetworkID(), request))
 	return response, nil
 }

@@ -1,0 +1,60 @@
+package provider
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cohortnet/internal/format/record"
+)
+
+// Each report of a change is a vote of the authorities. After changeBurst reports, a topic makes one per half of the longest lease.
+const changeBurst = 8
+
+// changeState is a worker's report of its changes. The directory remembers their time for longer than
+// the cohort holds their content, so that a backup from before a change is recognized.
+type changeState struct {
+	changeLimiter *rate.Limiter
+	changeTask    task
+}
+
+func (p *Provider) newChangeLimiter() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(time.Duration(p.getParameters().MaxLease/2)*time.Millisecond), changeBurst)
+}
+
+// recordChange dates the running request if signed is its first record, and an older copy of the data directory can have other content.
+func (w *worker) recordChange(signed record.Record) {
+	s := &w.state
+	o := s.findOperation(w.running)
+	if o == nil || o.isSigned || signed.IsWithdrawal() || !w.provider.hasWithdrawalMemory() {
+		return
+	}
+	isFirst := s.knownAt == 0
+	isRepeated := w.isReconciled && s.unverifiedSince == 0 && len(s.operations) == 1 && o.intent.equals(s.saved)
+	if !isFirst && !isRepeated {
+		s.changedAt = max(s.changedAt, signed.IssuedAt())
+	}
+}
+
+// needsChangeReport waits for the disk, because the node's own file must not look older than the directory's time.
+// It waits for a verification and a release too, which the report would hide or undo.
+func (w *worker) needsChangeReport() bool {
+	s := &w.state
+	return s.changedAt > s.reportedAt && w.disk.err == nil && w.disk.intent.ChangedAt == s.changedAt &&
+		w.isReconciled && s.unverifiedSince == 0 && s.withdrawnAt == 0 && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
+}
+
+func (w *worker) reportChange() {
+	if w.changeTask.isRunning || !w.needsChangeReport() || w.changeTask.err == nil && !w.needsFinalRenewal && !w.changeLimiter.Allow() {
+		return
+	}
+	changedAt, unitCount := w.state.changedAt, w.core.GetUnitCount()
+	w.startTask(&w.changeTask, func(ctx context.Context) error {
+		return w.provider.config.ReportChange(ctx, w.topic, unitCount, changedAt)
+	}, func(err error) {
+		if err == nil {
+			w.state.reportedAt = changedAt
+		}
+	})
+}
