@@ -8,3 +8,14 @@
 - **Cost:** a withdrawal waits for the release, for up to about 4 s from the request.
 - **Test:** `TestReleaseIsRepeatedAcrossRestartAndFollowedByNewClaim` and `TestRepeatedWithdrawalAtTheTopicLimitIsNotAdvertised` in `internal/node/write/provider`, which failed before the fix.
 - **Reproduction:** all seven scripts failed at f1cdbf1, and pass.
+
+## On a full disk
+
+- **Found by:** a model tester.
+- **Symptom:** after a withdrawal on a full disk and a restart, the slot stayed in use, and the directory never learned of the withdrawal. An unsaved withdrawal was not retried.
+- **Cause:** without space for the withdrawal, the provider removed the topic's files.
+- **Fix:** it renames the file to `TOPIC.TIME.withdrawal-v2`, which needs no data block, and keeps the ticket. A restart resumes that as a withdrawal. Earlier releases ignore the file.
+- **Limit:** if the directory has no room for the longer name, or the topic has no file, the files are still removed.
+- **Cost:** a restart signs the withdrawal again.
+- **Tests:** `TestWithdrawalOnFullDiskIsCompletedAfterARestart` and `TestAdvertisementReplacesAWithdrawalOnFullDisk` failed before the fix.
+- **Reproduction:** `full-disk-forgets-release.mjs` failed at 2d30f40, and passes.

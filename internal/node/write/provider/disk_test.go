@@ -1,11 +1,16 @@
 package provider_test
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/write/provider"
 )
 
@@ -84,5 +89,70 @@ func TestWritesBehindAStalledDiskTimeOutAsNotSaved(t *testing.T) {
 		h.requireError(<-first, provider.ErrNotSaved)
 		h.setDiskFault(diskHealthy)
 		h.requireSettledCapacity(2)
+	})
+}
+
+func TestWithdrawalOnFullDiskIsCompletedAfterARestart(t *testing.T) {
+	for name, isCohortDown := range map[string]bool{"saved": false, "unsaved": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.requireNoError(h.advertiseCapacity(1))
+				time.Sleep(time.Second)
+				h.setDiskFault(diskFull)
+				time.Sleep(defaultLease) // The file lacks these renewals.
+				h.isDirectoryDown.Store(true)
+				h.isCohortDown.Store(isCohortDown)
+				if err := h.withdrawTopic(); (err != nil) != isCohortDown {
+					t.Fatalf("err=%v", err)
+				}
+				h.restartProvider()
+				h.isCohortDown.Store(false)
+				h.requireSettledCapacity(absent)
+				h.isDirectoryDown.Store(false)
+				time.Sleep(settleTime)
+				if paths, _ := filepath.Glob(filepath.Join(h.getRegistrationDirectory(), "*.*")); h.isSlotBound.Load() || len(paths) > 0 {
+					t.Errorf("isSlotBound=%t, paths=%q; expected a released slot and no file", h.isSlotBound.Load(), paths)
+				}
+			})
+		})
+	}
+}
+
+func TestAdvertisementReplacesAWithdrawalOnFullDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.setDiskFault(diskFull)
+		h.requireNoError(h.withdrawTopic())
+		h.restartProvider()
+		h.requireNoError(h.advertiseCapacity(2))
+		h.restartProvider()
+		h.requireCapacity(2, 2*defaultLease)
+	})
+}
+
+func TestDamagedRegistrationStopsNoOtherLease(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		advertiseOther := func(ctx context.Context) (*provider.Confirmation, error) {
+			return h.Advertise(ctx, "other", provider.Advertisement{})
+		}
+		h.requireNoError(errors.Join(h.advertiseCapacity(1), h.runWrite(advertiseOther)))
+		h.crashProvider()
+		otherID, err := record.NewTopicID("other")
+		path := filepath.Join(h.getRegistrationDirectory(), otherID.String()+".registration-v2")
+		h.requireNoError(errors.Join(err, os.WriteFile(path, []byte("damaged"), 0o600)))
+		h.startProvider(0)
+		h.requireCapacity(1, 2*defaultLease)
+		h.requireWarning(path, true)
+		h.requireNoError(h.runWrite(advertiseOther))
+		h.requireWarning(path, false)
+		h.restartProvider()
+		h.requireWarning(path, false)
 	})
 }

@@ -93,7 +93,7 @@ func (w *worker) flushState() {
 }
 
 // writeIntent reports whether the requests in stored survive a restart. A new withdrawal does even on a
-// full disk, where it removes the advertisement. After a restart, the lease then ends by itself.
+// full disk, where it renames the topic's file. If that fails too it removes the file, and after a restart the lease ends by itself.
 func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored bool, err error) {
 	p := w.provider
 	if stored.Intent == nil {
@@ -102,7 +102,10 @@ func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored 
 		return err == nil, err
 	}
 	err = p.store.saveIntent(stored)
-	return err == nil || hasNewRequest && stored.Intent.isWithdrawal() && p.store.removeTopic(w.topic) == nil, err
+	if err == nil || !hasNewRequest || !stored.Intent.isWithdrawal() {
+		return err == nil, err
+	}
+	return p.store.markWithdrawn(w.topic, stored.Since) == nil || p.store.removeTopic(w.topic) == nil, err
 }
 
 // storeWithdrawalTime lets a later run place a request after the withdrawals of ended topics, even before it

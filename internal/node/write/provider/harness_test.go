@@ -89,6 +89,13 @@ func (d faultyDisk) Remove(path string) error {
 	return d.FS.Remove(path)
 }
 
+func (d faultyDisk) Rename(oldPath, newPath string) error {
+	if d.hasFault(oldPath, diskReadOnly) {
+		return syscall.EROFS
+	}
+	return d.FS.Rename(oldPath, newPath)
+}
+
 // SyncDirectory fails although the changes reach the disk.
 func (d faultyDisk) SyncDirectory(directory string) error {
 	err := d.FS.SyncDirectory(directory)
@@ -111,7 +118,7 @@ type harness struct {
 	// backupBirthTimes maps each backup to birthTime at its creation.
 	backupBirthTimes map[string]int64
 
-	isOffline, isDirectoryDown, isCohortDown, areLookupsDown atomic.Bool
+	isOffline, isDirectoryDown, isCohortDown, areLookupsDown, areProofsDown atomic.Bool
 	// isDirectoryStalled makes the authority answer from a ledger that gets no blocks.
 	isDirectoryStalled atomic.Bool
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
@@ -135,7 +142,7 @@ type link struct {
 func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	isAuthority := to == l.network.Genesis.Authorities[0].Address
 	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
-		l.areLookupsDown.Load() && rpc.Pin.Matches(request) {
+		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) {
 		ctx, cancel := context.WithTimeout(ctx, silentCallTimeout)
 		defer cancel()
 		<-ctx.Done()

@@ -146,7 +146,7 @@ func (w *worker) finishOperations() {
 
 // getResult returns the outcome of o. cause is why the caller stopped waiting, if o is not done.
 func (w *worker) getResult(o *operation, cause error) (*Confirmation, error) {
-	switch latest := w.state.getLatestOperation(); {
+	switch {
 	case o.err != nil:
 		return nil, o.err
 	case o.confirmation != nil && !o.isStored && o.writeErr == nil:
@@ -156,7 +156,7 @@ func (w *worker) getResult(o *operation, cause error) (*Confirmation, error) {
 			ErrNotStored, w.state.topic, o.writeErr)
 	case o.confirmation != nil:
 		return o.confirmation, nil
-	case latest != nil && latest.origin != o.origin:
+	case w.state.isSuperseded(o):
 		return nil, w.newNotSavedError(ErrSuperseded)
 	}
 	if err := w.getLastError(); err != nil {

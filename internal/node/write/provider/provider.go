@@ -128,7 +128,7 @@ type Provider struct {
 	workers map[record.TopicID]*worker
 	// withdrawalTime is the largest knownAt of a topic that has ended.
 	withdrawalTime int64
-	// dropReasons holds why a stored registration was dropped in this run, until the next request for its topic.
+	// dropReasons holds why a stored registration or request was dropped in this run, until the next request for its topic.
 	dropReasons map[record.TopicID]error
 }
 
@@ -145,15 +145,14 @@ func New(config Config) (*Provider, error) {
 		startedAt:          time.Now(),
 		withdrawalTimeLock: semaphore.NewWeighted(1),
 		workers:            map[record.TopicID]*worker{},
-		dropReasons:        map[record.TopicID]error{},
 	}
 	p.directory = &directoryCache{provider: p}
-	intents, err := p.store.loadIntents(p.getParameters())
+	intents, damaged, err := p.store.loadIntents(p.getParameters())
 	if err != nil {
 		return nil, err
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	p.withdrawalTime = p.store.loadWithdrawalTime()
+	p.withdrawalTime, p.dropReasons = p.store.loadWithdrawalTime(), damaged
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, stored := range intents {
@@ -167,7 +166,7 @@ func New(config Config) (*Provider, error) {
 // CheckStore returns the error that New would for the stored registrations. It uses only the Genesis,
 // FS, Directory and Logger of config.
 func CheckStore(config Config) error {
-	_, err := store{config.FS, config.Directory, config.Logger}.loadIntents(&config.Genesis.Parameters)
+	_, _, err := store{config.FS, config.Directory, config.Logger}.loadIntents(&config.Genesis.Parameters)
 	return err
 }
 

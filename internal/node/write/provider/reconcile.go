@@ -32,6 +32,7 @@ var (
 		message.WithdrawalRetention/(24*time.Hour).Milliseconds())
 	errChangedLater      = errors.New("the stored registration is older than a change that the cohort no longer holds; advertise or withdraw it again")
 	errCopyNotRemembered = errors.New("the stored registration is a copy, and before protocol version 3 the network cannot rule out a later write; advertise or withdraw it again")
+	errRequestDropped    = errors.New("a pending request of the previous release was not applied, because the cohort holds a later record; repeat it if it is still valid")
 	errCopyUnverified    = errors.New("the stored registration is a copy, so it waits until the authorities rule out a later write, or it is advertised again")
 )
 
@@ -112,7 +113,7 @@ func (w *worker) checkResumedState(now int64) error {
 		return errChangedLater
 	case w.isOlderThanRetention(now):
 		return errOutdated
-	case s.isCopy && !(s.isRemembered && w.provider.hasWithdrawalMemory()):
+	case s.isCopy && (!s.isRemembered || !w.provider.hasWithdrawalMemory()):
 		return errCopyNotRemembered
 	}
 	return nil
@@ -279,7 +280,10 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 		s.setSaved(content, issuedAt)
 	}
 	s.knownAt = max(s.knownAt, issuedAt)
-	s.removeOperations(func(o *operation) bool { return o.applyChange == nil && slices.Contains(overridden, o) })
+	dropped := s.removeOperations(func(o *operation) bool { return o.applyChange == nil && slices.Contains(overridden, o) })
+	if len(dropped) > 0 && !s.isTracked && content.isAdvertisement() {
+		w.provider.dropReasons[w.topic] = fmt.Errorf("topic=%q: %w", s.topic, errRequestDropped)
+	}
 	for _, o := range overridden {
 		if o.applyChange != nil {
 			w.repeatUpdate(o)

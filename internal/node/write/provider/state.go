@@ -123,6 +123,13 @@ func (s *topicState) findOperation(requested *intent) *operation {
 	return nil
 }
 
+// isSuperseded reports whether a later request replaces o, and cannot be refused in favor of o.
+func (s *topicState) isSuperseded(o *operation) bool {
+	return slices.ContainsFunc(s.operations[slices.Index(s.operations, o)+1:], func(later *operation) bool {
+		return later.origin != o.origin && (later.isSigned || later.intent.isWithdrawal())
+	})
+}
+
 // removeOperations removes and returns the operations that match.
 func (s *topicState) removeOperations(isRemoved func(*operation) bool) (removed []*operation) {
 	s.operations = slices.DeleteFunc(s.operations, func(o *operation) bool {

@@ -1,12 +1,14 @@
 package provider
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/cohortnet/internal/format/codec"
@@ -23,6 +25,10 @@ const (
 	version1IntentExtension = ".registration-v1"
 	version1GrantExtension  = ".grant-v1"
 )
+
+// withdrawalExtension marks an intent's file that was renamed, because the disk had no space to store its withdrawal.
+// The name has the time of that request between the topic ID and the extension.
+const withdrawalExtension = ".withdrawal-v2"
 
 // withdrawalTimeFile holds a lower bound of the network's time that covers every topic whose files were removed.
 const withdrawalTimeFile = "withdrawal-time-v1"
@@ -89,15 +95,28 @@ func (s store) readFile(path string, value any) (err error) {
 	return codec.Decode(data, value)
 }
 
+// listFiles returns the paths of the topic's files with one of extensions, in that order.
+func (s store) listFiles(topic record.TopicID, extensions ...string) (paths []string, _ error) {
+	names, err := s.fileSystem.List(s.directory)
+	for _, extension := range extensions {
+		for _, name := range names {
+			if filepath.Ext(name) == extension && strings.HasPrefix(name, topic.String()+".") {
+				paths = append(paths, filepath.Join(s.directory, name))
+			}
+		}
+	}
+	return paths, err
+}
+
 // removeFiles durably removes those of the files that exist. It always syncs, because an earlier call can have failed to.
 func (s store) removeFiles(topic record.TopicID, extensions ...string) error {
-	names, err := s.fileSystem.List(s.directory)
+	paths, err := s.listFiles(topic, extensions...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, extension := range extensions {
-		if err == nil && slices.Contains(names, topic.String()+extension) {
-			err = s.fileSystem.Remove(s.getPath(topic, extension))
+	for _, path := range paths {
+		if err == nil {
+			err = s.fileSystem.Remove(path)
 		}
 	}
 	if err != nil {
@@ -106,10 +125,10 @@ func (s store) removeFiles(topic record.TopicID, extensions ...string) error {
 	return s.fileSystem.SyncDirectory(s.directory)
 }
 
-// removeVersion1File only logs a failure, because a file of version 2 takes precedence.
-func (s store) removeVersion1File(topic record.TopicID, extension string) {
-	if _, err := s.fileSystem.ReadFile(s.getPath(topic, extension)); err == nil {
-		s.logFailure(s.removeFiles(topic, extension))
+// removeReplacedFiles only logs a failure, because the file that has replaced them takes precedence.
+func (s store) removeReplacedFiles(topic record.TopicID, extensions ...string) {
+	if paths, _ := s.listFiles(topic, extensions...); len(paths) > 0 {
+		s.logFailure(s.removeFiles(topic, extensions...))
 	}
 }
 
@@ -123,14 +142,29 @@ func (s store) saveIntent(stored storedIntent) error {
 		err = s.writeFile(path, stored)
 	}
 	if err == nil {
-		s.removeVersion1File(stored.Intent.topicID, version1IntentExtension)
+		s.removeReplacedFiles(stored.Intent.topicID, version1IntentExtension, withdrawalExtension)
 	}
 	return err
 }
 
+// markWithdrawn stores a withdrawal with the time since without free space. It fails unless the topic has a file of version 2.
+func (s store) markWithdrawn(topic record.TopicID, since int64) error {
+	paths, err := s.listFiles(topic, withdrawalExtension, intentExtension)
+	if len(paths) == 0 {
+		return cmp.Or(err, fs.ErrNotExist)
+	}
+	if oldPath, newPath := paths[len(paths)-1], s.getPath(topic, fmt.Sprint(".", since, withdrawalExtension)); oldPath != newPath {
+		err = s.fileSystem.Rename(oldPath, newPath)
+	}
+	if err != nil {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(s.directory)
+}
+
 // removeTopic needs no free space. It removes the intent last, so that no file outlasts it.
 func (s store) removeTopic(topic record.TopicID) error {
-	return s.removeFiles(topic, version1GrantExtension, grantExtension, version1IntentExtension, intentExtension)
+	return s.removeFiles(topic, version1GrantExtension, grantExtension, version1IntentExtension, withdrawalExtension, intentExtension)
 }
 
 func (s store) saveWithdrawalTime(timestamp int64) error {
@@ -145,28 +179,37 @@ func (s store) loadWithdrawalTime() (timestamp int64) {
 	return timestamp
 }
 
-// loadIntents returns the validated intents, or an error that names a damaged file.
-func (s store) loadIntents(parameters *epoch.Parameters) (intents []storedIntent, _ error) {
+// loadIntents returns the validated intents, and for each topic whose file is damaged an error that names it.
+func (s store) loadIntents(parameters *epoch.Parameters) (intents []storedIntent, damaged map[record.TopicID]error, _ error) {
 	names, err := s.fileSystem.List(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("list registrations: %w", err)
+		return nil, nil, fmt.Errorf("list registrations: %w", err)
 	}
-	for _, name := range names {
-		stem, isVersion1 := strings.CutSuffix(name, version1IntentExtension)
-		if filepath.Ext(name) != intentExtension && (!isVersion1 || slices.Contains(names, stem+intentExtension)) {
-			continue
+	damaged, isLoaded := map[record.TopicID]error{}, map[string]bool{}
+	for _, extension := range []string{intentExtension, withdrawalExtension, version1IntentExtension} {
+		for _, name := range slices.Backward(names) {
+			stem, _, _ := strings.Cut(name, ".")
+			if filepath.Ext(name) != extension || isLoaded[stem] {
+				continue
+			}
+			path := filepath.Join(s.directory, name)
+			stored, err := s.loadIntent(path, parameters)
+			switch topic, _ := record.NewTopicID("sha256:" + stem); {
+			case errors.Is(err, fs.ErrPermission):
+				return nil, nil, fmt.Errorf("load registration: %w", err)
+			case err != nil:
+				damaged[topic] = fmt.Errorf("the registration in path=%q is damaged and not renewed; advertise or withdraw its topic again: %w", path, err)
+				s.logger.Warn("cannot load a registration", "path", path, "error", err)
+			default:
+				if extension == version1IntentExtension {
+					s.logFailure(s.saveIntent(stored))
+				}
+				intents = append(intents, stored)
+			}
+			isLoaded[stem] = err == nil || name == stem+intentExtension
 		}
-		path := filepath.Join(s.directory, name)
-		stored, err := s.loadIntent(path, parameters)
-		if err != nil {
-			return nil, fmt.Errorf("load registration: path=%q (remove the file and advertise again): %w", path, err)
-		}
-		if isVersion1 {
-			s.logFailure(s.saveIntent(stored))
-		}
-		intents = append(intents, stored)
 	}
-	return intents, nil
+	return intents, damaged, nil
 }
 
 func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored storedIntent, err error) {
@@ -185,6 +228,11 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if stored.BirthTime != 0 && !isWithin(storage.ReadBirthTime(s.fileSystem, path), stored.BirthTime, birthTimeTolerance) {
 		stored.IsCopy = true
 	}
+	if extension == withdrawalExtension {
+		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
+		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
+		stored = storedIntent{Intent: &intent{Topic: stored.Intent.Topic}, Since: since, SavedAt: since, IsTracked: stored.IsTracked}
+	}
 	stored.Intent, err = stored.Intent.validate(parameters)
 	if err == nil && stored.Previous != nil {
 		stored.Previous, err = stored.Previous.validate(parameters)
@@ -200,7 +248,7 @@ func isWithin(a, b, tolerance int64) bool { return max(a-b, b-a) <= tolerance }
 func (s store) saveGrant(topic record.TopicID, g grant) error {
 	err := s.writeFile(s.getPath(topic, grantExtension), g)
 	if err == nil {
-		s.removeVersion1File(topic, version1GrantExtension)
+		s.removeReplacedFiles(topic, version1GrantExtension)
 	}
 	return err
 }

@@ -46,8 +46,8 @@ type ticketState struct {
 // lacksUnits reports whether requested needs a larger ticket than the provider has, or needs for its saved advertisement.
 // The request then waits outside the core, which keeps that advertisement listed.
 func (w *worker) lacksUnits(requested *intent) bool {
-	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.grant.PublicAddress))
-	return unitLimit > 0 && requested.countUnits(w.grant.PublicAddress) > unitLimit
+	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.publicAddress))
+	return unitLimit > 0 && requested.countUnits(w.publicAddress) > unitLimit
 }
 
 // isTicketAging reports whether the ticket should be replaced before a renewal has to wait for that.
@@ -78,12 +78,15 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	case w.ticketTask.isRunning || w.releaseTask.isRunning:
 	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
 	case isAdvertising && (isReleased || w.isTicketAging(now) || w.mayBeBanned()) && w.startTicketRequest(w.core.GetUnitCount(), nil):
-	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.grant.PublicAddress), latest):
+	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.publicAddress), latest):
 	case w.changeTask.isRunning: // It claims the slot, so it must not overtake a release.
 	case s.withdrawnAt > 0 && !isReleased && w.provider.config.Resolver.GetLatestHeader() != nil:
 		w.startTicketRelease()
 	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
 		s.withdrawnAt = 0
+		for _, o := range w.finishing {
+			o.needsWrite = o.needsWrite || w.disk.err != nil // The file still holds the withdrawal as unsaved.
+		}
 	}
 }
 

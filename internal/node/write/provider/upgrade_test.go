@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -57,6 +58,32 @@ func TestUpgradeReplacesThePreviousDefaultAddress(t *testing.T) {
 	})
 }
 
+func TestRefusedRequestDuringAnUpgradeFreezesNoDefaultAddress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		requestedAt := time.Now().Add(-time.Second)
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 1, Addresses: []string{"/ip4/198.51.100.7/udp/9000"}}))
+		h.crashProvider()
+		directory, parameters := h.getRegistrationDirectory(), &h.Genesis().Parameters
+		h.requireNoError(provider.StoreDefaultAddress(directory, parameters, netip.MustParseAddrPort("198.51.100.7:9000")))
+		h.requireNoError(errors.Join(provider.DowngradeStore(directory, parameters, requestedAt), provider.ExpireTickets(directory, parameters)))
+
+		h.areLookupsDown.Store(true)
+		h.areProofsDown.Store(true)
+		h.unitLimit.Store(-1)
+		h.startProvider(0)
+		h.requireError(h.advertiseCapacity(2), provider.ErrTopicLimit)
+		h.areLookupsDown.Store(false)
+		h.unitLimit.Store(0)
+		time.Sleep(settleTime)
+		expected := []string{fmt.Sprintf("/ip4/%s/udp/%d", h.Address().Addr(), h.Address().Port())}
+		if actual := h.requireSettledCapacity(1).Addresses; !slices.Equal(actual, expected) {
+			t.Errorf("addresses=%q, expected %q", actual, expected)
+		}
+	})
+}
+
 func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 	t.Parallel()
 	var failure error
@@ -73,6 +100,7 @@ func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 		time.Sleep(2 * settleTime)
 		content, err := h.findListedContent()
 		h.requireNoError(err)
+		h.requireWarning("was not applied", content.Capacity != 2)
 		if content.Capacity != 2 {
 			failure = fmt.Errorf("capacity=%d, expected that of the pending change", content.Capacity)
 		}

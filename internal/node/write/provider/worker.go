@@ -40,7 +40,8 @@ type worker struct {
 	finishing []*operation
 	// applied is the latest content that core has received, and running the one that it signs.
 	applied, running *intent
-	appliedAddress   netip.AddrPort
+	// publicAddress is the latest known default address, and appliedAddress the one that core has received.
+	publicAddress, appliedAddress netip.AddrPort
 	// progress is a copy of the core's status. expiresAt ends the latest lease that the cohort is known to hold.
 	progress  registration.Status
 	expiresAt time.Time
@@ -90,7 +91,7 @@ func (w *worker) run() {
 	defer w.cancel()
 	loaded, isVersion1 := p.store.loadGrant(w.topic)
 	p.mutex.Lock()
-	w.grant, w.disk.isGrantDirty = loaded, isVersion1
+	w.grant, w.publicAddress, w.disk.isGrantDirty = loaded, loaded.PublicAddress, isVersion1
 	w.resetCore()
 	p.mutex.Unlock()
 	timer := time.NewTimer(pollInterval)
@@ -229,27 +230,28 @@ func (w *worker) isReady(o *operation) bool {
 }
 
 func (w *worker) applyContent(target *intent) {
-	if target == w.applied && (w.appliedAddress == w.grant.PublicAddress || !target.usesPublicAddress()) {
+	if target == w.applied && (w.appliedAddress == w.publicAddress || !target.usesPublicAddress()) {
 		return
 	}
-	if err := w.core.SetContent(target.buildContent(w.grant.PublicAddress)); err != nil {
+	if err := w.core.SetContent(target.buildContent(w.publicAddress)); err != nil {
 		panic("provider: a validated intent cannot be signed: " + err.Error())
 	}
-	w.applied, w.appliedAddress = target, w.grant.PublicAddress
+	w.applied, w.appliedAddress = target, w.publicAddress
 }
 
-// updatePublicAddress keeps the stored address until the provider's own record has been compared with it,
-// unless a request of this run can be signed earlier.
+// updatePublicAddress keeps the stored address until the provider's own record has been compared with it.
 func (w *worker) updatePublicAddress() {
-	canSign := func(o *operation) bool { return w.isReady(o) && !w.lacksUnits(o.intent) }
-	if !w.state.usesPublicAddress() || !w.isReconciled && !w.isCohortRead && !slices.ContainsFunc(w.state.operations, canSign) {
+	if !w.state.usesPublicAddress() {
 		return
 	}
-	if address := w.provider.config.GetPublicAddress(); address.IsValid() && address != w.grant.PublicAddress {
-		w.grant.PublicAddress, w.disk.isGrantDirty = address, true
+	if address := w.provider.config.GetPublicAddress(); address.IsValid() {
+		w.publicAddress = address
+	}
+	if (w.isReconciled || w.isCohortRead) && w.publicAddress != w.grant.PublicAddress {
+		w.grant.PublicAddress, w.disk.isGrantDirty = w.publicAddress, true
 	}
 }
 
 func (w *worker) lacksAddress(requested *intent) bool {
-	return requested.usesPublicAddress() && !w.grant.PublicAddress.IsValid()
+	return requested.usesPublicAddress() && !w.publicAddress.IsValid()
 }
