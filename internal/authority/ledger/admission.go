@@ -15,6 +15,8 @@ import (
 const (
 	// MaxMemberCount bounds the number of admitted keys.
 	MaxMemberCount = codec.MaxArrayLength
+	// invitedReserve of them are for invited keys, which a flood of others then cannot keep out.
+	invitedReserve = MaxMemberCount / 16
 	sweepInterval  = 10_000
 )
 
@@ -71,13 +73,21 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	case claim.Invitation == nil && parameters.RequireInvitation,
 		claim.Invitation != nil && !l.hasValidInvitation(m, claim):
 		return message.OutcomeInvitationInvalid
-	case m == nil && len(l.state.Members) >= MaxMemberCount:
+	case m == nil && len(l.state.Members) >= l.getMemberLimit(claim):
 		return message.OutcomeDirectoryFull
 	}
 	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() {
 		return outcome
 	}
 	return l.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
+}
+
+// getMemberLimit returns the number of admitted keys at which the new key of claim is refused.
+func (l *Ledger) getMemberLimit(claim *Claim) int {
+	if claim.Invitation == nil && l.Policy().HasVersion3() {
+		return MaxMemberCount - invitedReserve
+	}
+	return MaxMemberCount
 }
 
 func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
