@@ -78,9 +78,9 @@ type overviewWriter struct {
 }
 
 // appendRetirements adds the authority sets that l has superseded and that known lacks. A release that
-// runs only version 2 rejects a genesis file with retirements.
+// runs only version 2 rejects a genesis file with retirements. During a restart, only the barrier bounds a set's headers.
 func appendRetirements(known []epoch.Retirement, l *ledger.Ledger) []epoch.Retirement {
-	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().HasVersion3() {
+	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().HasVersion3() && l.GetRestartTime() == 0 {
 		known = append(slices.Clip(known), epoch.ComputeRetirement(l.Headers(), len(known)))
 	}
 	return known

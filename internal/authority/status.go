@@ -62,14 +62,18 @@ func (a *Authority) buildStatus(l *ledger.Ledger) Status {
 }
 
 func (a *Authority) isCurrent(l *ledger.Ledger) bool {
-	return a.engine.Now().Sub(time.UnixMilli(l.Time())).Abs() < maxLedgerAge && !a.engine.IsSuperseded(l)
+	return a.hasRecentBlock(l) && !a.engine.IsSuperseded(l)
+}
+
+func (a *Authority) hasRecentBlock(l *ledger.Ledger) bool {
+	return a.engine.Now().Sub(time.UnixMilli(l.Time())).Abs() < maxLedgerAge
 }
 
 func (a *Authority) findProblem(l *ledger.Ledger) string {
 	index, lead := a.signer.FindIndex(l), time.Until(time.UnixMilli(l.Time()))
 	switch versionErr := epoch.CheckProtocolVersion(l.Policy().ProtocolVersion); {
 	case a.engine.IsSuperseded(l):
-		return "the authorities have changed since this ledger's latest block; this authority signs nothing until it has fetched the ledger from the others"
+		return "the authorities have changed since this ledger's latest block; this authority signs no header or ticket until its ledger has that change"
 	case lead > 2*consensus.MaxTimeLead:
 		return fmt.Sprintf("the latest block is %s in the future: this clock is behind, or most authorities' clocks were ahead", lead.Round(time.Second))
 	case -lead > maxLedgerAge:

@@ -45,7 +45,7 @@ func (a *Authority) submitBatches(ctx context.Context) {
 // buildTransaction returns the next transaction, or nil if none is due.
 func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	index := s.signer.FindIndex(l)
-	if index < 0 || !s.isCurrent(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
+	if index < 0 || !s.hasRecentBlock(l) || !s.engine.CanContinue(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
 		return nil
 	}
 	batch := s.buildBatch(l, index, now)
@@ -60,6 +60,11 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 }
 
 func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledger.Batch {
+	if s.engine.IsSuperseded(l) {
+		batch := &ledger.Batch{} // Only a header of the current authorities can bring l up to date.
+		s.history.guardBatch(l, batch, now)
+		return batch
+	}
 	if history := s.signer.SelectImport(l, s.engine.History()); history != nil {
 		return &ledger.Batch{Import: history}
 	}

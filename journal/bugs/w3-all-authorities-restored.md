@@ -26,12 +26,8 @@ check-in interval plus 3 s. A header is 36 bytes longer, and an authority sends 
 **Remaining.**
 - If no peer of the first history reaches the authorities, they cannot tell the restore from an outage. Lookups of the second history can
   lack saved records until such a peer appears, and for the few seconds until the barrier activates (`TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory`, expected to fail).
-- If the backups predate a change of the authorities, the directory stays halted, because that set is superseded. So it does after a mere move
-  (`TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts`, expected to fail).
-- Bans, revocations and parameter changes since the backups are lost with the ledgers. In a second tester's script, whose backups also predate a
-  replacement, no excluded provider returns, because the directory halts. That script still fails, since `status` lists the old authorities.
-- By reading, backups that are over 2,048 blocks apart cannot catch up with each other. The operators must copy the newest `chain/` to all
-  (`TestAuthoritiesContinueFromCopiesOfOneChain`).
+- Lost decisions are in [N6](n6-restore-undoes-decisions.md), and backups from before a change of the authorities or of distant heights in
+  [row 15](l15-restored-authorities.md).
 - Nodes of the released version report no header. While an authority runs that version there is no barrier, and the others only stop issuing headers.
 
 **Found in the first version of this fix** by a model tester:

@@ -79,10 +79,21 @@ func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 }
 
 // IsSuperseded reports whether the authorities have changed since the latest block of l. The next
-// blocks are then already decided, and signing on l would start a second history. It must be called within ViewLedger.
+// blocks are then already decided, and a header or a ticket of l would start a second history. It must be called within ViewLedger.
 func (e *Engine) IsSuperseded(l *ledger.Ledger) bool { return e.appliedCount > len(l.Replacements()) }
 
-// guardedValidator signs nothing while the ledger is superseded, and records its votes. The node still
+// CanContinue reports whether the authority may vote on the blocks after l. If l is superseded, that requires that only a
+// quorum of the current authorities can decide them. No ledger with the change has a quorum without those, so
+// they restart the directory as after any restore. It must be called within ViewLedger.
+func (e *Engine) CanContinue(l *ledger.Ledger) bool {
+	if !e.IsSuperseded(l) {
+		return true
+	}
+	current := e.config.Genesis.ListAuthoritySets(e.reportedReplacements)[e.appliedCount]
+	return current.FindIndex(record.GetPublicKey(e.config.SigningKey)) >= 0 && l.Authorities().QuorumSize() >= current.QuorumSize()
+}
+
+// guardedValidator signs only if CanContinue allows it, and records its votes. The node still
 // applies the blocks of the others.
 type guardedValidator struct {
 	types.PrivValidator
@@ -91,7 +102,7 @@ type guardedValidator struct {
 
 func (v guardedValidator) checkLedger() (err error) {
 	v.engine.ViewLedger(func(l *ledger.Ledger) {
-		if v.engine.IsSuperseded(l) {
+		if !v.engine.CanContinue(l) {
 			err = errSuperseded
 		}
 	})

@@ -113,3 +113,9 @@ func TestUnsecondedClaimsDoNotBlockAdmission(t *testing.T) {
 	}
 	expectEqual(t, "outcome", c.submitClaim(newClaim(0)), message.OutcomeGranted)
 }
+
+func TestUninvitedKeysLeaveRoomForInvitedOnes(t *testing.T) {
+	c, claim := newSingleAuthorityChain(t, nil), attachInvitation(newClaim(1), 0)
+	c.fillLedger()
+	expectEqual(t, "outcome", c.EvaluateClaim(&claim), message.OutcomePending)
+}

@@ -37,10 +37,14 @@ type governance struct {
 	// FormerHolders holds the keys that can have a live record by a ticket that is in no member's slot: one from before an
 	// unban, or one that has just expired with its key's admission. A ban turns such an entry into an exclusion.
 	FormerHolders map[record.PublicKey]exclusion `cbor:",omitempty"`
-	// Version1RecordsExpireAt is not 0 while any key can have a record with a ticket of version 1, which the ledger does not know.
+	// Version1RecordsExpireAt is not 0 while any key can have a record with a ticket that the ledger does not
+	// know: one of version 1, or one of the history before a restart.
 	Version1RecordsExpireAt int64 `cbor:",omitempty"`
 	// RevertedVersion is the newest protocol version from which the operators returned to an older one.
 	RevertedVersion int `cbor:",omitempty"`
+	// Decisions is the result of mergeDecisions. HasRestoredDecisions reports that Policy does not reflect all of them yet.
+	Decisions            []decision `cbor:",omitempty"`
+	HasRestoredDecisions bool       `cbor:",omitempty"`
 }
 
 func newGovernance(genesis *epoch.Genesis) governance {
@@ -232,6 +236,7 @@ func (l *Ledger) applyAgreedProposals() {
 			replacement = tally
 		default:
 			l.Policy().applyProposal(&tally.Proposal)
+			l.recordDecision(&tally.Proposal)
 			l.discardVotes(func(vote Vote) bool { return vote.Proposal == tally.Proposal })
 			hasPolicyChanged = true
 		}
@@ -256,8 +261,11 @@ func (l *Ledger) discardVotes(isObsolete func(Vote) bool) {
 	}
 }
 
-// publishDecisions adds the authorities and the bans to header, whose Seed must be final.
+// publishDecisions adds the authorities, the bans and the other decisions to header, whose Seed must be final.
 func (l *Ledger) publishDecisions(header *epoch.Header) {
+	if decisions := l.state.Governance.Decisions; len(decisions) > 0 {
+		header.SetDecisions(codec.Encode(decisions))
+	}
 	header.Replacements = l.Replacements()
 	l.setTicketSigners(header)
 	header.SetBannedKeys(l.listExcludedKeys())

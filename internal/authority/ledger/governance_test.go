@@ -35,6 +35,11 @@ func (c *chain) enact(proposal Proposal) {
 		}
 		c.commitBlock(Batch{})
 	}
+	c.updateSigners()
+}
+
+// updateSigners lets the current authorities sign.
+func (c *chain) updateSigners() {
 	c.signers = make([]*Signer, len(c.Authorities()))
 	for number := range 10 {
 		if signer, _ := newTestAuthority(number); signer.FindIndex(c.Ledger) >= 0 {

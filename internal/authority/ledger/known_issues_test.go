@@ -50,6 +50,16 @@ func TestKnownIssueLongPartitionOfTheAuthoritiesYieldsTheRoster(t *testing.T) {
 	knownissue.Report(t, "roster-capture", c.checkSeatShare(c.GetLatestHeader(), isAttacker))
 }
 
+// An overload silences honest hosts only. The roster stays above minRosterPercentage, so the ledger draws from it.
+func TestKnownIssueShrunkenRosterYieldsAThirdOfTheSeats(t *testing.T) {
+	const hostCount, attackerCount = 100, 20
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount = hostCount, 1 })
+	c.startNetwork(hostCount)
+	c.commitUnanimously(newDepartureBatch(attackerCount, hostCount/2))
+	isAttacker := func(address netip.Addr) bool { return address.Less(newClaim(attackerCount).Address) }
+	knownissue.Report(t, "roster-capture", c.checkSeatShare(c.commitUntilNewCohorts(), isAttacker))
+}
+
 // Seven authorities tolerate two liars, but what two of the first four sign stays valid.
 func TestKnownIssueTwoOfSevenAuthoritiesSignCredentials(t *testing.T) {
 	c := newChain(t, nil)
@@ -67,35 +77,24 @@ func TestKnownIssueTwoOfSevenAuthoritiesSignCredentials(t *testing.T) {
 	knownissue.Report(t, "old-credentials", failure)
 }
 
-func TestKnownIssueFullLedgerAdmitsNoKey(t *testing.T) {
-	c, claim, admitted := newSingleAuthorityChain(t, nil), attachInvitation(newClaim(0), 0), &member{}
-	for index := range uint32(MaxMemberCount) {
-		var key record.PublicKey
-		binary.BigEndian.PutUint32(key[:], index)
-		c.state.Members[key] = admitted
+// fillLedger adds members until the ledger refuses an uninvited key.
+func (c *chain) fillLedger() {
+	admitted, uninvited := &member{}, newClaim(0)
+	for c.EvaluateClaim(&uninvited) != message.OutcomeDirectoryFull {
+		for range 1024 {
+			var key record.PublicKey
+			binary.BigEndian.PutUint32(key[:], uint32(c.MemberCount()))
+			c.state.Members[key] = admitted
+		}
 	}
-	var failure error
-	if c.EvaluateClaim(&claim) == message.OutcomeDirectoryFull {
-		failure = fmt.Errorf("%d uninvited keys keep an invited one out", c.MemberCount())
-	}
-	knownissue.Report(t, "full-ledger", failure)
 }
 
-func TestKnownIssueRestoreOfAllAuthoritiesUndoesBans(t *testing.T) {
-	c, claim := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 10 * p.EpochDuration }), newProviderClaim(20)
-	c.startNetwork(4)
-	c.commitClaims([]Claim{claim})
-	backup := c.Encode()
-	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
-	expectEqual(t, "IsBanned before the restore", c.commitUntilNewCohorts().IsBanned(claim.Key), true)
-	lost := c.Headers()[len(c.Headers())-1]
-	restored, err := Decode(c.genesis, backup)
-	requireSuccess(t, err)
-	c.Ledger, c.executeBlock = restored, restored.ExecuteBlock
-	c.reportHeader(lost)
+func TestKnownIssueFullLedgerAdmitsNoUninvitedKey(t *testing.T) {
+	c := newSingleAuthorityChain(t, nil)
+	c.fillLedger()
 	var failure error
-	if header := c.commitUntilHeader(); !header.IsBanned(claim.Key) {
-		failure = fmt.Errorf("generation=%d lacks the ban of generation=%d", header.Generation, lost.Header.Generation)
+	if claim := newClaim(1); c.EvaluateClaim(&claim) == message.OutcomeDirectoryFull {
+		failure = fmt.Errorf("%d keys keep one of another subnet out", c.MemberCount())
 	}
-	knownissue.Report(t, "N6", failure)
+	knownissue.Report(t, "full-ledger", failure)
 }

@@ -109,9 +109,14 @@ func hasSameKeys(a, b epoch.Authority) bool {
 
 // applyReplacement requires that tally has a quorum and that CheckProposal accepts its proposal.
 func (l *Ledger) applyReplacement(tally *Tally) {
-	s := &l.state
 	replacement, _ := l.BuildReplacement(&tally.Proposal)
-	replacement.Signatures = tally.Votes[:s.Authorities.QuorumSize()]
+	replacement.Signatures = tally.Votes[:l.state.Authorities.QuorumSize()]
+	l.appendReplacement(replacement)
+}
+
+// appendReplacement changes the authorities by the verified replacement.
+func (l *Ledger) appendReplacement(replacement *epoch.Replacement) {
+	s := &l.state
 	retired := retirement{RetiredAt: s.Time, Height: s.Height}
 	for _, m := range s.Members {
 		retired.TicketsExpireAt = max(retired.TicketsExpireAt, m.ExpiresAt)
@@ -122,7 +127,7 @@ func (l *Ledger) applyReplacement(tally *Tally) {
 
 	previous := s.Authorities
 	s.Authorities = previous.ApplyReplacement(replacement)
-	if tally.Proposal.Action == ActionMove {
+	if slices.EqualFunc(previous, s.Authorities, hasSameKeys) { // a move
 		return
 	}
 	s.SeedKeys = rules.NewSeedKeys(len(s.Authorities))

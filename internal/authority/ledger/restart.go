@@ -26,6 +26,8 @@ type restart struct {
 	ActivatesAt int64
 	// AwaitedGeneration is that of the header for whose cohorts the barrier waits, or 0.
 	AwaitedGeneration uint64
+	// Replacements holds the other history's changes of the authorities, until the ledger has applied them.
+	Replacements []epoch.Replacement `cbor:",omitempty"`
 }
 
 // listIssuedHeaders returns the retained headers and the draft, whose signatures a liar can complete.
@@ -36,13 +38,18 @@ func (l *Ledger) listIssuedHeaders() []epoch.SignedHeader {
 	return append(slices.Clip(l.state.Headers), *l.state.Draft)
 }
 
-// LacksHeader reports whether header, if its signatures are valid, shows history that l has neither issued
-// nor planned a restart for. The headers of superseded authorities show nothing.
+// LacksHeader reports whether header, if its signatures are valid, shows decisions that l lacks, or history that l
+// has neither issued nor planned a restart for. The headers of superseded authorities show nothing.
 func (l *Ledger) LacksHeader(header *epoch.Header) bool {
-	if planned := l.state.Restart; planned != nil && header.Generation < planned.Generation && !l.canPostponeBarrier(header) {
-		return false
+	return !header.IsVersion1() && epoch.ExtendsChain(header.Replacements, l.Replacements()) && (l.needsRestart(header) || l.lacksDecisions(header))
+}
+
+// needsRestart requires that the current or later authorities signed header.
+func (l *Ledger) needsRestart(header *epoch.Header) bool {
+	if len(header.Replacements) > len(l.Replacements()) {
+		return true
 	}
-	if header.IsVersion1() || !epoch.ExtendsChain(header.Replacements, l.Replacements()) {
+	if planned := l.state.Restart; planned != nil && header.Generation < planned.Generation && !l.canPostponeBarrier(header) {
 		return false
 	}
 	issued := l.listIssuedHeaders()
@@ -66,19 +73,28 @@ func (l *Ledger) CanRestart(header *epoch.Header) bool {
 	return l.CheckAuthorityVersions(epoch.Version3) == nil || header.ProtocolVersion >= epoch.Version3
 }
 
-// applyMissingHeader plans a restart if the first header of history is one that l lacks.
+// applyMissingHeader takes over what l lacks of the first header of history.
 func (l *Ledger) applyMissingHeader(history *History) {
 	if history == nil || len(history.Headers) == 0 {
 		return
 	}
 	header, err := l.genesis.VerifyHeader(&history.Headers[0])
-	if err != nil || !l.CanRestart(header) || len(header.Replacements) != len(l.Replacements()) || !l.LacksHeader(header) {
+	if err != nil || !l.CanRestart(header) || !l.LacksHeader(header) {
 		return
 	}
+	if l.needsRestart(header) {
+		l.planRestart(header)
+	}
+	if g := &l.state.Governance; l.lacksDecisions(header) {
+		g.Decisions, g.HasRestoredDecisions = l.includeDecisions(header), true
+	}
+}
+
+func (l *Ledger) planRestart(header *epoch.Header) {
 	s, issued := &l.state, l.listIssuedHeaders()
 	lastActivation := max(s.Time+maxHeaderLead, header.ActivatesAt)
-	planned := &restart{ActivatesAt: max(s.Time, header.ActivatesAt)}
-	for _, signed := range append(slices.Clip(issued), history.Headers[0]) {
+	planned := &restart{ActivatesAt: max(s.Time, header.ActivatesAt), Replacements: header.Replacements[len(l.Replacements()):]}
+	for _, signed := range append(slices.Clip(issued), epoch.SignedHeader{Header: *header}) {
 		known := &signed.Header
 		possibleCount := uint64(max(lastActivation-known.ActivatesAt, 0) / minGenerationDuration)
 		planned.Generation = max(planned.Generation, known.Generation+possibleCount+2)
@@ -95,6 +111,18 @@ func (l *Ledger) applyMissingHeader(history *History) {
 	}
 	s.Restart = planned
 	s.Shuffle, s.Draft = nil, nil
+	ticketsExpireAt := lastActivation + max(header.Parameters.TicketLifetime, l.Parameters().TicketLifetime)
+	s.Governance.Version1RecordsExpireAt = max(s.Governance.Version1RecordsExpireAt, ticketsExpireAt+l.Parameters().MaxLease)
+}
+
+// applyRestoredReplacements is no part of planRestart, because the rest of that block refers to the authorities by index.
+func (l *Ledger) applyRestoredReplacements() {
+	if planned := l.state.Restart; planned != nil {
+		for i := range planned.Replacements {
+			l.appendReplacement(&planned.Replacements[i])
+		}
+		planned.Replacements = nil
+	}
 }
 
 // getPendingRestart returns nil unless the next header is a barrier.

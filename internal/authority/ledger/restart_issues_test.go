@@ -25,28 +25,6 @@ func TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory(t *testing.T) {
 	knownissue.Report(t, "W3", failure)
 }
 
-func TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts(t *testing.T) {
-	c := newLaunchedChain(t)
-	backup := c.Encode()
-	_, moved := newTestAuthority(0)
-	moved.Host = "authority.example"
-	var batch Batch
-	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionMove, Key: moved.Key, Successor: moved}}, 0)
-	c.commitUnanimously(batch)
-	expectEqual(t, "replacementCount", len(c.commitUntilHeader().Replacements), 1)
-	lost := c.Headers()[len(c.Headers())-1]
-
-	restored, err := Decode(c.genesis, backup)
-	requireSuccess(t, err)
-	c.Ledger, c.executeBlock = restored, restored.ExecuteBlock
-	c.reportHeader(lost)
-	var failure error
-	if c.GetRestartTime() == 0 {
-		failure = fmt.Errorf("the ledger plans no restart after generation=%d", lost.Header.Generation)
-	}
-	knownissue.Report(t, "W3", failure)
-}
-
 func TestDirectoryContinuesAfterMostClocksWereAhead(t *testing.T) {
 	const clockError = 4 * 3_600_000
 	c := newLaunchedChain(t)

@@ -15,9 +15,17 @@ func (c *chain) restoreAfterHeaders(headerCount int) (lost []epoch.SignedHeader)
 		c.commitUntilHeader()
 		lost = append(lost, c.Headers()[len(c.Headers())-1])
 	}
+	c.restoreBackup(backup)
+	return lost
+}
+
+// restoreBackup takes c back to the encoded state, and returns the latest header that it had issued.
+func (c *chain) restoreBackup(backup []byte) (lost epoch.SignedHeader) {
+	lost = c.Headers()[len(c.Headers())-1]
 	restored, err := Decode(c.genesis, backup)
 	requireSuccess(c.t, err)
 	c.Ledger, c.executeBlock = restored, restored.ExecuteBlock
+	c.updateSigners()
 	return lost
 }
 
@@ -155,4 +163,35 @@ func TestLaterReportPostponesTheBarrier(t *testing.T) {
 	c.reportHeader(last)
 	c.reportHeader(lost[1])
 	expectEqual(t, "the barrier's activation", c.commitUntilHeader().ActivatesAt, getEarliestExpiry(&last.Header))
+}
+
+func TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts(t *testing.T) {
+	_, moved := newTestAuthority(0)
+	moved.Host = "authority.example"
+	for _, proposals := range [][]Proposal{
+		{{Action: ActionMove, Key: moved.Key, Successor: moved}},
+		{newAddition(1), {Action: ActionRemove, Key: moved.Key}},
+	} {
+		c := newLaunchedChain(t)
+		backup, unlisted := c.Encode(), c.commitUntilHeader()
+		for _, proposal := range proposals {
+			c.enact(proposal)
+			c.commitUnanimously(newJoinBatch(0, 4))
+		}
+		for len(c.GetLatestHeader().Replacements) < len(proposals) {
+			c.commitUntilHeader()
+		}
+		lost := c.restoreBackup(backup)
+		c.reportHeader(lost)
+		c.updateSigners()
+		c.commitUnanimously(newJoinBatch(0, 4))
+		expectEqual(t, "replacementCount", len(c.Replacements()), len(proposals))
+		expectEqual(t, "LacksHeader", c.LacksHeader(&lost.Header), false)
+		barrier := c.commitUntilHeader()
+		expectEqual(t, "the barrier follows the lost header", barrier.IsBarrier() && !barrier.ConflictsWith(&lost.Header), true)
+
+		current := *c.genesis
+		current.Replacements, current.Retirements = c.Replacements(), []epoch.Retirement{epoch.ComputeRetirement(c.Headers(), 0)}
+		requireSuccess(t, current.CheckSuccession(unlisted, unlisted.ExpiresAt-1))
+	}
 }

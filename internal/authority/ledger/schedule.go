@@ -45,6 +45,8 @@ func (l *Ledger) advanceSchedule() {
 		}
 	default:
 		// A proposal can change the signers, the seed keys and the parameters, so it waits for the cases above.
+		l.applyRestoredReplacements()
+		l.applyRestoredDecisions()
 		l.applyAgreedProposals()
 		l.publishDeferredBans()
 		l.startGeneration()

@@ -37,7 +37,7 @@ type Header struct {
 	TicketSigners []record.PublicKey `cbor:"12,keyasint"`
 	// Replacements leads from the genesis authorities to those that sign this header.
 	Replacements []Replacement `cbor:"13,keyasint"`
-	// Extensions starts with the digest of the previous header, from version 3 on; see LinkTo.
+	// Extensions starts with the digest of the previous header, from version 3 on; see LinkTo and SetDecisions.
 	Extensions codec.Extensions `cbor:"14,keyasint,omitempty"`
 	// TicketQuorumSize is f+1 of the smallest authority set whose tickets are still valid.
 	TicketQuorumSize int `cbor:"15,keyasint,omitempty"`

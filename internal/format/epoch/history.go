@@ -31,6 +31,21 @@ func (h *Header) IsBarrier() bool { return len(h.Extensions) > 0 && !h.HasLink()
 // HasLink reports whether h commits to the header of the generation before it.
 func (h *Header) HasLink() bool { return len(h.Extensions) > 0 && len(h.Extensions[0]) > 0 }
 
+// SetDecisions adds the directory's encoded decisions, which only authorities read, to a header that has a link or is a barrier.
+func (h *Header) SetDecisions(encoded []byte) {
+	if len(h.Extensions) > 0 {
+		h.Extensions = codec.Extensions{h.Extensions[0], encoded}
+	}
+}
+
+// GetDecisions returns the argument of SetDecisions, or nil.
+func (h *Header) GetDecisions() []byte {
+	if len(h.Extensions) < 2 {
+		return nil
+	}
+	return h.Extensions[1]
+}
+
 // IsIndependentOf reports whether the header of generation lists no predecessor or witness of the cohorts of h.
 func (h *Header) IsIndependentOf(generation uint64) bool {
 	return !slices.ContainsFunc(h.Cohorts, func(info CohortInfo) bool { return info.Term.Generation <= generation+1 })

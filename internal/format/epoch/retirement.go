@@ -19,17 +19,26 @@ type Retirement struct {
 // not be empty, and must hold the newest headers, in ascending order, of a ledger that has superseded the set.
 func ComputeRetirement(headers []SignedHeader, replacementCount int) Retirement {
 	// If the set's own headers are no longer retained, the oldest one bounds them.
-	oldest := &headers[0].Header
-	retirement := Retirement{LastGeneration: oldest.Generation - 1, LastActivatesAt: oldest.ActivatesAt, ExpiresAt: oldest.ExpiresAt}
+	retirement := computeBound(&headers[0].Header)
 	for i := range headers {
-		if header := &headers[i].Header; len(header.Replacements) <= replacementCount {
-			retirement.LastGeneration, retirement.LastActivatesAt = header.Generation, header.ActivatesAt
-			for _, info := range header.Cohorts {
-				retirement.ExpiresAt = max(retirement.ExpiresAt, info.ExpiresAt)
+		header := &headers[i].Header
+		if len(header.Replacements) > replacementCount {
+			if header.IsBarrier() { // the set can have signed headers of the lost history
+				return computeBound(header)
 			}
+			break
+		}
+		retirement.LastGeneration, retirement.LastActivatesAt = header.Generation, header.ActivatesAt
+		for _, info := range header.Cohorts {
+			retirement.ExpiresAt = max(retirement.ExpiresAt, info.ExpiresAt)
 		}
 	}
 	return retirement
+}
+
+// computeBound returns the Retirement that covers every header before later.
+func computeBound(later *Header) Retirement {
+	return Retirement{LastGeneration: later.Generation - 1, LastActivatesAt: later.ActivatesAt, ExpiresAt: later.ExpiresAt}
 }
 
 // IsSuperseded reports whether g names later authorities than those that signed header.

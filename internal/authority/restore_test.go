@@ -1,0 +1,108 @@
+package authority_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/authority"
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/knownissue"
+)
+
+// backUpChain copies the chain directory of a running authority, which it stops meanwhile.
+func (n *network) backUpChain(index int) (backup string) {
+	backup = n.t.TempDir()
+	n.stopAuthorities(index)
+	requireSuccess(n.t, os.CopyFS(filepath.Join(backup, "chain"), os.DirFS(filepath.Join(n.configs[index].Directory, "chain"))))
+	n.startAuthorities(index)
+	n.waitForBlocks(index)
+	return backup
+}
+
+// restoreWithCurrentGenesis is restoreChains with the genesis file that the first of indexes has published.
+func (n *network) restoreWithCurrentGenesis(backup string, indexes ...int) {
+	current, err := authority.LoadCurrentGenesis(n.configs[indexes[0]].Directory)
+	requireSuccess(n.t, err)
+	n.restoreChains(backup, indexes...)
+	for _, index := range indexes {
+		n.configs[index].Genesis = current
+	}
+}
+
+func TestBackupsFromBeforeAReplacementRestartTheDirectory(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, func(p *epoch.Parameters) { p.CheckInInterval = 2_000 })
+	n.startAuthorities(0, 1, 2, 3)
+	peer := n.startPeers(4)[0]
+	peer.waitForGeneration(t, 1)
+	backup, ban := n.backUpChain(0), ledger.Proposal{Action: ledger.ActionBan, Key: record.PublicKey{1}}
+	n.enact(ban, 0, 1, 2)
+	index, successor := n.startCandidate("")
+	n.enact(ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[3].Key, Successor: successor}, 0, 1, 2)
+	peer.waitForHeader(t, "a header had the replacement", func(h *epoch.Header) bool { return len(h.Replacements) == 1 })
+	n.stopAuthorities(0, 1, 2, 3, index)
+
+	n.restoreWithCurrentGenesis(backup, 0, 1, 2)
+	n.startAuthorities(0, 1, 2)
+	waitUntil(t, "the ledger had the replacement and the ban", func() bool {
+		state, err := authority.LoadKnownState(n.configs[0].Directory)
+		return err == nil && state.Current && slices.Contains(state.Authorities, successor) && state.IsInForce(&ban)
+	})
+	height := n.authorities[0].Status().Height
+	waitUntil(t, "the current authorities decided blocks", func() bool { return n.authorities[0].Status().Height > height+3 })
+}
+
+// findStall returns an error unless the authority at index has a current ledger within several attempts at recovery.
+func (n *network) findStall(index int) error {
+	const timeout = 12 * time.Second
+	height := n.authorities[index].Status().Height
+	time.Sleep(timeout)
+	if status := n.authorities[index].Status(); !status.Current || status.Height <= height+2 {
+		return fmt.Errorf("status=%+v after timeout=%s", status, timeout)
+	}
+	return nil
+}
+
+func TestKnownIssueBackupsFromBeforeAGrowthOfTheAuthoritiesHalt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, nil)
+	n.startAuthorities(0)
+	peer := n.startPeers(4)[0]
+	peer.waitForGeneration(t, 1)
+	backup := n.backUpChain(0)
+	n.growNetwork(2)
+	peer.waitForHeader(t, "a header had the addition", func(h *epoch.Header) bool { return len(h.Replacements) == 1 })
+	n.stopAuthorities(0, 1)
+	n.restoreWithCurrentGenesis(backup, 0, 1)
+	n.startAuthorities(0, 1)
+	knownissue.Report(t, "W3", n.findStall(0))
+}
+
+func TestKnownIssueBackupsOfDistantHeightsHalt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	for index := range n.configs {
+		n.configs[index].SnapshotInterval = 2
+	}
+	n.startAuthorities(0, 1, 2, 3)
+	var backups []string
+	for index := range n.configs {
+		height := n.authorities[index].Status().Height
+		waitUntil(t, "the previous backup's blocks were pruned", func() bool {
+			return index == 0 || n.authorities[index].Status().Height > height+2*n.configs[index].SnapshotInterval
+		})
+		backups = append(backups, n.backUpChain(index))
+	}
+	n.stopAuthorities(0, 1, 2, 3)
+	for index, backup := range backups {
+		n.restoreChains(backup, index)
+	}
+	n.startAuthorities(0, 1, 2, 3)
+	knownissue.Report(t, "W3", n.findStall(3))
+}
