@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -105,4 +106,40 @@ func TestKnownIssueBackupsOfDistantHeightsHalt(t *testing.T) {
 	}
 	n.startAuthorities(0, 1, 2, 3)
 	knownissue.Report(t, "W3", n.findStall(3))
+}
+
+func TestAuthoritiesContinueAfterAllChainsAreRemoved(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	n.waitForBlocks(0)
+	n.stopAuthorities(0, 1, 2, 3)
+	for _, config := range n.configs {
+		requireSuccess(t, os.RemoveAll(filepath.Join(config.Directory, "chain")))
+	}
+	n.startAuthorities(0, 1, 2, 3)
+	waitUntil(t, "all authorities voted", func() bool {
+		return !slices.ContainsFunc(n.authorities, func(a *authority.Authority) bool { return a.Status().Problem != "" })
+	})
+}
+
+// The others still have the blocks, so a second vote at the same height could decide another one.
+func TestMinorityWithoutItsChainKeepsItsLastVote(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	n.startAuthorities(0, 1, 2, 3)
+	n.waitForBlocks(0)
+	n.waitForBlocks(1)
+	n.stopAuthorities(0, 1, 2, 3)
+	path := filepath.Join(n.configs[0].Directory, "last-vote.json")
+	expected, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	for _, config := range n.configs[:2] {
+		requireSuccess(t, os.RemoveAll(filepath.Join(config.Directory, "chain")))
+	}
+	n.startAuthorities(0, 1)
+	time.Sleep(20 * time.Second) // twice the time after which a quorum discards its votes
+	if actual, err := os.ReadFile(path); !bytes.Equal(actual, expected) {
+		t.Errorf("last vote=%s, err=%v, expected %s", actual, err, expected)
+	}
 }

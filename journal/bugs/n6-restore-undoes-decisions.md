@@ -3,7 +3,8 @@
 **Found by** a model tester. After a restore from backups, banned keys, a banned subnet and a revoked invitation were admitted again.
 
 **Cause.** The decisions were only in the lost blocks. A header had salted fingerprints of ticket holders, and no subnets or invitations.
-The restored ledger also took a key whose ticket it did not know for one without a ticket, so even a repeated ban left that key out of the headers.
+The restored ledger also took a key whose ticket it did not know for one without a ticket, so even a new ban left that key out of the headers.
+Another model tester showed that on real processes: such a provider was still listed 100 s after its ban.
 
 **Fix.** From version 3 on, the second extension field of a header lists the latest decision on each parameter, and the latest 128 bans, unbans and
 revocations, each with its time (`ledger/decisions.go`). During a restart the ledger merges the list of every reported header into its own, and the

@@ -85,6 +85,8 @@ type Engine struct {
 	// votedHeight is that of the latest vote since the start.
 	votedHeight atomic.Int64
 	isJoining   atomic.Bool
+	// storedVoteHeight is that of last-vote.json at the start of the node.
+	storedVoteHeight atomic.Int64
 
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger

@@ -93,6 +93,7 @@ func (e *Engine) newNode(stores *databases) (*node.Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.storedVoteHeight.Store(validator.LastSignState.Height)
 	cometNode, err := e.loadChain(stores, validator)
 	if err != nil {
 		return nil, e.explainLoadFailure(err)

@@ -40,16 +40,18 @@ const (
 
 // monitorProgress recovers the node whenever no block arrives, until ctx ends.
 func (e *Engine) monitorProgress(ctx context.Context) {
+	detector := lostVoteDetector{Engine: e}
 	for progressAt := time.Now(); ; {
+		var err error
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.Committed():
 			progressAt = time.Now()
-			continue
 		case <-time.After(stallTimeout):
+			err = errors.Join(e.repeatVotes(), e.installNewerSnapshot(ctx))
 		}
-		err := errors.Join(e.repeatVotes(), e.installNewerSnapshot(ctx))
+		err = errors.Join(err, detector.discardLostVotes())
 		if time.Since(progressAt) > restartTimeout {
 			e.config.Logger.Warn("no block was decided; restarting the consensus node", "timeout", restartTimeout)
 			err, progressAt = errors.Join(err, e.stopNode()), time.Now()

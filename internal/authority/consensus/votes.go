@@ -70,6 +70,13 @@ func (l *voteLog) addVote(vote typesproto.Vote) error {
 	return errors.Join(err, file.Close())
 }
 
+func (l *voteLog) removeVotes() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.votes = nil
+	return os.RemoveAll(l.path)
+}
+
 // listVotes returns the well-formed votes for height.
 func (l *voteLog) listVotes(height int64) (votes []*types.Vote) {
 	l.mutex.Lock()

@@ -1,0 +1,16 @@
+# N61: `last-vote.json` halted the directory after a restore of `chain/`
+
+**Found by** a model tester. All authorities returned to an empty or older `chain/`, as the guide describes, and never decided a block.
+
+**Cause.** `last-vote.json` lies outside `chain/`, and CometBFT signs nothing below its height. With over a third refusing, the chain never reached it.
+
+**Fix.** An authority discards its stored votes when it sees a quorum, itself included, at lower heights twice, at least 10 s apart, and has fetched no old block
+in between (`consensus/lost_votes.go`). It reads the heights from CometBFT's peer states. That also covers one that joins the restarted chain later.
+
+**Rejected.** Discarding the vote after any stall would let a single restored authority vote twice at a height that the others still decide.
+
+**Cost.** The first block after such a restore takes about 20 s. An authority that discards its vote is like one that was restored from its key alone.
+A liar can bring that about if one honest authority has lost its chain and another lags behind, both cut off from the rest.
+
+**Tests.** `TestAuthoritiesContinueAfterAllChainsAreRemoved` times out without the fix. `TestMinorityWithoutItsChainKeepsItsLastVote` covers the limit.
+The tester's script fails before the fix and passes after it.
