@@ -9,6 +9,9 @@ in between (`consensus/lost_votes.go`). It reads the heights from CometBFT's pee
 
 **Rejected.** Discarding the vote after any stall would let a single restored authority vote twice at a height that the others still decide.
 
+**Gap in the first version**, found by its test: with backups under 8 blocks old, the authorities repeated their precommits for a lost block from `recent-votes`, and
+waited for that block. They now repeat only the last two heights. By reading, a backup that lacks exactly one block can still stall until both files are removed.
+
 **Cost.** The first block after such a restore takes about 20 s. An authority that discards its vote is like one that was restored from its key alone.
 A liar can bring that about if one honest authority has lost its chain and another lags behind, both cut off from the rest.
 

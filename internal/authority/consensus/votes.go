@@ -103,7 +103,11 @@ func (e *Engine) repeatVotes() error {
 	if !isState {
 		return fmt.Errorf("the consensus state has type=%T", environment.ConsensusState)
 	}
-	for _, vote := range e.votes.listVotes(state.GetLastHeight() + 1) {
+	height := state.GetLastHeight() + 1
+	if height < e.storedVoteHeight.Load()-1 {
+		return nil // A quorum has decided that block. If it is lost, its votes would make the nodes wait for it forever.
+	}
+	for _, vote := range e.votes.listVotes(height) {
 		if _, err := state.AddVote(vote, ""); err != nil {
 			return err
 		}
