@@ -4,13 +4,16 @@ package authority_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 )
 
 const limitedChildVariable = "COHORTNET_TEST_LIMITED_AUTHORITY"
@@ -26,6 +29,21 @@ func runLimitedAuthority(t *testing.T) {
 	_, err = bufio.NewReader(os.Stdin).ReadString('\n')
 	requireSuccess(t, err)
 	n.waitForBlocks(0)
+}
+
+// checkHealth fails if the 512 idle connections before its own hold the 64 of the metrics port until they time out, which takes 80 s.
+func checkHealth(t *testing.T, address string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/healthz", nil)
+	requireSuccess(t, err)
+	response, err := new(http.Transport).RoundTrip(request)
+	if err == nil {
+		err = response.Body.Close()
+	}
+	if err != nil {
+		t.Errorf("/healthz did not answer: %v", err)
+	}
 }
 
 func TestIdleConnectionsDoNotExhaustTheOpenFiles(t *testing.T) {
@@ -52,6 +70,7 @@ func TestIdleConnectionsDoNotExhaustTheOpenFiles(t *testing.T) {
 			}
 		}
 	}
+	checkHealth(t, strings.Fields(addresses)[1])
 	_, _ = fmt.Fprintln(input) // fails after a crash
 	rest, _ := io.ReadAll(output)
 	if err := child.Wait(); err != nil {

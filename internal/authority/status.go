@@ -12,11 +12,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/request"
 )
 
@@ -110,15 +110,14 @@ func (a *Authority) logStalls(ctx context.Context) {
 
 // ServeMetrics serves /metrics and /healthz on listener until ctx ends.
 func (a *Authority) ServeMetrics(ctx context.Context, listener net.Listener) error {
-	// maxConnectionCount keeps idle clients from taking the file descriptors that consensus needs.
-	const requestTimeout, maxConnectionCount = 10 * time.Second, 128
+	const requestTimeout = 10 * time.Second
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(a.newRegistry(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", a.handleHealth)
 	server := &http.Server{Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
 	defer stop()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+	if err := limit.ServeHTTP(server, listener, consensus.GetSpareSocketCount()); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -13,6 +13,6 @@ limit. Further connections are closed before the handshake.
 
 **Regression of that fix**, found by a model tester: 1,500 idle connections crashed an authority that may open only 1,024 files, because CometBFT
 panics when `accept` fails. The limit is now at most half of the process's limit on open files, and the hosts' rates shrink with it. The metrics
-port, which had no limit, takes 128 connections. `TestIdleConnectionsDoNotExhaustTheOpenFiles` panics without the fix, and the tester's script passes.
+port, which had no limit, takes a quarter as many, and evicts idle ones as the API does. `TestIdleConnectionsDoNotExhaustTheOpenFiles` panics without the fix, and the tester's script passes.
 
-**Cost.** With 1,024 files, a host may open 16 connections per second after a burst of 64. Idle clients of the metrics port delay others by 10 s per 128 connections.
+**Cost.** With 1,024 files, a host may open 16 connections per second after a burst of 64. Idle clients of the metrics port delay others by 1 s per 128 connections, by calculation.

@@ -45,6 +45,9 @@ func newCometConfig(chainDirectory string, listenAddress netip.AddrPort) *cometc
 	return c
 }
 
+// GetSpareSocketCount returns the connections that another listener may hold without taking the files that the node needs.
+func GetSpareSocketCount() int { return getSocketLimit() / 4 }
+
 func getChainID(genesis *epoch.Genesis) string {
 	network := genesis.NetworkID()
 	return fmt.Sprintf("cohortnet-2-%x", network[:16])

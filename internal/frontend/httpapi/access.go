@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/network/limit"
 )
 
 // MinTokenLength is the length of the shortest accepted API token.
@@ -83,7 +84,7 @@ func (a Access) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		if a.Token == "" || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(a.Token)) == 1 {
-			authorizeConnection(request)
+			limit.AuthorizeConnection(request)
 			next.ServeHTTP(writer, request)
 			return
 		}

@@ -16,11 +16,11 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/dashboard"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/node"
 )
 
@@ -70,10 +70,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Logger != nil {
 		logHandler = config.Logger.Handler()
 	}
-	connections := newConnectionTable(maxConnectionCount)
 	server := &http.Server{
-		ConnContext:    connections.addConnection,
-		ConnState:      connections.observeState,
 		Handler:        NewHandler(ctx, config),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
@@ -82,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		ErrorLog:       slog.NewLogLogger(logHandler, slog.LevelWarn),
 	}
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(netutil.LimitListener(listener, maxConnectionCount)) }()
+	go func() { failure <- limit.ServeHTTP(server, listener, maxConnectionCount) }()
 	select {
 	case err := <-failure:
 		return fmt.Errorf("serve HTTP API: address=%s: %w", listener.Addr(), err)

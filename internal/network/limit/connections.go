@@ -1,4 +1,4 @@
-package httpapi
+package limit
 
 import (
 	"context"
@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/net/netutil"
 )
 
 // authorizationTimeout is how long a connection is safe from eviction before its first authorized request.
 const authorizationTimeout = time.Second
 
-// connectionTable keeps clients without the token from holding all connections of a server. While the
+// connectionTable keeps unauthorized clients from holding all connections of a server. While the
 // limit is reached, it closes the oldest connection that has carried no authorized request.
 type connectionTable struct {
 	maxCount int
@@ -26,6 +27,14 @@ type connectionTable struct {
 
 // authorizeKey is the context key of the function that marks a request's connection as authorized.
 type authorizeKey struct{}
+
+// ServeHTTP is server.Serve with at most maxCount connections, of which idle ones keep no new one out. It sets
+// server.ConnContext and server.ConnState.
+func ServeHTTP(server *http.Server, listener net.Listener, maxCount int) error {
+	connections := newConnectionTable(maxCount)
+	server.ConnContext, server.ConnState = connections.addConnection, connections.observeState
+	return server.Serve(netutil.LimitListener(listener, maxCount))
+}
 
 func newConnectionTable(maxCount int) *connectionTable {
 	// The listener admits a connection before the server reports the one that it replaces as closed.
@@ -78,8 +87,8 @@ func (t *connectionTable) evictConnection() {
 	_ = oldest.Close() // fails only if it is closed already
 }
 
-// authorizeConnection exempts the connection of request from eviction.
-func authorizeConnection(request *http.Request) {
+// AuthorizeConnection exempts the connection of request from eviction.
+func AuthorizeConnection(request *http.Request) {
 	if authorize, ok := request.Context().Value(authorizeKey{}).(func()); ok {
 		authorize()
 	}
