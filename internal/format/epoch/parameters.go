@@ -18,7 +18,7 @@ const (
 	MaxSnapshotAge = 10_000 - 2*ClockAllowance
 	// ReadHorizon is how long after its timestamp a snapshot yields results: its maximum age, the
 	// seeker's clock uncertainty and one second for the lookup. A complete snapshot holds no lease of
-	// a renewing provider that ends earlier.
+	// a renewing provider that ends earlier, unless ComputeReadHorizon is less for that lease.
 	ReadHorizon = MaxSnapshotAge + ClockAllowance + 1_000
 	// HandoverSlotCount is the length of a handover. Until its end the predecessor's seals serve as
 	// snapshots, and the successors issue no receipts.
@@ -41,6 +41,17 @@ const (
 	// DefaultMaxKeysPerSubnet is also the least key count for which the ledger sizes a subnet's ticket units.
 	DefaultMaxKeysPerSubnet = 256
 )
+
+// ComputeReadHorizon returns how long after its timestamp a complete snapshot is free of ending leases of this
+// duration whose providers renew them. Under 30 s, the escalation of a renewal leaves less than ReadHorizon.
+func ComputeReadHorizon(lease int64) int64 {
+	// A short lease is renewed after a third, and escalated an eighth later. flagDelay covers the delivery and the hold time.
+	const minLongLease, flagDelay = 30 * second, 7_250
+	if lease >= minLongLease {
+		return ReadHorizon
+	}
+	return max(lease-lease/3-lease/8-flagDelay, 0)
+}
 
 // Parameters are the settings on which all nodes of a network agree.
 type Parameters struct {

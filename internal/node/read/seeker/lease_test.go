@@ -38,8 +38,8 @@ func TestLeaseThatEndsDuringDrawIsNotReturned(t *testing.T) {
 					clock.readLimit = 1
 					defer client.Follow(network.Topic).Close()
 				}
-				network.Register(5, 6*time.Second, record.Content{})
-				time.Sleep(4500 * time.Millisecond)
+				network.Register(5, shortLease, record.Content{})
+				time.Sleep(shortLease - 1500*time.Millisecond)
 				options := seeker.SampleOptions{Count: 6}
 				requireSample(t, client, network.Topic, options, 6)
 				clock.isArmed.Store(isLocal)

@@ -143,7 +143,7 @@ func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Fi
 	if !examined.IsLive(r.CheckedAt) {
 		r.LapsedCount++
 	}
-	if entry := &r.Pin.Shards[shard]; filter.HasLapsed(examined, entry.Timestamp+epoch.ReadHorizon, r.CheckedAt) {
+	if entry := &r.Pin.Shards[shard]; filter.HasLapsed(examined, entry.Timestamp+epoch.ComputeReadHorizon(examined.Lease()), r.CheckedAt) {
 		r.addFault(Fault{entry.Prefix, ReasonStale,
 			fmt.Sprintf("a lease or an endorsement in the snapshot of age=%d ms has ended and may have been renewed", r.CheckedAt-entry.Timestamp)})
 	}

@@ -120,10 +120,10 @@ func TestLeaseThatEndsDuringFetchIsReplaced(t *testing.T) {
 		client := network.NewSeeker()
 		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 60}, 60)
 		for index := 60; index < 200; index++ {
-			network.Register(index, 6*time.Second, record.Content{})
+			network.Register(index, shortLease, record.Content{})
 		}
-		expiresAt := time.Now().Add(6 * time.Second)
-		time.Sleep(4500 * time.Millisecond)
+		expiresAt := time.Now().Add(shortLease)
+		time.Sleep(shortLease - 1500*time.Millisecond)
 		network.Intercept(func(_ int, request, response []byte) []byte {
 			if rpc.FetchRanks.Matches(request) {
 				time.Sleep(time.Until(expiresAt))

@@ -66,6 +66,10 @@ func (v *watchView) applySnapshot(local *Snapshot) {
 		entry := &local.Pin.Shards[shard]
 		v.freshUntil = min(v.freshUntil, entry.Timestamp+epoch.MaxSnapshotAge)
 		for _, verified := range records {
+			// The removal of a lease that may have been renewed must follow EventStale.
+			if held := verified.Record(); held.IsLive(entry.Timestamp + epoch.ComputeReadHorizon(held.Lease())) {
+				v.freshUntil = min(v.freshUntil, held.ExpiresAt()-epoch.ClockAllowance-1)
+			}
 			v.applyRecord(Provider{verified, entry.Prefix}, getCheckpointOrder(entry))
 		}
 	}

@@ -32,7 +32,7 @@ const (
 //	  300  135 to 165  240         46.75      290
 //
 // So no snapshot is complete if a lease that was renewed on time ends while seekers still use it.
-// A lease under 30 s leaves no room for that: its range is incomplete from its expiry at the latest.
+// A lease under 30 s leaves no room for that, so seekers rely on it only for epoch.ComputeReadHorizon.
 type Schedule struct {
 	Lease        int64
 	SlotDuration int64
