@@ -2,6 +2,7 @@ package registration
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 const (
@@ -355,4 +357,71 @@ func TestRepeatedRequestDoesNotDelayEscalationOfRenewal(t *testing.T) {
 	if len(cmp.Or(h.renewal, h.requested).escalations) == 0 {
 		t.Error("no renewal is being escalated")
 	}
+}
+
+// censorChange requests other content, and then saves only the renewals of the listed record for duration. It
+// returns the last complete timestamp, and fails the test if a complete checkpoint has a lapsed record.
+func (c *censoringCohort) censorChange(duration int64, hasReceipts bool, deliverCall func(Call)) (lastCompleteAt int64) {
+	c.t.Helper()
+	listed := *c.listed
+	if err := c.SetContent(record.Content{ExpiresAt: listed.Lease(), Capacity: 1}); err != nil {
+		c.t.Fatal(err)
+	}
+	for until := c.now + duration; c.now < until; {
+		for _, lastCompleteAt = range c.runWithDelivery(slotDuration, deliverCall) {
+			if !c.state[0].Record.IsLive(lastCompleteAt + epoch.ReadHorizon) {
+				c.t.Fatalf("lease=%d: the complete checkpoint at %d has a lapsed record", listed.Lease(), lastCompleteAt-listed.IssuedAt())
+			}
+		}
+		for _, signed := range c.signed {
+			if signed.HasSameContent(listed) && signed.Supersedes(c.state[0].Record) {
+				c.storeRecord(signed)
+				if hasReceipts {
+					c.sendReceipt(signed)
+				}
+			}
+		}
+		c.signed = nil
+	}
+	return lastCompleteAt
+}
+
+func TestCensoredChangeIsFlaggedWithinOneLease(t *testing.T) {
+	for _, lease := range []int64{70_000, 120_000, 300_000} {
+		for _, hasReceipts := range []bool{false, true} {
+			for _, age := range []int64{0, lease / 3} {
+				c := newListedCohort(t, lease)
+				c.runFor(age)
+				deadline := c.now + registrationBound + lease
+				if lastCompleteAt := c.censorChange(registrationBound+2*lease, hasReceipts, c.deliverCall); lastCompleteAt > deadline {
+					t.Errorf("lease=%d, hasReceipts=%t, age=%d: a checkpoint is complete %d ms after the deadline", lease, hasReceipts, age, lastCompleteAt-deadline)
+				}
+			}
+		}
+	}
+}
+
+// The path to the members drops the change, as it can a record that needs several datagrams.
+func TestListedRecordIsRenewedWhileNoMemberHoldsTheChange(t *testing.T) {
+	const lease = 120_000
+	c := newListedCohort(t, lease)
+	c.censorChange(3*lease, true, func(call Call) {
+		if call.record.Capacity() == 0 {
+			c.deliverCall(call)
+		}
+	})
+	if !c.state[0].Record.IsLive(c.now) {
+		t.Error("the listed record has expired")
+	}
+}
+
+func TestCensoredChangeOfAShortLeaseIsFlagged(t *testing.T) {
+	const lease = 60_000
+	c := newListedCohort(t, lease)
+	deadline := c.now + registrationBound + lease
+	var failure error
+	if lastCompleteAt := c.censorChange(registrationBound+2*lease, true, c.deliverCall); lastCompleteAt > deadline {
+		failure = fmt.Errorf("a checkpoint with the previous content is complete %d ms after the deadline", lastCompleteAt-deadline)
+	}
+	knownissue.Report(t, "censored-change", failure)
 }

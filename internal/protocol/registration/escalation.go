@@ -74,6 +74,9 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if isAccepted {
 		e.acceptedAt = max(e.acceptedAt, now)
 	}
+	if isAccepted && w == r.requested && e.ackedSince >= r.contentSince {
+		r.heldSince = min(r.heldSince, e.ackedSince)
+	}
 	// A running pass continues with a new record, because starting again would delay the quorum. Once more than f
 	// members have acknowledged, it only finishes its allowed calls: those members can have restarted since.
 	isRunning := !isAccepted || min(e.allowedCount, e.unsentCount) > 0

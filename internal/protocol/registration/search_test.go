@@ -34,6 +34,8 @@ const (
 type censorshipSearch struct {
 	*harness
 	choices *rand.Rand
+	// leases holds the durations that the provider requests. 0 withdraws.
+	leases []int64
 	// The mean intervals between random events, in ms.
 	requestInterval, saveInterval, stallInterval, handoverInterval int64
 	providerRestartInterval, memberRestartInterval                 int64
@@ -67,10 +69,10 @@ type censorshipSearch struct {
 
 func chooseValue(random *rand.Rand, values ...int64) int64 { return values[random.IntN(len(values))] }
 
-func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
+func newCensorshipSearch(t *testing.T, seed uint64, leases []int64) *censorshipSearch {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &censorshipSearch{
-		harness: newHarness(t, searchSeatCount), choices: random, advertisedSince: Never, owedAt: Never,
+		harness: newHarness(t, searchSeatCount), choices: random, leases: leases, advertisedSince: Never, owedAt: Never,
 		requestInterval:         chooseValue(random, 30_000, 100_000, 300_000, rareInterval),
 		saveInterval:            chooseValue(random, 3_000, 8_000, 8_000, 25_000, 25_000, 60_000, searchDuration),
 		stallInterval:           chooseValue(random, 60_000, 1_000_000),
@@ -92,7 +94,7 @@ func newCensorshipSearch(t *testing.T, seed uint64) *censorshipSearch {
 		s.config.Uplink.SetPassLength(bitRate / ComputeMinBitRate(1, minDeferrableLease))
 	}
 	if random.IntN(2) == 0 {
-		s.SetTicket(s.issueTicket(startTime+s.clockOffset+s.config.Genesis.Parameters.TicketLifetime, 4))
+		s.SetTicket(s.issueTicket(startTime+s.clockOffset+s.config.Genesis.Parameters.TicketLifetime, 30))
 	}
 	s.active = s.addCohort(s.directory.latest)
 	s.logEvent("maxQueueDelay=%d clockOffset=%d lossPercent=%d doesLiarAcknowledge=%t", s.maxQueueDelay, s.clockOffset, s.lossPercent, s.doesLiarAcknowledge)
@@ -284,7 +286,7 @@ func (s *censorshipSearch) answerSubmissions() {
 }
 
 func (s *censorshipSearch) requestRandomContent() {
-	content := record.Content{ExpiresAt: chooseValue(s.choices, 0, 0, 30_000, 33_000, 46_000, 60_000, 120_000, 300_000, 600_000)}
+	content := record.Content{ExpiresAt: chooseValue(s.choices, s.leases...)}
 	if content.ExpiresAt != 0 {
 		content.Capacity = s.choices.Uint64N(2)
 	}
@@ -457,14 +459,27 @@ func (s *censorshipSearch) saveRandomRecord() {
 
 // lacksOwedProvider also counts a lease that ends while seekers can use the snapshot.
 func (s *censorshipSearch) lacksOwedProvider(state entryState) bool {
-	return s.now >= s.owedAt && (len(state) == 0 || !state[0].Record.IsLive(s.now+epoch.ReadHorizon))
+	return s.now >= s.owedAt && (len(state) == 0 || !state[0].Record.IsLive(s.now+epoch.ComputeReadHorizon(state[0].Record.Lease())))
 }
 
 func TestCensorshipSearch(t *testing.T) {
+	runCensorshipSearch(t, 0, 0, 30_000, 33_000, 46_000, 60_000, 120_000, 300_000, 600_000)
+}
+
+// From mempool.ChangeDueLead on, a provider stops renewing the content that it replaces.
+func TestCensorshipSearchNearTheChangeDueLead(t *testing.T) {
+	runCensorshipSearch(t, 0, 30_000, 69_000, 70_000, 70_000, 75_000, 90_000, 120_000)
+}
+
+func TestCensorshipSearchWithShortLeases(t *testing.T) {
+	runCensorshipSearch(t, 0, 14_000, 18_000, 20_000, 25_000, 29_000, 60_000)
+}
+
+func runCensorshipSearch(t *testing.T, leases ...int64) {
 	for seed := range *searchSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			if s := newCensorshipSearch(t, seed); s.findViolation() {
+			if s := newCensorshipSearch(t, seed, leases); s.findViolation() {
 				t.Errorf("the complete checkpoint at %d lacks the provider:\n%s", s.now-startTime, &s.trace)
 			}
 		})

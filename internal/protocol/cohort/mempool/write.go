@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A change is due if it is issued changeDueAge after the stored record, or within changeDueLead of that
+	// A change is due if it is issued changeDueAge after the stored record, or within ChangeDueLead of that
 	// record's expiry. The lead lets its provider sign and escalate it, and its hold time pass. Both are in ms.
 	changeDueAge  = 100_000
-	changeDueLead = registrationBound + maxReadHorizon
+	ChangeDueLead = registrationBound + maxReadHorizon
 	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
 	fullChangeInterval = 30_000
 )
@@ -51,7 +51,7 @@ func getChangeThreshold(change record.Record, stored *snapshot.Entry) int64 {
 	unitCount := max(epoch.CountRecordUnits(change), epoch.CountRecordUnits(stored.Record))
 	minAge := fullChangeInterval * int64(epoch.CountUnits(len(change.Bytes()), 0)) / int64(unitCount)
 	minAge = max(minAge, Schedule{Lease: change.Lease()}.GetSigningInterval())
-	return stored.Record.IssuedAt() + min(max(lease-changeDueLead, minAge), changeDueAge, lease)
+	return stored.Record.IssuedAt() + min(max(lease-ChangeDueLead, minAge), changeDueAge, lease)
 }
 
 // getRenewalThreshold returns the earliest issue time of a due renewal of stored.

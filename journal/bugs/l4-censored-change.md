@@ -1,0 +1,25 @@
+# Rows 4 and 29: a censored change or withdrawal sets no flag
+
+**Found by** an earlier audit. Coordinators saved only the renewals of a provider's previous content, and complete results returned it without a time limit.
+
+**What already bounded it.** Members offer a change to all 12 coordinators, and a provider submits a withdrawal to each. Censorship therefore needs every
+coordinator to lie or be down, in each successive cohort. All 12 lie with a probability of 4e-9 at 20% liars.
+
+**Cause.** Members flag only a lapsed record, and the provider kept the previous content from lapsing.
+
+**Fix.** The provider stops renewing that content once more than f members have acknowledged the change, and the change is 60 s old or will be at the
+lapse. The members' existing timers then flag the lapse, also under protocol version 2. No rule of the members changes, so the flag is no easier to force.
+Without the acknowledgements the provider keeps renewing: a path that drops only the larger record would otherwise end the listing silently.
+
+| Situation | Verdict |
+|---|---|
+| Change of a lease of 70 s or more, as by default | **Fixed.** The previous record leaves complete results within 60 s and one lease. |
+| Change of a shorter lease | **Impossible without making the flag easier to force.** Each renewal supersedes the change, so the change's timer of 45 s starts again, and the renewal lapses first. Stopping would trade an old record for a missing provider. A shorter timer would let a burst of large changes force the flag. |
+| Withdrawal | The provider signs no further lease, so it leaves all results within one lease, as the brief promises. An earlier flag is **impossible** at the same price: a first record is due after a withdrawal, so due withdrawals would let a key cycle through due writes without a bound. |
+| Helia's cache of 5 minutes | Outside the product. Responses have `no-store`. |
+
+**Cost.** If a cohort saves renewals but not an acknowledged change for over 60 s, its lookups are partial from the lapse, where they were complete with the old record.
+
+**Tests.** `TestCensoredChangeIsFlaggedWithinOneLease` fails in all 12 cases without the fix. `TestListedRecordIsRenewedWhileNoMemberHoldsTheChange` and
+`TestCensorshipSearchNearTheChangeDueLead` check that no provider goes missing; 20,000 seeds of that search with leases of 30 to 300 s found none.
+`TestCensoredChangeOfAShortLeaseIsFlagged` and `TestCensoredWithdrawalIsFlagged` are expected to fail. No run on real processes exists, because no liar behavior censors only changes.
