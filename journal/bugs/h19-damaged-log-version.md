@@ -13,7 +13,7 @@ Found by a model tester, who flipped one bit at offset 13 of a seat log.
 | Case | Verdict |
 |---|---|
 | `retired-seats` stops the node | Fixed: the list is discarded, because catch-up protects a seat from an earlier process. `TestMemberWithADamagedListOfRetiredSeatsStartsAndVotes` fails without the fix. |
-| `fenced-terms` stops the node | Kept. A witness that forgets a fence counts as a liar, so the node refuses and names the file. |
+| `fenced-terms` stops the node | [Fixed later](l30-damaged-files.md). |
 | A damaged last log entry passes for a torn append | No loss within the assumptions (by reading). The result is an old disk, and every restarted seat catches up before it votes. |
 | Windows cannot sync a directory | Not tested. A lost rename is an old disk too. |
 

@@ -68,6 +68,11 @@ func NewAgent(peer *local.Peer, promises Promises, savePromises func(Promises) e
 	}
 }
 
+// ReportLostPromises makes the witness assume that earlier processes have fenced every term that they could have.
+func (a *Agent) ReportLostPromises() {
+	a.witness.hasLostPromises, a.witness.promises = true, Promises{}
+}
+
 // SignStatement answers HostRequest.Witness. It returns nil to refuse.
 func (a *Agent) SignStatement(statement epoch.WitnessStatement) *certificate.Signature {
 	return a.witness.signStatement(statement)

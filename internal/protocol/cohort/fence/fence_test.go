@@ -186,6 +186,35 @@ func TestRestartedWitnessKeepsItsPromiseAndAssumesItsExtensions(t *testing.T) {
 	}
 }
 
+func TestWitnessWithLostPromisesExtendsOnlyLaterTerms(t *testing.T) {
+	n := newTestNetwork()
+	n.AdvancePeer = func(int) {}
+	isExtensionSigned := func(term epoch.Term) bool {
+		return n.agents[0].SignStatement(epoch.WitnessStatement{Term: term, Sequence: term.CountExtensions(n.Now)}) != nil
+	}
+	n.RunUntil(endsAt - 10_000)
+	n.restartPeer(0, n.directories[0])
+	n.agents[0].ReportLostPromises()
+	if isExtensionSigned(n.info.Term) {
+		t.Fatal("witness extended a term that it may have fenced")
+	}
+
+	laterTerm := n.addHeader(0, endsAt).Cohorts[0].Term
+	n.RunUntil(laterTerm.EndsAt)
+	if !isExtensionSigned(laterTerm) {
+		t.Fatal("witness refused to extend a term that began after its start")
+	}
+
+	n.addHeader(0, n.Now)
+	if n.agents[0].SignStatement(epoch.WitnessStatement{Term: laterTerm, IsFence: true, Sequence: laterTerm.CountExtensions(n.Now)}) == nil {
+		t.Fatal("witness refused to fence a term that has ended")
+	}
+	n.restartPeer(0, n.directories[1]) // It has only the first header.
+	if isExtensionSigned(n.info.Term) {
+		t.Fatal("witness extended a term that it may have fenced, after it replaced the unreadable promises")
+	}
+}
+
 func TestVerifyFenceRejectsEveryAlteration(t *testing.T) {
 	n := newTestNetwork()
 	n.RunUntil(endsAt)

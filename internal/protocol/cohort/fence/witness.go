@@ -15,6 +15,8 @@ const (
 	clockTolerance = 2 * epoch.ClockAllowance
 	// maxPromiseCount bounds Promises.Terms.
 	maxPromiseCount = 256
+	// maxTermDuration, in ms, is two of the longest epochs. A term ends within one and a half.
+	maxTermDuration = 48 * 3_600_000
 )
 
 // Promises names the terms for which a peer signs no further extension.
@@ -45,6 +47,8 @@ type witness struct {
 	peer         *local.Peer
 	promises     Promises
 	savePromises func(Promises) error
+	// hasLostPromises is set if promises lacks those of earlier processes.
+	hasLostPromises bool
 	// extensions holds the highest sequence number that this process has signed for each term.
 	extensions map[epoch.Term]uint32
 	signatures map[epoch.WitnessStatement]certificate.Signature
@@ -98,7 +102,13 @@ func (w *witness) signStatement(statement epoch.WitnessStatement) *certificate.S
 }
 
 func (w *witness) mayExtend(term epoch.Term) bool {
-	return !w.promises.contains(term) && !isEndedBy(w.peer.Directory, term, max(w.peer.Now, term.EndsAt))
+	return !w.promises.contains(term) && !w.mayHaveLostPromise(term) && !isEndedBy(w.peer.Directory, term, max(w.peer.Now, term.EndsAt))
+}
+
+// mayHaveLostPromise reports whether term began early enough for a fence whose promise is lost.
+func (w *witness) mayHaveLostPromise(term epoch.Term) bool {
+	first := w.peer.Directory.FindHeader(term.Generation)
+	return w.hasLostPromises && (first == nil || first.ActivatesAt <= w.peer.StartedAt+2*clockTolerance)
 }
 
 func (w *witness) mayFence(statement epoch.WitnessStatement) bool {
@@ -116,7 +126,11 @@ func (w *witness) recordPromise(term epoch.Term) error {
 		return nil
 	}
 	promises := w.promises.add(term)
-	if err := w.savePromises(promises); err != nil {
+	saved := promises
+	if w.hasLostPromises { // The next process cannot tell that the list is incomplete.
+		saved.Floor = max(saved.Floor, w.peer.StartedAt+maxTermDuration)
+	}
+	if err := w.savePromises(saved); err != nil {
 		return err
 	}
 	w.promises = promises

@@ -10,7 +10,6 @@ package host
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -107,13 +106,14 @@ func New(now int64, config Config) (*Host, error) {
 	}
 	promiseFile := newStateFile[fence.Promises](&config, promiseFileName)
 	promises, err := promiseFile.load()
-	if err != nil {
-		return nil, fmt.Errorf("%w (if the file is damaged, delete its directory; the peer then gets new seats next epoch)", err)
-	}
 	h.witnesses = fence.NewAgent(h.peer, promises, func(promises fence.Promises) error {
 		h.setStorageError(promiseFile.save(promises))
 		return h.storageError
 	})
+	if err != nil {
+		config.Logger.Warn("the list of fenced terms is unreadable; the peer extends no term that began before its start", "error", err)
+		h.witnesses.ReportLostPromises()
+	}
 	if h.assignments, err = loadAssignments(&config, h.peer); err != nil {
 		return nil, err
 	}
