@@ -19,6 +19,9 @@ const (
 	// minQueryDelay and maxQueryDelay bound the time between two queries of one seat.
 	minQueryDelay = 700
 	maxQueryDelay = 3_000
+	// lateStatusTimeout is how long a seat that has a quorum of replies waits for the others. If a third of
+	// the cohort has returned to old disks, the quorum can lack every member that holds a saved batch.
+	lateStatusTimeout = 800
 )
 
 // querier is a member's account of one restarted seat.
@@ -40,7 +43,9 @@ type recovery struct {
 	queryTimer timer
 	// silenceTimer runs from the last status, or first query of a seat.
 	silenceTimer timer
-	queriers     map[int]querier
+	// quorumTimer runs from the reply that completes the quorum.
+	quorumTimer timer
+	queriers    map[int]querier
 }
 
 func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
@@ -61,12 +66,22 @@ func (r *recovery) getQueryDelay() int64 {
 
 func (r *recovery) advance() {
 	r.ProcessStartedAt = min(r.ProcessStartedAt, r.now) // the clock can be set back
+	if r.isCatchingUp && r.hasEnoughReplies() {
+		r.adoptLock()
+		r.isCatchingUp = false
+		r.needsFlush = true
+	}
 	if !r.isCatchingUp || !r.awaitTime(r.getQueryTime()) || !r.awaitTimer(&r.queryTimer) || !r.awaitSilence() {
 		return
 	}
 	r.startTimer(&r.queryTimer, r.getQueryDelay())
 	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now, Known: r.store.Known()}})
 	r.send(query, selectSeats(r.seatCount(), func(seat int) bool { return !r.responders.Contains(seat) })...)
+}
+
+func (r *recovery) hasEnoughReplies() bool {
+	count := r.responders.Count()
+	return count == r.seatCount() || count >= r.quorumSize() && r.awaitTimer(&r.quorumTimer)
 }
 
 // awaitSilence delays a repeated query while first messages still arrive. After a common power loss every
@@ -115,10 +130,8 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 	}
 	r.responders.Add(sender)
 	r.observeProgress()
-	if r.responders.Count() >= r.quorumSize() {
-		r.adoptLock()
-		r.isCatchingUp = false
-		r.needsFlush = true
+	if r.responders.Count() == r.quorumSize() {
+		r.startTimer(&r.quorumTimer, lateStatusTimeout)
 	}
 	return nil
 }

@@ -46,3 +46,34 @@ func TestReportedVoteDoesNotDiscardStoredBatchAfterPowerLoss(t *testing.T) {
 	startNodes(nodes[1:]...)
 	nodes[1].waitForTopic(60_000, 1, true)
 }
+
+// The members that have lost the record are a quorum, and their messages arrive before those of the last one.
+func TestOneIntactMemberRestoresARecordAfterARollbackOfAllOthers(t *testing.T) {
+	const intactDelay = 400
+	for name, keepsOldLog := range map[string]bool{"old logs": true, "empty logs": false} {
+		t.Run(name, func(t *testing.T) {
+			c, nodes := newRunningCluster(t, 4)
+			restored, intact := nodes[:3], nodes[3]
+			c.runFor(30_000)
+			backups := map[*node][][]byte{}
+			for _, n := range restored {
+				if keepsOldLog {
+					backups[n] = n.log
+				}
+			}
+			c.registerProviders(nodes, 1, 0)
+			c.runFor(11_000)
+			for _, n := range restored {
+				n.log = backups[n]
+				n.start()
+			}
+			for range 300 {
+				intact.uplinkFreeAt = float64(c.now + intactDelay)
+				if c.runFor(100); nodes[0].servesTopic(0, true) {
+					t.Fatal("a complete snapshot lacks the saved record")
+				}
+			}
+			nodes[0].waitForTopic(30_000, 1, true)
+		})
+	}
+}
