@@ -69,8 +69,14 @@ inline check_handover(announcement_lead) {
   :: else
   fi;
 #endif
-  /* A renewal that is escalated after the seal, but before the provider knows the successor, starts its timer that much later. */
-  assert(successor_deadline <= max(excluded_at, event_at) + (is_renewal && held_at > event_at -> successor_held_at - held_at : 0))
+#ifndef WITHOUT_BACKDATED_RENEWAL
+  /* A renewal can be escalated after the seal, but before the provider knows the successor. Its timer counts from the activation. */
+  if
+  :: is_renewal && successor_held_at <= discovered_at -> successor_deadline = min(successor_deadline, max(get_deadline(event_at), successor_held_at))
+  :: else
+  fi;
+#endif
+  assert(successor_deadline <= max(excluded_at, event_at))
 }
 
 /* Nothing is certified or delivered from event_at to timestamp, and members lose their timers. */
