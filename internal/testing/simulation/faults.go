@@ -35,6 +35,9 @@ func (s *simulation) scheduleFaults() {
 	for range s.plan.FaultCount {
 		i.scheduleFault(injectors[drawElement(s.random, kinds...)])
 	}
+	if s.plan.StarvationDuration > 0 {
+		s.schedule(s.plan.Duration-s.plan.StarvationDuration, func() { s.starveProcessors(s.plan.StarvationDuration) })
+	}
 	if s.plan.DestroysPeers {
 		i.scheduleFault(i.destroyNodes)
 	}

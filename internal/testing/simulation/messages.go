@@ -17,9 +17,10 @@ func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envel
 	s := n.simulation
 	author := s.directory.cohorts[envelope.Cohort].nodes[envelope.Sender]
 	p := packet{kind: "relayed", length: len(envelope.Body)}
+	body := new(message.SeatMessage)
+	requireSuccess(codec.Decode(envelope.Body, body))
 	if author == n {
-		body := new(message.SeatMessage)
-		requireSuccess(codec.Decode(envelope.Body, body))
+		n.chargeMessage(body, true)
 		p.kind = classifyMessage(body)
 		s.monitor.observeMessage(envelope, body)
 		if !n.isLiar {
@@ -31,7 +32,7 @@ func (n *node) sendEnvelope(recipients []netip.AddrPort, envelope *message.Envel
 	}
 	for _, recipient := range recipients {
 		to := s.findNode(recipient)
-		s.network.transmit(n.endpoint, to.endpoint, p, func() { to.receiveEnvelope(author, envelope) })
+		s.network.transmit(n.endpoint, to.endpoint, p, func() { to.receiveEnvelope(author, envelope, body) })
 	}
 }
 
@@ -39,6 +40,8 @@ func classifyMessage(body *message.SeatMessage) string {
 	switch {
 	case body.Request != nil:
 		return "request"
+	case body.Certificate != nil:
+		return "certificate"
 	case body.Writes != nil:
 		return "forward"
 	case body.LaneQuery != nil || body.LaneStatus != nil:
@@ -51,14 +54,15 @@ func proposesRecords(body *message.SeatMessage) bool {
 	return body.Request != nil && body.Request.Content != nil && body.Request.Content.Handover.IsEmpty()
 }
 
-func (n *node) receiveEnvelope(author *node, envelope *message.Envelope) {
+func (n *node) receiveEnvelope(author *node, envelope *message.Envelope, body *message.SeatMessage) {
 	p := n.process
-	p.handleInput(func() {
+	p.handleTask(task{kind: classifyMessage(body), cost: datagramCost, run: func() {
+		n.chargeMessage(body, false)
 		// Such an error bans the author, so no liar may be able to provoke it between honest nodes.
 		if err := p.host.HandleEnvelope(p.getLocalTime(), envelope); err != nil && !errors.Is(err, host.ErrNoSeat) && !author.isLiar {
 			n.simulation.reportViolation("honest message rejected", "node=%d, author=%d: %v", n.index, author.index, err)
 		}
-	})
+	}})
 }
 
 // sendHostRequest transmits request one-way.
@@ -76,7 +80,7 @@ func (n *node) serveHostRequest(request *message.HostRequest, reply func(*messag
 		n.simulation.coalition.serveHostRequest(n, request, reply)
 	}
 	p := n.process
-	p.handleInput(func() {
+	p.handleCall("host request", func() {
 		response, err := p.host.HandleRequest(p.getLocalTime(), request)
 		if err != nil {
 			response = nil
@@ -91,7 +95,7 @@ func (n *node) serveFetch(request *message.FetchRequest, reply func(*message.Fet
 		n.simulation.coalition.serveFetch(request, reply)
 	}
 	p := n.process
-	p.handleInput(func() {
+	p.handleCall("fetch", func() {
 		response, _ := p.host.HandleFetch(p.getLocalTime(), request)
 		reply(response)
 	})
@@ -103,11 +107,21 @@ func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.S
 		reply(&message.SubmitResponse{})
 	}
 	p := n.process
-	p.handleInput(func() {
+	shed := func() { p.shedWriteCount++ }
+	p.handleTask(task{kind: classifySubmission(request), cost: 2 * datagramCost, shed: shed, run: func() {
 		if n.overloadCount > 0 && n.simulation.random.Float64() < shedRate {
-			p.shedWriteCount++
+			shed()
 		} else if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
 			reply(nil)
+		} else {
+			n.chargeTime(2 * signatureCost)
 		}
-	})
+	}})
+}
+
+func classifySubmission(request *message.SubmitRequest) string {
+	if request.IsEscalated {
+		return "escalation"
+	}
+	return "submission"
 }

@@ -21,8 +21,9 @@ type monitor struct {
 	*simulation
 	histories []*writeHistory
 	// writes holds every genuine record, by its encoding.
-	writes  map[string]*write
-	cohorts map[epoch.CohortID]*cohortMonitor
+	writes      map[string]*write
+	cohorts     map[epoch.CohortID]*cohortMonitor
+	entryCounts map[snapshot.BatchID]int64
 	// receipts holds the certified checkpoints that save records.
 	receipts []*candidate
 }
@@ -76,7 +77,7 @@ func (c *candidate) lacks(w *write) bool {
 }
 
 func newMonitor(s *simulation) *monitor {
-	return &monitor{simulation: s, writes: map[string]*write{}, cohorts: map[epoch.CohortID]*cohortMonitor{}}
+	return &monitor{simulation: s, writes: map[string]*write{}, cohorts: map[epoch.CohortID]*cohortMonitor{}, entryCounts: map[snapshot.BatchID]int64{}}
 }
 
 func (m *monitor) addCohort(c *cohort) {
@@ -130,14 +131,16 @@ func (m *monitor) observeRequest(cohort *cohortMonitor, sender int, request *mes
 		entries := must(version.State.Expand(&cohort.header.Layout, &request.Content.Entries))
 		batch := lane.NewBatch(sender, request.Batch.ID.Sequence, entries, request.Content.Handover)
 		cohort.proposedBatches[batch.ID] = batch
+		m.entryCounts[batch.ID] = int64(len(entries))
 	}
 	for index, checkpoint := range attack.ListCheckpoints(cohort.store, version, request) {
 		digest := checkpoint.ComputeDigest(cohort.header.Network)
 		if cohort.candidates[digest] == nil {
 			cohort.candidates[digest] = &candidate{Checkpoint: checkpoint, cohort: cohort, version: version}
 		}
-		if index == 0 {
-			m.recordEvent("request", "seat=%d isLiar=%t attempt=%d %v", sender, cohort.nodes[sender].isLiar, request.Attempt, cohort.candidates[digest])
+		if index == 0 && !request.IsNotice {
+			m.recordEvent("request", "seat=%d isLiar=%t attempt=%d entryCount=%d %v", sender, cohort.nodes[sender].isLiar, request.Attempt,
+				m.entryCounts[checkpoint.Batch], cohort.candidates[digest])
 		}
 	}
 }

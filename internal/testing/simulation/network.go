@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -47,6 +48,8 @@ type network struct {
 	censorshipCount int
 	// tracedLengths sums, by kind, the bytes that honest peers sent since the last line of the trace about them.
 	tracedLengths map[string]int
+	// tracedTaskCounts and tracedCPUTimes are the totals at that line.
+	tracedTaskCounts, tracedCPUTimes map[string]int64
 }
 
 // partition separates the endpoints in isIsolated from the others and from the directory.
@@ -119,10 +122,15 @@ func (n *network) transmit(from, to *endpoint, p packet, deliver func()) {
 	}
 }
 
-// traceTraffic periodically writes the bytes that were sent to the trace.
+// traceTraffic periodically writes the bytes that were sent, and the CPU time that was used, to the trace.
 func (n *network) traceTraffic() {
 	const interval = 10_000
 	_, _ = fmt.Fprintf(n.trace, "%6d sent bytes: %v\n", n.now-startTime, n.tracedLengths) // diagnostic only
+	for _, kind := range slices.Sorted(maps.Keys(n.result.TaskCounts)) {
+		count, cpuTime := n.result.TaskCounts[kind]-n.tracedTaskCounts[kind], n.result.CPUTimes[kind]-n.tracedCPUTimes[kind]
+		_, _ = fmt.Fprintf(n.trace, "%6d load: kind=%q perSecond=%d cores=%.2f\n", n.now-startTime, kind, count*1_000/interval, float64(cpuTime)/interval/1_000)
+	}
+	n.tracedTaskCounts, n.tracedCPUTimes = maps.Clone(n.result.TaskCounts), maps.Clone(n.result.CPUTimes)
 	n.tracedLengths = map[string]int{}
 	n.schedule(interval, n.traceTraffic)
 }

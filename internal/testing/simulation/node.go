@@ -16,6 +16,7 @@ import (
 // node is one machine. A liar runs no process: the coalition acts for it.
 type node struct {
 	*endpoint
+	runQueue
 	simulation *simulation
 	keys       attack.Keys
 
@@ -47,6 +48,9 @@ func (s *simulation) addNode(isLiar bool) {
 		keys:        attack.Keys{Identity: fixture.DeriveKey("peer", index), Seat: certificate.NewPrivateKey(codec.ComputeDigest("seat", index))},
 		clockOffset: s.drawClockOffset(),
 		disk:        disk{files: map[string][]byte{}},
+	}
+	if len(s.processors) > 0 && !isLiar {
+		n.runQueue = runQueue{processor: s.processors[index%len(s.processors)], charged: map[chargeKey]bool{}}
 	}
 	s.nodes = append(s.nodes, n)
 	s.directory.addToRoster(n)

@@ -23,6 +23,9 @@ type Plan struct {
 
 	TopicCount    int
 	ProviderCount int
+	// SteadyProviderCount further providers arrive within 18 s, and then only renew leases of SteadyLease ms.
+	SteadyProviderCount int
+	SteadyLease         int64
 	// FloodKeyCount further providers with large records arrive at once, on one topic.
 	FloodKeyCount int
 	// AttackerKeyCount further providers arrive within 20 s, on one topic, and escalate each record at once. They
@@ -37,6 +40,12 @@ type Plan struct {
 	LossRate       float64
 	MaxClockOffset int64
 
+	// The honest nodes share MachineCount machines of CoresPerMachine cores. If MachineCount is 0, CPU time is unlimited.
+	MachineCount    int
+	CoresPerMachine float64
+	// A starvation multiplies all CPU times by StarvationSlowdown during the last StarvationDuration ms of Duration.
+	StarvationDuration, StarvationSlowdown int64
+
 	// Duration is the period that holds the FaultCount faults.
 	Duration   int64
 	FaultCount int
@@ -49,7 +58,9 @@ type Plan struct {
 }
 
 // HasFaults reports whether anything but liars can make a lookup incomplete.
-func (p *Plan) HasFaults() bool { return p.FaultCount > 0 || p.DestroysPeers || p.FloodKeyCount > 0 }
+func (p *Plan) HasFaults() bool {
+	return p.FaultCount > 0 || p.DestroysPeers || p.FloodKeyCount > 0 || p.StarvationDuration > 0
+}
 
 // Profile selects the cohort size and the number of liars.
 type Profile string

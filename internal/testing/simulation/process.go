@@ -51,17 +51,34 @@ func startProcess(n *node) *process {
 	return p
 }
 
-// handleInput calls passInput and advances the host, once p is not paused. It does nothing if p is
-// nil or has crashed by then.
+// handleInput is handleTask for a timer or another local event.
 func (p *process) handleInput(passInput func()) {
-	switch {
-	case p == nil || p.process != p:
-	case p.simulation.now < p.pausedUntil:
-		p.schedule(p.pausedUntil-p.simulation.now, passInput)
-	default:
-		passInput()
-		p.advanceHost()
+	p.handleTask(task{kind: "timer", cost: timerCost, run: passInput})
+}
+
+// handleCall is handleTask for a request, whose cost includes the response.
+func (p *process) handleCall(kind string, passInput func()) {
+	p.handleTask(task{kind: kind, cost: 2 * datagramCost, run: passInput})
+}
+
+// handleTask runs input and advances the host, once p has CPU time and is not paused. It does nothing if p is
+// nil or has crashed by then.
+func (p *process) handleTask(input task) {
+	if p == nil {
+		return
 	}
+	guarded := input
+	guarded.run = func() {
+		switch s := p.simulation; {
+		case p.process != p:
+		case s.now < p.pausedUntil:
+			s.schedule(p.pausedUntil-s.now, func() { p.handleTask(input) })
+		default:
+			input.run()
+			p.advanceHost()
+		}
+	}
+	p.submitTask(guarded)
 }
 
 func (p *process) schedule(delay int64, passInput func()) {

@@ -46,6 +46,11 @@ func (s *simulation) startProviders() {
 		p.lease = s.plan.MaxLease
 		s.schedule(warmUpDuration+drawBetween(s.random, 0, 20_000), p.advertise)
 	}
+	for index := range s.plan.SteadyProviderCount {
+		p := s.addProvider(s.topics[index%len(s.topics)])
+		p.lease = s.plan.SteadyLease
+		s.schedule(drawBetween(s.random, 0, 18_000), p.advertise)
+	}
 	for range s.plan.ProviderCount {
 		p := s.addProvider(drawElement(s.random, s.topics...))
 		s.schedule(drawBetween(s.random, 0, drawElement(s.random, 10_000, 10_000, s.plan.Duration)), func() {
@@ -163,6 +168,7 @@ func (p *provider) advance() {
 		}
 	}
 	if output.NeedsHeaders {
+		s.chargeHeaderRequest()
 		p.resolver.refreshHeaders()
 	}
 	if output.NeedsTicket {
@@ -175,11 +181,7 @@ func (p *provider) sendCall(call registration.Call) {
 	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
 	isReliable := call.RetransmissionDelay < registration.CallTimeout
 	s.coalition.observeWrite(sent)
-	kind := "submission"
-	if call.Request.IsEscalated {
-		kind = "escalation"
-	}
-	s.network.transmit(p.endpoint, server.endpoint, packet{kind: kind, length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
+	s.network.transmit(p.endpoint, server.endpoint, packet{kind: classifySubmission(call.Request), length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
 		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
 				if s.now <= deadline && !p.isStopped {

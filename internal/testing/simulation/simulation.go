@@ -3,8 +3,8 @@
 //
 // A seed determines the whole run: network shape, workload, strategy, faults and message timing.
 // The seat driver (package host) with its logs, the providers (package registration) and the
-// directory's ledger are the shipped code. Links, disks, clocks, the resolver and the authorities'
-// consensus are models.
+// directory's ledger are the shipped code. Links, processors, disks, clocks, the resolver and the
+// authorities' consensus are models.
 //
 // All times are milliseconds. They are true times unless a name or comment says local.
 package simulation
@@ -36,6 +36,8 @@ type Result struct {
 	// SaveLatencies holds the time from signing to receipt of each saved write.
 	SaveLatencies []int64
 	Damage        Damage
+	// TaskCounts and CPUTimes, in microseconds, sum the inputs of all nodes by kind. They are empty if CPU time is unlimited.
+	TaskCounts, CPUTimes map[string]int64
 }
 
 type simulation struct {
@@ -46,13 +48,14 @@ type simulation struct {
 	result  Result
 	genesis *epoch.Genesis
 
-	network   network
-	directory *directory
-	coalition *coalition
-	monitor   *monitor
-	nodes     []*node
-	topics    []record.TopicID
-	providers []*provider
+	network    network
+	directory  *directory
+	coalition  *coalition
+	monitor    *monitor
+	nodes      []*node
+	topics     []record.TopicID
+	providers  []*provider
+	processors []*processor
 }
 
 // Run simulates plan. If trace is not nil, it receives one line per significant event.
@@ -62,7 +65,7 @@ func Run(plan Plan, trace io.Writer) (result Result) {
 		plan:       plan,
 		random:     rand.New(rand.NewPCG(plan.Seed, 1)),
 		trace:      trace,
-		result:     Result{Coverage: map[string]int{}},
+		result:     Result{Coverage: map[string]int{}, TaskCounts: map[string]int64{}, CPUTimes: map[string]int64{}},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -79,6 +82,9 @@ func Run(plan Plan, trace io.Writer) (result Result) {
 	s.monitor = newMonitor(s)
 	s.directory = startDirectory(s)
 	s.coalition = newCoalition(s)
+	for range plan.MachineCount {
+		s.processors = append(s.processors, &processor{simulation: s, slowdown: 1})
+	}
 	for index := range plan.PeerCount {
 		s.addNode(index < plan.LiarCount)
 	}
