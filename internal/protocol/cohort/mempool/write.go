@@ -11,7 +11,7 @@ import (
 const (
 	// A change is due if it is issued changeDueAge ms after the stored record, or within ChangeDueLead of that record's expiry.
 	changeDueAge = 100_000
-	// ChangeDueLead, in ms, lets a provider sign and escalate a change, and its hold time pass, before the stored record lapses.
+	// ChangeDueLead is the time, in ms, to sign and escalate a change, and for its hold time to pass, before the stored record lapses.
 	ChangeDueLead = registrationBound + maxReadHorizon
 	// fullChangeInterval is the least time, in ms, between due changes whose length takes all their ticket's units.
 	fullChangeInterval = 30_000
