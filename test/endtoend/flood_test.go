@@ -63,7 +63,7 @@ func runFetchFlood(t *testing.T, cohortSize, clientCount int, getClient func(n *
 				}
 			}
 		})
-		if failedAfter := n.observeListings(90 * time.Second); failedAfter > 0 {
+		if failedAfter := n.observeListings(150 * time.Second); failedAfter > 0 {
 			t.Errorf("a listing was refused after %v", failedAfter)
 		}
 	})

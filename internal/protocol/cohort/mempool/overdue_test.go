@@ -66,7 +66,7 @@ func (s writeStream) sendWrite(m *cohortModel, now int64) {
 }
 
 func TestRandomWritesOfOneKeyDoNotForceFlag(t *testing.T) {
-	for seed := range uint64(25) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		streams := []writeStream{drawWriteStream(random, Escalated), drawWriteStream(random, Escalated), drawWriteStream(random, Submitted)}
 		m := newSuccessorModel(t, newEntry(0, startTime-40_000, streams[random.IntN(len(streams))].lease, 0))
