@@ -11,6 +11,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/discovery"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet"
 	"example.com/cohortnet/internal/format/record"
@@ -37,6 +38,8 @@ type advertisement struct {
 	runningCallCount int
 	endsAt           time.Time
 	addresses        []string
+	// writeLock keeps a call's write from superseding that of another.
+	writeLock *semaphore.Weighted
 }
 
 func (a *advertisement) hasEnded() bool { return a.runningCallCount == 0 && time.Now().After(a.endsAt) }
@@ -86,15 +89,13 @@ func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time
 	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	addresses := r.listAddresses()
 	r.mutex.Lock()
-	current := cmp.Or(r.advertisements[topic], &advertisement{})
+	current := cmp.Or(r.advertisements[topic], &advertisement{writeLock: semaphore.NewWeighted(1)})
 	current.runningCallCount++
-	current.addresses = addresses
 	r.advertisements[topic] = current
 	r.mutex.Unlock()
 
-	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+	err := r.saveAdvertisement(ctx, topic, current)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -102,6 +103,23 @@ func (r *Router) advertiseTopic(ctx context.Context, topic string, lifetime time
 	if endsAt := time.Now().Add(lifetime); endsAt.After(current.endsAt) { // callers count the TTL from the return
 		current.endsAt = endsAt
 	}
+	return err
+}
+
+func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *advertisement) error {
+	if err := current.writeLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: wait for an earlier call for the same topic: %w", cohortnet.ErrNotSaved, err)
+	}
+	defer current.writeLock.Release(1)
+	addresses := r.listAddresses()
+	r.mutex.Lock()
+	current.addresses = addresses
+	isWithdrawn := r.advertisements[topic] != current
+	r.mutex.Unlock()
+	if isWithdrawn {
+		return fmt.Errorf("%w: %w", cohortnet.ErrNotSaved, cohortnet.ErrSuperseded)
+	}
+	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
 	return err
 }
 
@@ -157,17 +175,21 @@ func (r *Router) maintainAdvertisements(ctx context.Context) {
 }
 
 // reconcileTopic withdraws a registration that has ended or is left from an earlier run, and
-// replaces one whose addresses are outdated.
-func (r *Router) reconcileTopic(ctx context.Context, topic string) (err error) {
+// replaces one whose addresses are outdated, unless that would supersede a running call.
+func (r *Router) reconcileTopic(ctx context.Context, topic string) error {
+	id, err := record.NewTopicID(topic) // An application without the router stores the name.
+	if err != nil {
+		return err
+	}
 	addresses := r.listAddresses()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	switch current := r.advertisements[topic]; {
+	switch current := r.advertisements[cidtopic.FormatID(id)]; {
 	case current == nil:
 		_, err = r.node.Withdraw(ctx, topic)
-	case !slices.Equal(current.addresses, addresses):
+	case current.runningCallCount == 0 && !slices.Equal(current.addresses, addresses):
 		_, err = r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
 		if err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
 			current.addresses = addresses

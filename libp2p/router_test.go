@@ -19,9 +19,11 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/discovery/util"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -77,6 +79,7 @@ func TestRouter(t *testing.T) {
 		"UnrepeatedAdvertisementEnds":   testAdvertisementEnds,
 		"LongerLifetimeRemains":         testLongerLifetimeRemains,
 		"AddressChangeIsPublished":      testAddressChange,
+		"RegistrationByNameIsKept":      testRegistrationByName,
 		"PublicNetworkOmitsPrivateAddr": testPrivateAddresses,
 	} {
 		provider, seeker := startRouter(t, network), startRouter(t, network)
@@ -159,6 +162,40 @@ func testAddressChange(t *testing.T, provider, seeker *Router) {
 	requireNoError(t, provider.host.Network().Listen(multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")))
 	testnet.WaitUntil(t, lease, "the host has two addresses", func() bool { return len(provider.host.Addrs()) == 2 })
 	waitForPeers(t, seeker, "mobile", provider)
+}
+
+func testRegistrationByName(t *testing.T, provider, _ *Router) {
+	provider.mutex.Lock() // keeps the router from withdrawing the leftover before the call
+	must(provider.node.Advertise(t.Context(), "named", cohortnet.Advertisement{}))
+	provider.advertisements[cidtopic.HashNamespace("named")] = &advertisement{endsAt: time.Now().Add(time.Hour), addresses: provider.listAddresses()}
+	provider.mutex.Unlock()
+	requireNoError(t, provider.reconcileTopic(t.Context(), "named"))
+	if registrations := provider.node.Status().Registrations; len(registrations) != 1 || registrations[0].Withdrawing {
+		t.Errorf("registrations=%+v, expected the advertised one", registrations)
+	}
+}
+
+func TestAdvertiseIsNotSupersededByTheRouter(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{})
+	provider := startRouter(t, network)
+	requireNoError(t, provider.node.WaitReady(testnet.NewContext(t)))
+	network.StopAuthorities() // Writes then wait for their ticket.
+	var calls errgroup.Group
+	advertise := func() error {
+		_, err := provider.Advertise(t.Context(), "mobile")
+		return err
+	}
+	calls.Go(advertise)
+	testnet.WaitUntil(t, lease, "a write has started", func() bool { return len(provider.node.Status().Registrations) == 1 })
+	requireNoError(t, provider.host.Network().Listen(multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")))
+	testnet.WaitUntil(t, lease, "the host has two addresses", func() bool { return len(provider.host.Addrs()) == 2 })
+	_ = provider.reconcileTopic(t.Context(), cidtopic.HashNamespace("mobile"))
+	calls.Go(advertise)
+	network.StartAuthorities()
+	if err := calls.Wait(); errors.Is(err, cohortnet.ErrSuperseded) {
+		t.Fatal(err)
+	}
+	waitForPeers(t, provider, "mobile", provider)
 }
 
 func testPrivateAddresses(t *testing.T, provider, seeker *Router) {
