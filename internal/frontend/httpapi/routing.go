@@ -141,26 +141,24 @@ func (f routingFilter) apply(provider api.Provider) (peerRecord, bool) {
 	record := peerRecord{Schema: "peer", ID: provider.ProviderID, Addrs: []multiaddr.Multiaddr{}}
 	for _, text := range provider.Addresses {
 		// A provider can sign any text, and one malformed address fails a client's whole response.
-		if address, err := multiaddr.NewMultiaddr(text); err == nil && f.acceptsAddress(address) {
+		if address, err := multiaddr.NewMultiaddr(text); err == nil && (!f.requiresPublicAddress || publicaddress.IsPublic(address)) {
 			record.Addrs = append(record.Addrs, address)
 		}
 	}
+	isUnknown := len(record.Addrs) == 0
+	record.Addrs = slices.DeleteFunc(record.Addrs, func(address multiaddr.Multiaddr) bool { return !f.acceptsAddress(address) })
 	for _, tag := range provider.Tags {
 		if strings.HasPrefix(tag, protocolTagPrefix) {
 			record.Protocols = append(record.Protocols, strings.ToLower(tag))
 		}
 	}
-	hasAcceptedAddress := len(f.addresses) == 0 || len(record.Addrs) > 0 ||
-		len(provider.Addresses) == 0 && slices.Contains(f.addresses, unknownKeyword)
+	hasAcceptedAddress := len(f.addresses) == 0 || len(record.Addrs) > 0 || isUnknown && slices.Contains(f.addresses, unknownKeyword)
 	return record, hasAcceptedAddress && f.acceptsProtocols(record.Protocols)
 }
 
 // acceptsAddress reports whether address has none of the protocols that are negated with "!",
 // and one of the others if there are any.
 func (f routingFilter) acceptsAddress(address multiaddr.Multiaddr) bool {
-	if f.requiresPublicAddress && !publicaddress.IsPublic(address) {
-		return false
-	}
 	isAccepted := !slices.ContainsFunc(f.addresses, func(item string) bool { return !strings.HasPrefix(item, "!") })
 	for _, protocol := range address.Protocols() {
 		if slices.Contains(f.addresses, "!"+protocol.Name) {

@@ -34,6 +34,7 @@ func TestRoutingFilter(t *testing.T) {
 		{"filter-addrs=unknown", dualStack, rejected},
 		{"filter-addrs=tcp", gateway, rejected},
 		{"filter-addrs=tcp,unknown", gateway, 0},
+		{"filter-addrs=unknown", api.Provider{Addresses: []string{"malformed"}}, 0},
 		{"filter-protocols=transport-bitswap,unknown", dualStack, 2},
 		{"filter-protocols=transport-bitswap", dualStack, rejected},
 		{"filter-protocols=transport-bitswap,unknown", gateway, rejected},
@@ -49,6 +50,7 @@ func TestRoutingFilter(t *testing.T) {
 func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 	for host, isPublic := range map[string]bool{
 		"/dns4/worker.example.org": true, "/dns/Worker.Example.ORG.": true, "/dns4/a-1.libp2p.direct": true, "/dns4/example.co.za": true,
+		"/dns4/worker.example.com.np": true, "/dns4/example.co.ck": true, "/dns4/www.ck": true, "/dns4/me.github.io": true,
 		"/ip4/8.8.8.8": true, "/dns4/8.8.8.8": true, "/dns6/2a00::1": true,
 		"/ip4/10.0.0.1": false, "/ip6/::1": false, "/dns4/localhost": false, "/dns/LOCALHOST": false, "/dns/localhost.": false,
 		"/dns4/192.168.1.1": false, "/dns6/::1": false, "/dns6/::ffff:10.0.0.1": false, "/dns4/127.1": false, "/dns4/2130706433": false,
@@ -58,6 +60,10 @@ func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 		if isReturned := len(record.Addrs) > 0; isReturned != isPublic {
 			t.Errorf("host=%s: isReturned=%t, expected %t", host, isReturned, isPublic)
 		}
+	}
+	unknownOnly := routingFilter{addresses: []string{unknownKeyword}, requiresPublicAddress: true}
+	if _, isAccepted := unknownOnly.apply(api.Provider{Addresses: []string{"/ip4/10.0.0.1/tcp/1"}}); !isAccepted {
+		t.Error("filter-addrs=unknown rejects a record whose addresses are all omitted")
 	}
 	const public = "/dns4/worker.example.org/tcp/1"
 	provider := api.Provider{Addresses: []string{"/ip4/10.0.0.1/tcp/1", "/ip6/::1/tcp/1", "/dns4/localhost/tcp/1", public}}

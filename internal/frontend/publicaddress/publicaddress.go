@@ -37,6 +37,6 @@ func isPublicHost(host string) bool {
 	if match == nil {
 		return false
 	}
-	_, isDelegated := publicsuffix.PublicSuffix(match[1])
+	_, isDelegated := publicsuffix.PublicSuffix("_." + match[1]) // The only rule of some domains is a wildcard, such as *.np.
 	return isDelegated && manet.IsPublicAddr(multiaddr.StringCast("/dns/"+host))
 }
