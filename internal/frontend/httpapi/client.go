@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node/read/proof"
@@ -48,12 +49,12 @@ func (c *Client) Advertise(ctx context.Context, topic string, advertisement api.
 	if err != nil {
 		return nil, err
 	}
-	return callEndpoint(ctx, c, http.MethodPut, buildTopicPath(topic)+"/registration", body, isSaved)
+	return callEndpoint(ctx, c, http.MethodPut, locateTopic(topic, "/registration"), body, isSaved)
 }
 
 // Withdraw implements api.Service.
 func (c *Client) Withdraw(ctx context.Context, topic string) (*api.Confirmation, error) {
-	return callEndpoint(ctx, c, http.MethodDelete, buildTopicPath(topic)+"/registration", nil, isSaved)
+	return callEndpoint(ctx, c, http.MethodDelete, locateTopic(topic, "/registration"), nil, isSaved)
 }
 
 // Sample implements api.Service.
@@ -62,22 +63,22 @@ func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery
 	if !query.AllowPartial {
 		delete(bound, "allow_partial") // An explicit false would override that of a resumed lookup.
 	}
-	return getResource(ctx, c, buildTopicPath(topic)+"/sample?"+bound.encode(), isResult)
+	return getResource(ctx, c, locateTopic(topic, "/sample?"+bound.encode()), isResult)
 }
 
 // List implements api.Service.
 func (c *Client) List(ctx context.Context, topic string, query api.ListQuery) (*api.Result, error) {
-	return getResource(ctx, c, buildTopicPath(topic)+"/providers?"+bindListQuery(&query).encode(), isResult)
+	return getResource(ctx, c, locateTopic(topic, "/providers?"+bindListQuery(&query).encode()), isResult)
 }
 
 // FindProvider implements api.Service.
 func (c *Client) FindProvider(ctx context.Context, topic, providerID string) (*api.Result, error) {
-	return getResource(ctx, c, buildTopicPath(topic)+"/providers/"+escapeSegment(providerID), isResult)
+	return getResource(ctx, c, locateTopic(topic, "/providers/"+escapeSegment(providerID)), isResult)
 }
 
 // DescribeTopic implements api.Service.
 func (c *Client) DescribeTopic(ctx context.Context, topic string) (*api.Topic, error) {
-	return getResource(ctx, c, buildTopicPath(topic), isTopic)
+	return getResource(ctx, c, locateTopic(topic, ""), isTopic)
 }
 
 // DownloadSnapshot implements api.Service.
@@ -87,7 +88,7 @@ func (c *Client) DownloadSnapshot(ctx context.Context, topic string, rules proof
 		proof.Document
 		api.Error
 	}
-	received, err := getResource(ctx, c, buildTopicPath(topic)+"/snapshot?"+bindRules(&rules).encode(),
+	received, err := getResource(ctx, c, locateTopic(topic, "/snapshot?"+bindRules(&rules).encode()),
 		func(received *outcome) bool { return received.Kind == proof.KindSnapshot || received.Reason != "" })
 	if err != nil {
 		return nil, err
@@ -100,24 +101,33 @@ func (c *Client) DownloadSnapshot(ctx context.Context, topic string, rules proof
 
 // ListCohorts implements api.Service.
 func (c *Client) ListCohorts(ctx context.Context) (*api.CohortList, error) {
-	return getResource(ctx, c, "/v1/cohorts", func(list *api.CohortList) bool { return len(list.Cohorts) > 0 })
+	return getResource(ctx, c, resource{path: "/v1/cohorts"}, func(list *api.CohortList) bool { return len(list.Cohorts) > 0 })
 }
 
 // GetStatus implements api.Service.
 func (c *Client) GetStatus(ctx context.Context) (*api.NodeStatus, error) {
-	return getResource(ctx, c, "/v1/status", func(status *api.NodeStatus) bool { return status.NetworkID != "" })
+	return getResource(ctx, c, resource{path: "/v1/status"}, func(status *api.NodeStatus) bool { return status.NetworkID != "" })
 }
 
 // RunChecks implements api.Service.
 func (c *Client) RunChecks(ctx context.Context) (*api.CheckReport, error) {
-	return getResource(ctx, c, "/v1/checks", func(report *api.CheckReport) bool { return len(report.Checks) > 0 })
+	return getResource(ctx, c, resource{path: "/v1/checks"}, func(report *api.CheckReport) bool { return len(report.Checks) > 0 })
 }
 
-func buildTopicPath(topic string) string {
-	if topic == "/" { // http.ServeMux takes the segment %2F for a trailing slash
-		topic = cidtopic.HashNamespace(topic)
+// resource is the path and query of a request, with the headers that select its content.
+type resource struct {
+	path   string
+	header http.Header
+}
+
+// locateTopic puts a name that proxies or http.ServeMux could take for other segments into topicHeader, and its ID into the path.
+func locateTopic(topic, suffix string) resource {
+	header := http.Header{}
+	if id, err := record.NewTopicID(topic); err == nil && (strings.Contains(topic, "/") || topic == "." || topic == "..") {
+		header.Set(topicHeader, url.PathEscape(topic))
+		topic = cidtopic.FormatID(id)
 	}
-	return "/v1/topics/" + escapeSegment(topic)
+	return resource{"/v1/topics/" + escapeSegment(topic) + suffix, header}
 }
 
 // escapeSegment also escapes dots, so that the segments "." and ".." survive path cleaning.
@@ -135,13 +145,13 @@ func isTopic(topic *api.Topic) bool {
 
 func isResult(result *api.Result) bool { return isTopic(&result.Topic) && result.Providers != nil }
 
-func getResource[Result any](ctx context.Context, c *Client, path string, isExpected func(*Result) bool) (*Result, error) {
-	return callEndpoint(ctx, c, http.MethodGet, path, nil, isExpected)
+func getResource[Result any](ctx context.Context, c *Client, target resource, isExpected func(*Result) bool) (*Result, error) {
+	return callEndpoint(ctx, c, http.MethodGet, target, nil, isExpected)
 }
 
 // callEndpoint requires isExpected of the response, because any JSON object decodes, such as that of a proxy.
-func callEndpoint[Result any](ctx context.Context, c *Client, method, path string, requestBody []byte, isExpected func(*Result) bool) (*Result, error) {
-	body, err := c.sendRequest(ctx, method, path, nil, requestBody)
+func callEndpoint[Result any](ctx context.Context, c *Client, method string, target resource, requestBody []byte, isExpected func(*Result) bool) (*Result, error) {
+	body, err := c.sendRequest(ctx, method, target.path, target.header, requestBody)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +161,7 @@ func callEndpoint[Result any](ctx context.Context, c *Client, method, path strin
 		return nil, fmt.Errorf("decode response of %s: %w", c.baseURL, err)
 	}
 	if !isExpected(&result) {
-		return nil, fmt.Errorf("%s %s%s returned an object that is not a node's response to that request", method, c.baseURL, path)
+		return nil, fmt.Errorf("%s %s%s returned an object that is not a node's response to that request", method, c.baseURL, target.path)
 	}
 	return &result, nil
 }

@@ -25,8 +25,9 @@ func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter
 	return func(yield func(api.Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		path := buildTopicPath(topic) + "/events?" + parameters{}.addFilter(&filter).encode()
-		body, err := c.sendRequest(ctx, http.MethodGet, path, http.Header{confirmSnapshotsHeader: {"true"}}, nil)
+		target := locateTopic(topic, "/events?"+parameters{}.addFilter(&filter).encode())
+		target.header.Set(confirmSnapshotsHeader, "true")
+		body, err := c.sendRequest(ctx, http.MethodGet, target.path, target.header, nil)
 		if err != nil {
 			yield(api.Event{}, err)
 			return

@@ -293,7 +293,9 @@ components:
       name: topic
       in: path
       required: true
-      description: A case-sensitive name of 1 to 255 bytes without control characters, or `sha256:` and a topic ID in hexadecimal.
+      description: >-
+        A case-sensitive name of 1 to 255 bytes without control characters, or `sha256:` and a topic ID in hexadecimal.
+        The optional header `Cohortnet-Topic` has the percent-encoded name of the same topic.
       schema: { type: string, minLength: 1 }
     count:
       { name: count, in: query, description: The number of providers., schema: { type: integer, minimum: 1, default: 50 } }

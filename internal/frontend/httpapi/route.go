@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/api"
 )
 
@@ -25,6 +28,27 @@ func checkRoute(mux *http.ServeMux) http.Handler {
 		default:
 			mux.ServeHTTP(writer, request)
 		}
+	})
+}
+
+// topicHeader holds the percent-encoded name of the topic in the path, where a proxy may decode and merge slashes.
+const topicHeader = "Cohortnet-Topic"
+
+// applyTopicHeader replaces the path's topic with its name in topicHeader, and refuses a request in which they differ.
+func applyTopicHeader(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if encoded := request.Header.Get(topicHeader); encoded != "" {
+			name, decodeErr := url.PathUnescape(encoded)
+			namedID, nameErr := record.NewTopicID(name)
+			pathID, pathErr := record.NewTopicID(request.PathValue("topic"))
+			if errors.Join(decodeErr, nameErr, pathErr) != nil || namedID != pathID {
+				writeError(writer, api.NewError(api.StatusInvalid, "header %s=%.256q differs from the path's topic=%.256q; a proxy may have changed the path, so write the topic as sha256: and its hash",
+					topicHeader, encoded, request.PathValue("topic")))
+				return
+			}
+			request.SetPathValue("topic", name)
+		}
+		next.ServeHTTP(writer, request)
 	})
 }
 

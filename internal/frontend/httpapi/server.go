@@ -122,7 +122,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		"GET /v1/status":                                 adaptGetter(h.service.GetStatus),
 		"GET /metrics":                                   metrics,
 	} {
-		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(handler)))
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(applyTopicHeader(handler))))
 	}
 	routing := config.requireToken(requests(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
 	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))

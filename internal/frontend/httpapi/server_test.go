@@ -3,7 +3,11 @@ package httpapi
 import (
 	"context"
 	"crypto/ed25519"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/netip"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -74,6 +78,23 @@ func TestReadEndpoints(t *testing.T) {
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("metrics have problems=%v, err=%v", problems, err)
 	}
+}
+
+func TestTopicNamesSurviveAProxyThatCleansPaths(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Peer: testnet.Start(t, testnet.Options{}).Peers[0]})
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Path, request.Out.URL.RawPath = path.Clean(request.In.URL.Path), ""
+		request.SetURL(must(url.Parse(server.url)))
+	}})
+	defer proxy.Close()
+	client := must(NewClient(proxy.URL, ""))
+	for _, topic := range []string{"/chat", "a/providers", ".."} {
+		if saved := must(client.Advertise(t.Context(), topic, api.Advertisement{})); saved.Receipt.Topic != topic {
+			t.Fatalf("the receipt has topic=%q, expected %q", saved.Receipt.Topic, topic)
+		}
+	}
+	server.send(t, exchange{"GET /v1/topics/chat/sample", topicHeader + ": %2Fchat", 400, "differs from the path"})
 }
 
 func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {

@@ -67,12 +67,13 @@ export function explainFault({ prefix, reason, detail }) {
 /**
  * @template Body
  * @param {string} path
+ * @param {Record<string, string>} headers
  * @returns {Promise<Body>}
  */
-async function fetchJSON(path) {
+async function fetchJSON(path, headers = {}) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(`v1/${path}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch((cause) => {
     throw new Error("The node does not answer. Check that it is running.", { cause });
@@ -89,9 +90,16 @@ async function fetchJSON(path) {
   return body;
 }
 
-/** @param {string} topic */
-function buildTopicPath(topic) {
-  return `topics/${encodeURIComponent(IDS_BY_TOPIC.get(topic) ?? topic)}`;
+/**
+ * The header lets the node refuse a path that a proxy has changed.
+ * @template Body
+ * @param {string} topic
+ * @param {string} suffix
+ * @returns {Promise<Body>}
+ */
+function fetchTopicJSON(topic, suffix) {
+  const path = `topics/${encodeURIComponent(IDS_BY_TOPIC.get(topic) ?? topic)}${suffix}`;
+  return fetchJSON(path, { "Cohortnet-Topic": encodeURIComponent(topic) });
 }
 
 /** @returns {Promise<NodeStatus>} */
@@ -109,7 +117,7 @@ export function fetchCohorts() {
  * @returns {Promise<Topic>}
  */
 export function fetchTopic(topic) {
-  return fetchJSON(buildTopicPath(topic));
+  return fetchTopicJSON(topic, "");
 }
 
 /**
@@ -118,5 +126,5 @@ export function fetchTopic(topic) {
  * @returns {Promise<Sample>}
  */
 export function fetchSample(topic, count) {
-  return fetchJSON(`${buildTopicPath(topic)}/sample?count=${count}`);
+  return fetchTopicJSON(topic, `/sample?count=${count}`);
 }
