@@ -5,3 +5,4 @@
 - **Fix.** Every integer flag and config value loses its leading zeros first.
 - **Cost.** None.
 - **Test.** `TestLeadingZerosAreDecimal` in `cli` fails without the fix.
+- **Later find.** `0_50` was still octal, because Go allows an underscore after the prefix. The same test covers it.

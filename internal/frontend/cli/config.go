@@ -97,9 +97,6 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 		}
 		text := fmt.Sprint(item)
 		if isPathFlag(flag) && text != "" && !filepath.IsAbs(text) {
-			if _, err := checkExpanded(text); err != nil {
-				return err
-			}
 			text = filepath.Join(baseDirectory, text)
 		}
 		if err := flags.Set(flag.Name, text); err != nil {

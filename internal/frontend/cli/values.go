@@ -2,6 +2,10 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,7 +52,7 @@ func isPathFlag(flag *pflag.Flag) bool {
 	return valueName == "file" || valueName == "directory"
 }
 
-var leadingZeros = regexp.MustCompile(`^([+-]?)0+([0-9])`)
+var leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*([0-9])`)
 
 // trimLeadingZeros keeps pflag from reading a decimal number as octal.
 func trimLeadingZeros(text string) (string, error) {
@@ -63,10 +67,17 @@ func checkNotEmpty(text string) (string, error) {
 	return text, nil
 }
 
-// checkExpanded refuses a path that was meant for a shell. As a relative path, it would name a new data directory.
+var unexpandedName = regexp.MustCompile(`^[~%\s]|\$[\w{]|\s$`)
+
+// checkExpanded refuses a new path that was meant for a shell or for systemd, or has stray spaces. It would name a new data directory.
 func checkExpanded(path string) (string, error) {
-	if strings.HasPrefix(path, "~") || strings.HasPrefix(path, "$") {
-		return "", errors.New("~ and $ are not expanded here; write the full path, or start a relative one with ./")
+	for ancestor := path; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
+		if _, err := os.Lstat(ancestor); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		if name := filepath.Base(ancestor); unexpandedName.MatchString(name) {
+			return "", fmt.Errorf("%q does not exist, and ~, $ and %% are not expanded here, nor spaces trimmed; write the full path, or create it first", name)
+		}
 	}
 	return path, nil
 }

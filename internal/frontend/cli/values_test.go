@@ -9,8 +9,10 @@ import (
 )
 
 func TestLeadingZerosAreDecimal(t *testing.T) {
-	if padded, plain := runForText(t, "risk", "quorum", "--size=050"), runForText(t, "risk", "quorum", "--size=50"); padded != plain {
-		t.Errorf("--size=050 prints %q, expected %q", padded, plain)
+	for _, flag := range []string{"--size=050", "--size=0_50"} {
+		if padded, plain := runForText(t, "risk", "quorum", flag), runForText(t, "risk", "quorum", "--size=50"); padded != plain {
+			t.Errorf("%s prints %q, expected %q", flag, padded, plain)
+		}
 	}
 }
 
@@ -21,7 +23,14 @@ func TestPathsAndTokensAreNotMisread(t *testing.T) {
 	for _, arguments := range [][]string{{"sample", "a", genesis, "--proof", keyPath}, {"advertise", "a", genesis, "--dir", t.TempDir(), "--receipt", keyPath}} {
 		startCommand(t, arguments...).requireExit(exitUsage, "overwrite")
 	}
-	startCommand(t, "node", "--check", genesis, "--dir=~/data").requireExit(exitUsage, "not expanded")
+	for _, path := range []string{"~/data", directory + "/$USER/data", "%h/data", "data ", " " + directory} {
+		startCommand(t, "node", "--check", genesis, "--dir="+path).requireExit(exitUsage, "not expanded")
+	}
+	existing := filepath.Join(t.TempDir(), "$USER")
+	if err := os.Mkdir(existing, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	startCommand(t, "node", "--check", genesis, "--dir="+existing+"/data").requireExit(exitSuccess)
 
 	startCommand(t, "withdraw", "a", genesis, "--dir", filepath.Join(directory, "mistyped")).requireExit(exitUsage, "no provider key")
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || readTestFile(t, keyPath) != "secret" {
