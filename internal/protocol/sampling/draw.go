@@ -68,11 +68,11 @@ func (f *Filter) ComputeMatchExpiry(candidate record.Record) int64 {
 	return candidate.ExpiresAt()
 }
 
-// HasLapsed reports whether the lease of candidate, or the endorsement through which it matched f, ends
+// HasLapsed reports whether candidate matches f through a lease or an endorsement that ends
 // after from and no later than until.
 func (f *Filter) HasLapsed(candidate record.Record, from, until int64) bool {
 	if !candidate.IsLive(until) {
-		return candidate.IsLive(from)
+		return f.Accepts(candidate, from)
 	}
 	endsInInterval := func(e record.Endorsement) bool { return from < e.ExpiresAt && e.ExpiresAt <= until }
 	return len(f.Issuers) > 0 && slices.ContainsFunc(candidate.Endorsements(), endsInInterval) && f.Accepts(candidate, from) && !f.Accepts(candidate, until)

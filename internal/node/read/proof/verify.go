@@ -227,15 +227,13 @@ func (c *lapseCheck) drawSample(query sampling.Query, shardCounts []uint64) ([]s
 // examineRecord updates c.count and c.err for the skipped record at position.
 func (c *lapseCheck) examineRecord(position sampling.Position) {
 	held, _ := c.getRecord(position)
-	entry, filter := &c.entries[position.Shard], c.filter
+	entry := &c.entries[position.Shard]
 	if c.filter.HasLapsed(held, entry.Timestamp, c.checkedAt) {
 		c.count++
 	}
 	// Seekers have applied this rule to leases since protocol version 2, and to endorsements since version 3.
-	if c.header.ProtocolVersion < epoch.Version3 {
-		filter = sampling.Filter{}
-	}
-	if !c.header.IsVersion1() && filter.HasLapsed(held, entry.Timestamp+epoch.ReadHorizon, c.checkedAt) {
+	isChecked := c.header.ProtocolVersion >= epoch.Version3 || !c.header.IsVersion1() && !held.IsLive(c.checkedAt)
+	if isChecked && c.filter.HasLapsed(held, entry.Timestamp+epoch.ReadHorizon, c.checkedAt) {
 		c.err = fmt.Errorf("checked_at skips provider=%s, which was valid for more than %d ms after its shard's certificate", held.Provider(), epoch.ReadHorizon)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/proof"
@@ -60,6 +61,23 @@ func TestResumeInSmallSplitTopicIsStaleOnlyIfADrawnLeaseEnded(t *testing.T) {
 		}
 		if staleCount == 0 || staleCount == seedCount {
 			t.Errorf("staleCount=%d of seedCount=%d, expected both outcomes", staleCount, seedCount)
+		}
+	})
+}
+
+func TestResumeIgnoresTheLeaseOfAProviderThatItsFilterRejects(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 3}, func(t *testing.T, network *readnet.Network) {
+		rejected := network.Register(3, 16*time.Second, record.Content{}).Provider()
+		time.Sleep(3 * time.Second)
+		network.Intercept(withholdShard(epoch.RootPrefix))
+		client := network.NewSeeker()
+		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 4, Transcript: true, Filter: sampling.Filter{ExcludedProviders: []record.PublicKey{rejected}}})
+		network.Intercept(nil)
+		time.Sleep(9 * time.Second)
+		result, err := client.Resume(t.Context(), requireRefusal(t, err, seeker.ReasonUnavailable).Lookup)
+		requireComplete(t, result, err)
+		if _, err := proof.Verify(network.Genesis, proof.NewSample(readnet.TopicName, result)); err != nil || result.LapsedCount != 1 {
+			t.Errorf("err=%v, lapsedCount=%d, expected a valid proof that skips one ended lease", err, result.LapsedCount)
 		}
 	})
 }
