@@ -2,6 +2,7 @@ package cohortnet
 
 import (
 	"errors"
+	"fmt"
 
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -25,7 +26,7 @@ var (
 	ErrNotStored = provider.ErrNotStored
 	// ErrNotAdvertised reports a withdrawal from a topic that the node does not advertise, while all its topic slots are in use.
 	ErrNotAdvertised = provider.ErrNotAdvertised
-	// ErrClosed reports a write that was made after Close, or interrupted by it.
+	// ErrClosed reports a write, WaitForProviders or Replicate that was called after Close, or interrupted by it.
 	ErrClosed = provider.ErrClosed
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly
@@ -40,3 +41,10 @@ type RefusedError = seeker.RefusedError
 
 // NotSavedError has the AckCount and QuorumSize of a write that ended without a receipt.
 type NotSavedError = provider.NotSavedError
+
+func convertClosedError(err error) error {
+	if errors.Is(err, seeker.ErrClosed) {
+		return fmt.Errorf("%w: %w", ErrClosed, err)
+	}
+	return err
+}

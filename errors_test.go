@@ -89,4 +89,6 @@ func TestUnreachableNetworkRefusesAndCloseEndsCalls(t *testing.T) {
 			t.Errorf("event kind=%s without a network", event.Kind)
 		}
 	}
+	expectError(t, node.WaitForProviders(t.Context(), "t", 1, cohortnet.Filter{}), cohortnet.ErrClosed, "closed")
+	expectError(t, getError(node.Replicate(t.Context(), "t")), cohortnet.ErrClosed, "closed")
 }

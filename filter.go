@@ -3,6 +3,7 @@ package cohortnet
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/record"
@@ -59,7 +60,7 @@ func parseScope(topic string, filter Filter) (scope, error) {
 	if err != nil {
 		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	parsed := sampling.Filter{RequiredTags: filter.RequiredTags, ExcludedTags: filter.ExcludedTags, MinCapacity: filter.MinCapacity}
+	parsed := sampling.Filter{RequiredTags: slices.Clone(filter.RequiredTags), ExcludedTags: slices.Clone(filter.ExcludedTags), MinCapacity: filter.MinCapacity}
 	if err := parsed.Validate(); err != nil {
 		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}

@@ -54,6 +54,7 @@ func TestSplitTopic(t *testing.T) {
 	network, node := startSplitTopic(t, providerCount, 40)
 	t.Run("Sample", func(t *testing.T) { checkSamples(t, node) })
 	t.Run("Filter", func(t *testing.T) { checkFilter(t, node) })
+	t.Run("ReusedFilter", func(t *testing.T) { checkReusedFilter(t, node) })
 	t.Run("List", func(t *testing.T) { checkList(t, node) })
 	t.Run("Lifecycle", func(t *testing.T) { checkLifecycle(t, network, node) })
 	t.Run("Replica", func(t *testing.T) {
@@ -102,6 +103,19 @@ func checkFilter(t *testing.T, node *cohortnet.Node) {
 		}
 		filter.ExcludedIDs = append(filter.ExcludedIDs, sample.Providers[0].ID())
 	}
+}
+
+func checkReusedFilter(t *testing.T, node *cohortnet.Node) {
+	tags := []string{"even"}
+	events, err := node.Watch(testnet.NewContext(t), hotTopic, cohortnet.Filter{RequiredTags: tags})
+	requireNoError(t, err)
+	tags[0] = "absent"
+	for event := range events {
+		if event.Kind == cohortnet.EventSynchronized && event.Population == providerCount/2 {
+			return
+		}
+	}
+	t.Error("the watch followed a later change of its caller's slice")
 }
 
 func checkList(t *testing.T, node *cohortnet.Node) {

@@ -55,7 +55,7 @@ func (n *Node) WaitForProviders(ctx context.Context, topic string, count int, fi
 	if err != nil {
 		return err
 	}
-	return n.peer.Seeker().WaitForProviders(ctx, parsed.topic, count, parsed.filter)
+	return convertClosedError(n.peer.Seeker().WaitForProviders(ctx, parsed.topic, count, parsed.filter))
 }
 
 // Replica is a verified local copy of one topic.
@@ -71,7 +71,7 @@ func (n *Node) Replicate(ctx context.Context, topic string) (*Replica, error) {
 	follower := n.peer.Seeker().Follow(parsed.topic)
 	if err := follower.WaitReady(ctx); err != nil {
 		follower.Close()
-		return nil, err
+		return nil, convertClosedError(err)
 	}
 	return &Replica{follower}, nil
 }
