@@ -116,6 +116,8 @@ func (c *Clock) findDispute(m *measurement, now instant) error {
 		return fmt.Errorf("offset=%v contradicts offset=%v of the authorities that answer", m.offset, c.proposal.offset)
 	case c.proposal.isInForce(now) && (!hasBaseline || shift > 0):
 		return nil
+	case hasBaseline && c.baseline.isFromMembers && c.baseline.errorBound == 0 && shift > 0 && m.offset.Abs() <= allowance:
+		return nil // The members have caught up with the system clock, which only they had contradicted.
 	case hasBaseline:
 		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
 	case c.hasBoundedTimestamps() && !c.confirmsLocalTime(m):

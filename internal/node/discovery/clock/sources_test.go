@@ -229,3 +229,18 @@ func TestCommonSlewDoesNotMoveTheTimeOrEndsItsErrorBound(t *testing.T) {
 		})
 	}
 }
+
+func TestMembersThatCatchUpWithTheSystemClockReplaceTheirEarlierTime(t *testing.T) {
+	for _, isLookupOnly := range []bool{true, false} {
+		runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
+			f.config.IsLookupOnly = isLookupOnly
+			f.addUnmeasuredMembers(cohortSize, commonError)
+			_ = f.Synchronize(t.Context()) // Version 2 takes the members' time.
+			synctest.Wait()
+			f.memberCount = 0
+			f.addUnmeasuredMembers(cohortSize, 0)
+			f.ObserveCertificate(time.Now().UnixMilli())
+			f.requireCorrectTime(t)
+		})
+	}
+}
