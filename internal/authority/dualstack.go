@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"time"
 
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/rpc"
@@ -15,8 +14,7 @@ import (
 
 const (
 	// nominalBandwidth, in bit/s, stands in for a bandwidth budget when the share of relayed traffic is computed.
-	nominalBandwidth  = 20_000_000
-	nameLookupTimeout = 5 * time.Second
+	nominalBandwidth = 20_000_000
 	// The empty file dualStackFileName exists if the name had records of both IP versions at the last start.
 	dualStackFileName = "dual-stack"
 )
@@ -32,7 +30,7 @@ func (a *Authority) resolvePeerListenAddress(ctx context.Context) netip.AddrPort
 
 // hasBothVersions repeats the answer of an earlier start if the DNS fails, as it can while the host boots.
 func (a *Authority) hasBothVersions(ctx context.Context, resolver hostname.Resolver) bool {
-	ctx, cancel := context.WithTimeout(ctx, nameLookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, hostname.LookupTimeout)
 	defer cancel()
 	other, isAnswered := hostname.LookUpOtherVersion(ctx, resolver, a.description.Host, a.description.Address)
 	markerPath := filepath.Join(a.config.Directory, dualStackFileName)

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// lookupTimeout covers the retries of a system resolver whose first server is down.
-	lookupTimeout = 15 * time.Second
+	// LookupTimeout covers the retries of a system resolver whose first server is down.
+	LookupTimeout = 15 * time.Second
 	// A name is resolved again after refreshInterval, or after retryInterval if an address failed.
 	refreshInterval = 5 * time.Minute
 	retryInterval   = 2 * time.Second
@@ -54,7 +54,7 @@ func (n *name) startLookup(maxAge time.Duration) <-chan struct{} {
 
 // updateAddresses keeps the previous addresses if the lookup yields none.
 func (n *name) updateAddresses() {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), LookupTimeout)
 	defer cancel()
 	addresses, _ := lookUpAddresses(ctx, n.resolver, n.network, n.host) // A failure has no records.
 	n.mutex.Lock()

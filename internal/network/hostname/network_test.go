@@ -90,7 +90,7 @@ func TestCallsSucceedWhateverTheNameAnswers(t *testing.T) {
 				t.Errorf("%s: callCount=%d for the second request, lookupCount=%d, expected %d and 1", step.name, callCount, lookupCount, step.callCount)
 			}
 		}
-		time.Sleep(lookupTimeout)
+		time.Sleep(LookupTimeout)
 	})
 }
 

@@ -36,7 +36,7 @@ type Bridge struct {
 	selector *Selector
 	entries  entryCache
 	routes   routeTable
-	// usage tells Run of a relayed call.
+	// usage tells Run of a call that has no direct route. One to an authority counts, so that relays are known before an outage.
 	usage chan struct{}
 	// storedCache is the content of the file at CachePath, and storedRelays its members. After NewBridge, only Run uses them.
 	storedCache  []byte
@@ -82,15 +82,15 @@ func (b *Bridge) routeCall(ctx context.Context, to netip.AddrPort, frame []byte,
 	if len(entries.relays) == 0 || hasSameVersion(to, entries.relays[0]) {
 		return callDirectly(ctx, to, frame)
 	}
+	select {
+	case b.usage <- struct{}{}:
+	default:
+	}
 	if address, found := entries.byAuthority[to]; found {
 		return callDirectly(ctx, address, frame)
 	}
 	if !rpc.Submit.Matches(frame) && findReadMethod(frame) == nil {
 		return nil, fmt.Errorf("the host has no route to address=%s: %w", to, errNotRelayed)
-	}
-	select {
-	case b.usage <- struct{}{}:
-	default:
 	}
 	if rpc.Submit.Matches(frame) {
 		return b.relaySubmit(ctx, to, frame)

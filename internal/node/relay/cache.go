@@ -5,10 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"net/netip"
+	"time"
 
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/storage"
 )
+
+const restoreTimeout = 2 * time.Second
 
 // relayCache lets a host restart while the authorities or their names are down. Its addresses are untrusted
 // like all relays, and can be found again, so a file that cannot be read or written is ignored.
@@ -36,7 +39,7 @@ func (b *Bridge) restoreRelays(ctx context.Context) {
 	if len(b.routes.listMemberRelays()) > 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
 	rpc.ObserveAddress.CallEach(ctx, b.client, b.storedRelays, &rpc.Empty{}, func(index int, _ *netip.AddrPort, err error) {
 		if err == nil {

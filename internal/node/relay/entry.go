@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -16,9 +16,11 @@ const (
 	routeCheckInterval = 5 * time.Second
 	// relayedRouteCheckInterval applies without a route, because a host can get its addresses seconds apart.
 	relayedRouteCheckInterval = 250 * time.Millisecond
-	// Names are resolved again after nameCheckInterval, or after routeCheckInterval while no entry point is known.
+	// A name is resolved again after nameCheckInterval, or after routeCheckInterval while it has no known address.
 	nameCheckInterval = time.Minute
-	lookupTimeout     = 2 * time.Second
+	// Calls wait for the DNS for firstLookupWait if no address has ever been looked up or stored, and otherwise for lookupWait.
+	firstLookupWait = 2 * time.Second
+	lookupWait      = 100 * time.Millisecond
 )
 
 // EntryConfig tells a Bridge whether it is needed, and where it enters the network.
@@ -54,11 +56,15 @@ type entryPoints struct {
 type entryCache struct {
 	config EntryConfig
 
-	mutex  sync.Mutex
-	points entryPoints
-	// knownAddresses holds the last address that each authority's name had, as in entryPoints.byAuthority. It is immutable.
-	knownAddresses        map[netip.AddrPort]netip.AddrPort
-	expiresAt, namesDueAt time.Time
+	mutex     sync.Mutex
+	points    entryPoints
+	expiresAt time.Time
+
+	// namesMutex guards the fields below, which have the keys of entryPoints.byAuthority. Lookups outlast the holder of mutex.
+	namesMutex sync.Mutex
+	// knownAddresses holds the last address that each authority's name had.
+	knownAddresses map[netip.AddrPort]netip.AddrPort
+	lookupDueAt    map[netip.AddrPort]time.Time
 }
 
 func (c *entryCache) resolveEntryPoints() entryPoints {
@@ -72,49 +78,67 @@ func (c *entryCache) resolveEntryPoints() entryPoints {
 		c.points, c.expiresAt = entryPoints{}, time.Now().Add(routeCheckInterval)
 		return c.points
 	}
-	isLookupDue := !time.Now().Before(c.namesDueAt)
-	if isLookupDue {
-		c.lookUpAuthorities(authorities)
-		c.namesDueAt = time.Now().Add(nameCheckInterval)
+	done, maxWait := c.startLookups(authorities)
+	select {
+	case <-done:
+	case <-time.After(maxWait):
 	}
 	c.points, c.expiresAt = c.listEntryPoints(authorities), time.Now().Add(relayedRouteCheckInterval)
-	if isLookupDue && len(c.points.relays) == 0 {
-		c.namesDueAt = time.Now().Add(routeCheckInterval)
-	}
 	return c.points
 }
 
 func (c *entryCache) getKnownAddresses() map[netip.AddrPort]netip.AddrPort {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.knownAddresses
+	c.namesMutex.Lock()
+	defer c.namesMutex.Unlock()
+	return maps.Clone(c.knownAddresses)
 }
 
-// lookUpAuthorities keeps the known address of a name that fails. It has no caller's context, because all callers share its result.
-func (c *entryCache) lookUpAuthorities(authorities epoch.AuthoritySet) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-	defer cancel()
-	addresses := make([]netip.AddrPort, len(authorities))
-	var lookups sync.WaitGroup
-	for index, authority := range authorities {
-		lookups.Go(func() {
-			address, _ := hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address)
-			addresses[index] = cmp.Or(address, c.knownAddresses[authority.Address])
-		})
+// startLookups starts the lookups that are due, and forgets former authorities. done is closed when those lookups have ended.
+func (c *entryCache) startLookups(authorities epoch.AuthoritySet) (_ <-chan struct{}, maxWait time.Duration) {
+	c.namesMutex.Lock()
+	defer c.namesMutex.Unlock()
+	maxWait = lookupWait
+	if len(c.knownAddresses) == 0 && len(c.lookupDueAt) == 0 {
+		maxWait = firstLookupWait
 	}
-	lookups.Wait()
-	c.knownAddresses = map[netip.AddrPort]netip.AddrPort{}
-	for index, address := range addresses {
-		if address.IsValid() {
-			c.knownAddresses[authorities[index].Address] = address
+	known, dueAt := map[netip.AddrPort]netip.AddrPort{}, map[netip.AddrPort]time.Time{}
+	var lookups sync.WaitGroup
+	for _, authority := range authorities {
+		if address := c.knownAddresses[authority.Address]; address.IsValid() {
+			known[authority.Address] = address
 		}
+		if dueAt[authority.Address] = c.lookupDueAt[authority.Address]; !time.Now().Before(dueAt[authority.Address]) {
+			dueAt[authority.Address] = time.Now().Add(nameCheckInterval)
+			lookups.Go(func() { c.lookUpAuthority(authority) })
+		}
+	}
+	c.knownAddresses, c.lookupDueAt = known, dueAt
+	done := make(chan struct{})
+	go func() {
+		lookups.Wait()
+		close(done)
+	}()
+	return done, maxWait
+}
+
+// lookUpAuthority keeps the known address of a name that fails. It has no caller's context, because all callers share its result.
+func (c *entryCache) lookUpAuthority(authority epoch.Authority) {
+	ctx, cancel := context.WithTimeout(context.Background(), hostname.LookupTimeout)
+	defer cancel()
+	address, _ := hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address)
+	c.namesMutex.Lock()
+	defer c.namesMutex.Unlock()
+	if address.IsValid() {
+		c.knownAddresses[authority.Address] = address
+	} else if !c.knownAddresses[authority.Address].IsValid() {
+		c.lookupDueAt[authority.Address] = time.Now().Add(routeCheckInterval)
 	}
 }
 
 func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints {
-	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}
+	points, known := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}, c.getKnownAddresses()
 	for _, authority := range authorities {
-		if address := c.knownAddresses[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
+		if address := known[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
 			c.config.Hostnames.AddAuthorities(epoch.AuthoritySet{{Host: authority.Host, Address: address}})
 			points.byAuthority[authority.Address] = address
 			points.relays = append(points.relays, address)

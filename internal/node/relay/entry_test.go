@@ -14,6 +14,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/faultfs"
@@ -25,14 +26,16 @@ type mockHost struct {
 	hasIPv4   bool
 	records   map[string]string
 	cachePath string
+	// lookupDelay precedes each answer of the DNS.
+	lookupDelay time.Duration
 }
 
 func newMockHost(t *testing.T) *mockHost {
 	return &mockHost{records: map[string]string{"a.example": "2001:db8::1", "b.example": "2001:db8::2"}, cachePath: filepath.Join(t.TempDir(), "relays.json")}
 }
 
-func (h *mockHost) LookupNetIP(_ context.Context, _, host string) (addresses []netip.Addr, _ error) {
-	if h.records[host] == "" {
+func (h *mockHost) LookupNetIP(ctx context.Context, _, host string) (addresses []netip.Addr, _ error) {
+	if h.lookupDelay > 0 && request.Sleep(ctx, h.lookupDelay) != nil || h.records[host] == "" {
 		return nil, errors.New("server failure")
 	}
 	for text := range strings.FieldsSeq(h.records[host]) {
@@ -104,6 +107,48 @@ func TestCallTriesEachIPv6AddressOfAnAuthority(t *testing.T) {
 		host.records["a.example"] = "2001:db8:: 2001:db8::1"
 		if _, err := host.startBridge().Call(t.Context(), netip.MustParseAddrPort("192.0.2.1:7400"), nil); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestSlowNamesBecomeEntryPoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newMockHost(t)
+		host.lookupDelay = 5 * time.Second
+		bridge := host.startBridge()
+		bridge.entries.resolveEntryPoints()
+		time.Sleep(host.lookupDelay)
+		if relays := bridge.entries.resolveEntryPoints().relays; len(relays) != 2 {
+			t.Errorf("relays=%v, expected 2", relays)
+		}
+	})
+}
+
+func TestFailedNameIsRetriedAlthoughAnotherResolved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newMockHost(t)
+		delete(host.records, "b.example")
+		bridge := host.startBridge()
+		bridge.entries.resolveEntryPoints()
+		host.records["b.example"] = "2001:db8::2"
+		time.Sleep(routeCheckInterval)
+		if relays := bridge.entries.resolveEntryPoints().relays; len(relays) != 2 {
+			t.Errorf("relays=%v, expected 2", relays)
+		}
+	})
+}
+
+func TestCallToAnAuthorityStartsTheDiscoveryOfRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bridge, discoveries := newMockHost(t).startBridge(), make(chan struct{}, 1)
+		bridge.config.ResolveCohort = func(context.Context) (*epoch.Cohort, error) {
+			discoveries <- struct{}{}
+			return &epoch.Cohort{}, nil
+		}
+		go bridge.Run(t.Context())
+		_, err := bridge.Call(t.Context(), netip.MustParseAddrPort("192.0.2.1:7400"), nil)
+		if synctest.Wait(); err != nil || len(discoveries) != 1 {
+			t.Errorf("discoveryCount=%d, err=%v, expected 1", len(discoveries), err)
 		}
 	})
 }
