@@ -64,7 +64,7 @@ func startDirectory(s *simulation) *directory {
 		EncryptionKey: d.signer.DecryptionKey.DeriveEncryptionKey(),
 	}
 	// The name makes the network ID, and therefore the shuffles, depend on the seed.
-	s.genesis = &epoch.Genesis{Version: epoch.GenesisVersion, ProtocolVersion: epoch.ProtocolVersion, Name: fmt.Sprint("seed-", s.plan.Seed), Authorities: []epoch.Authority{authority}, Parameters: buildParameters(&s.plan)}
+	s.genesis = &epoch.Genesis{Version: epoch.GenesisVersion, ProtocolVersion: s.plan.ProtocolVersion, Name: fmt.Sprint("seed-", s.plan.Seed), Authorities: []epoch.Authority{authority}, Parameters: buildParameters(&s.plan)}
 	requireSuccess(s.genesis.Finalize())
 	requireSuccess(codec.Decode(must(base64.StdEncoding.DecodeString(encodedDeal)), &d.batch.Deal))
 	d.ledger = ledger.New(s.genesis)
@@ -159,6 +159,7 @@ func (d *directory) issueTickets() {
 
 func (d *directory) publishHeader(header *epoch.Header) {
 	d.recordLayoutChange(d.findHeader(header.Generation-1), header)
+	d.result.Coverage[fmt.Sprint("protocol version ", header.ProtocolVersion)]++
 	d.headers = append(d.headers, header)
 	for index, descriptor := range d.ledger.GetDescriptors(header) {
 		if header.IsCreatorOf(index) {

@@ -17,6 +17,8 @@ type Plan struct {
 	LiarCount int
 	Strategy  attack.Strategy
 
+	// ProtocolVersion is that of the genesis. The network keeps it.
+	ProtocolVersion int
 	// The following are the network parameters of the same names.
 	CohortSize, CohortCount, CohortCapacity, SplitThreshold int
 	EpochDuration, HeaderLifetime, MaxLease                 int64
@@ -79,22 +81,23 @@ const (
 func DrawPlan(profile Profile, seed uint64) (Plan, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	plan := Plan{
-		Seed:           seed,
-		Strategy:       attack.DrawStrategy(random),
-		CohortCount:    drawElement(random, 1, 1, 2),
-		CohortCapacity: drawElement(random, 32, 4096, 4096),
-		SplitThreshold: drawElement(random, 12, 2048),
-		EpochDuration:  drawElement[int64](random, 30_000, 30_000, 60_000, 300_000),
-		MaxLease:       drawElement[int64](random, 30_000, 60_000),
-		TopicCount:     1 + random.IntN(3),
-		ProviderCount:  4 + random.IntN(9),
-		MaxLinkDelay:   drawElement[int64](random, 2, 50, 50, 150),
-		UplinkRate:     drawElement[int64](random, 250, 625, 625, 6_250),
-		LossRate:       drawElement(random, 0, 0.005, 0.02),
-		MaxClockOffset: drawElement[int64](random, 0, 50, 50, epoch.ClockAllowance),
-		Duration:       drawBetween(random, 45_000, 110_000),
-		FaultCount:     drawElement(random, 0, 0, 1, 2, 4, 8, 16),
-		DestroysPeers:  random.IntN(10) == 0,
+		Seed:            seed,
+		ProtocolVersion: epoch.ProtocolVersion,
+		Strategy:        attack.DrawStrategy(random),
+		CohortCount:     drawElement(random, 1, 1, 2),
+		CohortCapacity:  drawElement(random, 32, 4096, 4096),
+		SplitThreshold:  drawElement(random, 12, 2048),
+		EpochDuration:   drawElement[int64](random, 30_000, 30_000, 60_000, 300_000),
+		MaxLease:        drawElement[int64](random, 30_000, 60_000),
+		TopicCount:      1 + random.IntN(3),
+		ProviderCount:   4 + random.IntN(9),
+		MaxLinkDelay:    drawElement[int64](random, 2, 50, 50, 150),
+		UplinkRate:      drawElement[int64](random, 250, 625, 625, 6_250),
+		LossRate:        drawElement(random, 0, 0.005, 0.02),
+		MaxClockOffset:  drawElement[int64](random, 0, 50, 50, epoch.ClockAllowance),
+		Duration:        drawBetween(random, 45_000, 110_000),
+		FaultCount:      drawElement(random, 0, 0, 1, 2, 4, 8, 16),
+		DestroysPeers:   random.IntN(10) == 0,
 	}
 	switch profile {
 	case SmallCohorts:

@@ -115,6 +115,20 @@ func TestSeeds(t *testing.T) {
 	logQuantiles(t, "oldest snapshot of a run with liars only", snapshotAges)
 }
 
+// Released networks run version 2 until they activate a later one.
+func TestProtocolVersion2(t *testing.T) {
+	t.Parallel()
+	plans := make([]simulation.Plan, *seedCount)
+	for i := range plans {
+		plans[i] = drawPlan(t, *firstSeed+uint64(i), `{"ProtocolVersion": 2}`)
+	}
+	for i, result := range runPlans(t, plans) {
+		if result.Coverage["protocol version 2"] == 0 || result.Coverage["protocol version 3"] > 0 {
+			t.Errorf("seed=%d: coverage=%v, expected only headers of version 2", plans[i].Seed, result.Coverage)
+		}
+	}
+}
+
 func TestReplayIsExact(t *testing.T) {
 	t.Parallel()
 	plan := drawPlan(t, *firstSeed, `{"FaultCount": 4, "FloodKeyCount": 0, "DestroysPeers": false, "AwaitsRetirement": false, "Duration": 40000, "EpochDuration": 30000}`)
