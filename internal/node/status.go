@@ -34,7 +34,7 @@ type Status struct {
 	AdmissionError  string    `json:"admission_error,omitempty"`
 	TicketExpiresAt time.Time `json:"ticket_expires_at,omitzero"`
 
-	// Generation, Epoch and HeaderExpiresAt describe the active header, or else the latest one.
+	// Generation, Epoch and HeaderExpiresAt describe the active header, or else the latest one. It serves until its first cohort expires.
 	Generation      uint64    `json:"generation"`
 	Epoch           uint64    `json:"epoch"`
 	HeaderExpiresAt time.Time `json:"header_expires_at,omitzero"`
@@ -98,11 +98,19 @@ func (p *Peer) buildStatus(probeErr error) Status {
 		header = p.resolver.GetLatestHeader()
 	}
 	if header != nil {
-		status.Generation, status.Epoch, status.HeaderExpiresAt = header.Generation, header.Epoch, time.UnixMilli(header.ExpiresAt)
+		status.Generation, status.Epoch, status.HeaderExpiresAt = header.Generation, header.Epoch, time.UnixMilli(findFirstExpiry(header))
 		status.RosterSize, status.CohortSize, status.TargetCohortSize = header.RosterSize, header.GetMinCohortSize(), header.Parameters.CohortSize
 	}
 	status.Warnings = p.listWarnings(&status, now)
 	return status
+}
+
+func findFirstExpiry(header *epoch.Header) int64 {
+	expiresAt := header.ExpiresAt
+	for _, cohort := range header.Cohorts {
+		expiresAt = min(expiresAt, cohort.ExpiresAt)
+	}
+	return expiresAt
 }
 
 func (p *Peer) findProblem(activeHeader *epoch.Header, probeErr error) string {

@@ -49,7 +49,7 @@ func (w *warningList) addRenewalWarning(registration provider.RegistrationStatus
 
 func (w *warningList) addNetworkWarnings(status *Status, now time.Time) {
 	if status.Generation > 0 && now.After(status.HeaderExpiresAt) {
-		w.addWarning("the header of generation=%d has expired, and no successor is known", status.Generation)
+		w.addWarning("a cohort of generation=%d has expired, and no successor is known", status.Generation)
 	}
 	if status.CohortSize < status.TargetCohortSize {
 		w.addWarning("cohorts have %d seats instead of cohort_size=%d, so they survive fewer liars; the network needs more reachable hosts",

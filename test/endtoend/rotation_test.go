@@ -59,6 +59,16 @@ func TestStaggeredTermsAreExtendedWithoutTheAuthorities(t *testing.T) {
 	})
 }
 
+func TestStatusReportsTheFirstExpiryOfACohort(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
+		member := n.Peers[n.members[rotatingCohortCount-1][0]]
+		oldest := member.Resolver().GetLatestHeader().Cohorts[0]
+		if expiresAt := member.Status().HeaderExpiresAt.UnixMilli(); expiresAt != oldest.ExpiresAt {
+			t.Errorf("headerExpiresAt=%d, expected %d of the oldest cohort", expiresAt, oldest.ExpiresAt)
+		}
+	})
+}
+
 func TestOneLostCohortIsFencedWhileTheOthersContinue(t *testing.T) {
 	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
 		lost := n.Peers[n.members[1][0]].Resolver().GetLatestHeader()

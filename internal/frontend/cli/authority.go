@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 
@@ -83,7 +84,7 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 	}
 	listener, err := net.Listen("tcp", f.metricsAddress)
 	if err != nil {
-		return newUsageError("metrics-listen=%q: %w", f.metricsAddress, err)
+		return classifySettingError(fmt.Errorf("metrics-listen=%q: %w", f.metricsAddress, err))
 	}
 	return authority.ServeMetrics(command.Context(), listener)
 }

@@ -72,14 +72,18 @@ func newNodeCommand() *cobra.Command {
 }
 
 func (f *nodeFlags) run(command *cobra.Command) error {
-	if err := f.completeConfig(command); err != nil {
-		return err
-	}
+	err := f.completeConfig(command)
 	if f.checksOnly {
-		if err := node.CheckConfig(f.peer); err != nil {
+		if err == nil {
+			err = node.CheckConfig(f.peer)
+		}
+		if err != nil {
 			return newUsageError("%w", err)
 		}
 		return printSettings(command, f.peer.Genesis.NetworkID())
+	}
+	if err != nil {
+		return err
 	}
 	node, err := startPeer(f.peer)
 	if err != nil {
@@ -101,7 +105,7 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 	if f.apiAddress != "" {
 		address, err := net.ResolveTCPAddr("tcp", f.apiAddress)
 		if err := cmp.Or(err, node.CheckListenAddress(f.apiAddress)); err != nil {
-			return newUsageError("api-listen=%q: %w", f.apiAddress, err)
+			return classifySettingError(fmt.Errorf("api-listen=%q: %w", f.apiAddress, err))
 		}
 		if err := f.server.Validate(address); err != nil {
 			return newUsageError("%w; see --api-token-file and --api-allowed-host", err)

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -52,7 +53,17 @@ func startPeer(config node.Config) (*node.Peer, error) {
 	case errors.Is(err, storage.ErrLocked):
 		err = fmt.Errorf("%w\nA node runs there. Reach it with --api URL, or select another --dir", err)
 	case errors.Is(err, node.ErrInvalidConfig):
-		err = newUsageError("%w", err)
+		err = classifySettingError(err)
 	}
 	return started, err
+}
+
+// classifySettingError makes err a usage error, after which systemd does not restart the program, unless
+// it can end by itself: an address can be in use or not up yet, and a name server unreachable.
+func classifySettingError(err error) error {
+	_, isSocketError := errors.AsType[*os.SyscallError](err)
+	if dnsErr, isDNSError := errors.AsType[*net.DNSError](err); isSocketError || isDNSError && !dnsErr.IsNotFound {
+		return err
+	}
+	return newUsageError("%w", err)
 }

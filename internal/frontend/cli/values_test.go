@@ -42,3 +42,10 @@ func TestPathsAndTokensAreNotMisread(t *testing.T) {
 		t.Errorf("token=%q, err=%v, expected it without the carriage return", token, err)
 	}
 }
+
+func TestOnlyAMalformedListenAddressPreventsARestart(t *testing.T) {
+	node := []string{"node", "--mode=seek", "--genesis=" + testnet.New(t, testnet.Options{PeerCount: 1}).GenesisPath(), "--api-token-file", writeTestFile(t, filepath.Join(t.TempDir(), "token"), "0123456789abcdef")}
+	startCommand(t, append(node, "--api-listen=192.0.2.77:7480")...).requireExit(exitFailure, "api-listen")
+	startCommand(t, append(node, "--api-listen=192.0.2.77:7480", "--check")...).requireExit(exitUsage, "api-listen")
+	startCommand(t, append(node, "--api-listen=127.0.0.1")...).requireExit(exitUsage, "api-listen")
+}

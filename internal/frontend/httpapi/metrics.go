@@ -52,7 +52,7 @@ func (w metricWriter) writeHealth(status *node.Status) {
 	w.writeValue("ready", "1 if the node has joined the network and its lookups are complete.", asNumber[status.Ready])
 	w.writeValue("reachable", "1 if the authorities can reach the node.", asNumber[status.Reachable])
 	w.writeValue("generation", "Generation of the active header.", float64(status.Generation))
-	w.writeValue("header_expiry_timestamp_seconds", "End of the active header.", float64(max(0, status.HeaderExpiresAt.Unix())))
+	w.writeValue("header_expiry_timestamp_seconds", "First expiry of a cohort of the active header.", float64(max(0, status.HeaderExpiresAt.Unix())))
 	w.writeValue("ticket_expiry_timestamp_seconds", "End of the node's admission.", float64(max(0, status.TicketExpiresAt.Unix())))
 	w.writeValue("clock_offset_seconds", "Network time minus system time.", status.ClockOffset.Seconds())
 	w.writeValue("registrations", "Topics that the node advertises or is withdrawing from.", float64(len(status.Registrations)))
