@@ -13,7 +13,8 @@ providers still recover. A node in the mode `seek` discards it.
 authorities answer or its measurement is an hour old, and then takes the members' time. [Version 3 tells them apart](w7-members-state-their-error.md).
 One cohort with fast clocks can also make a node refuse all topics, until a retry draws a cohort that confirms the earlier measurement.
 
-**Remains.** By reading, a lookup that is already fetching records on a node with seats or records can finish with the disputed time.
+A lookup that was already fetching records could still finish with a disputed time that is behind, and then returned an expired lease. It is now refused too
+(`TestLookupIsRefusedIfTheClockBecomesDisputedWhileItFetches`, which fails without that check).
 
 **Test.** `TestMembersThatContradictAMeasurementDoNotSynchronizeLookups` fails without the fix. `TestLookupOnlyClockDiscardsADisputedMeasurement` covers the mode `seek`.
 `seeker-adopts-members-error.mjs` failed for the tester, and passes in both variants with `clock_offset_ms=0`.

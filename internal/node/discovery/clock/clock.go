@@ -204,6 +204,12 @@ func (c *Clock) IsSynchronized() bool {
 	return latest.isPrecise(c.readInstant()) && !latest.isDisputed
 }
 
+// IsDisputed reports whether Now returns a time that only seats and records may use.
+func (c *Clock) IsDisputed() bool {
+	latest := c.latest.Load()
+	return latest != nil && latest.isDisputed
+}
+
 func (c *Clock) needsRenewal() bool {
 	latest := c.latest.Load()
 	return latest.needsRenewal(c.readInstant()) || latest.isDisputed

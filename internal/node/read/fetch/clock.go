@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"fmt"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -10,6 +12,15 @@ import (
 type ClockObserver interface {
 	ObserveCertificate(timestamp int64)
 	Recheck()
+	IsDisputed() bool
+}
+
+// CheckClockDispute returns ErrClock if Now has taken a disputed time, which can happen after CheckClock has passed.
+func (c *Client) CheckClockDispute() error {
+	if c.config.ClockObserver != nil && c.config.ClockObserver.IsDisputed() {
+		return fmt.Errorf("%w: its sources contradict each other", ErrClock)
+	}
+	return nil
 }
 
 // reportFutureProof makes the next CheckClock measure again if proof is valid and ahead of the clock.

@@ -143,6 +143,10 @@ func (s *Seeker) refuseTopic(topic record.TopicID, fault Fault) *RefusedError {
 
 // finishLookup sets the status of result from its faults, or converts it to a refusal.
 func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error) {
+	if err := s.fetcher.CheckClockDispute(); err != nil {
+		result.addFault(newFault(epoch.RootPrefix, err))
+		allowPartial = false
+	}
 	if len(result.Faults) > 0 {
 		s.failedTopic.Store(new(result.Pin.Topic))
 	}
