@@ -11,8 +11,9 @@ Found by an earlier audit. With one liar and one wrong clock among four authorit
 |---|---|
 | A liar and a wrong clock shift a new seeker by up to 60 s | fixed: `TestTwoWrongAuthoritiesDoNotMoveTheClockOfLookups` |
 | An authority 900 ms slow and a liar move a correct clock by 1,375 ms | fixed, in the same test |
+| They move it in steps below 1 s | fixed: they are compared with the system clock, or the last time that others supported (`TestTwoWrongAuthoritiesDoNotMoveTheClockInSmallSteps`) |
 | A sample of liars confirms a wrong clock | fixed earlier: `TestLiarsNeverConfirmSlowClock` |
 
 **Cost.** A node with a wrong clock waits for the third authority instead of the second. With two authorities down, it also asks a cohort.
 
-**Test.** That test and `TestTwoAuthoritiesDisputeAnErrorThatTheMembersShare` fail without the fix. No script shows the bug on processes.
+**Test.** The first two tests and `TestTwoAuthoritiesDisputeAnErrorThatTheMembersShare` fail without the fix. No script shows the bug on processes.

@@ -80,7 +80,7 @@ func (c *Clock) addAuthorityReading(added reading) {
 		c.proposal = next
 		if latest.isPrecise(now) && latest.isFromMembers && latest.errorBound == 0 && c.contradictsProposal(latest, now) {
 			disputed := *latest
-			disputed.isDisputed, c.baseline = true, nil
+			disputed.isDisputed, c.baseline, c.anchor = true, nil, nil
 			c.latest.Store(&disputed)
 		}
 	}
@@ -107,16 +107,9 @@ func (c *Clock) measureWithAuthorities(authorities epoch.AuthoritySet, at instan
 		return nil, false
 	}
 	next := &measurement{instant: at, offset: offset, errorBound: authorityClockError + bounds.computeMaxDistance(offset)}
-	isConfirmation := c.confirmsLocalTime(next)
-	if isSynchronized && !c.latest.Load().isFromMembers {
-		isConfirmation = (offset - expected).Abs() <= allowance
-	}
-	return next, isConfirmation || countAgreeing(intervals, offset, maxError) >= authorities.QuorumSize()
-}
-
-// confirmsLocalTime reports whether the system clock or the baseline is within allowance of m. It requires c.mutex.
-func (c *Clock) confirmsLocalTime(m *measurement) bool {
-	return m.offset.Abs() <= allowance || (m.offset-c.baseline.extrapolateOffset(m.instant)).Abs() <= allowance
+	next.isFromMinority = countAgreeing(intervals, offset, maxError) < authorities.QuorumSize()
+	isStep := isSynchronized && !c.latest.Load().isFromMembers && (offset-expected).Abs() > allowance
+	return next, !next.isFromMinority || !isStep && next.confirmsLocalTime(c.anchor)
 }
 
 // contradictsProposal requires c.mutex.

@@ -79,6 +79,8 @@ type Clock struct {
 	authorityReadings map[record.PublicKey]reading
 	// baseline is the latest precise measurement that is not disputed.
 	baseline *measurement
+	// anchor is the latest baseline that rests on more than f+1 authorities. They cannot add up small corrections against it.
+	anchor *measurement
 	// proposal is a correction on which f+1 authorities agree, but fewer than 2f+1.
 	proposal *measurement
 	measurer
@@ -100,11 +102,18 @@ type measurement struct {
 	// isCoarse is set if the offset is known only within maxCoarseError.
 	isCoarse      bool
 	isFromMembers bool
+	// isFromMinority is set if fewer than 2f+1 authorities agree with it.
+	isFromMinority bool
 	// isRefuted follows a verified certificate from the future, and isSuspect a mere claim.
 	isRefuted, isSuspect bool
 	// isDisputed is set if the sources contradict each other or the local clock, and nothing shows which is wrong.
 	// Seats and records need the time of their cohort in either case, but lookups cannot judge leases by it.
 	isDisputed bool
+}
+
+// confirmsLocalTime reports whether m is within allowance of the system clock or of earlier, which can be nil.
+func (m *measurement) confirmsLocalTime(earlier *measurement) bool {
+	return m.offset.Abs() <= allowance || (m.offset-earlier.extrapolateOffset(m.instant)).Abs() <= allowance
 }
 
 // isInForce is false for a nil measurement.

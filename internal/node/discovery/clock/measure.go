@@ -179,6 +179,9 @@ func (c *Clock) applyMeasurement(next *measurement) {
 		return // A faster reply, or one of the authorities, can follow.
 	}
 	c.baseline = next
+	if !next.isFromMinority {
+		c.anchor = next
+	}
 	c.lastError = nil
 	c.backoff.Reset()
 	if !next.isFromMembers { // A slow reply of the authorities overrules the members.

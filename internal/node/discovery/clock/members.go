@@ -120,7 +120,7 @@ func (c *Clock) findDispute(m *measurement, now instant) error {
 		return nil // The members have caught up with the system clock, which only they had contradicted.
 	case hasBaseline:
 		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
-	case c.hasBoundedTimestamps() && !c.confirmsLocalTime(m):
+	case c.hasBoundedTimestamps() && !m.confirmsLocalTime(c.baseline):
 		return fmt.Errorf("offset=%v contradicts the system clock, and most members have not measured theirs with the authorities", m.offset)
 	}
 	return nil

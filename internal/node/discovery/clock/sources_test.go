@@ -244,3 +244,21 @@ func TestMembersThatCatchUpWithTheSystemClockReplaceTheirEarlierTime(t *testing.
 		})
 	}
 }
+
+func TestTwoWrongAuthoritiesDoNotMoveTheClockInSmallSteps(t *testing.T) {
+	for _, localError := range []time.Duration{0, time.Hour} {
+		runForEachVersion(t, localError, func(t *testing.T, f *fixture) {
+			f.addAuthorities(make([]time.Duration, 4))
+			f.requireCorrectTime(t)
+			for step := range time.Duration(10) {
+				time.Sleep(readingLifetime)
+				for _, authority := range f.authorities[:2] {
+					f.StartReading()(authority.Key, time.Now().Add(-step*450*time.Millisecond).UnixMilli())
+				}
+				if clockError := time.Until(f.Now()); clockError.Abs() > allowance {
+					t.Fatalf("localError=%v: clockError=%v", localError, clockError)
+				}
+			}
+		})
+	}
+}
