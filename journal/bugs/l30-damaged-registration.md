@@ -1,9 +1,6 @@
-# Row 30: one damaged registration stopped the whole node
+# Row 30: one damaged registration stops the whole node
 
 - **Found by:** an earlier audit.
-- **Symptom:** the node did not start, so its other leases lapsed and its seats were lost.
-- **Cause:** loading ended at the first error.
-- **Fix:** the node skips that file, and its log and status name it until the topic is advertised or withdrawn again. A missing permission still stops it.
-- **Cost:** the damaged topic's lease lapses, as before, but no exit code reports that. `--check` only logs it.
-- **Test:** `TestDamagedRegistrationStopsNoOtherLease` failed before the fix.
-- **Verdict:** fixed.
+- **Symptom:** the node does not start, so its other leases lapse.
+- **Attempt:** skipping the file kept the other leases. It was undone: it ended a saved registration with only a warning, and the released documents promise an error that names the file.
+- **Verdict:** kept as it is. The failure is explicit, and `--check` shows it before a restart.

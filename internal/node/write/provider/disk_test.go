@@ -1,16 +1,12 @@
 package provider_test
 
 import (
-	"context"
-	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/write/provider"
 )
 
@@ -132,27 +128,5 @@ func TestAdvertisementReplacesAWithdrawalOnFullDisk(t *testing.T) {
 		h.requireNoError(h.advertiseCapacity(2))
 		h.restartProvider()
 		h.requireCapacity(2, 2*defaultLease)
-	})
-}
-
-func TestDamagedRegistrationStopsNoOtherLease(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
-		advertiseOther := func(ctx context.Context) (*provider.Confirmation, error) {
-			return h.Advertise(ctx, "other", provider.Advertisement{})
-		}
-		h.requireNoError(errors.Join(h.advertiseCapacity(1), h.runWrite(advertiseOther)))
-		h.crashProvider()
-		otherID, err := record.NewTopicID("other")
-		path := filepath.Join(h.getRegistrationDirectory(), otherID.String()+".registration-v2")
-		h.requireNoError(errors.Join(err, os.WriteFile(path, []byte("damaged"), 0o600)))
-		h.startProvider(0)
-		h.requireCapacity(1, 2*defaultLease)
-		h.requireWarning(path, true)
-		h.requireNoError(h.runWrite(advertiseOther))
-		h.requireWarning(path, false)
-		h.restartProvider()
-		h.requireWarning(path, false)
 	})
 }

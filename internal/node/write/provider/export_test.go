@@ -21,7 +21,7 @@ func openStore(directory string) store {
 // AgeStore moves the times of the registrations in directory into the past by age.
 func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration) error {
 	s := openStore(directory)
-	intents, _, err := s.loadIntents(parameters)
+	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		stored.Since -= age.Milliseconds()
 		stored.SavedAt -= age.Milliseconds()
@@ -40,7 +40,7 @@ func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
 // DowngradeStore rewrites the registrations in directory as the release of protocol version 2 stored them, with since as their time.
 func DowngradeStore(directory string, parameters *epoch.Parameters, since time.Time) error {
 	s := openStore(directory)
-	intents, _, err := s.loadIntents(parameters)
+	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		if err == nil {
 			err = s.saveIntent(storedIntent{Intent: stored.Intent, Since: since.UnixMilli(), IsSaved: stored.IsSaved})
@@ -52,7 +52,7 @@ func DowngradeStore(directory string, parameters *epoch.Parameters, since time.T
 // StoreDefaultAddress makes the advertisements in directory use the default address, which was last address.
 func StoreDefaultAddress(directory string, parameters *epoch.Parameters, address netip.AddrPort) error {
 	s := openStore(directory)
-	intents, _, err := s.loadIntents(parameters)
+	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		storedGrant, _ := s.loadGrant(stored.Intent.topicID)
 		stored.Intent.Advertisement.Addresses, storedGrant.PublicAddress = nil, address
@@ -64,7 +64,7 @@ func StoreDefaultAddress(directory string, parameters *epoch.Parameters, address
 // ExpireTickets makes the tickets in directory unusable.
 func ExpireTickets(directory string, parameters *epoch.Parameters) error {
 	s := openStore(directory)
-	intents, _, err := s.loadIntents(parameters)
+	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		storedGrant, _ := s.loadGrant(stored.Intent.topicID)
 		storedGrant.Ticket.ExpiresAt = 1

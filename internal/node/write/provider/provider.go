@@ -145,14 +145,15 @@ func New(config Config) (*Provider, error) {
 		startedAt:          time.Now(),
 		withdrawalTimeLock: semaphore.NewWeighted(1),
 		workers:            map[record.TopicID]*worker{},
+		dropReasons:        map[record.TopicID]error{},
 	}
 	p.directory = &directoryCache{provider: p}
-	intents, damaged, err := p.store.loadIntents(p.getParameters())
+	intents, err := p.store.loadIntents(p.getParameters())
 	if err != nil {
 		return nil, err
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	p.withdrawalTime, p.dropReasons = p.store.loadWithdrawalTime(), damaged
+	p.withdrawalTime = p.store.loadWithdrawalTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, stored := range intents {
@@ -166,7 +167,7 @@ func New(config Config) (*Provider, error) {
 // CheckStore returns the error that New would for the stored registrations. It uses only the Genesis,
 // FS, Directory and Logger of config.
 func CheckStore(config Config) error {
-	_, _, err := store{config.FS, config.Directory, config.Logger}.loadIntents(&config.Genesis.Parameters)
+	_, err := store{config.FS, config.Directory, config.Logger}.loadIntents(&config.Genesis.Parameters)
 	return err
 }
 

@@ -179,37 +179,32 @@ func (s store) loadWithdrawalTime() (timestamp int64) {
 	return timestamp
 }
 
-// loadIntents returns the validated intents, and for each topic whose file is damaged an error that names it.
-func (s store) loadIntents(parameters *epoch.Parameters) (intents []storedIntent, damaged map[record.TopicID]error, _ error) {
+// loadIntents returns the validated intents, or an error that names a damaged file.
+func (s store) loadIntents(parameters *epoch.Parameters) (intents []storedIntent, _ error) {
 	names, err := s.fileSystem.List(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("list registrations: %w", err)
+		return nil, fmt.Errorf("list registrations: %w", err)
 	}
-	damaged, isLoaded := map[record.TopicID]error{}, map[string]bool{}
+	// Of a topic's files, the first in this order counts. Of its marked withdrawals, that is the latest.
+	isLoaded := map[string]bool{}
 	for _, extension := range []string{intentExtension, withdrawalExtension, version1IntentExtension} {
 		for _, name := range slices.Backward(names) {
 			stem, _, _ := strings.Cut(name, ".")
-			if filepath.Ext(name) != extension || isLoaded[stem] {
+			if filepath.Ext(name) != extension || extension != intentExtension && isLoaded[stem] {
 				continue
 			}
 			path := filepath.Join(s.directory, name)
 			stored, err := s.loadIntent(path, parameters)
-			switch topic, _ := record.NewTopicID("sha256:" + stem); {
-			case errors.Is(err, fs.ErrPermission):
-				return nil, nil, fmt.Errorf("load registration: %w", err)
-			case err != nil:
-				damaged[topic] = fmt.Errorf("the registration in path=%q is damaged and not renewed; advertise or withdraw its topic again: %w", path, err)
-				s.logger.Warn("cannot load a registration", "path", path, "error", err)
-			default:
-				if extension == version1IntentExtension {
-					s.logFailure(s.saveIntent(stored))
-				}
-				intents = append(intents, stored)
+			if err != nil {
+				return nil, fmt.Errorf("load registration: path=%q (remove the file and advertise again): %w", path, err)
 			}
-			isLoaded[stem] = err == nil || name == stem+intentExtension
+			if extension == version1IntentExtension {
+				s.logFailure(s.saveIntent(stored))
+			}
+			intents, isLoaded[stem] = append(intents, stored), true
 		}
 	}
-	return intents, damaged, nil
+	return intents, nil
 }
 
 func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored storedIntent, err error) {

@@ -20,7 +20,7 @@ func migrateFixture(t *testing.T) (store, *intent, grant) {
 	if err := os.CopyFS(s.directory, os.DirFS("testdata/version1")); err != nil {
 		t.Fatal(err)
 	}
-	intents, _, err := s.loadIntents(new(epoch.DefaultParameters()))
+	intents, err := s.loadIntents(new(epoch.DefaultParameters()))
 	if err != nil || len(intents) != 1 {
 		t.Fatalf("intents=%v, err=%v", intents, err)
 	}
@@ -41,7 +41,7 @@ func TestVersion1FilesAreMigrated(t *testing.T) {
 		t.Errorf("files=%v", names)
 	}
 	expected := &intent{Advertisement: &Advertisement{Tags: []string{"gpu"}, Capacity: 7, Lease: time.Minute}}
-	intents, _, err := s.loadIntents(new(epoch.DefaultParameters()))
+	intents, err := s.loadIntents(new(epoch.DefaultParameters()))
 	if err != nil || intents[0].Intent.Topic != "transcode-av1" || !intents[0].Intent.equals(expected) {
 		t.Errorf("intents=%+v, err=%v", intents, err)
 	}
@@ -74,7 +74,7 @@ func TestEveryFlippedBitIsDetected(t *testing.T) {
 		}
 	})
 	flipEachBit(t, s.getPath(migrated.topicID, intentExtension), func(bitIndex int) {
-		if intents, damaged, err := s.loadIntents(new(epoch.DefaultParameters())); err != nil || len(intents) > 0 || damaged[migrated.topicID] == nil {
+		if _, err := s.loadIntents(new(epoch.DefaultParameters())); err == nil {
 			t.Fatalf("bitIndex=%d: a damaged intent loaded", bitIndex)
 		}
 	})
