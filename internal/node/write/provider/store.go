@@ -141,6 +141,11 @@ func (s store) saveIntent(stored storedIntent) error {
 	if err == nil {
 		err = s.writeFile(path, stored)
 	}
+	// On some network file systems, a file inherits the birth time of the one that it replaces.
+	if err == nil && s.hasOtherBirthTime(path, stored.BirthTime) {
+		stored.BirthTime = 0
+		err = s.writeFile(path, stored)
+	}
 	if err == nil {
 		s.removeReplacedFiles(stored.Intent.topicID, version1IntentExtension, withdrawalExtension)
 	}
@@ -220,9 +225,7 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if stored.Intent == nil {
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
-	if stored.BirthTime != 0 && !isWithin(storage.ReadBirthTime(s.fileSystem, path), stored.BirthTime, birthTimeTolerance) {
-		stored.IsCopy = true
-	}
+	stored.IsCopy = stored.IsCopy || s.hasOtherBirthTime(path, stored.BirthTime)
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
 		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
@@ -238,7 +241,11 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	return stored, err
 }
 
-func isWithin(a, b, tolerance int64) bool { return max(a-b, b-a) <= tolerance }
+// hasOtherBirthTime reports whether expected and the birth time of path are both known, and differ.
+func (s store) hasOtherBirthTime(path string, expected int64) bool {
+	actual := storage.ReadBirthTime(s.fileSystem, path)
+	return expected != 0 && actual != 0 && max(actual-expected, expected-actual) > birthTimeTolerance
+}
 
 func (s store) saveGrant(topic record.TopicID, g grant) error {
 	err := s.writeFile(s.getPath(topic, grantExtension), g)

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -87,6 +88,39 @@ func TestPublicAddressHasPortOnlyIfItIsKnown(t *testing.T) {
 		address := netip.MustParseAddrPort(text)
 		if actual := formatMultiaddr(address); actual != expected || parseMultiaddr(actual) != address {
 			t.Errorf("address=%s: multiaddr=%s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+// unstableDisk reports birthTime for temporary files, and finalBirthTime for the others.
+type unstableDisk struct {
+	storage.OS
+	birthTime, finalBirthTime int64
+}
+
+func (d unstableDisk) ReadBirthTime(path string) int64 {
+	if filepath.Ext(path) == storage.TemporaryExtension {
+		return d.birthTime
+	}
+	return d.finalBirthTime
+}
+
+func TestOnlyAReliableBirthTimeShowsACopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		written, read unstableDisk
+		isCopy        bool
+	}{
+		"copied":              {unstableDisk{birthTime: 1_000, finalBirthTime: 1_000}, unstableDisk{finalBirthTime: 2_000}, true},
+		"rounded":             {unstableDisk{birthTime: 1_009, finalBirthTime: 1_009}, unstableDisk{finalBirthTime: 1_000}, false},
+		"unknown at the read": {unstableDisk{birthTime: 1_000, finalBirthTime: 1_000}, unstableDisk{}, false},
+		"changed by a rename": {unstableDisk{birthTime: 2_000, finalBirthTime: 1_000}, unstableDisk{finalBirthTime: 1_000}, false},
+	} {
+		s, migrated, _ := migrateFixture(t)
+		s.fileSystem = c.written
+		saveErr := s.saveIntent(storedIntent{Intent: migrated})
+		s.fileSystem = c.read
+		if intents, err := s.loadIntents(new(epoch.DefaultParameters())); saveErr != nil || err != nil || intents[0].IsCopy != c.isCopy {
+			t.Errorf("%s: intents=%+v, saveErr=%v, err=%v", name, intents, saveErr, err)
 		}
 	}
 }
