@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -41,6 +42,9 @@ type ticketState struct {
 	requestedUnitCount int
 	// releasedAt is the withdrawnAt of the latest confirmed release, until the next ticket.
 	releasedAt int64
+	// The headers up to checkedGeneration were searched for barriers. After one, the ticket is claimed again at reclaimAt, which is otherwise 0.
+	checkedGeneration uint64
+	reclaimAt         int64
 }
 
 // lacksUnits reports whether requested needs a larger ticket than the provider has, or needs for its saved advertisement.
@@ -54,9 +58,25 @@ func (w *worker) lacksUnits(requested *intent) bool {
 // A ticket without units reserves no capacity, so it is replaced at once.
 func (w *worker) isTicketAging(now int64) bool {
 	ticket := &w.grant.Ticket
-	isAging := ticket.UnitCount == 0 || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
+	isAging := ticket.UnitCount == 0 || w.isReclaimDue(now) || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
 	return isAging && now >= w.retryAt
 }
+
+// observeBarriers schedules a claim after a restart of the directory, whose ledger can lack the ticket
+// and would then merge the topic's shards. The claims of all providers spread over half of the longest lease.
+func (w *worker) observeBarriers(now int64) {
+	resolver := w.provider.config.Resolver
+	latestGeneration := resolver.GetLatestGeneration()
+	if latestGeneration == w.checkedGeneration {
+		return
+	}
+	if slices.ContainsFunc(resolver.ListHeaders(), func(h *epoch.Header) bool { return h.IsBarrier() && h.Generation > w.checkedGeneration }) {
+		w.reclaimAt = now + rand.N(w.provider.getParameters().MaxLease/2)
+	}
+	w.checkedGeneration = latestGeneration
+}
+
+func (w *worker) isReclaimDue(now int64) bool { return w.reclaimAt > 0 && now >= w.reclaimAt }
 
 // isBanned reports whether the authorities have refused the latest ticket request because of a ban.
 func (w *worker) isBanned() bool { return errors.Is(w.ticketTask.err, enrollment.ErrBanned) }
@@ -71,6 +91,7 @@ func (w *worker) mayBeBanned() bool {
 // updateTicket makes the directory follow the state: an advertisement holds a ticket, and a withdrawal releases it.
 // An advertisement after a withdrawal claims the ticket again once the release is confirmed, which cannot overtake it then.
 func (w *worker) updateTicket(needsTicket bool, now int64) {
+	w.observeBarriers(now)
 	s, latest := &w.state, w.state.getLatestOperation()
 	isReleased := s.withdrawnAt > 0 && s.withdrawnAt == w.releasedAt
 	isAdvertising := w.applied.isAdvertisement()
@@ -134,6 +155,9 @@ func (w *worker) setTicket(ticket *epoch.Ticket) {
 		w.state.withdrawnAt = 0
 	}
 	w.releasedAt = 0
+	if w.isReclaimDue(w.provider.config.Clock.Now().UnixMilli()) {
+		w.reclaimAt, w.state.reportedAt = 0, 0
+	}
 }
 
 // refuseForTopicLimit reports whether blocked has ended. A withdrawal does: the key holds no slot for the topic, so its lease cannot be renewed.

@@ -139,3 +139,28 @@ func TestTicketOutlivesAWithdrawalWhileItsReleaseIsPending(t *testing.T) {
 		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 2}))
 	})
 }
+
+func TestTicketAndChangeAreStatedAgainAfterABarrier(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.requireNoError(h.advertiseCapacity(2))
+		time.Sleep(defaultLease)
+		h.isSlotBound.Store(false) // The restored ledger lacks the ticket and the change.
+		h.changeReportCount.Store(0)
+		h.announceHeader(func(header *epoch.Header) {
+			header.Generation++
+			header.ActivatesAt += (10 * defaultLease).Milliseconds()
+			header.MarkAsBarrier()
+		})
+		h.requireCapacity(2, defaultLease)
+		if !h.isSlotBound.Load() || h.changeReportCount.Load() != 1 {
+			t.Errorf("isSlotBound=%t, changeReportCount=%d", h.isSlotBound.Load(), h.changeReportCount.Load())
+		}
+		h.isSlotBound.Store(false)
+		if h.requireCapacity(2, 2*defaultLease); h.isSlotBound.Load() {
+			t.Error("the provider has claimed its ticket twice")
+		}
+	})
+}
