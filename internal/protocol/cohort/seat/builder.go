@@ -120,6 +120,9 @@ func (b *batchBuilder) getMaxProposalLength() int {
 // bytes without compression.
 func (b *batchBuilder) selectWrites(claimed claimedState, slot int64, maxFullLength int) mempool.Batch {
 	maxLength := min(b.getMaxProposalLength(), int(b.budget.getBalance(b.now, b.getProposalLimit())))
+	if b.isCongested() && b.congestion.roundDelay >= votingWindow {
+		maxLength = min(maxLength, smallBatchLength)
+	}
 	selected := b.selectUnclaimed(claimed, slot, maxLength)
 	selected.Entries = truncateEntries(selected.Entries, maxFullLength)
 	return selected

@@ -233,9 +233,11 @@ func (n *node) apply(input func(*seat.Seat)) {
 	}
 	if output.Deadline != n.deadline && output.Deadline != math.MaxInt64 {
 		n.schedule(output.Deadline-n.clockOffset, func() {
-			if n.deadline == output.Deadline {
-				n.apply(func(*seat.Seat) {})
-			}
+			n.runTimer(func() {
+				if n.deadline == output.Deadline {
+					n.apply(func(*seat.Seat) {})
+				}
+			})
 		})
 	}
 	n.deadline = output.Deadline

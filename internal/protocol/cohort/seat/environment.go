@@ -38,7 +38,8 @@ type environment struct {
 	isCatchingUp bool
 	banned       certificate.Bitmap
 	// rounds is empty unless the seat is a coordinator.
-	rounds roundLog
+	rounds     roundLog
+	congestion congestion
 	// hasRoundProgress tells a waiting turn that a certificate, an import or the answer to its probe has arrived.
 	hasRoundProgress bool
 

@@ -52,6 +52,8 @@ type history struct {
 	waiting      []*snapshot.Certificate
 	servedImages []*transfer.Image
 	ackCount     int
+	// advancedAt is when the last element of certified arrived.
+	advancedAt int64
 
 	view           *View
 	isViewOutdated bool
@@ -128,7 +130,9 @@ func isSuperseded(certificate, latest *snapshot.Certificate) bool {
 // addCertificate adds a verified certificate.
 func (h *history) addCertificate(certificate *snapshot.Certificate) {
 	h.store.Observe(certificate)
-	h.rounds.observeCertificate(h.now, &certificate.Checkpoint)
+	if duration, wasOpen := h.rounds.observeCertificate(h.now, &certificate.Checkpoint); wasOpen && certificate.Checkpoint.Batch.Sequence > 0 {
+		h.congestion.lowerRoundDelay(duration)
+	}
 	h.hasRoundProgress = true
 	if h.isNewSnapshot(certificate) {
 		h.waiting = slices.DeleteFunc(h.waiting, func(waiting *snapshot.Certificate) bool { return isSuperseded(waiting, certificate) })
@@ -165,6 +169,7 @@ func (h *history) addCertified(added certifiedState) {
 	}
 	h.servedImages = slices.DeleteFunc(h.servedImages, func(image *transfer.Image) bool { return h.findVersion(image.Digest()) == nil })
 	if h.certified[len(h.certified)-1] == added {
+		h.advancedAt = h.now
 		h.writes.observeCheckpoint(added.version)
 	}
 	h.setAckCount(added.CountSigners())

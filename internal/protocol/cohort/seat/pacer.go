@@ -25,7 +25,7 @@ type observedRound struct {
 type roundLog []observedRound
 
 func (l *roundLog) observeRequest(now int64, seat int, key ballotKey) {
-	*l = slices.DeleteFunc(*l, func(r observedRound) bool { return now >= r.key.timestamp+votingWindow })
+	*l = slices.DeleteFunc(*l, func(r observedRound) bool { return now >= r.key.timestamp+collectionWindow })
 	if index := slices.IndexFunc(*l, func(r observedRound) bool { return r.seat == seat && r.key.timestamp == key.timestamp }); index >= 0 {
 		(*l)[index].key = key
 		return
@@ -34,7 +34,8 @@ func (l *roundLog) observeRequest(now int64, seat int, key ballotKey) {
 }
 
 // observeCertificate also closes the earlier rounds that checkpoint covers, because members process requests in order.
-func (l roundLog) observeCertificate(now int64, checkpoint *snapshot.Checkpoint) {
+// It returns how long the round of checkpoint took, if that was open.
+func (l roundLog) observeCertificate(now int64, checkpoint *snapshot.Checkpoint) (duration int64, wasOpen bool) {
 	key := ballotKey{checkpoint.Timestamp, checkpoint.Vector, checkpoint.Batch, checkpoint.IsSealed()}
 	isOvertaken := false
 	for index, r := range slices.Backward(l) {
@@ -42,7 +43,11 @@ func (l roundLog) observeCertificate(now int64, checkpoint *snapshot.Checkpoint)
 		if isOvertaken && r.closedAt == 0 && key.vector.Covers(r.key.vector) {
 			l[index].closedAt = now
 		}
+		if r.key == key && r.closedAt == 0 {
+			duration, wasOpen = now-r.seenAt, true
+		}
 	}
+	return duration, wasOpen
 }
 
 // pacer delays a coordinator's turn while members may still be working on other rounds. The cohort's

@@ -106,6 +106,8 @@ type Output struct {
 type Seat struct {
 	*environment
 	journal lane.Journal
+	// deadline is that of the last Output.
+	deadline int64
 
 	lifetime    *lifetime
 	history     *history
@@ -128,7 +130,7 @@ func New(now int64, config Config) (*Seat, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start seat: cohort=%s: %w", env.id, err)
 	}
-	s := &Seat{environment: env}
+	s := &Seat{environment: env, deadline: math.MaxInt64}
 	s.lifetime = newLifetime(env, replayed.IsSealed)
 	s.writes = newWriteQueue(env, replayed.Watermark)
 	s.history = newHistory(env, s.lifetime, s.writes)
@@ -182,6 +184,7 @@ func (s *Seat) Submit(now int64, registration snapshot.Registration, isEscalated
 // Advance performs the work that is due at now.
 func (s *Seat) Advance(now int64) Output {
 	s.setTime(now)
+	s.congestion.observeDeadline(now, s.deadline)
 	s.output.Deadline = math.MaxInt64
 	s.lifetime.advance()
 	if s.lifetime.knowsSealingHeader() {
@@ -212,6 +215,7 @@ func (s *Seat) Advance(now int64) Output {
 		s.output.Log, s.output.IsRewrite = s.journal.Flush(s.store, sealState, s.writes.pool.ComputeWatermark(now))
 	}
 	output := s.output
+	s.deadline = output.Deadline
 	s.output = Output{}
 	return output
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -21,8 +22,12 @@ const (
 type processor struct {
 	// slowdown multiplies all costs.
 	slowdown float64
-	tasks    []func()
-	freeAt   float64
+	// byteCost is the time to verify one byte of a batch.
+	byteCost float64
+	// delaysTimers makes timers wait in the queue too.
+	delaysTimers bool
+	tasks        []func()
+	freeAt       float64
 	// ballots holds what each node has been asked to sign. Only the first request for each is expensive.
 	ballots map[ballot]bool
 }
@@ -49,6 +54,17 @@ func (p *processor) chargeMessage(recipient *node, body *message.SeatMessage) {
 	if !p.ballots[requested] {
 		p.ballots[requested] = true
 		p.freeAt += p.slowdown * ballotCost
+		if content := body.Request.Content; content != nil {
+			p.freeAt += p.slowdown * p.byteCost * float64(len(codec.Encode(content)))
+		}
+	}
+}
+
+func (c *cluster) runTimer(handleTimer func()) {
+	if c.processor != nil && c.processor.delaysTimers {
+		c.runTask(handleTimer)
+	} else {
+		handleTimer()
 	}
 }
 

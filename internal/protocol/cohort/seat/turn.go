@@ -27,6 +27,7 @@ const crowdedBatchCount = 3
 // the writes that the seat held before the slot. If the turn must wait, it returns until when.
 func (c *coordinator) takeTurn() (readyAt int64) {
 	slot, isSeal := c.turn.slot, c.lifetime.isSealed
+	c.congestion.raiseRoundDelay(c.getStallDuration() - c.slotDuration())
 	if !c.lifetime.maySign(slot, isSeal) || c.turn.rank > maxStaleRank && c.getStallDuration() > epoch.MaxSnapshotAge {
 		return 0
 	}
@@ -57,6 +58,9 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 
 // awaitMembers returns when the members can take another round. Its result is that of takeTurn.
 func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRounds) (readyAt int64) {
+	if c.runsSerialRounds() {
+		return c.pacer.awaitSerialTurn(&c.turn)
+	}
 	if c.turn.rank == 0 && preceding.openCount == 0 && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
 		return 0
 	}
@@ -85,7 +89,8 @@ func (c *coordinator) selectTimestamp() int64 {
 	slot := c.getCurrentSlot()
 	nextSlot, isLate := slot+c.slotDuration(), c.now+repeatDelay > slot+votingWindow-maxClockDifference
 	needsAllVotes := c.history.lacksSpareSigners() && (len(c.history.certified) > 0 || c.isStalled())
-	if isLate && (needsAllVotes || c.failedRoundCount > 0) && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
+	needsFullWindow := isLate && (needsAllVotes || c.failedRoundCount > 0) || c.runsSerialRounds() && c.now >= slot+maxCurrentSlotDelay
+	if needsFullWindow && c.lifetime.isSealed == (nextSlot >= c.lifetime.sealsAt) {
 		return nextSlot
 	}
 	return slot
@@ -148,9 +153,10 @@ func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (bat
 	return c.builder.buildBatch(head, claimed)
 }
 
-// isStalled reports whether the cohort has had no certificate for longer than the voting window.
+// isStalled reports whether the cohort has had no certificate for longer than the voting window. A slow
+// cohort's certificates can be that old when they arrive.
 func (c *coordinator) isStalled() bool {
-	return c.getStallDuration() > max(votingWindow, 2*c.slotDuration())
+	return c.getStallDuration() > max(votingWindow, 2*c.slotDuration()) && c.now >= c.history.advancedAt+votingWindow
 }
 
 func (c *coordinator) getStallDuration() int64 {
