@@ -13,13 +13,14 @@ import (
 
 func (p *Peer) newClock() *clock.Clock {
 	config := &p.config
+	cohorts := &timeCohorts{peer: p}
 	var memberKey *record.PublicKey
 	if config.Mode == ModeServe {
 		memberKey = new(record.GetPublicKey(config.Keys.Identity))
 	}
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
-		GetAuthorities: p.listAuthorities, ResolveCohort: p.resolveAnyCohort, DrawCohort: p.drawCohort, Logger: config.Logger,
+		GetAuthorities: p.listAuthorities, ResolveCohort: cohorts.resolveCohort, DrawCohort: cohorts.drawCohort, Logger: config.Logger,
 		GetProtocolVersion: p.getOldestRecentVersion, MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
 	})
 }
@@ -70,18 +71,39 @@ func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 	return p.resolver.GetCohort(ctx, headers[0], rand.N(len(headers[0].Cohorts)))
 }
 
-// drawCohort is resolveAnyCohort in half of the calls, because no download may be possible. Otherwise it
-// returns any cohort of a recent header.
-func (p *Peer) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
-	if rand.N(2) == 0 {
-		return p.resolveAnyCohort(ctx)
+// timeCohorts selects the cohorts that the clock asks for the time. Its calls must not overlap.
+type timeCohorts struct {
+	peer *Peer
+	// resolved is the latest result of resolveCohort, or nil if drawCohort has chosen a cohort since.
+	resolved *epoch.Cohort
+}
+
+func (c *timeCohorts) resolveCohort(ctx context.Context) (_ *epoch.Cohort, err error) {
+	c.resolved, err = c.peer.resolveAnyCohort(ctx)
+	return c.resolved, err
+}
+
+// drawCohort follows a failure. It alternates between resolveCohort, because no download may be possible,
+// and any other cohort of a recent header.
+func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
+	failed := c.resolved
+	if failed == nil {
+		return c.resolveCohort(ctx)
 	}
-	headers, err := p.listRecentHeaders(ctx)
+	c.resolved = nil
+	headers, err := c.peer.listRecentHeaders(ctx)
 	if err != nil {
 		return nil, err
 	}
-	header := headers[rand.N(len(headers))]
-	return p.resolver.GetCohort(ctx, header, rand.N(len(header.Cohorts)))
+	for _, headerIndex := range rand.Perm(len(headers)) {
+		header := headers[headerIndex]
+		for _, index := range rand.Perm(len(header.Cohorts)) {
+			if header.Cohorts[index].Descriptor != failed.Digest {
+				return c.peer.resolver.GetCohort(ctx, header, index)
+			}
+		}
+	}
+	return failed, nil
 }
 
 // CheckClock synchronizes the clock if necessary and returns network time minus local time,
