@@ -102,6 +102,9 @@ func (a *Authority) reviewProposal(ctx context.Context, proposal ledger.Proposal
 		r.objection, r.replacementCount = cmp.Or(checkVersionSupport(&proposal), l.CheckVote(&proposal)), len(l.Replacements())
 		r.objection = cmp.Or(r.objection, checkSuccessorAddress(a.config.Genesis, l.Authorities(), &proposal))
 		if r.objection == nil && proposal.ChangesAuthorities() {
+			r.objection = a.history.checkAuthorityChange(l, time.Now())
+		}
+		if r.objection == nil && proposal.ChangesAuthorities() {
 			replacement, _ := l.BuildReplacement(&proposal) // checked
 			successors = l.Authorities().ApplyReplacement(replacement)
 		}

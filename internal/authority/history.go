@@ -27,10 +27,12 @@ const (
 // historyGuard keeps an authority from signing headers on a ledger that was restored from a backup. The
 // authority cannot tell a restore from a restart, so only others can show it. It is safe for concurrent use.
 type historyGuard struct {
-	// confirmsAt is the time by which every running peer has checked in since the start.
-	confirmsAt time.Time
+	// reportDelay is the time within which every running peer checks in and shows its latest header.
+	reportDelay time.Duration
 
 	mutex sync.Mutex
+	// confirmsAt is reportDelay after the start, or after the latest pause of the chain if that is earlier.
+	confirmsAt time.Time
 	// confirmingKeys holds roster peers that know no later header than the ledger. It is nil once they suffice.
 	confirmingKeys map[record.PublicKey]bool
 	// reported is the latest verified header that the ledger lacked, or nil.
@@ -40,9 +42,17 @@ type historyGuard struct {
 }
 
 func newHistoryGuard(parameters *epoch.Parameters) *historyGuard {
-	return &historyGuard{
-		confirmsAt:     time.Now().Add(parameters.GetCheckInInterval() + headerReportAllowance),
-		confirmingKeys: make(map[record.PublicKey]bool),
+	reportDelay := parameters.GetCheckInInterval() + headerReportAllowance
+	return &historyGuard{reportDelay: reportDelay, confirmsAt: time.Now().Add(reportDelay), confirmingKeys: make(map[record.PublicKey]bool)}
+}
+
+// recordContinuity ends the wait if the chain has run for reportDelay, in which the peers could show the other
+// authorities a later header. A rolling restart therefore delays no header.
+func (g *historyGuard) recordContinuity(duration time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if duration > g.reportDelay {
+		g.confirmsAt = time.Time{}
 	}
 }
 
@@ -117,12 +127,28 @@ func (g *historyGuard) isConfirmed(l *ledger.Ledger, now time.Time) bool {
 	return g.confirmingKeys == nil
 }
 
+// checkAuthorityChange returns ledger.ErrNotReady while l can be an old ledger. After a change of its authorities, it
+// would take the network's headers for those of a superseded set.
+func (g *historyGuard) checkAuthorityChange(l *ledger.Ledger, now time.Time) error {
+	g.mutex.Lock()
+	isUnlaunched := l.GetLatestHeader() == nil && now.Before(g.confirmsAt)
+	g.mutex.Unlock()
+	if isUnlaunched || !g.isConfirmed(l, now) || g.findMissingHeader(l) != nil {
+		return fmt.Errorf("%w: the peers must first confirm that the ledger is current, within %s of a start", ledger.ErrNotReady, g.reportDelay)
+	}
+	return nil
+}
+
 // guardBatch removes from batch what contributes to a header, unless l is the latest history as far as
 // the authority can tell. It adds a header that l lacks.
 func (g *historyGuard) guardBatch(l *ledger.Ledger, batch *ledger.Batch, now time.Time) {
 	missing := g.findMissingHeader(l)
 	if missing != nil || !g.isConfirmed(l, now) {
-		batch.SeedShares, batch.HeaderSignature = nil, nil
+		batch.SeedShares = nil
+		// An honest signer has vouched for the draft, whose activation time is fixed.
+		if missing != nil || l.GetDraftSignatureCount() < l.Authorities().WeakQuorumSize() {
+			batch.HeaderSignature = nil
+		}
 	}
 	if missing != nil && l.CanRestart(&missing.Header) {
 		batch.Import = &ledger.History{Headers: []epoch.SignedHeader{*missing}}

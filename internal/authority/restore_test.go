@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,5 +142,54 @@ func TestMinorityWithoutItsChainKeepsItsLastVote(t *testing.T) {
 	time.Sleep(20 * time.Second) // twice the time after which a quorum discards its votes
 	if actual, err := os.ReadFile(path); !bytes.Equal(actual, expected) {
 		t.Errorf("last vote=%s, err=%v, expected %s", actual, err, expected)
+	}
+}
+
+// No peer checks in, so the authority cannot tell its ledger from a backup, and an empty one not from a launch.
+func TestAuthoritiesDoNotChangeOnAnUnconfirmedLedger(t *testing.T) {
+	t.Parallel()
+	for _, hasHeader := range []bool{false, true} {
+		n := newNetwork(t, 1, func(p *epoch.Parameters) { p.EpochDuration, p.CheckInInterval = 600_000, 60_000 })
+		n.startAuthorities(0)
+		if hasHeader {
+			n.launchWithoutPeers()
+			n.stopAuthorities(0)
+			time.Sleep(6 * time.Second) // a restore leaves a pause between blocks
+			n.startAuthorities(0)
+		}
+		_, candidate := n.startCandidate("")
+		n.approve(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, 0)
+		waitUntil(t, "the authority withheld its vote", func() bool {
+			state, err := authority.LoadKnownState(n.configs[0].Directory)
+			if err == nil && len(state.Authorities) > 1 {
+				t.Fatalf("hasHeader=%t: the authorities have changed", hasHeader)
+			}
+			return err == nil && len(state.PendingApprovals) == 1 && strings.Contains(state.PendingApprovals[0].Objection, "must first confirm")
+		})
+	}
+}
+
+// launchWithoutPeers returns after the first header, once its peers have stopped.
+func (n *network) launchWithoutPeers() {
+	peers := n.startPeers(4)
+	waitUntil(n.t, "the first header was issued", func() bool { return n.authorities[0].Status().Generation > 0 })
+	for _, p := range peers {
+		p.stop()
+	}
+}
+
+func TestRestartedAuthoritySignsADraftOfTheOthers(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, func(p *epoch.Parameters) { p.EpochDuration, p.CheckInInterval = 600_000, 60_000 })
+	n.startAuthorities(0, 1, 2)
+	n.launchWithoutPeers()
+	n.waitForBlocks(2)
+	n.stopAuthorities(2)
+	n.startAuthorities(2)
+	startedAt := time.Now()
+	n.approve(ledger.Proposal{Action: ledger.ActionSet, Name: "puzzle_bits", Value: "3"}, 0, 1, 2)
+	waitUntil(t, "the next header was issued", func() bool { return n.authorities[0].Status().Generation > 1 })
+	if delay := time.Since(startedAt); delay > n.genesis.Parameters.GetCheckInInterval() {
+		t.Errorf("the header was issued after delay=%s, in which the restarted authority waited for peers", delay)
 	}
 }

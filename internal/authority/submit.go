@@ -48,6 +48,7 @@ func (s *submitter) buildTransaction(l *ledger.Ledger, now time.Time) []byte {
 	if index < 0 || !s.hasRecentBlock(l) || !s.engine.CanContinue(l) || l.GetSequence(index) < s.sequence && now.Sub(s.submittedAt) < batchTimeout {
 		return nil
 	}
+	s.history.recordContinuity(s.engine.GetContinuousDuration(l))
 	batch := s.buildBatch(l, index, now)
 	if batch.IsEmpty() {
 		return nil

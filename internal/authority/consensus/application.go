@@ -115,6 +115,9 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previous := e.ledger.Authorities()
+	if blockTime-e.ledger.Time() > maxBlockGap.Milliseconds() {
+		e.continuousSince = blockTime
+	}
 	e.ledger.ExecuteBlock(blockTime, batches)
 	e.ledgerTime.Store(e.ledger.Time())
 	if request.Height == e.votedHeight.Load() && e.Now().Sub(time.UnixMilli(blockTime)) < maxNewBlockAge {

@@ -91,6 +91,8 @@ type Engine struct {
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger
 	committed chan struct{}
+	// continuousSince is the ledger's time after the latest pause between blocks, or that of the loaded snapshot.
+	continuousSince int64
 	// reportedReplacements is the longest verified chain from the genesis file, an authority or a header, and
 	// reportedAuthorities its result. They are ahead of the ledger while it catches up.
 	reportedReplacements []epoch.Replacement

@@ -125,7 +125,7 @@ func (e *Engine) loadChain(stores *databases, validator *privval.FilePV) (_ *nod
 		return nil, err
 	}
 	e.mutex.Lock()
-	e.ledger = restored
+	e.ledger, e.continuousSince = restored, restored.Time()
 	e.mutex.Unlock()
 
 	settings := newCometConfig(e.getChainDirectory(), e.config.ListenAddress)

@@ -33,6 +33,14 @@ func (l *Ledger) GetLatestHeader() *epoch.Header {
 	return nil
 }
 
+// GetDraftSignatureCount returns the number of authorities that have signed the next header.
+func (l *Ledger) GetDraftSignatureCount() int {
+	if l.state.Draft == nil {
+		return 0
+	}
+	return len(l.state.Draft.Signatures)
+}
+
 // listRecentHeaders returns the two newest signed headers. One of them is active.
 func (l *Ledger) listRecentHeaders() []epoch.SignedHeader {
 	return l.state.Headers[max(len(l.state.Headers)-2, 0):]
