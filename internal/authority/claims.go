@@ -26,6 +26,8 @@ const (
 	// a budget of their own, which a lower cap does not reduce.
 	claimWindow  = time.Minute
 	claimsPerKey = 4
+	// Reports of changes have a third budget, and are queued only behind fewer claims than this, so they delay no ticket.
+	maxChangeBacklog = rules.MaxClaimCount / 2
 )
 
 type claimID struct {
@@ -55,8 +57,8 @@ type queuedClaim struct {
 }
 
 type budgetID struct {
-	subnet     netip.Prefix
-	isAdmitted bool
+	subnet               netip.Prefix
+	isAdmitted, isChange bool
 }
 
 // claimQueue holds the claims on which the authority has yet to vote.
@@ -94,17 +96,18 @@ func (q *claimQueue) getMaxCount(queued *queuedClaim) int {
 	return q.maxCountPerSubnet
 }
 
-// addClaim queues a claim unless it is a repetition.
+// addClaim queues a claim unless it is a repetition, or a change that must wait.
 func (q *claimQueue) addClaim(queued queuedClaim) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	id, subnet, maxCount := getClaimID(queued.claim), rules.GetSubnet(queued.claim.Address), q.getMaxCount(&queued)
+	isChange := id.isDated && !id.isRelease
 	switch {
-	case q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
+	case isChange && len(q.verified) >= maxChangeBacklog, q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
 		return nil
 	case len(q.isQueued) >= maxQueuedClaimCount:
 		return fmt.Errorf("%w: queuedClaimCount=%d", rpc.ErrOverloaded, len(q.isQueued))
-	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && !q.subnetLimiter.Allow(budgetID{subnet, queued.isAdmitted}, 1/float64(maxCount)):
+	case q.maxCountPerSubnet > 0 && !subnet.Addr().IsUnspecified() && !q.subnetLimiter.Allow(budgetID{subnet, queued.isAdmitted, isChange}, 1/float64(maxCount)):
 		return fmt.Errorf("%w: subnet=%s made %d claims within %s", rpc.ErrOverloaded, subnet, maxCount, claimWindow)
 	}
 	q.isQueued[id] = true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -59,6 +60,25 @@ func TestLowerSubnetCapDoesNotLimitAdmittedKeys(t *testing.T) {
 				t.Fatalf("keyCount=%d, index=%d: %v", keyCount, index, err)
 			}
 		}
+	}
+}
+
+func TestReportsOfChangesKeepNoTicketClaimOut(t *testing.T) {
+	for _, maxKeysPerSubnet := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newClaimQueue(&epoch.Parameters{MaxKeysPerSubnet: maxKeysPerSubnet})
+			addClaim := func(index int, changedAt int64) error {
+				key := record.PublicKey{byte(index), byte(index >> 8)}
+				claim := &ledger.Claim{Key: key, Address: netip.MustParseAddr("127.0.0.1"), Topic: &record.TopicID{1}, UnitCount: 1, WithdrawnAt: changedAt}
+				return q.addClaim(queuedClaim{claim: claim, isAdmitted: true})
+			}
+			for index := range maxQueuedClaimCount {
+				_ = addClaim(index, 1)
+			}
+			if err := addClaim(maxQueuedClaimCount, 0); err != nil || len(q.verified) > rules.MaxClaimCount {
+				t.Errorf("maxKeysPerSubnet=%d: err=%v, claimCount=%d; expected the claim in the next batch", maxKeysPerSubnet, err, len(q.verified))
+			}
+		})
 	}
 }
 

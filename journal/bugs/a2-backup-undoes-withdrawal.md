@@ -38,6 +38,8 @@ A model tester and reading found them. Each test is in `backup_test.go`, and fai
 | A backup undid a withdrawal while the authorities were down, or under version 2. | A file holds its own birth time, which no copy keeps. A copy waits for the authorities without a timeout, and under version 2 for a request. | `TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestCopyWaitsForARequestUnderVersion2` |
 | A second restore took the first one's record for a later advertisement, and kept it for good. | One bit of the issue time marks a record that the authorities have not confirmed. A run that adopts it asks them too. | `TestSecondRestoreInAnOutageYieldsToLaterWrite` |
 
+- **Load:** reports first shared the queue and the subnet's budget with ticket claims, and could have crowded them out. They now have their own budget, and wait while half
+  a batch is queued (`TestReportsOfChangesKeepNoTicketClaimOut`). The directory's throughput under reports was not measured.
 - **False copies:** a birth time survived a rename, a change of owner and a remount on ext4, tmpfs and overlayfs; others were not tried. One that is unknown, differs by up to 20 ms,
   or changes with the file's own rename shows no copy (`TestOnlyAReliableBirthTimeShowsACopy`). A file from a lower layer that overlayfs has copied up counts as one.
 - **Format:** under version 3, a claim with units can be dated, and the ledger's entry and the reply to `FindWithdrawal` have a second time. The file has five more optional fields.
