@@ -214,7 +214,7 @@ func (a *admission) chargeCPU(request *requestContext, cost time.Duration) {
 }
 
 // chargeEgress bills size bytes of a response that has entered the scheduler. A host in debt gets only leftover capacity, which is free.
-func (a *admission) chargeEgress(payer source, class Class, size int) {
+func (a *admission) chargeEgress(payer source, class Class, size int, hasOwnQuota bool) {
 	cost := a.scheduler.computeLinkTime(size).Seconds()
 	if class == ClassTransfer {
 		a.classEgress.Charge(class, cost)
@@ -222,7 +222,7 @@ func (a *admission) chargeEgress(payer source, class Class, size int) {
 	switch {
 	case !payer.isValidated:
 		a.unvalidated.Charge(class, cost)
-	case a.hostEgress.GetDelay(payer.getAccount(class)) == 0:
+	case !hasOwnQuota && a.hostEgress.GetDelay(payer.getAccount(class)) == 0:
 		a.hostEgress.Charge(payer.getAccount(class), cost)
 	}
 }

@@ -23,8 +23,10 @@ type requestContext struct {
 	isExpendable bool
 	isBinding    bool
 	// isExcess is set if a binding request exceeds its host's share of the backlog. It then waits for the rest of its class.
-	isExcess  bool
-	arrivedAt time.Time
+	isExcess bool
+	// hasOwnQuota is set by ExemptFromHostShare.
+	hasOwnQuota bool
+	arrivedAt   time.Time
 
 	dispatcher *dispatcher // Nil for a stream.
 	// activeQueue is the queue in which the handler counts as active, if any.
@@ -63,6 +65,14 @@ func LowerClass(ctx context.Context, class Class) error {
 		return nil
 	}
 	return request.admission.assignClass(request, class)
+}
+
+// ExemptFromHostShare keeps a datagram response from counting against a validated sender's share of the egress,
+// because the handler has charged it to a quota of its own. Only the handler's goroutine may call it.
+func ExemptFromHostShare(ctx context.Context) {
+	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
+		request.hasOwnQuota = true
+	}
 }
 
 // Charge bills the sender of the request of a handler's context for CPU time beyond the request's

@@ -220,7 +220,7 @@ func (s *datagramServer) sendReply(x *exchange) {
 		s.sendReply(x)
 		return
 	}
-	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), x.responseClass, size)
+	endpoint.admission.chargeEgress(getSource(x.route.Remote, x.isValidated), x.responseClass, size, x.context.hasOwnQuota)
 }
 
 // takeResponse removes and returns the response that a client was told to fetch over QUIC, or nil.

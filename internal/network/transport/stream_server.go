@@ -158,7 +158,7 @@ func (s *inboundStream) serveRequest() error {
 		return ErrMessageTooLarge
 	}
 	s.server.conn.setClass(s.address, class)
-	endpoint.admission.chargeEgress(s.source, class, len(response))
+	endpoint.admission.chargeEgress(s.source, class, len(response), false)
 	return writeStreamMessage(s, streamMessage{kindResponse, request.callID, response})
 }
 

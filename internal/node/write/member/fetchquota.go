@@ -49,11 +49,13 @@ func (q *fetchQuota) selectClass(sender limit.Host, request *message.FetchReques
 	return transport.ClassBackground
 }
 
-// chargeResponse bills response, which is sent in class.
-func (q *fetchQuota) chargeResponse(sender limit.Host, class transport.Class, response *message.FetchResponse) {
+// chargeResponse bills response, which is sent in class, and reports whether the common share covered it.
+func (q *fetchQuota) chargeResponse(sender limit.Host, class transport.Class, response *message.FetchResponse) (isCovered bool) {
 	if bitsPerSecond := q.client.GetEgress().BitsPerSecond; class >= rpc.SeatTransfer.Class && bitsPerSecond > 0 {
 		cost := float64(8*len(codec.Encode(response))) / float64(bitsPerSecond)
+		isCovered = q.common.GetDelay(struct{}{}) == 0
 		q.common.Charge(struct{}{}, cost)
 		q.reserved.Charge(sender, cost)
 	}
+	return isCovered
 }

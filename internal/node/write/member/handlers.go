@@ -72,8 +72,9 @@ func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request 
 		}
 		return err
 	})
-	if err == nil {
-		s.fetchQuota.chargeResponse(sender, class, response)
+	if err == nil && s.fetchQuota.chargeResponse(sender, class, response) {
+		// A host's share of a slow uplink is less than the cohort's writes, so a member could never catch up.
+		transport.ExemptFromHostShare(ctx)
 	}
 	return response, err
 }
