@@ -6,4 +6,8 @@
   One response left the member in debt for up to 37 s per server, in which its fetches were refused as background.
 - **Fix:** a response that the members' common quota covers is exempt from the host's share.
 - **Cost:** one lying member can now take that fifth of an honest member's egress. Before, that took 16 liars.
-- **Test:** `TestMemberCatchesUpDuringReadOverload` in `test/overload` failed before the fix. The member is current again after 3 s.
+- **Verdict:** partly fixed. The member had caught up after 15 s in 10 of 12 runs, and in 0 of 3 before.
+- **Open:** in the other two, up to 12 hedged queries for one page and three fetches of the same batches shared the member's receive window. All timed out, after 4 and 2 s, and were
+  repeated. The window is small, because a slow server looks like a slow downlink. A fix must stop hedging while a response arrives, which the seat cannot see. It was not attempted.
+- **Tests:** `TestResponseWithItsOwnQuotaIsExemptFromTheHostShare` in `transport` loses 29 of 33 fetches without the exemption, and 1 with it.
+  `TestMemberCatchesUpDuringReadOverload` in `test/overload` is expected to fail in some runs.

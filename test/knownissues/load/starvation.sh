@@ -18,6 +18,9 @@ done
 wait
 recovery_seconds=$(jq '[(.windows[] | select(.partial_count + .refused_count > 0) | .start_seconds + 1 - 50), 0] | max | ceil' "$output_directory/report.json") || exit 2
 verdict=PASS
-((recovery_seconds <= 10)) || verdict=FAIL
+if ((recovery_seconds > 10)); then
+  echo "FAIL: lookups failed until $recovery_seconds s after the starvation" && exit 1
+fi
+echo "lookups were complete $recovery_seconds s after the starvation" || verdict=FAIL
 echo "$verdict: lookups failed until $recovery_seconds s after the starvation"
 [[ $verdict == PASS ]]
