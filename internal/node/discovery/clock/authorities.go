@@ -82,6 +82,7 @@ func (c *Clock) addAuthorityReading(added reading) {
 			disputed := *latest
 			disputed.isDisputed, c.baseline, c.anchor = true, nil, nil
 			c.latest.Store(&disputed)
+			c.applyProposal(now)
 		}
 	}
 }
@@ -117,11 +118,20 @@ func (c *Clock) contradictsProposal(m *measurement, now instant) bool {
 	return c.proposal.isInForce(now) && (m.offset-c.proposal.offset).Abs() > allowance
 }
 
-// applyProposal gives seats and records the time of f+1 authorities, if no other source has supplied one.
-func (c *Clock) applyProposal() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if now := c.readInstant(); c.proposal.isInForce(now) && c.proposal.offset.Abs() <= maxProposedCorrection && !c.latest.Load().isInForce(now) {
+// canApplyProposal requires c.mutex.
+func (c *Clock) canApplyProposal(now instant) bool {
+	return c.proposal.isInForce(now) && c.proposal.offset.Abs() <= maxProposedCorrection
+}
+
+// isOverruled reports whether seats and records prefer the proposal to m. Members without error bounds only
+// compare system clocks, which can share an error. It requires c.mutex.
+func (c *Clock) isOverruled(m *measurement, now instant) bool {
+	return m.isFromMembers && m.errorBound == 0 && !c.baseline.isInForce(now) && c.canApplyProposal(now) && c.contradictsProposal(m, now)
+}
+
+// applyProposal gives seats and records the time of f+1 authorities, unless they have a better one. It requires c.mutex.
+func (c *Clock) applyProposal(now instant) {
+	if latest := c.latest.Load(); c.canApplyProposal(now) && (!latest.isInForce(now) || c.isOverruled(latest, now)) {
 		disputed := *c.proposal
 		disputed.isDisputed = true
 		c.applyMeasurement(&disputed)

@@ -160,7 +160,9 @@ func (c *Clock) measureOffset(ctx context.Context) error {
 		memberErr = c.queryMembers(ctx, authoritiesDone)
 	}
 	<-authoritiesDone
-	c.applyProposal()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.applyProposal(c.readInstant())
 	return fmt.Errorf("%w: authorities: %v; members: %v", ErrUnsynchronized, authorityErr, cmp.Or(memberErr, ctx.Err())) //nolint:errorlint // remote errors must not classify this one
 }
 

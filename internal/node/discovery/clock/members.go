@@ -114,14 +114,14 @@ func (c *Clock) findDispute(m *measurement, now instant) error {
 		return nil
 	case c.contradictsProposal(m, now):
 		return fmt.Errorf("offset=%v contradicts offset=%v of the authorities that answer", m.offset, c.proposal.offset)
-	case c.proposal.isInForce(now) && (!hasBaseline || shift > 0):
-		return nil
+	case c.proposal.isInForce(now) && shift > 0:
+		return nil // The members can have their time from the same authorities, so that does not suffice to revive leases.
 	case hasBaseline && c.baseline.isFromMembers && c.baseline.errorBound == 0 && shift > 0 && m.offset.Abs() <= allowance:
 		return nil // The members have caught up with the system clock, which only they had contradicted.
 	case hasBaseline:
 		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
-	case c.hasBoundedTimestamps() && !m.confirmsLocalTime(c.baseline):
-		return fmt.Errorf("offset=%v contradicts the system clock, and most members have not measured theirs with the authorities", m.offset)
+	case c.hasBoundedTimestamps() && m.offset.Abs() > maxHonestSkew && !m.confirmsLocalTime(c.baseline):
+		return fmt.Errorf("offset=%v contradicts the system clock, and too few members have measured theirs with the authorities", m.offset)
 	}
 	return nil
 }
@@ -134,7 +134,9 @@ func (c *Clock) applyFallback(next *measurement) error {
 	defer c.mutex.Unlock()
 	latest, now := c.latest.Load(), c.readInstant()
 	dispute := c.findDispute(next, now)
-	next.isDisputed = dispute != nil
+	if next.isDisputed = dispute != nil; next.isDisputed && c.isOverruled(next, now) {
+		return dispute
+	}
 	if latest.isPrecise(now) && (!latest.isDisputed || next.isDisputed || next.isCoarse) {
 		shift := next.offset - latest.extrapolateOffset(next.instant)
 		if isAcceptable := shift == 0 || latest.isSuspect && shift > 0; next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {

@@ -12,6 +12,8 @@ const (
 	maxMemberError = 600 * time.Millisecond
 	// maxErrorBound leaves jumpThreshold of epoch.ClockAllowance to the local clock.
 	maxErrorBound = allowance - jumpThreshold
+	// maxHonestSkew is the largest difference between two system clocks that are within their allowance.
+	maxHonestSkew = 2 * allowance
 	// initialSampleSize seats are asked until one of them answers.
 	initialSampleSize = 15
 )
@@ -57,28 +59,31 @@ func (s *memberSample) findCompromise() *measurement {
 		return nil
 	}
 	if !bounds.isWithin(bounds.getMidpoint(), maxMemberError) {
-		bounds = findBounds(s.intervals, certificate.ComputeFaultLimit(s.seatCount)+1)
+		bounds = findBounds(s.intervals, s.getWeakQuorumSize())
 	}
 	if !bounds.isWithin(bounds.getMidpoint(), maxMemberError) {
 		return nil
 	}
-	// This offset is between the system clock and an honest member's, and within allowance of both. So it
-	// is right if both are within their allowance, and also if either is exact, however asymmetric the path is.
-	if offset := (interval{-allowance, allowance}).clampOffset(bounds.clampOffset(0)); bounds.isWithin(offset, allowance) {
-		return s.newMeasurement(offset)
+	// A clock that is behind accepts expired leases. So one that can be right is set back no further than to an
+	// honest member's, however asymmetric the path is.
+	if nearest := bounds.clampOffset(0); bounds.upper <= maxMemberError && nearest >= -maxHonestSkew {
+		return s.newMeasurement(nearest)
 	}
 	return s.newMeasurement(bounds.getMidpoint())
 }
 
+// newMeasurement takes its error bound from f+1 members. They include an honest one whose time derives from the authorities.
 func (s *memberSample) newMeasurement(offset time.Duration) *measurement {
 	result := &measurement{instant: s.startedAt, offset: offset, isFromMembers: true}
-	if bounds, ok := combineIntervals(s.trueIntervals, s.getMajoritySize()); ok && bounds.isWithin(offset, maxErrorBound) {
+	if bounds, ok := combineIntervals(s.trueIntervals, s.getWeakQuorumSize()); ok && bounds.isWithin(offset, maxErrorBound) {
 		result.errorBound = bounds.computeMaxDistance(offset)
 	}
 	return result
 }
 
 func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
+
+func (s *memberSample) getWeakQuorumSize() int { return certificate.ComputeFaultLimit(s.seatCount) + 1 }
 
 // computeSize returns the number of members to query while the result is open. With 20% liars, a quorum
 // usually holds an honest majority. Complete silence can be caused by overload, which more requests would worsen.

@@ -262,3 +262,66 @@ func TestTwoWrongAuthoritiesDoNotMoveTheClockInSmallSteps(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectionByUnmeasuredMembersIsCompleteOrRefused(t *testing.T) {
+	for _, memberError := range []time.Duration{-900 * time.Millisecond, 0, 900 * time.Millisecond} {
+		for localError := -4 * time.Second; localError <= 4*time.Second; localError += 700 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(localError)
+				defer f.Close()
+				f.cohort.Members = f.cohort.Members[:7]
+				f.addUnmeasuredMembers(7, memberError)
+				err := f.Synchronize(t.Context())
+				isConfirmation := (localError - memberError).Abs() <= maxMemberError
+				if clockError := time.Until(f.Now()); err == nil && !isConfirmation && clockError.Abs() > allowance || err != nil && localError.Abs() <= allowance {
+					t.Errorf("localError=%v, memberError=%v: clockError=%v, err=%v", localError, memberError, clockError, err)
+				}
+			})
+		}
+	}
+}
+
+func TestSeatsPreferTwoAuthoritiesToUnmeasuredMembers(t *testing.T) {
+	for _, memberError := range []time.Duration{commonError, -commonError} {
+		for _, isLate := range []bool{false, true} {
+			runForEachVersion(t, memberError, func(t *testing.T, f *fixture) {
+				f.addUnmeasuredMembers(cohortSize, memberError)
+				if isLate {
+					_ = f.Synchronize(t.Context()) // Nothing can show the error yet.
+					synctest.Wait()
+				}
+				f.addTwoOfFourAuthorities(0)
+				for _, authority := range f.authorities[:2] {
+					f.StartReading()(authority.Key, time.Now().UnixMilli())
+				}
+				f.requireSeatTime(t, 0, memnet.RoundTripTime)
+			})
+		}
+	}
+}
+
+// The members' seats have taken the time of those authorities, so their agreement adds nothing.
+func TestTwoWrongAuthoritiesDoNotSetLookupsBackThroughTheMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.addTwoOfFourAuthorities(commonError)
+		f.addUnmeasuredMembers(cohortSize, commonError)
+		f.requireRefusal(t)
+	})
+}
+
+func TestRestartedMemberInheritsAnErrorBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.cohort.Members = f.cohort.Members[:4]
+		f.addMembers(2, 0, false)
+		f.config.MemberKey = &record.PublicKey{1}
+		f.cohort.Members[2].IdentityKey = *f.config.MemberKey
+		f.requireCorrectTime(t)
+		if _, errorBound := f.ReadBoundedTime(); errorBound <= authorityClockError {
+			t.Errorf("errorBound=%v, expected more than that of the other members", errorBound)
+		}
+	})
+}
