@@ -115,6 +115,22 @@ func TestCallsReturnToTheRecordAfterThePreviousAddressAnswered(t *testing.T) {
 	})
 }
 
+func TestSuccessfulCallsResolveTheNameOncePerRefreshInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, internet := epoch.Authority{Host: "authority.example", Address: netip.MustParseAddrPort("192.0.2.1:7400")}, newMockInternet()
+		internet.conditions.Store(&conditions{records: []string{"192.0.2.2"}, liveAddress: "192.0.2.2"})
+		network := NewTable(internet, epoch.AuthoritySet{authority}).WrapNetwork(internet)
+		for start := time.Now(); time.Since(start) < 2*refreshInterval; time.Sleep(retryInterval) {
+			if _, err := network.Call(t.Context(), authority.Address, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if lookupCount := internet.lookupCount.Load(); lookupCount != 2 {
+			t.Errorf("lookupCount=%d, expected 2", lookupCount)
+		}
+	})
+}
+
 func TestWrongRecordsDelayFewCallsAndNoneByMoreThanTheFallbackDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority, internet := epoch.Authority{Host: "authority.example", Address: netip.MustParseAddrPort("192.0.2.100:7400")}, newMockInternet()

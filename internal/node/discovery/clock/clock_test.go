@@ -87,7 +87,9 @@ func (f *fixture) addMembersWithBound(count int, clockError, errorBound time.Dur
 		f.cohort.Members[f.memberCount].IdentityKey = key
 		f.network.SetHandler(f.memberCount, func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 			f.requestCount.Add(1)
-			if replay {
+			if replay && rpc.GetTimestamp.Matches(request) {
+				request = rpc.GetTimestamp.EncodeRequest(f.config.Client, &message.TimestampRequest{})
+			} else if replay {
 				request = rpc.GetBoundedTimestamp.EncodeRequest(f.config.Client, &message.TimestampRequest{})
 			}
 			return mux.Serve(ctx, from, request)
@@ -137,8 +139,7 @@ func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 }
 
 func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(0)
+	runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
 		f.addMembers(cohortSize/2, -time.Hour, false)
 		f.addMembers(cohortSize/2, -time.Hour, true)
 		for range 5 {

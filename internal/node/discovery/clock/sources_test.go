@@ -325,3 +325,17 @@ func TestRestartedMemberInheritsAnErrorBound(t *testing.T) {
 		}
 	})
 }
+
+func TestMeasuredMembersDoNotSetAMeasurementBackForLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.addMembers(cohortSize, commonError, false)
+		f.addAuthorities(make([]time.Duration, 4))
+		f.requireCorrectTime(t)
+		synctest.Wait()
+		f.authorities = nil
+		f.ObserveCertificate(time.Now().Add(time.Hour).UnixMilli())
+		f.requireRefusal(t)
+	})
+}
