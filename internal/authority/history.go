@@ -29,6 +29,7 @@ const (
 type historyGuard struct {
 	// reportDelay is the time within which every running peer checks in and shows its latest header.
 	reportDelay time.Duration
+	startedAt   time.Time
 
 	mutex sync.Mutex
 	// confirmsAt is reportDelay after the start, or after the latest pause of the chain if that is earlier.
@@ -42,8 +43,8 @@ type historyGuard struct {
 }
 
 func newHistoryGuard(parameters *epoch.Parameters) *historyGuard {
-	reportDelay := parameters.GetCheckInInterval() + headerReportAllowance
-	return &historyGuard{reportDelay: reportDelay, confirmsAt: time.Now().Add(reportDelay), confirmingKeys: make(map[record.PublicKey]bool)}
+	reportDelay, now := parameters.GetCheckInInterval()+headerReportAllowance, time.Now()
+	return &historyGuard{reportDelay: reportDelay, startedAt: now, confirmsAt: now.Add(reportDelay), confirmingKeys: make(map[record.PublicKey]bool)}
 }
 
 // recordContinuity ends the wait if the chain has run for reportDelay, in which the peers could show the other
@@ -131,9 +132,10 @@ func (g *historyGuard) isConfirmed(l *ledger.Ledger, now time.Time) bool {
 // would take the network's headers for those of a superseded set.
 func (g *historyGuard) checkAuthorityChange(l *ledger.Ledger, now time.Time) error {
 	g.mutex.Lock()
-	isUnlaunched := l.GetLatestHeader() == nil && now.Before(g.confirmsAt)
+	// A ledger without a header can be one that was restored from the keys, unless a quorum has just voted for a change.
+	canBeRestored := l.GetLatestHeader() == nil && now.Before(g.confirmsAt) && !l.HasReplacementSince(g.startedAt.UnixMilli())
 	g.mutex.Unlock()
-	if isUnlaunched || !g.isConfirmed(l, now) || g.findMissingHeader(l) != nil {
+	if canBeRestored || !g.isConfirmed(l, now) || g.findMissingHeader(l) != nil {
 		return fmt.Errorf("%w: the peers must first confirm that the ledger is current, within %s of a start", ledger.ErrNotReady, g.reportDelay)
 	}
 	return nil

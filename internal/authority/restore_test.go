@@ -193,3 +193,23 @@ func TestRestartedAuthoritySignsADraftOfTheOthers(t *testing.T) {
 		t.Errorf("the header was issued after delay=%s, in which the restarted authority waited for peers", delay)
 	}
 }
+
+func TestAddedAuthorityVotesWithoutADelay(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, func(p *epoch.Parameters) { p.CheckInInterval = 30_000 })
+	n.startAuthorities(0)
+	time.Sleep(n.genesis.Parameters.GetCheckInInterval()) // the first authority waits for peers
+	n.growNetwork(2)
+	_, candidate := n.startCandidate("")
+	n.approve(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, 1)
+	waitUntil(t, "the added authority voted", func() bool {
+		state, err := authority.LoadKnownState(n.configs[1].Directory)
+		if err != nil || len(state.PendingApprovals) == 0 {
+			return false
+		}
+		if objection := state.PendingApprovals[0].Objection; strings.Contains(objection, "must first confirm") {
+			t.Fatal(objection)
+		}
+		return len(state.PendingApprovals[0].ApprovedBy) == 1
+	})
+}

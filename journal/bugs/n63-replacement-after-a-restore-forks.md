@@ -7,6 +7,8 @@ then got complete results with 0 of 2 providers.
 
 **Fix.** An authority withholds its vote for a change of the authorities until its ledger is confirmed, and while it lacks a reported header. `status` names the reason.
 An empty ledger waits for the whole check-in interval, because it can be one that was restored from the keys.
+The first version also made each added authority wait before a launch, which failed the setup of the script of W2. A change since its start now ends that wait
+(`TestAddedAuthorityVotesWithoutADelay`).
 
 **Cost.** Such a change waits up to one check-in interval plus 3 s after the authorities start, also before a launch.
 

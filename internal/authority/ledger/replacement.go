@@ -62,6 +62,11 @@ func ValidateAuthorities(authorities epoch.AuthoritySet) error {
 // Replacements returns the chain that leads from the genesis authorities to the current ones.
 func (l *Ledger) Replacements() []epoch.Replacement { return l.state.Succession.Replacements }
 
+// HasReplacementSince reports whether the authorities have changed at or after timestamp.
+func (l *Ledger) HasReplacementSince(timestamp int64) bool {
+	return slices.ContainsFunc(l.state.Succession.Retirements, func(retired retirement) bool { return retired.RetiredAt >= timestamp })
+}
+
 func (l *Ledger) computeReplacementDigest(r *epoch.Replacement) merkle.Hash {
 	return r.ComputeDigest(l.genesis.NetworkID(), len(l.Replacements()))
 }
