@@ -97,6 +97,9 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 		}
 		text := fmt.Sprint(item)
 		if isPathFlag(flag) && text != "" && !filepath.IsAbs(text) {
+			if _, err := checkExpanded(baseDirectory + string(filepath.Separator) + text); err != nil {
+				return err
+			}
 			text = filepath.Join(baseDirectory, text)
 		}
 		if err := flags.Set(flag.Name, text); err != nil {

@@ -48,6 +48,7 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		"a = " + strings.Repeat("[", 50_000):            "nesting",
 		strings.Repeat("a.", 25_000) + "a = 1":          "nesting",
 		strings.Repeat("#", maxSettingsSize):            "more than 65536 bytes",
+		"api-token-file = '$HOME/../token'":             "not expanded",
 		"api-token-file = '~/api.token'":                "not expanded",
 		"api-allowed-host = 'https://node.example.org'": "one DNS name",
 		"mode = 'relay'":                                `"relay"`,

@@ -67,15 +67,14 @@ func checkNotEmpty(text string) (string, error) {
 	return text, nil
 }
 
-var unexpandedName = regexp.MustCompile(`^[~%\s]|\$[\w{]|\s$`)
+var unexpandedName = regexp.MustCompile(`^[~%$\s]|\$[\w{(]|\s$`)
 
 // checkExpanded refuses a new path that was meant for a shell or for systemd, or has stray spaces. It would name a new data directory.
 func checkExpanded(path string) (string, error) {
-	for ancestor := path; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
-		if _, err := os.Lstat(ancestor); !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-		if name := filepath.Base(ancestor); unexpandedName.MatchString(name) {
+	prefix := "" // not cleaned, which would turn "~/../data" into "data"
+	for name := range strings.SplitSeq(filepath.ToSlash(path), "/") {
+		_, err := os.Lstat(prefix + name)
+		if prefix += name + "/"; errors.Is(err, fs.ErrNotExist) && unexpandedName.MatchString(name) {
 			return "", fmt.Errorf("%q does not exist, and ~, $ and %% are not expanded here, nor spaces trimmed; write the full path, or create it first", name)
 		}
 	}

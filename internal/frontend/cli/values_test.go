@@ -23,7 +23,7 @@ func TestPathsAndTokensAreNotMisread(t *testing.T) {
 	for _, arguments := range [][]string{{"sample", "a", genesis, "--proof", keyPath}, {"advertise", "a", genesis, "--dir", t.TempDir(), "--receipt", keyPath}} {
 		startCommand(t, arguments...).requireExit(exitUsage, "overwrite")
 	}
-	for _, path := range []string{"~/data", directory + "/$USER/data", "%h/data", "data ", " " + directory} {
+	for _, path := range []string{"~/data", directory + "/$USER/data", "%h/data", "$(pwd)/data", "~/../data", "data ", " " + directory} {
 		startCommand(t, "node", "--check", genesis, "--dir="+path).requireExit(exitUsage, "not expanded")
 	}
 	existing := filepath.Join(t.TempDir(), "$USER")

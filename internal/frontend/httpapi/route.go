@@ -37,11 +37,11 @@ const topicHeader = "Cohortnet-Topic"
 // applyTopicHeader replaces the path's topic with its name in topicHeader, and refuses a request in which they differ.
 func applyTopicHeader(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if encoded := request.Header.Get(topicHeader); encoded != "" {
+		pathID, pathErr := record.NewTopicID(request.PathValue("topic"))
+		if encoded := request.Header.Get(topicHeader); encoded != "" && pathErr == nil { // next reports an invalid topic
 			name, decodeErr := url.PathUnescape(encoded)
 			namedID, nameErr := record.NewTopicID(name)
-			pathID, pathErr := record.NewTopicID(request.PathValue("topic"))
-			if errors.Join(decodeErr, nameErr, pathErr) != nil || namedID != pathID {
+			if errors.Join(decodeErr, nameErr) != nil || namedID != pathID {
 				writeError(writer, api.NewError(api.StatusInvalid, "header %s=%.256q differs from the path's topic=%.256q; a proxy may have changed the path, so write the topic as sha256: and its hash",
 					topicHeader, encoded, request.PathValue("topic")))
 				return

@@ -95,6 +95,7 @@ func TestTopicNamesSurviveAProxyThatCleansPaths(t *testing.T) {
 		}
 	}
 	server.send(t, exchange{"GET /v1/topics/chat/sample", topicHeader + ": %2Fchat", 400, "differs from the path"})
+	server.send(t, exchange{"GET /v1/topics/sha256:00/sample", topicHeader + ": sha256%3A00", 400, "hexadecimal"})
 }
 
 func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
