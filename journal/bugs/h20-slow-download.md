@@ -25,10 +25,14 @@ Interim 102 responses came first; a model tester wrote a case for them behind ng
 A model tester changed all 420 records during a download, which was refused. Progress meant more held records, and replacing them adds none.
 The same measure also kept a download going forever while one shard was silent and another grew.
 
-Progress now means a new minimum of missing records, and each such attempt allows four more. After a timeout, the limit of two shards also covers
+Progress now means more records of an unfinished shard, and each such attempt allows four more. After a timeout, the limit of two shards also covers
 those whose base servers no longer hold. Without that limit, the case with four shards took up to 86 s instead of 56 s (20 runs each).
 
-**Cost.** A download that cannot finish is refused later: after 121 s instead of 49 s if all records change every 5 s.
+**Failed attempt.** A new minimum of missing records was the first measure. Another tester let the topic grow during the download, which was then refused
+(`TestSlowDownloadOutlastsTheGrowthOfItsTopic`).
+
+**Cost.** A download that cannot finish is refused later: after 157 s instead of 49 s if all records change every 5 s,
+and after 60 s instead of 24 s if one shard of several is silent. A slow link can also pass a whole attempt without a page.
 
 `TestSlowDownloadOutlastsAChangeOfAllRecords` and `TestDownloadIsRefusedWhileOnlyOtherShardsGrow` fail without the fix.
 `download-refused-after-changes.mjs` now completes both downloads.

@@ -55,12 +55,23 @@ func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base
 	return loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
 }
 
-// CountMissingRecords returns how many fewer records v holds as a base than its pin counts.
-func (v *Version) CountMissingRecords() (count int) {
-	for i, base := range v.bases {
-		count += max(int(v.Pin.Shards[i].Count)-int(base.Weight()), 0)
+// CountHeldRecords returns the number of records in v as a base.
+func (v *Version) CountHeldRecords() (count int) {
+	for _, base := range v.bases {
+		count += base.Len()
 	}
 	return count
+}
+
+// HasExtendedDownload reports whether v holds more records than previous of a shard that
+// previous, which can be nil, had not finished.
+func (v *Version) HasExtendedDownload(previous *Version) bool {
+	for i, entry := range v.Pin.Shards {
+		if base := previous.selectPrefix(entry.Prefix); !base.IsUsableFor(&entry) && v.bases[i].Len() > base.Len() {
+			return true
+		}
+	}
+	return false
 }
 
 func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {

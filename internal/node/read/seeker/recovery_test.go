@@ -65,7 +65,7 @@ func TestSlowDownloadOutlastsAChangeOfAllRecords(t *testing.T) {
 	for _, depth := range []int{0, 2} {
 		for _, changeDelay := range []time.Duration{11 * time.Second, 17 * time.Second} {
 			t.Run(fmt.Sprintf("depth=%d/changeDelay=%s", depth, changeDelay), func(t *testing.T) {
-				duration, err := downloadDuringChanges(t, depth, changeDelay, 1)
+				duration, err := downloadDuringChanges(t, depth, changeDelay, 1, 0)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -75,22 +75,35 @@ func TestSlowDownloadOutlastsAChangeOfAllRecords(t *testing.T) {
 	}
 }
 
+func TestSlowDownloadOutlastsTheGrowthOfItsTopic(t *testing.T) {
+	for _, depth := range []int{0, 2} {
+		t.Run(fmt.Sprintf("depth=%d", depth), func(t *testing.T) {
+			duration, err := downloadDuringChanges(t, depth, 5*time.Second, 1, 380)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("duration=%s", duration)
+		})
+	}
+}
+
 func TestDownloadOfATopicThatChangesFasterThanTheLinkIsRefused(t *testing.T) {
-	duration, err := downloadDuringChanges(t, 0, 5*time.Second, 1_000)
+	duration, err := downloadDuringChanges(t, 0, 5*time.Second, 1_000, 0)
 	t.Logf("duration=%s", duration)
 	if _ = requireRefusal(t, err, seeker.ReasonUnavailable); duration > 4*time.Minute {
 		t.Errorf("the refusal took %s", duration)
 	}
 }
 
-// downloadDuringChanges downloads 0.55 MB at 256 kbit/s, which takes about 20 s, while all records change changeCount times.
-func downloadDuringChanges(t *testing.T, depth int, changeInterval time.Duration, changeCount int) (duration time.Duration, err error) {
+// downloadDuringChanges downloads 0.55 MB at 256 kbit/s, which takes about 20 s, while all records
+// change changeCount times, and addedCount providers join each time.
+func downloadDuringChanges(t *testing.T, depth int, changeInterval time.Duration, changeCount, addedCount int) (duration time.Duration, err error) {
 	const providerCount = 420
 	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
 	runOnNetwork(t, readnet.Options{Depth: depth, Links: links, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
-		registerAll := func(capacity int) {
-			for index := range providerCount {
-				network.Register(index, 5*time.Minute, record.Content{Capacity: uint64(capacity), Tags: slices.Repeat([]string{fmt.Sprintf("%064d", 0)}, record.MaxTagCount)})
+		registerAll := func(changeIndex int) {
+			for index := range providerCount + changeIndex*addedCount {
+				network.Register(index, 5*time.Minute, record.Content{Capacity: uint64(changeIndex), Tags: slices.Repeat([]string{fmt.Sprintf("%064d", 0)}, record.MaxTagCount)})
 			}
 		}
 		registerAll(0)
@@ -143,7 +156,7 @@ func TestDownloadIsRefusedWhileOnlyOtherShardsGrow(t *testing.T) {
 		defer cancel()
 		startedAt := time.Now()
 		_, err := network.NewSeeker().Download(ctx, network.Topic)
-		if _ = requireRefusal(t, err, seeker.ReasonUnavailable); time.Since(startedAt) > 2*fetch.MaxTimeout+time.Second {
+		if _ = requireRefusal(t, err, seeker.ReasonUnavailable); time.Since(startedAt) > 5*fetch.MaxTimeout+time.Second {
 			t.Errorf("the refusal took %s", time.Since(startedAt))
 		}
 	})

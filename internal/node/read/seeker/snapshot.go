@@ -29,7 +29,7 @@ func (s *Seeker) Download(ctx context.Context, topic record.TopicID) (*Snapshot,
 		cancel()
 		if err == nil {
 			err = base.VerifyRecords(nil)
-		} else if hasTimedOut && budget.allowRetry(base.CountMissingRecords()) {
+		} else if hasTimedOut && budget.allowRetry(base) {
 			continue
 		}
 		if shardErr, ok := errors.AsType[*follower.ShardError](err); ok {
@@ -48,20 +48,19 @@ const retriesPerProgress = 4
 
 // downloadBudget limits the attempts of a download, which would never end if records changed faster than they arrive.
 type downloadBudget struct {
-	minMissingCount, retryCount int
-	hasRetried                  bool
+	previous                 *follower.Version
+	maxHeldCount, retryCount int
 }
 
-// allowRetry reports whether an attempt that timed out with missingCount records left can be repeated.
-func (b *downloadBudget) allowRetry(missingCount int) bool {
-	if !b.hasRetried { // The first attempt can spread a slow link over so many shards that it completes no page.
-		b.hasRetried, b.minMissingCount = true, missingCount
-		return true
+// allowRetry reports whether the attempt that timed out with base can be repeated. Finished shards that grow are no progress.
+func (b *downloadBudget) allowRetry(base *follower.Version) bool {
+	heldCount := base.CountHeldRecords()
+	if heldCount > b.maxHeldCount && base.HasExtendedDownload(b.previous) {
+		b.retryCount += retriesPerProgress
+	} else if b.previous == nil { // The first attempt can spread a slow link over so many shards that it completes no page.
+		b.retryCount = 1
 	}
-	if missingCount < b.minMissingCount {
-		b.minMissingCount, b.retryCount = missingCount, b.retryCount+retriesPerProgress
-	}
-	b.retryCount--
+	b.previous, b.maxHeldCount, b.retryCount = base, max(b.maxHeldCount, heldCount), b.retryCount-1
 	return b.retryCount >= 0
 }
 
