@@ -1,10 +1,15 @@
 package provider_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/write/provider"
@@ -128,5 +133,30 @@ func TestAdvertisementReplacesAWithdrawalOnFullDisk(t *testing.T) {
 		h.requireNoError(h.advertiseCapacity(2))
 		h.restartProvider()
 		h.requireCapacity(2, 2*defaultLease)
+	})
+}
+
+func TestEndedTopicsShareOneWriteOfTheWithdrawalTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const topicCount = 40
+		h := newHarness(t, nil)
+		h.disk.SetSyncDelay(time.Second)
+		var group errgroup.Group
+		for index := range topicCount {
+			group.Go(func() error {
+				name := fmt.Sprint("topic-", index)
+				advertiseErr := h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) {
+					return h.Advertise(ctx, name, provider.Advertisement{})
+				})
+				err := h.runWrite(func(ctx context.Context) (*provider.Confirmation, error) { return h.Withdraw(ctx, name) })
+				return errors.Join(advertiseErr, err)
+			})
+		}
+		h.requireNoError(group.Wait())
+		time.Sleep(settleTime)
+		if paths, _ := filepath.Glob(filepath.Join(h.getRegistrationDirectory(), "*.registration-v2")); len(paths) > 0 {
+			t.Errorf("%d of %d withdrawn topics still have a file", len(paths), topicCount)
+		}
 	})
 }

@@ -110,13 +110,24 @@ func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored 
 
 // storeWithdrawalTime lets a later run place a request after the withdrawals of ended topics, even before it
 // has measured its clock. A failure is only logged, because the removal of a topic must not need free space.
+// One write serves all callers that wait for it.
 func (p *Provider) storeWithdrawalTime() {
+	required := p.getWithdrawalTime()
 	_ = p.withdrawalTimeLock.Acquire(context.Background(), 1) // cannot fail without a deadline
 	defer p.withdrawalTimeLock.Release(1)
-	p.mutex.Lock()
-	timestamp := p.withdrawalTime
-	p.mutex.Unlock()
+	if p.storedWithdrawalTime >= required {
+		return
+	}
+	timestamp := p.getWithdrawalTime()
 	if err := p.store.saveWithdrawalTime(timestamp); err != nil {
 		p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
+		return
 	}
+	p.storedWithdrawalTime = timestamp
+}
+
+func (p *Provider) getWithdrawalTime() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.withdrawalTime
 }

@@ -120,8 +120,9 @@ type Provider struct {
 	counters      counters
 	exceedsBudget atomic.Bool
 
-	// withdrawalTimeLock is held while withdrawalTimeFile is written.
-	withdrawalTimeLock *semaphore.Weighted
+	// withdrawalTimeLock is held while withdrawalTimeFile is written. It guards storedWithdrawalTime, the value of this run's latest write.
+	withdrawalTimeLock   *semaphore.Weighted
+	storedWithdrawalTime int64
 
 	// mutex guards the fields below and those of the workers. It is never held during I/O or OnWrite.
 	mutex   sync.Mutex

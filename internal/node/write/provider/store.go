@@ -27,7 +27,8 @@ const (
 )
 
 // withdrawalExtension marks an intent's file that was renamed, because the disk had no space to store its withdrawal.
-// The name has the time of that request between the topic ID and the extension.
+// The name has the time of that request between the topic ID and the extension. A later intent takes precedence,
+// and the file stays until the topic ends.
 const withdrawalExtension = ".withdrawal-v2"
 
 // withdrawalTimeFile holds a lower bound of the network's time that covers every topic whose files were removed.
@@ -98,9 +99,10 @@ func (s store) readFile(path string, value any) (err error) {
 // listFiles returns the paths of the topic's files with one of extensions, in that order.
 func (s store) listFiles(topic record.TopicID, extensions ...string) (paths []string, _ error) {
 	names, err := s.fileSystem.List(s.directory)
+	prefix := topic.String() + "."
 	for _, extension := range extensions {
 		for _, name := range names {
-			if filepath.Ext(name) == extension && strings.HasPrefix(name, topic.String()+".") {
+			if filepath.Ext(name) == extension && strings.HasPrefix(name, prefix) {
 				paths = append(paths, filepath.Join(s.directory, name))
 			}
 		}
@@ -125,10 +127,10 @@ func (s store) removeFiles(topic record.TopicID, extensions ...string) error {
 	return s.fileSystem.SyncDirectory(s.directory)
 }
 
-// removeReplacedFiles only logs a failure, because the file that has replaced them takes precedence.
-func (s store) removeReplacedFiles(topic record.TopicID, extensions ...string) {
-	if paths, _ := s.listFiles(topic, extensions...); len(paths) > 0 {
-		s.logFailure(s.removeFiles(topic, extensions...))
+// removeVersion1File only logs a failure, because a file of version 2 takes precedence.
+func (s store) removeVersion1File(topic record.TopicID, extension string) {
+	if _, err := s.fileSystem.ReadFile(s.getPath(topic, extension)); err == nil {
+		s.logFailure(s.removeFiles(topic, extension))
 	}
 }
 
@@ -147,7 +149,7 @@ func (s store) saveIntent(stored storedIntent) error {
 		err = s.writeFile(path, stored)
 	}
 	if err == nil {
-		s.removeReplacedFiles(stored.Intent.topicID, version1IntentExtension, withdrawalExtension)
+		s.removeVersion1File(stored.Intent.topicID, version1IntentExtension)
 	}
 	return err
 }
@@ -250,7 +252,7 @@ func (s store) hasOtherBirthTime(path string, expected int64) bool {
 func (s store) saveGrant(topic record.TopicID, g grant) error {
 	err := s.writeFile(s.getPath(topic, grantExtension), g)
 	if err == nil {
-		s.removeReplacedFiles(topic, version1GrantExtension)
+		s.removeVersion1File(topic, version1GrantExtension)
 	}
 	return err
 }
