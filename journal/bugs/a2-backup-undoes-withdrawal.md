@@ -36,7 +36,7 @@ A model tester and reading found them. Each test is in `backup_test.go`, and fai
 |---|---|---|
 | A backup reverted a change that had lapsed, or that a gap hid. | The ledger also keeps the time of the latest change. A node with older state says so and publishes nothing. | `TestBackupYieldsToChangeThatTheCohortNoLongerHolds`, `TestBackupYieldsToChangeThatALostCohortHolds` |
 | A backup undid a withdrawal while the authorities were down, or under version 2. | A file holds its own birth time, which no copy keeps. A copy waits for the authorities without a timeout, and under version 2 for a request. | `TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestCopyWaitsForARequestUnderVersion2` |
-| A second restore took the first one's record for a later advertisement, and kept it for good. | One bit of the issue time marks a record that the authorities have not confirmed. A run that adopts it asks them too. | `TestSecondRestoreInAnOutageYieldsToLaterWrite` |
+| A second restore took the first one's record for a later advertisement, and kept it for good. | One bit of the issue time marks a record that the authorities have not confirmed. A run that adopts it asks them too. | `TestSecondRestoreInAnOutageYieldsToLaterWithdrawal` |
 
 - **Load:** reports first shared the queue and the subnet's budget with ticket claims, and could have crowded them out. They now have their own budget, and wait while half
   a batch is queued (`TestReportsOfChangesKeepNoTicketClaimOut`). The directory's throughput under reports was not measured.
@@ -48,6 +48,12 @@ A model tester and reading found them. Each test is in `backup_test.go`, and fai
 - **Reproduction:** `second-restore-keeps-withdrawn-topic.mjs` failed at 2d30f40. Its first restore now publishes nothing. With hard links in place of copies, which keep
   the birth time as a snapshot does, it passes. A script that restores hard links from before a lapsed change failed at 2d30f40, and passes.
 
+A model tester found two regressions of these fixes on real processes. Each test failed before its fix, and each script passes.
+
+- After a DELETE and a PUT of the same content, a restore in an outage took that PUT for a lost change, and withdrew it. Only a withdrawal now ends an adopted record
+  (`TestRestoreInAnOutageKeepsContentThatWasAdvertisedAgain`, `marked-record-withdraws-current-content.mjs`).
+- A pending PUT was stored as part of the copy, so a restart made it wait too. Its file now holds nothing of the copy (`TestRequestOnACopySurvivesARestart`, `copy-drops-pending-put.mjs`).
+
 ## What remains
 
 **A snapshot of the disk, restored while the authorities are down.** Compare two histories in which a node starts after one longest lease. In one, it was off.
@@ -55,6 +61,9 @@ In the other, it withdrew, and its disk was then rolled back. Its files, their m
 If it publishes, the second lists a withdrawn provider. If it waits, the first lacks a running one, and after a power failure of the whole network every complete result is empty.
 Neither is a refusal: only a cohort can mark a result, and a provider that could make it do so could refuse every lookup. The node publishes, and withdraws once the authorities answer
 (`TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`). Cohorts that kept each last record until its ticket expires would close this outside gaps, but hold it 24 times as long. That was not built.
+
+If a second restore follows in that outage, and the later write was a change, the snapshot's content stays. The directory holds no content, so this looks like a change back
+to it (`TestSecondRestoreInAnOutageYieldsToLaterChange`).
 
 The same holds for a copy of a file from an earlier release, and wherever birth times are not read: outside Linux, and on file systems without them. Under version 2 such a restore is never corrected.
 

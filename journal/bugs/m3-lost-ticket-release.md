@@ -19,3 +19,7 @@
 - **Cost:** a restart signs the withdrawal again.
 - **Tests:** `TestWithdrawalOnFullDiskIsCompletedAfterARestart` and `TestAdvertisementReplacesAWithdrawalOnFullDisk` failed before the fix.
 - **Reproduction:** `full-disk-forgets-release.mjs` failed at 2d30f40, and passes.
+
+A model tester then sent the DELETE before the node had measured its clock. The file lacked the renewals since the disk became full, so after a restart the last one overrode the DELETE.
+The name now has the time 0 for such a request, and no record overrides it unless the file is a copy (`TestUndatedWithdrawalOnFullDiskYieldsToNoEarlierRenewal`, which failed before;
+`full-disk-withdrawal-is-overridden.mjs` passes). By reading, an undated and unsaved DELETE is still dropped if the disk has missed a renewal but has space again: its file equals a snapshot from before a later PUT.

@@ -121,6 +121,31 @@ func TestWithdrawalOnFullDiskIsCompletedAfterARestart(t *testing.T) {
 	}
 }
 
+func TestUndatedWithdrawalOnFullDiskYieldsToNoEarlierRenewal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(time.Second)
+		h.setDiskFault(diskFull)
+		time.Sleep(defaultLease) // The file lacks these renewals.
+		h.isOffline.Store(true)
+		h.restartProvider()
+		h.setDiskFault(diskFull)
+		h.requireError(h.withdrawTopic(), provider.ErrNotSaved)
+		backupDirectory := h.createBackup()
+		h.crashProvider()
+		h.isOffline.Store(false)
+		h.startProvider(0)
+		h.requireSettledCapacity(absent)
+
+		// A copy of that withdrawal does yield to a later advertisement.
+		h.requireNoError(h.advertiseCapacity(1))
+		h.restoreBackup(backupDirectory)
+		h.requireSettledCapacity(1)
+	})
+}
+
 func TestAdvertisementReplacesAWithdrawalOnFullDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -64,6 +64,8 @@ func (w *worker) flushState() {
 		wasRefused[o] = o.err != nil
 	}
 	w.disk.isGrantDirty = false
+	latest := w.state.getLatestOperation()
+	isDated := latest == nil || latest.requestedAt > 0
 	if stored.Intent == nil {
 		p.withdrawalTime = max(p.withdrawalTime, w.state.knownAt)
 	}
@@ -71,7 +73,7 @@ func (w *worker) flushState() {
 	p.mutex.Unlock()
 	isIntentStored, err := true, error(nil)
 	if isIntentDirty {
-		isIntentStored, err = w.writeIntent(stored, len(operations) > 0)
+		isIntentStored, err = w.writeIntent(stored, len(operations) > 0, isDated)
 	}
 	if err == nil && isGrantDirty && stored.Intent != nil && storedGrant.Ticket.ExpiresAt > 0 {
 		err = p.store.saveGrant(w.topic, storedGrant)
@@ -94,7 +96,7 @@ func (w *worker) flushState() {
 
 // writeIntent reports whether the requests in stored survive a restart. A new withdrawal does even on a
 // full disk, where it renames the topic's file. If that fails too it removes the file, and after a restart the lease ends by itself.
-func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored bool, err error) {
+func (w *worker) writeIntent(stored storedIntent, hasNewRequest, isDated bool) (isStored bool, err error) {
 	p := w.provider
 	if stored.Intent == nil {
 		p.storeWithdrawalTime()
@@ -104,6 +106,9 @@ func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored 
 	err = p.store.saveIntent(stored)
 	if err == nil || !hasNewRequest || !stored.Intent.isWithdrawal() {
 		return err == nil, err
+	}
+	if !isDated {
+		stored.Since = 0 // The full disk can have missed renewals, which would pass for later writes.
 	}
 	return p.store.markWithdrawn(w.topic, stored.Since) == nil || p.store.removeTopic(w.topic) == nil, err
 }

@@ -252,10 +252,12 @@ func (w *worker) adoptRecord(content *intent, issuedAt int64) {
 	if issuedAt <= previous.knownAt || content.isWithdrawal() || !w.provider.hasWithdrawalMemory() {
 		return
 	}
-	if !content.equals(previous.saved) {
+	// An unverified record can come from a state that has made the directory's latest change, so only a withdrawal ends it.
+	isUnverified := issuedAt&unverifiedBit != 0
+	if isUnverified && previous.unverifiedSince == 0 || !content.equals(previous.saved) {
 		s.changedAt = issuedAt
 	}
-	if issuedAt&unverifiedBit != 0 {
+	if isUnverified {
 		s.unverifiedSince = cmp.Or(previous.unverifiedSince, previous.knownAt, 1)
 	}
 }

@@ -66,6 +66,9 @@ func (s *topicState) encodeState() storedIntent {
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
+		if s.isCopy && latest.isIndependent {
+			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
+		}
 	case s.saved == nil && s.withdrawnAt > 0:
 		stored.Intent = s.newWithdrawal()
 	case s.saved == nil:

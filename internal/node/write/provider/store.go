@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -160,7 +159,11 @@ func (s store) markWithdrawn(topic record.TopicID, since int64) error {
 	if len(paths) == 0 {
 		return cmp.Or(err, fs.ErrNotExist)
 	}
-	if oldPath, newPath := paths[len(paths)-1], s.getPath(topic, fmt.Sprint(".", since, withdrawalExtension)); oldPath != newPath {
+	oldPath, newPath := paths[len(paths)-1], s.getPath(topic, fmt.Sprint(".", since, withdrawalExtension))
+	for _, replacedPath := range paths[:len(paths)-1] {
+		err = errors.Join(err, s.fileSystem.Remove(replacedPath))
+	}
+	if err == nil && oldPath != newPath {
 		err = s.fileSystem.Rename(oldPath, newPath)
 	}
 	if err != nil {
@@ -192,10 +195,10 @@ func (s store) loadIntents(parameters *epoch.Parameters) (intents []storedIntent
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("list registrations: %w", err)
 	}
-	// Of a topic's files, the first in this order counts. Of its marked withdrawals, that is the latest.
+	// Of a topic's files, the first in this order counts.
 	isLoaded := map[string]bool{}
 	for _, extension := range []string{intentExtension, withdrawalExtension, version1IntentExtension} {
-		for _, name := range slices.Backward(names) {
+		for _, name := range names {
 			stem, _, _ := strings.Cut(name, ".")
 			if filepath.Ext(name) != extension || extension != intentExtension && isLoaded[stem] {
 				continue
@@ -231,6 +234,9 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
 		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
+		if stored.IsCopy {
+			since = max(since, stored.Since)
+		}
 		stored = storedIntent{Intent: &intent{Topic: stored.Intent.Topic}, Since: since, SavedAt: since, IsTracked: stored.IsTracked}
 	}
 	stored.Intent, err = stored.Intent.validate(parameters)
