@@ -144,7 +144,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	case response.Outcome == message.OutcomeDeferred:
 		response.RetryAfter = deferralRetryAfter
 		return nil
-	case response.Outcome == message.OutcomeGranted && claim.Topic != nil && !claim.IsRelease():
+	case response.Outcome == message.OutcomeGranted && claim.Topic != nil && !claim.IsRelease() && !claim.IsChange():
 		if delay := l.GetIssueTime(claim) - time.Now().UnixMilli(); delay > 0 {
 			response.Outcome = message.OutcomeDeferred
 			response.RetryAfter = uint16(min(delay, maxRetryAfter))

@@ -101,7 +101,7 @@ func (q *claimQueue) addClaim(queued queuedClaim) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	id, subnet, maxCount := getClaimID(queued.claim), rules.GetSubnet(queued.claim.Address), q.getMaxCount(&queued)
-	isChange := id.isDated && !id.isRelease
+	isChange := queued.claim.IsChange()
 	switch {
 	case isChange && len(q.verified) >= maxChangeBacklog, q.isQueued[id] || !q.revoteLimiter.Allow(id, 1):
 		return nil

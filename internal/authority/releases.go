@@ -28,7 +28,7 @@ type recentRelease struct {
 // recordTicketRequest notes whether claim supersedes a release. An authority answers a request for a bound slot
 // from the committed ledger, so nothing else would bind the slot again after a release that commits late.
 func (q *claimQueue) recordTicketRequest(l *ledger.Ledger, claim *ledger.Claim) {
-	if claim.Topic == nil {
+	if claim.Topic == nil || claim.IsChange() {
 		return
 	}
 	q.mutex.Lock()

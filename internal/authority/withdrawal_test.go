@@ -23,7 +23,7 @@ func TestDirectoryReportsWithdrawalOnlyFromRecentLedger(t *testing.T) {
 	if actual, err := p.FindWithdrawal(newTestContext(t), topic, time.Now().Add(time.Minute).UnixMilli(), withdrawnAt-1); err != nil || actual.WithdrawnAt != withdrawnAt {
 		t.Errorf("times=%+v, err=%v; expected the unknown withdrawal from any ledger", actual, err)
 	}
-	requireSuccess(t, p.ReportChange(newTestContext(t), record.TopicID{3}, 1, withdrawnAt))
+	requireSuccess(t, p.ReportChange(newTestContext(t), record.TopicID{3}, withdrawnAt))
 	startTimestamp := time.Now().UnixMilli()
 	for queried, expected := range map[record.TopicID]message.WriteTimes{topic: {WithdrawnAt: withdrawnAt}, {2}: {}, {3}: {ChangedAt: withdrawnAt}} {
 		var actual message.WriteTimes

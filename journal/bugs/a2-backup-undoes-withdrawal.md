@@ -39,11 +39,12 @@ A model tester and reading found them. Each test is in `backup_test.go`, and fai
 | A second restore took the first one's record for a later advertisement, and kept it for good. | One bit of the issue time marks a record that the authorities have not confirmed. A run that adopts it asks them too. | `TestSecondRestoreInAnOutageYieldsToLaterWithdrawal` |
 
 - **Load:** reports first shared the queue and the subnet's budget with ticket claims, and could have crowded them out. They now have their own budget, and wait while half
-  a batch is queued (`TestReportsOfChangesKeepNoTicketClaimOut`). The directory's throughput under reports was not measured.
+  a batch is queued (`TestReportsOfChangesKeepNoTicketClaimOut`). A report also claimed the slot at first, so a late one undid a release (`TestLateReportOfAChangeBindsNoSlot`).
+  The directory's throughput under reports was not measured.
 - **False copies:** a birth time survived a rename, a change of owner and a remount on ext4, tmpfs and overlayfs; others were not tried. One that is unknown, differs by up to 20 ms,
   or changes with the file's own rename shows no copy (`TestOnlyAReliableBirthTimeShowsACopy`). A file from a lower layer that overlayfs has copied up counts as one.
 - **Format:** under version 3, a claim with units can be dated, and the ledger's entry and the reply to `FindWithdrawal` have a second time. The file has five more optional fields.
-- **Cost:** one vote of the authorities per change, for 8 changes of a topic and then once in 5 minutes. A withdrawal's release waits for a running report. An issue time is up to 3 ms late.
+- **Cost:** one vote of the authorities per change, for 8 changes of a topic and then once in 5 minutes. An issue time is up to 3 ms late.
   A current copy, such as a moved directory, is not published while the cohort lacks its record and the authorities are down, or the network runs version 2.
 - **Reproduction:** `second-restore-keeps-withdrawn-topic.mjs` failed at 2d30f40. Its first restore now publishes nothing. With hard links in place of copies, which keep
   the birth time as a snapshot does, it passes. A script that restores hard links from before a lapsed change failed at 2d30f40, and passes.

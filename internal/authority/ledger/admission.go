@@ -41,6 +41,9 @@ type Claim struct {
 // IsRelease reports whether c releases a topic slot.
 func (c *Claim) IsRelease() bool { return c.Topic != nil && c.UnitCount == 0 }
 
+// IsChange reports whether c only states the time of a change. It neither needs nor binds a slot.
+func (c *Claim) IsChange() bool { return c.Topic != nil && c.UnitCount > 0 && c.WithdrawnAt != 0 }
+
 type member struct {
 	_          struct{} `cbor:",toarray"`
 	Address    netip.Addr
@@ -76,7 +79,7 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	case m == nil && len(l.state.Members) >= l.getMemberLimit(claim):
 		return message.OutcomeDirectoryFull
 	}
-	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() {
+	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() || claim.IsChange() {
 		return outcome
 	}
 	return l.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
@@ -98,7 +101,7 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 	if claim.Topic == nil {
 		return m.ExpiresAt-l.state.Time > lifetime/2
 	}
-	return l.satisfiesTicketClaim(m, claim) && !l.hasNewWithdrawal(claim)
+	return (claim.IsChange() || l.satisfiesTicketClaim(m, claim)) && !l.hasNewWithdrawal(claim)
 }
 
 // NeedsVotes reports whether f+1 votes for claim would change the state: they grant it, or exclude its banned key.
@@ -139,7 +142,9 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
-		l.grantTicketClaim(m, claim)
+		if !claim.IsChange() {
+			l.grantTicketClaim(m, claim)
+		}
 		l.recordWithdrawal(claim)
 	}
 }

@@ -42,6 +42,16 @@ func TestLatestChangeIsRecordedBesideTheWithdrawalAndKeepsTheTicket(t *testing.T
 	expectEqual(t, "expiry of the ticket", c.GetTicket(&claim).ExpiresAt, expiresAt)
 }
 
+func TestLateReportOfAChangeBindsNoSlot(t *testing.T) {
+	c := newChainOfVersion(t, epoch.Version3, 4, nil)
+	ticketClaim, report := newTicketClaim(0, getTestTopic(), 1), newTicketClaim(0, getTestTopic(), 1)
+	report.WithdrawnAt = 5
+	for _, next := range []Claim{ticketClaim, newWithdrawalClaim(7), report} {
+		expectEqual(t, "outcome", c.submitClaim(next), message.OutcomeGranted)
+	}
+	expectEqual(t, "bound slot count", c.state.Members[report.Key].countBoundSlots(c.Time()), 0)
+}
+
 func TestVotesMustAgreeOnTheTimeOfAWithdrawal(t *testing.T) {
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	honest := newWithdrawalClaim(5)

@@ -89,7 +89,7 @@ type TicketRequest struct {
 	Topic     record.TopicID
 	UnitCount uint8
 	// WithdrawnAt is the issue time of the withdrawal behind a release, or 0. With units, it is
-	// that of a change. It requires epoch.Version3.
+	// that of a change, and the request asks for no ticket. It requires epoch.Version3.
 	WithdrawnAt int64
 }
 

@@ -21,7 +21,7 @@ func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCo
 	}
 	var ticket *epoch.Ticket
 	err := c.runPoll(ctx, poll{
-		ticket: &message.TicketRequest{Topic: topic, UnitCount: clampUnitCount(unitCount)},
+		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(max(unitCount, 1), math.MaxUint8))},
 		verifyGrant: func(authority record.PublicKey, response *message.CheckInResponse) error {
 			return c.verifyTicketShare(authority, topic, response.Ticket)
 		},
@@ -45,16 +45,13 @@ func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID, withdr
 	return nil
 }
 
-// ReportChange states changedAt, the issue time of a change, for FindWithdrawal. It also claims the
-// slot of topic with unitCount units, as RequestTicket does. It requires epoch.Version3.
-func (c *Client) ReportChange(ctx context.Context, topic record.TopicID, unitCount int, changedAt int64) error {
-	if err := c.waitForGrants(ctx, &message.TicketRequest{Topic: topic, UnitCount: clampUnitCount(unitCount), WithdrawnAt: changedAt}); err != nil {
+// ReportChange states changedAt, the issue time of a change, for FindWithdrawal. It requires epoch.Version3.
+func (c *Client) ReportChange(ctx context.Context, topic record.TopicID, changedAt int64) error {
+	if err := c.waitForGrants(ctx, &message.TicketRequest{Topic: topic, UnitCount: 1, WithdrawnAt: changedAt}); err != nil {
 		return fmt.Errorf("report change: %w", err)
 	}
 	return nil
 }
-
-func clampUnitCount(unitCount int) uint8 { return uint8(min(max(unitCount, 1), math.MaxUint8)) }
 
 func (c *Client) waitForGrants(ctx context.Context, request *message.TicketRequest) error {
 	return c.runPoll(ctx, poll{

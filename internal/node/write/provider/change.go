@@ -38,20 +38,20 @@ func (w *worker) recordChange(signed record.Record) {
 }
 
 // needsChangeReport waits for the disk, because the node's own file must not look older than the directory's time.
-// It waits for a verification and a release too, which the report would hide or undo.
+// It waits for a verification too, because the report would hide a withdrawal.
 func (w *worker) needsChangeReport() bool {
 	s := &w.state
 	return s.changedAt > s.reportedAt && w.disk.err == nil && w.disk.intent.ChangedAt == s.changedAt &&
-		w.isReconciled && s.unverifiedSince == 0 && s.withdrawnAt == 0 && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
+		w.isReconciled && s.unverifiedSince == 0 && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
 }
 
 func (w *worker) reportChange() {
 	if w.changeTask.isRunning || !w.needsChangeReport() || w.changeTask.err == nil && !w.needsFinalRenewal && !w.changeLimiter.Allow() {
 		return
 	}
-	changedAt, unitCount := w.state.changedAt, w.core.GetUnitCount()
+	changedAt := w.state.changedAt
 	w.startTask(&w.changeTask, func(ctx context.Context) error {
-		return w.provider.config.ReportChange(ctx, w.topic, unitCount, changedAt)
+		return w.provider.config.ReportChange(ctx, w.topic, changedAt)
 	}, func(err error) {
 		if err == nil {
 			w.state.reportedAt = changedAt

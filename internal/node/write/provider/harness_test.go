@@ -179,13 +179,12 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 	case h.isBanned.Load():
 		response.Outcome, response.Ticket, response.ExpiresAt = message.OutcomeBanned, nil, 0
 	case ticket == nil:
+	case ticket.UnitCount > 0 && ticket.WithdrawnAt > 0:
+		h.changeReportCount.Add(1)
 	case ticket.UnitCount > 0 && unitLimit != 0 && int32(ticket.UnitCount) > unitLimit:
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
 	default:
 		h.isSlotBound.Store(ticket.UnitCount > 0)
-		if ticket.UnitCount > 0 && ticket.WithdrawnAt > 0 {
-			h.changeReportCount.Add(1)
-		}
 	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.CheckIn.EncodeResponse(response), nil

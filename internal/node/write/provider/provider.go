@@ -90,7 +90,7 @@ type Config struct {
 	// RequestTicket, ReleaseTicket, ReportChange and FindWithdrawal are the methods of enrollment.Client.
 	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
-	ReportChange   func(ctx context.Context, topic record.TopicID, unitCount int, changedAt int64) error
+	ReportChange   func(ctx context.Context, topic record.TopicID, changedAt int64) error
 	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteTimes, error)
 	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
 	GetAdmissionError func() error

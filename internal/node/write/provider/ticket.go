@@ -100,7 +100,6 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
 	case isAdvertising && (isReleased || w.isTicketAging(now) || w.mayBeBanned()) && w.startTicketRequest(w.core.GetUnitCount(), nil):
 	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.publicAddress), latest):
-	case w.changeTask.isRunning: // It claims the slot, so it must not overtake a release.
 	case s.withdrawnAt > 0 && !isReleased && w.provider.config.Resolver.GetLatestHeader() != nil:
 		w.startTicketRelease()
 	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
