@@ -6,14 +6,17 @@
 they cannot: renewal, escalation and hold time take longer.
 
 **Fix.** Seekers rely on a snapshot only for `epoch.ComputeReadHorizon` of each lease. One that ends later makes a sample or a listing `stale`, and a watch reports
-`stale` before it removes it. Nothing changes for leases of 30 s or more, for members or for proofs.
+`stale` before it removes it. Nothing changes for leases of 30 s or more, for members or for proofs. The census of a small split topic still omits such a lease
+from its sequence, but lists it as skipped, so the sample is `stale`. `verify` keeps the 10 s, because proofs of released seekers must stay valid.
+
+A first horizon ignored the provider's queue of 2 s, and the search found 8 exclusions in 10,000 seeds. The present one has none in 12,000, with leases of 18 to 60 s.
 
 | Situation | Verdict |
 |---|---|
 | The lease ends while a seeker uses the snapshot, in a stall or under censorship | **Fixed.** |
-| A censored lease under 14 s | **Impossible under the assumption on clocks.** Clock errors of 2 s, the delivery and two rounds can outlast the lease, so the flag can follow the expiry: by 2.5 s for a lease of 6 s. An earlier flag would be set in healthy cohorts. |
+| A censored lease under 18 s | **Impossible under the assumption on clocks.** Clock errors of 2 s, the provider's queue, the delivery and two rounds can outlast the lease, so the flag can follow the expiry: by 2.5 s for a lease of 6 s. An earlier flag would be set in healthy cohorts. |
 
-**Cost.** A lease under about 20 s that ends unrenewed refuses the lookups that examine it until the next snapshot. Any admitted key can repeat that, in a network that allows such leases.
+**Cost.** A lease under about 22 s that ends unrenewed refuses the lookups that examine it until the next snapshot. Any admitted key can repeat that, in a network that allows such leases.
 
 **Tests.** `TestShortLeaseThatEndsInAStallMakesResultsStale` and `TestWatchIsStaleBeforeItRemovesAShortLeaseInAStall` fail without the fix.
 `TestCensoredRenewalIsFlaggedOneReadHorizonBeforeTheExpiry` and `TestCensorshipSearchWithShortLeases` check the horizon against the members' rules.

@@ -45,8 +45,8 @@ const (
 // ComputeReadHorizon returns how long after its timestamp a complete snapshot is free of ending leases of this
 // duration whose providers renew them. Under 30 s, the escalation of a renewal leaves less than ReadHorizon.
 func ComputeReadHorizon(lease int64) int64 {
-	// A short lease is renewed after a third, and escalated an eighth later. flagDelay covers the delivery and the hold time.
-	const minLongLease, flagDelay = 30 * second, 7_250
+	// A short lease is renewed after a third, and escalated an eighth later. flagDelay covers the provider's queue, the delivery and the hold time.
+	const minLongLease, flagDelay = 30 * second, 9_250
 	if lease >= minLongLease {
 		return ReadHorizon
 	}

@@ -472,7 +472,7 @@ func TestCensorshipSearchNearTheChangeDueLead(t *testing.T) {
 }
 
 func TestCensorshipSearchWithShortLeases(t *testing.T) {
-	runCensorshipSearch(t, 0, 14_000, 18_000, 20_000, 25_000, 29_000, 60_000)
+	runCensorshipSearch(t, 0, 18_000, 18_000, 20_000, 25_000, 29_000, 60_000)
 }
 
 func runCensorshipSearch(t *testing.T, leases ...int64) {
