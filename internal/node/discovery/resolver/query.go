@@ -21,6 +21,8 @@ import (
 
 const (
 	callTimeout = 3 * time.Second
+	// ScaleTimeout grows with the round trips from minSlowRoundTrip to maxSlowRoundTrip.
+	minSlowRoundTrip, maxSlowRoundTrip = 750 * time.Millisecond, 2 * time.Second
 	// backgroundHedgeDelay spares the peers when nobody waits for the answer.
 	backgroundHedgeDelay = time.Second
 	// maxHeaderCount is the two latest headers plus a requested one.
@@ -58,6 +60,12 @@ type query struct {
 	replicas ReplicaSample
 }
 
+// ScaleTimeout returns timeout, extended in proportion if the mean round trip to other peers exceeds minSlowRoundTrip.
+func (r *Resolver) ScaleTimeout(timeout time.Duration) time.Duration {
+	roundTrip := min(max(r.config.Client.Peers().GetPaths().Mean, minSlowRoundTrip), maxSlowRoundTrip)
+	return time.Duration(float64(timeout) * roundTrip.Seconds() / minSlowRoundTrip.Seconds())
+}
+
 // runQueryOnce runs q, unless a concurrent query with the same key satisfies it first.
 func (r *Resolver) runQueryOnce(ctx context.Context, key any, q *query) error {
 	return r.queries.runExclusive(ctx, key, q.isSatisfied, func() error { return r.runQuery(ctx, q) })
@@ -69,7 +77,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 		return ErrNotFound
 	}
 	q.request.KnownGeneration = r.GetLatestGeneration()
-	q.policy.CallTimeout = callTimeout
+	q.policy.CallTimeout = r.ScaleTimeout(callTimeout)
 	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
 	var callCount atomic.Int32
 	call := func(ctx context.Context, address netip.AddrPort) (*message.ResolveResponse, error) {

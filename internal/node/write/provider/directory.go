@@ -71,7 +71,7 @@ func (d *directoryCache) startFetch(key any, fetch func(context.Context) error) 
 	}
 	p := d.provider
 	p.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(p.ctx, taskTimeout)
+		ctx, cancel := context.WithTimeout(p.ctx, p.config.Resolver.ScaleTimeout(taskTimeout))
 		defer cancel()
 		err := fetch(ctx)
 		d.runningFetches.Delete(key)
