@@ -22,4 +22,6 @@ A first horizon ignored the provider's queue of 2 s, and the search found 8 excl
 `TestCensoredRenewalIsFlaggedOneReadHorizonBeforeTheExpiry` and `TestCensorshipSearchWithShortLeases` check the horizon against the members' rules.
 `TestCensoredRenewalOfASixSecondLeaseIsFlaggedByTheExpiry` is expected to fail.
 
+A model tester found that a watch also turned `stale` for a lease that its filter rejects: `TestWatchIgnoresTheEndOfAShortLeaseThatItsFilterRejects`.
+
 **Reproduction.** After the fix, 0 of 641 listings lacked the provider and 17 were `stale`. Without pauses, all 668 were complete. One run each.

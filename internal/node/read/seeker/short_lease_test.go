@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -38,5 +39,15 @@ func TestWatchIsStaleBeforeItRemovesAShortLeaseInAStall(t *testing.T) {
 		requireEvent(t, events, seeker.EventRemoved, 2)
 		network.SetCondition(readnet.Condition{})
 		requireEvent(t, events, seeker.EventSynchronized, 2)
+	})
+}
+
+func TestWatchIgnoresTheEndOfAShortLeaseThatItsFilterRejects(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 2}, func(t *testing.T, network *readnet.Network) {
+		network.Register(2, 9*time.Second, record.Content{})
+		events := network.NewSeeker().Watch(t.Context(), network.Topic, sampling.Filter{MinCapacity: 1})
+		requireEvent(t, events, seeker.EventAdded, 1)
+		requireEvent(t, events, seeker.EventSynchronized, 1)
+		requireNoEvent(t, events, 15*time.Second)
 	})
 }

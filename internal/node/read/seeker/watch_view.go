@@ -67,8 +67,9 @@ func (v *watchView) applySnapshot(local *Snapshot) {
 		v.freshUntil = min(v.freshUntil, entry.Timestamp+epoch.MaxSnapshotAge)
 		for _, verified := range records {
 			// The removal of a lease that may have been renewed must follow EventStale.
-			if held := verified.Record(); held.IsLive(entry.Timestamp + epoch.ComputeReadHorizon(held.Lease())) {
-				v.freshUntil = min(v.freshUntil, held.ExpiresAt()-epoch.ClockAllowance-1)
+			held := verified.Record()
+			if listedUntil := held.ExpiresAt() - epoch.ClockAllowance - 1; listedUntil < v.freshUntil && v.filter.Accepts(held, entry.Timestamp+epoch.ComputeReadHorizon(held.Lease())) {
+				v.freshUntil = listedUntil
 			}
 			v.applyRecord(Provider{verified, entry.Prefix}, getCheckpointOrder(entry))
 		}
