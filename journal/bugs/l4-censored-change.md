@@ -7,13 +7,16 @@ coordinator to lie or be down, in each successive cohort. All 12 lie with a prob
 
 **Cause.** Members flag only a lapsed record, and the provider kept the previous content from lapsing.
 
-**Fix.** The provider stops renewing that content once more than f members have acknowledged the change, and the change is 60 s old or will be at the
+**Fix.** The provider stops renewing that content while a quorum acknowledges the change, and the change is 60 s old or will be at the
 lapse. The members' existing timers then flag the lapse, also under protocol version 2. No rule of the members changes, so the flag is no easier to force.
 Without the acknowledgements the provider keeps renewing: a path that drops only the larger record would otherwise end the listing silently.
 
+**Failed attempt.** At first, f+1 acknowledgements at any time sufficed. A model tester showed on real processes that a power loss, followed by such a path, then ended the listing for good.
+The renewals now resume after 15 s without a quorum, also after the expiry (`TestRenewalsResumeOnceTheChangeNoLongerReachesTheMembers`).
+
 | Situation | Verdict |
 |---|---|
-| Change of a lease of 70 s or more, as by default | **Fixed.** The previous record leaves complete results within 60 s and one lease. |
+| Change of a lease of 70 s or more, as by default | **Fixed.** The previous record leaves complete results within 60 s and one lease, if a quorum keeps acknowledging. Censors that are also needed for that quorum can prevent it. |
 | Change of a shorter lease | **Impossible without making the flag easier to force.** Each renewal supersedes the change, so the change's timer of 45 s starts again, and the renewal lapses first. Stopping would trade an old record for a missing provider. A shorter timer would let a burst of large changes force the flag. |
 | Withdrawal | The provider signs no further lease, so it leaves all results within one lease, as the brief promises. An earlier flag is **impossible** at the same price: a first record is due after a withdrawal, so due withdrawals would let a key cycle through due writes without a bound. |
 | Helia's cache of 5 minutes | Outside the product. Responses have `no-store`. |

@@ -415,6 +415,24 @@ func TestListedRecordIsRenewedWhileNoMemberHoldsTheChange(t *testing.T) {
 	}
 }
 
+// The members hold the change at first. They then restart, and the path drops it from then on.
+func TestRenewalsResumeOnceTheChangeNoLongerReachesTheMembers(t *testing.T) {
+	const lease = 120_000
+	for _, heldDuration := range []int64{20_000, 2 * lease} {
+		c := newListedCohort(t, lease)
+		listed := *c.listed
+		c.censorChange(heldDuration, true, c.deliverCall)
+		for seatIndex := range c.pools {
+			c.startMember(seatIndex, true)
+		}
+		c.runWithDelivery(20_000, func(Call) {})
+		c.runWithDelivery(max(c.Status().RenewsAt+tickDuration-c.now, 0), func(Call) {})
+		if !slices.ContainsFunc(c.signed, listed.HasSameContent) {
+			t.Errorf("heldDuration=%d: the provider signed no renewal", heldDuration)
+		}
+	}
+}
+
 func TestCensoredChangeOfAShortLeaseIsFlagged(t *testing.T) {
 	const lease = 60_000
 	c := newListedCohort(t, lease)
@@ -424,4 +442,17 @@ func TestCensoredChangeOfAShortLeaseIsFlagged(t *testing.T) {
 		failure = fmt.Errorf("a checkpoint with the previous content is complete %d ms after the deadline", lastCompleteAt-deadline)
 	}
 	knownissue.Report(t, "censored-change", failure)
+}
+
+func TestHeldChangeDoesNotReviveAnExpiredRecord(t *testing.T) {
+	c := newListedCohort(t, 30_000)
+	listed := *c.listed
+	c.now += 2 * listed.Lease() // The provider sleeps.
+	c.certifyState()
+	c.signed = nil
+	c.requestLease(300_000)
+	c.runFor(registrationBound)
+	if slices.ContainsFunc(c.signed, listed.HasSameContent) {
+		t.Error("the provider renewed the expired record")
+	}
 }

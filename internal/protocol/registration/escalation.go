@@ -74,8 +74,8 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if isAccepted {
 		e.acceptedAt = max(e.acceptedAt, now)
 	}
-	if isAccepted && w == r.requested && e.ackedSince >= r.contentSince {
-		r.heldSince = min(r.heldSince, e.ackedSince)
+	if active := r.owners.active; e.hasQuorum() && w == r.requested && e.ackedSince >= r.contentSince && active != nil && active.id == e.owner.id {
+		r.hold.observeQuorum(now, e.ackedSince)
 	}
 	// A running pass continues with a new record, because starting again would delay the quorum. Once more than f
 	// members have acknowledged, it only finishes its allowed calls: those members can have restarted since.

@@ -104,8 +104,7 @@ type Registration struct {
 	// content is the running request, which the records issued from contentSince on answer. queued is a later one, or nil.
 	content, queued *template
 	contentSince    int64
-	// heldSince is the issue time of the running request's first record that more than f members have acknowledged, or Never.
-	heldSince int64
+	hold            hold
 	// listed is the latest record that the cohort is known to hold, or nil.
 	listed *record.Record
 	// provisional is the record of the latest provisional receipt for the running request, or nil.
@@ -164,7 +163,7 @@ func (r *Registration) startQueuedRequest() {
 	r.provisional = nil
 	r.content = next
 	r.contentSince = r.lastIssuedAt + 1
-	r.heldSince = Never
+	r.hold = hold{}
 	if r.requested != nil {
 		r.requested.discardRecord()
 	}
@@ -242,8 +241,7 @@ func (r *Registration) Advance(now int64) Output {
 		out.addDeadline(r.status.RenewsAt)
 	}
 	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue)
-	// A renewal outlasts the listed record. Otherwise a censor could end the flag by saving its last, nearly expired copy.
-	r.renewal = keepWrite(r.renewal, isRenewalDue && r.isReplacingListed() && (r.renewal != nil || r.listed.IsLive(now)) && !r.isLapseFlagged(now))
+	r.renewal = keepWrite(r.renewal, isRenewalDue && r.updateRenewal(now, &out))
 	if r.requested == nil {
 		return out
 	}
@@ -273,16 +271,6 @@ func (r *Registration) Advance(now int64) Output {
 func (r *Registration) isReplacingListed() bool {
 	sample := r.content.sample
 	return r.listed != nil && !r.listed.IsWithdrawal() && !sample.IsWithdrawal() && !sample.HasSameContent(*r.listed)
-}
-
-// isLapseFlagged reports whether the timers of the requested change alone flag every lapse of the listed content from
-// now on. r then stops renewing that content, or a censor could keep it in complete snapshots by saving only the renewals.
-func (r *Registration) isLapseFlagged(now int64) bool {
-	// Each renewal supersedes the change, whose next record starts a new timer. A shorter lease lapses before that expires.
-	if r.listed.Lease() < mempool.ChangeDueLead || !r.requested.isSigned() {
-		return false
-	}
-	return r.heldSince <= max(r.listed.ExpiresAt(), now+epoch.ReadHorizon)-mempool.ChangeDueLead
 }
 
 // scheduleRefresh polls for headers often only if the provider lacks an owner, or must find a successor to escalate to.

@@ -12,8 +12,8 @@ const (
 	discoveryPeriod = 6_000
 	// escalationRetryPeriod lets a provider that knows the cohort repeat a failed escalation.
 	escalationRetryPeriod = 4_500
-	// maxEscalationInterval lets a waiting provider sign its next record and reach the members with it.
-	maxEscalationInterval = maxSigningInterval + MaxPassDuration
+	// MaxEscalationInterval lets a waiting provider sign its next record and reach the members with it.
+	MaxEscalationInterval = maxSigningInterval + MaxPassDuration
 	// minSealHoldTime keeps writes that arrive just before a seal from making it incomplete. Their
 	// providers escalate to the announced successor as well.
 	minSealHoldTime = discoveryPeriod
@@ -112,7 +112,7 @@ func (p *Pool) getDiscoveryTime() int64 {
 	if startedAt >= p.config.ActivatesAt+MinStallDuration-maxClockDifference {
 		return startedAt + stallRecoveryPeriod // Providers take such a late start for a stall.
 	}
-	return max(startedAt+discoveryPeriod, p.config.ActivatesAt, p.config.MemoryLostAt+maxEscalationInterval)
+	return max(startedAt+discoveryPeriod, p.config.ActivatesAt, p.config.MemoryLostAt+MaxEscalationInterval)
 }
 
 // mayHideUndiscoveredWrite reports whether a listing has ended since the handover, by a lapse or by a withheld

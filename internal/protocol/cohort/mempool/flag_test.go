@@ -122,7 +122,7 @@ func TestRecoveryLastsUntilWaitingProvidersAreSaved(t *testing.T) {
 	const resumedAt = startTime + 300_000
 	restarted := newConfig(epoch.CoordinatorCount)
 	restarted.IsRestart = true
-	restarted.StartedAt = resumedAt + stallRecoveryPeriod - maxEscalationInterval
+	restarted.StartedAt = resumedAt + stallRecoveryPeriod - MaxEscalationInterval
 	for name, p := range map[string]*Pool{"stall": newMemberPool(newState()), "restart": New(restarted)} {
 		p.ObserveCheckpoint(resumedAt, newState(), resumedAt)
 		p.ObserveCheckpoint(resumedAt+9_000, newState(), resumedAt+9_000)

@@ -180,7 +180,7 @@ func (p *Pool) addEntry(now int64, entry snapshot.Entry, source Source) error {
 	w.tiebreak = p.random.Uint64()
 	if r.writes[w.kind] == nil && !p.hasCapacity(w) {
 		if w.isHeld() {
-			p.extendRecovery(now + maxEscalationInterval)
+			p.extendRecovery(now + MaxEscalationInterval)
 		}
 		return fmt.Errorf("%w: length=%d bytes", ErrFull, p.length)
 	}

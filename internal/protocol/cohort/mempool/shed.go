@@ -23,7 +23,7 @@ func (o *overload) addLoss(since, now int64, isNewPeriod bool) {
 		o.previousRetriedAt = o.retriedAt
 		o.startedAt = since
 	}
-	o.retriedAt = max(o.retriedAt, now+maxEscalationInterval)
+	o.retriedAt = max(o.retriedAt, now+MaxEscalationInterval)
 }
 
 // ObserveSuspension records that the seat's process did not run from since until now. It reads a provider's

@@ -18,7 +18,7 @@ func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
 		}
 	}
 	// A watermark records neither of these periods, whose writes can have waited before they arrived.
-	if heldSince <= max(p.recoversAt, p.config.MemoryLostAt+maxEscalationInterval) {
+	if heldSince <= max(p.recoversAt, p.config.MemoryLostAt+MaxEscalationInterval) {
 		return lane.Watermark{}
 	}
 	return lane.Watermark{StartedAt: p.getFirstStartTime(), HeldSince: heldSince}
@@ -28,7 +28,7 @@ func (p *Pool) ComputeWatermark(now int64) lane.Watermark {
 // that is as if the seat had shed all later writes. Without one, any of them can be overdue.
 func (p *Pool) accountForRestart() {
 	startedAt, watermark := p.config.StartedAt, p.config.Watermark
-	retriedAt := startedAt + maxEscalationInterval
+	retriedAt := startedAt + MaxEscalationInterval
 	if watermark.HeldSince == 0 || watermark.HeldSince > startedAt {
 		p.config.Watermark = lane.Watermark{}
 		p.recoversAt = retriedAt
