@@ -136,7 +136,7 @@ func (g *historyGuard) checkAuthorityChange(l *ledger.Ledger, now time.Time) err
 	canBeRestored := l.GetLatestHeader() == nil && now.Before(g.confirmsAt) && !l.HasReplacementSince(g.startedAt.UnixMilli())
 	g.mutex.Unlock()
 	if canBeRestored || !g.isConfirmed(l, now) || g.findMissingHeader(l) != nil {
-		return fmt.Errorf("%w: the peers must first confirm that the ledger is current, within %s of a start", ledger.ErrNotReady, g.reportDelay)
+		return fmt.Errorf("%w: the peers must first confirm that the ledger is current, which takes up to one check-in interval", ledger.ErrNotReady)
 	}
 	return nil
 }

@@ -157,6 +157,7 @@ func TestAuthoritiesDoNotChangeOnAnUnconfirmedLedger(t *testing.T) {
 			time.Sleep(6 * time.Second) // a restore leaves a pause between blocks
 			n.startAuthorities(0)
 		}
+		n.authorities[0].PostponeConfirmation()
 		_, candidate := n.startCandidate("")
 		n.approve(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, 0)
 		waitUntil(t, "the authority withheld its vote", func() bool {
@@ -186,20 +187,17 @@ func TestRestartedAuthoritySignsADraftOfTheOthers(t *testing.T) {
 	n.waitForBlocks(2)
 	n.stopAuthorities(2)
 	n.startAuthorities(2)
-	startedAt := time.Now()
+	n.authorities[2].PostponeConfirmation()
 	n.approve(ledger.Proposal{Action: ledger.ActionSet, Name: "puzzle_bits", Value: "3"}, 0, 1, 2)
 	waitUntil(t, "the next header was issued", func() bool { return n.authorities[0].Status().Generation > 1 })
-	if delay := time.Since(startedAt); delay > n.genesis.Parameters.GetCheckInInterval() {
-		t.Errorf("the header was issued after delay=%s, in which the restarted authority waited for peers", delay)
-	}
 }
 
 func TestAddedAuthorityVotesWithoutADelay(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 1, func(p *epoch.Parameters) { p.CheckInInterval = 30_000 })
+	n := newNetwork(t, 1, nil)
 	n.startAuthorities(0)
-	time.Sleep(n.genesis.Parameters.GetCheckInInterval()) // the first authority waits for peers
 	n.growNetwork(2)
+	n.authorities[1].PostponeConfirmation()
 	_, candidate := n.startCandidate("")
 	n.approve(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, 1)
 	waitUntil(t, "the added authority voted", func() bool {
