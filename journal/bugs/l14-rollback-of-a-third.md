@@ -8,7 +8,7 @@
 
 | Situation | Verdict |
 |---|---|
-| A member that holds the record replies within 0.8 s of the quorum | **Fixed**, for any number of restored members. |
+| A member that holds the record replies within 0.8 s of the quorum. If it has sealed, its reply counts only once the restored member has the sealing header. | **Fixed**, for any number of restored members. |
 | No such member replies: all are restored, down, cut off or lying | **Impossible without a new assumption.** Old logs equal those after a power loss at the time of the backup, and missing logs those of members that were down when the cohort began. A flag for one longest lease after every common restart would break the promise that lookups continue after restarts. Telling the cases apart needs storage that cannot roll back. |
 | A member resumes a memory snapshot | **Impossible** likewise: it equals a pause. |
 | A restored witness forgets its fence | **Impossible** likewise. To assume a fence after every restart would stop all extensions after a restart without authorities. The witness is faulty only until it has the header that ended the term, and harm needs over a third of all witnesses in that state or lying. |

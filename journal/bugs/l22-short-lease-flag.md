@@ -6,7 +6,7 @@
 they cannot: renewal, escalation and hold time take longer.
 
 **Fix.** Seekers rely on a snapshot only for `epoch.ComputeReadHorizon` of each lease. One that ends later makes a sample or a listing `stale`, and a watch reports
-`stale` before it removes it. Nothing changes for leases of 30 s or more, for members or for proofs. The census of a small split topic still omits such a lease
+`stale` before it removes it. Nothing changes for leases of 30 s or more, or for proofs. The census of a small split topic still omits such a lease
 from its sequence, but lists it as skipped, so the sample is `stale`. `verify` keeps the 10 s, because proofs of released seekers must stay valid.
 
 A first horizon ignored the provider's queue of 2 s, and the search found 8 exclusions in 10,000 seeds. The present one has none in 12,000, with leases of 18 to 60 s.
@@ -22,6 +22,8 @@ A first horizon ignored the provider's queue of 2 s, and the search found 8 excl
 `TestCensoredRenewalIsFlaggedOneReadHorizonBeforeTheExpiry` and `TestCensorshipSearchWithShortLeases` check the horizon against the members' rules.
 `TestCensoredRenewalOfASixSecondLeaseIsFlaggedByTheExpiry` is expected to fail.
 
-A model tester found that a watch also turned `stale` for a lease that its filter rejects: `TestWatchIgnoresTheEndOfAShortLeaseThatItsFilterRejects`.
+A model tester showed that an outage of 8 s, which is no stall, still removed a lease of 14 s. Members now flag for 4.5 s after a gap of three slots and a quarter of such a lease
+(`TestShortLeaseThatEndsAfterABriefOutageIsFlagged`). That costs partial lookups after each such gap. A shorter outage is still excused, as for any lease.
+It also found that a watch also turned `stale` for a lease that its filter rejects: `TestWatchIgnoresTheEndOfAShortLeaseThatItsFilterRejects`.
 
-**Reproduction.** After the fix, 0 of 641 listings lacked the provider and 17 were `stale`. Without pauses, all 668 were complete. One run each.
+**Reproduction.** The brief outage removed a provider in 2 of 3 runs before, and 0 of 4 after. With pauses and the fix, 0 of 641 listings lacked the provider and 17 were `stale`. Without pauses, all 668 were complete. One run each.

@@ -25,4 +25,4 @@ The renewals now resume after 15 s without a quorum, also after the expiry (`Tes
 
 **Tests.** `TestCensoredChangeIsFlaggedWithinOneLease` fails in all 12 cases without the fix. `TestListedRecordIsRenewedWhileNoMemberHoldsTheChange` and
 `TestCensorshipSearchNearTheChangeDueLead` check that no provider goes missing; 20,000 seeds of that search with leases of 30 to 300 s found none.
-`TestCensoredChangeOfAShortLeaseIsFlagged` and `TestCensoredWithdrawalIsFlagged` are expected to fail. No run on real processes exists, because no liar behavior censors only changes.
+`TestCensoredChangeOfAShortLeaseIsFlagged` and `TestCensoredChangeOrWithdrawalIsFlagged`, which asks for a flag within 60 s, are expected to fail. No run on real processes exists, because no liar behavior censors only changes.

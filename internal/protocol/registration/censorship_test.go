@@ -456,3 +456,20 @@ func TestHeldChangeDoesNotReviveAnExpiredRecord(t *testing.T) {
 		t.Error("the provider renewed the expired record")
 	}
 }
+
+// The members neither certify nor receive anything for less than mempool.MinStallDuration.
+func TestShortLeaseThatEndsAfterABriefOutageIsFlagged(t *testing.T) {
+	const lease = 14_000
+	for age := int64(1_500); age <= 6_000; age += 1_500 {
+		c := newListedCohort(t, lease)
+		c.runFor(age)
+		c.isStalled = true
+		c.runWithDelivery(7_500, func(Call) {})
+		c.isStalled = false
+		for _, timestamp := range c.runFor(lease) {
+			if !c.state[0].Record.IsLive(timestamp) {
+				t.Errorf("age=%d: a checkpoint is complete %d ms after the expiry", age, timestamp-c.state[0].Record.ExpiresAt())
+			}
+		}
+	}
+}

@@ -22,7 +22,7 @@ const (
 // IsIncomplete returns the seat's flag for a checkpoint with this state and timestamp.
 func (p *Pool) IsIncomplete(state State, timestamp int64) bool {
 	return timestamp < p.recoversAt || p.isRefusing(timestamp) || p.hasStalled(state, timestamp) || p.mayHaveShedOverdueWrite(state, timestamp) ||
-		p.mayHideUndiscoveredWrite(state, timestamp) || p.hasWaitingProvider(state, timestamp, p.isOverdue)
+		p.hasInterruptedShortLease(timestamp) || p.mayHideUndiscoveredWrite(state, timestamp) || p.hasWaitingProvider(state, timestamp, p.isOverdue)
 }
 
 // IsSealIncomplete returns the seat's flag for a seal. Timers do not survive a handover, so the flag

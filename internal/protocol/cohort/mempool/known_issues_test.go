@@ -4,19 +4,24 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/testing/knownissue"
 )
 
-func TestCensoredWithdrawalIsFlagged(t *testing.T) {
+func TestCensoredChangeOrWithdrawalIsFlagged(t *testing.T) {
 	const lease = 600_000
-	state := newState(newEntry(0, startTime-2*changeDueAge, lease, 0))
-	p := newMemberPool(state)
-	addEntry(t, p, startTime, newEntry(0, startTime, 0, 0), Escalated)
-	var failure error
-	if findFirstIncomplete(p, state, startTime, startTime+registrationBound, nil) == 0 {
-		failure = fmt.Errorf("checkpoints with the previous record are complete for %d ms", registrationBound)
+	for id, write := range map[string]snapshot.Entry{"censored-change": newEntry(0, startTime, lease, 1), "censored-withdrawal": newEntry(0, startTime, 0, 0)} {
+		t.Run(id, func(t *testing.T) {
+			state := newState(newEntry(0, startTime-2*changeDueAge, lease, 0))
+			p := newMemberPool(state)
+			addEntry(t, p, startTime, write, Escalated)
+			var failure error
+			if findFirstIncomplete(p, state, startTime, startTime+registrationBound, nil) == 0 {
+				failure = fmt.Errorf("checkpoints with the previous record are complete for %d ms", registrationBound)
+			}
+			knownissue.Report(t, id, failure)
+		})
 	}
-	knownissue.Report(t, "censored-withdrawal", failure)
 }
 
 func TestCensoredRenewalOfASixSecondLeaseIsFlaggedByTheExpiry(t *testing.T) {

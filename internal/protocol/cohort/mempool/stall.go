@@ -3,6 +3,8 @@ package mempool
 import (
 	"errors"
 	"math"
+
+	"example.com/cohortnet/internal/format/epoch"
 )
 
 // Durations in milliseconds.
@@ -77,6 +79,9 @@ func (p *Pool) updateStall(now int64, state State, timestamp int64) {
 	if p.hasStalled(state, timestamp) {
 		p.extendRecovery(p.findStall(timestamp).endedAt + stallRecoveryPeriod)
 	}
+	if p.hasInterruptedShortLease(timestamp) {
+		p.extendRecovery(timestamp + escalationRetryPeriod)
+	}
 	p.lastStall = p.findStall(timestamp)
 	if wasRefusing {
 		p.extendRecovery(now + stallRecoveryPeriod)
@@ -102,6 +107,22 @@ func (p *Pool) findStall(timestamp int64) stall {
 func (p *Pool) hasStalled(state State, timestamp int64) bool {
 	s := p.findStall(timestamp)
 	return timestamp < s.endedAt+stallRecoveryPeriod && s.mayHideProviders(min(p.findFirstLapse(p.state, s.startedAt), p.findFirstLapse(state, s.startedAt)))
+}
+
+// hasInterruptedShortLease reports whether the time from the latest certificate to timestamp took a quarter of a
+// lease under 30 s. Such a lease can end before its provider repeats a lost escalation, even if that was no stall.
+func (p *Pool) hasInterruptedShortLease(timestamp int64) bool {
+	const minSlotCount, leaseDivisor = 3, 4
+	duration := timestamp - p.certifiedAt
+	if duration < minSlotCount*p.config.Parameters.RoundInterval {
+		return false
+	}
+	for entry := range p.state.Entries() {
+		if r := entry.Record; r.IsLive(p.certifiedAt) && epoch.ComputeReadHorizon(r.Lease()) < maxReadHorizon && duration >= r.Lease()/leaseDivisor {
+			return true
+		}
+	}
+	return false
 }
 
 func (s stall) mayHideProviders(firstLapseAt int64) bool {
