@@ -22,6 +22,8 @@ The renewals now resume after 15 s without a quorum, also after the expiry (`Tes
 | Helia's cache of 5 minutes | Outside the product. Responses have `no-store`. |
 
 **Cost.** If a cohort saves renewals but not an acknowledged change for over 60 s, its lookups are partial from the lapse, where they were complete with the old record.
+Honest but slow members showed no such cost: 120 simulation seeds with leases of 90 s and six overloads, congestions or slow disks each had the same recovery times
+(p99 17.5 s) and 116 flagged seeds, with and without the fix. A backlog of changes that lasts over 60 s was not measured.
 
 **Tests.** `TestCensoredChangeIsFlaggedWithinOneLease` fails in all 12 cases without the fix. `TestListedRecordIsRenewedWhileNoMemberHoldsTheChange` and
 `TestCensorshipSearchNearTheChangeDueLead` check that no provider goes missing; 20,000 seeds of that search with leases of 30 to 300 s found none.
