@@ -462,6 +462,7 @@ func TestShortLeaseThatEndsAfterABriefOutageIsFlagged(t *testing.T) {
 	const lease = 14_000
 	for age := int64(1_500); age <= 6_000; age += 1_500 {
 		c := newListedCohort(t, lease)
+		c.config.Genesis.Parameters.MinLease = lease
 		c.runFor(age)
 		c.isStalled = true
 		c.runWithDelivery(7_500, func(Call) {})

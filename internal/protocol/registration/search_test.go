@@ -88,6 +88,7 @@ func newCensorshipSearch(t *testing.T, seed uint64, leases []int64) *censorshipS
 		doesLiarAcknowledge:     random.IntN(2) == 0,
 	}
 	s.random = rand.New(rand.NewPCG(seed, 1))
+	s.config.Genesis.Parameters.MinLease = slices.Min(slices.DeleteFunc(slices.Clone(leases), func(lease int64) bool { return lease == 0 }))
 	if s.maxQueueDelay > 0 {
 		const bitRate = 5_000_000
 		s.config.Uplink = NewUplink(bitRate)

@@ -113,8 +113,8 @@ func (p *Pool) hasStalled(state State, timestamp int64) bool {
 // lease under 30 s. Such a lease can end before its provider repeats a lost escalation, even if that was no stall.
 func (p *Pool) hasInterruptedShortLease(timestamp int64) bool {
 	const minSlotCount, leaseDivisor = 3, 4
-	duration := timestamp - p.certifiedAt
-	if duration < minSlotCount*p.config.Parameters.RoundInterval {
+	parameters, duration := p.config.Parameters, timestamp-p.certifiedAt
+	if epoch.ComputeReadHorizon(parameters.MinLease) == maxReadHorizon || duration < minSlotCount*parameters.RoundInterval {
 		return false
 	}
 	for entry := range p.state.Entries() {
