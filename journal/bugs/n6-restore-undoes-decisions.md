@@ -11,6 +11,11 @@ revocations, each with its time (`ledger/decisions.go`). During a restart the le
 later decision on a subject prevails. An authority signs no header while its ledger lacks a reported decision. For one ticket lifetime after a
 restart, any key counts as a possible ticket holder.
 
+**Gaps in the first version**, found by a model tester:
+- A decision that removed no key was in no header until the next rotation. It now gets a header of its own, which changes no cohort (`TestDecisionThatRemovesNoKeyGetsOneHeader`).
+  A restore in the few seconds before that header still loses it.
+- A restored ledger of version 2 forgot its list at each decision, so the reported header undid a new unban (`TestUnbanOnARestoredLedgerOfVersion2Lasts`).
+
 **Rejected.** Taking `Header.Parameters` can undo a change that the backup has and no header shows yet, and covers no subnet or invitation.
 
 **Cost.** Every later header and proof grows by about 60 bytes per decision, to under 8 KiB with 128 bans, and shows the banned subnets.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -44,18 +45,29 @@ func mergeDecisions(preferred, others []decision) []decision {
 
 // recordDecision follows the application of proposal. The protocol version is not recorded, because it depends on the roster.
 func (l *Ledger) recordDecision(proposal *Proposal) {
-	if g := &l.state.Governance; !g.Policy.HasVersion3() {
+	if g := &l.state.Governance; !g.Policy.HasVersion3() && !l.acceptsDecisions() {
 		g.Decisions = nil
 	} else if proposal.Name != ProtocolVersionName {
 		g.Decisions = mergeDecisions([]decision{{DecidedAt: l.state.Time, Proposal: *proposal}}, g.Decisions)
 	}
 }
 
-// includeDecisions returns the ledger's decisions with those of header, which count only during a restart.
+// hasUnpublishedDecisions reports whether a restore would lose a decision, because latest does not list it.
+func (l *Ledger) hasUnpublishedDecisions(latest *epoch.Header) bool {
+	decisions := l.state.Governance.Decisions
+	return l.Policy().HasVersion3() && len(decisions) > 0 && !bytes.Equal(latest.GetDecisions(), codec.Encode(decisions))
+}
+
+// acceptsDecisions reports whether a restart is under way, during which the decisions of reported headers count.
+func (l *Ledger) acceptsDecisions() bool {
+	return l.state.Restart != nil && l.state.Time < l.state.Restart.ExpiresAt
+}
+
+// includeDecisions returns the ledger's decisions with those of header, if it accepts them.
 func (l *Ledger) includeDecisions(header *epoch.Header) []decision {
 	var reported []decision
-	own, planned, encoded := l.state.Governance.Decisions, l.state.Restart, header.GetDecisions()
-	if planned == nil || l.state.Time >= planned.ExpiresAt || len(encoded) > maxDecisionsLength || codec.Decode(encoded, &reported) != nil {
+	own, encoded := l.state.Governance.Decisions, header.GetDecisions()
+	if !l.acceptsDecisions() || len(encoded) > maxDecisionsLength || codec.Decode(encoded, &reported) != nil {
 		return own
 	}
 	return mergeDecisions(own, reported)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -96,4 +97,32 @@ func TestHeadersListTheLatestDecisionsAndAllParameters(t *testing.T) {
 	for _, signed := range c.Headers() {
 		expectEqual(t, "LacksHeader of an own header", c.LacksHeader(&signed.Header), false)
 	}
+}
+
+func TestDecisionThatRemovesNoKeyGetsOneHeader(t *testing.T) {
+	c := newGovernedChain(t)
+	before := c.GetLatestHeader()
+	c.enact(Proposal{Action: ActionBan, Key: record.PublicKey{1}})
+	c.commitFor(60_000)
+	header := c.GetLatestHeader()
+	expectEqual(t, "generation", header.Generation, before.Generation+1)
+	expectEqual(t, "the header lists the ban", len(header.GetDecisions()) > 0, true)
+	expectEqual(t, "created cohort count", len(listCreatedCohorts(header)), 0)
+}
+
+func TestUnbanOnARestoredLedgerOfVersion2Lasts(t *testing.T) {
+	c, key := newChainOfVersion(t, epoch.MinProtocolVersion, 1, nil), record.PublicKey{1}
+	c.commitUnanimously(newJoinBatch(0, 4))
+	c.commitUntilHeader()
+	backup := c.Encode()
+	c.enact(newVersionProposal(ActionSet, epoch.Version3))
+	c.enact(Proposal{Action: ActionBan, Key: key})
+	c.commitUntilHeader()
+	c.commitUntilHeader()
+	lost := c.restoreBackup(backup)
+	c.reportHeader(lost)
+	expectEqual(t, "isBanned after the restore", c.Policy().BannedKeys[key], true)
+	c.enact(Proposal{Action: ActionUnban, Key: key})
+	c.reportHeader(lost)
+	expectEqual(t, "isBanned after the unban", c.Policy().BannedKeys[key], false)
 }
