@@ -31,5 +31,6 @@ A model tester showed three. Each test fails without its fix, and each script pa
 
 - **A pause that stops all of a node's clocks** changes nothing that the node can read. Only a round trip in every lookup would show it, and local replicas promise none.
 - **Most members were paused together.** They state their old error bounds. A new node receives the same messages as if its own clock were fast, which it must correct.
-  The same holds if it shares the error of members without bounds, within 600 ms. Members without bounds that are wrong by 1 to 2 s look like honest ones
-  at the other end of their allowance.
+  The same holds if it shares the error of members without bounds: then no clock that it can reach is right.
+
+Smaller errors of members without bounds are [open, with fixes left to try](n73-unmeasured-members-leave-a-wrong-clock.md).

@@ -42,3 +42,40 @@ func TestSynchronizedClockIsWithinItsAllowance(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueUnmeasuredMembersLeaveAClockBehind(t *testing.T) {
+	for id, test := range map[string]struct{ localError, memberError time.Duration }{
+		"confirmed-slow-clock": {-1450 * time.Millisecond, -900 * time.Millisecond},
+		"exact-clock-set-back": {0, -1900 * time.Millisecond},
+	} {
+		t.Run(id, func(t *testing.T) {
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(test.localError)
+				defer f.Close()
+				f.addUnmeasuredMembers(cohortSize, test.memberError)
+				if err := f.Synchronize(t.Context()); err == nil && time.Until(f.Now()).Abs() > allowance {
+					failure = fmt.Errorf("the clock is synchronized with clockError=%v", time.Until(f.Now()))
+				}
+			})
+			knownissue.Report(t, id, failure)
+		})
+	}
+}
+
+// The members of a cohort are all stepped alike, so each of them answers with what the clock under test reads.
+func TestKnownIssueMembersUndoTheCorrectionOfAFastBoot(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(20 * time.Second)
+		defer f.Close()
+		f.cohort.Members, f.config.MemberKey = f.cohort.Members[:1], &f.cohort.Members[0].IdentityKey
+		f.requireSeatTime(t, 20*time.Second, time.Millisecond)
+		synctest.Wait()
+		f.localError.Store(0)
+		if err := f.WaitForVerifiedTime(t.Context()); err != nil || time.Until(f.Now()).Abs() > allowance {
+			failure = fmt.Errorf("clockError=%v with an exact system clock, isSynchronized=%t", time.Until(f.Now()), f.IsSynchronized())
+		}
+	})
+	knownissue.Report(t, "undone-backward-step", failure)
+}
