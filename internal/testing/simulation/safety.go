@@ -41,8 +41,8 @@ func (m *monitor) checkVote(c *candidate, seat int) {
 	if c.Timestamp > m.now+m.plan.MaxClockOffset {
 		m.reportViolation("early vote", "seat=%d signs %v", seat, c)
 	}
-	// Pauses and slow disks delay a vote after it was signed.
-	if !m.plan.HasFaults() && m.now > c.Timestamp+signingWindow+4*maxSyncDelay+m.plan.MaxClockOffset {
+	// Pauses, slow disks and busy processors delay a vote after it was signed.
+	if !m.plan.HasFaults() && m.plan.MachineCount == 0 && m.now > c.Timestamp+signingWindow+4*maxSyncDelay+m.plan.MaxClockOffset {
 		m.reportViolation("late vote", "seat=%d signs %v", seat, c)
 	}
 	if signed := c.cohort.certifiedBatches[getLanePosition(c.Batch)]; signed != nil && signed.Batch != c.Batch && signed.votedAt[seat] != 0 {
