@@ -17,3 +17,8 @@ A liar can bring that about if one honest authority has lost its chain and anoth
 
 **Tests.** `TestAuthoritiesContinueAfterAllChainsAreRemoved` times out without the fix. `TestMinorityWithoutItsChainKeepsItsLastVote` covers the limit.
 The tester's script fails before the fix and passes after it.
+
+**Open, and new with this fix.** A model tester removed three chains while the fourth authority, with the intact chain, was down, and did not copy that chain first.
+When it returned after 45 s, the three had discarded their votes and started a second chain, and all four then stalled, at heights 19, 19, 19 and 28. After 20 s they
+converged. That is one run under load, without a control or a test. Before the fix the three would have waited for the fourth. By reading, its old commits for the same
+heights stop their nodes. The guide's advice to copy the newest `chain/` to all avoids it.
