@@ -1,7 +1,7 @@
 # Known bugs
 
 Model testers found the bugs in [bugs/](bugs), which has one file for each. Letters name the kind: W wrong answers and lost data, H halts and holes,
-M other promises, A to C earlier audits, T tests that failed at random, and N later finds. This page lists what is open.
+M other promises, A to C earlier audits, T tests that failed at random, and N later finds, and L limits that the documents admitted. This page lists what is open.
 
 ## With a test that is expected to fail
 
@@ -9,62 +9,54 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 
 | Bug | Test |
 |---|---|
-| A2: a restore while the authorities are down | `TestBackupYieldsToWithdrawalWhileTheDirectoryIsDown` |
-| A2: a second restore in that outage. The node's own unverified record makes the cohort look conclusive | `second-restore-keeps-withdrawn-topic.mjs` |
-| A2: a restore reverts a change that the cohort no longer holds | `TestBackupYieldsToChangeThatTheCohortNoLongerHolds` |
-| N24, new with the fix of A2: a restarted provider waits 30 s for a directory that has just stalled, but members flag for 15 s | `stalled-directory-omits-providers.mjs` |
-| W12: an upgrade drops an unsaved change | `TestUpgradeKeepsAChangeThatWaitsForItsTicket` |
-| W3: no peer corrects restored ledgers; backups predate a change of the authorities | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory`, `TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts` |
-| N6: a restore of all authorities undoes bans | `TestKnownIssueRestoreOfAllAuthoritiesUndoesBans` |
-| A third of a cohort rolls back | `TestRollbackOfMostMembersLosesNoSavedRecordSilently` |
-| A6: a provider without a ticket | `TestKnownIssueProviderWithoutTicketIsDelayed` |
-| No flag for a censored change or withdrawal; a late flag for short leases | `TestCensoredChangeOrWithdrawalIsFlagged`, `TestCensoredRenewalOfAShortLeaseIsFlaggedOneReadHorizonBeforeTheExpiry` |
-| W7: a paused machine, two wrong authorities, a common error of the members | `TestSynchronizedClockIsWithinItsAllowance` |
-| Repeated samples are biased | `TestRepeatedSamplesResistSelectiveWithholding` |
-| W29: `resume` with `count=50` | `TestResumeRejectsTheDefaultCountOfALookupWithAnother` |
-| B4, B5: a cohort stays down after CPU starvation | `starvation.sh` |
-| The authorities' clocks ran ahead | `TestDirectoryContinuesAfterMostClocksWereAhead` |
-| An extension needs more than a quorum | `TestQuorumsOfAllCohortsSufficeForAnExtension` |
-| N23, new with the fix of W5: without authorities, seats need a majority within 600 ms, although voters tolerate 2 s | `member-skew-blocks-restart.mjs` |
-| New with the fix of H9: the limit of 8,192 consensus sockets ignores the limit on open files | `idle-connections-exhaust-descriptors.mjs` |
-| A damaged `fenced-terms` | `TestHostStartsWithDamagedPromises` |
-| M3: on a full disk, a withdrawal removes the topic's file, and with it the pending release | `full-disk-forgets-release.mjs` |
-| M7: a burst ends with its last fragment, so overtaken ones count as lost | `reordering-refuses-listings.mjs` |
-| H20: only added records count as a download's progress | `download-refused-after-changes.mjs` |
-| N12: a late IPv4 address | `late-ipv4-disables-cohort.mjs` |
-| Capture of the roster | `TestKnownIssueOneIPv6SiteCountsAsManyHosts`, `TestKnownIssueLongPartitionOfTheAuthoritiesYieldsTheRoster` |
-| A full ban list; a full ledger | `TestKnownIssueFullBanListOmitsProviders`, `TestKnownIssueFullLedgerAdmitsNoKey` |
-| Credentials of an earlier, smaller set of authorities | `TestKnownIssueTwoOfSevenAuthoritiesSignCredentials` |
+| [A2](bugs/a2-backup-undoes-withdrawal.md): a disk snapshot while the authorities are down; two restores in one outage | `TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestSecondRestoreInAnOutageYieldsToLaterChange` |
+| [W12](bugs/w12-backup-with-pending-write.md): an upgrade drops an unsaved change | `TestUpgradeKeepsAChangeThatWaitsForItsTicket` |
+| [W3](bugs/l15-restored-authorities.md): no peer corrects restored ledgers | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory` |
+| Backups of the authorities predate their growth, or are far apart | `TestKnownIssueBackupsFromBeforeAGrowthOfTheAuthoritiesHalt`, `TestKnownIssueBackupsOfDistantHeightsHalt` |
+| [A third of a cohort rolls back](bugs/l14-rollback-of-a-third.md), and no intact member answers | `TestRollbackOfMostMembersLosesNoSavedRecordSilently` |
+| [A6](bugs/l11-provider-without-a-ticket.md): a provider without a ticket | `TestKnownIssueProviderWithoutTicketIsDelayed` |
+| [A censored change or withdrawal](bugs/l4-censored-change.md) is flagged late or never | `TestCensoredChangeOrWithdrawalIsFlagged`, `TestCensoredChangeOfAShortLeaseIsFlagged` |
+| [A censored short lease](bugs/l22-short-lease-flag.md) is flagged after its expiry | `TestCensoredRenewalOfASixSecondLeaseIsFlaggedByTheExpiry` |
+| [W7](bugs/w7-members-state-their-error.md): a paused machine; an error that the node shares with most members | `TestSynchronizedClockIsWithinItsAllowance` |
+| [Repeated samples are biased](bugs/admitted-refusals-and-redraws.md) | `TestRepeatedSamplesResistSelectiveWithholding` |
+| [B4, B5](bugs/b4-cohort-stays-down.md): a cohort stays down after CPU starvation | `starvation.sh`, `TestStarvedCohortRecoversWithinTenSeconds` |
+| [A flood of keys](bugs/l1-key-flood.md) stalls a cohort; [late receipts](bugs/l19-late-receipts-at-the-fault-limit.md) at the fault limit | `TestKnownIssueLiarsAloneDelayReceiptsOrLookups` |
+| [Admitted keys force the flag](bugs/l5-forced-flag.md) | `TestKnownIssueAdmittedKeysForceTheFlag` |
+| [N50](bugs/n50-member-never-catches-up.md): a member does not catch up under read overload | `TestMemberCatchesUpDuringReadOverload` |
+| [A closed lane](bugs/l31-closed-lane.md) | `TestLaneReopensAfterItsCoordinatorLosesASentBatch` |
+| [The authorities' clocks ran ahead](bugs/l18-clocks-that-ran-ahead.md) | `TestDirectoryContinuesAfterMostClocksWereAhead` |
+| [An extension needs more than a quorum](bugs/l2-extension-threshold.md) | `TestQuorumsOfAllCohortsSufficeForAnExtension` |
+| [A non-canonical batch of version 1](bugs/l25-upgrade-from-version-1.md) | `TestKnownIssueNonCanonicalBatchIsNotReplayed` |
+| [Capture of the roster](bugs/l16-roster-capture.md) | `TestKnownIssueOneIPv6SiteCountsAsManyHosts`, `TestKnownIssueLongPartitionOfTheAuthoritiesYieldsTheRoster`, `TestKnownIssueShrunkenRosterYieldsAThirdOfTheSeats` |
+| A full ban list; a full ledger | `TestKnownIssueFullBanListOmitsProviders`, `TestKnownIssueFullLedgerAdmitsNoUninvitedKey` |
+| [Credentials of an earlier, smaller set of authorities](bugs/l26-old-credentials.md) | `TestKnownIssueTwoOfSevenAuthoritiesSignCredentials` |
+| Floods of [a server](bugs/l28-floods-of-one-server.md) or [a relay](bugs/l13-exhausted-relays.md) | `TestKnownIssueAHundredHostsTakeTheCapacityForLookups`, `TestKnownIssueManyHostsExhaustTheWriteReserve` |
 
 ## Without such a test
 
-- The timing assumptions of the flag, and the floods that force it or stall a cohort (docs/writes.md). `scenarios/key-flood.json` and `growth-full.json` (B3) are too large for CI.
-- Lying or exhausted relays of an IPv6-only provider. A coordinator's lane that stays closed until the next rotation. A damaged last log entry that counts as a torn append.
-- A record signature that ZIP-215 accepts and `crypto/ed25519` rejects. Denial of service by about 100 hosts, or by a lying authority's large blocks.
-- With 53 liars in 160 seats, 9 of 10,000 simulation seeds have a late receipt (docs/adversaries.md).
-- Without the authorities, a node whose virtual machine was paused [refuses its lookups](bugs/w7-seeker-adopts-members-error.md) for up to an hour.
-- While a restart of the directory is pending, bans and changes of the authorities wait for up to an hour.
-- Superseded authorities can mislead a newcomer that has the first genesis file, and can backdate proofs.
-- Under protocol version 2, H7 and most bugs of the ledger's rules remain.
+- The [timing assumptions of the flag](bugs/l3-timing-of-the-flag.md), and a [crash shortly before a lease ends](bugs/l20-restart-before-the-lease-ends.md). `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) is too large for CI.
+- A restore of all authorities forgets later withdrawals, decisions from before version 3, and bans beyond the latest 128. While its restart is pending, new bans wait for up to an hour.
+- A write whose report never reached the authorities is not remembered. An unsaved withdrawal on an unmeasured clock is dropped at a restart if the disk had missed a renewal (from reading).
+- After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return.
+- Superseded authorities can mislead a newcomer that has the first genesis file, and can backdate proofs. A lying authority can propose large blocks.
+- [Any local user](bugs/l27-loopback-api-without-a-token.md) can use an API without a token. Behind a proxy that cleans paths, [plain HTTP clients](bugs/n82-proxy-changes-the-topic.md) must write a name with a slash as its ID.
+- Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain.
+- Some [tests stay eased](bugs/l36-eased-tests.md). The fairness under each lying behavior with ground keys has not been measured since certified lanes.
 
 ## Suspicions
 
 From reading, unless a run is named:
 
-- With `unverifiedSince` set, a restart after a DELETE and a PUT can withdraw the PUT. A write that was reported as superseded is published if its successor is refused.
-  Under a version 2 header, any two unavailable authorities count as "no withdrawal".
-- A new advertisement before a restarted provider has read its own record, if its ticket is then refused, can freeze the previous default address.
-- Where a drawn lease has ended, the samples that are not refused can favor that shard's other providers.
-- The history checker's outage suite refused 403 of 1,166 reads once, at 26df730. It was not repeated after the last fixes of H16, with which a reduced case passes.
-- Backups of authorities that are over 2,048 blocks apart may never converge. A superseded set can report a branching chain to a new authority.
-- Five wrong DNS records per name exceed the timeout of calls between authorities, and one silent record fails the probe of a consensus port.
-  With eight, a first write took 14.5 s instead of 4.1 s (one run).
-- Time from members can be over 1 s wrong on asymmetric paths. An overload or a partition can shrink the roster until 20% liars hold a third of the seats.
-- Cohorts that hold only leaves can share a probe topic, so one failure may mark them all. `watch --timeout` exits with 0 although no node answered.
-- `authority.key` may be accepted with a mode that lets others read it. `--api http://:TOKEN@host` prints the token in errors (seen once).
-- In one run with 10 seats and liars, 195 filtered samples were uneven (p about 0.005). Two later runs were even.
-- At load averages over 300, launches took up to 123 s, and `TestNetworkRecoversAfterAllAuthoritiesAreRestored`, two tests of pruning, two of memory and one of relays timed out.
-- `TestOverloadKeepsGoodputRoundsAndLeases/links` failed in 5 of 40 runs before its fixes, and in 0 of 100 after.
+- The history checker's outage suite failed in 3 of 3 runs on two shared cores, without a wrong answer. Twice the cores stayed saturated after the authorities returned, as in B4. Once, 2 of 1,616 reads were stale.
+- `no-cohort-growth.json` once had complete results without running providers, at a load average over 700. Its first header came after 110 s, and the providers probably lacked tickets.
+- Where a drawn lease has ended, the samples that are not refused can favor that shard's other providers. Filtered samples were uneven in two runs (p about 0.005; dispersion 2.09), and even in others.
+- A catch-up discards a sealed member's certificates while the sealing header is missing. Members at their egress budget can refuse descriptors while they serve lookups.
+- A header that is over 8 s late refuses lookups briefly (seen). Restarting an authority resets its three-day timer for a new protocol version.
+- A failed report of a change is repeated without its rate limit, and a clean stop can lose the last report. A provider can miss a barrier that arrives after a later header.
+- Distant authorities and drift may push the members' error bounds past their limit within an hour's outage. An HTTPS relay with round trips of 600 ms refuses with `clock` (simulated).
+- Relayed nodes cannot ask for a suspect cohort, so their `/healthz` can miss one. Cohorts that hold only leaves can share a probe topic, so one failure may mark them all.
+- 100 concurrent filtered routing requests took a seeker to 157 MiB. `external-port` is never cleared.
+- At load averages over 200, `TestMemoryLevelsOffWithShortLivedTopics` and other tests in real time timed out.
 
 ## From unreleased work
 
@@ -77,10 +69,17 @@ Commit cff6254 mixed fixes with features and was never released. Its fixes of A1
 | False replica hints and feigned overload refuse lookups | fixed for networks without replicas (H22); feigned overload was not examined |
 | A repeated request lost its escalation | [fixed](bugs/repeated-request-delays-escalation.md) |
 | A late `ErrTopicLimit` fails a withdrawal; a late release frees a new ticket | addressed with W10 and M3 |
-| Under read overload, one member fell 46 s behind | not examined |
+| Under read overload, one member fell 46 s behind | partly fixed, as N50 |
 
-## Promises checked on f1cdbf1
+## Promises checked
 
-A model tester recorded clients' requests under kills, pauses, partitions, clock errors, liars and round trips of 20 to 400 ms, and checked the record.
-Its scripts showed N21 and N22. The record itself had no violation of leases, completeness, uniqueness, filters, fairness, receipts, withdrawals, watches or proofs.
-It could not show the promises on governance, operations, connectivity and limits.
+Model testers recorded clients' requests under kills, pauses, partitions, clock errors and liars, and checked the records. The latest ran on 2d30f40,
+with 19 and 37 seats, censoring liars, and 2,200 providers through a split and a merge.
+
+| Promises | Result |
+|---|---|
+| Signatures and leases, receipts, withdrawals, uniqueness, fairness, filters, listings, handovers, proofs | held |
+| Completeness and watches | held with spare CPU time; on saturated cores, [N40](bugs/n40-slow-path-misses-descriptor.md) |
+| Resuming; lookups without authorities | [N88](bugs/n88-rejected-lease-ends-resume.md) and [N70](bugs/n70-members-baseline-blocks-recovery.md), both fixed since |
+| Recovery after a lost quorum | inconclusive |
+| Scale, hot topics, hourly churn, changing addresses, damaged files, operations | not checked |
