@@ -18,6 +18,7 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 | [A censored change or withdrawal](bugs/l4-censored-change.md) is flagged late or never | `TestCensoredChangeOrWithdrawalIsFlagged`, `TestCensoredChangeOfAShortLeaseIsFlagged` |
 | [A censored short lease](bugs/l22-short-lease-flag.md) is flagged after its expiry | `TestCensoredRenewalOfASixSecondLeaseIsFlaggedByTheExpiry` |
 | [W7](bugs/w7-members-state-their-error.md): a paused machine; an error that the node shares with most members | `TestSynchronizedClockIsWithinItsAllowance` |
+| [N73](bugs/n73-unmeasured-members-leave-a-wrong-clock.md): members without error bounds leave a clock behind, or undo NTP's step | `TestKnownIssueUnmeasuredMembersLeaveAClockBehind`, `TestKnownIssueMembersUndoTheCorrectionOfAFastBoot` |
 | [Repeated samples are biased](bugs/admitted-refusals-and-redraws.md) | `TestRepeatedSamplesResistSelectiveWithholding` |
 | [B4, B5](bugs/b4-cohort-stays-down.md): a cohort stays down after CPU starvation | `starvation.sh`, `TestStarvedCohortRecoversWithinTenSeconds` |
 | [A flood of keys](bugs/l1-key-flood.md) stalls a cohort; [late receipts](bugs/l19-late-receipts-at-the-fault-limit.md) at the fault limit | `TestKnownIssueLiarsAloneDelayReceiptsOrLookups` |
@@ -36,6 +37,7 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 
 - The [timing assumptions of the flag](bugs/l3-timing-of-the-flag.md), and a [crash shortly before a lease ends](bugs/l20-restart-before-the-lease-ends.md). `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) is too large for CI.
 - A restore of all authorities forgets later withdrawals, decisions from before version 3, and bans beyond the latest 128. While its restart is pending, new bans wait for up to an hour.
+- New with [N61](bugs/n61-last-vote-blocks-a-restore.md): three authorities lost `chain/`, the fourth returned 45 s later, and all stalled (one run).
 - A write whose report never reached the authorities is not remembered. An unsaved withdrawal on an unmeasured clock is dropped at a restart if the disk had missed a renewal (from reading).
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return.
 - Superseded authorities can mislead a newcomer that has the first genesis file, and can backdate proofs. A lying authority can propose large blocks.
@@ -47,7 +49,10 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 
 From reading, unless a run is named:
 
-- The history checker's outage suite failed in 3 of 3 runs on two shared cores, without a wrong answer. Twice the cores stayed saturated after the authorities returned, as in B4. Once, 2 of 1,616 reads were stale.
+- Before serial rounds, the history checker's outage suite failed in 3 of 3 runs on two shared cores, without a wrong answer. Twice the cores stayed saturated after the authorities
+  returned, as in B4, and once 2 of 1,616 reads were stale. With serial rounds it passed its only run.
+- Serial rounds take slow links for a lack of CPU time: with 350 ms links, dead seats and pauses, 47 and 49 writes were saved instead of 57 and 54. Three liars may occupy every serial slot.
+- An authority that is restored from its key can vote on a superseded ledger, so two stolen retired keys might fork it.
 - `no-cohort-growth.json` once had complete results without running providers, at a load average over 700. Its first header came after 110 s, and the providers probably lacked tickets.
 - Where a drawn lease has ended, the samples that are not refused can favor that shard's other providers. Filtered samples were uneven in two runs (p about 0.005; dispersion 2.09), and even in others.
 - A catch-up discards a sealed member's certificates while the sealing header is missing. Members at their egress budget can refuse descriptors while they serve lookups.
