@@ -13,3 +13,5 @@
 **Remaining.** An authority knows the pauses only since its latest snapshot. If that is under a minute old on three of four, a header that needs no seed can still be late.
 
 **Tests.** `TestRestartedAuthoritySignsADraftOfTheOthers` fails without the fix, and `TestPauseBetweenBlocksEndsTheContinuousDuration` covers the pause. The tester's script now passes.
+
+**Cost.** Not measured; the fix only removes a wait.
