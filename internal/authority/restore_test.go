@@ -2,7 +2,10 @@ package authority_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,10 +13,17 @@ import (
 	"testing"
 	"time"
 
+	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/protoio"
+	"github.com/cometbft/cometbft/privval"
+	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/knownissue"
 )
 
@@ -210,4 +220,149 @@ func TestAddedAuthorityVotesWithoutADelay(t *testing.T) {
 		}
 		return len(state.PendingApprovals[0].ApprovedBy) == 1
 	})
+}
+
+// recordChain runs four authorities from empty directories until authority 3 has reached height, and returns its directory.
+func (n *network) recordChain(height int64) (directory string) {
+	for index := range n.configs {
+		n.configs[index].Directory = n.t.TempDir()
+	}
+	n.startAuthorities(0, 1, 2, 3)
+	n.waitForHeight(3, height)
+	n.stopAuthorities(0, 1, 2, 3)
+	return n.configs[3].Directory
+}
+
+func (n *network) waitForHeight(index int, height int64) {
+	n.t.Helper()
+	waitUntil(n.t, fmt.Sprintf("authority=%d reached height=%d", index, height), func() bool { return n.authorities[index].Status().Height >= height })
+}
+
+func TestAuthorityWithAnAbandonedChainJoinsTheQuorum(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ oldHeight, newHeight, snapshotInterval int64 }{
+		"the abandoned chain is longer":  {12, 2, 1024},
+		"the abandoned chain is shorter": {2, 6, 1024},
+		"the common heights are pruned":  {12, 1, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 4, nil)
+			for index := range n.configs {
+				n.configs[index].SnapshotInterval = test.snapshotInterval
+			}
+			n.recordChain(test.oldHeight)
+			for index := range 3 {
+				n.configs[index].Directory = t.TempDir()
+			}
+			n.startAuthorities(0, 1, 2)
+			n.waitForHeight(0, test.newHeight)
+			n.startAuthorities(3)
+			n.waitForBlocks(0)
+			n.waitForBlocks(3)
+			n.stopAuthorities(0) // authority 3 is now needed for a quorum
+			n.waitForBlocks(1)
+			if test.snapshotInterval > test.oldHeight { // a later snapshot can otherwise replace the chain first
+				_, err := os.Stat(filepath.Join(n.configs[3].Directory, "chain.abandoned"))
+				requireSuccess(t, err)
+			}
+		})
+	}
+}
+
+// One liar, and one authority to which retired keys have supplied forged blocks, must not make the others abandon their chain.
+func TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, nil)
+	first, second := n.recordChain(2), n.recordChain(2)
+	n.restoreChains(first, 0, 1)
+	n.restoreChains(second, 2, 3)
+	n.startAuthorities(0, 1, 2, 3)
+	time.Sleep(8 * time.Second) // with findStall, twice the time after which an authority abandons its chain
+	failure := n.findStall(0)
+	for _, config := range n.configs {
+		if _, err := os.Stat(filepath.Join(config.Directory, "chain.abandoned")); err == nil {
+			t.Fatalf("directory=%q: the chain was abandoned without a quorum", config.Directory)
+		}
+	}
+	knownissue.Report(t, "N110", failure)
+}
+
+// The last votes are precommits for a block that no authority has any more.
+func TestAuthoritiesContinueAfterTheLossOfTheLastBlock(t *testing.T) {
+	t.Parallel()
+	for name, hasNextVote := range map[string]bool{"precommits are last": false, "prevotes for the next block are last": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 4, nil)
+			for _, config := range n.configs {
+				n.writeVotesForLostBlock(config, hasNextVote)
+			}
+			n.startAuthorities(0, 1, 2, 3)
+			n.waitForBlocks(0)
+		})
+	}
+}
+
+// writeVotesForLostBlock stores the votes of an authority that has decided block 1, but not that block.
+func (n *network) writeVotesForLostBlock(config authority.Config, hasNextVote bool) {
+	network, hash := n.genesis.NetworkID(), bytes.Repeat([]byte{1}, 32)
+	validator := privval.NewFilePV(cometkey.PrivKey(authority.DeriveConsensusKey(config.Secret)), "", filepath.Join(config.Directory, "last-vote.json"))
+	var validators []*types.Validator
+	for _, member := range n.genesis.Authorities {
+		validators = append(validators, types.NewValidator(cometkey.PubKey(member.ConsensusKey[:]), 1))
+	}
+	index, _ := types.NewValidatorSet(validators).GetByAddress(validator.GetAddress())
+	votes := []typesproto.Vote{{Height: 1, Type: typesproto.PrevoteType}, {Height: 1, Type: typesproto.PrecommitType}}
+	if hasNextVote {
+		votes = append(votes, typesproto.Vote{Height: 2, Type: typesproto.PrevoteType})
+	}
+	var encoded bytes.Buffer
+	for _, vote := range votes {
+		vote.BlockID = typesproto.BlockID{Hash: hash, PartSetHeader: typesproto.PartSetHeader{Total: 1, Hash: hash}}
+		vote.ValidatorAddress, vote.ValidatorIndex, vote.Timestamp = validator.GetAddress(), index, time.UnixMilli(100*vote.Height).UTC()
+		requireSuccess(n.t, validator.SignVote(fmt.Sprintf("cohortnet-2-%x", network[:16]), &vote))
+		vote.ExtensionSignature = nil
+		_, err := protoio.NewDelimitedWriter(&encoded).WriteMsg(&vote)
+		requireSuccess(n.t, err)
+	}
+	requireSuccess(n.t, os.WriteFile(filepath.Join(config.Directory, "recent-votes"), encoded.Bytes(), 0o600))
+}
+
+// callBlockingNetwork keeps an authority from learning of a change of the authorities.
+type callBlockingNetwork struct{ transport.Network }
+
+func (callBlockingNetwork) Call(context.Context, netip.AddrPort, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Authorities 2 and 3 vote on the first ledger regardless of any later change, as stolen keys or a liar would.
+func TestRestoredAuthorityDecidesNoBlockWithRetiredKeys(t *testing.T) {
+	t.Parallel()
+	for name, retiredIndexes := range map[string][]int{"two retired keys": {3, 2}, "a retired key and a liar": {3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, voters := newNetwork(t, 4, nil), []int{0, 1, 2, 3}
+			n.startAuthorities(voters...)
+			for _, retired := range retiredIndexes {
+				index, successor := n.startCandidate("")
+				n.enact(ledger.Proposal{Action: ledger.ActionReplace, Key: n.genesis.Authorities[retired].Key, Successor: successor}, voters...)
+				n.waitForBlocks(index)
+				voters[retired] = index
+			}
+			current, err := authority.LoadCurrentGenesis(n.configs[0].Directory)
+			requireSuccess(t, err)
+			n.stopAuthorities(slices.Concat(voters, retiredIndexes)...)
+			n.configs[0].Genesis, n.configs[0].Directory = current, t.TempDir()
+			for _, index := range []int{2, 3} {
+				n.configs[index].Directory = t.TempDir()
+				n.configs[index].WrapNetwork = func(inner transport.Network) transport.Network { return callBlockingNetwork{inner} }
+			}
+			n.startAuthorities(0, 2, 3)
+			time.Sleep(10 * time.Second) // three validators decide their first block within about 3 s
+			if status := n.authorities[0].Status(); status.Height > 0 {
+				t.Fatalf("status=%+v, expected no block", status)
+			}
+		})
+	}
 }

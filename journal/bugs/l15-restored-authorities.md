@@ -8,7 +8,7 @@
 set from forking the chain (W2), but also halted the directory after a mere move.
 
 **Fix.** Such an authority still votes if it belongs to the current set, and its ledger's quorum is at least as large as the current one
-(`Engine.CanContinue`). A block then needs a quorum of the current authorities, as after any restore. Their batches hold only a header of the current set,
+(`Engine.CanContinue`), and a quorum of the current authorities has such a ledger ([N112](n112-retired-keys-fork-a-restored-authority.md)). Their batches hold only a header of the current set,
 whose replacements the ledger applies. The barrier bounds the retired set in `current-genesis.json`, so genuine proofs of the lost history still verify.
 
 **Cost.** If a quorum is restored while the one authority with the latest chain is down, they restart the directory instead of waiting for it.

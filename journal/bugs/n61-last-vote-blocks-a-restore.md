@@ -10,7 +10,7 @@ in between (`consensus/lost_votes.go`). It reads the heights from CometBFT's pee
 **Rejected.** Discarding the vote after any stall would let a single restored authority vote twice at a height that the others still decide.
 
 **Gap in the first version**, found by its test: with backups under 8 blocks old, the authorities repeated their precommits for a lost block from `recent-votes`, and
-waited for that block. They now repeat only the last two heights. By reading, a backup that lacks exactly one block can still stall until both files are removed.
+waited for that block. They now repeat only the last two heights. Backups that lack only the last block are [N111](n111-last-block-is-lost.md).
 
 **Cost.** The first block after such a restore takes about 20 s. An authority that discards its vote is like one that was restored from its key alone.
 A liar can bring that about if one honest authority has lost its chain and another lags behind, both cut off from the rest.
@@ -18,7 +18,4 @@ A liar can bring that about if one honest authority has lost its chain and anoth
 **Tests.** `TestAuthoritiesContinueAfterAllChainsAreRemoved` times out without the fix. `TestMinorityWithoutItsChainKeepsItsLastVote` covers the limit.
 The tester's script fails before the fix and passes after it.
 
-**Open, and new with this fix.** A model tester removed three chains while the fourth authority, with the intact chain, was down, and did not copy that chain first.
-When it returned after 45 s, the three had discarded their votes and started a second chain, and all four then stalled, at heights 19, 19, 19 and 28. After 20 s they
-converged. That is one run under load, without a control or a test. Before the fix the three would have waited for the fourth. By reading, its old commits for the same
-heights stop their nodes. The guide's advice to copy the newest `chain/` to all avoids it.
+**Regression.** An authority that returned with its intact chain stalled the others: [N110](n110-returning-chain-stalls-the-directory.md).

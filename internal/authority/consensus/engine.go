@@ -10,6 +10,7 @@
 //	recent-votes     the latest votes, which a stalled node repeats
 //	migration-v1     only after an upgrade from version 1: the authorities and headers of that time
 //	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
+//	chain.abandoned/ only after a quorum has started another chain: the former chain directory, which is not read
 package consensus
 
 import (
@@ -80,13 +81,15 @@ type Engine struct {
 	startedAt  time.Time
 	clock      steadyClock
 	ledgerTime atomic.Int64 // readable without mutex
-	// signingMutex serializes the validator, which CometBFT and endPrevoteStep both use.
+	// signingMutex serializes the validator, which CometBFT and voteForNil both use.
 	signingMutex sync.Mutex
 	// votedHeight is that of the latest vote since the start.
 	votedHeight atomic.Int64
 	isJoining   atomic.Bool
 	// storedVoteHeight is that of last-vote.json at the start of the node.
 	storedVoteHeight atomic.Int64
+	// lostBlockHeight is the height at which repeatVotes last withheld a precommit, or 0. Only monitorProgress uses it.
+	lostBlockHeight int64
 
 	mutex     sync.RWMutex
 	ledger    *ledger.Ledger

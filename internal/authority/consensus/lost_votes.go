@@ -46,8 +46,12 @@ func (d *lostVoteDetector) discardLostVotes() error {
 }
 
 // isQuorumBelowStoredVote reports whether this authority and enough others to decide blocks are at lower heights than its stored vote.
+// If that vote is for a block that the authority lacks, its own height counts too.
 func (e *Engine) isQuorumBelowStoredVote(l *ledger.Ledger) bool {
 	running, voteHeight := e.node.Load(), e.storedVoteHeight.Load()
+	if voteHeight > 0 && voteHeight == e.lostBlockHeight {
+		voteHeight++
+	}
 	if running == nil || l.Height()+1 >= voteHeight || !e.CanContinue(l) {
 		return false
 	}

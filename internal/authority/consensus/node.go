@@ -31,6 +31,7 @@ const lastVoteFileName = "last-vote.json"
 // The names under which CometBFT registers its reactors.
 const (
 	blockSyncReactorName = "BLOCKSYNC"
+	consensusReactorName = "CONSENSUS"
 	evidenceReactorName  = "EVIDENCE"
 )
 
@@ -54,6 +55,7 @@ func (e *Engine) startNode() error {
 		blockSync.Reactor, _ = cometNode.Switch().Reactor(blockSyncReactorName).(*blocksync.Reactor)
 		node.CustomReactors(map[string]p2p.Reactor{
 			blockSyncReactorName: blockSync,
+			consensusReactorName: &comparingReactor{cometNode.ConsensusReactor(), e, cometNode.BlockStore()},
 			evidenceReactorName:  newDiscardingReactor(cometNode.Switch().Reactor(evidenceReactorName)),
 		})(cometNode)
 		err = cometNode.Start()

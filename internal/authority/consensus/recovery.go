@@ -40,7 +40,7 @@ const (
 
 // monitorProgress recovers the node whenever no block arrives, until ctx ends.
 func (e *Engine) monitorProgress(ctx context.Context) {
-	detector := lostVoteDetector{Engine: e}
+	detector, forks := lostVoteDetector{Engine: e}, forkDetector{Engine: e}
 	for progressAt := time.Now(); ; {
 		var err error
 		select {
@@ -51,7 +51,7 @@ func (e *Engine) monitorProgress(ctx context.Context) {
 		case <-time.After(stallTimeout):
 			err = errors.Join(e.repeatVotes(), e.installNewerSnapshot(ctx))
 		}
-		err = errors.Join(err, detector.discardLostVotes())
+		err = errors.Join(err, forks.abandonForkedChain(), detector.discardLostVotes())
 		if time.Since(progressAt) > restartTimeout {
 			e.config.Logger.Warn("no block was decided; restarting the consensus node", "timeout", restartTimeout)
 			err, progressAt = errors.Join(err, e.stopNode()), time.Now()

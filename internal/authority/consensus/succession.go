@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	typesproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -70,6 +71,15 @@ func (e *Engine) AdoptAppliedReplacements(chain []epoch.Replacement) error {
 	return e.adoptReplacements(chain, len(chain))
 }
 
+// retainReplacements keeps the ledger's changes of the authorities in force after a return to an earlier ledger.
+func (e *Engine) retainReplacements() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if chain := e.ledger.Replacements(); !e.IsSuperseded(e.ledger) {
+		e.reportedReplacements, e.reportedAuthorities, e.appliedCount = chain, e.ledger.Authorities(), len(chain)
+	}
+}
+
 // ListAppliedReplacements returns the longest chain that is known to be in force. It must be called within ViewLedger.
 func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 	if e.IsSuperseded(l) {
@@ -82,15 +92,18 @@ func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 // blocks are then already decided, and a header or a ticket of l would start a second history. It must be called within ViewLedger.
 func (e *Engine) IsSuperseded(l *ledger.Ledger) bool { return e.appliedCount > len(l.Replacements()) }
 
-// CanContinue reports whether the authority may vote on the blocks after l. If l is superseded, that requires that only a
-// quorum of the current authorities can decide them. No ledger with the change has a quorum without those, so
-// they restart the directory as after any restore. It must be called within ViewLedger.
+// CanContinue reports whether the authority may vote on the blocks after l. If l is superseded, a quorum of the current
+// authorities must report such a ledger, and must be able to decide its blocks without retired keys. No ledger with the change has
+// a quorum without them, so they restart the directory as after any restore. It must be called within ViewLedger.
 func (e *Engine) CanContinue(l *ledger.Ledger) bool {
 	if !e.IsSuperseded(l) {
 		return true
 	}
 	current := e.config.Genesis.ListAuthoritySets(e.reportedReplacements)[e.appliedCount]
-	return current.FindIndex(record.GetPublicKey(e.config.SigningKey)) >= 0 && l.Authorities().QuorumSize() >= current.QuorumSize()
+	remaining := slices.DeleteFunc(slices.Clone(current), func(a epoch.Authority) bool { return l.Authorities().FindIndex(a.Key) < 0 })
+	supersededCount := 1 + e.countPeers(remaining, func(reported *position) bool { return reported.ReplacementCount < e.appliedCount })
+	return current.FindIndex(record.GetPublicKey(e.config.SigningKey)) >= 0 &&
+		l.Authorities().QuorumSize() >= current.QuorumSize() && supersededCount >= l.Authorities().QuorumSize()
 }
 
 // guardedValidator signs only if CanContinue allows it, and records its votes. The node still

@@ -91,6 +91,7 @@ func (l *voteLog) listVotes(height int64) (votes []*types.Vote) {
 
 // repeatVotes gives the consensus state the authority's votes that it lacks. It verifies them like those of a peer.
 func (e *Engine) repeatVotes() error {
+	e.lostBlockHeight = 0
 	running := e.node.Load()
 	if running == nil || running.ConsensusReactor().WaitSync() {
 		return nil
@@ -107,30 +108,55 @@ func (e *Engine) repeatVotes() error {
 	if height < e.storedVoteHeight.Load()-1 {
 		return nil // A quorum has decided that block. If it is lost, its votes would make the nodes wait for it forever.
 	}
+	round := state.GetRoundState()
 	for _, vote := range e.votes.listVotes(height) {
+		if isPrecommitForMissingBlock(round, vote) {
+			e.lostBlockHeight = height // With a quorum of these, the nodes would wait for that block forever.
+			continue
+		}
 		if _, err := state.AddVote(vote, ""); err != nil {
 			return err
 		}
 	}
-	return e.endPrevoteStep(running, state)
+	return e.voteForNil(running, state)
 }
 
-// endPrevoteStep precommits nil, which is always safe, if state has missed the start of its prevote timeout. CometBFT starts
-// that only when a new prevote arrives, and an earlier prevote of this authority can have arrived before the step began.
-func (e *Engine) endPrevoteStep(running *runningNode, state *cometconsensus.State) error {
-	round, address := state.GetRoundState(), cometkey.PrivKey(e.config.ConsensusKey).PubKey().Address()
-	if round.Step != roundtypes.RoundStepPrevote || !round.Votes.Prevotes(round.Round).HasTwoThirdsAny() {
-		return nil
+// isPrecommitForMissingBlock reports whether round can still need vote, and has neither vote nor its block.
+func isPrecommitForMissingBlock(round *roundtypes.RoundState, vote *types.Vote) bool {
+	if vote.Type != typesproto.PrecommitType || vote.BlockID.IsZero() || vote.Height != round.Height || vote.Round < round.Round {
+		return false
 	}
+	hash := vote.BlockID.Hash
+	return !hasVote(round.Votes.Precommits(vote.Round), vote.ValidatorIndex) &&
+		!round.ProposalBlock.HashesTo(hash) && !round.LockedBlock.HashesTo(hash) && !round.ValidBlock.HashesTo(hash)
+}
+
+// voteForNil casts a vote for no block, which is always safe, if state waits for a vote that CometBFT will not cast. It
+// does not repeat a signature that the validator refused. It also starts its prevote timeout only when a new prevote arrives, and an
+// earlier prevote of this authority can have arrived before the step began.
+func (e *Engine) voteForNil(running *runningNode, state *cometconsensus.State) error {
+	round, address := state.GetRoundState(), cometkey.PrivKey(e.config.ConsensusKey).PubKey().Address()
 	index, _ := state.GetState().Validators.GetByAddress(address)
-	vote := &types.Vote{Type: typesproto.PrecommitType, Height: round.Height, Round: round.Round, ValidatorAddress: address, ValidatorIndex: index}
-	if index < 0 {
+	vote := &types.Vote{Height: round.Height, Round: round.Round, ValidatorAddress: address, ValidatorIndex: index}
+	switch prevotes, precommits := round.Votes.Prevotes(round.Round), round.Votes.Precommits(round.Round); {
+	case index < 0:
+		return nil
+	case round.Step == roundtypes.RoundStepPrevote && prevotes.HasTwoThirdsAny(),
+		round.Step == roundtypes.RoundStepPrecommit && !hasVote(precommits, index):
+		vote.Type = typesproto.PrecommitType
+	case round.Step == roundtypes.RoundStepPrevote && !hasVote(prevotes, index):
+		vote.Type = typesproto.PrevoteType
+	default:
 		return nil
 	}
 	if _, err := types.SignAndCheckVote(vote, running.PrivValidator(), getChainID(e.config.Genesis), false); err != nil {
-		e.config.Logger.Debug("precommit not signed", "height", round.Height, "error", err) // repeatVotes has repeated the earlier one
+		e.config.Logger.Debug("vote not signed", "height", round.Height, "error", err) // an earlier vote or CanContinue forbids it
 		return nil
 	}
 	_, err := state.AddVote(vote, "")
 	return err
+}
+
+func hasVote(votes *types.VoteSet, validatorIndex int32) bool {
+	return votes.BitArray().GetIndex(int(validatorIndex)) // accepts nil and an index beyond the last
 }
