@@ -185,3 +185,35 @@ func TestEndedTopicsShareOneWriteOfTheWithdrawalTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRenewalsWriteNoFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(time.Second)
+		h.disk.writeCount.Store(0)
+		h.requireCapacity(1, 2*defaultLease)
+		if count := h.disk.writeCount.Load(); count > 0 {
+			t.Errorf("writeCount=%d during renewals, expected 0", count)
+		}
+	})
+}
+
+// A copy yields to every record that it does not know, so a clean stop must store the latest renewal.
+func TestUndatedUpdateOfAMovedDirectorySurvivesARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(defaultLease)
+		h.requireNoError(h.Shutdown(t.Context()))
+		h.isOffline.Store(true)
+		h.restoreBackup(h.createBackup())
+		h.requireError(undatedRequests["update"].write(h), provider.ErrNotSaved)
+		h.crashProvider()
+		h.isOffline.Store(false)
+		h.startProvider(0)
+		h.requireSettledCapacity(2)
+	})
+}

@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// flushRetryDelay is the time between attempts to store a topic, unless a request comes first.
-const flushRetryDelay = time.Second
+const (
+	// flushRetryDelay is the time between attempts to store a topic, unless a request comes first.
+	flushRetryDelay = time.Second
+	// renewalStoreInterval bounds the age of the stored issue time while a topic is only renewed. Syncs at
+	// every renewal would delay those of the seat logs on the same disk.
+	renewalStoreInterval = time.Hour
+)
 
 // diskState describes a topic's files. Writes run in the background, so a slow disk delays no renewal.
 type diskState struct {
@@ -33,7 +38,12 @@ func (w *worker) needsFlush() bool {
 	case w.disk.err != nil:
 		return !time.Now().Before(w.disk.retryAt)
 	}
-	return w.disk.isGrantDirty || !w.disk.intent.equals(w.state.encodeState())
+	return w.disk.isGrantDirty || w.isIntentDirty(w.state.encodeState())
+}
+
+// isIntentDirty reports whether stored must replace the intent's file. A worker that stops also stores its latest renewal.
+func (w *worker) isIntentDirty(stored storedIntent) bool {
+	return !stored.equals(w.disk.intent) && (w.ctx.Err() != nil || !stored.isRecentRenewalOf(w.disk.intent))
 }
 
 func (w *worker) startFlush() {

@@ -61,6 +61,8 @@ type faultyDisk struct {
 	fault *atomic.Int32
 	// birthTime is that of all files.
 	birthTime *atomic.Int64
+	// writeCount counts the files that were replaced in the directory with the registrations.
+	writeCount *atomic.Int32
 }
 
 func (d faultyDisk) ReadBirthTime(string) int64 { return d.birthTime.Load() }
@@ -92,6 +94,9 @@ func (d faultyDisk) Remove(path string) error {
 func (d faultyDisk) Rename(oldPath, newPath string) error {
 	if d.hasFault(oldPath, diskReadOnly) {
 		return syscall.EROFS
+	}
+	if strings.Contains(newPath, "registrations") {
+		d.writeCount.Add(1)
 	}
 	return d.FS.Rename(oldPath, newPath)
 }
@@ -230,7 +235,7 @@ func (h *harness) setDiskFault(fault diskFault) { h.diskFault.Store(int32(fault)
 
 // startProvider starts a stopped provider with a local clock that is wrong by clockError.
 func (h *harness) startProvider(clockError time.Duration) {
-	h.disk = faultyDisk{faultfs.New(), &h.diskFault, &h.birthTime}
+	h.disk = faultyDisk{faultfs.New(), &h.diskFault, &h.birthTime, new(atomic.Int32)}
 	config := h.network.GetConfig(memberCount)
 	config.FS = h.disk
 	config.Now = func() time.Time { return time.Now().Add(clockError) }

@@ -33,6 +33,7 @@ var (
 	errChangedLater      = errors.New("the stored registration is older than a change that the cohort no longer holds; advertise or withdraw it again")
 	errCopyNotRemembered = errors.New("the stored registration is a copy, and before protocol version 3 the network cannot rule out a later write; advertise or withdraw it again")
 	errRequestDropped    = errors.New("a pending request of the previous release was not applied, because the cohort holds a later record; repeat it if it is still valid")
+	errAmbiguousRecord   = errors.New("the pending request waits until the authorities rule out a later write")
 	errCopyUnverified    = errors.New("the stored registration is a copy, so it waits until the authorities rule out a later write, or it is advertised again")
 )
 
@@ -47,6 +48,8 @@ type reconciliation struct {
 	isCohortRead, isCohortConclusive bool
 	gapDeadline                      time.Time
 	lookupTask, memberTask           task
+	// hasAmbiguousRecord is set once the cohort has shown a record that can precede or follow the stored request.
+	hasAmbiguousRecord bool
 
 	// directoryTimes is the directory's answer, once isDirectoryRead is set.
 	isDirectoryRead bool
@@ -59,7 +62,7 @@ type reconciliation struct {
 func (w *worker) advanceReconciliation(now int64) {
 	p, s := w.provider, &w.state
 	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement()
-	if needsDirectory && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
+	if (needsDirectory || w.hasAmbiguousRecord && !w.isDirectoryRead) && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
 		w.startDirectoryRead()
 	}
 	switch {
@@ -199,6 +202,9 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 		if err != nil {
 			return fmt.Errorf("parse the provider's own record: %w", err)
 		}
+		if err := w.orderStoredRequest(content, held.IssuedAt()); err != nil {
+			return err
+		}
 		w.adoptRecord(content, held.IssuedAt())
 		if w.state.saved.equals(content) {
 			w.core.SetListed(*held)
@@ -220,7 +226,24 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 		knownAt = w.state.savedAt
 	}
 	isRecent := p.config.Clock.Now().Add(restartDelay).UnixMilli() < knownAt+p.getParameters().MaxLease
-	w.isCohortRead, w.isCohortConclusive = true, !shard.HasGap && (held != nil || isRecent)
+	w.isCohortRead, w.isCohortConclusive, w.state.mayLackRenewals = true, !shard.HasGap && (held != nil || isRecent), false
+	return nil
+}
+
+// orderStoredRequest dates the stored request after a record that can be an unstored renewal, unless the directory
+// knows of a later write, as after a rollback of the disk. It returns an error until the authorities answer or time out.
+func (w *worker) orderStoredRequest(content *intent, issuedAt int64) error {
+	s := &w.state
+	if !s.mayPrecedeStoredRequest(content, issuedAt) {
+		return nil
+	}
+	w.hasAmbiguousRecord = true
+	if !w.isDirectoryRead && w.provider.hasWithdrawalMemory() && time.Since(w.provider.startedAt) < directoryTimeout {
+		return errAmbiguousRecord
+	}
+	if w.directoryTimes.GetLatest() <= s.knownAt {
+		s.knownAt = issuedAt
+	}
 	return nil
 }
 
@@ -283,6 +306,9 @@ func (w *worker) adoptWrite(content *intent, issuedAt int64) {
 	}
 	s.knownAt = max(s.knownAt, issuedAt)
 	dropped := s.removeOperations(func(o *operation) bool { return o.applyChange == nil && slices.Contains(overridden, o) })
+	if s.hasPendingWithdrawal() {
+		s.saved = nil
+	}
 	if len(dropped) > 0 && !s.isTracked && content.isAdvertisement() {
 		w.provider.dropReasons[w.topic] = fmt.Errorf("topic=%q: %w", s.topic, errRequestDropped)
 	}

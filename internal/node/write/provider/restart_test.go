@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -194,5 +195,83 @@ func TestRestartNeedsOnlyTheProvidersOwnCohort(t *testing.T) {
 		time.Sleep(2 * defaultLease) // The shard becomes empty.
 		h.startProvider(0)
 		h.requireSettledCapacity(2)
+	})
+}
+
+// undatedRequests maps each kind of request to a call that leads to the capacity 2, or to absent for a withdrawal.
+var undatedRequests = map[string]struct {
+	write    func(*harness) error
+	expected uint64
+}{
+	"withdrawal":    {(*harness).withdrawTopic, absent},
+	"advertisement": {func(h *harness) error { return h.advertiseCapacity(2) }, 2},
+	"update":        {func(h *harness) error { return h.updateContent(func(a *provider.Advertisement) { a.Capacity = 2 }) }, 2},
+}
+
+// storeUndatedRequest leaves an offline provider whose file has a pending request, and lacks the latest renewals.
+func (h *harness) storeUndatedRequest(write func(*harness) error) {
+	h.requireNoError(h.advertiseCapacity(1))
+	time.Sleep(time.Second)
+	h.setDiskFault(diskReadOnly)
+	time.Sleep(defaultLease)
+	h.isOffline.Store(true)
+	h.restartProvider()
+	h.requireError(write(h), provider.ErrNotSaved)
+}
+
+func TestUndatedRequestYieldsToNoEarlierRenewal(t *testing.T) {
+	for name, request := range undatedRequests {
+		for _, isDirectoryDown := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",isDirectoryDown=", isDirectoryDown), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					h := newHarness(t, nil)
+					h.storeUndatedRequest(request.write)
+					h.crashProvider()
+					h.isOffline.Store(false)
+					h.isDirectoryDown.Store(isDirectoryDown)
+					h.startProvider(0)
+					time.Sleep(settleTime)
+					h.requireCapacity(request.expected, defaultLease)
+				})
+			})
+		}
+	}
+}
+
+func TestSnapshotWithUndatedRequestYieldsToLaterWrite(t *testing.T) {
+	for name, request := range undatedRequests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.storeUndatedRequest(request.write)
+				backupDirectory := h.createBackup()
+				h.isOffline.Store(false)
+				time.Sleep(settleTime)
+				h.requireNoError(h.advertiseCapacity(1))
+				time.Sleep(settleTime)
+				h.crashProvider()
+				h.rollBackFiles(backupDirectory)
+				h.startProvider(0)
+				h.requireCapacity(1, defaultLease)
+			})
+		})
+	}
+}
+
+func TestRefusedWithdrawalAfterACrashRevivesNoRenewal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.storeUndatedRequest((*harness).withdrawTopic)
+		h.crashProvider()
+		h.requireNoError(provider.ExpireTickets(h.getRegistrationDirectory(), &h.Genesis().Parameters))
+		h.isOffline.Store(false)
+		h.unitLimit.Store(-1)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		h.unitLimit.Store(0)
+		h.requireNoSignature(defaultLease)
 	})
 }

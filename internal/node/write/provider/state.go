@@ -32,6 +32,8 @@ type topicState struct {
 	isRemembered bool
 	// isCopy is set if the state comes from a copy of the file that the node wrote, until it is known to be current.
 	isCopy bool
+	// mayLackRenewals is set while an earlier run can have renewed saved after knownAt, until the cohort is read.
+	mayLackRenewals bool
 }
 
 func decodeState(stored storedIntent) topicState {
@@ -39,12 +41,13 @@ func decodeState(stored storedIntent) topicState {
 		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
 		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, unverifiedSince: stored.UnverifiedSince, isTracked: stored.IsTracked,
 		changedAt: stored.ChangedAt, reportedAt: stored.ReportedAt, isRemembered: stored.IsRemembered, isCopy: stored.IsCopy,
+		mayLackRenewals: stored.IsSaved || stored.MayLackRenewals,
 	}
 	// Version 1 did not record receipts.
 	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
 	switch {
 	case stored.Intent.isAdvertisement() && (stored.IsSaved || isVersion1):
-		s.saved, s.savedAt = stored.Intent, stored.Since
+		s.saved, s.savedAt, s.mayLackRenewals = stored.Intent, stored.Since, true
 	case !stored.IsSaved:
 		resumed := newOperation(stored.Intent)
 		resumed.isResumed, resumed.isStored, resumed.needsWrite = true, true, false
@@ -66,6 +69,7 @@ func (s *topicState) encodeState() storedIntent {
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
+		stored.MayLackRenewals = s.mayLackRenewals && latest.requestedAt == 0
 		if s.isCopy && latest.isIndependent {
 			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
 		}
@@ -87,6 +91,14 @@ func (s storedIntent) equals(other storedIntent) bool {
 	hasEqualIntents := s.Intent.equals(other.Intent) && s.Previous.equals(other.Previous)
 	s.Intent, s.Previous = other.Intent, other.Previous
 	return hasEqualIntents && s == other
+}
+
+// isRecentRenewalOf reports whether s differs from previous only by renewals within renewalStoreInterval, and has no pending work.
+func (s storedIntent) isRecentRenewalOf(previous storedIntent) bool {
+	isSettled := s.IsSaved && s.WithdrawnAt == 0 && s.UnverifiedSince == 0
+	age := s.Since - previous.Since
+	s.Since, s.SavedAt = previous.Since, previous.SavedAt
+	return isSettled && age >= 0 && age < renewalStoreInterval.Milliseconds() && s.equals(previous)
 }
 
 func (s *topicState) getLatestOperation() *operation {
@@ -116,6 +128,10 @@ func (s *topicState) hasResumedAdvertisement() bool {
 // isUnverified reports whether the latest intent builds on resumed content that the directory has yet to confirm.
 func (s *topicState) isUnverified() bool {
 	return s.unverifiedSince > 0 && !slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isIndependent })
+}
+
+func (s *topicState) hasPendingWithdrawal() bool {
+	return slices.ContainsFunc(s.operations, func(o *operation) bool { return o.intent.isWithdrawal() })
 }
 
 // findOperation returns the pending operation with requested, or nil.
@@ -178,6 +194,13 @@ func (s *topicState) recordSignature(signed record.Record, running *intent) {
 	case running == s.saved:
 		s.savedAt = max(s.savedAt, signed.IssuedAt())
 	}
+}
+
+// mayPrecedeStoredRequest reports whether a record with content and issuedAt can be a renewal that the stored request was made to replace.
+// A copy is likely to be a backup, so its request yields to any later record.
+func (s *topicState) mayPrecedeStoredRequest(content *intent, issuedAt int64) bool {
+	return s.mayLackRenewals && !s.isCopy && content.isAdvertisement() && (s.saved == nil || content.equals(s.saved)) &&
+		slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isStoredRequest() && s.isOverridden(o, content, issuedAt) })
 }
 
 // isOverridden reports whether o, a resumed operation, is older than a record with content and issuedAt.

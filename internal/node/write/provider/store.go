@@ -53,6 +53,8 @@ type storedIntent struct {
 	ReportedAt      int64   `cbor:",omitempty"`
 	IsRemembered    bool    `cbor:",omitempty"`
 	IsCopy          bool    `cbor:",omitempty"`
+	// MayLackRenewals is set if the pending request can be later than a renewal that Since does not cover.
+	MayLackRenewals bool `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
 	BirthTime int64 `cbor:",omitempty"`
 }
@@ -231,6 +233,7 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
 	stored.IsCopy = stored.IsCopy || s.hasOtherBirthTime(path, stored.BirthTime)
+	stored.MayLackRenewals = stored.MayLackRenewals || s.isOriginalOfEarlierRelease(path, stored)
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
 		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
@@ -247,6 +250,16 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 		return storedIntent{}, fmt.Errorf("%w: topic=%q does not match the file name", codec.ErrMalformed, stored.Intent.Topic)
 	}
 	return stored, err
+}
+
+// isOriginalOfEarlierRelease reports whether path is known to be the file that an earlier release wrote at stored.Since.
+// That release stored neither birth times nor renewals. A copy is created later.
+func (s store) isOriginalOfEarlierRelease(path string, stored storedIntent) bool {
+	if stored.IsTracked || stored.BirthTime != 0 {
+		return false
+	}
+	birthTime := storage.ReadBirthTime(s.fileSystem, path)
+	return birthTime != 0 && birthTime <= stored.Since+epoch.ClockAllowance
 }
 
 // hasOtherBirthTime reports whether expected and the birth time of path are both known, and differ.

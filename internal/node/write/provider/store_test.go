@@ -124,3 +124,15 @@ func TestOnlyAReliableBirthTimeShowsACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalIsStoredOnceTheFileIsOld(t *testing.T) {
+	previous := storedIntent{Intent: &intent{Advertisement: &Advertisement{}}, Since: 1, SavedAt: 1, IsSaved: true}
+	for age, expected := range map[time.Duration]bool{-time.Millisecond: false, time.Minute: true, renewalStoreInterval: false} {
+		renewed := previous
+		renewed.Since += age.Milliseconds()
+		renewed.SavedAt = renewed.Since
+		if actual := renewed.isRecentRenewalOf(previous); actual != expected {
+			t.Errorf("age=%v: isRecentRenewalOf=%t, expected %t", age, actual, expected)
+		}
+	}
+}

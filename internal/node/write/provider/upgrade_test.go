@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
-	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // upgradeProvider restarts the provider on files of the previous release that are dated since.
@@ -86,7 +85,6 @@ func TestRefusedRequestDuringAnUpgradeFreezesNoDefaultAddress(t *testing.T) {
 
 func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
@@ -98,14 +96,9 @@ func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 		h.requireCapacity(1, defaultLease)
 		h.isDirectoryDown.Store(false)
 		time.Sleep(2 * settleTime)
-		content, err := h.findListedContent()
-		h.requireNoError(err)
-		h.requireWarning("was not applied", content.Capacity != 2)
-		if content.Capacity != 2 {
-			failure = fmt.Errorf("capacity=%d, expected that of the pending change", content.Capacity)
-		}
+		h.requireCapacity(2, 0)
+		h.requireWarning("was not applied", false)
 	})
-	knownissue.Report(t, "upgrade-drops-pending-change", failure)
 }
 
 func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
@@ -143,5 +136,26 @@ func TestBackupOfThePreviousReleaseYieldsToLaterChange(t *testing.T) {
 		if actual := h.requireSettledCapacity(3).Addresses; !slices.Equal(actual, explicit) {
 			t.Errorf("addresses=%q, expected %q", actual, explicit)
 		}
+	})
+}
+
+func TestSnapshotOfThePreviousReleaseYieldsToReportedChange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		requestedAt := time.Now()
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		backupDirectory := h.createBackup()
+		h.isDirectoryDown.Store(false)
+		h.requireNoError(h.advertiseCapacity(3))
+		time.Sleep(settleTime)
+		h.crashProvider()
+		h.rollBackFiles(backupDirectory)
+		h.requireNoError(provider.DowngradeStore(h.getRegistrationDirectory(), &h.Genesis().Parameters, requestedAt))
+		h.startProvider(0)
+		h.requireCapacity(3, defaultLease)
+		h.requireWarning("was not applied", true)
 	})
 }

@@ -134,7 +134,7 @@ func (w *worker) advanceState() (out registration.Output, delay time.Duration, h
 		return out, 0, true
 	}
 	if w.isReconciled {
-		w.state.isCopy, w.state.isRemembered = false, p.hasWithdrawalMemory()
+		w.state.isCopy, w.state.mayLackRenewals, w.state.isRemembered = false, false, p.hasWithdrawalMemory()
 	}
 	w.updateFinalRenewal()
 	delay = pollInterval
