@@ -17,6 +17,8 @@ const changeBurst = 8
 type changeState struct {
 	changeLimiter *rate.Limiter
 	changeTask    task
+	// attemptedAt is the changedAt of the latest attempt.
+	attemptedAt int64
 }
 
 func (p *Provider) newChangeLimiter() *rate.Limiter {
@@ -37,19 +39,28 @@ func (w *worker) recordChange(signed record.Record) {
 	}
 }
 
-// needsChangeReport waits for the disk, because the node's own file must not look older than the directory's time.
-// It waits for a verification too, because the report would hide a withdrawal.
+// needsChangeReport is false until a verification has ended, because the report would hide a withdrawal.
 func (w *worker) needsChangeReport() bool {
 	s := &w.state
-	return s.changedAt > s.reportedAt && w.disk.err == nil && w.disk.intent.ChangedAt == s.changedAt &&
+	return s.changedAt > s.reportedAt && w.disk.err == nil &&
 		w.isReconciled && s.unverifiedSince == 0 && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
 }
 
+// reportChange waits for the disk, because the node's own file must not look older than the directory's time.
+// Only a new time needs a new vote, so the rate limit lets a failed report be repeated with its own.
 func (w *worker) reportChange() {
-	if w.changeTask.isRunning || !w.needsChangeReport() || w.changeTask.err == nil && !w.needsFinalRenewal && !w.changeLimiter.Allow() {
+	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.ChangedAt != w.state.changedAt {
 		return
 	}
-	changedAt := w.state.changedAt
+	hasFailed := w.changeTask.err != nil
+	switch {
+	case hasFailed && w.attemptedAt == w.state.changedAt:
+	case w.needsFinalRenewal || w.changeLimiter.Allow():
+		w.attemptedAt = w.state.changedAt
+	case !hasFailed:
+		return
+	}
+	changedAt := w.attemptedAt
 	w.startTask(&w.changeTask, func(ctx context.Context) error {
 		return w.provider.config.ReportChange(ctx, w.topic, changedAt)
 	}, func(err error) {

@@ -34,7 +34,7 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 
 // StoreWithdrawalTime makes directory look as if a topic had been withdrawn at withdrawnAt.
 func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
-	return openStore(directory).saveWithdrawalTime(withdrawnAt.UnixMilli())
+	return openStore(directory).saveHistory(withdrawalHistory{KnownAt: withdrawnAt.UnixMilli()})
 }
 
 // DowngradeStore rewrites the registrations in directory as the release of protocol version 2 stored them, with since as their time.

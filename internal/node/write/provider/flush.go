@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -77,7 +76,7 @@ func (w *worker) flushState() {
 	latest := w.state.getLatestOperation()
 	isDated := latest == nil || latest.requestedAt > 0
 	if stored.Intent == nil {
-		p.withdrawalTime = max(p.withdrawalTime, w.state.knownAt)
+		p.history.KnownAt = max(p.history.KnownAt, w.state.knownAt)
 	}
 
 	p.mutex.Unlock()
@@ -109,7 +108,7 @@ func (w *worker) flushState() {
 func (w *worker) writeIntent(stored storedIntent, hasNewRequest, isDated bool) (isStored bool, err error) {
 	p := w.provider
 	if stored.Intent == nil {
-		p.storeWithdrawalTime()
+		p.storeHistory()
 		err = p.store.removeTopic(w.topic)
 		return err == nil, err
 	}
@@ -121,28 +120,4 @@ func (w *worker) writeIntent(stored storedIntent, hasNewRequest, isDated bool) (
 		stored.Since = 0 // The full disk can have missed renewals, which would pass for later writes.
 	}
 	return p.store.markWithdrawn(w.topic, stored.Since) == nil || p.store.removeTopic(w.topic) == nil, err
-}
-
-// storeWithdrawalTime lets a later run place a request after the withdrawals of ended topics, even before it
-// has measured its clock. A failure is only logged, because the removal of a topic must not need free space.
-// One write serves all callers that wait for it.
-func (p *Provider) storeWithdrawalTime() {
-	required := p.getWithdrawalTime()
-	_ = p.withdrawalTimeLock.Acquire(context.Background(), 1) // cannot fail without a deadline
-	defer p.withdrawalTimeLock.Release(1)
-	if p.storedWithdrawalTime >= required {
-		return
-	}
-	timestamp := p.getWithdrawalTime()
-	if err := p.store.saveWithdrawalTime(timestamp); err != nil {
-		p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
-		return
-	}
-	p.storedWithdrawalTime = timestamp
-}
-
-func (p *Provider) getWithdrawalTime() int64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.withdrawalTime
 }

@@ -132,10 +132,16 @@ type harness struct {
 	// isSlotBound follows the granted ticket requests and releases for the topic.
 	isSlotBound       atomic.Bool
 	changeReportCount atomic.Int32
+	// areReportsLost drops the responses to reports of changes, and areReportsDown the requests.
+	areReportsLost, areReportsDown atomic.Bool
+	// releasedAt is the time that the latest release has stated.
+	releasedAt atomic.Int64
 
 	mutex sync.Mutex
 	// signed holds every record that the provider has signed.
 	signed []record.Record
+	// reportedTimes holds the distinct times in the reports of changes that have reached the authority.
+	reportedTimes map[int64]bool
 }
 
 // link is the provider's network during one run.
@@ -145,15 +151,21 @@ type link struct {
 }
 
 func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
-	isAuthority := to == l.network.Genesis.Authorities[0].Address
+	isAuthority, changedAt := to == l.network.Genesis.Authorities[0].Address, findReportedTime(request)
 	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
-		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) {
-		ctx, cancel := context.WithTimeout(ctx, silentCallTimeout)
-		defer cancel()
-		<-ctx.Done()
-		return nil, ctx.Err()
+		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) ||
+		l.areReportsDown.Load() && changedAt > 0 {
+		return nil, waitForTimeout(ctx)
 	}
 	frame, err := l.Network.Call(ctx, to, request)
+	if changedAt > 0 {
+		l.mutex.Lock()
+		l.reportedTimes[changedAt] = true
+		l.mutex.Unlock()
+	}
+	if l.areReportsLost.Load() && changedAt > 0 {
+		return nil, waitForTimeout(ctx)
+	}
 	if err == nil && rpc.CheckIn.Matches(request) {
 		return l.rewriteCheckIn(request, frame)
 	}
@@ -161,6 +173,25 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 		return l.backdateLedger(request, frame)
 	}
 	return frame, err
+}
+
+func waitForTimeout(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silentCallTimeout)
+	defer cancel()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// findReportedTime returns 0 unless requestFrame reports a change.
+func findReportedTime(requestFrame []byte) int64 {
+	if !rpc.CheckIn.Matches(requestFrame) {
+		return 0
+	}
+	request, err := rpc.CheckIn.DecodeRequest(requestFrame)
+	if err != nil || request.Ticket == nil || request.Ticket.UnitCount == 0 {
+		return 0
+	}
+	return request.Ticket.WithdrawnAt
 }
 
 func (h *harness) backdateLedger(requestFrame, responseFrame []byte) ([]byte, error) {
@@ -190,6 +221,9 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
 	default:
 		h.isSlotBound.Store(ticket.UnitCount > 0)
+		if ticket.UnitCount == 0 {
+			h.releasedAt.Store(ticket.WithdrawnAt)
+		}
 	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.CheckIn.EncodeResponse(response), nil
@@ -203,7 +237,7 @@ func newHarness(t *testing.T, configure func(*epoch.Parameters)) *harness {
 	if configure != nil {
 		configure(&parameters)
 	}
-	h := &harness{t: t, backupBirthTimes: map[string]int64{}}
+	h := &harness{t: t, backupBirthTimes: map[string]int64{}, reportedTimes: map[int64]bool{}}
 	h.birthTime.Store(time.Now().UnixMilli())
 	addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
 	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})

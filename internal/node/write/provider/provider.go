@@ -120,15 +120,15 @@ type Provider struct {
 	counters      counters
 	exceedsBudget atomic.Bool
 
-	// withdrawalTimeLock is held while withdrawalTimeFile is written. It guards storedWithdrawalTime, the value of this run's latest write.
-	withdrawalTimeLock   *semaphore.Weighted
-	storedWithdrawalTime int64
+	// historyLock is held while withdrawalTimeFile is written. It guards storedHistoryWriteIndex, the latest write that has succeeded, from 1 on.
+	historyLock              *semaphore.Weighted
+	storedHistoryWriteIndex  int64
+	startedHistoryWriteCount atomic.Int64
 
 	// mutex guards the fields below and those of the workers. It is never held during I/O or OnWrite.
 	mutex   sync.Mutex
 	workers map[record.TopicID]*worker
-	// withdrawalTime is the largest knownAt of a topic that has ended.
-	withdrawalTime int64
+	history withdrawalHistory
 	// dropReasons holds why a stored registration or request was dropped in this run, until the next request for its topic.
 	dropReasons map[record.TopicID]error
 }
@@ -139,14 +139,14 @@ func New(config Config) (*Provider, error) {
 		config.OnWrite = func(Event) {}
 	}
 	p := &Provider{
-		config:             config,
-		store:              store{config.FS, config.Directory, config.Logger},
-		uplink:             registration.NewUplink(config.BandwidthBudget),
-		ticketLength:       computeTicketLength(len(config.Genesis.Authorities)),
-		startedAt:          time.Now(),
-		withdrawalTimeLock: semaphore.NewWeighted(1),
-		workers:            map[record.TopicID]*worker{},
-		dropReasons:        map[record.TopicID]error{},
+		config:       config,
+		store:        store{config.FS, config.Directory, config.Logger},
+		uplink:       registration.NewUplink(config.BandwidthBudget),
+		ticketLength: computeTicketLength(len(config.Genesis.Authorities)),
+		startedAt:    time.Now(),
+		historyLock:  semaphore.NewWeighted(1),
+		workers:      map[record.TopicID]*worker{},
+		dropReasons:  map[record.TopicID]error{},
 	}
 	p.directory = &directoryCache{provider: p}
 	intents, err := p.store.loadIntents(p.getParameters())
@@ -154,7 +154,7 @@ func New(config Config) (*Provider, error) {
 		return nil, err
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	p.withdrawalTime = p.store.loadWithdrawalTime()
+	p.history = p.store.loadHistory()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, stored := range intents {
@@ -162,6 +162,7 @@ func New(config Config) (*Provider, error) {
 		w.isResumed, w.isReconciled, w.disk.intent = true, false, w.state.encodeState()
 	}
 	p.updateUplink()
+	p.tasks.Go(p.watchBarriers)
 	return p, nil
 }
 
@@ -238,7 +239,7 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 	}
 	w := p.workers[next.topicID]
 	if w == nil {
-		w = p.startWorker(next.topicID, topicState{topic: next.Topic, savedAt: p.withdrawalTime, knownAt: p.withdrawalTime, isTracked: true})
+		w = p.startWorker(next.topicID, p.newTopicState(next.Topic))
 	}
 	delete(p.dropReasons, next.topicID)
 	started := w.addOperation(next, applyChange)

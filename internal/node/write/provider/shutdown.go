@@ -42,11 +42,11 @@ func (p *Provider) hasFinalRenewal() bool {
 // updateFinalRenewal starts the renewal that PrepareShutdown has asked for, and notices its end.
 func (w *worker) updateFinalRenewal() {
 	clock, saved := w.provider.config.Clock, w.state.saved
-	if !w.needsFinalRenewal || saved == nil || w.applied == nil || !clock.IsSynchronized() {
+	if !w.needsFinalRenewal || w.applied == nil || !clock.IsSynchronized() {
 		w.needsFinalRenewal = false
 		return
 	}
 	now := clock.Now()
-	isRenewing := w.core.RenewEarly(now.UnixMilli(), now.Add(saved.Advertisement.Lease/3+restartMargin).UnixMilli())
-	w.needsFinalRenewal = isRenewing || w.needsChangeReport() && w.changeTask.err == nil
+	isRenewing := saved != nil && w.core.RenewEarly(now.UnixMilli(), now.Add(saved.Advertisement.Lease/3+restartMargin).UnixMilli())
+	w.needsFinalRenewal = isRenewing || w.needsChangeReport()
 }

@@ -30,7 +30,7 @@ const (
 // and the file stays until the topic ends.
 const withdrawalExtension = ".withdrawal-v2"
 
-// withdrawalTimeFile holds a lower bound of the network's time that covers every topic whose files were removed.
+// withdrawalTimeFile holds the withdrawalHistory.
 const withdrawalTimeFile = "withdrawal-time-v1"
 
 // birthTimeTolerance, in milliseconds, covers file systems that round a birth time when they write it to the disk.
@@ -179,16 +179,16 @@ func (s store) removeTopic(topic record.TopicID) error {
 	return s.removeFiles(topic, version1GrantExtension, grantExtension, version1IntentExtension, withdrawalExtension, intentExtension)
 }
 
-func (s store) saveWithdrawalTime(timestamp int64) error {
-	return s.writeFile(filepath.Join(s.directory, withdrawalTimeFile), timestamp)
+func (s store) saveHistory(history withdrawalHistory) error {
+	return s.writeFile(filepath.Join(s.directory, withdrawalTimeFile), history)
 }
 
-// loadWithdrawalTime returns 0 if the file is missing or damaged.
-func (s store) loadWithdrawalTime() (timestamp int64) {
-	if s.readFile(filepath.Join(s.directory, withdrawalTimeFile), &timestamp) != nil {
-		return 0
+// loadHistory returns the zero value if the file is missing or damaged.
+func (s store) loadHistory() (history withdrawalHistory) {
+	if s.readFile(filepath.Join(s.directory, withdrawalTimeFile), &history) != nil {
+		return withdrawalHistory{}
 	}
-	return timestamp
+	return history
 }
 
 // loadIntents returns the validated intents, or an error that names a damaged file.

@@ -42,7 +42,7 @@ type ticketState struct {
 	requestedUnitCount int
 	// releasedAt is the withdrawnAt of the latest confirmed release, until the next ticket.
 	releasedAt int64
-	// The headers up to checkedGeneration were searched for barriers. After one, the ticket is claimed again at reclaimAt, which is otherwise 0.
+	// checkedGeneration is that of the latest barrier that the worker has seen. After one, the ticket is claimed again at reclaimAt, which is otherwise 0.
 	checkedGeneration uint64
 	reclaimAt         int64
 }
@@ -65,15 +65,19 @@ func (w *worker) isTicketAging(now int64) bool {
 // observeBarriers schedules a claim after a restart of the directory, whose ledger can lack the ticket
 // and would then merge the topic's shards. The claims of all providers spread over half of the longest lease.
 func (w *worker) observeBarriers(now int64) {
-	resolver := w.provider.config.Resolver
-	latestGeneration := resolver.GetLatestGeneration()
-	if latestGeneration == w.checkedGeneration {
-		return
+	if generation := w.provider.findLatestBarrier(); generation > w.checkedGeneration {
+		w.checkedGeneration, w.reclaimAt = generation, now+rand.N(w.provider.getParameters().MaxLease/2)
 	}
-	if slices.ContainsFunc(resolver.ListHeaders(), func(h *epoch.Header) bool { return h.IsBarrier() && h.Generation > w.checkedGeneration }) {
-		w.reclaimAt = now + rand.N(w.provider.getParameters().MaxLease/2)
+}
+
+// findLatestBarrier returns the generation of the latest cached barrier, or 0. A barrier can be cached after a later header.
+func (p *Provider) findLatestBarrier() uint64 {
+	for _, header := range slices.Backward(p.config.Resolver.ListHeaders()) {
+		if header.IsBarrier() {
+			return header.Generation
+		}
 	}
-	w.checkedGeneration = latestGeneration
+	return 0
 }
 
 func (w *worker) isReclaimDue(now int64) bool { return w.reclaimAt > 0 && now >= w.reclaimAt }
@@ -103,6 +107,7 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	case s.withdrawnAt > 0 && !isReleased && w.provider.config.Resolver.GetLatestHeader() != nil:
 		w.startTicketRelease()
 	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
+		w.provider.history.addTopic(endedTopic{s.topic, s.withdrawnAt})
 		s.withdrawnAt = 0
 		for _, o := range w.finishing {
 			o.needsWrite = o.needsWrite || w.disk.err != nil // The file still holds the withdrawal as unsaved.
