@@ -190,14 +190,10 @@ func (m *model) requireConvergence() {
 	time.Sleep(defaultLease + 5*time.Second)
 	m.checkSignedRecords()
 	advertisement, status, _ := m.GetRegistration(topic)
-	if m.isOutdated && advertisement.Capacity != absent && !status.Saved {
-		m.requireWarning("older than a change", true)
-		m.requireCapacity(absent, 0)
-	}
-	if m.isOutdated && !status.Saved {
-		m.requireNoError(m.withdrawTopic())
-		m.allowed, m.isLatestDurable, advertisement = []uint64{absent}, true, provider.Advertisement{}
-		m.checkSignedRecords()
+	hasDurableRequest := len(m.allowed) > 1 && m.isLatestDurable
+	if m.isOutdated && !hasDurableRequest && advertisement.Capacity != absent && !status.Saved {
+		m.endOutdatedRegistration()
+		advertisement, _, _ = m.GetRegistration(topic)
 	}
 	m.isOutdated = false
 	if !slices.Contains(m.allowed, advertisement.Capacity) || m.isLatestDurable && advertisement.Capacity != m.allowed[len(m.allowed)-1] {
@@ -208,6 +204,18 @@ func (m *model) requireConvergence() {
 		m.t.Fatalf("isSlotBound=%t with capacity=%d", isBound, advertisement.Capacity)
 	}
 	m.allowed, m.isLatestDurable = []uint64{advertisement.Capacity}, true
+}
+
+// endOutdatedRegistration requires that the provider warns of its backup and publishes nothing, and then withdraws.
+func (m *model) endOutdatedRegistration() {
+	m.requireWarning("older than a change", true)
+	m.requireCapacity(absent, 0)
+	if !m.isSlotBound.Load() {
+		m.t.Fatal("the provider has released the slot of its later change")
+	}
+	m.requireNoError(m.withdrawTopic())
+	m.allowed, m.isLatestDurable = []uint64{absent}, true
+	m.checkSignedRecords()
 }
 
 func hasRegistrationFile(directory string) bool {

@@ -72,6 +72,7 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 	if next.isWithdrawal() {
 		w.state.saved, w.state.savedAt, w.state.unverifiedSince = nil, max(w.state.knownAt, added.requestedAt), 0
 	}
+	w.state.mayBeReleased = w.state.mayBeReleased || !w.isReconciled && added.isIndependent
 	w.state.withdrawnAt = max(w.state.withdrawnAt, w.releasedAt) // A released ticket must be claimed again.
 	w.pausedUntil = time.Time{}
 	return added

@@ -34,6 +34,8 @@ type topicState struct {
 	isCopy bool
 	// mayLackRenewals is set while an earlier run can have renewed saved after knownAt, until the cohort is read.
 	mayLackRenewals bool
+	// mayBeReleased is set until the next ticket if a request has replaced unreconciled state, which can be a backup from before a release.
+	mayBeReleased bool
 }
 
 func decodeState(stored storedIntent) topicState {
@@ -41,7 +43,7 @@ func decodeState(stored storedIntent) topicState {
 		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
 		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, unverifiedSince: stored.UnverifiedSince, isTracked: stored.IsTracked,
 		changedAt: stored.ChangedAt, reportedAt: stored.ReportedAt, isRemembered: stored.IsRemembered, isCopy: stored.IsCopy,
-		mayLackRenewals: stored.IsSaved || stored.MayLackRenewals,
+		mayLackRenewals: stored.IsSaved || stored.MayLackRenewals, mayBeReleased: stored.MayBeReleased,
 	}
 	// Version 1 did not record receipts.
 	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
@@ -61,7 +63,7 @@ func (s *topicState) encodeState() storedIntent {
 	stored := storedIntent{
 		Intent: s.saved, Since: s.knownAt, IsSaved: true,
 		SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked,
-		ChangedAt: s.changedAt, ReportedAt: s.reportedAt, IsRemembered: s.isRemembered, IsCopy: s.isCopy,
+		ChangedAt: s.changedAt, ReportedAt: s.reportedAt, IsRemembered: s.isRemembered, IsCopy: s.isCopy, MayBeReleased: s.mayBeReleased,
 	}
 	if s.isUnverified() {
 		stored.UnverifiedSince = s.unverifiedSince

@@ -53,6 +53,7 @@ type storedIntent struct {
 	ReportedAt      int64   `cbor:",omitempty"`
 	IsRemembered    bool    `cbor:",omitempty"`
 	IsCopy          bool    `cbor:",omitempty"`
+	MayBeReleased   bool    `cbor:",omitempty"`
 	// MayLackRenewals is set if the pending request can be later than a renewal that Since does not cover.
 	MayLackRenewals bool `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.

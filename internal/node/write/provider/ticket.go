@@ -58,7 +58,7 @@ func (w *worker) lacksUnits(requested *intent) bool {
 // A ticket without units reserves no capacity, so it is replaced at once.
 func (w *worker) isTicketAging(now int64) bool {
 	ticket := &w.grant.Ticket
-	isAging := ticket.UnitCount == 0 || w.isReclaimDue(now) || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
+	isAging := ticket.UnitCount == 0 || w.state.mayBeReleased || w.isReclaimDue(now) || now >= ticket.ExpiresAt-w.provider.getParameters().TicketLifetime/2
 	return isAging && now >= w.retryAt
 }
 
@@ -158,7 +158,7 @@ func (w *worker) setTicket(ticket *epoch.Ticket) {
 	if w.state.withdrawnAt == w.releasedAt && w.state.getLatestIntent().isAdvertisement() {
 		w.state.withdrawnAt = 0
 	}
-	w.releasedAt = 0
+	w.releasedAt, w.state.mayBeReleased = 0, false
 	if w.isReclaimDue(w.provider.config.Clock.Now().UnixMilli()) {
 		w.reclaimAt, w.state.reportedAt = 0, 0
 	}

@@ -164,3 +164,20 @@ func TestTicketAndChangeAreStatedAgainAfterABarrier(t *testing.T) {
 		}
 	})
 }
+
+func TestAdvertisementAfterARestoreClaimsTheReleasedSlot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.stopAfterWithdrawal()
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.crashProvider()
+		h.isDirectoryDown.Store(false)
+		h.startProvider(0)
+		if time.Sleep(settleTime); !h.isSlotBound.Load() {
+			t.Error("the provider has not claimed its ticket again")
+		}
+	})
+}
