@@ -5,7 +5,7 @@ Thirteen bugs in `bugs/` came from that. A topic now has the last saved advertis
 
 | Rule | Reason |
 |---|---|
-| The file holds the latest issue time that this data directory has used or seen. A later record of the key overrides the whole file. | It shows that the file is an old copy, whatever the file holds. No request needs a date. |
+| The file holds the latest issue time that this data directory has used or seen. A later record of the key overrides the whole file, unless it can be an [unstored renewal](bugs/n120-undated-request-is-dropped.md). | It shows that the file is an old copy, whatever the file holds. No request needs a date. |
 | Only a saved write or a request to withdraw changes the saved advertisement. | No refusal or error can end it. |
 | A request is refused only while its caller waits. | Every other caller was told that the node keeps trying. |
 | The core signs a change only once the ticket admits it. | A refusal has nothing to undo, and the saved content is published even after its lease has lapsed. |
@@ -39,13 +39,11 @@ A model tester found more on real processes, all with files of f1cdbf1. `upgrade
 - A date from a fast clock of that release survived if a request came before the first measurement. Future times are now discarded in every case.
 - After a rollback and a second upgrade, unmarked renewals made the default address explicit. The stored address now always counts as the default one.
 - An explicit address with the node's port number counted as the default one. For any unknown address, the issue time now decides.
-- **Open:** an upgrade drops a pending change, with a log line, if f1cdbf1 has renewed the previous content since. Its file names neither that content nor
-  those renewals, so they look like a later write. Keeping a change that the stored ticket does not admit passed the script, but let a restored backup
-  override a saved write. That is worse, so it was undone.
+- An upgrade dropped a pending change; see [W12](bugs/w12-backup-with-pending-write.md).
 
 ## What it costs
 
-Each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
+While a request is pending, each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
 write ends, its disk looks like a backup. It then drops the change, which was never confirmed, and logs that.
 
 ## Test

@@ -64,8 +64,10 @@ Neither is a refusal: only a cohort can mark a result, and a provider that could
 (`TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`). Cohorts that kept each last record until its ticket expires would close this outside gaps, but hold it 24 times as long. That was not built.
 
 If a second restore follows in that outage, and the later write was a change, the snapshot's content stays. The directory holds no content, so this looks like a change back
-to it (`TestSecondRestoreInAnOutageYieldsToLaterChange`).
+to it (`TestSecondRestoreInAnOutageYieldsToLaterChange`). A digest in the directory would not decide it, because that change back can be unreported. The record would have to state the time of its last change.
 
 The same holds for a copy of a file from an earlier release, and wherever birth times are not read: outside Linux, and on file systems without them. Under version 2 such a restore is never corrected.
 
 **A write that was not reported.** The disk is lost while the authorities are down, within the seconds of a report, or while the rate limit defers one. Only a backup from after the last reported write is then published.
+The node's files and the network's replies equal those of a current copy (`TestBackupYieldsToWriteThatWasNeverReported`). Failing each write until its report is confirmed would
+close this, but no change or withdrawal could then succeed in an outage of the authorities.
