@@ -52,7 +52,7 @@ func TestCleanStopWaitsForTheLastReport(t *testing.T) {
 			h.disk.SetSyncDelay(400 * time.Millisecond)
 			initialCount := h.countSignedRecords()
 			result := startWrite(func() error { return h.advertiseCapacity(2) })
-			h.t.Cleanup(func() { <-result })
+			h.t.Cleanup(func() { h.requireError(<-result, provider.ErrNotSaved) })
 			for h.countSignedRecords() == initialCount {
 				time.Sleep(10 * time.Millisecond)
 			}
