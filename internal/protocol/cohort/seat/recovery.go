@@ -118,15 +118,15 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 	if !r.isCatchingUp || status.Nonce != r.nonce || r.responders.Contains(sender) {
 		return nil
 	}
-	if r.lacksSealingHeader(status) {
-		r.lifetime.requestSealingHeader()
-		return nil
-	}
 	if err := r.history.acceptCertificates(status.Certificates); err != nil {
 		return err
 	}
 	if err := r.adoptVotes(status.Votes); err != nil {
 		return err
+	}
+	if r.lacksSealingHeader(status) {
+		r.lifetime.requestSealingHeader()
+		return nil
 	}
 	r.responders.Add(sender)
 	r.observeProgress()
@@ -137,6 +137,7 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 }
 
 // lacksSealingHeader reports whether status must not count yet, because the seat may have signed a seal too.
+// Its certificates and votes still bind the seat, because the sender can be the only member with an intact log.
 func (r *recovery) lacksSealingHeader(status *message.LaneStatus) bool {
 	return status.IsSealed && !r.lifetime.isSealed
 }

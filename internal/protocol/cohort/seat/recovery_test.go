@@ -77,3 +77,23 @@ func TestOneIntactMemberRestoresARecordAfterARollbackOfAllOthers(t *testing.T) {
 		})
 	}
 }
+
+// Only the intact member knows the successor's header, so it has sealed. The others have lost the record, and are a quorum.
+func TestSealedMemberRestoresARecordBeforeTheSealingHeaderArrives(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	restored := nodes[:3]
+	c.registerProviders(nodes, 1, 0)
+	stopNodes(restored...)
+	stopNodes(c.addCohort(c.now+3_000, 4)...)
+	c.runFor(5_000)
+	for _, n := range restored {
+		n.log = nil
+		n.isUnaware = true
+		n.start()
+	}
+	for range 300 {
+		if c.runFor(100); nodes[0].servesTopic(0, true) {
+			t.Fatal("a complete snapshot lacks the saved record")
+		}
+	}
+}
