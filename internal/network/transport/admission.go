@@ -22,6 +22,7 @@ const (
 	// So is ClassTransfer beyond this share, because the members of a cohort can spend their bursts together.
 	transferShare, transferBurst = 0.5, 0.1
 	// Up to this share, the responses of lookups are sent in a higher class, so that no wave of writes starves them.
+	// ClassReplication has an equal share of its own, because lookups and writes need its headers and descriptors.
 	lookupShare, lookupBurst = 0.1, 0.2
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
@@ -89,7 +90,7 @@ func newAdmission(scheduler *scheduler, counters *counters) *admission {
 		bindingCPU:  limit.NewKeyed[source](hostCPUShare, bindingBurst, maxHostCount),
 		notices:     limit.NewKeyed[bool](noticeShare, noticeBurst, 2),
 
-		lookupReserve: limit.NewKeyed[Class](lookupShare, lookupBurst, 1),
+		lookupReserve: limit.NewKeyed[Class](lookupShare, lookupBurst, 2),
 	}
 }
 
@@ -165,17 +166,20 @@ func (a *admission) admitResponse(recipient source, class Class) (Class, error) 
 	return class, nil
 }
 
-// hasLookupReserve reports whether class belongs to a lookup, and lookups have not used up their share of the egress.
+// hasLookupReserve reports whether class has a reserved share of the egress, and has not used it up.
 func (a *admission) hasLookupReserve(class Class) bool {
-	return (class == ClassLookup || class == ClassRecords) && a.lookupReserve.GetDelay(ClassLookup) == 0
+	return class >= ClassLookup && class <= ClassReplication && a.lookupReserve.GetDelay(getReserveKey(class)) == 0
 }
 
-// spendLookupReserve raises the class of entry, a response, if it would have to wait although lookups are within their share.
+// getReserveKey makes both steps of a lookup share one reserve.
+func getReserveKey(class Class) Class { return max(class, ClassRecords) }
+
+// spendLookupReserve raises the class of entry, a response, if it would have to wait although its class is within its share.
 func (a *admission) spendLookupReserve(entry *outgoing) {
 	if !a.hasLookupReserve(entry.class) || a.scheduler.getAdmissionDelay(entry.class) <= 0 {
 		return
 	}
-	a.lookupReserve.Charge(ClassLookup, a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
+	a.lookupReserve.Charge(getReserveKey(entry.class), a.scheduler.computeLinkTime(entry.getTotalCost()).Seconds())
 	entry.class = ClassControl
 	if a.scheduler.getAdmissionDelay(ClassControl) > 0 {
 		entry.class = ClassRound // This can delay a vote, so it is only for a backlog of receipts.

@@ -267,3 +267,20 @@ func TestLookupsKeepTheirShareOfASaturatedEgress(t *testing.T) {
 		})
 	}
 }
+
+// Headers and descriptors are in ClassReplication. Receipts fill the egress, and lookups exceed their reserve.
+func TestReplicationKeepsItsShareOfASaturatedEgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, receiptSize, descriptorSize = 12 * time.Second, 1_100, 25_000
+		network := newVirtualNetwork(t, 0)
+		server, providers := network.startServer(netem.AccessLink{}), network.startClients(100, 20, transport.Config{})
+		workload{providers, server, transport.ClassLookup, 0, 200, time.Second}.startCalls(t)() // The providers obtain tokens.
+		defer workload{network.startClients(1000, 200, transport.Config{}), server, transport.ClassControl, receiptSize, 2 * budgetBitsPerSecond / 8 / receiptSize, duration}.startCalls(t)()
+		defer workload{network.startClients(2000, 100, transport.Config{}), server, transport.ClassRecords, sampleSize, 20, duration}.startCalls(t)()
+		time.Sleep(duration / 4)
+		descriptors := workload{providers, server, transport.ClassReplication, descriptorSize, 1, duration / 2}.startCalls(t)()
+		if descriptors.countFailures() > 0 {
+			t.Errorf("%d of %d calls failed, expected none", descriptors.countFailures(), descriptors.callCount)
+		}
+	})
+}
