@@ -21,6 +21,9 @@ The argument in docs/writes.md already assumes that no coordinator saves the wri
 **Cost.** Serial rounds save at most one batch per slot, unless they are fast. They have no backups, and a liar at rank 0 can take four slots. With 20% active liars on a busy simulated machine,
 44 of 200 seeds had a failed lookup or a late receipt, and 54 before.
 
+They also caused two regressions. With 350 ms links, dead seats and pauses, a model tester saw 47 and 49 writes saved instead of 57 and 54, which is 13% fewer ([N130](n130-pause-starts-serial-rounds.md)).
+And three liars could take every turn ([N131](n131-liars-occupy-serial-turns.md)).
+
 ## Results
 
 Seconds from the end of the starvation to the last failed lookup. The machine was shared: the scenario used 1.4 to 1.7 cores before its fault, instead of 1.1.

@@ -4,7 +4,14 @@
 
 **Cause.** Members vote for one batch per sequence, and a hidden certificate of the first one may exist.
 
-**Verdict: open.** Abandoning a sequence needs a quorum's agreement that it has no certificate, which is a new round of the protocol. No fix was tried.
+**Fix.** The catch-up gives the coordinator the batch's signed ID. It requests votes for that ID without content, which members that have stored the batch already grant.
+It then fetches the certified batch like any other. No message or voting rule changes.
+
+**Cost.** If no quorum has stored the batch, three rounds fail after each restart, and backups take those slots.
+
+**Open.** The lane stays closed if fewer than a quorum have stored the batch, or after a late import. Members keep no tickets, so they cannot hand the batch to the others.
+Abandoning the sequence needs a quorum's agreement that it has no certificate, which is a new round of the protocol.
 No write hangs unless all 12 coordinators are closed, down or lying: the coordinator still runs rounds, and other lanes save the writes that it forwards.
 
-**Test.** `TestLaneReopensAfterItsCoordinatorLosesASentBatch` requires receipts for eight writes through that coordinator, and is expected to fail on its lane.
+**Tests.** `TestLaneReopensAfterItsCoordinatorLosesASentBatch` failed before the fix. `TestCoordinatorStopsRequestingALostBatchThatNoQuorumHolds` checks the bound.
+`TestLaneReopensAfterItsCoordinatorLosesAPartlySentBatch` is expected to fail.

@@ -33,6 +33,8 @@ type Batch struct {
 	Images []*transfer.Image
 	// Tickets holds the ticket of each entry. Only the lane's coordinator has them.
 	Tickets [][]byte
+	// IsLost marks a batch that has only its ID. It must not be added to a Store.
+	IsLost bool
 }
 
 // NewBatch returns the batch at sequence in lane, without images and tickets. Its digest does not depend

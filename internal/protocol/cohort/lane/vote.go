@@ -71,6 +71,14 @@ func (s *Store) ListVotes() (votes []message.SignedBatchID) {
 // GetPendingBatch returns the stored batch of lane that has no certificate yet, or nil.
 func (s *Store) GetPendingBatch(lane int) *Batch { return s.lanes[lane].vote.batch }
 
+// FindLostBatch returns the next batch of lane if the store knows only its ID, or nil. The result has IsLost set.
+func (s *Store) FindLostBatch(lane int) *Batch {
+	if vote := &s.lanes[lane].vote; vote.batch == nil && len(vote.ids) == 1 && s.held[lane] == s.known[lane] && s.IsNext(vote.ids[0].ID) {
+		return &Batch{ID: vote.ids[0].ID, IsLost: true}
+	}
+	return nil
+}
+
 func (s *Store) findVotedBatch(id snapshot.BatchID) *Batch {
 	if !s.IsNext(id) {
 		return nil

@@ -60,6 +60,8 @@ type cluster struct {
 	nodes      map[netip.AddrPort]*node
 
 	lossRate float64
+	// extraDelay is added to linkDelay.
+	extraDelay int64
 	// isDelivered filters envelopes, if set.
 	isDelivered func(from, to *node, body *message.SeatMessage) bool
 	// processor, if set, is shared by all nodes.
@@ -267,7 +269,7 @@ func (n *node) transmit(length int, onArrival func()) {
 		n.uplinkFreeAt += float64(length) / n.uplinkRate
 	}
 	if n.random.Float64() >= n.lossRate {
-		n.schedule(int64(n.uplinkFreeAt)+linkDelay, func() { n.runTask(onArrival) })
+		n.schedule(int64(n.uplinkFreeAt)+linkDelay+n.extraDelay, func() { n.runTask(onArrival) })
 	}
 }
 

@@ -1,8 +1,14 @@
 package seat
 
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
 // Durations in milliseconds.
 const (
-	// A seat that runs maxTimerDelay after its deadline lacks CPU time. That evidence lasts for shortagePeriod.
+	// A seat that runs maxTimerDelay after its deadline may lack CPU time. That evidence lasts for shortagePeriod.
 	maxTimerDelay  = 100
 	shortagePeriod = 9_000
 	// A cohort that certifies a batch within maxRoundDelay has the CPU time for parallel rounds.
@@ -10,6 +16,12 @@ const (
 	// In a congested cohort, a round that starts maxCurrentSlotDelay into its slot takes the next slot's timestamp.
 	maxCurrentSlotDelay = 300
 )
+
+// sustainedDelayCount exceeds the late timers that one pause of the process or one step of its clock causes.
+const sustainedDelayCount = 3
+
+// From minBacklogWriteCount unsaved writes on, a single late timer counts, because one burst of parallel batches can cause it.
+const minBacklogWriteCount = 25
 
 // smallBatchLength, in bytes, bounds a batch while rounds outlast the voting window.
 const smallBatchLength = 8_000
@@ -19,15 +31,15 @@ const smallBatchLength = 8_000
 //
 // Liars can prolong their own rounds, but cause neither a late timer nor, while there are backups, a slot without a certificate.
 type congestion struct {
-	// ranLateAt is when the seat last missed a deadline by over maxTimerDelay.
-	ranLateAt int64
+	// ranLateAt holds the last times at which the seat missed a deadline by over maxTimerDelay, oldest first.
+	ranLateAt [sustainedDelayCount]int64
 	// roundDelay estimates the duration of a round with a batch. Only slots without a certificate raise it, and only certified batches lower it.
 	roundDelay int64
 }
 
 func (c *congestion) observeDeadline(now, deadline int64) {
 	if now-maxTimerDelay > deadline {
-		c.ranLateAt = now
+		c.ranLateAt = [sustainedDelayCount]int64(append(c.ranLateAt[1:], now))
 	}
 }
 
@@ -40,32 +52,66 @@ func (c *congestion) lowerRoundDelay(delay int64) {
 	c.roundDelay = min(c.roundDelay, (c.roundDelay+delay)/2)
 }
 
-func (e *environment) isCongested() bool {
-	sinceLate := e.now - e.congestion.ranLateAt
-	return e.congestion.roundDelay > maxRoundDelay && sinceLate >= 0 && sinceLate < shortagePeriod
+// isCongested reports whether rounds are slow, and the seat has recently missed enough deadlines to blame the CPU.
+func (b *batchBuilder) isCongested() bool {
+	ranLateAt := b.congestion.ranLateAt[0]
+	if b.writes.pool.Len() >= minBacklogWriteCount {
+		ranLateAt = b.congestion.ranLateAt[sustainedDelayCount-1]
+	}
+	return b.congestion.roundDelay > maxRoundDelay && b.now >= ranLateAt && b.now < ranLateAt+shortagePeriod
 }
 
 // runsSerialRounds reports whether the seat's batch must wait until no other is open. Seals and imports have deadlines of their own.
 func (c *coordinator) runsSerialRounds() bool {
-	return c.isCongested() && c.builder.writes.pool.Len() > 0 && !c.lifetime.isSealed && !c.builder.hasHandover()
+	return c.builder.isCongested() && c.builder.writes.pool.Len() > 0 && !c.lifetime.isSealed && !c.builder.hasHandover()
 }
 
-// awaitSerialTurn returns when t may start a round, which is after its slot unless it has rank 0. It waits for the
-// rounds of earlier slots' rank 0 until their voting window ends, so a liar costs the cohort at most four slots per turn.
-func (p *pacer) awaitSerialTurn(t *turn) (readyAt int64) {
-	nextSlot := t.slot + p.slotDuration()
-	// The notice of a later round would not reach the next rank 0 before its turn.
-	latestStart := t.slot + p.slotDuration()*3/5
-	if t.rank > 0 {
-		return nextSlot
+// yieldedTurn is a serial turn that a coordinator left to the rounds of other seats.
+type yieldedTurn struct {
+	slot  int64
+	seats []int
+	// entries are the writes that the coordinator would have proposed first.
+	entries []snapshot.Entry
+}
+
+// awaitSerialTurn returns when the turn may start a round, which is after its slot unless it has rank 0. It yields to
+// the rounds of earlier slots' rank 0, but not to the seats to which it yielded its previous turn if that turn's writes are still unsaved.
+func (c *coordinator) awaitSerialTurn(state poolState) (readyAt int64) {
+	slot := c.turn.slot
+	if c.turn.rank > 0 {
+		return slot + c.slotDuration()
 	}
+	var ignored []int
+	if c.yielded.slot == slot-int64(c.laneCount())*c.slotDuration() && state.lacksMost(c.yielded.entries) {
+		ignored = c.yielded.seats
+	}
+	seats := slices.DeleteFunc(c.pacer.listBusyLeaders(slot), func(seat int) bool { return slices.Contains(ignored, seat) })
+	if len(seats) == 0 {
+		return 0
+	}
+	if c.yielded.slot != slot {
+		c.yielded = yieldedTurn{slot, append(seats, ignored...), c.builder.writes.pool.SelectBatch(state, slot, smallBatchLength).Entries}
+	}
+	return slot + c.slotDuration()
+}
+
+// lacksMost reports whether over half of entries are unsaved, so that liars gain nothing by saving a few.
+func (s poolState) lacksMost(entries []snapshot.Entry) bool {
+	lacking := slices.DeleteFunc(slices.Clone(entries), func(entry snapshot.Entry) bool { return s.state.Covers(s.layout, entry) })
+	return 2*len(lacking) > len(entries)
+}
+
+// listBusyLeaders returns the other seats whose round at rank 0 is open at slot, or has ended late in it.
+func (p *pacer) listBusyLeaders(slot int64) (seats []int) {
+	// The notice of a later round would not reach the next rank 0 before its turn.
+	latestStart := slot + p.slotDuration()*3/5
 	for _, r := range p.rounds {
-		isOpen := r.closedAt == 0 && t.slot <= r.key.timestamp+votingWindow
+		isOpen := r.closedAt == 0 && slot <= r.key.timestamp+votingWindow
 		if r.seat != p.SeatIndex && p.isLeaderRound(r) && (isOpen || r.closedAt > latestStart) {
-			return nextSlot
+			seats = append(seats, r.seat)
 		}
 	}
-	return 0
+	return seats
 }
 
 // isLeaderRound reports whether the coordinator of r had rank 0 when it started r, with the current or the next slot's timestamp.

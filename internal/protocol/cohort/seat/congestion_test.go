@@ -43,3 +43,64 @@ func TestBacklogIsSavedWhileRoundsAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// A round trip takes 700 ms, four coordinators are down, and all members pause for 4 s in every 12 s. The writes
+// follow each other, and minSavedCount is what a cohort without serial rounds saves.
+func TestPausesOnSlowLinksDoNotSerializeRounds(t *testing.T) {
+	const pauseCount, pauseDuration, runDuration, minSavedCount = 10, 4_000, 8_000, 19
+	c, nodes := newRunningCluster(t, 16)
+	c.extraDelay = 350 - linkDelay
+	stopNodes(nodes[1], nodes[2], nodes[6], nodes[7])
+	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
+	savedCount, entry := -1, snapshot.Entry{}
+	for range pauseCount {
+		c.processor.freeAt = float64(c.now + pauseDuration)
+		c.runFor(pauseDuration)
+		for endsAt := c.now + runDuration; c.now < endsAt; c.runFor(50) {
+			if savedCount < 0 || nodes[0].verifyReceipt(entry) == nil {
+				savedCount++
+				entry = c.newEntry(savedCount)
+				for _, n := range nodes[:epoch.CoordinatorCount] {
+					n.submitEntry(entry, false)
+				}
+			}
+		}
+	}
+	if savedCount < minSavedCount {
+		t.Errorf("savedCount=%d, expected at least %d", savedCount, minSavedCount)
+	}
+}
+
+// All timers run late. Every fourth coordinator lies: at rank 0 it requests the next slot's timestamp, and abandons the round.
+func TestLiarsCannotOccupyAllSerialTurns(t *testing.T) {
+	const liarSpacing, timeout = 4, 2 * epoch.CoordinatorCount * slotDuration
+	c, nodes := newRunningCluster(t, 16)
+	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
+	for at := c.now; at < c.now+4*timeout; at += 300 {
+		c.schedule(at, func() { c.processor.freeAt = float64(c.now + 280) })
+	}
+	for index := 0; index < epoch.CoordinatorCount; index += liarSpacing {
+		stopNodes(nodes[index])
+	}
+	for slot := int64(startTime + slotDuration); slot < startTime+4*timeout; slot += slotDuration {
+		if index := int(slot / slotDuration % epoch.CoordinatorCount); index%liarSpacing == 0 {
+			request := &message.VoteRequest{Timestamp: slot + slotDuration}
+			envelope := message.SignEnvelope(c.Network, nodes[index].id, index, nodes[index].IdentityKey, &message.SeatMessage{Request: request})
+			c.schedule(slot+slotDuration/2, func() {
+				for _, n := range nodes[:epoch.CoordinatorCount] {
+					n.receiveEnvelope(nodes[index], envelope)
+				}
+			})
+		}
+	}
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Vote == nil }
+	c.runFor(4 * slotDuration)
+	for index := range 3 {
+		entry := c.newEntry(index)
+		for _, n := range nodes[:epoch.CoordinatorCount] {
+			n.submitEntry(entry, false)
+		}
+		c.isDelivered = nil
+		c.waitUntil(timeout, "a receipt", func() bool { return nodes[1].verifyReceipt(entry) == nil })
+	}
+}

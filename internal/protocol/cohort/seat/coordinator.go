@@ -21,10 +21,14 @@ type coordinator struct {
 	round *round
 	// quorumDelay is that of the seat's latest certified round. Liars can make their own as slow as they like.
 	quorumDelay int64
+	// yielded is the latest serial turn that the seat left to other rounds.
+	yielded yieldedTurn
 	// sharedSlot is the latest slot for which the seat has shared its writes.
 	sharedSlot int64
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
 	failedRoundCount int
+	// lostBatchRoundCount counts the rounds for a batch whose content the seat lacks.
+	lostBatchRoundCount int
 	// sealingSince is when the seat became able to sign seals, or 0.
 	sealingSince   int64
 	volunteerTimer timer

@@ -86,7 +86,9 @@ func (r *round) propose() bool {
 	}
 	if r.batch != nil {
 		r.request.Batch = new(lane.SignBatchID(r.Header.Network, r.id, r.batch.ID, r.IdentityKey))
-		r.request.Content = r.batch.Compress(r.layout(), version.State)
+		if !r.batch.IsLost { // members that have stored a batch vote for it without its content
+			r.request.Content = r.batch.Compress(r.layout(), version.State)
+		}
 	}
 	r.tallies = append(r.tallies, newTally(r.environment, r.lifetime.buildCheckpoint(version, r.isSeal, newBallotKey(&r.request).batch)))
 	if len(r.tallies) == 1 {

@@ -23,6 +23,9 @@ const (
 // After crowdedBatchCount batches in a slot, follow-ups and a few remaining writes wait for the next one.
 const crowdedBatchCount = 3
 
+// maxLostBatchRoundCount bounds the rounds for a batch that the seat lost with its log. They fail unless a quorum has stored it.
+const maxLostBatchRoundCount = 3
+
 // takeTurn starts a round unless the slot has an adequate certificate: one that covers the batches and
 // the writes that the seat held before the slot. If the turn must wait, it returns until when.
 func (c *coordinator) takeTurn() (readyAt int64) {
@@ -59,7 +62,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 // awaitMembers returns when the members can take another round. Its result is that of takeTurn.
 func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRounds) (readyAt int64) {
 	if c.runsSerialRounds() {
-		return c.pacer.awaitSerialTurn(&c.turn)
+		return c.awaitSerialTurn(others.state.poolState)
 	}
 	if c.turn.rank == 0 && preceding.openCount == 0 && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
 		return 0
@@ -148,6 +151,10 @@ func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (bat
 			return nil, false
 		}
 		return pending, true
+	}
+	if lost := c.store.FindLostBatch(c.SeatIndex); lost != nil && c.lostBatchRoundCount < maxLostBatchRoundCount {
+		c.lostBatchRoundCount++
+		return lost, false
 	}
 	c.failedRoundCount = 0
 	return c.builder.buildBatch(head, claimed)
