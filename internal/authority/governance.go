@@ -51,7 +51,7 @@ type ballotProgress struct {
 // reviewApprovals maintains a.reviews until ctx ends.
 func (a *Authority) reviewApprovals(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
-	var upgradePossibleAt time.Time
+	timer := loadUpgradeTimer(a.config.Directory)
 	for request.Sleep(ctx, reviewInterval) == nil {
 		if !a.Status().Current {
 			continue // an old ledger could show an approval as in force
@@ -69,29 +69,30 @@ func (a *Authority) reviewApprovals(ctx context.Context) {
 				reviews = append(reviews, r)
 			}
 		}
-		if proposal, isDue := a.planUpgrade(&upgradePossibleAt); isDue && !slices.ContainsFunc(reviews, func(r review) bool {
+		proposal, isDue, timerErr := a.planUpgrade(timer)
+		if isDue && !slices.ContainsFunc(reviews, func(r review) bool {
 			return r.proposal.GetSubject() == proposal.GetSubject()
 		}) {
 			reviews = append(reviews, review{proposal: proposal})
 		}
 		a.reviews.Store(&reviewList{reviews, readAt})
-		if err != nil {
+		if err = errors.Join(err, timerErr); err != nil {
 			warning.Do(func() { a.config.Logger.Warn("approvals not processed", "error", err) })
 		}
 	}
 }
 
 // planUpgrade returns the proposal that activates this release's protocol version, and whether to vote
-// for it without an approval. possibleAt keeps the time since which all authorities run that version.
-func (a *Authority) planUpgrade(possibleAt *time.Time) (proposal ledger.Proposal, isDue bool) {
+// for it without an approval. Both are also valid with an error.
+func (a *Authority) planUpgrade(timer *upgradeTimer) (proposal ledger.Proposal, isDue bool, _ error) {
+	var isPossible, isAdopted bool
+	var ledgerTime int64
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
-		var isPossible bool
-		if proposal, isPossible = l.ProposeUpgrade(); !isPossible || possibleAt.IsZero() {
-			*possibleAt = time.Now()
-		}
-		isDue = isPossible && (time.Since(*possibleAt) > upgradeGracePeriod || l.IsAdopted(epoch.ProtocolVersion))
+		proposal, isPossible = l.ProposeUpgrade()
+		isAdopted, ledgerTime = isPossible && l.IsAdopted(epoch.ProtocolVersion), l.Time()
 	})
-	return proposal, isDue
+	duration, err := timer.measureDuration(isPossible, ledgerTime)
+	return proposal, isAdopted || duration > upgradeGracePeriod, err
 }
 
 // reviewProposal adds to the ledger's checks those whose result differs between authorities.

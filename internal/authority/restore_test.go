@@ -366,3 +366,30 @@ func TestRestoredAuthorityDecidesNoBlockWithRetiredKeys(t *testing.T) {
 		})
 	}
 }
+
+// A retired key has signed another change of the authorities, and has supplied its blocks to a restored authority.
+func TestLedgerWithAnotherChangeOfTheAuthoritiesIsSuperseded(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, nil)
+	addAuthority := func() (current *epoch.Genesis) {
+		n.configs[0].Directory = t.TempDir()
+		n.startAuthorities(0)
+		index, candidate := n.startCandidate("")
+		n.enact(ledger.Proposal{Action: ledger.ActionAdd, Key: candidate.Key, Successor: candidate}, 0)
+		n.waitForBlocks(index)
+		n.stopAuthorities(0, index)
+		current, err := authority.LoadCurrentGenesis(n.configs[0].Directory)
+		requireSuccess(t, err)
+		return current
+	}
+	genuine, _ := addAuthority(), addAuthority()
+	n.restoreChains(n.configs[0].Directory, 0)
+	n.configs[0].Genesis = genuine
+	n.startAuthorities(0)
+	if status := n.authorities[0].Status(); status.Current || !strings.Contains(status.Problem, "the authorities have changed") {
+		t.Errorf("status=%+v, expected a superseded ledger", status)
+	}
+	if saved, err := authority.LoadCurrentGenesis(n.configs[0].Directory); err != nil || !epoch.ExtendsChain(saved.Replacements, genuine.Replacements) {
+		t.Errorf("err=%v: the saved genesis file lacks the genuine change", err)
+	}
+}

@@ -96,6 +96,8 @@ type Engine struct {
 	committed chan struct{}
 	// continuousSince is the ledger's time after the latest pause between blocks, or that of the loaded snapshot.
 	continuousSince int64
+	// genesisReplacements are those of the genesis file.
+	genesisReplacements []epoch.Replacement
 	// reportedReplacements is the longest verified chain from the genesis file, an authority or a header, and
 	// reportedAuthorities its result. They are ahead of the ledger while it catches up.
 	reportedReplacements []epoch.Replacement
@@ -116,6 +118,7 @@ func Start(config Config) (*Engine, error) {
 		connectionLimiter: limit.NewKeyed[netip.Addr](connectionsPerSecond, connectionBurst, maxSocketCount),
 		committed:         make(chan struct{}),
 
+		genesisReplacements:  config.Genesis.Replacements,
 		reportedReplacements: config.Genesis.Replacements,
 		reportedAuthorities:  config.Genesis.ListAuthorities(nil),
 		appliedCount:         len(config.Genesis.Replacements),

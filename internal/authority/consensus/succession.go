@@ -20,7 +20,7 @@ var errSuperseded = errors.New("the ledger's authorities have been superseded")
 func (e *Engine) getAuthorities() epoch.AuthoritySet {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	if len(e.reportedReplacements) > len(e.ledger.Replacements()) && epoch.ExtendsChain(e.reportedReplacements, e.ledger.Replacements()) {
+	if e.IsSuperseded(e.ledger) || len(e.reportedReplacements) > len(e.ledger.Replacements()) && epoch.ExtendsChain(e.reportedReplacements, e.ledger.Replacements()) {
 		return e.reportedAuthorities
 	}
 	return e.ledger.Authorities()
@@ -88,9 +88,13 @@ func (e *Engine) ListAppliedReplacements(l *ledger.Ledger) []epoch.Replacement {
 	return l.Replacements()
 }
 
-// IsSuperseded reports whether the authorities have changed since the latest block of l. The next
-// blocks are then already decided, and a header or a ticket of l would start a second history. It must be called within ViewLedger.
-func (e *Engine) IsSuperseded(l *ledger.Ledger) bool { return e.appliedCount > len(l.Replacements()) }
+// IsSuperseded reports whether l lacks a change of the authorities that is in force. The next blocks are then already
+// decided, or retired keys have forged l, and a header or a ticket of l would start a second history.
+// It must be called within ViewLedger.
+func (e *Engine) IsSuperseded(l *ledger.Ledger) bool {
+	// Only the genesis file overrules another change in l. A liar can report one that had the votes, but was not applied.
+	return e.appliedCount > len(l.Replacements()) || !epoch.ExtendsChain(l.Replacements(), e.genesisReplacements)
+}
 
 // CanContinue reports whether the authority may vote on the blocks after l. If l is superseded, a quorum of the current
 // authorities must report such a ledger, and must be able to decide its blocks without retired keys. No ledger with the change has
@@ -102,7 +106,7 @@ func (e *Engine) CanContinue(l *ledger.Ledger) bool {
 	current := e.config.Genesis.ListAuthoritySets(e.reportedReplacements)[e.appliedCount]
 	remaining := slices.DeleteFunc(slices.Clone(current), func(a epoch.Authority) bool { return l.Authorities().FindIndex(a.Key) < 0 })
 	supersededCount := 1 + e.countPeers(remaining, func(reported *position) bool { return reported.ReplacementCount < e.appliedCount })
-	return current.FindIndex(record.GetPublicKey(e.config.SigningKey)) >= 0 &&
+	return current.FindIndex(record.GetPublicKey(e.config.SigningKey)) >= 0 && epoch.ExtendsChain(e.reportedReplacements, l.Replacements()) &&
 		l.Authorities().QuorumSize() >= current.QuorumSize() && supersededCount >= l.Authorities().QuorumSize()
 }
 
