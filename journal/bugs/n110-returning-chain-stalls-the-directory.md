@@ -10,6 +10,10 @@ cannot leave a commit whose block does not follow its own. Nothing made the four
 (`consensus/positions.go`). The times also reveal chains without a stored height in common. An authority that a quorum contradicts for 10 s moves its
 chain to `chain.abandoned/` (`consensus/abandonment.go`). Until then it reports its latest header, so the restart of [W3](w3-all-authorities-restored.md) ends the first history.
 
+**Gap in the first version.** In 1 of about 130 runs of its test, at a load average over 150, the fourth never counted a quorum. The cause was not observed. By reading, CometBFT
+removes peers by ID, so a failing duplicate connection can leave a running peer outside its set, or a stopped one in it, and either prevents a new connection.
+Both are now repaired (`TestInconsistentPeerSetIsRepaired`), and a connection without a position for 20 s is replaced.
+
 **Rejected.** Yielding to f+1 authorities with a later block would also resolve an even split. But one liar, and one honest authority to which retired keys have
 supplied forged blocks, could then replace the ledger. Returning to the longer chain would let one authority with an abandoned chain undo the current one.
 

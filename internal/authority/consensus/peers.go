@@ -72,7 +72,7 @@ func (e *Engine) maintainConnections(ctx context.Context, connections *p2p.Switc
 			}
 		}
 		for _, connection := range connections.Peers().List() {
-			if _, isPeer := peers[connection.ID()]; !isPeer {
+			if _, isPeer := peers[connection.ID()]; !isPeer || isDisconnected(connection) {
 				connections.StopPeerGracefully(connection)
 			}
 		}

@@ -21,6 +21,8 @@ const (
 	positionChannel   = 0x70
 	positionInterval  = time.Second
 	maxPositionLength = 1024
+	// positionTimeout is the time without a position after which a connection is replaced.
+	positionTimeout = 20 * time.Second
 	// comparedPeerKey is the key of a peer's *comparedPeer.
 	comparedPeerKey = "cohortnet.comparedPeer"
 )
@@ -52,6 +54,7 @@ func (p *position) conflictsWith(other *position, hashAtOther []byte) bool {
 type comparedPeer struct {
 	p2p.Peer
 	reported     atomic.Pointer[position]
+	reportedAt   atomic.Pointer[time.Time]
 	firstReport  chan struct{}
 	isOtherChain atomic.Bool
 }
@@ -75,13 +78,15 @@ func (r *comparingReactor) GetChannels() []*p2p.ChannelDescriptor {
 
 // InitPeer implements p2p.Reactor.
 func (r *comparingReactor) InitPeer(peer p2p.Peer) p2p.Peer {
-	peer.Set(comparedPeerKey, &comparedPeer{Peer: peer, firstReport: make(chan struct{})})
+	compared := &comparedPeer{Peer: peer, firstReport: make(chan struct{})}
+	compared.reportedAt.Store(new(time.Now()))
+	peer.Set(comparedPeerKey, compared)
 	return r.Reactor.InitPeer(peer)
 }
 
 // AddPeer implements p2p.Reactor.
 func (r *comparingReactor) AddPeer(peer p2p.Peer) {
-	if information, _ := peer.NodeInfo().(p2p.DefaultNodeInfo); information.HasChannel(positionChannel) {
+	if sendsPositions(peer) {
 		go r.exchangePositions(getComparedPeer(peer))
 	} else {
 		r.Reactor.AddPeer(peer)
@@ -96,11 +101,22 @@ func (r *comparingReactor) Receive(envelope p2p.Envelope) {
 		return
 	}
 	reported, peer := &position{}, getComparedPeer(envelope.Src)
+	peer.reportedAt.Store(new(time.Now()))
 	if err := codec.Decode(encoded.Value, reported); err != nil {
 		r.Switch.StopPeerForError(envelope.Src, err)
 	} else if peer.reported.Swap(reported) == nil {
 		close(peer.firstReport)
 	}
+}
+
+func sendsPositions(peer p2p.Peer) bool {
+	information, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
+	return information.HasChannel(positionChannel)
+}
+
+// isDisconnected reports whether an element of the switch's peer set only prevents a new connection.
+func isDisconnected(peer p2p.Peer) bool {
+	return !peer.IsRunning() || sendsPositions(peer) && time.Since(*getComparedPeer(peer).reportedAt.Load()) > positionTimeout
 }
 
 func getComparedPeer(peer p2p.Peer) *comparedPeer {
@@ -112,6 +128,10 @@ func getComparedPeer(peer p2p.Peer) *comparedPeer {
 func (r *comparingReactor) exchangePositions(peer *comparedPeer) {
 	startGossip := sync.OnceFunc(func() { r.Reactor.AddPeer(peer) })
 	for firstReport := peer.firstReport; ; {
+		// The switch removes peers by ID, so the failure of a duplicate connection can remove this one, which then gets no broadcasts.
+		if !r.Switch.Peers().Has(peer.ID()) && peer.Peer.IsRunning() {
+			r.Switch.StopPeerGracefully(peer.Peer)
+		}
 		own := r.buildPosition()
 		if reported := peer.reported.Load(); reported != nil {
 			if own.conflictsWith(reported, r.findBlockHash(reported.Height)) {
