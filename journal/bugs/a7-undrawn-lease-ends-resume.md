@@ -9,7 +9,7 @@ the rule for leases that may have been renewed to each record that was read, not
 lists the records that it skips, and the seeker and the verifier judge only those.
 
 **Limit.** The draw is exactly uniform, and a sample that draws such a lease is still `stale`, as in a larger topic. For a count above 1, the
-samples that remain complete can favor the other providers of that lease's shard. That follows from the strata, and was not measured.
+samples that remain complete can favor the other providers of that lease's shard. That follows from the strata; see [N140](n140-resumed-samples-favor-a-shard.md).
 
 **Test.** `TestResumeInSmallSplitTopicIsStaleOnlyIfADrawnLeaseEnded` fails without the fix. It also checks that a resume returns the
 same providers as before the lease ended, and that its proof verifies.
