@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,17 +24,10 @@ func (d *devnet) testBanOfLiars(t *testing.T) {
 			bannedIDs = append(bannedIDs, entry.ProviderID)
 		}
 	}
-	previousEpoch, seatCount := d.countSeats(t, bannedIDs)
-	if seatCount == 0 {
+	if _, seatCount := d.countSeats(t, bannedIDs); seatCount == 0 {
 		t.Fatalf("none of %d liars has a seat before the ban", len(bannedIDs))
 	}
-	directories, err := filepath.Glob(filepath.Join(filepath.Dir(d.GenesisPath), "devnet-data", "authority-*"))
-	requireNoError(t, err)
-	for _, directory := range directories {
-		if exitCode, message := d.runCommand(t, append([]string{"authority", "ban", "--dir", directory}, bannedIDs...)...); exitCode != 0 {
-			t.Fatalf("authority ban: exitCode=%d: %s", exitCode, message)
-		}
-	}
+	d.approveBans(t, bannedIDs)
 
 	time.Sleep(testLease) // the shortest lease; those of the devnet last minutes
 	for nodeIndex := range 10 * len(d.APIURLs) {
@@ -43,13 +37,33 @@ func (d *devnet) testBanOfLiars(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	if latestEpoch, seatCount := d.countSeats(t, bannedIDs); latestEpoch != previousEpoch+1 || seatCount > 0 {
-		t.Errorf("epoch=%d, seatCount=%d, expected no banned member in epoch %d", latestEpoch, seatCount, previousEpoch+1)
+	if epochCount, seatCount := d.countSeats(t, bannedIDs); epochCount != 1 || seatCount > 0 {
+		t.Errorf("epochCount=%d, seatCount=%d, expected no banned member in the first epoch since the ban", epochCount, seatCount)
 	}
 }
 
-// countSeats returns how many seats of the active cohorts belong to ids.
-func (d *devnet) countSeats(t *testing.T, ids []string) (epochNumber uint64, seatCount int) {
+// approveBans pauses each authority while the command writes its approvals, one file per ID. An authority
+// that read only some of them could complete a quorum for those, and the others would cause a second epoch.
+func (d *devnet) approveBans(t *testing.T, ids []string) {
+	directories, err := filepath.Glob(filepath.Join(filepath.Dir(d.GenesisPath), "devnet-data", "authority-*"))
+	requireNoError(t, err)
+	for index, directory := range directories {
+		process := d.Processes[index]
+		if process.Role != "authority" {
+			t.Fatalf("role=%s at index=%d, expected the authorities first", process.Role, index)
+		}
+		requireNoError(t, syscall.Kill(process.PID, syscall.SIGSTOP))
+		exitCode, message := d.runCommand(t, append([]string{"authority", "ban", "--dir", directory}, ids...)...)
+		requireNoError(t, syscall.Kill(process.PID, syscall.SIGCONT))
+		if exitCode != 0 {
+			t.Fatalf("authority ban: exitCode=%d: %s", exitCode, message)
+		}
+	}
+}
+
+// countSeats returns how many seats of the active cohorts belong to ids, and how many epochs have started since the
+// last header without bans. A scheduled rotation can start one at any time before that header.
+func (d *devnet) countSeats(t *testing.T, ids []string) (epochCount uint64, seatCount int) {
 	encoded, err := os.ReadFile(d.GenesisPath)
 	requireNoError(t, err)
 	genesis, err := epoch.ParseGenesis(encoded)
@@ -68,5 +82,10 @@ func (d *devnet) countSeats(t *testing.T, ids []string) (epochNumber uint64, sea
 			}
 		}
 	}
-	return header.Epoch, seatCount
+	previous := header
+	for len(previous.BannedKeys) > 0 {
+		previous, err = seeker.Resolver().GetHeader(t.Context(), previous.Generation-1)
+		requireNoError(t, err)
+	}
+	return header.Epoch - previous.Epoch, seatCount
 }
