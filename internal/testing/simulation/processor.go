@@ -52,6 +52,8 @@ type runQueue struct {
 	urgent, writes []task
 	isRunnable     bool
 	runningKind    string
+	// maxUrgentWait is the longest time in ms for which an urgent task has waited so far.
+	maxUrgentWait int64
 	// charged has the signatures and batches that the node has already computed or verified.
 	charged map[chargeKey]bool
 }
@@ -122,6 +124,9 @@ func (q *runQueue) runFirstTask() {
 	}
 	t := (*tasks)[0]
 	*tasks = (*tasks)[1:]
+	if t.shed == nil {
+		q.maxUrgentWait = max(q.maxUrgentWait, q.processor.now-t.queuedAt)
+	}
 	q.runningKind = t.kind
 	q.processor.result.TaskCounts[t.kind]++
 	q.chargeTime(t.cost)

@@ -41,8 +41,10 @@ func (m *monitor) checkVote(c *candidate, seat int) {
 	if c.Timestamp > m.now+m.plan.MaxClockOffset {
 		m.reportViolation("early vote", "seat=%d signs %v", seat, c)
 	}
-	// Pauses, slow disks and busy processors delay a vote after it was signed.
-	if !m.plan.HasFaults() && m.plan.MachineCount == 0 && m.now > c.Timestamp+signingWindow+4*maxSyncDelay+m.plan.MaxClockOffset {
+	// Pauses and slow disks delay a vote after it was signed. So does a busy processor: the vote can wait
+	// for two log writes, each of which takes one task to run and one to complete.
+	maxDelay := 4 * (maxSyncDelay + c.cohort.nodes[seat].maxUrgentWait)
+	if !m.plan.HasFaults() && m.now > c.Timestamp+signingWindow+maxDelay+m.plan.MaxClockOffset {
 		m.reportViolation("late vote", "seat=%d signs %v", seat, c)
 	}
 	if signed := c.cohort.certifiedBatches[getLanePosition(c.Batch)]; signed != nil && signed.Batch != c.Batch && signed.votedAt[seat] != 0 {
