@@ -47,9 +47,11 @@ func TestRestoreOfAllAuthoritiesKeepsTheirDecisions(t *testing.T) {
 }
 
 func TestLaterDecisionOfEitherHistoryPrevails(t *testing.T) {
-	c, first, second := newLaunchedChain(t), record.PublicKey{1}, record.PublicKey{2}
+	c, first, second, third := newLaunchedChain(t), record.PublicKey{1}, record.PublicKey{2}, record.PublicKey{3}
 	c.enact(Proposal{Action: ActionBan, Key: first})
+	c.enact(Proposal{Action: ActionBan, Key: third})
 	backup := c.Encode()
+	c.enact(Proposal{Action: ActionUnban, Key: third})
 	c.enact(newAssignment("puzzle_bits", "25"))
 	c.commitUntilHeader()
 	early := c.Headers()[len(c.Headers())-1]
@@ -70,6 +72,7 @@ func TestLaterDecisionOfEitherHistoryPrevails(t *testing.T) {
 	c.commitUntilHeader()
 	expectEqual(t, "the first key is banned", c.Policy().BannedKeys[first], false)
 	expectEqual(t, "the second key is banned", c.Policy().BannedKeys[second], true)
+	expectEqual(t, "the third key is banned", c.Policy().BannedKeys[third], false)
 	expectEqual(t, "PuzzleBits", c.Parameters().PuzzleBits, 26)
 }
 
