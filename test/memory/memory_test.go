@@ -2,18 +2,25 @@ package memory
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/fixture"
 	"example.com/cohortnet/internal/testing/testnet"
+	"example.com/cohortnet/internal/testing/testnet/virtualnet"
 )
 
 // measureMemory returns the live heap and the goroutine stacks, in bytes.
@@ -59,17 +66,17 @@ func TestPeerWithoutASeatFitsItsMemoryBudget(t *testing.T) {
 	}
 }
 
-func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
-	// The peak capacity of maps and slices, and the runtime's threads, vary by about 1 MB with the machine's load.
-	// topicCount makes a leak of one record per topic and member more than twice that.
-	const topicCount, peerCount = 3000, 4
-	// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 33 s more.
-	const retention = (4 + 10 + 33 + 2) * time.Second
-	network := testnet.Start(t, testnet.Options{PeerCount: peerCount, Parameters: func(p *epoch.Parameters) {
-		p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
-		p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
-	}})
-	p := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
+// The peak capacity of maps and slices, and the runtime's threads, vary by about 1 MB with the machine's load.
+// topicCount makes a leak of one record per topic and member more than twice that.
+const topicCount, memberCount = 3000, 4
+
+func shortenLeases(p *epoch.Parameters) {
+	p.MinLease, p.DefaultLease, p.MaxLease, p.TicketLifetime, p.TopicSlotCount = 4_000, 4_000, 4_000, 12_000, epoch.MaxTopicSlotCount
+	p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
+}
+
+// checkHeapGrowth calls useTopic for two batches of new topics, and compares the heap at retention after each.
+func checkHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx context.Context, name string) error) {
 	runBatch := func(batch int) (heapBytes int64) {
 		group, batchContext := errgroup.WithContext(t.Context())
 		group.SetLimit(200)
@@ -77,13 +84,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(batchContext, testnet.Timeout)
 				defer cancel()
-				name := fmt.Sprintf("job-%d-%d", batch, index)
-				saved, err := p.Advertise(ctx, name, provider.Advertisement{})
-				if err == nil {
-					_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
-					_, err = p.Withdraw(ctx, name)
-				}
-				return err
+				return useTopic(ctx, fmt.Sprintf("job-%d-%d", batch, index))
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -95,7 +96,54 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	first, second := runBatch(0), runBatch(1)
 	t.Logf("heap after each batch: %d KiB, %d KiB", first>>10, second>>10)
 	const recordLength = 200
-	if growth := (second - first) / topicCount; growth > peerCount*recordLength {
+	if growth := (second - first) / topicCount; growth > memberCount*recordLength {
 		t.Errorf("the heap grew by %d bytes per topic", growth)
 	}
+}
+
+// In real time, a busy machine cannot save the writes within their leases of 4 s.
+func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 33 s more.
+		const retention, headerLead = (4 + 10 + 33 + 2) * time.Second, 5 * time.Second
+		parameters := epoch.LocalParameters()
+		parameters.CohortSize, parameters.CohortCount, parameters.RoundInterval = memberCount, 2, 500
+		shortenLeases(&parameters)
+		network, members := virtualnet.New(t, parameters, memberCount), []int{0, 1, 2, 3}
+		network.StartEpoch(headerLead, nil, members, members)
+		time.Sleep(headerLead)
+		p := network.AddPeer(node.ModeProvide)
+		checkHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+			saved, err := p.Advertise(ctx, name, provider.Advertisement{})
+			if err == nil {
+				_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
+				_, err = p.Withdraw(ctx, name)
+			}
+			network.ClearWithdrawals()
+			return err
+		})
+	})
+}
+
+// A real authority cannot run in virtual time, so it gets only the ticket requests and the releases of the test above.
+func TestMemoryOfAnAuthorityLevelsOffWithShortLivedTopics(t *testing.T) {
+	// The ledger removes a ticket of 12 s in its next sweep, within 10 s.
+	const retention = (12 + 10 + 2) * time.Second
+	network := testnet.Start(t, testnet.Options{PeerCount: memberCount, Parameters: shortenLeases})
+	client, err := enrollment.New(enrollment.Config{
+		Genesis: network.Genesis, Client: network.AddSeeker().Client(), IdentityKey: fixture.DeriveKey("provider", 0),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var checkIns sync.WaitGroup
+	t.Cleanup(checkIns.Wait)
+	checkIns.Go(func() { client.Run(t.Context()) })
+	checkHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+		topic := record.TopicID(sha256.Sum256([]byte(name)))
+		if _, err := client.RequestTicket(ctx, topic, epoch.CountUnits(0, network.Genesis.Parameters.DefaultLease)); err != nil {
+			return err
+		}
+		return client.ReleaseTicket(ctx, topic, time.Now().UnixMilli())
+	})
 }

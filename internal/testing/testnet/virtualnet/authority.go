@@ -76,6 +76,13 @@ func (a *scriptedAuthority) readClock() time.Time {
 	return time.Now().Add(time.Duration(a.clockError.Load()))
 }
 
+// ClearWithdrawals frees the withdrawal times, which these authorities keep without a bound.
+func (n *Network) ClearWithdrawals() {
+	for _, a := range n.authorities {
+		a.withdrawals.Clear()
+	}
+}
+
 // IssueTicket returns a ticket of the first authority.
 func (n *Network) IssueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
 	return n.authorities[0].issueTicket(key, request)
@@ -83,7 +90,11 @@ func (n *Network) IssueTicket(key record.PublicKey, request message.TicketReques
 
 // getExpiry is rounded, so that all authorities sign the same ticket.
 func (a *scriptedAuthority) getExpiry() int64 {
-	return time.Now().Truncate(time.Minute).UnixMilli() + a.genesis.Parameters.TicketLifetime
+	lifetime, step := a.genesis.Parameters.TicketLifetime, time.Minute
+	if lifetime < step.Milliseconds() {
+		step = time.Second
+	}
+	return time.Now().Truncate(step).UnixMilli() + lifetime
 }
 
 func (a *scriptedAuthority) issueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
