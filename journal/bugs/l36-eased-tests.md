@@ -15,3 +15,6 @@
 | Tests skip without privileges or git history | Open by design, since `go test ./...` must work for any user. |
 | The simulation ignores late receipts under attacker keys, and allows one more lease after an expired header | Open. Both excuse limits that the documents state. |
 | The checker trusts a receipt's signer count, and checks one tag of a filter | Open. A model tester's own checker covered the other filters, without a violation. |
+| The censorship search dropped leases of 14 s | Fixed: `TestCensorshipSearchWithFourteenSecondLeases` has the earlier leases and seeds, and passes. |
+| The simulation skipped its check for late votes on shared machines | Fixed: it applies, and allows for the longest wait of that node's tasks. |
+| `TestDownloadIsRefusedWhileOnlyOtherShardsGrow` allows 5 timeouts instead of 2 | Open; a refusal within 2 needs another rule for [slow downloads](h20-slow-download.md). Five is exactly the documented number of attempts, and the test fails if growth earns any. A shard that was empty does earn four, once. |
