@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/testnet"
@@ -66,8 +68,25 @@ func TestNetworkRecoversAfterAllAuthoritiesAreRestored(t *testing.T) {
 	n, restore := startRestorableNetwork(t)
 	n.StopAuthorities()
 	restore()
+	// A second history would also restore complete samples, once it is longer. Only a barrier skips generations.
+	hasSkipped := make(chan struct{})
+	go func(headers *resolver.Resolver, previous uint64) {
+		for request.Sleep(t.Context(), 100*time.Millisecond) == nil {
+			generation := headers.GetLatestGeneration()
+			if generation > previous+2 {
+				close(hasSkipped)
+				return
+			}
+			previous = generation
+		}
+	}(n.Peers[0].Resolver(), n.Peers[0].Resolver().GetLatestGeneration())
 	n.StartAuthorities()
 	requireRestart(t, []*node.Peer{n.Peers[0], n.AddSeeker()}, 0, n.Peers[0].Resolver().GetLatestGeneration())
+	select {
+	case <-hasSkipped:
+	case <-time.After(time.Second):
+		t.Error("the samples are complete, but no header skipped the generations of the lost history")
+	}
 }
 
 // No peer can show the later history before the restored authorities have started a second one.
