@@ -12,6 +12,15 @@ Each file in [bugs/](bugs) states its own cost, which comes from reading the cha
 | p50 of writes, s | 2.9, 2.9, 2.8 | 3.0, 2.9, 2.9 |
 | Memory of the 1,000 peers, MiB | 1,862, 1,848, 1,836 | 1,905, 1,872, 1,907 |
 
+`scenarios/read-path.json` ran in the same way:
+
+| | f1cdbf1 | 78afbb8 |
+|---|---|---|
+| Complete lookups, violations | 100%, 0 | 100%, 0 |
+| p99 of lookups, ms | 173, 173, 175 | 173, 173, 175 |
+| CPU time per lookup, ms | 44.0, 40.9, 44.8 | 41.5, 39.2, 46.7 |
+| Memory of the 400 peers, MiB | 833, 855, 856 | 872, 874, 890 |
+
 Writes cost more. `scenarios/no-cohort-growth.json` renews 5,120 leases of 30 s. It ran in the same way with `--set timing.duration=30s`:
 
 | | f1cdbf1 | 8335a14 |
