@@ -53,7 +53,7 @@ func (p *Peer) maintainPortMapping(ctx context.Context, previousPort uint16) {
 	portmap.MaintainMapping(ctx, portmap.Config{
 		InternalPort: p.Address().Port(), PreviousPort: previousPort, Logger: config.Logger,
 		ListGateways: func() ([]portmap.Gateway, error) {
-			return portmap.ListGateways(p.listAuthorities()[0].Address.Addr(), p.admission.Status().ObservedAddress.Addr())
+			return portmap.ListGateways(p.listAuthorities()[0].Address.Addr(), p.Address().Addr(), p.admission.Status().ObservedAddress.Addr())
 		},
 		IsNeeded: func() bool {
 			status := p.admission.Status()

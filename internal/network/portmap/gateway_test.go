@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,7 +17,11 @@ import (
 
 // mockDevices serves one gateway device per path of the form /STATUS/EXTERNAL_IP. The status "Broken" has no
 // description, and "Refusing" maps no port. mappedPath is that of the device that granted a mapping.
-type mockDevices struct{ mappedPath atomic.Value }
+// The next faultCount requests for a mapping get a SOAP fault.
+type mockDevices struct {
+	mappedPath atomic.Value
+	faultCount atomic.Int64
+}
 
 func (d *mockDevices) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	const serviceType = "urn:schemas-upnp-org:service:WANIPConnection:1"
@@ -32,6 +37,10 @@ func (d *mockDevices) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	case action == "":
 		body = fmt.Sprintf(`<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service><serviceType>%s</serviceType>
 			<controlURL>%s</controlURL></service></serviceList></device></root>`, serviceType, request.URL.Path)
+	case action == "AddPortMapping" && d.faultCount.Add(-1) >= 0:
+		response.WriteHeader(http.StatusInternalServerError)
+		body = `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body><s:Fault><faultcode>s:Client</faultcode>
+			<detail><UPnPError><errorCode>501</errorCode></UPnPError></detail></s:Fault></s:Body></s:Envelope>`
 	case action == "AddPortMapping":
 		d.mappedPath.Store(request.URL.Path)
 	}
@@ -68,6 +77,35 @@ func TestUPnPUsesTheDeviceThatCarriesTheTraffic(t *testing.T) {
 	}
 }
 
+func mapOnMockDevice(t *testing.T, devices *mockDevices) (Mapping, error) {
+	t.Helper()
+	server := httptest.NewServer(devices)
+	defer server.Close()
+	deviceIP := netip.MustParseAddr("127.0.0.1")
+	g := &upnpGateway{routerIP: deviceIP, localIP: deviceIP, link: netip.PrefixFrom(deviceIP, 24)}
+	return g.mapOnAnyDevice(t.Context(), []*url.URL{{Scheme: "http", Host: server.Listener.Addr().String(), Path: "/Connected/"}}, Mapping{7410, 7410, time.Minute})
+}
+
+func TestUPnPChangesThePortOnlyAfterARepeatedFault(t *testing.T) {
+	for faultCount, keepsPort := range map[int64]bool{1: true, 2: false} {
+		devices := &mockDevices{}
+		devices.faultCount.Store(faultCount)
+		if granted, err := mapOnMockDevice(t, devices); err != nil || (granted.ExternalPort == 7410) != keepsPort {
+			t.Errorf("faultCount=%d: granted=%+v, err=%v, expected keepsPort=%t", faultCount, granted, err, keepsPort)
+		}
+	}
+}
+
+// The default transport reads HTTP_PROXY once, and never for a loopback address.
+func TestUPnPUsesNoProxy(t *testing.T) {
+	defaultTransport := http.DefaultTransport
+	t.Cleanup(func() { http.DefaultTransport = defaultTransport })
+	http.DefaultTransport = &http.Transport{Proxy: func(*http.Request) (*url.URL, error) { return nil, errors.New("the proxy was used") }}
+	if _, err := mapOnMockDevice(t, &mockDevices{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestNATPMPAcceptsSlowResponse(t *testing.T) {
 	t.Parallel()
 	const natPMPPort, delay = 5351, 2 * time.Second
@@ -87,5 +125,14 @@ func TestNATPMPAcceptsSlowResponse(t *testing.T) {
 	requested := Mapping{7410, 7410, time.Minute}
 	if granted, err := newNATPMPGateway(routerIP, routerIP).AddMapping(t.Context(), requested); err != nil || granted != requested {
 		t.Errorf("granted=%+v, err=%v, expected %+v", granted, err, requested)
+	}
+}
+
+func TestGatewaysForwardToTheListenAddress(t *testing.T) {
+	for listenIP, expected := range map[string]string{"0.0.0.0": "192.168.1.2", "::": "192.168.1.2", "192.168.1.3": "192.168.1.3"} {
+		gateways, err := newGateways(&net.Interface{}, net.IPv4(192, 168, 1, 1), net.IPv4(192, 168, 1, 2), netip.MustParseAddr(listenIP), netip.Addr{})
+		if actual := fmt.Sprint(gateways); err != nil || strings.Count(actual, " for "+expected) != 2 {
+			t.Errorf("listenIP=%s: gateways=%s, err=%v, expected two for %s", listenIP, actual, err, expected)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/network/request"
@@ -35,6 +36,8 @@ type Mapping struct {
 
 // Gateway is one protocol of one router.
 type Gateway interface {
+	// String names the protocol, the router and the local address to which it forwards.
+	String() string
 	// AddMapping creates or renews a mapping. The granted port and lifetime can differ from the requested ones.
 	AddMapping(ctx context.Context, requested Mapping) (granted Mapping, err error)
 	DeleteMapping(ctx context.Context, granted Mapping) error
@@ -75,14 +78,18 @@ func MaintainMapping(ctx context.Context, config Config) {
 	for delay := time.Duration(0); request.Sleep(ctx, delay) == nil; {
 		delay = m.updateMapping(ctx)
 	}
-	if m.gateway == nil {
-		return
+	if m.gateway != nil {
+		m.deleteMapping(ctx)
 	}
+}
+
+func (m *mapper) deleteMapping(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalTimeout)
 	defer cancel()
 	if err := m.gateway.DeleteMapping(ctx, m.mapping); err != nil {
 		m.Logger.Warn("cannot delete the port mapping", "external_port", m.mapping.ExternalPort, "error", err)
 	}
+	m.gateway, m.expiresAt = nil, time.Time{}
 }
 
 // updateMapping returns the delay until its next call.
@@ -108,12 +115,15 @@ func (m *mapper) updateMapping(ctx context.Context) time.Duration {
 	return m.backoff.NextDelay()
 }
 
-// requestMapping asks the current gateway, and then those of the current route.
+// requestMapping asks the current gateway unless the route has changed, and then those of the current route.
 func (m *mapper) requestMapping(ctx context.Context) error {
+	gateways, failure := m.ListGateways()
+	if m.gateway != nil && failure == nil && !slices.ContainsFunc(gateways, func(g Gateway) bool { return g.String() == m.gateway.String() }) {
+		m.deleteMapping(ctx) // It would keep the external port for the previous address.
+	}
 	if m.gateway != nil && m.callGateway(ctx, m.gateway) == nil {
 		return nil
 	}
-	gateways, failure := m.ListGateways()
 	for _, gateway := range gateways {
 		err := m.callGateway(ctx, gateway)
 		if err == nil {
@@ -138,7 +148,7 @@ func (m *mapper) callGateway(ctx context.Context, gateway Gateway) error {
 		return fmt.Errorf("the router granted externalPort=%d with lifetime=%v", granted.ExternalPort, granted.Lifetime)
 	}
 	if m.gateway == nil || granted.ExternalPort != m.mapping.ExternalPort {
-		m.Logger.Info("port mapped", "gateway", fmt.Sprint(gateway), "internal_port", m.InternalPort, "external_port", granted.ExternalPort)
+		m.Logger.Info("port mapped", "gateway", gateway.String(), "internal_port", m.InternalPort, "external_port", granted.ExternalPort)
 	}
 	m.gateway = gateway
 	m.mapping = granted

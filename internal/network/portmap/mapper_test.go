@@ -13,6 +13,7 @@ import (
 
 // mockRouter grants assignedPort, or the requested port if that is 0.
 type mockRouter struct {
+	name         string
 	assignedPort uint16
 	lifetime     time.Duration
 	// The router is silent from outageStart to outageEnd after startedAt.
@@ -24,6 +25,8 @@ type mockRouter struct {
 	lapseCount     int
 	isDeleted      bool
 }
+
+func (r *mockRouter) String() string { return r.name }
 
 func (r *mockRouter) AddMapping(_ context.Context, mapping Mapping) (Mapping, error) {
 	r.requestedPorts = append(r.requestedPorts, mapping.ExternalPort)
@@ -93,4 +96,27 @@ func TestPreviousPortIsMappedAfterAFailedFirstAttempt(t *testing.T) {
 	if ports := runForOneHour(t, router, 20001, false); !slices.Equal(ports, []uint16{0, 20001}) {
 		t.Errorf("reported ports=%v, expected 0 and then 20001", ports)
 	}
+}
+
+func TestMappingFollowsTheHostToItsNewAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		previous, next := &mockRouter{name: "for 192.168.1.2", lifetime: time.Hour}, &mockRouter{name: "for 192.168.1.3", lifetime: time.Hour}
+		movesAt := time.Now().Add(10 * time.Minute)
+		MaintainMapping(ctx, Config{
+			InternalPort: 7400, PreviousPort: 20001, Logger: slog.New(slog.DiscardHandler),
+			ListGateways: func() ([]Gateway, error) {
+				if time.Now().Before(movesAt) {
+					return []Gateway{previous}, nil
+				}
+				return []Gateway{next}, nil
+			},
+			IsNeeded: func() bool { return true },
+			OnChange: func(port uint16) { t.Errorf("reported port=%d, expected no change", port) },
+		})
+		if len(previous.requestedPorts) != 10 || !previous.isDeleted || len(next.requestedPorts) < 50 {
+			t.Errorf("previous=%#v, next=%#v, expected the mapping to move after 10 requests", previous, next)
+		}
+	})
 }

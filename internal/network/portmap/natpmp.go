@@ -13,15 +13,17 @@ import (
 const natPMPTimeout = 8 * time.Second
 
 type natPMPGateway struct {
-	routerIP net.IP
-	client   *natpmp.Client
+	routerIP, localIP net.IP
+	client            *natpmp.Client
 }
 
 func newNATPMPGateway(routerIP, localIP net.IP) *natPMPGateway {
-	return &natPMPGateway{routerIP, natpmp.NewClientWithLocalAndTimeout(routerIP, localIP, natPMPTimeout)}
+	return &natPMPGateway{routerIP, localIP, natpmp.NewClientWithLocalAndTimeout(routerIP, localIP, natPMPTimeout)}
 }
 
-func (g *natPMPGateway) String() string { return "NAT-PMP at " + g.routerIP.String() }
+func (g *natPMPGateway) String() string {
+	return fmt.Sprintf("NAT-PMP at %s for %s", g.routerIP, g.localIP)
+}
 
 // AddMapping abandons the exchange when ctx ends, because the library takes no context.
 func (g *natPMPGateway) AddMapping(ctx context.Context, requested Mapping) (Mapping, error) {

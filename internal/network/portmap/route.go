@@ -9,8 +9,9 @@ import (
 )
 
 // ListGateways returns NAT-PMP and UPnP clients for the router on the route to the IPv4 address destination.
-// It fails unless this host has a private address on that route. publicIP is its address beyond the router. It sends nothing.
-func ListGateways(destination, publicIP netip.Addr) ([]Gateway, error) {
+// They map a port of listenIP or, if that is unspecified, of the route's source. It fails unless that address is private.
+// publicIP is this host's address beyond the router. It sends nothing.
+func ListGateways(destination, listenIP, publicIP netip.Addr) ([]Gateway, error) {
 	table, err := netroute.New()
 	if err != nil {
 		return nil, fmt.Errorf("read the routing table: %w", err)
@@ -19,8 +20,15 @@ func ListGateways(destination, publicIP netip.Addr) ([]Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find the route to destination=%s: %w", destination, err)
 	}
+	return newGateways(device, routerIP, localIP, listenIP, publicIP)
+}
+
+func newGateways(device *net.Interface, routerIP, localIP net.IP, listenIP, publicIP netip.Addr) ([]Gateway, error) {
+	if !listenIP.IsUnspecified() {
+		localIP = listenIP.AsSlice()
+	}
 	if routerIP.To4() == nil || !localIP.IsPrivate() {
-		return nil, fmt.Errorf("the route to destination=%s has gateway=%s and source=%s, expected a router and a private source", destination, routerIP, localIP)
+		return nil, fmt.Errorf("the route has gateway=%s and source=%s, expected a router and a private source", routerIP, localIP)
 	}
 	upnp := &upnpGateway{routerIP: convertIP(routerIP), localIP: convertIP(localIP), publicIP: publicIP}
 	upnp.link = findLink(device, upnp.routerIP)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -27,10 +28,16 @@ const (
 
 	// errorCodePermanentOnly is the answer of a router that grants no leases.
 	errorCodePermanentOnly = 725
-	maxAttemptCount        = 4
+	maxAttemptCount        = 5
 	// After a conflict, ports are drawn from the dynamic range.
 	firstDynamicPort, dynamicPortCount = 49152, 16384
 )
+
+// directClient ignores HTTP_PROXY, since the router is on the local link.
+var directClient = http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// The library takes the client for device descriptions only from this variable.
+func init() { goupnp.HTTPClientDefault = &directClient }
 
 // connectionService is common to the WANIPConnection and WANPPPConnection services.
 type connectionService interface {
@@ -47,7 +54,7 @@ type upnpGateway struct {
 	service                     connectionService // nil until one has granted a mapping
 }
 
-func (g *upnpGateway) String() string { return "UPnP at " + g.routerIP.String() }
+func (g *upnpGateway) String() string { return fmt.Sprintf("UPnP at %s for %s", g.routerIP, g.localIP) }
 
 func (g *upnpGateway) AddMapping(ctx context.Context, requested Mapping) (Mapping, error) {
 	if g.service != nil {
@@ -80,7 +87,7 @@ func (g *upnpGateway) mapOnAnyDevice(ctx context.Context, locations []*url.URL, 
 
 func (g *upnpGateway) requestMapping(ctx context.Context, service connectionService, mapping Mapping) (_ Mapping, err error) {
 	leaseSeconds := uint32(mapping.Lifetime.Seconds())
-	for range maxAttemptCount {
+	for attempt := range maxAttemptCount {
 		err = service.AddPortMappingCtx(ctx, "", mapping.ExternalPort, "UDP", mapping.InternalPort, g.localIP.String(), true, "cohortnet", leaseSeconds)
 		if err == nil {
 			return mapping, nil
@@ -91,7 +98,7 @@ func (g *upnpGateway) requestMapping(ctx context.Context, service connectionServ
 		}
 		if fault.Detail.UPnPError.Errorcode == errorCodePermanentOnly {
 			leaseSeconds = 0
-		} else { // routers report a taken or forbidden port with various codes
+		} else if attempt > 0 { // Routers report a taken or forbidden port with the same codes as a transient failure.
 			mapping.ExternalPort = firstDynamicPort + rand.N[uint16](dynamicPortCount)
 		}
 	}
@@ -132,6 +139,7 @@ func (g *upnpGateway) listServices(ctx context.Context, location *url.URL) (serv
 	}
 	root.Device.VisitServices(func(service *goupnp.Service) {
 		client := goupnp.ServiceClient{SOAPClient: service.NewSOAPClient(), RootDevice: root, Service: service}
+		client.SOAPClient.HTTPClient = directClient
 		switch {
 		case service.ControlURL.URL.Hostname() != location.Hostname():
 		case service.ServiceType == internetgateway2.URN_WANIPConnection_2:
