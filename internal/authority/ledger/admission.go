@@ -71,7 +71,7 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	switch {
 	case m != nil && l.satisfiesClaim(m, claim):
 		return message.OutcomeGranted
-	case l.isBanned(claim):
+	case l.isBanned(claim), m == nil && l.isBannedByCohorts(claim.Key):
 		return message.OutcomeBanned
 	case claim.Invitation == nil && parameters.RequireInvitation,
 		claim.Invitation != nil && !l.hasValidInvitation(m, claim):
@@ -107,7 +107,7 @@ func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
 // NeedsVotes reports whether f+1 votes for claim would change the state: they grant it, or exclude its banned key.
 func (l *Ledger) NeedsVotes(claim *Claim) bool {
 	outcome := l.EvaluateClaim(claim)
-	return outcome == message.OutcomePending || outcome == message.OutcomeBanned && l.causesExclusion(claim)
+	return outcome == message.OutcomePending || outcome == message.OutcomeBanned && l.isBanned(claim) && l.causesExclusion(claim)
 }
 
 func (l *Ledger) applyClaimVote(sender int, claim *Claim) {

@@ -35,6 +35,23 @@ func (l *Ledger) isBanned(claim *Claim) bool {
 	return isExcluded || l.Policy().isBanned(claim.Key, claim.Address, claim.Invitation)
 }
 
+// isBannedByCohorts reports whether a cohort of the newest header can refuse the records of key, which a ticket would not change.
+// That outlasts an exclusion until each cohort is drawn again.
+func (l *Ledger) isBannedByCohorts(key record.PublicKey) bool {
+	latest := l.GetLatestHeader()
+	if latest == nil || !l.Policy().HasVersion3() {
+		return false
+	}
+	oldestGeneration := getOldestGeneration(latest.Cohorts)
+	return l.state.Draft != nil && l.state.Draft.Header.IsBanned(key) || slices.ContainsFunc(l.state.Headers, func(signed epoch.SignedHeader) bool {
+		return signed.Header.Generation >= oldestGeneration && signed.Header.IsBanned(key)
+	})
+}
+
+func getOldestGeneration(cohorts []epoch.CohortInfo) uint64 {
+	return slices.MinFunc(cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.Generation, b.Generation) }).Generation
+}
+
 // getRecordExpiry returns the time until which the tickets of key can give it a live record, or 0 if it has none.
 func (l *Ledger) getRecordExpiry(key record.PublicKey) int64 {
 	expiresAt := max(l.state.Governance.FormerHolders[key].ExpiresAt, l.state.Governance.Version1RecordsExpireAt)
@@ -147,7 +164,7 @@ func (l *Ledger) findOldestCohortGeneration() uint64 {
 	timestamp := l.state.Time - l.Parameters().MaxLease - minGenerationDuration
 	for i := range slices.Backward(l.state.Headers) {
 		if header := &l.state.Headers[i].Header; header.ActivatesAt <= timestamp {
-			return slices.MinFunc(header.Cohorts, func(a, b epoch.CohortInfo) int { return cmp.Compare(a.Generation, b.Generation) }).Generation
+			return getOldestGeneration(header.Cohorts)
 		}
 	}
 	return 0

@@ -184,3 +184,22 @@ func TestKnownIssueFullBanListOmitsProviders(t *testing.T) {
 	}
 	knownissue.Report(t, "ban-list-limit", failure)
 }
+
+// An exclusion that expires starts no epoch, so the cohorts' headers list the key for longer.
+func TestKeyIsNotAdmittedWhileCohortsBanIt(t *testing.T) {
+	c, claim := newGovernedChain(t), newProviderClaim(20)
+	c.submitClaim(claim)
+	c.enact(Proposal{Action: ActionBan, Subnet: rules.GetSubnet(claim.Address)})
+	c.commitUntilBanned(claim.Key, 2*minGenerationDuration)
+	e := c.state.Governance.Exclusions[claim.Key]
+	e.ExpiresAt = c.now
+	c.state.Governance.Exclusions[claim.Key] = e
+	c.commitFor(minGenerationDuration)
+
+	claim.Address = newClaim(50).Address
+	expectEqual(t, "outcome at another address", c.submitClaim(claim), message.OutcomeBanned)
+	expectEqual(t, "ExclusionCount", c.ExclusionCount(), 0)
+	c.startEpochEarly()
+	expectEqual(t, "IsBanned in the next epoch", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
+	expectEqual(t, "outcome in the next epoch", c.submitClaim(claim), message.OutcomeGranted)
+}
