@@ -90,5 +90,5 @@ func (c *Client) verifyPolled(ctx context.Context, v verifier, server netip.Addr
 	if errors.Is(err, errUnverifiable) {
 		return nil, err
 	}
-	return pin, request.MarkInvalid(err)
+	return pin, markInvalidProof(err)
 }

@@ -197,7 +197,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 		return errNotComplete
 	}
 	if s.pin, err = s.verifier.VerifyCached(s.topic, proof); err != nil {
-		return request.MarkInvalid(err)
+		return markInvalidProof(err)
 	}
 	isSplit := len(proof.Summary.Manifest) > 0
 	if !isSplit || slices.Contains(s.route.holders, server) {

@@ -16,6 +16,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -24,6 +25,17 @@ const maxKeySetCount = 16
 
 // errUnverifiable reports a proof whose header or keys are missing.
 var errUnverifiable = errors.New("header or signers' keys are not cached")
+
+// errEndedCohort reports a proof from after its cohort's end. Honest members certify those while the next header is late.
+var errEndedCohort = errors.New("the cohort or one in its manifest had ended")
+
+// markInvalidProof blames the server for err, a result of the verifier, unless an honest one can cause it.
+func markInvalidProof(err error) error {
+	if errors.Is(err, errEndedCohort) {
+		return err
+	}
+	return request.MarkInvalid(err)
+}
 
 // verifier turns untrusted proofs into Pins. It needs a cohort's descriptor only for a certificate
 // that some signers flagged as incomplete. It is safe for concurrent use.
@@ -144,7 +156,7 @@ func (v verifier) checkLifetimes(proof *snapshot.IndexProof) error {
 		return v.cache.HasEnded(entry.Cohort, entry.Timestamp) || v.cache.HasEnded(checkpoint.Cohort, entry.Timestamp-epoch.MaxSnapshotAge)
 	}
 	if v.cache.HasEnded(checkpoint.Cohort, checkpoint.Timestamp) || slices.ContainsFunc(proof.Summary.Manifest, hasEnded) {
-		return fmt.Errorf("%w: cohort=%s or one in its manifest had ended at timestamp=%d", snapshot.ErrInvalid, checkpoint.Cohort, checkpoint.Timestamp)
+		return fmt.Errorf("%w: %w: cohort=%s, timestamp=%d", snapshot.ErrInvalid, errEndedCohort, checkpoint.Cohort, checkpoint.Timestamp)
 	}
 	return nil
 }

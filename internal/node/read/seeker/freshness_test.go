@@ -93,3 +93,29 @@ func TestCertificateOfEndedCohortIsRejected(t *testing.T) {
 		}
 	})
 }
+
+// Honest members certify beyond their cohort's end if the header that ends it is late.
+func TestCertificateOfEndedCohortBansNoServer(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		retained, err := client.Download(t.Context(), network.Topic)
+		if err != nil {
+			t.Fatal(err)
+		}
+		network.AdvanceEpoch(0)
+		time.Sleep(12 * time.Second)
+		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10)
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.Pin.Matches(request) || rpc.Poll.Matches(request) {
+				return replaceProof(response, network.RenewCertificate(retained.Pin.Proof))
+			}
+			return response
+		})
+		time.Sleep(3 * time.Second)
+		_, sampleErr := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10})
+		pin, _ := client.Fetcher().PollSnapshot(t.Context(), network.Topic, nil)
+		if bans := client.Fetcher().Stats().Bans; !errors.Is(sampleErr, seeker.ErrRefused) || pin != nil || bans > 0 {
+			t.Errorf("err=%v, pin=%v, banCount=%d, expected a refusal without bans", sampleErr, pin, bans)
+		}
+	})
+}
