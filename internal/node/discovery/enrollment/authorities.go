@@ -16,7 +16,11 @@ func (c *Client) Run(ctx context.Context) {
 	defer solver.Wait()
 	if c.config.Invitation == "" {
 		// An admitted key needs no solution of a puzzle that has become harder, so only a rejection starts that search.
-		c.solvePuzzle(ctx, min(c.config.Genesis.Parameters.PuzzleBits, c.getParameters().PuzzleBits))
+		for isSolved := false; !isSolved && ctx.Err() == nil; {
+			c.withSessions(ctx, func(ctx context.Context, _ []*session) {
+				isSolved = c.solvePuzzle(ctx, min(c.config.Genesis.Parameters.PuzzleBits, c.getParameters().PuzzleBits))
+			})
+		}
 		solver.Go(func() { c.improveRejectedSolutions(ctx) })
 	}
 	for ctx.Err() == nil {
@@ -56,7 +60,11 @@ func (c *Client) reconfigure() {
 func (c *Client) ApplyHeader(header *epoch.Header) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	previousBitCount := c.getParameters().PuzzleBits
 	c.header.Store(header)
+	if c.getParameters().PuzzleBits < previousBitCount {
+		c.reconfigure()
+	}
 	c.updateStatus()
 	if epoch.ExtendsChain(c.replacements, header.Replacements) {
 		return nil

@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"sync"
@@ -53,5 +54,26 @@ func TestRaisedPuzzleBitsBlockNoKey(t *testing.T) {
 		}
 		cancel()
 		running.Wait()
+	}
+}
+
+func TestLoweredPuzzleBitsEndTheRunningSearch(t *testing.T) {
+	d := &puzzleDirectory{mockDirectory: newMockDirectory(t), bitCount: 8}
+	d.genesis.Parameters.PuzzleBits = epoch.MaxPuzzleBits
+	d.rewrite = func(int, *message.CheckInResponse) bool { return true }
+	client, err := New(Config{Genesis: d.genesis, Client: rpc.NewClient(d, d.genesis.NetworkID()), IdentityKey: getPeerKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { client.Run(ctx) })
+	time.Sleep(100 * time.Millisecond)
+	header := &epoch.Header{Parameters: d.genesis.Parameters}
+	header.Parameters.PuzzleBits = d.bitCount
+	if err := cmp.Or(client.ApplyHeader(header), client.WaitAdmitted(ctx)); err != nil {
+		t.Errorf("error=%v, expected admission", err)
 	}
 }
