@@ -44,6 +44,13 @@ type advertisement struct {
 
 func (a *advertisement) hasEnded() bool { return a.runningCallCount == 0 && time.Now().After(a.endsAt) }
 
+// recordWrite remembers addresses if err shows that the node has saved them, or keeps trying to.
+func (a *advertisement) recordWrite(addresses []string, err error) {
+	if err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
+		a.addresses = addresses
+	}
+}
+
 // Advertise implements discovery.Advertiser. It returns once the registration is saved, and
 // keeps it for the returned TTL, or until the end of another call's lifetime if that is later.
 func (r *Router) Advertise(ctx context.Context, namespace string, options ...discovery.Option) (time.Duration, error) {
@@ -113,13 +120,15 @@ func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *a
 	defer current.writeLock.Release(1)
 	addresses := r.listAddresses()
 	r.mutex.Lock()
-	current.addresses = addresses
 	isWithdrawn := r.advertisements[topic] != current
 	r.mutex.Unlock()
 	if isWithdrawn {
 		return fmt.Errorf("%w: %w", cohortnet.ErrNotSaved, cohortnet.ErrSuperseded)
 	}
 	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current.recordWrite(addresses, err)
 	return err
 }
 
@@ -191,9 +200,7 @@ func (r *Router) reconcileTopic(ctx context.Context, topic string) error {
 		_, err = r.node.Withdraw(ctx, topic)
 	case current.runningCallCount == 0 && !slices.Equal(current.addresses, addresses):
 		_, err = r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
-		if err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
-			current.addresses = addresses
-		}
+		current.recordWrite(addresses, err)
 	}
 	return err
 }

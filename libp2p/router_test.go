@@ -79,6 +79,7 @@ func TestRouter(t *testing.T) {
 		"UnrepeatedAdvertisementEnds":   testAdvertisementEnds,
 		"LongerLifetimeRemains":         testLongerLifetimeRemains,
 		"AddressChangeIsPublished":      testAddressChange,
+		"FailedCallHidesNoChange":       testAddressChangeAfterFailedCall,
 		"RegistrationByNameIsKept":      testRegistrationByName,
 		"PublicNetworkOmitsPrivateAddr": testPrivateAddresses,
 	} {
@@ -163,6 +164,29 @@ func testAddressChange(t *testing.T, provider, seeker *Router) {
 	testnet.WaitUntil(t, lease, "the host has two addresses", func() bool { return len(provider.host.Addrs()) == 2 })
 	waitForPeers(t, seeker, "mobile", provider)
 }
+
+func testAddressChangeAfterFailedCall(t *testing.T, provider, seeker *Router) {
+	must(provider.Advertise(t.Context(), "failed", discovery.TTL(time.Hour)))
+	topic := cidtopic.HashNamespace("failed")
+	provider.mutex.Lock()
+	current := provider.advertisements[topic]
+	current.runningCallCount++ // The address changes during a call that then has no effect.
+	provider.mutex.Unlock()
+	requireNoError(t, provider.host.Network().Listen(multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")))
+	testnet.WaitUntil(t, lease, "the host has two addresses", func() bool { return len(provider.host.Addrs()) == 2 })
+	if err := provider.saveAdvertisement(expiredContext{t.Context()}, topic, current); err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
+		t.Fatalf("err=%v, expected a failure without effect", err)
+	}
+	provider.mutex.Lock()
+	current.runningCallCount--
+	provider.mutex.Unlock()
+	waitForPeers(t, seeker, "failed", provider)
+}
+
+// expiredContext ends after the router has waited for its lock, and before the node starts a write.
+type expiredContext struct{ context.Context } //nolint:containedctx // it is a context
+
+func (expiredContext) Err() error { return context.DeadlineExceeded }
 
 func testRegistrationByName(t *testing.T, provider, _ *Router) {
 	provider.mutex.Lock() // keeps the router from withdrawing the leftover before the call
