@@ -11,3 +11,6 @@ Found by a model tester.
 **Cost.** An IPv6-only host asks every 5 s for each name that has no AAAA record. With a silent DNS, a named authority starts up to 10 s later.
 
 All three tests fail without the fix. `ipv6-slow-dns.mjs`, `ipv6-partial-dns-failure.mjs` and `authority-slow-dns.mjs` failed for the tester, and pass.
+
+**A later find.** With lookups of 2.5 s, every `sample --genesis` was still refused: after 2 s its calls went to the IPv4 addresses, and failed at once.
+A call that has no route now waits for running lookups until its own deadline. `TestFirstCallWaitsForSlowNamesUntilItsDeadline` fails without that.

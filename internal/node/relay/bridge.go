@@ -66,7 +66,7 @@ func (b *Bridge) CallStream(ctx context.Context, to netip.AddrPort, frame []byte
 
 // CallEach implements transport.Broadcaster.
 func (b *Bridge) CallEach(ctx context.Context, recipients []netip.AddrPort, frame []byte, handleResult transport.ResultHandler) {
-	if len(b.entries.resolveEntryPoints().relays) > 0 {
+	if entries := b.entries.resolveEntryPoints(); len(entries.relays) > 0 || entries.hasRunningLookups {
 		transport.CallSeparately(ctx, b, recipients, frame, handleResult)
 	} else {
 		transport.CallEach(ctx, b.Network, recipients, frame, handleResult)
@@ -77,7 +77,7 @@ func (b *Bridge) CallEach(ctx context.Context, recipients []netip.AddrPort, fram
 func (b *Bridge) CountRelays() int { return len(b.routes.listRoutes()) }
 
 func (b *Bridge) routeCall(ctx context.Context, to netip.AddrPort, frame []byte, callDirectly callFunc) ([]byte, error) {
-	entries := b.entries.resolveEntryPoints()
+	entries := b.entries.waitForEntryPoints(ctx, to)
 	b.routes.setEntryRelays(entries.relays)
 	if len(entries.relays) == 0 || hasSameVersion(to, entries.relays[0]) {
 		return callDirectly(ctx, to, frame)

@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/request"
 )
 
 const (
@@ -45,11 +47,13 @@ func HasRoute(local netip.Addr, remote netip.AddrPort) bool {
 }
 
 // entryPoints holds addresses of the IP version that the network does not use. It is immutable,
-// and empty if the peer needs no relay or has none.
+// and has no addresses if the peer needs no relay or has none.
 type entryPoints struct {
 	// byAuthority is keyed by epoch.Authority.Address.
 	byAuthority map[netip.AddrPort]netip.AddrPort
 	relays      []netip.AddrPort
+	// hasRunningLookups is set if the DNS can still add addresses.
+	hasRunningLookups bool
 }
 
 // entryCache keeps the entry points current. It is safe for concurrent use.
@@ -60,11 +64,23 @@ type entryCache struct {
 	points    entryPoints
 	expiresAt time.Time
 
+	runningLookupCount atomic.Int64
+
 	// namesMutex guards the fields below, which have the keys of entryPoints.byAuthority. Lookups outlast the holder of mutex.
 	namesMutex sync.Mutex
 	// knownAddresses holds the last address that each authority's name had.
 	knownAddresses map[netip.AddrPort]netip.AddrPort
 	lookupDueAt    map[netip.AddrPort]time.Time
+}
+
+// waitForEntryPoints waits until ctx ends for lookups that can yield the first entry point, if a call to destination needs one.
+func (c *entryCache) waitForEntryPoints(ctx context.Context, destination netip.AddrPort) entryPoints {
+	for {
+		points := c.resolveEntryPoints()
+		if len(points.relays) > 0 || !points.hasRunningLookups || c.config.HasRoute(destination) || request.Sleep(ctx, relayedRouteCheckInterval) != nil {
+			return points
+		}
+	}
 }
 
 func (c *entryCache) resolveEntryPoints() entryPoints {
@@ -109,7 +125,11 @@ func (c *entryCache) startLookups(authorities epoch.AuthoritySet) (_ <-chan stru
 		}
 		if dueAt[authority.Address] = c.lookupDueAt[authority.Address]; !time.Now().Before(dueAt[authority.Address]) {
 			dueAt[authority.Address] = time.Now().Add(nameCheckInterval)
-			lookups.Go(func() { c.lookUpAuthority(authority) })
+			c.runningLookupCount.Add(1)
+			lookups.Go(func() {
+				defer c.runningLookupCount.Add(-1)
+				c.lookUpAuthority(authority)
+			})
 		}
 	}
 	c.knownAddresses, c.lookupDueAt = known, dueAt
@@ -136,7 +156,8 @@ func (c *entryCache) lookUpAuthority(authority epoch.Authority) {
 }
 
 func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints {
-	points, known := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}}, c.getKnownAddresses()
+	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}, hasRunningLookups: c.runningLookupCount.Load() > 0}
+	known := c.getKnownAddresses()
 	for _, authority := range authorities {
 		if address := known[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
 			c.config.Hostnames.AddAuthorities(epoch.AuthoritySet{{Host: authority.Host, Address: address}})

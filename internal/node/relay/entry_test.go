@@ -152,3 +152,20 @@ func TestCallToAnAuthorityStartsTheDiscoveryOfRelays(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstCallWaitsForSlowNamesUntilItsDeadline(t *testing.T) {
+	const timeout = 8 * time.Second
+	for lookupDelay, expectsSuccess := range map[time.Duration]bool{5 * time.Second: true, 12 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			host, startedAt := newMockHost(t), time.Now()
+			host.lookupDelay = lookupDelay
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			_, err := host.startBridge().Call(ctx, netip.MustParseAddrPort("192.0.2.1:7400"), nil)
+			if elapsed := time.Since(startedAt); (err == nil) != expectsSuccess || elapsed > timeout {
+				t.Errorf("lookupDelay=%s: err=%v after %s, expectsSuccess=%t", lookupDelay, err, elapsed, expectsSuccess)
+			}
+			time.Sleep(hostname.LookupTimeout)
+		})
+	}
+}
