@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
@@ -78,11 +79,11 @@ func New(config Config) (*Node, error) {
 		Genesis:            config.Genesis,
 		Mode:               config.Mode,
 		Directory:          config.DataDirectory,
-		Keys:               node.Keys{Identity: config.IdentityKey},
+		Keys:               node.Keys{Identity: slices.Clone(config.IdentityKey)},
 		ListenAddress:      config.ListenAddress,
 		BootstrapAddresses: make([]netip.AddrPort, len(config.BootstrapAddresses)),
 		DisablePortMapping: config.DisablePortMapping,
-		RelayURLs:          config.RelayURLs,
+		RelayURLs:          slices.Clone(config.RelayURLs),
 		Invitation:         config.Invitation,
 		BandwidthBudget:    config.BandwidthBudget,
 		MaxFlowCount:       config.MaxFlowCount,

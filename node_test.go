@@ -66,6 +66,23 @@ func TestSplitTopic(t *testing.T) {
 }
 
 // checkSamples draws 20 samples. They miss one of the providers with probability 60 * (1/6)^20 = 2e-14.
+func TestCallerCanEraseItsIdentityKey(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{})
+	_, key, _ := ed25519.GenerateKey(nil)
+	node, err := cohortnet.New(cohortnet.Config{
+		Genesis: network.Genesis, Mode: cohortnet.ModeProvide, DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", IdentityKey: key,
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, node.Close()) })
+	expected := node.ID()
+	clear(key)
+	if node.ID() != expected {
+		t.Fatalf("ID=%s, expected %s", node.ID(), expected)
+	}
+	_, err = node.Advertise(testnet.NewContext(t), hotTopic, cohortnet.Advertisement{})
+	requireNoError(t, err)
+}
+
 func checkSamples(t *testing.T, node *cohortnet.Node) {
 	isSeen := map[string]bool{}
 	for range 20 {
