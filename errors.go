@@ -32,7 +32,7 @@ var (
 	ErrSeekOnly = node.ErrSeekOnly
 	// ErrInvalidArgument reports a malformed topic, advertisement or option. Do not retry.
 	ErrInvalidArgument = seeker.ErrInvalidArgument
-	// ErrInvalidConfig reports a Config or a data directory that New cannot use.
+	// ErrInvalidConfig reports a genesis that cannot be loaded, or a Config or a data directory that New cannot use.
 	ErrInvalidConfig = node.ErrInvalidConfig
 )
 
@@ -41,6 +41,13 @@ type RefusedError = seeker.RefusedError
 
 // NotSavedError has the AckCount and QuorumSize of a write that ended without a receipt.
 type NotSavedError = provider.NotSavedError
+
+func convertConfigError(err error) error {
+	if err == nil || errors.Is(err, ErrInvalidConfig) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+}
 
 func convertClosedError(err error) error {
 	if errors.Is(err, seeker.ErrClosed) {

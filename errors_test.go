@@ -40,6 +40,10 @@ func TestInvalidConfigIsNamed(t *testing.T) {
 		corrupt(&config)
 		expectError(t, getError(cohortnet.New(config)), cohortnet.ErrInvalidConfig, expectedText)
 	}
+	expectError(t, getError(cohortnet.ParseGenesis([]byte("{"))), cohortnet.ErrInvalidConfig, "genesis")
+	for _, expected := range []error{cohortnet.ErrInvalidConfig, os.ErrNotExist} {
+		expectError(t, getError(cohortnet.LoadGenesis(t.TempDir()+"/absent.json")), expected, "absent.json")
+	}
 }
 
 func TestInvalidArgumentIsNamedAndNotStored(t *testing.T) {

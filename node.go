@@ -3,7 +3,6 @@ package cohortnet
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -17,10 +16,16 @@ import (
 type Genesis = epoch.Genesis
 
 // LoadGenesis reads and validates the genesis file at path.
-func LoadGenesis(path string) (*Genesis, error) { return node.LoadGenesis(path) }
+func LoadGenesis(path string) (*Genesis, error) {
+	genesis, err := node.LoadGenesis(path)
+	return genesis, convertConfigError(err)
+}
 
 // ParseGenesis validates the contents of a genesis file, such as an embedded one.
-func ParseGenesis(data []byte) (*Genesis, error) { return epoch.ParseGenesis(data) }
+func ParseGenesis(data []byte) (*Genesis, error) {
+	genesis, err := epoch.ParseGenesis(data)
+	return genesis, convertConfigError(err)
+}
 
 // Mode selects what a node does for the network.
 type Mode = node.Mode
@@ -101,11 +106,8 @@ func New(config Config) (*Node, error) {
 		}
 	}
 	started, err := node.New(peerConfig)
-	if err != nil && !errors.Is(err, ErrInvalidConfig) {
-		err = fmt.Errorf("%w: %w", ErrInvalidConfig, err) // such as a directory or a port in use
-	}
 	if err != nil {
-		return nil, err
+		return nil, convertConfigError(err) // also for a directory or a port in use
 	}
 	return &Node{started}, nil
 }

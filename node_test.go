@@ -66,6 +66,16 @@ func TestSplitTopic(t *testing.T) {
 }
 
 // checkSamples draws 20 samples. They miss one of the providers with probability 60 * (1/6)^20 = 2e-14.
+func TestClosedNodeIsNotReady(t *testing.T) {
+	node := startNode(t, testnet.Start(t, testnet.Options{}), cohortnet.ModeSeek)
+	requireNoError(t, node.WaitReady(testnet.NewContext(t)))
+	wasReady := node.Status().Ready
+	requireNoError(t, node.Close())
+	if status := node.Status(); !wasReady || status.Ready {
+		t.Errorf("ready=%t before Close and %t after it, problem=%q", wasReady, status.Ready, status.Problem)
+	}
+}
+
 func TestCallerCanEraseItsIdentityKey(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{})
 	_, key, _ := ed25519.GenerateKey(nil)

@@ -115,6 +115,8 @@ func findFirstExpiry(header *epoch.Header) int64 {
 
 func (p *Peer) findProblem(activeHeader *epoch.Header, probeErr error) string {
 	switch admissionErr := p.findAdmissionProblem(); {
+	case p.ctx.Err() != nil:
+		return "the node is closed"
 	case admissionErr != nil:
 		return fmt.Sprintf("the node is not admitted: %v", admissionErr)
 	case activeHeader == nil:
