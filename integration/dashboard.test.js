@@ -98,12 +98,12 @@ test("dashboard", async (context) => {
   });
 
   await context.test("shows markup in topic names and tags as text", async () => {
-    await writeRegistration(apiURL, "PUT", MARKUP_TOPIC, { tags: MARKUP_TAGS });
+    await writeRegistration(apiURL, "PUT", MARKUP_TOPIC, { tags: [...MARKUP_TAGS, "a\u202eupg"] });
     await page.getByRole("link", { name: MARKUP_TOPIC }).click();
     await page.locator(".figures dd").first().getByText("1", { exact: true }).waitFor();
     await drawSamples();
     assert.equal(await page.locator("h1").textContent(), MARKUP_TOPIC);
-    assert.deepEqual(await page.locator(".tag").allTextContents(), MARKUP_TAGS);
+    assert.deepEqual(await page.locator(".tag").allTextContents(), [...MARKUP_TAGS, "a\\u202eupg"]);
     assert.equal(await page.locator("main :is(img, svg, script)").count(), 0);
   });
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	maxJSONRecordCount = 100
 	// largeSampleCount is the sample size for a stream, or when a filter is likely to remove providers.
 	largeSampleCount = 500
+	// maxCIDLength fits an identity multihash of 2 KiB in base32. Decoding base36 and base58 takes quadratic time.
+	maxCIDLength = 4096
 
 	// protocolTagPrefix marks the tags that are reported as transfer protocols. Other tags are not,
 	// because boxo's client drops records that list only protocols unknown to it.
@@ -44,7 +47,7 @@ type peerRecord struct {
 func newRoutingHandler(service api.Service, allowsPrivateAddresses bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /routing/v1/providers/{cid}", func(writer http.ResponseWriter, request *http.Request) {
-		key, err := cid.Decode(request.PathValue("cid"))
+		key, err := decodeCID(request.PathValue("cid"))
 		if err != nil {
 			writeJSON(writer, http.StatusUnprocessableEntity, api.NewError(api.StatusInvalid, "cid=%.128q: %v", request.PathValue("cid"), err))
 			return
@@ -63,6 +66,13 @@ func newRoutingHandler(service api.Service, allowsPrivateAddresses bool) http.Ha
 	mux.Handle("PUT /routing/v1/providers/{$}", newRoutingRefusal(http.StatusNotImplemented))
 	mux.Handle("/", newRoutingRefusal(http.StatusBadRequest))
 	return mux
+}
+
+func decodeCID(text string) (cid.Cid, error) {
+	if len(text) > maxCIDLength {
+		return cid.Undef, fmt.Errorf("length=%d, expected at most %d", len(text), maxCIDLength)
+	}
+	return cid.Decode(text)
 }
 
 func newRoutingRefusal(statusCode int) http.HandlerFunc {

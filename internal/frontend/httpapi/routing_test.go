@@ -51,7 +51,8 @@ func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 	for host, isPublic := range map[string]bool{
 		"/dns4/worker.example.org": true, "/dns/Worker.Example.ORG.": true, "/dns4/a-1.libp2p.direct": true, "/dns4/example.co.za": true,
 		"/dns4/worker.example.com.np": true, "/dns4/example.co.ck": true, "/dns4/www.ck": true, "/dns4/me.github.io": true,
-		"/ip4/8.8.8.8": true, "/dns4/8.8.8.8": true, "/dns6/2a00::1": true,
+		"/ip4/8.8.8.8": true, "/dns4/8.8.8.8": true, "/dns6/2a00::1": true, "/ip6/64:ff9b::8.8.8.8": true, "/ip6/2002:808:808::1": true,
+		"/ip6/64:ff9b::10.0.0.1": false, "/ip6/64:ff9b:1::8.8.8.8": false, "/ip6/2002:c0a8:101::1": false, "/dns6/64:ff9b::7f00:1": false,
 		"/ip4/10.0.0.1": false, "/ip6/::1": false, "/dns4/localhost": false, "/dns/LOCALHOST": false, "/dns/localhost.": false,
 		"/dns4/192.168.1.1": false, "/dns6/::1": false, "/dns6/::ffff:10.0.0.1": false, "/dns4/127.1": false, "/dns4/2130706433": false,
 		"/dns/printer.local.": false, "/dns/printer": false, "/dnsaddr/db.internal": false, "/dns/nas.HOME.arpa": false, "/dns/10.0.0.1#.org": false,
@@ -96,6 +97,15 @@ func TestAcceptHeaderSelectsFormatAndSize(t *testing.T) {
 		if count := strings.Count(text, `"Schema"`); header.Get("Content-Type") != expectedType || count != expectedCount {
 			t.Errorf("accept=%q: %d records as %s", accept, count, header.Get("Content-Type"))
 		}
+	}
+}
+
+func TestLongCIDIsRefusedBeforeItIsDecoded(t *testing.T) {
+	server := httptest.NewServer(newRoutingHandler(unboundedTopic{}, true))
+	defer server.Close()
+	for digestLength, expectedCode := range map[int]int{2048: http.StatusOK, 4096: http.StatusUnprocessableEntity} {
+		key := cid.NewCidV1(cid.Raw, must(multihash.Sum(make([]byte, digestLength), multihash.IDENTITY, -1)))
+		(&testServer{url: server.URL}).send(t, exchange{"GET /routing/v1/providers/" + key.String(), "", expectedCode, ""})
 	}
 }
 

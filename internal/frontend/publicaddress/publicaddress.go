@@ -3,6 +3,7 @@ package publicaddress
 
 import (
 	"net"
+	"net/netip"
 	"regexp"
 	"strings"
 
@@ -14,6 +15,12 @@ import (
 // qualifiedName captures the top-level domain. It admits no character that could end the host of a URL.
 var qualifiedName = regexp.MustCompile(`^(?:[a-z0-9_-]+\.)+([a-z0-9-]+)$`)
 
+var (
+	nat64Prefix      = netip.MustParsePrefix("64:ff9b::/96")
+	localNAT64Prefix = netip.MustParsePrefix("64:ff9b:1::/48")
+	sixToFourPrefix  = netip.MustParsePrefix("2002::/16")
+)
+
 // IsPublic reports whether address starts with a public IP address, or with a name under a top-level
 // domain of the public DNS. It does not resolve names.
 func IsPublic(address multiaddr.Multiaddr) bool {
@@ -23,15 +30,29 @@ func IsPublic(address multiaddr.Multiaddr) bool {
 	switch address[0].Code() {
 	case multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR:
 		return isPublicHost(strings.TrimSuffix(strings.ToLower(address[0].Value()), "."))
+	case multiaddr.P_IP6:
+		return manet.IsPublicAddr(address) && !embedsPrivateIPv4(address[0].RawValue())
 	default:
 		return manet.IsPublicAddr(address)
+	}
+}
+
+// embedsPrivateIPv4 reports whether NAT64 or 6to4 can translate the 16 bytes of ip to an IPv4 address that is not public.
+func embedsPrivateIPv4(ip []byte) bool {
+	switch address := netip.AddrFrom16([16]byte(ip)); {
+	case nat64Prefix.Contains(address):
+		return !isPublicHost(net.IP(ip[12:]).String())
+	case sixToFourPrefix.Contains(address):
+		return !isPublicHost(net.IP(ip[2:6]).String())
+	default:
+		return localNAT64Prefix.Contains(address)
 	}
 }
 
 // isPublicHost takes a host in lower case, which resolvers also accept if it is an IP address.
 func isPublicHost(host string) bool {
 	if address, err := manet.FromIP(net.ParseIP(host)); err == nil {
-		return manet.IsPublicAddr(address)
+		return IsPublic(address)
 	}
 	match := qualifiedName.FindStringSubmatch(host)
 	if match == nil {

@@ -19,8 +19,16 @@ export function createElement(selector, ...children) {
   const [tagName, ...classNames] = selector.split(".");
   const element = document.createElement(tagName);
   element.classList.add(...classNames);
-  element.append(...children);
+  element.append(...children.map((child) => (typeof child === "string" ? escapeText(child) : child)));
   return element;
+}
+
+/**
+ * Replaces the characters that reorder the text around them.
+ * @param {string} text
+ */
+export function escapeText(text) {
+  return text.replace(/\p{Bidi_Control}/gu, (control) => `\\u${control.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }
 
 /**

@@ -1,7 +1,7 @@
 // Entry point: connects the API to the views. The topic is the page's ?topic= parameter.
 
 import { fetchCohorts, fetchStatus, fetchTopic, isTopicID, storeToken } from "./api.js";
-import { getElement, renderAlerts } from "./dom.js";
+import { escapeText, getElement, renderAlerts } from "./dom.js";
 import { AgingView } from "./freshness.js";
 import { renderCohorts, renderStatus, renderStatusDelay, renderStatusError } from "./node.js";
 import { SampleView } from "./sample.js";
@@ -45,8 +45,8 @@ function watchCohorts() {
 
 /** @param {string} topic */
 function openTopic(topic) {
-  document.title = `${topic} · cohortnet`;
-  getElement("topic-name").textContent = topic;
+  document.title = `${escapeText(topic)} · cohortnet`;
+  getElement("topic-name").textContent = escapeText(topic);
   getElement("topic-id-note").hidden = !isTopicID(topic);
   getElement("topic-list").hidden = true;
   getElement("topic-view").hidden = false;
