@@ -37,6 +37,7 @@ and so at every launch. The second history ends when one peer of the first appea
 
 Only a header can reach the running cohorts, and it would have to continue a history of which the ledger may lack the latest headers. The
 alternative, to activate the barrier at once, refuses all lookups for 70 minutes to enforce one ban. Bans of the lost history stay in force meanwhile.
+`TestKnownIssueBanWaitsForAPendingRestart` is expected to fail.
 
 ## A past set signs another history for a newcomer: impossible without a new assumption
 

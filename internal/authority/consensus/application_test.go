@@ -11,9 +11,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/authority/rules"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 func TestProposalWithSkippedTransactionsIsRejected(t *testing.T) {
@@ -39,6 +41,20 @@ func TestProposalWithSkippedTransactionsIsRejected(t *testing.T) {
 			t.Errorf("%s: response=%v, error=%v, expected isAccepted=%t", name, response, err, test.isAccepted)
 		}
 	}
+}
+
+// No other authority has seen these claims, but an honest batch is as large during a flood.
+func TestKnownIssueLyingAuthorityEnlargesBlocks(t *testing.T) {
+	signer := &ledger.Signer{SigningKey: fixture.DeriveKey("authority", 0)}
+	genesis := &epoch.Genesis{Authorities: []epoch.Authority{{Key: record.GetPublicKey(signer.SigningKey)}}}
+	app := &application{engine: &Engine{ledger: ledger.New(genesis)}}
+	batch := signer.SignBatch(app.engine.ledger, &ledger.Batch{Claims: make([]ledger.Claim, rules.MaxClaimCount)})
+	response, failure := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Txs: [][]byte{encodeBlockTime(time.Now()), batch}})
+	requireSuccess(t, failure)
+	if response.IsAccepted() {
+		failure = fmt.Errorf("a block with %d bytes of fabricated claims is accepted", len(batch))
+	}
+	knownissue.Report(t, "large-blocks", failure)
 }
 
 // Authorities of version 2 would compute other consensus parameters.

@@ -73,6 +73,10 @@ func (e *Engine) migrateChain(path string) error {
 	if err := (storage.OS{}).SyncDirectory(e.config.Directory); err != nil {
 		return err
 	}
+	// An earlier migration has left that directory if the chain was restored from a backup.
+	if err := os.RemoveAll(chainDirectory + ".v1"); err != nil {
+		return err
+	}
 	if err := os.Rename(chainDirectory, chainDirectory+".v1"); err != nil {
 		return err
 	}

@@ -63,6 +63,17 @@ func TestVersion1ChainYieldsItsSignedHeaders(t *testing.T) {
 	}
 }
 
+func TestRestoredVersion1ChainIsMigratedAgain(t *testing.T) {
+	e := openLegacyEngine(t)
+	requireSuccess(t, e.loadMigration())
+	requireSuccess(t, os.CopyFS(e.getChainDirectory(), os.DirFS("testdata/version1/chain")))
+	restarted := &Engine{config: e.config, snapshots: e.snapshots}
+	requireSuccess(t, restarted.loadMigration())
+	if !bytes.Equal(codec.Encode(&restarted.migration), codec.Encode(&e.migration)) {
+		t.Error("the second migration differs")
+	}
+}
+
 func TestVersion1ReplayThatDivergesLeavesTheChainInPlace(t *testing.T) {
 	e := openLegacyEngine(t)
 	requireSuccess(t, os.RemoveAll(e.snapshots.directory))

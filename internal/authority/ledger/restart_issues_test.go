@@ -25,6 +25,12 @@ func TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory(t *testing.T) {
 	knownissue.Report(t, "W3", failure)
 }
 
+func TestKnownIssueBanWaitsForAPendingRestart(t *testing.T) {
+	c := newLaunchedChain(t)
+	c.reportHeader(c.restoreAfterHeaders(1)[0])
+	knownissue.Report(t, "ban-during-restart", c.CheckProposal(&Proposal{Action: ActionBan, Key: newClaim(0).Key}))
+}
+
 func TestDirectoryContinuesAfterMostClocksWereAhead(t *testing.T) {
 	const clockError = 4 * 3_600_000
 	c := newLaunchedChain(t)
