@@ -83,7 +83,7 @@ func (p *Peer) startSeeker() (err error) {
 	p.addCloser(p.clock.Close)
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
-		Now: p.Now, CheckClock: p.clock.Synchronize, ClockObserver: p.clock, Options: config.Lookup, Logger: config.Logger,
+		Now: p.clock.ReadLookupTime, CheckClock: p.clock.Synchronize, ClockObserver: p.clock, Options: config.Lookup, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

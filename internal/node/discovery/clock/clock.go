@@ -99,9 +99,13 @@ type measurement struct {
 	offset time.Duration
 	// errorBound is the largest distance from the true time at instant, or 0 if the time does not derive from the authorities.
 	errorBound time.Duration
+	// lookupLead is what ReadLookupTime adds to the corrected time.
+	lookupLead time.Duration
 	// isCoarse is set if the offset is known only within maxCoarseError.
 	isCoarse      bool
 	isFromMembers bool
+	// isFromSystemClocks is set if only members without error bounds support it, and no earlier time of the authorities.
+	isFromSystemClocks bool
 	// isFromMinority is set if fewer than 2f+1 authorities agree with it.
 	isFromMinority bool
 	// isRefuted follows a verified certificate from the future, and isSuspect a mere claim.
@@ -179,8 +183,19 @@ func New(config Config) *Clock {
 // Now returns the corrected time. While IsSynchronized holds, its error is at most epoch.ClockAllowance.
 // It ignores a backward step of the local clock, and a step or slew that cancels the offset. It follows any other
 // forward step until the next measurement, because a suspended machine looks the same.
-func (c *Clock) Now() time.Time {
+func (c *Clock) Now() time.Time { return c.readCorrectedTime(c.latest.Load()) }
+
+// ReadLookupTime returns the time by which lookups judge leases and freshness. While IsSynchronized holds, the true
+// time is at most epoch.ClockAllowance later. It is ahead of Now if the members could not bound the true time as tightly.
+func (c *Clock) ReadLookupTime() time.Time {
 	latest := c.latest.Load()
+	if latest == nil {
+		return c.config.Now()
+	}
+	return c.readCorrectedTime(latest).Add(latest.lookupLead)
+}
+
+func (c *Clock) readCorrectedTime(latest *measurement) time.Time {
 	if latest == nil {
 		return c.config.Now()
 	}
@@ -238,8 +253,13 @@ func (c *Clock) ReadVerifiedTime() (_ time.Time, isVerified bool) {
 }
 
 // ReadBoundedTime returns the corrected time and its largest error, which is 0 unless the time derives from the authorities.
+// In place of a time that derives from the members' system clocks, it returns its own system clock. Members that
+// repeated each other's time would keep a common error after NTP has corrected all of them.
 func (c *Clock) ReadBoundedTime() (_ time.Time, errorBound time.Duration) {
 	latest, now := c.latest.Load(), c.readInstant()
+	if latest != nil && latest.isFromSystemClocks {
+		return now.wall, 0
+	}
 	if latest != nil && !latest.isDisputed {
 		errorBound = latest.extrapolateErrorBound(now)
 	}

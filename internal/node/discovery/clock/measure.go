@@ -16,6 +16,8 @@ const (
 	fallbackDelay = 350 * time.Millisecond
 	// attemptTimeout covers the download of a header and a descriptor, and the query of a cohort.
 	attemptTimeout = 5 * time.Second
+	// disputeInterval is the delay between measurements while the members' system clocks contradict the local time.
+	disputeInterval = 10 * time.Second
 )
 
 var errClosed = fmt.Errorf("%w: the peer is closed", ErrUnsynchronized)
@@ -36,8 +38,10 @@ type measurer struct {
 	backoff   request.Backoff
 	retryAt   time.Time
 	lastError error
-	isClosed  bool
-	tasks     sync.WaitGroup
+	// disputeTimer starts the next attempt after disputeInterval. It can be nil.
+	disputeTimer *time.Timer
+	isClosed     bool
+	tasks        sync.WaitGroup
 }
 
 // Synchronize returns immediately while IsSynchronized holds. Otherwise it waits for a measurement, which
@@ -138,6 +142,13 @@ func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
 	c.running = nil
 	if c.needsRenewal() {
 		c.lastError, c.retryAt = err, time.Now().Add(c.backoff.NextDelay())
+	}
+	if c.disputeTimer != nil {
+		c.disputeTimer.Stop()
+	}
+	// NTP can correct the members at any time, and no other event shows seats and records that their time is then ahead.
+	if latest := c.latest.Load(); latest != nil && latest.isDisputed && latest.isFromSystemClocks {
+		c.disputeTimer = time.AfterFunc(disputeInterval, func() { c.joinAttempt() })
 	}
 }
 

@@ -104,12 +104,21 @@ func (c *Clock) isConclusive(m *measurement) bool {
 	return m.errorBound > 0 || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
 }
 
+// isFromSystemClocks reports whether nothing links the members' measurement m to the authorities. It requires c.mutex.
+func (c *Clock) isFromSystemClocks(m *measurement, now instant) bool {
+	confirmsBaseline := c.baseline != nil && !c.baseline.isFromSystemClocks && (m.offset-c.baseline.extrapolateOffset(m.instant)).Abs() <= allowance
+	confirmsProposal := c.proposal.isInForce(now) && !c.contradictsProposal(m, now)
+	return m.errorBound == 0 && !confirmsBaseline && !confirmsProposal
+}
+
 // findDispute returns the reason for which lookups cannot rely on the members' measurement m, or nil. Members whose
 // time derives from the authorities can advance a baseline, since only a pause of this machine explains the difference.
 // It requires c.mutex.
 func (c *Clock) findDispute(m *measurement, now instant) error {
 	hasBaseline, baselineOffset := c.baseline.isInForce(now), c.baseline.extrapolateOffset(m.instant)
 	switch shift := m.offset - baselineOffset; {
+	case c.hasBoundedTimestamps() && m.offset.Abs() > maxHonestSkew && c.isFromSystemClocks(m, now):
+		return newSystemClockDispute(m) // A baseline from the same clocks is no evidence.
 	case hasBaseline && shift.Abs() <= maxMemberError, m.errorBound > 0 && (!hasBaseline || shift > 0):
 		return nil
 	case c.contradictsProposal(m, now):
@@ -121,14 +130,18 @@ func (c *Clock) findDispute(m *measurement, now instant) error {
 	case hasBaseline:
 		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
 	case c.hasBoundedTimestamps() && m.offset.Abs() > maxHonestSkew && !m.confirmsLocalTime(c.baseline):
-		return fmt.Errorf("offset=%v contradicts the system clock, and too few members have measured theirs with the authorities", m.offset)
+		return newSystemClockDispute(m)
 	}
 	return nil
 }
 
+func newSystemClockDispute(m *measurement) error {
+	return fmt.Errorf("offset=%v contradicts the system clock, and too few members have measured theirs with the authorities", m.offset)
+}
+
 // applyFallback applies next, unless the authorities have answered meanwhile. Members can renew a precise
 // measurement that is in force, and advance a suspect one. They never set it back, which would revive expired leases,
-// except from a disputed one, by which no lookup has judged.
+// except from a disputed one, by which no lookup has judged. One that is also from their system clocks follows those.
 func (c *Clock) applyFallback(next *measurement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -137,7 +150,7 @@ func (c *Clock) applyFallback(next *measurement) error {
 	if next.isDisputed = dispute != nil; next.isDisputed && c.isOverruled(next, now) {
 		return dispute
 	}
-	if latest.isPrecise(now) && (!latest.isDisputed || next.isDisputed || next.isCoarse) {
+	if latest.isPrecise(now) && (!latest.isDisputed || next.isDisputed && !latest.isFromSystemClocks || next.isCoarse) {
 		shift := next.offset - latest.extrapolateOffset(next.instant)
 		if isAcceptable := shift == 0 || latest.isSuspect && shift > 0; next.isCoarse || !isAcceptable || !latest.needsRenewal(now) {
 			return cmp.Or(dispute, fmt.Errorf("offset=%v does not replace the measurement in force", next.offset))
@@ -146,6 +159,11 @@ func (c *Clock) applyFallback(next *measurement) error {
 	inherited := c.baseline.extrapolateErrorBound(now)
 	if inherited > 0 && next.offset == c.baseline.extrapolateOffset(next.instant) && !next.isCoarse {
 		next.errorBound = min(cmp.Or(next.errorBound, inherited), inherited)
+		next.lookupLead = min(next.lookupLead, max(inherited-maxErrorBound, 0))
+	}
+	next.isFromSystemClocks = c.isFromSystemClocks(next, now)
+	if next.errorBound == 0 && next.offset >= -maxHonestSkew { // The system clock can be the correct one.
+		next.lookupLead = max(next.lookupLead, -next.offset)
 	}
 	c.applyMeasurement(next)
 	return dispute

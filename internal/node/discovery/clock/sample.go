@@ -43,10 +43,10 @@ func (s *memberSample) findAgreement(maxError time.Duration) *measurement {
 		return nil
 	}
 	if bounds.isWithin(s.current, maxError) {
-		return s.newMeasurement(s.current)
+		return s.newMeasurement(s.current, bounds)
 	}
 	if offset, ok := bounds.selectOffset(0, maxError); ok {
-		return s.newMeasurement(offset)
+		return s.newMeasurement(offset, bounds)
 	}
 	return nil
 }
@@ -67,17 +67,20 @@ func (s *memberSample) findCompromise() *measurement {
 	// A clock that is behind accepts expired leases. So one that can be right is set back no further than to an
 	// honest member's, however asymmetric the path is.
 	if nearest := bounds.clampOffset(0); bounds.upper <= maxMemberError && nearest >= -maxHonestSkew {
-		return s.newMeasurement(nearest)
+		return s.newMeasurement(nearest, bounds)
 	}
-	return s.newMeasurement(bounds.getMidpoint())
+	return s.newMeasurement(bounds.getMidpoint(), bounds)
 }
 
 // newMeasurement takes its error bound from f+1 members. They include an honest one whose time derives from the authorities.
-func (s *memberSample) newMeasurement(offset time.Duration) *measurement {
+// Without one, the true time is at most allowance after the upper end of memberBounds, which bound an honest member's clock.
+func (s *memberSample) newMeasurement(offset time.Duration, memberBounds interval) *measurement {
+	maxTrueOffset := memberBounds.upper + allowance
 	result := &measurement{instant: s.startedAt, offset: offset, isFromMembers: true}
 	if bounds, ok := combineIntervals(s.trueIntervals, s.getWeakQuorumSize()); ok && bounds.isWithin(offset, maxErrorBound) {
-		result.errorBound = bounds.computeMaxDistance(offset)
+		result.errorBound, maxTrueOffset = bounds.computeMaxDistance(offset), bounds.upper
 	}
+	result.lookupLead = max(maxTrueOffset-offset-maxErrorBound, 0)
 	return result
 }
 

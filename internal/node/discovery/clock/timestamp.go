@@ -93,6 +93,9 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 	sentAt := q.clock.readInstant()
 	if config.MemberKey != nil && signer == *config.MemberKey {
 		now, errorBound := q.clock.ReadBoundedTime()
+		if !q.isBounded {
+			now = q.clock.Now()
+		}
 		result := newReading(signer, sentAt, now.UnixMilli())
 		result.errorBound = errorBound
 		return &result
