@@ -156,6 +156,40 @@ func TestCertificateFromTheFutureStartsAMeasurement(t *testing.T) {
 	})
 }
 
+func TestCertificateStartsAMeasurementAfterAShortPause(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		paused := n.addSeekerWithOutdatedClock(-1900 * time.Millisecond)
+		time.Sleep(30 * time.Second)
+		n.observer = paused
+		n.observeListings(5 * time.Second)
+		if clockError := time.Until(paused.Now()); clockError.Abs() > time.Second {
+			t.Errorf("clockError=%v", clockError)
+		}
+	})
+}
+
+// The seeker's clock is exact, but it takes the time of the members.
+func TestSlowMembersWithoutErrorBoundsDoNotDelayTheExpiryOfLeases(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		added := n.AddPeer(node.ModeSeek)
+		index := slices.Index(n.Peers, added)
+		_, err := added.Seeker().List(t.Context(), topicID, seeker.ListOptions{})
+		requireNoError(t, err)
+		n.stopFirstCohort()
+		n.SetAuthoritiesDown(true)
+		for member := range clockCohortSize {
+			n.restartWithClockError(member, -1900*time.Millisecond)
+		}
+		time.Sleep(visibilityBound)
+		n.RestartPeer(index)
+		result, err := n.Peers[index].Seeker().List(t.Context(), topicID, seeker.ListOptions{})
+		requireNoError(t, err)
+		if lag := time.Since(time.UnixMilli(result.CheckedAt)); lag > 0 {
+			t.Errorf("leases were checked for a time that is lag=%v in the past", lag)
+		}
+	})
+}
+
 func TestStaleSnapshotsStartAMeasurement(t *testing.T) {
 	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
 		n.observer = n.addSeekerWithOutdatedClock(15 * time.Second)

@@ -5,6 +5,8 @@ import "time"
 const (
 	// maxCertifiedLead is how far an honest cohort's clocks can be ahead of a synchronized one.
 	maxCertifiedLead = 2 * allowance
+	// recheckLead exceeds the usual difference between two clocks that the authorities have corrected.
+	recheckLead = allowance / 4
 	// A cohort whose own clocks are wrong can refute refutationBurst measurements, and then one per refutationInterval.
 	refutationInterval = 10 * time.Second
 	refutationBurst    = 3
@@ -14,7 +16,12 @@ const (
 
 // ObserveCertificate takes the timestamp of a verified certificate, in Unix milliseconds. One from the future
 // proves that the clock has fallen behind unnoticed, as in a paused virtual machine, and ends the measurement.
+// A lead of at most maxCertifiedLead proves nothing, but a short pause can cause it, so it calls Recheck.
 func (c *Clock) ObserveCertificate(timestamp int64) {
+	if lead := time.UnixMilli(timestamp).Sub(c.Now()); lead > recheckLead && lead <= maxCertifiedLead {
+		c.Recheck()
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.UnixMilli(timestamp).Sub(c.Now()) > maxCertifiedLead && c.latest.Load().isPrecise(c.readInstant()) && c.refutationLimiter.Allow() {

@@ -97,11 +97,11 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 	return coarse, sample.describeFailure()
 }
 
-// isConclusive reports whether m bounds the true time, or leaves the system clock or the baseline unchanged.
+// isConclusive reports whether m bounds the true time tightly, or leaves the system clock or the baseline unchanged.
 func (c *Clock) isConclusive(m *measurement) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return m.errorBound > 0 || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
+	return m.errorBound > 0 && m.errorBound <= maxErrorBound || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
 }
 
 // isFromSystemClocks reports whether nothing links the members' measurement m to the authorities. It requires c.mutex.

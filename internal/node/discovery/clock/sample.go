@@ -10,7 +10,7 @@ import (
 const (
 	// maxMemberError leaves 400 ms of epoch.ClockAllowance to drift and to the median member's clock.
 	maxMemberError = 600 * time.Millisecond
-	// maxErrorBound leaves jumpThreshold of epoch.ClockAllowance to the local clock.
+	// maxErrorBound leaves jumpThreshold of epoch.ClockAllowance to the local clock. A larger bound adds to the lookup time.
 	maxErrorBound = allowance - jumpThreshold
 	// maxHonestSkew is the largest difference between two system clocks that are within their allowance.
 	maxHonestSkew = 2 * allowance
@@ -77,7 +77,7 @@ func (s *memberSample) findCompromise() *measurement {
 func (s *memberSample) newMeasurement(offset time.Duration, memberBounds interval) *measurement {
 	maxTrueOffset := memberBounds.upper + allowance
 	result := &measurement{instant: s.startedAt, offset: offset, isFromMembers: true}
-	if bounds, ok := combineIntervals(s.trueIntervals, s.getWeakQuorumSize()); ok && bounds.isWithin(offset, maxErrorBound) {
+	if bounds, ok := combineIntervals(s.trueIntervals, s.getWeakQuorumSize()); ok && bounds.isWithin(offset, allowance) {
 		result.errorBound, maxTrueOffset = bounds.computeMaxDistance(offset), bounds.upper
 	}
 	result.lookupLead = max(maxTrueOffset-offset-maxErrorBound, 0)

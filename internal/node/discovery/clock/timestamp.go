@@ -1,11 +1,14 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"net/http/httptrace"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
@@ -55,12 +58,11 @@ func newReading(signer record.PublicKey, sentAt instant, timestamp int64) readin
 	return reading{signer: signer, sentAt: sentAt, bounds: interval{offset - time.Since(sentAt.monotonic), offset + resolution}}
 }
 
-// query collects timestamps for one nonce.
+// query collects the timestamps of one measurement.
 type query struct {
-	clock   *Clock
-	ctx     context.Context
-	cancel  context.CancelFunc
-	request message.TimestampRequest
+	clock  *Clock
+	ctx    context.Context
+	cancel context.CancelFunc
 	// isBounded selects rpc.GetBoundedTimestamp.
 	isBounded bool
 	calls     sync.WaitGroup
@@ -72,7 +74,6 @@ func (c *Clock) newQuery(ctx context.Context, maxCallCount int, options transpor
 	options.SmallResponse = true
 	q := &query{clock: c, readings: make(chan *reading, maxCallCount)}
 	q.ctx, q.cancel = context.WithCancel(transport.WithCallOptions(ctx, options))
-	_, _ = rand.Read(q.request.Nonce[:]) // never fails
 	return q
 }
 
@@ -88,10 +89,8 @@ func (q *query) startCall(address netip.AddrPort, signer record.PublicKey) {
 
 func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *reading {
 	config := &q.clock.config
-	ctx, cancel := context.WithTimeout(q.ctx, callTimeout)
-	defer cancel()
-	sentAt := q.clock.readInstant()
 	if config.MemberKey != nil && signer == *config.MemberKey {
+		sentAt := q.clock.readInstant()
 		now, errorBound := q.clock.ReadBoundedTime()
 		if !q.isBounded {
 			now = q.clock.Now()
@@ -100,11 +99,13 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 		result.errorBound = errorBound
 		return &result
 	}
+	ctx, getSentAt, cancel := q.startRoundTrip()
+	defer cancel()
 	response, digest, err := q.requestTimestamp(ctx, address)
 	if err != nil {
 		return nil
 	}
-	result := newReading(signer, sentAt, response.Timestamp)
+	result := newReading(signer, getSentAt(), response.Timestamp)
 	result.errorBound = time.Duration(response.ErrorBound) * time.Millisecond
 	if !signer.VerifySignature(digest, response.Signature) {
 		return nil
@@ -112,19 +113,38 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 	return &result
 }
 
+// startRoundTrip returns the context of one call, which ends callTimeout after the result of getSentAt. Through an HTTP
+// relay, that excludes the TCP and TLS handshakes of the first connection, before which the nonce is not sent.
+func (q *query) startRoundTrip() (_ context.Context, getSentAt func() instant, cancel func()) {
+	ctx, cancelCall := context.WithCancel(q.ctx)
+	startedAt, timer := q.clock.readInstant(), time.AfterFunc(callTimeout, cancelCall)
+	var connectedAt atomic.Pointer[instant]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { timer.Stop() },
+		GotConn: func(httptrace.GotConnInfo) {
+			connectedAt.CompareAndSwap(nil, new(q.clock.readInstant()))
+			timer.Reset(callTimeout - time.Since(connectedAt.Load().monotonic))
+		},
+	})
+	return ctx, func() instant { return *cmp.Or(connectedAt.Load(), &startedAt) }, func() { timer.Stop(); cancelCall() }
+}
+
 // requestTimestamp returns an unverified response and the digest that it must sign.
 func (q *query) requestTimestamp(ctx context.Context, address netip.AddrPort) (_ *message.BoundedTimestampResponse, digest []byte, _ error) {
 	config := &q.clock.config
+	// Each call has its own nonce. A relay could answer a later call with a timestamp that it fetched for an earlier one.
+	var request message.TimestampRequest
+	_, _ = rand.Read(request.Nonce[:]) // never fails
 	if q.isBounded {
-		response, err := rpc.GetBoundedTimestamp.Call(ctx, config.Client, address, &q.request)
+		response, err := rpc.GetBoundedTimestamp.Call(ctx, config.Client, address, &request)
 		if err != nil {
 			return nil, nil, err
 		}
-		return response, response.ComputeDigest(config.Network, &q.request), nil
+		return response, response.ComputeDigest(config.Network, &request), nil
 	}
-	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &q.request)
+	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &request)
 	if err != nil {
 		return nil, nil, err
 	}
-	return &message.BoundedTimestampResponse{Timestamp: response.Timestamp, Signature: response.Signature}, q.request.ComputeDigest(config.Network, response.Timestamp), nil
+	return &message.BoundedTimestampResponse{Timestamp: response.Timestamp, Signature: response.Signature}, request.ComputeDigest(config.Network, response.Timestamp), nil
 }

@@ -23,10 +23,10 @@ func (c *Client) CheckClockDispute() error {
 	return nil
 }
 
-// reportFutureProof makes the next CheckClock measure again if proof is valid and ahead of the clock.
+// reportFutureProof shows the timestamp of proof to the ClockObserver if proof is valid and ahead of the clock.
 func (c *Client) reportFutureProof(topic record.TopicID, proof *snapshot.IndexProof) {
 	timestamp := proof.Certificate.Checkpoint.Timestamp
-	if c.config.ClockObserver == nil || timestamp-c.Now() <= maxTimestampLead {
+	if c.config.ClockObserver == nil || timestamp <= c.Now() {
 		return
 	}
 	if _, err := c.VerifyCached(topic, proof); err == nil {
