@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -188,6 +189,70 @@ func TestSlowMembersWithoutErrorBoundsDoNotDelayTheExpiryOfLeases(t *testing.T) 
 			t.Errorf("leases were checked for a time that is lag=%v in the past", lag)
 		}
 	})
+}
+
+// runFastMembers restarts the cohort 20 s fast and without authorities. The result corrects the members' system clocks.
+func (n *virtualNetwork) runFastMembers() (correctClocks func()) {
+	n.stopFirstCohort()
+	n.SetAuthoritiesDown(true)
+	var clockErrors []*atomic.Int64
+	for index := range clockCohortSize {
+		clockErrors = append(clockErrors, n.restartWithClockError(index, 20*time.Second))
+	}
+	time.Sleep(2 * visibilityBound)
+	return func() {
+		for _, clockError := range clockErrors {
+			clockError.Store(0)
+		}
+	}
+}
+
+// withdrawProvider returns once the withdrawal of n.providers[index] is saved.
+func (n *virtualNetwork) withdrawProvider(index int) {
+	n.t.Helper()
+	_, err := n.providers[index].Withdraw(testnet.NewContext(n.t), topicName)
+	requireNoError(n.t, err)
+}
+
+// The first withdrawal puts a certificate from the future into the members' logs.
+func TestSnapshotCoversEarlierWritesAfterTheMembersWereSetBack(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		correctClocks := n.runFastMembers()
+		n.withdrawProvider(0)
+		time.Sleep(time.Second)
+		correctClocks()
+		n.withdrawProvider(1)
+		savedAt, completeCount := time.Now(), 0
+		for ; time.Since(savedAt) < visibilityBound; time.Sleep(time.Second) {
+			result, err := n.observer.Seeker().List(t.Context(), topicID, seeker.ListOptions{})
+			if err != nil {
+				continue
+			}
+			completeCount++
+			if lead := time.UnixMilli(result.SnapshotTime).Sub(savedAt); lead > 0 && len(result.Providers) != len(n.providers)-2 {
+				t.Fatalf("a snapshot from lead=%v after the withdrawal has providerCount=%d", lead, len(result.Providers))
+			}
+		}
+		if completeCount == 0 {
+			t.Error("no listing was complete")
+		}
+	})
+}
+
+// Members log no certificate without a batch. A server that kept one can present it as fresh for over 10 s after the write.
+func TestKnownIssueWriteIsSavedBeforeTheTimeOfAnUnloggedSnapshot(t *testing.T) {
+	var failure error
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		correctClocks := n.runFastMembers()
+		earlier, err := n.Peers[0].Seeker().DescribeTopic(t.Context(), topicID)
+		requireNoError(t, err)
+		correctClocks()
+		n.withdrawProvider(0)
+		if lead := time.Until(time.UnixMilli(earlier.SnapshotTime)); lead > 0 {
+			failure = fmt.Errorf("the withdrawal was saved lead=%v before the timestamp of an earlier snapshot", lead)
+		}
+	})
+	knownissue.Report(t, "snapshot-from-the-future", failure)
 }
 
 func TestStaleSnapshotsStartAMeasurement(t *testing.T) {

@@ -200,6 +200,16 @@ func (h *history) findLatestUnsealed() *snapshot.Certificate {
 	return nil
 }
 
+// findLatestOwnTimestamp returns the timestamp of the latest retained certificate that has the seat's vote, or 0.
+func (h *history) findLatestOwnTimestamp() int64 {
+	for _, c := range slices.Backward(h.certified) {
+		if c.Multisignature.Signers.Contains(h.SeatIndex) || c.Incomplete != nil && c.Incomplete.Signers.Contains(h.SeatIndex) {
+			return c.Checkpoint.Timestamp
+		}
+	}
+	return 0
+}
+
 // lacksSpareSigners reports whether no retained certificate has more complete votes than a quorum. A round
 // then probably needs every honest member, so one lost message or one early clock delays it.
 func (h *history) lacksSpareSigners() bool {

@@ -112,6 +112,9 @@ func (v *voter) processRequest(r *requester) (isFinished bool) {
 	case !v.hasWindowStarted(request.Timestamp):
 		v.wakeAt(request.Timestamp)
 		return false
+	case !request.IsSeal && !v.awaitTime(v.history.findLatestOwnTimestamp()):
+		// The clock was set back. That snapshot lacks the writes that a vote would save now, and would be fresh for too long after them.
+		return false
 	case !v.lifetime.maySign(request.Timestamp, request.IsSeal):
 		if request.IsSeal {
 			v.lifetime.requestSealingHeader()
