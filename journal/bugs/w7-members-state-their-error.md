@@ -30,7 +30,9 @@ A model tester showed three. Each test fails without its fix, and each script pa
 `TestSynchronizedClockIsWithinItsAllowance` shows both.
 
 - **A pause that stops all of a node's clocks** changes nothing that the node can read. Only a round trip in every lookup would show it, and local replicas promise none.
+  Even that leaves a pause between the last check of a lease and the return: the process executes the same instructions with the same inputs as without the pause.
+  A [short pause](n104-short-pause-stays-unnoticed.md) is now corrected too.
 - **Most members were paused together.** They state their old error bounds. A new node receives the same messages as if its own clock were fast, which it must correct.
   The same holds if it shares the error of members without bounds: then no clock that it can reach is right.
 
-Smaller errors of members without bounds are [open, with fixes left to try](n73-unmeasured-members-leave-a-wrong-clock.md).
+Smaller errors of members without bounds are [N73](n73-unmeasured-members-leave-a-wrong-clock.md).
