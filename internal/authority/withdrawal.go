@@ -13,7 +13,7 @@ func (a *Authority) handleFindWithdrawal(_ context.Context, _ netip.AddrPort, re
 	var response message.FindWithdrawalResponse
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
 		// An old ledger can lack a write, but the key has stated each one that it holds.
-		response.Times = l.FindWriteTimes(request.Key, request.Topic)
+		response.Times, response.RememberedSince = l.FindWriteTimes(request.Key, request.Topic), l.GetReactivationTime()
 		if a.isCurrent(l) {
 			response.LedgerTime = l.Time()
 		}

@@ -26,12 +26,12 @@ func TestDirectoryReportsWithdrawalOnlyFromRecentLedger(t *testing.T) {
 	requireSuccess(t, p.ReportChange(newTestContext(t), record.TopicID{3}, withdrawnAt))
 	startTimestamp := time.Now().UnixMilli()
 	for queried, expected := range map[record.TopicID]message.WriteTimes{topic: {WithdrawnAt: withdrawnAt}, {2}: {}, {3}: {ChangedAt: withdrawnAt}} {
-		var actual message.WriteTimes
+		var actual message.WriteHistory
 		testnet.WaitForSuccess(t, func() (err error) {
 			actual, err = p.FindWithdrawal(newTestContext(t), queried, startTimestamp, withdrawnAt)
 			return err
 		})
-		if actual != expected {
+		if actual != (message.WriteHistory{WriteTimes: expected}) {
 			t.Errorf("topic=%s: times=%+v, expected %+v", queried, actual, expected)
 		}
 	}

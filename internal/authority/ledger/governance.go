@@ -42,6 +42,8 @@ type governance struct {
 	Version1RecordsExpireAt int64 `cbor:",omitempty"`
 	// RevertedVersion is the newest protocol version from which the operators returned to an older one.
 	RevertedVersion int `cbor:",omitempty"`
+	// ReactivatedAt is when version 3 last became active after such a return, or 0.
+	ReactivatedAt int64 `cbor:",omitempty"`
 	// Decisions is the result of mergeDecisions. HasRestoredDecisions reports that Policy does not reflect all of them yet.
 	Decisions            []decision `cbor:",omitempty"`
 	HasRestoredDecisions bool       `cbor:",omitempty"`
@@ -243,6 +245,9 @@ func (l *Ledger) applyAgreedProposals() {
 	}
 	if l.Policy().ProtocolVersion < previousVersion {
 		l.state.Governance.RevertedVersion = max(l.state.Governance.RevertedVersion, previousVersion)
+	}
+	if g := &l.state.Governance; previousVersion < epoch.Version3 && g.Policy.HasVersion3() && g.RevertedVersion >= epoch.Version3 {
+		g.ReactivatedAt = l.state.Time
 	}
 	if previousVersion < epoch.Version3 && l.Policy().HasVersion3() && len(l.state.Headers) > 0 && l.state.Headers[0].Header.IsVersion1() {
 		l.state.Governance.Version1RecordsExpireAt = l.state.Time + l.genesis.Parameters.TicketLifetime + l.genesis.Parameters.MaxLease

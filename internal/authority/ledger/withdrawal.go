@@ -121,6 +121,9 @@ func (l *Ledger) FindWriteTimes(key record.PublicKey, topic record.TopicID) mess
 	return l.state.Withdrawals[computeRegistrationID(key, topic)].Times
 }
 
+// GetReactivationTime returns the end of the latest return to version 2, during which the ledger recorded no write, or 0.
+func (l *Ledger) GetReactivationTime() int64 { return l.state.Governance.ReactivatedAt }
+
 // getVoteSubject returns the value on which the votes for c must agree.
 func (c *Claim) getVoteSubject() any {
 	if c.WithdrawnAt == 0 {

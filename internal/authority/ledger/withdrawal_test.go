@@ -89,3 +89,12 @@ func TestFloodOfWithdrawalsEvictsOnlyItsOwnOrigins(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerDatesTheEndOfAReturnToVersion2(t *testing.T) {
+	c := newChainOfVersion(t, epoch.Version3, 4, nil)
+	c.enact(newVersionProposal(ActionSet, epoch.MinProtocolVersion))
+	revertedAt := c.Time()
+	expectEqual(t, "reactivation time under version 2", c.GetReactivationTime(), 0)
+	c.enact(newVersionProposal(ActionSet, epoch.Version3))
+	expectEqual(t, "the reactivation follows the return", c.GetReactivationTime() > revertedAt, true)
+}

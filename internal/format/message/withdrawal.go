@@ -17,6 +17,13 @@ type WriteTimes struct {
 // GetLatest returns the later of the times.
 func (t WriteTimes) GetLatest() int64 { return max(t.WithdrawnAt, t.ChangedAt) }
 
+// WriteHistory is what the directory knows of a key's writes to a topic.
+type WriteHistory struct {
+	WriteTimes
+	// RememberedSince is that of FindWithdrawalResponse.
+	RememberedSince int64
+}
+
 // FindWithdrawalRequest asks an authority for the WriteTimes of Key in Topic.
 type FindWithdrawalRequest struct {
 	_     struct{} `cbor:",toarray"`
@@ -32,12 +39,14 @@ type FindWithdrawalResponse struct {
 	Times WriteTimes
 	// LedgerTime is the time of the latest block that the authority has applied, or 0 if its ledger is not current.
 	LedgerTime int64
-	Signature  []byte
+	// RememberedSince is the end of the latest return to a version before epoch.Version3, or 0. Times can lack earlier writes.
+	RememberedSince int64
+	Signature       []byte
 }
 
 // ComputeDigest returns the message that the authority signs in its response to request.
 func (r *FindWithdrawalResponse) ComputeDigest(network record.NetworkID, request *FindWithdrawalRequest) []byte {
-	digest := codec.ComputeDigest("cohortnet/withdrawal/1", network[:], request, r.Times, r.LedgerTime)
+	digest := codec.ComputeDigest("cohortnet/withdrawal/1", network[:], request, r.Times, r.LedgerTime, r.RememberedSince)
 	return digest[:]
 }
 

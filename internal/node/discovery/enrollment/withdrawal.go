@@ -19,14 +19,14 @@ const MaxLedgerLead = 4 * epoch.ClockAllowance
 // FindWithdrawal returns the latest times that ReleaseTicket and ReportChange have stated for topic
 // within message.WithdrawalRetention. It asks each authority once, and returns ErrNoQuorum unless f+1 agree whose
 // ledgers hold every one that was granted before startTimestamp, or one that is later than knownAt.
-func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteTimes, error) {
+func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteHistory, error) {
 	c.mutex.Lock()
 	authorities, request := c.authorities, &message.FindWithdrawalRequest{Key: c.template.Key, Topic: topic}
 	c.mutex.Unlock()
 	_, _ = rand.Read(request.Nonce[:]) // never fails
 
 	type reply struct {
-		times message.WriteTimes
+		times message.WriteHistory
 		err   error
 	}
 	var group sync.WaitGroup
@@ -40,7 +40,7 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 			replies <- reply{times, err}
 		})
 	}
-	voteCounts, failures := make(map[message.WriteTimes]int), []error{ErrNoQuorum}
+	voteCounts, failures := make(map[message.WriteHistory]int), []error{ErrNoQuorum}
 	for range authorities {
 		received := <-replies
 		if received.err != nil {
@@ -49,10 +49,10 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 			return received.times, nil
 		}
 	}
-	return message.WriteTimes{}, errors.Join(failures...)
+	return message.WriteHistory{}, errors.Join(failures...)
 }
 
-func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime, knownAt int64) (none message.WriteTimes, _ error) {
+func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime, knownAt int64) (none message.WriteHistory, _ error) {
 	response, err := rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request)
 	// Under version 2, an authority can lack the method. Its ledger has then never run version 3, and holds no withdrawal.
 	if header := c.header.Load(); errors.Is(err, rpc.ErrUnavailable) && header != nil && header.ProtocolVersion < epoch.Version3 {
@@ -73,5 +73,5 @@ func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority,
 	if response.LedgerTime < minLedgerTime && response.Times.GetLatest() <= knownAt {
 		return none, fmt.Errorf("address=%s has no block after the node's start: ledgerTime=%d, minLedgerTime=%d", authority.Address, response.LedgerTime, minLedgerTime)
 	}
-	return response.Times, nil
+	return message.WriteHistory{WriteTimes: response.Times, RememberedSince: response.RememberedSince}, nil
 }

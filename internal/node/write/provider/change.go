@@ -29,7 +29,7 @@ func (p *Provider) newChangeLimiter() *rate.Limiter {
 func (w *worker) recordChange(signed record.Record) {
 	s := &w.state
 	o := s.findOperation(w.running)
-	if o == nil || o.isSigned || signed.IsWithdrawal() || !w.provider.hasWithdrawalMemory() {
+	if o == nil || o.isSigned || signed.IsWithdrawal() {
 		return
 	}
 	isFirst := s.knownAt == 0
@@ -49,6 +49,9 @@ func (w *worker) needsChangeReport() bool {
 // reportChange waits for the disk, because the node's own file must not look older than the directory's time.
 // Only a new time needs a new vote, so the rate limit lets a failed report be repeated with its own.
 func (w *worker) reportChange() {
+	if w.provider.lacksWithdrawalMemory() {
+		w.state.reportedAt = 0
+	}
 	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.ChangedAt != w.state.changedAt {
 		return
 	}

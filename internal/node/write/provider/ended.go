@@ -20,6 +20,8 @@ type withdrawalHistory struct {
 	KnownAt int64
 	// Topics holds the latest withdrawals, oldest first. It is replaced, never modified.
 	Topics []endedTopic
+	// NeedsReport is set while the directory can lack some of Topics.
+	NeedsReport bool
 }
 
 type endedTopic struct {
@@ -64,19 +66,33 @@ func (p *Provider) storeHistory() {
 	p.storedHistoryWriteIndex = writeIndex
 }
 
-// watchBarriers states the withdrawals again after each restart of the directory, whose ledger can lack them.
-func (p *Provider) watchBarriers() {
+// watchDirectory states the withdrawals again after a restart of the directory, or a period of protocol version 2.
+func (p *Provider) watchDirectory() {
 	var handledGeneration uint64
 	for p.ctx.Err() == nil {
 		changed := p.config.Resolver.Changed()
-		if generation := p.findLatestBarrier(); generation > handledGeneration && p.hasWithdrawalMemory() {
+		if generation := p.findLatestBarrier(); generation > handledGeneration || p.lacksWithdrawalMemory() {
 			handledGeneration = generation
+			p.setNeedsReport(true)
+		}
+		if p.hasWithdrawalMemory() && p.getHistory().NeedsReport {
 			p.repeatReleases()
+			p.setNeedsReport(p.ctx.Err() != nil || !p.hasWithdrawalMemory())
 		}
 		select {
 		case <-changed:
 		case <-p.ctx.Done():
 		}
+	}
+}
+
+func (p *Provider) setNeedsReport(needsReport bool) {
+	p.mutex.Lock()
+	isDirty := p.history.NeedsReport != needsReport && len(p.history.Topics) > 0
+	p.history.NeedsReport = needsReport
+	p.mutex.Unlock()
+	if isDirty {
+		p.storeHistory()
 	}
 }
 

@@ -126,6 +126,8 @@ type harness struct {
 	isOffline, isDirectoryDown, isCohortDown, areLookupsDown, areProofsDown atomic.Bool
 	// isDirectoryStalled makes the authority answer from a ledger that gets no blocks.
 	isDirectoryStalled atomic.Bool
+	// reactivatedAt is the end of the directory's latest return to version 2, or 0.
+	reactivatedAt atomic.Int64
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit atomic.Int32
 	isBanned  atomic.Bool
@@ -134,6 +136,8 @@ type harness struct {
 	changeReportCount atomic.Int32
 	// areReportsLost drops the responses to reports of changes, and areReportsDown the requests.
 	areReportsLost, areReportsDown atomic.Bool
+	// grantedUnitCount is that of the latest granted ticket request.
+	grantedUnitCount atomic.Int32
 	// releasedAt is the time that the latest release has stated.
 	releasedAt atomic.Int64
 
@@ -169,8 +173,8 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 	if err == nil && rpc.CheckIn.Matches(request) {
 		return l.rewriteCheckIn(request, frame)
 	}
-	if err == nil && rpc.FindWithdrawal.Matches(request) && l.isDirectoryStalled.Load() {
-		return l.backdateLedger(request, frame)
+	if err == nil && rpc.FindWithdrawal.Matches(request) && (l.isDirectoryStalled.Load() || l.reactivatedAt.Load() > 0) {
+		return l.rewriteLedgerTimes(request, frame)
 	}
 	return frame, err
 }
@@ -194,13 +198,15 @@ func findReportedTime(requestFrame []byte) int64 {
 	return request.Ticket.WithdrawnAt
 }
 
-func (h *harness) backdateLedger(requestFrame, responseFrame []byte) ([]byte, error) {
+func (h *harness) rewriteLedgerTimes(requestFrame, responseFrame []byte) ([]byte, error) {
 	request, requestErr := rpc.FindWithdrawal.DecodeRequest(requestFrame)
 	response, err := rpc.FindWithdrawal.DecodeResponse(responseFrame)
 	if err := errors.Join(requestErr, err); err != nil {
 		return nil, err
 	}
-	response.LedgerTime = 1
+	if response.RememberedSince = h.reactivatedAt.Load(); h.isDirectoryStalled.Load() {
+		response.LedgerTime = 1
+	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.FindWithdrawal.EncodeResponse(response), nil
 }
@@ -221,6 +227,7 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
 	default:
 		h.isSlotBound.Store(ticket.UnitCount > 0)
+		h.grantedUnitCount.Store(int32(ticket.UnitCount))
 		if ticket.UnitCount == 0 {
 			h.releasedAt.Store(ticket.WithdrawnAt)
 		}

@@ -91,7 +91,7 @@ type Config struct {
 	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
 	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
 	ReportChange   func(ctx context.Context, topic record.TopicID, changedAt int64) error
-	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteTimes, error)
+	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteHistory, error)
 	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
 	GetAdmissionError func() error
 	// FindRecord is seeker.Seeker.FindRecord.
@@ -162,7 +162,7 @@ func New(config Config) (*Provider, error) {
 		w.isResumed, w.isReconciled, w.disk.intent = true, false, w.state.encodeState()
 	}
 	p.updateUplink()
-	p.tasks.Go(p.watchBarriers)
+	p.tasks.Go(p.watchDirectory)
 	return p, nil
 }
 
@@ -287,6 +287,12 @@ func (p *Provider) getStartTimestamp() int64 {
 func (p *Provider) hasWithdrawalMemory() bool {
 	header := p.config.Resolver.GetLatestHeader()
 	return header != nil && header.ProtocolVersion >= epoch.Version3
+}
+
+// lacksWithdrawalMemory reports whether the directory is known to run an earlier version. It can then have ignored the latest reports.
+func (p *Provider) lacksWithdrawalMemory() bool {
+	header := p.config.Resolver.GetLatestHeader()
+	return header != nil && header.ProtocolVersion < epoch.Version3
 }
 
 func (p *Provider) getParameters() *epoch.Parameters {

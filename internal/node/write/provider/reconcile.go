@@ -53,7 +53,7 @@ type reconciliation struct {
 
 	// directoryTimes is the directory's answer, once isDirectoryRead is set.
 	isDirectoryRead bool
-	directoryTimes  message.WriteTimes
+	directoryTimes  message.WriteHistory
 	directoryTask   task
 }
 
@@ -116,7 +116,7 @@ func (w *worker) checkResumedState(now int64) error {
 		return errChangedLater
 	case w.isOlderThanRetention(now):
 		return errOutdated
-	case s.isCopy && (!s.isRemembered || !w.provider.hasWithdrawalMemory()):
+	case s.isCopy && (!s.isRemembered || !w.provider.hasWithdrawalMemory() || s.knownAt < w.directoryTimes.RememberedSince):
 		return errCopyNotRemembered
 	}
 	return nil
@@ -144,7 +144,7 @@ func (w *worker) refuseUpdates() {
 func (w *worker) startDirectoryRead() {
 	p := w.provider
 	startTimestamp, knownAt := p.getStartTimestamp(), cmp.Or(w.state.unverifiedSince, w.state.knownAt)
-	var times message.WriteTimes
+	var times message.WriteHistory
 	w.startTask(&w.directoryTask, func(ctx context.Context) (err error) {
 		if times, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
 			return fmt.Errorf("ask the authorities for a later write: %w", err)
@@ -272,11 +272,11 @@ func newGapError(shard *snapshot.ManifestEntry) error {
 func (w *worker) adoptRecord(content *intent, issuedAt int64) {
 	s, previous := &w.state, w.state
 	w.adoptWrite(content, issuedAt)
-	if issuedAt <= previous.knownAt || content.isWithdrawal() || !w.provider.hasWithdrawalMemory() {
+	if issuedAt <= previous.knownAt || content.isWithdrawal() {
 		return
 	}
 	// An unverified record can come from a state that has made the directory's latest change, so only a withdrawal ends it.
-	isUnverified := issuedAt&unverifiedBit != 0
+	isUnverified := issuedAt&unverifiedBit != 0 && w.provider.hasWithdrawalMemory()
 	if isUnverified && previous.unverifiedSince == 0 || !content.equals(previous.saved) {
 		s.changedAt = issuedAt
 	}

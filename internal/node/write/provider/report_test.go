@@ -139,3 +139,52 @@ func TestBackupYieldsToWriteThatWasNeverReported(t *testing.T) {
 	})
 	knownissue.Report(t, "unreported-write", failure)
 }
+
+func TestWriteUnderVersion2IsReportedUnderVersion3(t *testing.T) {
+	for name, write := range map[string]func(*harness) error{
+		"withdrawal": (*harness).withdrawTopic,
+		"change":     func(h *harness) error { return h.advertiseCapacity(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, limitLease)
+				h.stopAfterWrite(func() error {
+					h.announceHeader(func(header *epoch.Header) { header.ProtocolVersion = epoch.MinProtocolVersion })
+					h.requireNoError(write(h))
+					time.Sleep(time.Second)
+					h.restartProvider()
+					h.announceHeader(func(header *epoch.Header) { header.Generation, header.ProtocolVersion = 3, epoch.Version3 })
+					time.Sleep(defaultLease)
+					return nil
+				})
+				time.Sleep(2 * defaultLease)
+				h.startProvider(0)
+				h.requireNoSignature(defaultLease)
+			})
+		})
+	}
+}
+
+func TestCopyFromBeforeAReturnToVersion2WaitsForARequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.crashProvider()
+		h.restoreFiles(h.createBackup())
+		time.Sleep(2 * defaultLease)
+		h.reactivatedAt.Store(time.Now().UnixMilli())
+		h.startProvider(0)
+		h.requireNoSignature(defaultLease)
+		h.requireWarning("is a copy", true)
+
+		// A later copy is published.
+		h.requireNoError(h.advertiseCapacity(2))
+		h.crashProvider()
+		h.restoreFiles(h.createBackup())
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.requireSettledCapacity(2)
+	})
+}

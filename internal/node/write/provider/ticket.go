@@ -33,8 +33,10 @@ type grant struct {
 
 // ticketState is a worker's exchange with the authorities. At most one of its tasks runs, so they take effect in order.
 type ticketState struct {
-	grant                   grant
-	ticketTask, releaseTask task
+	grant                              grant
+	ticketTask, releaseTask, spareTask task
+	// spareRetryAt is when the units for the longest default address may be requested again.
+	spareRetryAt int64
 	// retryAt is when a ticket that is still valid may be requested again.
 	retryAt int64
 	// Until pausedUntil, another request for requestedUnitCount units would have the same result.
@@ -100,7 +102,7 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	isReleased := s.withdrawnAt > 0 && s.withdrawnAt == w.releasedAt
 	isAdvertising := w.applied.isAdvertisement()
 	switch {
-	case w.ticketTask.isRunning || w.releaseTask.isRunning:
+	case w.ticketTask.isRunning || w.releaseTask.isRunning || w.spareTask.isRunning:
 	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
 	case isAdvertising && (isReleased || w.isTicketAging(now) || w.mayBeBanned()) && w.startTicketRequest(w.core.GetUnitCount(), nil):
 	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.publicAddress), latest):
@@ -112,7 +114,29 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 		for _, o := range w.finishing {
 			o.needsWrite = o.needsWrite || w.disk.err != nil // The file still holds the withdrawal as unsaved.
 		}
+	case isAdvertising && latest == nil && w.ticketTask.err == nil && now >= w.spareRetryAt:
+		w.requestSpareUnits(now)
 	}
+}
+
+// requestSpareUnits enlarges the ticket for the longest default address, so that a change of the address needs no authority.
+// That is a request of its own, because a refusal must not fail a write or a renewal of the ticket.
+func (w *worker) requestSpareUnits(now int64) {
+	p, unitCount := w.provider, w.state.saved.countUnits(getLongestAddress())
+	if heldCount := int(w.grant.Ticket.UnitCount); heldCount == 0 || unitCount <= heldCount {
+		return
+	}
+	w.spareRetryAt = now + p.getParameters().MaxLease/2
+	var ticket *epoch.Ticket
+	w.startTask(&w.spareTask, func(ctx context.Context) (err error) {
+		ticket, err = p.config.RequestTicket(ctx, w.topic, unitCount)
+		return err
+	}, func(err error) {
+		if err == nil && int(ticket.UnitCount) >= unitCount {
+			w.setTicket(ticket)
+			w.spareRetryAt = 0
+		}
+	})
 }
 
 // startTicketRequest reports whether it has started one. blocked is the operation that cannot proceed without the ticket, or nil.

@@ -181,3 +181,27 @@ func TestAdvertisementAfterARestoreClaimsTheReleasedSlot(t *testing.T) {
 		}
 	})
 }
+
+func TestTicketAdmitsTheLongestDefaultAddress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
+		confirmation, err := h.Advertise(t.Context(), topic, advertisement)
+		h.requireNoError(err)
+		advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
+
+		// A refusal of the spare unit affects no write.
+		h.unitLimit.Store(1)
+		h.requireNoError(h.advertiseContent(advertisement))
+		time.Sleep(settleTime)
+		if status := h.Status().Registrations[0]; !status.Saved || status.LastError != "" {
+			t.Errorf("status=%+v, expected a saved registration without an error", status)
+		}
+		h.unitLimit.Store(0)
+		time.Sleep(time.Duration(h.Genesis().Parameters.MaxLease/2) * time.Millisecond)
+		if count := h.grantedUnitCount.Load(); count != 2 {
+			t.Errorf("grantedUnitCount=%d, expected 2", count)
+		}
+	})
+}
