@@ -146,6 +146,10 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 		return false
 	}
 	w.requestedUnitCount = unitCount
+	// A write's first attempt includes the units for the longest default address.
+	if blocked != nil && w.ticketTask.err == nil {
+		unitCount = max(unitCount, blocked.intent.countUnits(getLongestAddress()))
+	}
 	isSlotBeingReleased := p.isReleasingOtherTopic(w)
 	var ticket *epoch.Ticket
 	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
@@ -155,7 +159,7 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 		switch {
 		case err == nil:
 			w.setTicket(ticket)
-		case errors.Is(err, ErrTopicLimit) && isSlotBeingReleased:
+		case errors.Is(err, ErrTopicLimit) && (isSlotBeingReleased || unitCount > w.requestedUnitCount):
 		case errors.Is(err, ErrTopicLimit) && blocked != nil && blocked == w.state.getLatestOperation() && w.refuseForTopicLimit(blocked, err):
 			w.ticketTask.err = nil
 			return

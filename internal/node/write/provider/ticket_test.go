@@ -183,25 +183,29 @@ func TestAdvertisementAfterARestoreClaimsTheReleasedSlot(t *testing.T) {
 }
 
 func TestTicketAdmitsTheLongestDefaultAddress(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
-		advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
-		confirmation, err := h.Advertise(t.Context(), topic, advertisement)
-		h.requireNoError(err)
-		advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
-
-		// A refusal of the spare unit affects no write.
-		h.unitLimit.Store(1)
-		h.requireNoError(h.advertiseContent(advertisement))
-		time.Sleep(settleTime)
-		if status := h.Status().Registrations[0]; !status.Saved || status.LastError != "" {
-			t.Errorf("status=%+v, expected a saved registration without an error", status)
-		}
-		h.unitLimit.Store(0)
-		time.Sleep(time.Duration(h.Genesis().Parameters.MaxLease/2) * time.Millisecond)
-		if count := h.grantedUnitCount.Load(); count != 2 {
-			t.Errorf("grantedUnitCount=%d, expected 2", count)
-		}
-	})
+	for name, unitLimit := range map[string]int32{"granted": 0, "refused at first": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, func(p *epoch.Parameters) { p.MaxLease = (2 * defaultLease).Milliseconds() })
+				advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
+				confirmation, err := h.Advertise(t.Context(), "other", advertisement)
+				h.requireNoError(err)
+				advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
+				h.unitLimit.Store(unitLimit)
+				h.requireNoError(h.advertiseContent(advertisement))
+				if unitLimit > 0 {
+					time.Sleep(settleTime)
+					if _, status, _ := h.GetRegistration(topic); !status.Saved || status.LastError != "" {
+						t.Errorf("status=%+v, expected a saved registration without an error", status)
+					}
+					h.unitLimit.Store(0)
+					time.Sleep(defaultLease)
+				}
+				if count := h.grantedUnitCount.Load(); count != 2 {
+					t.Errorf("grantedUnitCount=%d, expected 2", count)
+				}
+			})
+		})
+	}
 }
