@@ -81,6 +81,8 @@ type Authority struct {
 	resources   []io.Closer
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+
+	reservations ledger.Reservations
 }
 
 // Start restores the authority from config.Directory and runs it until Close. It does not wait
@@ -177,6 +179,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 		return err
 	}
 	a.resources = append(a.resources, a.engine)
+	a.reservations = ledger.NewReservations(&config.Genesis.Parameters, a.engine.ListVersion1Admissions())
 	// Only a stored ledger can be a backup. Without one, the delay would follow the first header that is fetched.
 	a.engine.ViewLedger(func(l *ledger.Ledger) { a.history.isConfirmed(l, time.Now()) })
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)

@@ -127,7 +127,7 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 		response.Outcome = message.OutcomePending
 		return nil
 	}
-	response.Outcome = l.EvaluateClaim(claim)
+	response.Outcome = a.reservations.EvaluateClaim(l, claim)
 	switch {
 	case response.Outcome == message.OutcomeBanned && l.NeedsVotes(claim):
 		_ = a.claims.addClaim(queuedClaim{claim: claim}) // The peer must learn of its ban, and its next check-in repeats the claim.

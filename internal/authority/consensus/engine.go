@@ -8,7 +8,7 @@
 //
 //	last-vote.json   the latest consensus vote, which prevents double signing
 //	recent-votes     the latest votes, which a stalled node repeats
-//	migration-v1     only after an upgrade from version 1: the authorities and headers of that time
+//	migration-v1     only after an upgrade from version 1: the authorities, headers and admitted keys of that time
 //	chain/           blocks, consensus state, write-ahead log and snapshots; all can be fetched again
 //	chain.abandoned/ only after a quorum has started another chain: the former chain directory, which is not read
 package consensus

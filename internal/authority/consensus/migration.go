@@ -26,6 +26,9 @@ func getLegacyChainID(genesis *epoch.Genesis) string {
 // History returns the headers that the authority had before its upgrade from version 1, if any.
 func (e *Engine) History() *ledger.History { return &e.migration.History }
 
+// ListVersion1Admissions returns the keys that were admitted before the authority's upgrade from version 1, if any.
+func (e *Engine) ListVersion1Admissions() []ledger.Version1Admission { return e.migration.Admissions }
+
 // getSnapshotInterval returns the interval that applies to the block at height. If version 1 changed the
 // authorities, only one with the migration file can verify the first blocks, so snapshots soon replace them.
 func (e *Engine) getSnapshotInterval(height int64) int64 {

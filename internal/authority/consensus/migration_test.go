@@ -36,8 +36,8 @@ func TestVersion1ChainYieldsItsSignedHeaders(t *testing.T) {
 	e := openLegacyEngine(t)
 	requireSuccess(t, e.loadMigration())
 	history := e.History()
-	if len(history.Headers) != ledger.MaxImportedHeaderCount || len(e.migration.Replacements) != 1 {
-		t.Fatalf("headerCount=%d, replacementCount=%d", len(history.Headers), len(e.migration.Replacements))
+	if len(history.Headers) != ledger.MaxImportedHeaderCount || len(e.migration.Replacements) != 1 || len(e.ListVersion1Admissions()) == 0 {
+		t.Fatalf("headerCount=%d, replacementCount=%d, admissionCount=%d", len(history.Headers), len(e.migration.Replacements), len(e.ListVersion1Admissions()))
 	}
 	for _, signed := range history.Headers {
 		header, err := e.config.Genesis.VerifyHeader(&signed)

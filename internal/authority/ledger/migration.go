@@ -27,6 +27,8 @@ type Migration struct {
 	Replacements    []epoch.Replacement
 	RetirementTimes []int64
 	History         History
+	// Admissions is sorted by key. It is empty if the second release migrated the chain.
+	Admissions []Version1Admission
 }
 
 // History holds headers of protocol version 1 with their encoded descriptors.

@@ -6,6 +6,7 @@
 package legacy
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -132,6 +133,10 @@ func (l *Ledger) Export() *ledger.Migration {
 	for _, retired := range s.Succession.RetiredKeys {
 		migration.RetirementTimes = append(migration.RetirementTimes, retired.RetiredAt)
 	}
+	for key, m := range s.Members {
+		migration.Admissions = append(migration.Admissions, ledger.Version1Admission{Key: key, Address: m.Address, Invitation: m.Invitation, ExpiresAt: m.ExpiresAt})
+	}
+	slices.SortFunc(migration.Admissions, func(a, b ledger.Version1Admission) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	migration.History.Headers = s.Headers[max(len(s.Headers)-ledger.MaxImportedHeaderCount, 0):]
 	if s.Draft != nil {
 		migration.History.Draft = &s.Draft.Header
