@@ -5,7 +5,7 @@
 **Cause.** It kept 200 writes with leases of 4 s in flight, in real time. A slower machine saves none within its lease, and the retries sustain the [overload](l9-overload-sustains-itself.md).
 
 **Fix.** The peers run in virtual time, with the same topics, concurrency and limit. A real authority cannot, so `TestMemoryOfAnAuthorityLevelsOffWithShortLivedTopics` sends
-it the same ticket requests and releases. Each part now has the limit of 800 bytes per topic that they shared. They measured 320 to 390 and 160 to 420 bytes.
+it the same ticket requests and releases. Each part now has the limit of 800 bytes per topic that they shared. The peers measured 92 bytes in one run, and the authority 160 to 420 in four.
 
 **Failed attempt.** A concurrency that followed the latency had not finished one batch after four minutes on busy cores.
 

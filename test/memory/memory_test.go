@@ -119,7 +119,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 				_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
 				_, err = p.Withdraw(ctx, name)
 			}
-			network.ClearWithdrawals()
+			network.ClearWriteTimes()
 			return err
 		})
 	})

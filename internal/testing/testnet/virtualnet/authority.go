@@ -76,10 +76,11 @@ func (a *scriptedAuthority) readClock() time.Time {
 	return time.Now().Add(time.Duration(a.clockError.Load()))
 }
 
-// ClearWithdrawals frees the withdrawal times, which these authorities keep without a bound.
-func (n *Network) ClearWithdrawals() {
+// ClearWriteTimes frees the times of withdrawals and changes, which these authorities keep without a bound.
+func (n *Network) ClearWriteTimes() {
 	for _, a := range n.authorities {
 		a.withdrawals.Clear()
+		a.changes.Clear()
 	}
 }
 
