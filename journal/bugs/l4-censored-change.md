@@ -17,9 +17,24 @@ The renewals now resume after 15 s without a quorum, also after the expiry (`Tes
 | Situation | Verdict |
 |---|---|
 | Change of a lease of 70 s or more, as by default | **Fixed.** The previous record leaves complete results within 60 s and one lease, if a quorum keeps acknowledging. Censors that are also needed for that quorum can prevent it. |
-| Change of a shorter lease | **Impossible without making the flag easier to force.** Each renewal supersedes the change, so the change's timer of 45 s starts again, and the renewal lapses first. Stopping would trade an old record for a missing provider. A shorter timer would let a burst of large changes force the flag. |
-| Withdrawal | The provider signs no further lease, so it leaves all results within one lease, as the brief promises. An earlier flag is **impossible** at the same price: a first record is due after a withdrawal, so due withdrawals would let a key cycle through due writes without a bound. |
+| Change of a shorter lease | **Open.** Each renewal supersedes the change, so the change's timer of 45 s starts again, and the renewal lapses first. |
+| Withdrawal | **Open.** The provider signs no further lease, so it leaves all results within one lease, as the brief promises. No earlier flag is set. |
 | Helia's cache of 5 minutes | Outside the product. Responses have `no-store`. |
+
+**Why the open cases stay open.** The flag must cover every missing provider, and admitted keys must not be able to set it while the coordinators are honest.
+So a member may flag a write only after honest coordinators had the time to save it behind all other due writes. Tickets bound that time to 45 s. These designs were analyzed, and none was built:
+
+| Design | Why it fails |
+|---|---|
+| Stop renewing a short lease | The lease lapses before the change's timer expires, so complete results lack the provider. |
+| Keep the change's timer across renewals | A superseded change cannot be saved. One key that escalates a change and submits a renewal just after it would force the flag. |
+| Count only the time in which a change was the latest record | The same key repeats that, in intervals too short for a round or a backlog. A minimum interval is a shorter timer. |
+| A shorter timer, which fits between two renewals | It has about 10 s for a lease of 30 s, in which a cohort cannot save a burst of changes that the tickets allow. |
+| Backdate the renewals to before the change, with the usual expiry | Such a renewal is not due, so its censorship sets no flag, and the provider goes missing. |
+| Make every withdrawal due | A first record is due after a withdrawal, so one key would cycle through due writes without a bound. |
+| Make a withdrawal due from 100 s after the stored record, as a change is | The rate is bounded, but the flag comes up to 145 s after the request. A member also loses its timers at a restart or a handover, and relies on the provider to escalate again, whereas a withdrawing provider usually exits. |
+
+This is no proof that every design fails. Renewals that are due by their expiry, or a smaller `cohort_capacity` with shorter timers, might work. Both change the argument for the flag in docs/writes.md.
 
 **Cost.** If a cohort saves renewals but not an acknowledged change for over 60 s, its lookups are partial from the lapse, where they were complete with the old record.
 Honest but slow members showed no such cost: 120 simulation seeds with leases of 90 s and six overloads, congestions or slow disks each had the same recovery times

@@ -16,7 +16,7 @@ import (
 )
 
 // The member downloads a state and then batches, while lookups fill the uplinks of all other members.
-// In some runs its parallel fetches share a small receive window, and all time out.
+// In some runs it is still behind at the timeout.
 func TestMemberCatchesUpDuringReadOverload(t *testing.T) {
 	t.Parallel()
 	const largeRecordCount, seekerCount, lookupRate = 30, 100, 60

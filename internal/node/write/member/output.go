@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
@@ -9,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/cohort/host"
 	"example.com/cohortnet/internal/protocol/cohort/local"
+	"example.com/cohortnet/internal/protocol/cohort/seat"
 )
 
 // sendMessages transmits the one-way messages of output.
@@ -53,8 +55,24 @@ func (d *driver) performWrite(write host.Write) {
 }
 
 func (d *driver) performFetch(fetch host.Fetch) {
-	ctx, cancel := context.WithTimeout(d.ctx, time.Duration(fetch.Timeout)*time.Millisecond)
+	ctx, cancel := context.WithTimeout(d.ctx, seat.ExtendedCallTimeout*time.Millisecond)
 	defer cancel()
+	firstTimeout := time.AfterFunc(time.Duration(fetch.Timeout)*time.Millisecond, cancel)
+	defer firstTimeout.Stop()
+	requestExtension := sync.OnceFunc(func() {
+		d.tasks.Go(func() { // performFetch is still a running task, so Close has not finished waiting.
+			d.applyInput(func(int64) {
+				if d.host.ExtendFetch(fetch) {
+					firstTimeout.Stop()
+				}
+			})
+		})
+	})
+	ctx = transport.WithSupervision(ctx, transport.Supervision{OnProgress: func(receivedBytes, totalBytes int) {
+		if receivedBytes < totalBytes {
+			requestExtension()
+		}
+	}})
 	method := rpc.SeatFetch
 	if fetch.Request.IsBulk() {
 		method = rpc.SeatTransfer

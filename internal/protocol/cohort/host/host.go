@@ -150,6 +150,12 @@ func (h *Host) HandleFetchResponse(now int64, fetch Fetch, response *message.Fet
 	}
 }
 
+// ExtendFetch is seat.Seat.ExtendCall for fetch.
+func (h *Host) ExtendFetch(fetch Fetch) bool {
+	s := h.findSeat(fetch.Cohort)
+	return s != nil && s.core.ExtendCall(fetch.ID)
+}
+
 // HandleResponse processes the response of call.Recipients[index].
 func (h *Host) HandleResponse(now int64, call local.Call, index int, response *message.HostResponse) {
 	h.setTime(now)

@@ -15,6 +15,9 @@ import (
 const (
 	// downloadTimeout, in milliseconds without progress, ends a download. A finished one is kept as long.
 	downloadTimeout = 6_000
+	// A member that restores a state hedges after restoreHedgeDelay, and gives the state up after restoreStallDuration without progress.
+	restoreHedgeDelay    = 1_500
+	restoreStallDuration = 5_000
 	// A download that a round waits for has urgentConcurrency queries in flight.
 	urgentConcurrency = 4
 )
@@ -68,7 +71,10 @@ func newImageFetcher(env *environment) *imageFetcher {
 // requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
 // until it has the image. isStalled is set if the download has made no progress for a while.
 func (f *imageFetcher) requestImage(request imageRequest) (image *transfer.Image, isStalled bool) {
-	const stallDuration = 2_000
+	stallDuration := int64(2_000)
+	if request.purpose == forRestore {
+		stallDuration = restoreStallDuration
+	}
 	checkpoint := &request.certificate.Checkpoint
 	owner := imageOwner{request.purpose, request.lane, checkpoint.Cohort, checkpoint.IsSealed()}
 	var job *imageJob
@@ -117,6 +123,9 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 	}
 	if request.purpose == forPrefetch {
 		config.Concurrency = prefetchConcurrency
+	}
+	if request.purpose == forRestore {
+		config.MinHedgeDelay = restoreHedgeDelay
 	}
 	job := &imageJob{Download: transfer.NewDownload(f.now, config), inventory: checkpoint.Inventory, source: checkpoint.Cohort}
 	f.jobs = append(f.jobs, job)

@@ -13,7 +13,13 @@ import (
 const (
 	fetchTimeout    = 2_000
 	transferTimeout = 4_000
+	// ExtendedCallTimeout replaces them once a response has begun to arrive. Hedged calls share the downlink, so
+	// each can take longer than its first timeout, and a repetition would start from the first byte.
+	ExtendedCallTimeout = 15_000
 )
+
+// maxExtendedCallCount lets the other hedges time out, which leaves the downlink to the extended calls.
+const maxExtendedCallCount = 2
 
 type pendingCall struct {
 	id       uint64
@@ -87,6 +93,23 @@ func (e *environment) finishCall(id uint64, response *message.FetchResponse) {
 		e.calls = slices.Delete(e.calls, index, index+1)
 		onFinish(response)
 	}
+}
+
+// ExtendCall tells the seat that part of the response to the Call with callID has arrived. It reports whether
+// ExtendedCallTimeout now replaces the Call's Timeout.
+func (s *Seat) ExtendCall(callID uint64) bool {
+	extendedCount := 0
+	for _, call := range s.calls {
+		if call.timer.expiresAt == call.timer.startedAt+ExtendedCallTimeout {
+			extendedCount++
+		}
+	}
+	index := slices.IndexFunc(s.calls, func(call pendingCall) bool { return call.id == callID })
+	if index < 0 || extendedCount >= maxExtendedCallCount {
+		return false
+	}
+	s.calls[index].timer.expiresAt = s.calls[index].timer.startedAt + ExtendedCallTimeout
+	return true
 }
 
 func (e *environment) expireCalls() {

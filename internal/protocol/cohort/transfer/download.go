@@ -37,6 +37,8 @@ type Config struct {
 	Servers     []netip.AddrPort
 	Concurrency int
 	Random      *rand.Rand
+	// MinHedgeDelay, in milliseconds, spares the downlink if no round waits for the image. It can be 0.
+	MinHedgeDelay int64
 }
 
 // Query is a request for the caller to send. The caller passes its result, or its failure, to FinishQuery.
@@ -108,7 +110,7 @@ func (d *Download) StartQueries(now int64) (started []*Query, deadline int64) {
 		return nil, d.resumesAt
 	}
 	// Silence can mean that the servers are busy, so the hedges get rarer.
-	d.hedgeDelay = min(max(d.hedgeDelay, (now-d.progressedAt)/4), maxHedgeDelay)
+	d.hedgeDelay = max(min(max(d.hedgeDelay, (now-d.progressedAt)/4), maxHedgeDelay), d.config.MinHedgeDelay)
 	for d.countRecentQueries(now) < d.config.Concurrency && len(d.queries) < d.config.Concurrency+maxHedgeCount {
 		query := d.buildQuery(now)
 		if query == nil {
