@@ -7,4 +7,4 @@
   directory knows of a later write. A record that precedes a pending withdrawal is never adopted.
 - **Cost:** in that case the node waits for the authorities, for up to 9 s from its start. If they are silent or run version 2, a disk snapshot with such a request overrides a later write.
 - **Tests:** `TestUndatedRequestYieldsToNoEarlierRenewal` and `TestRefusedWithdrawalAfterACrashRevivesNoRenewal` failed before the fix.
-  `TestSnapshotWithUndatedRequestYieldsToLaterWrite` covers the other side.
+  `TestSnapshotWithUndatedRequestYieldsToLaterWrite` covers the other side. `TestKnownIssueSnapshotWithUndatedRequestOverridesLaterWriteInAnOutage` is expected to fail.

@@ -11,6 +11,7 @@ Found by a model tester. All cases need members that restarted while the authori
 No expired lease is returned if either the members or the node's system clock are within 1 s.
 
 **Rejected.** Keeping `Now` within 1 s in the second case: an exact seeker with members 1.4 s slow receives the same messages as one 2.3 s fast with members 0.9 s fast.
+`TestKnownIssueUnmeasuredMembersLeaveAClockBehind` therefore still fails: seats and the node's own records keep that error.
 Following the step in `Now`: NTP steps members one at a time, and each would take the old time from the others again.
 
 **Cost.** Without error bounds, a lease leaves results up to 2 s earlier, and usually 250 ms plus the one-way delay. A contradicted node asks a cohort every 10 s.

@@ -42,3 +42,23 @@ func TestSynchronizedClockIsWithinItsAllowance(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueUnmeasuredMembersLeaveAClockBehind(t *testing.T) {
+	for id, test := range map[string]struct{ localError, memberError time.Duration }{
+		"confirmed-slow-clock": {-1450 * time.Millisecond, -900 * time.Millisecond},
+		"exact-clock-set-back": {0, -1900 * time.Millisecond},
+	} {
+		t.Run(id, func(t *testing.T) {
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(test.localError)
+				defer f.Close()
+				f.addUnmeasuredMembers(cohortSize, test.memberError)
+				if err := f.Synchronize(t.Context()); err == nil && time.Until(f.Now()).Abs() > allowance {
+					failure = fmt.Errorf("the clock is synchronized with clockError=%v", time.Until(f.Now()))
+				}
+			})
+			knownissue.Report(t, id, failure)
+		})
+	}
+}

@@ -147,3 +147,17 @@ func TestMeasuredMembersIgnoreACommonBackwardStep(t *testing.T) {
 		}
 	})
 }
+
+func TestSoleMemberFollowsTheCorrectionOfAFastBootAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(20 * time.Second)
+		defer f.Close()
+		f.cohort.Members, f.config.MemberKey = f.cohort.Members[:1], &f.cohort.Members[0].IdentityKey
+		f.requireSeatTime(t, 20*time.Second, time.Millisecond)
+		synctest.Wait()
+		f.localError.Store(0)
+		if err := f.WaitForVerifiedTime(t.Context()); err != nil || time.Until(f.Now()).Abs() > allowance {
+			t.Errorf("clockError=%v with an exact system clock, err=%v", time.Until(f.Now()), err)
+		}
+	})
+}

@@ -267,7 +267,7 @@ func (p *Provider) checkTopicCount(next *intent) error {
 	case next.isWithdrawal():
 		return ErrNotAdvertised
 	}
-	return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, count)
+	return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, p.getParameters().TopicSlotCount)
 }
 
 func (p *Provider) wakeWorkers() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 func setShortLease(advertisement *provider.Advertisement) {
@@ -258,6 +259,31 @@ func TestSnapshotWithUndatedRequestYieldsToLaterWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueSnapshotWithUndatedRequestOverridesLaterWriteInAnOutage(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.storeUndatedRequest((*harness).withdrawTopic)
+		backupDirectory := h.createBackup()
+		h.isOffline.Store(false)
+		time.Sleep(settleTime)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.crashProvider()
+		h.rollBackFiles(backupDirectory)
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		content, err := h.findListedContent()
+		h.requireNoError(err)
+		if content.Capacity != 1 {
+			failure = fmt.Errorf("capacity=%d, expected that of the later advertisement", content.Capacity)
+		}
+	})
+	knownissue.Report(t, "snapshot-with-undated-request", failure)
 }
 
 func TestRefusedWithdrawalAfterACrashRevivesNoRenewal(t *testing.T) {
