@@ -23,11 +23,12 @@ Each file in [bugs/](bugs) states its own cost, which comes from reading the cha
 
 Writes cost more. `scenarios/no-cohort-growth.json` renews 5,120 leases of 30 s. It ran in the same way with `--set timing.duration=30s`:
 
-| | f1cdbf1 | 8335a14 |
+| | f1cdbf1 | 38ff50f |
 |---|---|---|
 | Complete lookups, unsaved writes, violations | 100%, 0, 0 | 100%, 0, 0 |
-| p99 of writes, s | 5.6, 5.5, 5.7 | 5.6, 5.9, 5.4 |
-| CPU time of the run, s | 322, 287, 290 | 377, 341, 339 |
-| Memory of the peers, MiB | 1,236, 1,241, 1,204 | 1,326, 1,316, 1,303 |
+| p99 of writes, s | 5.7, 5.6, 6.0 | 5.4, 6.0, 5.6 |
+| CPU time of the run, s | 268, 276, 291 | 292, 296, 298 |
+| Memory of the peers, MiB | 1,227, 1,196, 1,219 | 1,292, 1,323, 1,326 |
 
-A provider now syncs its file after each renewal. On a disk that other work also used, thousands of threads of this scenario waited for those writes, and 50 to 79% of its lookups were complete.
+Near saturation neither build is clearly ahead. `meshwork-faults.json` was reduced to 600 peers, two cohorts of 64 and 10 lookups/s, without its faults, and pinned to two cores.
+Of its lookups, 100, 38 and 0% were complete on f1cdbf1, and 100, 39 and 12% on db2fc08. On three cores all were, and on one core none. No run had a violation.
