@@ -28,7 +28,8 @@ func checkTicket(status *node.Status, admissionErr error, directory directoryPro
 	case !directory.hasQuorum():
 		return check.markSkipped("too few authorities answer")
 	default:
-		return check.markFailed("A new node first solves a puzzle, so repeat the check in a minute. If it still fails, ask the operators to run 'cohortnet authority status'.",
+		return check.markFailed("A new node first solves a puzzle, so repeat the check in a minute. If it still fails, ask the operators to run 'cohortnet authority status'. "+
+			"A node whose NAT shows each authority another IP address needs --invitation.",
 			"the admission is pending: %v", admissionErr)
 	}
 }
