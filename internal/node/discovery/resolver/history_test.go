@@ -3,12 +3,14 @@ package resolver
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
@@ -104,4 +106,27 @@ func TestPeerDoesNotJoinTwoHistories(t *testing.T) {
 		f.expectOutcome(r, "a lower generation of a later time", f.signHeader(f.key, nil, 3, 0, nil), ErrConflict)
 		f.expectOutcome(r, "the next header", f.signHeader(f.key, nil, 6, 0, own), nil)
 	})
+}
+
+// The retired key signs a second replacement, and a peer with the first genesis file receives that branch first.
+func TestKnownIssueSupersededAuthoritiesMisleadANewcomer(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		chain, successorKey := f.replaceAuthority(1)
+		forgedChain, forgedKey := f.replaceAuthority(2)
+		genuine, forged := f.signHeader(successorKey, chain, 10, 0, nil), f.signHeader(forgedKey, forgedChain, 1000, 0, nil)
+		newcomer := f.startPeer(0, "")
+		_, _ = newcomer.AddHeader(forged) // The generation shows the outcome.
+		_, err := newcomer.AddHeader(genuine)
+		if generation := newcomer.GetLatestGeneration(); generation != genuine.Header.Generation {
+			failure = fmt.Errorf("the newcomer follows the forged generation=%d, and rejects the genuine header: %w", generation, err)
+		}
+
+		f.genesis.Replacements = chain
+		informed := f.startPeer(1, "")
+		f.expectOutcome(informed, "the forged header with the current genesis file", forged, ErrSuperseded)
+		f.expectOutcome(informed, "the genuine header with the current genesis file", genuine, nil)
+	})
+	knownissue.Report(t, "misled-newcomer", failure)
 }

@@ -43,7 +43,12 @@ func must[Value any](value Value, err error) Value {
 
 // certifyTopic applies editManifest, unless it is nil, before the cohort signs.
 func certifyTopic(tb testing.TB, networkName string, editManifest func([]snapshot.ManifestEntry)) *certifiedTopic {
-	directory, members := fixture.NewDirectory(), fixture.NewPeers(4)
+	return certifyProviders(tb, networkName, fixture.NewPeers(4), providerCount, editManifest)
+}
+
+// certifyProviders is certifyTopic for any four members and any number of providers.
+func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer, providerCount int, editManifest func([]snapshot.ManifestEntry)) *certifiedTopic {
+	directory := fixture.NewDirectory()
 	topic := &certifiedTopic{root: epoch.GetRootShard(must(record.NewTopicID(topicName))), genesis: &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
 		Name:        networkName,

@@ -1,9 +1,12 @@
 package proof
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 func TestSupersededAuthoritiesCertifyNothingLater(t *testing.T) {
@@ -25,4 +28,17 @@ func TestSupersededAuthoritiesCertifyNothingLater(t *testing.T) {
 			assertInvalid(t, topic, document, description)
 		}
 	}
+}
+
+// The retired key signs a second header for its own period, with a cohort of its choice that omits most providers.
+func TestKnownIssueSupersededAuthoritiesBackdateAProof(t *testing.T) {
+	genuine := certifyTopic(t, "test", nil)
+	genuine.genesis.Replacements = epoch.ReplacementChain{{Index: 1}}
+	genuine.genesis.Retirements = []epoch.Retirement{epoch.ComputeRetirement([]epoch.SignedHeader{genuine.header}, 0)}
+	forged := certifyProviders(t, "test", fixture.NewPeers(8)[4:], providerCount/4, nil)
+	var failure error
+	if report, err := Verify(genuine.genesis, forged.buildSample(certifiedAt+1)); err == nil {
+		failure = fmt.Errorf("a sample with population=%d is valid for a time at which the topic had %d providers", report.Population, providerCount)
+	}
+	knownissue.Report(t, "backdated-proof", failure)
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // The members share one processor. A round takes 0.4 s on it, and each 100 renewals batchDuration ms more.
@@ -47,32 +48,63 @@ func TestBacklogIsSavedWhileRoundsAreSlow(t *testing.T) {
 // A round trip takes 700 ms, four coordinators are down, and all members pause for 4 s in every 12 s. The writes
 // follow each other, and minSavedCount is what a cohort without serial rounds saves.
 func TestPausesOnSlowLinksDoNotSerializeRounds(t *testing.T) {
-	const pauseCount, pauseDuration, runDuration, minSavedCount = 10, 4_000, 8_000, 19
-	c, nodes := newRunningCluster(t, 16)
-	c.extraDelay = 350 - linkDelay
-	stopNodes(nodes[1], nodes[2], nodes[6], nodes[7])
-	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
-	savedCount, entry := -1, snapshot.Entry{}
-	for range pauseCount {
-		c.processor.freeAt = float64(c.now + pauseDuration)
-		c.runFor(pauseDuration)
-		for endsAt := c.now + runDuration; c.now < endsAt; c.runFor(50) {
-			if savedCount < 0 || nodes[0].verifyReceipt(entry) == nil {
-				savedCount++
-				entry = c.newEntry(savedCount)
-				for _, n := range nodes[:epoch.CoordinatorCount] {
-					n.submitEntry(entry, false)
-				}
-			}
-		}
-	}
-	if savedCount < minSavedCount {
+	const minSavedCount = 19
+	if savedCount := countWritesBetweenPauses(t, 1); savedCount < minSavedCount {
 		t.Errorf("savedCount=%d, expected at least %d", savedCount, minSavedCount)
 	}
 }
 
-// All timers run late. Every fourth coordinator lies: at rank 0 it requests the next slot's timestamp, and abandons the round.
-func TestLiarsCannotOccupyAllSerialTurns(t *testing.T) {
+// As in TestPausesOnSlowLinksDoNotSerializeRounds, but with groups of writes that count as a backlog.
+func TestKnownIssuePausesWithABacklogSerializeRounds(t *testing.T) {
+	const groupSize, minSavedCount = 25, 19
+	var failure error
+	if savedCount := countWritesBetweenPauses(t, groupSize); savedCount < minSavedCount {
+		failure = fmt.Errorf("%d groups of writes were saved, expected %d as without serial rounds", savedCount, minSavedCount)
+	}
+	knownissue.Report(t, "N130", failure)
+}
+
+// countWritesBetweenPauses submits groupSize writes whenever the previous ones have receipts, and returns the number of saved groups.
+func countWritesBetweenPauses(t *testing.T, groupSize int) int {
+	const pauseCount, pauseDuration, runDuration = 10, 4_000, 8_000
+	c, nodes := newRunningCluster(t, 16)
+	c.extraDelay = 350 - linkDelay
+	stopNodes(nodes[1], nodes[2], nodes[6], nodes[7])
+	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
+	savedCount, group := -1, make([]snapshot.Entry, groupSize)
+	lacksReceipt := func(entry snapshot.Entry) bool { return nodes[0].verifyReceipt(entry) != nil }
+	for range pauseCount {
+		c.processor.freeAt = float64(c.now + pauseDuration)
+		c.runFor(pauseDuration)
+		for endsAt := c.now + runDuration; c.now < endsAt; c.runFor(50) {
+			if savedCount < 0 || !slices.ContainsFunc(group, lacksReceipt) {
+				savedCount++
+				for index := range group {
+					group[index] = c.newEntry(savedCount*groupSize + index)
+					for _, n := range nodes[:epoch.CoordinatorCount] {
+						n.submitEntry(group[index], false)
+					}
+				}
+			}
+		}
+	}
+	return savedCount
+}
+
+func TestLiarsCannotOccupyAllSerialTurns(t *testing.T) { measureReceiptsUnderLiars(t) }
+
+func TestKnownIssueLiarsDelayReceiptsInSerialRounds(t *testing.T) {
+	const escalationDelay = 10_000
+	var failure error
+	if delays := measureReceiptsUnderLiars(t); slices.Max(delays) > escalationDelay {
+		failure = fmt.Errorf("receipts took %d ms", delays)
+	}
+	knownissue.Report(t, "N131", failure)
+}
+
+// measureReceiptsUnderLiars returns the delays of three receipts while all timers run late. Every fourth
+// coordinator lies: at rank 0 it requests the next slot's timestamp, and abandons the round.
+func measureReceiptsUnderLiars(t *testing.T) (delays []int64) {
 	const liarSpacing, timeout = 4, 2 * epoch.CoordinatorCount * slotDuration
 	c, nodes := newRunningCluster(t, 16)
 	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
@@ -101,6 +133,7 @@ func TestLiarsCannotOccupyAllSerialTurns(t *testing.T) {
 			n.submitEntry(entry, false)
 		}
 		c.isDelivered = nil
-		c.waitUntil(timeout, "a receipt", func() bool { return nodes[1].verifyReceipt(entry) == nil })
+		delays = append(delays, c.waitUntil(timeout, "a receipt", func() bool { return nodes[1].verifyReceipt(entry) == nil }))
 	}
+	return delays
 }

@@ -1,0 +1,132 @@
+package endtoend
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/frontend/httpapi"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/testnet/virtualnet"
+)
+
+const (
+	issueCohortSize    = 4
+	issueProviderIndex = 2 * issueCohortSize
+)
+
+// issueNetwork has one cohort, as many spare peers, one provider of topicName and a seeker.
+type issueNetwork struct {
+	*virtualnet.Network
+	t        *testing.T
+	saved    *provider.Confirmation
+	observer *node.Peer
+}
+
+// runIssueTest reports the result of findFailure as the known issue id.
+func runIssueTest(t *testing.T, id string, findFailure func(*issueNetwork) error) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		parameters := epoch.LocalParameters()
+		parameters.CohortSize, parameters.CohortCount = issueCohortSize, 1
+		n := &issueNetwork{Network: virtualnet.New(t, parameters, 2*issueCohortSize), t: t}
+		n.StartEpoch(headerLead, nil, listIndexes(0, issueCohortSize))
+		time.Sleep(headerLead + 2*visibilityBound)
+		var err error
+		n.saved, err = n.AddPeer(node.ModeProvide).Advertise(t.Context(), topicName, provider.Advertisement{Lease: time.Minute})
+		requireNoError(t, err)
+		n.observer = n.AddPeer(node.ModeSeek)
+		time.Sleep(visibilityBound)
+		failure = findFailure(n)
+	})
+	knownissue.Report(t, id, failure)
+}
+
+// countListings lists the topic for duration, and returns how many listings were refused, and how many were complete and empty.
+func (n *issueNetwork) countListings(duration time.Duration) (refusedCount, emptyCount int) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(250 * time.Millisecond) {
+		if result, err := n.observer.Seeker().List(n.t.Context(), topicID, seeker.ListOptions{}); err != nil {
+			refusedCount++
+		} else if len(result.Providers) == 0 {
+			emptyCount++
+		}
+	}
+	return refusedCount, emptyCount
+}
+
+// The provider crashes before its renewal, and runs again 1 s before its lease ends.
+func TestKnownIssueRestartShortlyBeforeTheLeaseEndsLeavesAGap(t *testing.T) {
+	runIssueTest(t, "restart-gap", func(n *issueNetwork) error {
+		n.StopPeer(issueProviderIndex)
+		time.Sleep(time.Until(n.saved.ExpiresAt) - time.Second)
+		n.RestartPeer(issueProviderIndex)
+		if _, emptyCount := n.countListings(2 * visibilityBound); emptyCount > 0 {
+			return fmt.Errorf("%d complete listings lack the running provider", emptyCount)
+		}
+		return nil
+	})
+}
+
+// The header that ends the cohort is published 12 s after its activation.
+func TestKnownIssueLateHeaderRefusesLookups(t *testing.T) {
+	runIssueTest(t, "N152", func(n *issueNetwork) error {
+		n.StartEpoch(-12*time.Second, nil, listIndexes(issueCohortSize, 2*issueCohortSize))
+		if refusedCount, _ := n.countListings(2 * visibilityBound); refusedCount > 0 {
+			return fmt.Errorf("%d listings were refused, although all members run", refusedCount)
+		}
+		return nil
+	})
+}
+
+// deadlineRecorder accepts the write deadline without which the API writes no body.
+type deadlineRecorder struct{ *httptest.ResponseRecorder }
+
+func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
+
+// sendRequest passes a request from a loopback client to the provider's API, which has the default access settings.
+func (n *issueNetwork) sendRequest(method, target string, rewrite func(*http.Request)) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequestWithContext(n.t.Context(), method, "http://"+httpapi.DefaultAddress+target, nil), httptest.NewRecorder()
+	request.RemoteAddr = "127.0.0.1:50000"
+	if rewrite != nil {
+		rewrite(request)
+	}
+	httpapi.NewHandler(n.t.Context(), httpapi.Config{Peer: n.Peers[issueProviderIndex]}).ServeHTTP(deadlineRecorder{response}, request)
+	return response
+}
+
+// A loopback connection does not identify the local user.
+func TestKnownIssueLocalClientWithdrawsWithoutAToken(t *testing.T) {
+	runIssueTest(t, "loopback-api", func(n *issueNetwork) error {
+		if response := n.sendRequest(http.MethodDelete, "/v1/topics/"+topicName+"/registration", nil); strings.Contains(response.Body.String(), `"status":"saved"`) {
+			return fmt.Errorf("a request without credentials withdrew topic=%q", topicName)
+		}
+		return nil
+	})
+}
+
+// The client escapes the slash, and sends no Cohortnet-Topic header. The proxy decodes the path and merges its slashes.
+func TestKnownIssueProxyChangesTheTopicOfAPlainClient(t *testing.T) {
+	runIssueTest(t, "N82", func(n *issueNetwork) error {
+		const target, providerField = "/v1/topics/%2F" + topicName + "/sample", `"provider_id"`
+		if direct := n.sendRequest(http.MethodGet, target, nil); strings.Contains(direct.Body.String(), providerField) {
+			n.t.Errorf("body=%s without a proxy, expected no provider", direct.Body)
+		}
+		proxied := n.sendRequest(http.MethodGet, target, func(request *http.Request) {
+			request.URL.Path, request.URL.RawPath = path.Clean(request.URL.Path), ""
+		})
+		if proxied.Code == http.StatusOK && strings.Contains(proxied.Body.String(), providerField) {
+			return fmt.Errorf("a sample of topic=%q has the provider of topic=%q", "/"+topicName, topicName)
+		}
+		return nil
+	})
+}
