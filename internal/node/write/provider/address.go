@@ -56,8 +56,9 @@ func (i *intent) listsExplicitly(content record.Content) bool {
 func (w *worker) markIssueTime(content record.Content, earliest int64) int64 {
 	hasAddressMark := findDefaultAddress(content).IsValid()
 	isExplicit := slices.ContainsFunc([]*intent{w.applied, w.running, w.state.saved}, func(i *intent) bool { return i.listsExplicitly(content) })
+	isUnverified := w.state.isUnverified() || w.isDeferralContent(w.applied)
 	issuedAt := earliest
-	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != w.state.isUnverified() {
+	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != isUnverified {
 		issuedAt++
 	}
 	return issuedAt

@@ -25,7 +25,9 @@ type operation struct {
 	applyChange func(*Advertisement)
 	// requestedAt is 0 while the operation is resumed or the clock is not synchronized.
 	requestedAt int64
-	startedAt   time.Time
+	// localRequestedAt is the time of origin on a clock that can be unmeasured, or 0 if it is unknown.
+	localRequestedAt int64
+	startedAt        time.Time
 	// needsWrite is set until the next attempt to store the topic has ended. isStored is set once one has succeeded.
 	needsWrite, isStored bool
 	writeErr             error
@@ -56,12 +58,14 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 		return previous
 	}
 	added := newOperation(next)
+	added.localRequestedAt = w.provider.config.Clock.Now().UnixMilli()
 	added.isIndependent = applyChange == nil || previous != nil && previous.isIndependent
 	if applyChange != nil {
 		added.isResumed, added.applyChange = !w.isReconciled, applyChange
 	}
 	if applyChange != nil && previous != nil {
 		added.origin, added.isResumed = previous.origin, previous.isResumed && !w.isReconciled
+		added.localRequestedAt = previous.localRequestedAt
 		if applyEarlierChange := previous.applyChange; applyEarlierChange != nil && added.isResumed {
 			added.applyChange = func(a *Advertisement) { applyEarlierChange(a); applyChange(a) }
 		}
@@ -78,7 +82,7 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 	return added
 }
 
-// pruneOperations removes those without waiters, except the one that the core runs and the latest, to which a refusal returns.
+// pruneOperations removes those without waiters, except the one that the core runs, a deferred one, and the latest, to which a refusal returns.
 func (w *worker) pruneOperations() {
 	var latest *operation
 	for _, o := range w.state.operations {
@@ -86,7 +90,11 @@ func (w *worker) pruneOperations() {
 			latest = o
 		}
 	}
-	w.state.removeOperations(func(o *operation) bool { return o.waiterCount == 0 && o != latest && o.intent != w.running })
+	isDeferring := w.getDeferralContent() != nil
+	w.state.removeOperations(func(o *operation) bool {
+		isDeferred := isDeferring && o.isStoredRequest()
+		return o.waiterCount == 0 && o != latest && o.intent != w.running && !isDeferred
+	})
 }
 
 func (w *worker) dateOperation(o *operation) {

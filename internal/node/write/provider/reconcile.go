@@ -22,7 +22,7 @@ const (
 	// directoryTimeout, from the provider's start, bounds the wait for the authorities. The first record
 	// must be saved while members that restarted with the provider still flag their snapshots.
 	directoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
-	// unverifiedBit is set in the issue time of a record that was signed while topicState.isUnverified held.
+	// unverifiedBit is set in the issue time of a record that was signed while topicState.isUnverified held, or for a deferral.
 	// Such a record is later than a write that it may undo, so it proves nothing to a run from the same backup.
 	unverifiedBit = 2
 )
@@ -50,6 +50,8 @@ type reconciliation struct {
 	lookupTask, memberTask           task
 	// hasAmbiguousRecord is set once the cohort has shown a record that can precede or follow the stored request.
 	hasAmbiguousRecord bool
+	// deferral is not nil if the authorities have timed out on that record.
+	deferral *deferral
 
 	// directoryTimes is the directory's answer, once isDirectoryRead is set.
 	isDirectoryRead bool
@@ -61,11 +63,14 @@ type reconciliation struct {
 // its issue time. If the cohort can have deleted or lost that, the directory's latest withdrawal and change decide.
 func (w *worker) advanceReconciliation(now int64) {
 	p, s := w.provider, &w.state
+	w.advanceDeferral()
 	needsDirectory := !w.isCohortConclusive && !w.isDirectoryRead && s.hasResumedAdvertisement()
 	if (needsDirectory || w.hasAmbiguousRecord && !w.isDirectoryRead) && time.Since(p.startedAt) >= enrollment.MaxLedgerLead*time.Millisecond {
 		w.startDirectoryRead()
 	}
 	switch {
+	case w.deferral != nil:
+		return
 	case !w.isCohortRead:
 		w.startCohortRead(&w.lookupTask, p.config.FindRecord)
 		if time.Since(p.startedAt) >= restartDelay {
@@ -187,7 +192,7 @@ func (w *worker) startCohortRead(t *task, findRecord func(context.Context, recor
 		}
 		return nil
 	}, func(err error) {
-		if err == nil && !w.isReconciled && !w.isCohortRead {
+		if err == nil && !w.isReconciled && !w.isCohortRead && w.deferral == nil {
 			t.err = w.applyOwnRecord(held, shard)
 		}
 	})
@@ -202,13 +207,15 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 		if err != nil {
 			return fmt.Errorf("parse the provider's own record: %w", err)
 		}
+		if !shard.HasGap && w.mustDeferStoredRequest(content, held.IssuedAt()) {
+			return w.startDeferral(content, *held, shard)
+		}
 		if err := w.orderStoredRequest(content, held.IssuedAt()); err != nil {
 			return err
 		}
 		w.adoptRecord(content, held.IssuedAt())
 		if w.state.saved.equals(content) {
-			w.core.SetListed(*held)
-			w.expiresAt = time.UnixMilli(held.ExpiresAt())
+			w.setListedRecord(*held)
 		}
 	}
 	if err := w.observeShard(shard, p.getStartTimestamp()); err != nil {
@@ -228,6 +235,11 @@ func (w *worker) applyOwnRecord(held *record.Record, shard *snapshot.ManifestEnt
 	isRecent := p.config.Clock.Now().Add(restartDelay).UnixMilli() < knownAt+p.getParameters().MaxLease
 	w.isCohortRead, w.isCohortConclusive, w.state.mayLackRenewals = true, !shard.HasGap && (held != nil || isRecent), false
 	return nil
+}
+
+func (w *worker) setListedRecord(held record.Record) {
+	w.core.SetListed(held)
+	w.expiresAt = time.UnixMilli(held.ExpiresAt())
 }
 
 // orderStoredRequest dates the stored request after a record that can be an unstored renewal, unless the directory

@@ -211,12 +211,17 @@ var undatedRequests = map[string]struct {
 
 // storeUndatedRequest leaves an offline provider whose file has a pending request, and lacks the latest renewals.
 func (h *harness) storeUndatedRequest(write func(*harness) error) {
+	h.storeUndatedRequestWithClockError(write, 0)
+}
+
+func (h *harness) storeUndatedRequestWithClockError(write func(*harness) error, clockError time.Duration) {
 	h.requireNoError(h.advertiseCapacity(1))
 	time.Sleep(time.Second)
 	h.setDiskFault(diskReadOnly)
 	time.Sleep(defaultLease)
 	h.isOffline.Store(true)
-	h.restartProvider()
+	h.crashProvider()
+	h.startProvider(clockError)
 	h.requireError(write(h), provider.ErrNotSaved)
 }
 
@@ -246,14 +251,7 @@ func TestSnapshotWithUndatedRequestYieldsToLaterWrite(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				h := newHarness(t, nil)
-				h.storeUndatedRequest(request.write)
-				backupDirectory := h.createBackup()
-				h.isOffline.Store(false)
-				time.Sleep(settleTime)
-				h.requireNoError(h.advertiseCapacity(1))
-				time.Sleep(settleTime)
-				h.crashProvider()
-				h.rollBackFiles(backupDirectory)
+				h.rollBackToUndatedRequest(request.write, 0)
 				h.startProvider(0)
 				h.requireCapacity(1, defaultLease)
 			})
@@ -261,19 +259,46 @@ func TestSnapshotWithUndatedRequestYieldsToLaterWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSnapshotWithUndatedRequestOverridesLaterWriteInAnOutage(t *testing.T) {
+// rollBackToUndatedRequest leaves a stopped provider with a snapshot whose pending request precedes a saved advertisement of capacity 1.
+func (h *harness) rollBackToUndatedRequest(write func(*harness) error, clockError time.Duration) {
+	h.storeUndatedRequestWithClockError(write, clockError)
+	backupDirectory := h.createBackup()
+	h.isOffline.Store(false)
+	time.Sleep(settleTime)
+	h.requireNoError(h.advertiseCapacity(1))
+	time.Sleep(settleTime)
+	h.crashProvider()
+	h.rollBackFiles(backupDirectory)
+}
+
+func TestSnapshotWithUndatedRequestYieldsToLaterWriteInAnOutage(t *testing.T) {
+	for name, clockError := range map[string]time.Duration{"withdrawal": 0, "advertisement": 2 * time.Hour, "update": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, limitLease)
+				h.rollBackToUndatedRequest(undatedRequests[name].write, clockError)
+				h.isDirectoryDown.Store(true)
+				h.startProvider(0)
+				h.requireCapacity(1, defaultLease+settleTime)
+				h.requireWarning(deferralWarning, true)
+				h.restartProvider()
+				h.requireCapacity(1, settleTime)
+				h.isDirectoryDown.Store(false)
+				h.requireCapacity(1, defaultLease)
+				h.requireWarning(deferralWarning, false)
+			})
+		})
+	}
+}
+
+// The request's local time is between the latest record and the start, as it is without a rollback.
+func TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutage(t *testing.T) {
 	t.Parallel()
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
-		h.storeUndatedRequest((*harness).withdrawTopic)
-		backupDirectory := h.createBackup()
-		h.isOffline.Store(false)
-		time.Sleep(settleTime)
-		h.requireNoError(h.advertiseCapacity(1))
-		time.Sleep(settleTime)
-		h.crashProvider()
-		h.rollBackFiles(backupDirectory)
+		h.rollBackToUndatedRequest((*harness).withdrawTopic, writeTimeout+2*settleTime+5*time.Second)
 		h.isDirectoryDown.Store(true)
 		h.startProvider(0)
 		time.Sleep(settleTime)
@@ -284,6 +309,108 @@ func TestKnownIssueSnapshotWithUndatedRequestOverridesLaterWriteInAnOutage(t *te
 		}
 	})
 	knownissue.Report(t, "snapshot-with-undated-request", failure)
+}
+
+const deferralWarning = "the pending request waits"
+
+// deferStoredRequest leaves a provider whose stored request waits for the directory, because its clock was slow.
+func (h *harness) deferStoredRequest(write func(*harness) error) {
+	h.storeUndatedRequestWithClockError(write, -time.Hour)
+	h.crashProvider()
+	h.isOffline.Store(false)
+	h.isDirectoryDown.Store(true)
+	h.startProvider(0)
+	h.requireSettledCapacity(1)
+	h.requireWarning(deferralWarning, true)
+}
+
+func TestDeferredRequestIsAppliedOnceTheDirectoryReturns(t *testing.T) {
+	for name, request := range undatedRequests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.deferStoredRequest(request.write)
+				h.restartProvider()
+				h.requireCapacity(1, defaultLease)
+				h.isDirectoryDown.Store(false)
+				h.requireSettledCapacity(request.expected)
+				h.requireWarning(deferralWarning, false)
+				if isBound := h.isSlotBound.Load(); isBound != (request.expected != absent) {
+					t.Errorf("isSlotBound=%t with capacity=%d", isBound, request.expected)
+				}
+			})
+		})
+	}
+}
+
+// The cohort's record comes from an earlier restore, and the deferral renews it after the withdrawal.
+func TestRenewalDuringADeferralHidesNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.requireNoError(h.advertiseCapacity(1))
+		earlierBackup := h.createBackup()
+		h.storeUndatedRequest((*harness).withdrawTopic)
+		laterBackup := h.createBackup()
+		h.isOffline.Store(false)
+		h.requireSettledCapacity(absent)
+		h.crashProvider()
+		time.Sleep(2 * defaultLease)
+		h.isDirectoryDown.Store(true)
+		for _, backupDirectory := range []string{earlierBackup, laterBackup} {
+			h.rollBackFiles(backupDirectory)
+			h.startProvider(0)
+			time.Sleep(defaultLease)
+			h.requireWarning(deferralWarning, backupDirectory == laterBackup)
+			h.crashProvider()
+		}
+		h.isDirectoryDown.Store(false)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(absent)
+	})
+}
+
+func TestRepeatedWithdrawalReplacesADeferredRequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.deferStoredRequest((*harness).withdrawTopic)
+		h.requireNoError(h.withdrawTopic())
+		h.requireWarning(deferralWarning, false)
+		h.isDirectoryDown.Store(false)
+		h.requireNoSignature(defaultLease)
+	})
+}
+
+func TestAdvertisementAfterADeferredRequestSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.deferStoredRequest((*harness).withdrawTopic)
+		h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 3, Lease: shortLease}), provider.ErrNotSaved)
+		h.requireCapacity(1, defaultLease)
+		h.crashProvider()
+		h.isDirectoryDown.Store(false)
+		h.startProvider(0)
+		h.requireSettledCapacity(3)
+	})
+}
+
+func TestUpdatesOfADeferredRequestKeepItsContent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.deferStoredRequest(undatedRequests["advertisement"].write)
+		for _, tag := range []string{"first", "second"} {
+			h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Tags = []string{tag} }), provider.ErrNotSaved)
+		}
+		h.isDirectoryDown.Store(false)
+		if tags := h.requireSettledCapacity(2).Tags; !slices.Equal(tags, []string{"second"}) {
+			t.Errorf("tags=%q, expected those of the latest update", tags)
+		}
+	})
 }
 
 func TestRefusedWithdrawalAfterACrashRevivesNoRenewal(t *testing.T) {

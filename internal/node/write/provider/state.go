@@ -53,6 +53,7 @@ func decodeState(stored storedIntent) topicState {
 	case !stored.IsSaved:
 		resumed := newOperation(stored.Intent)
 		resumed.isResumed, resumed.isStored, resumed.needsWrite = true, true, false
+		resumed.localRequestedAt = stored.LocalRequestedAt
 		s.operations = []*operation{resumed}
 	}
 	return s
@@ -72,6 +73,9 @@ func (s *topicState) encodeState() storedIntent {
 	case latest != nil:
 		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
 		stored.MayLackRenewals = s.mayLackRenewals && latest.requestedAt == 0
+		if stored.MayLackRenewals {
+			stored.LocalRequestedAt = latest.localRequestedAt
+		}
 		if s.isCopy && latest.isIndependent {
 			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
 		}

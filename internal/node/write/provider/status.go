@@ -69,6 +69,9 @@ func (p *Provider) ListWarnings() (warnings []string) {
 		if w.outdatedErr != nil || w.isBanned() || w.isCopyWaiting() {
 			warnings = append(warnings, fmt.Sprintf("topic=%q is not advertised: %v", w.state.topic, w.getLastError()))
 		}
+		if w.getDeferralContent() != nil {
+			warnings = append(warnings, fmt.Sprintf("topic=%q keeps its last saved advertisement: %v", w.state.topic, errAmbiguousRecord))
+		}
 		if w.state.unverifiedSince > 0 {
 			warnings = append(warnings, fmt.Sprintf("topic=%q is advertised from stored state, and the authorities have not yet ruled out a later write", w.state.topic))
 		}
@@ -116,6 +119,8 @@ func (w *worker) getLastError() error {
 		return cmp.Or(latest.writeErr, errNotWritten)
 	case w.outdatedErr != nil && w.applied == nil:
 		return w.outdatedErr
+	case w.getDeferralContent() != nil && latest.isResumed:
+		return cmp.Or(w.progress.Err, errAmbiguousRecord)
 	case w.isCopyWaiting():
 		return fmt.Errorf("%w: %w", errCopyUnverified, w.directoryTask.err)
 	case !w.isReconciled && w.applied == nil && cmp.Or(w.lookupTask.err, w.directoryTask.err) != nil:
@@ -140,7 +145,7 @@ func (p *Provider) UsesPublicAddress() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, w := range p.workers {
-		if w.state.usesPublicAddress() {
+		if w.usesPublicAddress() {
 			return true
 		}
 	}

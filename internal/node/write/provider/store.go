@@ -56,6 +56,8 @@ type storedIntent struct {
 	MayBeReleased   bool    `cbor:",omitempty"`
 	// MayLackRenewals is set if the pending request can be later than a renewal that Since does not cover.
 	MayLackRenewals bool `cbor:",omitempty"`
+	// LocalRequestedAt is the localRequestedAt of such a request.
+	LocalRequestedAt int64 `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
 	BirthTime int64 `cbor:",omitempty"`
 }

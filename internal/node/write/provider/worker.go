@@ -160,7 +160,7 @@ func (w *worker) applyProgress() {
 	if status.Confirmation != previous.Confirmation {
 		w.expiresAt = status.Confirmation.ExpiresAt
 	}
-	if status.Answer == previous.Answer {
+	if status.Answer == previous.Answer || w.isDeferralContent(w.running) {
 		return
 	}
 	w.isReconciled, w.outdatedErr, w.state.isTracked = true, nil, true
@@ -176,7 +176,7 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 		w.dateOperation(o)
 	}
 	w.updatePublicAddress()
-	if !w.isReconciled && (w.selectIntent() == nil || w.ticketTask.err != nil) {
+	if selected := w.selectIntent(); !w.isReconciled && (selected == nil || selected == w.getDeferralContent() || w.ticketTask.err != nil) {
 		w.advanceReconciliation(now)
 	}
 	w.verifyResumedAdvertisement()
@@ -195,6 +195,10 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 			w.running = w.applied
 		}
 		for _, signed := range out.Signed {
+			if w.isDeferralContent(w.running) {
+				w.recordDeferralRenewal(signed)
+				continue
+			}
 			w.recordChange(signed)
 			w.state.recordSignature(signed, w.running)
 		}
@@ -218,10 +222,14 @@ func (w *worker) selectIntent() *intent {
 			return o.intent
 		}
 	}
-	if !w.isReconciled || w.lacksAddress(w.state.saved) {
+	saved := w.state.saved
+	if !w.isReconciled {
+		saved = w.getDeferralContent()
+	}
+	if w.lacksAddress(saved) {
 		return nil
 	}
-	return w.state.saved
+	return saved
 }
 
 // isReady reports whether o may leave the node. A withdrawal does not wait for the disk.
@@ -241,7 +249,7 @@ func (w *worker) applyContent(target *intent) {
 
 // updatePublicAddress keeps the stored address until the provider's own record has been compared with it.
 func (w *worker) updatePublicAddress() {
-	if !w.state.usesPublicAddress() {
+	if !w.usesPublicAddress() {
 		return
 	}
 	if address := w.provider.config.GetPublicAddress(); address.IsValid() {
@@ -250,6 +258,10 @@ func (w *worker) updatePublicAddress() {
 	if (w.isReconciled || w.isCohortRead) && w.publicAddress != w.grant.PublicAddress {
 		w.grant.PublicAddress, w.disk.isGrantDirty = w.publicAddress, true
 	}
+}
+
+func (w *worker) usesPublicAddress() bool {
+	return w.state.usesPublicAddress() || w.getDeferralContent().usesPublicAddress()
 }
 
 func (w *worker) lacksAddress(requested *intent) bool {
