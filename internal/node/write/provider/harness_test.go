@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -126,6 +127,8 @@ type harness struct {
 	isOffline, isDirectoryDown, isCohortDown, areLookupsDown, areProofsDown atomic.Bool
 	// isDirectoryStalled makes the authority answer from a ledger that gets no blocks.
 	isDirectoryStalled atomic.Bool
+	// isLedgerRestored makes the authority answer from a ledger that holds no write.
+	isLedgerRestored atomic.Bool
 	// reactivatedAt is the end of the directory's latest return to version 2, or 0.
 	reactivatedAt atomic.Int64
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
@@ -173,7 +176,7 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 	if err == nil && rpc.CheckIn.Matches(request) {
 		return l.rewriteCheckIn(request, frame)
 	}
-	if err == nil && rpc.FindWithdrawal.Matches(request) && (l.isDirectoryStalled.Load() || l.reactivatedAt.Load() > 0) {
+	if err == nil && rpc.FindWithdrawal.Matches(request) && (l.isDirectoryStalled.Load() || l.isLedgerRestored.Load() || l.reactivatedAt.Load() > 0) {
 		return l.rewriteLedgerTimes(request, frame)
 	}
 	return frame, err
@@ -206,6 +209,9 @@ func (h *harness) rewriteLedgerTimes(requestFrame, responseFrame []byte) ([]byte
 	}
 	if response.RememberedSince = h.reactivatedAt.Load(); h.isDirectoryStalled.Load() {
 		response.LedgerTime = 1
+	}
+	if h.isLedgerRestored.Load() {
+		response.Times = message.WriteTimes{}
 	}
 	response.Signature = ed25519.Sign(h.authorityKey, response.ComputeDigest(h.network.Genesis.NetworkID(), request))
 	return rpc.FindWithdrawal.EncodeResponse(response), nil
@@ -426,6 +432,18 @@ func (h *harness) requireSettledCapacity(expected uint64) record.Content {
 	h.t.Helper()
 	time.Sleep(settleTime)
 	return h.requireCapacity(expected, 0)
+}
+
+// checkSettledCapacity is requireSettledCapacity for a known issue: it returns a wrong capacity as an error.
+func (h *harness) checkSettledCapacity(expected uint64) error {
+	h.t.Helper()
+	time.Sleep(settleTime)
+	content, err := h.findListedContent()
+	h.requireNoError(err)
+	if content.Capacity != expected {
+		return fmt.Errorf("a complete result has capacity=%d, expected %d", content.Capacity, expected)
+	}
+	return nil
 }
 
 func (h *harness) requireWarning(text string, isExpected bool) {

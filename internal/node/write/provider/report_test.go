@@ -117,6 +117,22 @@ func TestWithdrawalIsStatedAgainAfterABarrier(t *testing.T) {
 	})
 }
 
+// The provider is stopped during the restore of the authorities, and its backup lacks the withdrawal, so nobody states it again.
+func TestKnownIssueRestoredAuthoritiesForgetTheWithdrawalOfAStoppedProvider(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, limitLease)
+		h.restoreFiles(h.stopAfterWithdrawal())
+		h.isLedgerRestored.Store(true)
+		time.Sleep(2 * defaultLease)
+		h.startProvider(0)
+		h.announceHeader(postponeAsBarrier)
+		failure = h.checkSettledCapacity(absent)
+	})
+	knownissue.Report(t, "restored-authorities-forget-withdrawals", failure)
+}
+
 // The node's files and the network's replies equal those of TestCurrentCopyIsPublishedOnceTheDirectoryReturns.
 func TestBackupYieldsToWriteThatWasNeverReported(t *testing.T) {
 	t.Parallel()

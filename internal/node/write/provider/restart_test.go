@@ -301,12 +301,7 @@ func TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutag
 		h.rollBackToUndatedRequest((*harness).withdrawTopic, writeTimeout+2*settleTime+5*time.Second)
 		h.isDirectoryDown.Store(true)
 		h.startProvider(0)
-		time.Sleep(settleTime)
-		content, err := h.findListedContent()
-		h.requireNoError(err)
-		if content.Capacity != 1 {
-			failure = fmt.Errorf("capacity=%d, expected that of the later advertisement", content.Capacity)
-		}
+		failure = h.checkSettledCapacity(1)
 	})
 	knownissue.Report(t, "snapshot-with-undated-request", failure)
 }

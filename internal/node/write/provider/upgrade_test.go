@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // upgradeProvider restarts the provider on files of the previous release that are dated since.
@@ -99,6 +100,34 @@ func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 		h.requireCapacity(2, 0)
 		h.requireWarning("was not applied", false)
 	})
+}
+
+// The files and the network's replies equal those of a backup from before an unreported write of the previous content.
+func TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime(t *testing.T) {
+	for name, getBirthTime := range map[string]func() int64{
+		"copy":          func() int64 { return time.Now().UnixMilli() },
+		"no birth time": func() int64 { return 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.requireNoError(h.advertiseCapacity(1))
+				h.isDirectoryDown.Store(true)
+				requestedAt := time.Now()
+				h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+				time.Sleep(settleTime)
+				h.birthTime.Store(getBirthTime())
+				h.upgradeProvider(requestedAt)
+				h.isDirectoryDown.Store(false)
+				time.Sleep(settleTime)
+				failure = h.checkSettledCapacity(2)
+				h.requireWarning("was not applied", failure != nil)
+			})
+			knownissue.Report(t, "upgrade-drops-unsaved-write", failure)
+		})
+	}
 }
 
 func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
