@@ -43,7 +43,7 @@ A model tester found more on real processes, all with files of f1cdbf1. `upgrade
 
 ## What it costs
 
-While a request is pending, each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
+While a request is pending and not [deferred](bugs/n120-undated-request-is-dropped.md), each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
 write ends, its disk looks like a backup. It then drops the change, which was never confirmed, and logs that.
 
 ## Test

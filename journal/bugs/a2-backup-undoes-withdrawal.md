@@ -61,10 +61,13 @@ A model tester found two regressions of these fixes on real processes. Each test
 In the other, it withdrew, and its disk was then rolled back. Its files, their metadata and the cohort's replies are equal, and the authorities give none. So it acts alike in both.
 If it publishes, the second lists a withdrawn provider. If it waits, the first lacks a running one, and after a power failure of the whole network every complete result is empty.
 Neither is a refusal: only a cohort can mark a result, and a provider that could make it do so could refuse every lookup. The node publishes, and withdraws once the authorities answer
-(`TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`). Cohorts that kept each last record until its ticket expires would close this outside gaps, but hold it 24 times as long. That was not built.
+(`TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`). Cohorts that kept each last record until its ticket expires would close this outside gaps, but hold it 24 times as long. That was not built:
+it changes the rule by which all members delete records, and so their certified state, and every handover would carry those records.
 
 If a second restore follows in that outage, and the later write was a change, the snapshot's content stays. The directory holds no content, so this looks like a change back
 to it (`TestSecondRestoreInAnOutageYieldsToLaterChange`). A digest in the directory would not decide it, because that change back can be unreported. The record would have to state the time of its last change.
+An attempt let any later change end an adopted record with the file's content. That test then passed, and `TestRestoreInAnOutageKeepsContentThatWasAdvertisedAgain` failed:
+a saved advertisement was withdrawn after a single restore. Both histories have the same file, the same marked record and a later change in the directory. The attempt was undone.
 
 The same holds for a copy of a file from an earlier release, and wherever birth times are not read: outside Linux, and on file systems without them. Under version 2 such a restore is never corrected.
 

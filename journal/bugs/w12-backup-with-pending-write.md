@@ -17,7 +17,9 @@
   precedes the request, unless the directory knows of a later write. [N120](n120-undated-request-is-dropped.md) shares that rule.
 - **Failed attempt:** keeping a change that the stored ticket does not admit let a restored backup override a saved write.
 - **Cost:** a disk snapshot of f1cdbf1 with a pending request overrides a later write that no directory of version 3 knows of, as it does in f1cdbf1.
-  Its file and the network's replies equal those of the plain upgrade, so no rule is right in both.
-- **Remains:** without a birth time, as outside Linux, in a copy, or with a system clock over 1 s fast, the node drops the change and warns.
+  Its file and the network's replies equal those of the plain upgrade, so no rule is right in both. Under version 3, the request waits while the authorities are silent.
+- **Remains:** without a birth time, as outside Linux, in a copy, or with a system clock over 1 s fast, the node drops the change and warns
+  (`TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime`). Its file and the replies then equal those of a backup from before a later write that no directory knows of,
+  as with every write under version 2. One of the two must lose, and the failed attempt chose the saved write. The dropped change was never confirmed.
 - **Tests:** `TestUpgradeKeepsAChangeThatWaitsForItsTicket` failed before the fix. `TestBackupOfThePreviousReleaseYieldsToLaterChange` and
   `TestSnapshotOfThePreviousReleaseYieldsToReportedChange` cover the other side.
