@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -26,7 +27,7 @@ func (w *worker) mustDeferStoredRequest(content *intent, issuedAt int64) bool {
 		return false
 	}
 	return slices.ContainsFunc(s.operations, func(o *operation) bool {
-		return o.isStoredRequest() && (o.localRequestedAt < issuedAt || o.localRequestedAt > p.config.Clock.Now().UnixMilli())
+		return o.isStoredRequest() && (o.localRequestedAt < issuedAt-epoch.ClockAllowance || o.localRequestedAt > p.config.Clock.Now().UnixMilli())
 	})
 }
 
