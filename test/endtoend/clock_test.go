@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/testnet"
 )
@@ -191,13 +193,13 @@ func TestSlowMembersWithoutErrorBoundsDoNotDelayTheExpiryOfLeases(t *testing.T) 
 	})
 }
 
-// runFastMembers restarts the cohort 20 s fast and without authorities. The result corrects the members' system clocks.
-func (n *virtualNetwork) runFastMembers() (correctClocks func()) {
+// runFastMembers restarts the cohort fast by lead and without authorities. The result corrects the members' system clocks.
+func (n *virtualNetwork) runFastMembers(lead time.Duration) (correctClocks func()) {
 	n.stopFirstCohort()
 	n.SetAuthoritiesDown(true)
 	var clockErrors []*atomic.Int64
 	for index := range clockCohortSize {
-		clockErrors = append(clockErrors, n.restartWithClockError(index, 20*time.Second))
+		clockErrors = append(clockErrors, n.restartWithClockError(index, lead))
 	}
 	time.Sleep(2 * visibilityBound)
 	return func() {
@@ -217,7 +219,7 @@ func (n *virtualNetwork) withdrawProvider(index int) {
 // The first withdrawal puts a certificate from the future into the members' logs.
 func TestSnapshotCoversEarlierWritesAfterTheMembersWereSetBack(t *testing.T) {
 	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
-		correctClocks := n.runFastMembers()
+		correctClocks := n.runFastMembers(20 * time.Second)
 		n.withdrawProvider(0)
 		time.Sleep(time.Second)
 		correctClocks()
@@ -239,11 +241,45 @@ func TestSnapshotCoversEarlierWritesAfterTheMembersWereSetBack(t *testing.T) {
 	})
 }
 
+// The replica is on a member, so it shares the clock error and loads snapshots from the future. No write occurs meanwhile.
+func TestLocalReplicaAndWatchShowAWithdrawalAfterTheirClockWasSetBack(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
+		correctClocks := n.runFastMembers(2 * time.Minute)
+		client := n.Peers[0].Seeker()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var synchronizedCount atomic.Int64 // the watch's population, or -1 while it is stale
+		go func() {
+			isSynchronized := false
+			for event := range client.Watch(ctx, topicID, sampling.Filter{}) {
+				isSynchronized = event.Kind == seeker.EventSynchronized || isSynchronized && event.Kind != seeker.EventStale
+				if synchronizedCount.Store(-1); isSynchronized {
+					synchronizedCount.Store(int64(event.Population))
+				}
+			}
+		}()
+		requireProviderCount := func(expectedCount int) {
+			t.Helper()
+			result, err := client.Sample(ctx, topicID, seeker.SampleOptions{Count: len(n.providers)})
+			requireNoError(t, err)
+			if len(result.Providers) != expectedCount || synchronizedCount.Load() != int64(expectedCount) {
+				t.Fatalf("providerCount=%d, synchronizedCount=%d, expected %d", len(result.Providers), synchronizedCount.Load(), expectedCount)
+			}
+		}
+		time.Sleep(visibilityBound)
+		requireProviderCount(len(n.providers))
+		correctClocks()
+		n.withdrawProvider(0)
+		time.Sleep(2 * visibilityBound)
+		requireProviderCount(len(n.providers) - 1)
+	})
+}
+
 // Members log no certificate without a batch. A server that kept one can present it as fresh for over 10 s after the write.
 func TestKnownIssueWriteIsSavedBeforeTheTimeOfAnUnloggedSnapshot(t *testing.T) {
 	var failure error
 	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(t *testing.T, n *virtualNetwork) {
-		correctClocks := n.runFastMembers()
+		correctClocks := n.runFastMembers(20 * time.Second)
 		earlier, err := n.Peers[0].Seeker().DescribeTopic(t.Context(), topicID)
 		requireNoError(t, err)
 		correctClocks()

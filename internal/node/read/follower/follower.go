@@ -56,6 +56,8 @@ type State struct {
 	Latest *Version
 	// Err is the failure of the last update, or nil.
 	Err error
+	// DiscardCount grows when versions from the future are discarded. Latest can then return to an earlier timestamp, or to nil.
+	DiscardCount int
 	// Changed is closed when Latest may have changed.
 	Changed <-chan struct{}
 }
@@ -74,10 +76,11 @@ type Follower struct {
 	refreshAt      time.Time
 	refreshBackoff request.Backoff
 
-	mutex    sync.RWMutex
-	versions []*Version // by ascending quality
-	lastErr  error
-	changed  chan struct{}
+	mutex        sync.RWMutex
+	versions     []*Version // by ascending quality
+	discardCount int
+	lastErr      error
+	changed      chan struct{}
 }
 
 // Start returns a follower that updates itself until Close.
@@ -106,7 +109,7 @@ func (f *Follower) Done() <-chan struct{} { return f.done }
 func (f *Follower) GetState() State {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	state := State{Err: f.lastErr, Changed: f.changed}
+	state := State{Err: f.lastErr, DiscardCount: f.discardCount, Changed: f.changed}
 	if len(f.versions) > 0 {
 		state.Latest = f.versions[len(f.versions)-1]
 	}
@@ -151,13 +154,14 @@ func (f *Follower) findVersion(matches func(*Version) bool) *Version {
 // certificates, so a seeker may have pinned one that the follower's own polls did not return.
 // It costs a certificate check, so the caller limits its rate.
 func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) error {
-	if age := f.config.Client.Now() - proof.Certificate.Checkpoint.Timestamp; f.GetState().Latest == nil || age > versionRetention.Milliseconds() {
+	latest := f.GetState().Latest
+	if age := f.config.Client.Now() - proof.Certificate.Checkpoint.Timestamp; latest == nil || age > versionRetention.Milliseconds() {
 		return fmt.Errorf("%w: replica is starting, or snapshot age=%d ms is too high", rpc.ErrUnavailable, age)
 	}
 	if f.holdsProof(proof) {
 		return nil
 	}
-	if !f.GetState().Latest.Pin.IsComplete(f.config.Client.Now()) {
+	if !latest.Pin.IsComplete(f.config.Client.Now()) {
 		return fmt.Errorf("%w: replica is catching up after an outage", rpc.ErrOverloaded)
 	}
 	pin, err := f.config.Client.VerifyCached(f.config.Topic, proof)
@@ -178,6 +182,7 @@ func (f *Follower) holdsProof(proof *snapshot.IndexProof) bool {
 func (f *Follower) runUpdates(ctx context.Context) {
 	defer close(f.done)
 	for {
+		f.discardFutureVersions()
 		err := f.runUpdate(ctx)
 		f.mutex.Lock()
 		f.lastErr = err
@@ -190,6 +195,21 @@ func (f *Follower) runUpdates(ctx context.Context) {
 			f.config.Client.Config().Logger.Debug("topic update failed", "topic", f.config.Topic, "error", err)
 		}
 	}
+}
+
+// discardFutureVersions removes the versions that a backward correction of the clock has left in the future.
+// They would outrank every later snapshot until their timestamp.
+func (f *Follower) discardFutureVersions() {
+	now := f.config.Client.Now()
+	isFromFuture := func(v *Version) bool { return v.Pin.IsFromFuture(now) }
+	if f.findVersion(isFromFuture) == nil || !f.config.Client.IsClockVerified() {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.versions = slices.DeleteFunc(f.versions, isFromFuture)
+	f.discardCount++
+	f.notifyChange()
 }
 
 // refreshHeaderIfStalled asks for a newer header while updates yield no complete version. Members
@@ -304,6 +324,11 @@ func (f *Follower) addVersion(version *Version) {
 	f.versions = slices.DeleteFunc(f.versions, func(v *Version) bool { return time.Since(v.loadedAt) > versionRetention })
 	f.versions = append(f.versions, version)
 	slices.SortStableFunc(f.versions, func(a, b *Version) int { return a.Pin.Proof.CompareQuality(b.Pin.Proof, now) })
+	f.notifyChange()
+}
+
+// notifyChange requires f.mutex.
+func (f *Follower) notifyChange() {
 	close(f.changed)
 	f.changed = make(chan struct{})
 }

@@ -51,3 +51,29 @@ func TestLookupIsRefusedIfTheClockBecomesDisputedWhileItFetches(t *testing.T) {
 		}
 	})
 }
+
+// The follower discards such a snapshot only before its next poll.
+func TestLocalSnapshotIsUnusableOnceTheClockIsSetBackBehindIt(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 5}, func(t *testing.T, network *readnet.Network) {
+		var offset atomic.Int64
+		client := network.NewSeeker(func(config *seeker.Config) {
+			config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		})
+		local := client.Follow(network.Topic)
+		defer local.Close()
+		var correctedAt time.Time
+		for event := range client.IterateEvents(t.Context(), network.Topic, seeker.WatchOptions{}) {
+			if event.Kind == seeker.EventSynchronized {
+				correctedAt = time.Now()
+				offset.Store(int64(-visibilityBound))
+			} else if event.Kind == seeker.EventStale {
+				break
+			}
+		}
+		if delay := time.Since(correctedAt); delay != 0 {
+			t.Errorf("the watch became stale delay=%v after the correction, expected 0s", delay)
+		}
+		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 5})
+		requireRefusal(t, err, seeker.ReasonClock)
+	})
+}

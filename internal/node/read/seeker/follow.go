@@ -97,8 +97,9 @@ func (s *Seeker) getLocalSnapshot(topic record.TopicID) (*Snapshot, *Result) {
 	if version == nil || !s.fetcher.IsClockVerified() {
 		return nil, nil
 	}
-	result := newResult(version.Pin, s.fetcher.Now())
-	if len(result.Faults) > 0 {
+	now := s.fetcher.Now()
+	result := newResult(version.Pin, now)
+	if len(result.Faults) > 0 || version.Pin.IsFromFuture(now) {
 		return nil, nil
 	}
 	return (*Snapshot)(version), result

@@ -49,6 +49,8 @@ type watcher struct {
 	startupDeadline time.Time
 	// wasClockVerified is the result of the previous check.
 	wasClockVerified bool
+	// discardCount is the follower.State.DiscardCount that view reflects.
+	discardCount int
 }
 
 func (s *Seeker) newWatcher(topic record.TopicID, options WatchOptions) *watcher {
@@ -138,8 +140,13 @@ func (w *watcher) isRunning(ctx context.Context) bool {
 // peekEvent returns the event to deliver now, if there is one.
 func (w *watcher) peekEvent(ctx context.Context) (Event, bool) {
 	fetcher := w.follower.seeker.fetcher
+	state := w.follower.shared.follower.GetState()
+	if state.DiscardCount != w.discardCount {
+		w.discardCount = state.DiscardCount
+		w.view.resetTimestamps()
+	}
 	// Checking the endorsements of a large topic can take seconds, so the clock is read afterwards.
-	if latest := w.follower.shared.follower.GetState().Latest; latest != nil && latest.Pin.IsComplete(fetcher.Now()) {
+	if latest := state.Latest; latest != nil && latest.Pin.IsComplete(fetcher.Now()) {
 		w.view.applySnapshot((*Snapshot)(latest))
 	}
 	if w.view.applied == nil && time.Now().Before(w.startupDeadline) {
@@ -147,7 +154,7 @@ func (w *watcher) peekEvent(ctx context.Context) (Event, bool) {
 	}
 	isClockVerified := w.checkClock(ctx)
 	source := feed.Source{Now: fetcher.Now(), FreshUntil: w.view.freshUntil}
-	if !isClockVerified && w.view.applied != nil {
+	if w.view.applied != nil && (!isClockVerified || w.view.applied.Pin.IsFromFuture(source.Now)) {
 		source.FreshUntil, source.StaleReason = 0, fetch.ErrClock.Error()
 	} else if source.Now > source.FreshUntil {
 		source.StaleReason = w.follower.describeLag()

@@ -56,6 +56,14 @@ func newWatchView(options WatchOptions) watchView {
 	return watchView{feed: feed.New[Provider](options.ConfirmSnapshots), filter: options.Filter, providers: map[record.PublicKey]*watchedProvider{}}
 }
 
+// resetTimestamps makes the view stale until the next snapshot, which then counts as later than all applied ones.
+func (v *watchView) resetTimestamps() {
+	v.freshUntil = 0
+	for _, watched := range v.providers {
+		watched.certifiedIn = checkpointOrder{}
+	}
+}
+
 // applySnapshot requires a snapshot without incomplete shards.
 func (v *watchView) applySnapshot(local *Snapshot) {
 	if local == v.applied {
