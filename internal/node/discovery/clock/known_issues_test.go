@@ -1,13 +1,20 @@
 package clock
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
 func TestSynchronizedClockIsWithinItsAllowance(t *testing.T) {
@@ -61,4 +68,35 @@ func TestKnownIssueUnmeasuredMembersLeaveAClockBehind(t *testing.T) {
 			knownissue.Report(t, id, failure)
 		})
 	}
+}
+
+// The members are as slow as their error bound allows, and the whole round trip delays their replies.
+func TestKnownIssueClockDriftsBeyondItsAllowanceAfterALargeErrorBound(t *testing.T) {
+	const errorBound, replyDelay, drift = 700 * time.Millisecond, 500 * time.Millisecond, 150 * time.Millisecond
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(commonError)
+		defer f.Close()
+		f.cohort.Members = f.cohort.Members[:7]
+		f.addMembersWithBound(7, -errorBound, errorBound, false)
+		f.config.Client = rpc.NewClient(delayedReplies{&f.network, replyDelay}, record.NetworkID{})
+		f.requireSafeLookupTime(t, allowance)
+		f.localError.Add(int64(-drift))
+		f.memberCount = 0 // The members drift as much, and add that to their bounds.
+		f.addMembersWithBound(7, -errorBound-drift, errorBound+drift, false)
+		if f.requireSafeLookupTime(t, allowance); time.Until(f.Now()) < -allowance {
+			failure = fmt.Errorf("the clock is synchronized with clockError=%v", time.Until(f.Now()))
+		}
+	})
+	knownissue.Report(t, "drift-after-a-large-error-bound", failure)
+}
+
+type delayedReplies struct {
+	*memnet.Network
+	delay time.Duration
+}
+
+func (d delayedReplies) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
+	response, err := d.Network.Call(ctx, to, frame)
+	return response, errors.Join(err, request.Sleep(ctx, d.delay))
 }

@@ -51,7 +51,8 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 	// Both clocks are read first, so that a jump during the measurement voids it.
 	startedAt := c.readInstant()
 	seats := rand.Perm(len(cohort.Members))
-	sample := memberSample{seatCount: len(seats), startedAt: startedAt, current: c.latest.Load().extrapolateOffset(startedAt)}
+	latest := c.latest.Load()
+	sample := memberSample{seatCount: len(seats), startedAt: startedAt, current: latest.extrapolateOffset(startedAt), isRenewal: latest.isPrecise(startedAt)}
 	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > 2*initialSampleSize})
 	defer q.close()
 	q.isBounded = c.hasBoundedTimestamps()
@@ -101,7 +102,7 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 func (c *Clock) isConclusive(m *measurement) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return m.errorBound > 0 && m.errorBound <= maxErrorBound || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
+	return m.hasTightErrorBound() || m.offset == 0 || m.offset == c.baseline.extrapolateOffset(m.instant)
 }
 
 // isFromSystemClocks reports whether nothing links the members' measurement m to the authorities. It requires c.mutex.

@@ -129,3 +129,39 @@ func TestDistantMembersCorrectAClockAtTheEndOfAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// The members are as wrong as their error bound allows, and the system clock is within maxMemberError of them.
+func TestClockNearTheMembersIsCorrectedUnlessTheirErrorBoundsConfirmIt(t *testing.T) {
+	const errorBound = 600 * time.Millisecond
+	for _, test := range []struct{ localError, memberError, expectedError time.Duration }{
+		{-1100 * time.Millisecond, -errorBound, -errorBound}, {1100 * time.Millisecond, errorBound, errorBound},
+		{-900 * time.Millisecond, -errorBound, -900 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(test.localError)
+			defer f.Close()
+			f.cohort.Members = f.cohort.Members[:7]
+			f.addMembersWithBound(7, test.memberError, errorBound, false)
+			f.requireSeatTime(t, test.expectedError, time.Millisecond)
+		})
+	}
+}
+
+// Members cannot move a measurement that is in force, so a correction would leave seats without one at its end.
+func TestRenewalKeepsAClockThatTheErrorBoundsNoLongerConfirm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(0)
+		defer f.Close()
+		f.cohort.Members = f.cohort.Members[:7]
+		f.addMembers(7, 0, false)
+		f.requireCorrectTime(t)
+		f.memberCount = 0
+		f.addMembersWithBound(7, -500*time.Millisecond, 600*time.Millisecond, false)
+		time.Sleep(renewalAge)
+		f.ReadVerifiedTime()
+		time.Sleep(measurementLifetime - renewalAge)
+		if !f.IsSynchronized() {
+			t.Error("the measurement was not renewed")
+		}
+	})
+}

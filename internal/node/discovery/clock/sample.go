@@ -24,6 +24,8 @@ type memberSample struct {
 	startedAt               instant
 	// current is the offset that the clock applies.
 	current time.Duration
+	// isRenewal is set if a precise measurement is in force, which members cannot set back.
+	isRenewal bool
 	// intervals bound the members' clocks. trueIntervals bound the true time, and exist for members with an error bound.
 	intervals, trueIntervals []interval
 }
@@ -43,7 +45,11 @@ func (s *memberSample) findAgreement(maxError time.Duration) *measurement {
 		return nil
 	}
 	if bounds.isWithin(s.current, maxError) {
-		return s.newMeasurement(s.current, bounds)
+		kept, corrected := s.newMeasurement(s.current, bounds), s.newMeasurement(bounds.getMidpoint(), bounds)
+		if !s.isRenewal && kept.errorBound == 0 && corrected.hasTightErrorBound() {
+			return corrected // The members' error and the distance from them can add up to over allowance.
+		}
+		return kept
 	}
 	if offset, ok := bounds.selectOffset(0, maxError); ok {
 		return s.newMeasurement(offset, bounds)
@@ -82,6 +88,10 @@ func (s *memberSample) newMeasurement(offset time.Duration, memberBounds interva
 	}
 	result.lookupLead = max(maxTrueOffset-offset-maxErrorBound, 0)
 	return result
+}
+
+func (m *measurement) hasTightErrorBound() bool {
+	return m.errorBound > 0 && m.errorBound <= maxErrorBound
 }
 
 func (s *memberSample) getMajoritySize() int { return s.seatCount/2 + 1 }
