@@ -16,8 +16,16 @@ by up to about l/N. It takes a snapshot over 9 s old, so a resumption or a slow 
 | Return the drawn providers, or refuse | Any subset of the samples keeps a shard's whole quota, which is wrong if the provider has left. If it has renewed, it is in none of them. |
 | Replace the lease, or draw again without it | A provider that has renewed is omitted without a refusal, which favors long leases. |
 | Refuse whatever was drawn | Above 112 records the seeker does not know of the lease. Below, that was a [bug](a7-undrawn-lease-ends-resume.md): each resumption failed, and a new draw gives liars a choice. |
+| Refuse every unfiltered sample of a split topic whose snapshot is over 9 s old | Tried: all 400 resumptions were refused. That cuts the 25 s for resuming to under 9 s, and the new draws give liars a [larger bias](admitted-refusals-and-redraws.md). |
 
-Reading the provider's current record from a later snapshot would tell the two cases apart. That was not tried: a sample and its proof would span two
-snapshots, and a resumption under overload would need one more lookup per ended lease.
+**Attempt with a later snapshot, not kept.** For each drawn lease that had ended, the seeker read the provider's current record. It returned a renewal,
+and replaced a provider that had left. In the case above, all 400 samples were complete, and the largest deviation was 0.8 standard deviations. But:
+
+- A sample then spans two snapshots. Its proof cannot, so `verify` would reject it, and samples with proofs would keep the bias. Two tests of such samples failed.
+- It needs a lookup per ended lease, usually during an overload. With 50 renewed leases and round trips of 80 ms, the resumption sent 111 requests one after
+  another and was `stale` after 5 s. Whenever such a lookup fails, the bias returns.
+
+Concurrent lookups and a new proof format would address most of that, and were not tried. By default, shards merge at 1,024 providers or fewer, so in a
+split topic one ended lease normally shifts a share by about 0.1 percentage points or less.
 
 **Test.** `TestResumedSamplesAreUniformAfterALeaseEnded` is expected to fail for a split topic.

@@ -22,6 +22,22 @@ Under protocol version 2, the third case remains. Following a backward step expo
 `TestMembersAndProvidersFollowTheCorrectionOfACommonBootError` and `TestSlowMembersWithoutErrorBoundsDoNotDelayTheExpiryOfLeases`.
 On real processes, the first two cases last list the provider 387 and 1,037 ms before its expiry. In the third, lookups resume 8 to 15 s after the last step.
 
+## No rule keeps `Now` within 1 s
+
+Without error bounds, a node learns only its distance from the members. Suppose that they are 550 ms ahead of it, as in the first case:
+
+| Node | Members | Correction that leaves the node within 1 s |
+|---|---|---|
+| 1.45 s slow | 0.9 s slow | at least 450 ms |
+| 0.9 s fast | 1.45 s fast | at most 100 ms |
+| exact | 0.55 s fast | any of these, but no refusal: all clocks are within their 1 s |
+
+The replies are the same in all three rows. So no correction serves the first two, and a refusal would stop a healthy network that restarts without
+authorities. The first two rows each have a clock that breaks the assumption of 1 s.
+
+By reading, every path that calls a lease valid uses the lookups' time: samples, listings, single providers, local and serving replicas, and watches.
+The HTTP client's watch and `verify` take it from `checked_at`. Only the displayed ages of shards use `Now`.
+
 ## The refusal beyond 2 s stays
 
 A node that such members contradict by over 2 s cannot tell whose clock is wrong. The earlier time returns expired leases, and the later one

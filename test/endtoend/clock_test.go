@@ -291,6 +291,22 @@ func TestKnownIssueWriteIsSavedBeforeTheTimeOfAnUnloggedSnapshot(t *testing.T) {
 	knownissue.Report(t, "snapshot-from-the-future", failure)
 }
 
+// A write that was saved earlier would be missing from a snapshot that seekers accept at its timestamp.
+func TestKnownIssueCohortWaitsForTheTimeOfALoggedSnapshot(t *testing.T) {
+	var failure error
+	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
+		correctClocks := n.runFastMembers(45 * time.Second)
+		n.withdrawProvider(0)
+		correctClocks()
+		correctedAt := time.Now()
+		n.withdrawProvider(1)
+		if delay := time.Since(correctedAt); delay > 2*visibilityBound {
+			failure = fmt.Errorf("the first write was saved delay=%v after the clocks were corrected", delay)
+		}
+	})
+	knownissue.Report(t, "outage-after-fast-clocks", failure)
+}
+
 func TestStaleSnapshotsStartAMeasurement(t *testing.T) {
 	runVirtualTest(t, epoch.LocalParameters(), clockCohortSize, func(_ *testing.T, n *virtualNetwork) {
 		n.observer = n.addSeekerWithOutdatedClock(15 * time.Second)
