@@ -16,4 +16,4 @@ also on a serving replica. Its watches then forget their timestamps, by which th
 leases early by the correction, or stays `stale`. `TestKnownIssueRemoteWatchStaysStaleAfterTheNodeWasSetBack` is expected to fail.
 
 **Tests.** `TestLocalReplicaAndWatchShowAWithdrawalAfterTheirClockWasSetBack` and `TestLocalSnapshotIsUnusableOnceTheClockIsSetBackBehindIt` fail without the fix.
-On real processes, the sample and the watch had 4 providers before the fix and 3 after it, in one run each.
+On real processes, the sample and the watch had 4 providers before the fix and 3 after it, in one run each. The second release passed, since its cohort saved nothing for the 2 minutes.

@@ -74,6 +74,6 @@ func TestLocalSnapshotIsUnusableOnceTheClockIsSetBackBehindIt(t *testing.T) {
 			t.Errorf("the watch became stale delay=%v after the correction, expected 0s", delay)
 		}
 		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 5})
-		requireRefusal(t, err, seeker.ReasonClock)
+		_ = requireRefusal(t, err, seeker.ReasonClock)
 	})
 }
