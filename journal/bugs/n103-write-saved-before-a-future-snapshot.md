@@ -17,7 +17,8 @@ Seconds from the correction to the next saved write, in virtual time with four s
 | 30 minutes, and saved none | 7 | 6 | 1,799 |
 | 3 hours | 7 | 7 | 6 |
 
-Members sign no snapshot after their header's expiry, so `header_lifetime_ms` bounds the wait.
+Members sign no snapshot after their header's expiry, so `header_lifetime_ms` bounds the wait. A model tester found the same outage on real processes,
+also on the second release: 107 s after an error of 2 minutes. With a rotation, the next cohort saved writes sooner.
 
 **Open.** A certificate without a batch is not logged, so the restarted seats forget it and no longer serve it. A liar that kept it can present it when its
 time comes. Honest replicas [discard it](n170-replica-keeps-a-future-snapshot.md) once their own clocks are corrected.
