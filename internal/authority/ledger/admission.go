@@ -71,7 +71,7 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	switch {
 	case m != nil && l.satisfiesClaim(m, claim):
 		return message.OutcomeGranted
-	case l.isBanned(claim), m == nil && l.isBannedByCohorts(claim.Key):
+	case l.isBanned(claim), l.mustWaitForCohorts(m, claim):
 		return message.OutcomeBanned
 	case claim.Invitation == nil && parameters.RequireInvitation,
 		claim.Invitation != nil && !l.hasValidInvitation(m, claim):

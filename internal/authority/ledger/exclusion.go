@@ -35,6 +35,13 @@ func (l *Ledger) isBanned(claim *Claim) bool {
 	return isExcluded || l.Policy().isBanned(claim.Key, claim.Address, claim.Invitation)
 }
 
+// mustWaitForCohorts reports whether claim is refused until no cohort bans its key. m is that key's member, or nil.
+// A key that offers a seat is refused only tickets, because the draw that ends the ban can need it on the roster.
+func (l *Ledger) mustWaitForCohorts(m *member, claim *Claim) bool {
+	requestsTicket := claim.Topic != nil && !claim.IsRelease() && !claim.IsChange()
+	return (requestsTicket || m == nil && claim.SeatKey == nil) && l.isBannedByCohorts(claim.Key)
+}
+
 // isBannedByCohorts reports whether a cohort of the newest header can refuse the records of key, which a ticket would not change.
 // That outlasts an exclusion until each cohort is drawn again.
 func (l *Ledger) isBannedByCohorts(key record.PublicKey) bool {

@@ -203,3 +203,30 @@ func TestKeyIsNotAdmittedWhileCohortsBanIt(t *testing.T) {
 	expectEqual(t, "IsBanned in the next epoch", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
 	expectEqual(t, "outcome in the next epoch", c.submitClaim(claim), message.OutcomeGranted)
 }
+
+// The cohorts ban the keys until the next draw, which needs those keys on the roster.
+func TestWholeRosterReturnsAfterAnUnban(t *testing.T) {
+	const hostCount = 4
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.EpochDuration = 600_000 })
+	c.startNetwork(hostCount)
+	var ticketClaims []Claim
+	for index := range hostCount {
+		ticketClaims = append(ticketClaims, newProviderClaim(index))
+	}
+	c.commitClaims(slices.Clone(ticketClaims))
+	claim, subnet := ticketClaims[0], netip.MustParsePrefix("1.0.0.0/16")
+	c.enact(Proposal{Action: ActionBan, Subnet: subnet})
+	c.commitUntilBanned(claim.Key, 2*minGenerationDuration)
+	c.enact(Proposal{Action: ActionUnban, Subnet: subnet})
+	c.advanceTime(c.Parameters().MaxLease + 3*minGenerationDuration)
+	expectEqual(t, "ExclusionCount", c.ExclusionCount(), 0)
+
+	claimWithoutSeat := newClaim(0)
+	expectEqual(t, "outcome without a seat", c.EvaluateClaim(&claimWithoutSeat), message.OutcomeBanned)
+	c.commitUnanimously(newJoinBatch(0, hostCount))
+	expectEqual(t, "RosterSize", c.RosterSize(), hostCount)
+	expectEqual(t, "outcome of a ticket claim before the draw", c.EvaluateClaim(&claim), message.OutcomeBanned)
+	expectEqual(t, "IsBanned after the draw", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
+	c.commitUnanimously(Batch{Claims: []Claim{claim}})
+	expectEqual(t, "outcome of a ticket claim after the draw", c.EvaluateClaim(&claim), message.OutcomeGranted)
+}
