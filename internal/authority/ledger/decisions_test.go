@@ -129,3 +129,21 @@ func TestUnbanOnARestoredLedgerOfVersion2Lasts(t *testing.T) {
 	c.reportHeader(lost)
 	expectEqual(t, "isBanned after the unban", c.Policy().BannedKeys[key], false)
 }
+
+// The backup's headers ban the key, but the running cohorts are those of the lost history.
+func TestKeyThatWasUnbannedAfterTheBackupGetsTicketsBeforeTheBarrier(t *testing.T) {
+	c, claim := newLaunchedChain(t), newProviderClaim(20)
+	c.commitClaims([]Claim{claim})
+	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
+	c.commitUntilBanned(claim.Key, 2*minGenerationDuration)
+	backup := c.Encode()
+	c.enact(Proposal{Action: ActionUnban, Key: claim.Key})
+	c.advanceTime(c.Parameters().MaxLease + 3*minGenerationDuration)
+	expectEqual(t, "IsBanned after the unban", c.commitUntilNewCohorts().IsBanned(claim.Key), false)
+
+	c.reportHeader(c.restoreBackup(backup))
+	c.commitFor(2 * sweepInterval)
+	c.commitUnanimously(Batch{Claims: []Claim{claim}})
+	expectEqual(t, "the restart is pending", c.GetRestartTime() > c.now, true)
+	expectEqual(t, "outcome", c.EvaluateClaim(&claim), message.OutcomeGranted)
+}

@@ -43,10 +43,10 @@ func (l *Ledger) mustWaitForCohorts(m *member, claim *Claim) bool {
 }
 
 // isBannedByCohorts reports whether a cohort of the newest header can refuse the records of key, which a ticket would not change.
-// That outlasts an exclusion until each cohort is drawn again.
+// That outlasts an exclusion until each cohort is drawn again. Before a restart, the ledger's headers do not describe the running cohorts.
 func (l *Ledger) isBannedByCohorts(key record.PublicKey) bool {
 	latest := l.GetLatestHeader()
-	if latest == nil || !l.Policy().HasVersion3() {
+	if latest == nil || !l.Policy().HasVersion3() || l.getPendingRestart() != nil {
 		return false
 	}
 	oldestGeneration := getOldestGeneration(latest.Cohorts)
