@@ -43,8 +43,8 @@ A model tester found more on real processes, all with files of f1cdbf1. `upgrade
 
 ## What it costs
 
-While a request is pending and not [deferred](bugs/n120-undated-request-is-dropped.md), each renewal writes the topic's file. If a node renews its previous content while a change is pending, and crashes before that
-write ends, its disk looks like a backup. It then drops the change, which was never confirmed, and logs that.
+While a request is pending and not [deferred](bugs/n120-undated-request-is-dropped.md), each renewal writes the topic's file. If the node crashes before that
+write ends, the change [waits for the authorities](bugs/n160-dated-change-is-dropped.md).
 
 ## Test
 

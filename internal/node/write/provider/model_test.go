@@ -116,8 +116,6 @@ func (m *model) injectFault() {
 }
 
 func (m *model) restartFromCrash() {
-	// A disk that lacks the latest issue time looks like a backup.
-	m.isLatestDurable = m.isLatestDurable && (len(m.allowed) == 1 || diskFault(m.diskFault.Load()) == diskHealthy)
 	m.crashProvider()
 	time.Sleep([]time.Duration{0, 0, 5 * time.Second, 2 * defaultLease}[m.random.IntN(4)])
 	m.startWithClockError()

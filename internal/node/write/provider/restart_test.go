@@ -35,6 +35,52 @@ func TestChangeThatWaitsForItsTicketKeepsTheSavedAdvertisementAcrossRestarts(t *
 	})
 }
 
+func TestStoredChangeYieldsToNoUnstoredRenewal(t *testing.T) {
+	for _, isDirectoryDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDirectoryDown=", isDirectoryDown), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.requireNoError(h.advertiseCapacity(1))
+				h.isDirectoryDown.Store(true)
+				h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+				h.setDiskFault(diskFull)
+				time.Sleep(defaultLease) // The file lacks these renewals.
+				h.isDirectoryDown.Store(isDirectoryDown)
+				h.restartProvider()
+				if isDirectoryDown {
+					h.requireCapacity(1, defaultLease)
+					h.isDirectoryDown.Store(false)
+				}
+				time.Sleep(settleTime)
+				h.requireSettledCapacity(2)
+			})
+		})
+	}
+}
+
+func TestSnapshotWithDatedChangeYieldsToLaterWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		result := startWrite(func() error { return h.updateContent(setShortLease) })
+		backupDirectory := h.createBackup()
+		h.requireNoError(<-result)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.crashProvider()
+		h.rollBackFiles(backupDirectory)
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		h.requireCapacity(1, settleTime)
+		h.requireWarning(deferralWarning, true)
+		h.isDirectoryDown.Store(false)
+		h.requireCapacity(1, 2*settleTime)
+		h.requireWarning(deferralWarning, false)
+	})
+}
+
 func TestUpdateAfterRestoreAppliesToTheLaterWrite(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -72,12 +72,13 @@ func (s *topicState) encodeState() storedIntent {
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
-		stored.MayLackRenewals = s.mayLackRenewals && latest.requestedAt == 0
-		if stored.MayLackRenewals {
-			stored.LocalRequestedAt = latest.localRequestedAt
-		}
 		if s.isCopy && latest.isIndependent {
 			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
+		}
+		// A renewal of Previous is sent before its time is stored.
+		stored.MayLackRenewals = stored.Previous != nil || s.mayLackRenewals && latest.requestedAt == 0
+		if stored.MayLackRenewals {
+			stored.LocalRequestedAt = latest.localRequestedAt
 		}
 	case s.saved == nil && s.withdrawnAt > 0:
 		stored.Intent = s.newWithdrawal()
