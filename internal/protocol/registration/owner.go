@@ -51,7 +51,10 @@ func (r *Registration) findOwners(now int64, out *Output) (active, successor *ow
 			break
 		}
 		if now >= info.ActivatesAt {
-			return r.resolveOwner(now, id, header, out), successor
+			if active = r.resolveOwner(now, id, header, out); active == nil {
+				r.traceUnresolvedOwner(now, id)
+			}
+			return active, successor
 		}
 		out.addDeadline(info.ActivatesAt)
 		successor = r.resolveOwner(now, id, header, out)

@@ -1,6 +1,7 @@
 package registration
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -28,6 +29,8 @@ type ownerHistory struct {
 	firstGeneration uint64
 	// isTraced has the generation of each later owner that is known. Its value is set once that owner's direct predecessor is too.
 	isTraced map[uint64]bool
+	// unresolvedSince is the time from which the active owner's descriptor has been missing, or 0.
+	unresolvedSince int64
 }
 
 // setActive records the current owner, and forgets the predecessors that have expired by now.
@@ -38,7 +41,11 @@ func (h *ownerHistory) setActive(now int64, active *owner) {
 	}
 	h.predecessors = slices.DeleteFunc(h.predecessors, func(p predecessor) bool { return active != nil && p.id == active.id })
 	h.active = active
-	if active != nil && !h.isKnown(active.id) {
+	if active == nil {
+		return
+	}
+	h.unresolvedSince = 0
+	if !h.isKnown(active.id) {
 		h.isTraced[active.id.Generation] = false
 	}
 }
@@ -58,27 +65,44 @@ func (h *ownerHistory) addPredecessor(replaced *owner) {
 
 // tracePredecessors adds every earlier owner that has not provably stopped, even if the registration never used it.
 func (r *Registration) tracePredecessors(now int64) {
-	h, directory := &r.owners, r.config.Directory
-	for pending := slices.Sorted(maps.Keys(h.isTraced)); len(pending) > 0; pending = pending[1:] {
-		generation := pending[0]
-		if h.isTraced[generation] || generation <= max(h.firstGeneration, 1) {
-			continue
+	h := &r.owners
+	for _, generation := range slices.Sorted(maps.Keys(h.isTraced)) {
+		if !h.isTraced[generation] {
+			h.isTraced[generation] = r.traceOwnersBefore(now, generation)
 		}
-		header := directory.FindHeader(generation - 1)
-		if header == nil {
-			continue
-		}
-		if id := r.findOwnerID(header); !h.isKnown(id) && now < header.FindCohortInfo(id).ExpiresAt {
-			found := findOwner(directory, id, header)
-			if found == nil {
-				continue
-			}
-			h.addPredecessor(found)
-			h.isTraced[id.Generation] = false
-			pending = append(pending, id.Generation)
-		}
-		h.isTraced[generation] = true
 	}
+}
+
+// traceUnresolvedOwner adds the predecessors of the active owner id once its descriptor has been missing for maxTraceLead.
+// No server may have received that owner's header, and the replaced cohort then keeps running.
+func (r *Registration) traceUnresolvedOwner(now int64, id epoch.CohortID) {
+	h := &r.owners
+	if h.unresolvedSince = cmp.Or(h.unresolvedSince, now); now >= h.unresolvedSince+maxTraceLead {
+		r.traceOwnersBefore(now, id.Generation)
+	}
+}
+
+// traceOwnersBefore adds the predecessors of the owner of generation, and reports whether no direct one is missing.
+func (r *Registration) traceOwnersBefore(now int64, generation uint64) bool {
+	h, directory := &r.owners, r.config.Directory
+	if generation <= max(h.firstGeneration, 1) {
+		return true
+	}
+	header := directory.FindHeader(generation - 1)
+	if header == nil {
+		return false
+	}
+	id := r.findOwnerID(header)
+	if h.isKnown(id) || now >= header.FindCohortInfo(id).ExpiresAt {
+		return true
+	}
+	found := findOwner(directory, id, header)
+	if found == nil {
+		return false
+	}
+	h.addPredecessor(found)
+	h.isTraced[id.Generation] = r.traceOwnersBefore(now, id.Generation)
+	return true
 }
 
 // recordInformedSeat forgets the recipient's cohort once a quorum of it knows that it was replaced.

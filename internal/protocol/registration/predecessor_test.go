@@ -52,6 +52,38 @@ func TestNewProviderIsFlaggedByCohortThatMissedItsReplacement(t *testing.T) {
 	}
 }
 
+// directoryWithoutDescriptor lacks the descriptors of one generation.
+type directoryWithoutDescriptor struct {
+	Directory
+	missingGeneration uint64
+}
+
+func (d directoryWithoutDescriptor) FindCohort(id epoch.CohortID) *epoch.Cohort {
+	if id.Generation == d.missingGeneration {
+		return nil
+	}
+	return d.Directory.FindCohort(id)
+}
+
+// Only the provider has the latest header, so no peer can supply its descriptor.
+func TestProviderWithoutTheOwnersDescriptorReachesTheReplacedCohort(t *testing.T) {
+	for _, handoverCount := range []int{1, 3} {
+		c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
+		for range handoverCount {
+			c.directory.latest = c.directory.AddGeneration(c.now, endTime, nil, c.peers)
+			c.runFor(1_000)
+		}
+		c.config.Directory = directoryWithoutDescriptor{c.directory, c.directory.latest.Generation}
+		if err := c.SetContent(record.Content{ExpiresAt: 300_000}); err != nil {
+			t.Fatal(err)
+		}
+		c.runFor(60_000)
+		if complete := c.runFor(60_000); len(complete) > 0 {
+			t.Errorf("handoverCount=%d: %d complete checkpoints lack the provider", handoverCount, len(complete))
+		}
+	}
+}
+
 func TestOnlyValidCertificateOfReceiptKindSparesPredecessors(t *testing.T) {
 	for name, test := range map[string]struct {
 		signedKind, sentKind snapshot.Kind
