@@ -8,3 +8,4 @@
   a disk snapshot with a pending change overrides a later write of exactly the previous content. A refused request that the disk failed to remove is no longer dropped by a later renewal (from reading).
 - **Remains:** a copy of such a file still drops its request.
 - **Tests:** `TestStoredChangeYieldsToNoUnstoredRenewal` failed before the fix. `TestSnapshotWithDatedChangeYieldsToLaterWrite` covers the other side. The reference model no longer excuses this loss.
+- **Reproduction:** the tester's scripts with a full disk (one run) and with a kill (two runs) pass.

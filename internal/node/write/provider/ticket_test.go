@@ -3,12 +3,14 @@ package provider_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 func TestRefusedChangeHasNoEffect(t *testing.T) {
@@ -208,4 +210,21 @@ func TestTicketAdmitsTheLongestDefaultAddress(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(p *epoch.Parameters) { p.MaxLease = (2 * defaultLease).Milliseconds() })
+		advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
+		confirmation, err := h.Advertise(t.Context(), topic, advertisement)
+		h.requireNoError(err)
+		advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
+		h.requireNoError(h.advertiseContent(advertisement))
+		if count := h.grantedUnitCount.Load(); count != 2 {
+			failure = fmt.Errorf("grantedUnitCount=%d at the receipt, expected 2", count)
+		}
+	})
+	knownissue.Report(t, "spare-unit-follows-the-receipt", failure)
 }
