@@ -35,6 +35,10 @@ Seconds from the end of the starvation to the last failed lookup. The machine wa
 | Simulation, 160 seats, 720 providers, liars that acknowledge | over 75 in 3 of 3 seeds | 39, 43, 43.5 |
 | B5 in the simulation, 20 seats on a nearly saturated machine: one crash; two partitions | 7; 4 of 24 seeds down after 75 s | 3; 3 of 24 |
 
+On busy cores, f1cdbf1 is also down before the fault: each build was in 3 of 3 runs on two cores, and in its only run on four.
+With liars that never acknowledge, the simulation still takes 33.5 s (median of 6 seeds), so ignoring their acknowledgements would not reach 10 s.
+[N231](n231-scenarios-starve-each-other.md) has the same outage under writes alone.
+
 No run had a wrong answer. B5's triggers were not repeated on real processes.
 
 ## Why 10 s is out of reach
