@@ -199,6 +199,17 @@ test("dashboard", async (context) => {
     assert.ok(await button.evaluate((element) => element === document.activeElement));
   });
 
+  await context.test("marks an old certificate as stale, and the node as degraded", async () => {
+    const cohort = { index: 0, status: "complete", size: 7, signer_count: 7, record_count: 0, age_ms: 8_001 };
+    await page.route("**/v1/cohorts", (route) => route.fulfill({ json: { cohorts: [cohort] } }));
+    try {
+      await page.locator('.cohort[data-state="stale"]').first().waitFor();
+      await waitForNodeState("degraded");
+    } finally {
+      await page.unrouteAll({ behavior: "wait" });
+    }
+  });
+
   await context.test(
     "shows nothing as healthy while the peers are paused, and clears the errors afterwards",
     async () => {
