@@ -44,3 +44,4 @@ alternative, to activate the barrier at once, refuses all lookups for 70 minutes
 A peer or a new authority that has only the first genesis file sees two chains of replacements with valid signatures from the same root. Nothing
 but a later genesis file tells them apart. That includes a branch that a superseded set reports to a new authority, which by reading
 stores it in `current-genesis.json`. With the published file, `adoptReplacements` rejects a chain that does not extend it.
+`TestKnownIssueSupersededAuthoritiesMisleadANewcomer` is expected to fail: a peer that receives the forged branch first then rejects the genuine one.

@@ -21,5 +21,6 @@ supplied forged blocks, could then replace the ledger. Returning to the longer c
 
 **Remaining.** Two chains of which neither has a quorum halt the directory until one is copied to all (`TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt`).
 The sender withholds the commits, so an authority of the previous release, or a liar that has kept the first chain, can still stall the second one below its own height.
+`TestKnownIssueKeptChainStallsTheNewOne` relays three such precommits to one authority's state machine, which then stays in the commit step. No whole network was stalled this way.
 
 **Tests.** `TestAuthorityWithAnAbandonedChainJoinsTheQuorum`. On real processes, three timings of the return failed before the fix and pass after it.

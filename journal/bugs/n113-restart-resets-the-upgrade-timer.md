@@ -6,4 +6,6 @@
 
 **Fix.** `upgrade-timer.json` holds it, in the ledger's time. The file is removed when an authority returns to an older release, or the version is in force.
 
+**Cost.** One more file in the authority's directory, written once when the period starts. If it is lost or damaged, the three days start again.
+
 **Test.** `TestUpgradeTimerContinuesAfterARestart` fails if the file is not read.

@@ -6,4 +6,6 @@
 
 **Fix.** A migration replaces that directory.
 
+**Cost.** The second migration deletes the earlier `chain.v1/` without asking, even if that copy has later blocks than the restored one.
+
 **Test.** `TestRestoredVersion1ChainIsMigratedAgain` fails without the fix.

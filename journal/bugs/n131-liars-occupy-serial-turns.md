@@ -7,4 +7,4 @@
 - **Rejected.** Ending serial rounds in a stall shortened two of the test's three receipts to 3 and 5 s. But the simulated recovery from starvation took 39.7 s on average, and that test timed out for one of eight batch costs.
 - **Cost.** None measured: over 40 seeds, that recovery takes 36.7 s on average, and took 37.6 s.
 - **What remains.** While the honest coordinators lack CPU time, such liars still take every second rotation of the ranks. Receipts then took 22 to 24 s, and snapshots can be stale meanwhile.
-- **Test.** `TestLiarsCannotOccupyAllSerialTurns`.
+- **Test.** `TestLiarsCannotOccupyAllSerialTurns`. `TestKnownIssueLiarsDelayReceiptsInSerialRounds` shows what remains, and is expected to fail.

@@ -7,4 +7,14 @@
 | `TestNetworkRecoversAfterAllAuthoritiesAreRestored` (W3) | the authorities ignored the lost history; their second one overtook it after 105 s | a header that skips generations |
 | `TestLaterDecisionOfEitherHistoryPrevails` (N6) | the restored ledger always kept its own decision | that a later unban of the lost history applies |
 
-W36's test cannot be run against its former code. C1, and the browser tests of C2 and C3, were not checked.
+A developer later ran 23 mutants of further fixes. Four survived, and each now fails a new test.
+
+| Fix | Mutants | Survived | New test |
+|---|---|---|---|
+| W36 | 3 | signatures that are read from the cache when the receipt arrives | `TestConfirmationHasTheSignaturesOfAHeaderThatWasEvictedDuringTheCall` |
+| | | an API that needs the cached header, as before the fix | `TestSavedWriteSucceedsAfterItsHeaderIsEvicted` |
+| C2 | 4 | no tile turns stale; the badge ignores the tiles | "marks an old certificate as stale, and the node as degraded" |
+| C1 | 2 | none | |
+| C3 | 3 | none | |
+| C7 | 9 | none | |
+| N150, the listen address | 2 | none | |

@@ -20,7 +20,8 @@ restart, any key counts as a possible ticket holder.
 
 **Cost.** Every later header and proof grows by about 60 bytes per decision, to under 8 KiB with 128 bans, and shows the banned subnets.
 
-**Remaining.** Decisions from before version 3, and those beyond the latest 128, must be approved again. A key that the backup lacks, in a banned
+**Remaining.** Decisions from before version 3, and those beyond the latest 128, must be approved again
+(`TestKnownIssueRestoreForgetsADecisionThatNoHeaderLists` and `TestKnownIssueRestoreForgetsBansBeyondTheLatest`, expected to fail). A key that the backup lacks, in a banned
 subnet or with a revoked invitation, can use an earlier ticket until it checks in or the ticket expires.
 
 **Tests.** `TestRestoreOfAllAuthoritiesKeepsTheirDecisions` replaces the expected failure. `TestLaterDecisionOfEitherHistoryPrevails` and

@@ -11,3 +11,4 @@ A node cannot detect the change for a client that sends neither; the API's page 
 **Cost.** One request header. A node of the previous release ignores it, and shows such a topic by its ID.
 
 **Test.** `TestTopicNamesSurviveAProxyThatCleansPaths` fails without the fix. `nginx-changes-topic.mjs` failed for the tester, and passes.
+`TestKnownIssueProxyChangesTheTopicOfAPlainClient` shows a client that sends neither, and is expected to fail.

@@ -9,5 +9,6 @@
 
 **Test.** `TestReceiptOutlivesTheCachedHeaderOfItsCohort` builds and verifies a receipt after its header was evicted, the state in which
 the former function returned its error. It cannot run against that function, whose signature differs.
+`TestSavedWriteSucceedsAfterItsHeaderIsEvicted` and `TestConfirmationHasTheSignaturesOfAHeaderThatWasEvictedDuringTheCall` fail if the API or the registration reads the cache.
 
 **Cost.** A registration keeps its owners' headers and descriptors in memory.

@@ -14,7 +14,8 @@ alter that file can also remove the replacements. So the format of replacements 
 version 3 is in force. A model tester found that they stayed after a return to version 2, which is fixed
 (`TestCurrentGenesisHasNoRetirementsAfterAReturnToVersion2`). For a change that is older than the retained headers by then, the oldest retained header is the bound.
 
-**Remaining.** More than two thirds of an earlier set can backdate a document into their own period. An offline check cannot exclude that.
+**Remaining.** More than two thirds of an earlier set can backdate a document into their own period. An offline check cannot exclude that
+(`TestKnownIssueSupersededAuthoritiesBackdateAProof`, expected to fail).
 
 **Tests.** `TestSupersededAuthoritiesCertifyNothingLater`, `TestCurrentGenesisBoundsTheSupersededAuthorities`. The reproduction
 accepted 4 of 4 forged documents for the tester. It now accepts 0 of 4, and all 16 verifications of genuine ones succeed.
