@@ -46,6 +46,9 @@ func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, fi
 // at the snapshot's time, so the members may have left since. If too few providers match, it selects
 // all of them, and CountShortfall of the result is positive.
 func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
+	if genesis == nil || snapshot == nil {
+		return nil, fmt.Errorf("%w: genesis or snapshot is nil", ErrInvalidArgument)
+	}
 	draw, err := proof.Draw(genesis, snapshot, publicSeed)
 	if err != nil && !errors.Is(err, ErrInvalidProof) {
 		err = fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -57,6 +60,9 @@ func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) 
 // The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones, and that
 // draw.CountShortfall is 0 if it needs all Rules.Count providers.
 func VerifyDraw(genesis *Genesis, draw *Proof, digest, publicSeed string) error {
+	if genesis == nil || draw == nil {
+		return fmt.Errorf("%w: genesis or draw is nil", ErrInvalidArgument)
+	}
 	if _, err := proof.Verify(genesis, draw); err != nil {
 		return err
 	}

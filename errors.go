@@ -26,7 +26,7 @@ var (
 	ErrNotStored = provider.ErrNotStored
 	// ErrNotAdvertised reports a withdrawal from a topic that the node does not advertise, while all its topic slots are in use.
 	ErrNotAdvertised = provider.ErrNotAdvertised
-	// ErrClosed reports a write, WaitForProviders or Replicate that was called after Close, or interrupted by it.
+	// ErrClosed reports a write, WaitReady, WaitForProviders or Replicate that was called after Close, or interrupted by it.
 	ErrClosed = provider.ErrClosed
 	// ErrSeekOnly reports a write on a node in ModeSeek.
 	ErrSeekOnly = node.ErrSeekOnly

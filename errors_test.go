@@ -34,6 +34,7 @@ func TestInvalidConfigIsNamed(t *testing.T) {
 		`BootstrapAddresses[0]="x"`: func(c *cohortnet.Config) { c.BootstrapAddresses = []string{"x"} },
 		"bandwidthBudget=-1":        func(c *cohortnet.Config) { c.BandwidthBudget = -1 },
 		"create data directory":     func(c *cohortnet.Config) { c.DataDirectory = os.DevNull },
+		"public half":               func(c *cohortnet.Config) { c.IdentityKey = make([]byte, ed25519.PrivateKeySize) },
 		"invitation":                func(c *cohortnet.Config) { c.Invitation = "?" },
 	} {
 		config := cohortnet.Config{Genesis: genesis, DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0"}
@@ -95,4 +96,18 @@ func TestUnreachableNetworkRefusesAndCloseEndsCalls(t *testing.T) {
 	}
 	expectError(t, node.WaitForProviders(t.Context(), "t", 1, cohortnet.Filter{}), cohortnet.ErrClosed, "closed")
 	expectError(t, getError(node.Replicate(t.Context(), "t")), cohortnet.ErrClosed, "closed")
+}
+
+func TestNilArgumentIsInvalid(t *testing.T) {
+	const providerID = "12D3KooWPVr76uCPh4nrSXnYBJPHfMubrxTRjg9c7qFzh4rvDCeD"
+	for _, err := range []error{
+		getError(cohortnet.Draw(&cohortnet.Genesis{}, nil, "seed")),
+		getError(cohortnet.Draw(nil, &cohortnet.Proof{}, "seed")),
+		cohortnet.VerifyDraw(&cohortnet.Genesis{}, nil, "digest", "seed"),
+		cohortnet.VerifyDraw(nil, &cohortnet.Proof{}, "digest", "seed"),
+		cohortnet.VerifyIdentity(nil, providerID, cohortnet.IdentityStatement{}, nil),
+		getError(cohortnet.Endorse(nil, make([]byte, ed25519.PrivateKeySize), providerID, time.Time{})),
+	} {
+		expectError(t, err, cohortnet.ErrInvalidArgument, "is nil")
+	}
 }

@@ -30,6 +30,9 @@ type Endorsement = record.Endorsement
 
 // Endorse returns issuerKey's endorsement of the provider with providerID, valid until expiresAt.
 func Endorse(genesis *Genesis, issuerKey ed25519.PrivateKey, providerID string, expiresAt time.Time) (Endorsement, error) {
+	if genesis == nil {
+		return Endorsement{}, fmt.Errorf("%w: genesis is nil", ErrInvalidArgument)
+	}
 	key, err := parseProviderID(providerID)
 	if err != nil {
 		return Endorsement{}, err

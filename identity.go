@@ -25,6 +25,9 @@ func (n *Node) ProveIdentity(statement IdentityStatement) ([]byte, error) {
 
 // VerifyIdentity returns nil if signature is the result of ProveIdentity on the node with providerID.
 func VerifyIdentity(genesis *Genesis, providerID string, statement IdentityStatement, signature []byte) error {
+	if genesis == nil {
+		return fmt.Errorf("%w: genesis is nil", ErrInvalidArgument)
+	}
 	key, err := parseProviderID(providerID)
 	if err != nil {
 		return err

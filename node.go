@@ -61,8 +61,8 @@ type Config struct {
 	BootstrapAddresses []string
 	// Invitation admits the node to a network that requires one.
 	Invitation string
-	// BandwidthBudget limits the UDP traffic that a node in ModeServe sends, in bit/s. In every mode, Advertise fails for
-	// more than one topic per 700,000. Zero selects the default, which unsaved writes of over 7 topics can exceed.
+	// BandwidthBudget limits the UDP traffic that a node in ModeServe sends, in bit/s. In every mode, Advertise fails for topics beyond
+	// it: each takes about 700,000 with the default cohort size. Zero selects the default, which unsaved writes of over 7 topics can exceed.
 	BandwidthBudget int
 	// MaxFlowCount bounds the distinct peers contacted per minute, and thus the entries in a
 	// NAT router's table. Zero means no bound, which suits servers. See journal/transport.md.
@@ -76,6 +76,8 @@ type Status = node.Status
 
 // Node is one participant of a network. It is safe for concurrent use.
 type Node struct{ peer *node.Peer }
+
+func init() { node.GetPeer = func(publicNode any) *node.Peer { return publicNode.(*Node).peer } }
 
 // New starts a node. It returns at once: the node joins in the background and
 // retries until it is closed.
@@ -96,6 +98,9 @@ func New(config Config) (*Node, error) {
 	}
 	if length := len(config.IdentityKey); config.IdentityKey != nil && length != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("%w: IdentityKey has %d bytes, expected %d", ErrInvalidConfig, length, ed25519.PrivateKeySize)
+	}
+	if key := config.IdentityKey; key != nil && !key.Equal(ed25519.NewKeyFromSeed(key.Seed())) {
+		return nil, fmt.Errorf("%w: the public half of IdentityKey does not belong to its seed", ErrInvalidConfig)
 	}
 	if err := peerConfig.PublicAddress.UnmarshalText([]byte(config.PublicAddress)); err != nil {
 		return nil, fmt.Errorf("%w: PublicAddress=%q is not ip:port", ErrInvalidConfig, config.PublicAddress)

@@ -74,6 +74,7 @@ func TestClosedNodeIsNotReady(t *testing.T) {
 	if status := node.Status(); !wasReady || status.Ready {
 		t.Errorf("ready=%t before Close and %t after it, problem=%q", wasReady, status.Ready, status.Problem)
 	}
+	expectError(t, node.WaitReady(testnet.NewContext(t)), cohortnet.ErrClosed, "closed")
 }
 
 func TestCallerCanEraseItsIdentityKey(t *testing.T) {

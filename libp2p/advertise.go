@@ -37,19 +37,13 @@ const (
 type advertisement struct {
 	runningCallCount int
 	endsAt           time.Time
-	addresses        []string
+	// isSuspended is set once the router has withdrawn the registration because no current address was admitted.
+	isSuspended bool
 	// writeLock keeps a call's write from superseding that of another.
 	writeLock *semaphore.Weighted
 }
 
 func (a *advertisement) hasEnded() bool { return a.runningCallCount == 0 && time.Now().After(a.endsAt) }
-
-// recordWrite remembers addresses if err shows that the node has saved them, or keeps trying to.
-func (a *advertisement) recordWrite(addresses []string, err error) {
-	if err == nil || errors.Is(err, cohortnet.ErrNotSaved) {
-		a.addresses = addresses
-	}
-}
 
 // Advertise implements discovery.Advertiser. It returns once the registration is saved, and
 // keeps it for the returned TTL, or until the end of another call's lifetime if that is later.
@@ -118,7 +112,7 @@ func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *a
 		return fmt.Errorf("%w: wait for an earlier call for the same topic: %w", cohortnet.ErrNotSaved, err)
 	}
 	defer current.writeLock.Release(1)
-	addresses := r.listAddresses()
+	addresses := r.formatAddresses(r.listAddresses())
 	r.mutex.Lock()
 	isWithdrawn := r.advertisements[topic] != current
 	r.mutex.Unlock()
@@ -126,9 +120,6 @@ func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *a
 		return fmt.Errorf("%w: %w", cohortnet.ErrNotSaved, cohortnet.ErrSuperseded)
 	}
 	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	current.recordWrite(addresses, err)
 	return err
 }
 
@@ -145,7 +136,7 @@ func (r *Router) withdrawTopic(ctx context.Context, topic string) error {
 	return err
 }
 
-// listAddresses returns as many of the host's dialable addresses as fit a record.
+// listAddresses returns as many of the host's dialable addresses as fit a record, in the order of rankAddresses.
 func (r *Router) listAddresses() (addresses []string) {
 	remainingLength := addressBudget
 	for _, address := range rankAddresses(r.host.Addrs()) {
@@ -154,12 +145,16 @@ func (r *Router) listAddresses() (addresses []string) {
 			addresses, remainingLength = append(addresses, text), remainingLength-len(text)
 		}
 	}
+	return addresses
+}
+
+// formatAddresses returns the Addresses of an advertisement for a part of listAddresses.
+func (r *Router) formatAddresses(addresses []string) []string {
 	if len(addresses) == 0 {
 		// An empty list would advertise the cohortnet socket, which does not speak libp2p.
 		return []string{"/p2p/" + r.host.ID().String()}
 	}
-	slices.Sort(addresses)
-	return addresses
+	return slices.Sorted(slices.Values(addresses))
 }
 
 func (r *Router) maintainAdvertisements(ctx context.Context) {
@@ -169,18 +164,30 @@ func (r *Router) maintainAdvertisements(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		r.mutex.Lock()
-		maps.DeleteFunc(r.advertisements, func(_ string, current *advertisement) bool { return current.hasEnded() })
-		r.mutex.Unlock()
-		for _, registration := range r.node.Status().Registrations {
-			if registration.Withdrawing {
-				continue
-			}
-			if err := r.reconcileTopic(ctx, registration.Topic); err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
-				r.logger.Warn("cannot update a registration", "topic", registration.Topic, "error", err)
+		for _, topic := range r.listMaintainedTopics() {
+			if err := r.reconcileTopic(ctx, topic); err != nil && ctx.Err() == nil {
+				r.logger.Warn("cannot update a registration", "topic", topic, "error", err)
 			}
 		}
 	}
+}
+
+// listMaintainedTopics deletes the advertisements that have ended, and returns the topics that are registered or suspended.
+func (r *Router) listMaintainedTopics() (topics []string) {
+	for _, registration := range r.peer.Status().Registrations {
+		if !registration.Withdrawing {
+			topics = append(topics, registration.Topic)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.advertisements, func(_ string, current *advertisement) bool { return current.hasEnded() })
+	for topic, current := range r.advertisements {
+		if current.isSuspended && !slices.Contains(topics, topic) {
+			topics = append(topics, topic)
+		}
+	}
+	return topics
 }
 
 // reconcileTopic withdraws a registration that has ended or is left from an earlier run, and
@@ -193,14 +200,66 @@ func (r *Router) reconcileTopic(ctx context.Context, topic string) error {
 	addresses := r.listAddresses()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
 	switch current := r.advertisements[cidtopic.FormatID(id)]; {
 	case current == nil:
-		_, err = r.node.Withdraw(ctx, topic)
-	case current.runningCallCount == 0 && !slices.Equal(current.addresses, addresses):
-		_, err = r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
-		current.recordWrite(addresses, err)
+		return r.startWithdrawal(ctx, topic)
+	case current.runningCallCount == 0:
+		return r.updateAddresses(ctx, topic, current, addresses)
+	}
+	return nil
+}
+
+// updateAddresses makes the node advertise the longest prefix of addresses that its limits admit. If they admit none, it
+// removes the former addresses, and suspends the registration if no address remains. It requires r.mutex.
+func (r *Router) updateAddresses(ctx context.Context, topic string, current *advertisement, addresses []string) error {
+	advertised, _, err := r.peer.GetRegistration(topic)
+	if err != nil && !current.isSuspended {
+		return err
+	}
+	candidates := [][]string{addresses}
+	for count := len(addresses) - 1; count > 0; count-- {
+		candidates = append(candidates, addresses[:count])
+	}
+	isFormer := func(address string) bool { return !slices.Contains(addresses, address) }
+	if remaining := slices.DeleteFunc(slices.Clone(advertised.Addresses), isFormer); len(remaining) > 0 {
+		candidates = append(candidates, remaining)
+	}
+	var limitErr error
+	for _, candidate := range candidates {
+		if candidate = r.formatAddresses(candidate); slices.Equal(candidate, advertised.Addresses) {
+			return nil
+		}
+		if err := r.startAdvertisement(ctx, topic, candidate); !errors.Is(err, cohortnet.ErrTopicLimit) {
+			return errors.Join(limitErr, err)
+		} else if limitErr == nil {
+			limitErr = err
+		}
+	}
+	if err != nil { // The registration is already suspended.
+		return nil
+	}
+	current.isSuspended = true
+	return errors.Join(fmt.Errorf("withdrawn until a current address is admitted: %w", limitErr), r.startWithdrawal(ctx, topic))
+}
+
+func (r *Router) startAdvertisement(ctx context.Context, topic string, addresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_, err := r.peer.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
+	return ignoreTimeout(err)
+}
+
+func (r *Router) startWithdrawal(ctx context.Context, topic string) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_, err := r.peer.Withdraw(ctx, topic)
+	return ignoreTimeout(err)
+}
+
+// ignoreTimeout returns nil for the end of startTimeout. The next reconciliation repeats a write that has not started.
+func ignoreTimeout(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 
 	"example.com/cohortnet"
 	"example.com/cohortnet/internal/frontend/publicaddress"
+	"example.com/cohortnet/internal/node"
 )
 
 var (
@@ -29,6 +30,7 @@ var (
 type Router struct {
 	host    host.Host
 	node    *cohortnet.Node
+	peer    *node.Peer // that of node
 	genesis *cohortnet.Genesis
 	logger  *slog.Logger
 	cancel  context.CancelFunc
@@ -55,6 +57,7 @@ func New(libp2pHost host.Host, config cohortnet.Config) (router *Router, err err
 	if router.node, err = cohortnet.New(config); err != nil {
 		return nil, err
 	}
+	router.peer = node.GetPeer(router.node)
 	ctx, cancel := context.WithCancel(context.Background())
 	router.cancel = cancel
 	router.worker.Go(func() { router.maintainAdvertisements(ctx) })

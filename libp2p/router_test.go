@@ -191,7 +191,7 @@ func (expiredContext) Err() error { return context.DeadlineExceeded }
 func testRegistrationByName(t *testing.T, provider, _ *Router) {
 	provider.mutex.Lock() // keeps the router from withdrawing the leftover before the call
 	must(provider.node.Advertise(t.Context(), "named", cohortnet.Advertisement{}))
-	provider.advertisements[cidtopic.HashNamespace("named")] = &advertisement{endsAt: time.Now().Add(time.Hour), addresses: provider.listAddresses()}
+	provider.advertisements[cidtopic.HashNamespace("named")] = &advertisement{endsAt: time.Now().Add(time.Hour)}
 	provider.mutex.Unlock()
 	requireNoError(t, provider.reconcileTopic(t.Context(), "named"))
 	if registrations := provider.node.Status().Registrations; len(registrations) != 1 || registrations[0].Withdrawing {

@@ -76,6 +76,9 @@ type Peer struct {
 	evidenceMutex sync.Mutex
 }
 
+// GetPeer returns the Peer of a *cohortnet.Node, for the libp2p adapter. Package cohortnet sets it.
+var GetPeer func(publicNode any) *Peer
+
 // New starts a peer. It returns at once: the peer joins in the background and retries until Close.
 func New(config Config) (*Peer, error) {
 	p := &Peer{config: config}
@@ -110,7 +113,7 @@ func (p *Peer) Done() <-chan struct{} { return p.ctx.Done() }
 // found the authorities unreachable. Stored tickets work without them.
 func (p *Peer) WaitReady(ctx context.Context) error {
 	backoff := request.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
-	for {
+	for p.ctx.Err() == nil {
 		err := p.findAdmissionProblem()
 		if err == nil {
 			_, err = p.resolver.ResolveActiveHeader(ctx)
@@ -118,10 +121,11 @@ func (p *Peer) WaitReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if stopErr := errors.Join(p.ctx.Err(), backoff.Wait(ctx)); stopErr != nil {
+		if stopErr := backoff.Wait(ctx); stopErr != nil {
 			return fmt.Errorf("wait for admission and an active header: %w; last attempt: %w", stopErr, err)
 		}
 	}
+	return fmt.Errorf("wait for admission and an active header: %w: %w", provider.ErrClosed, p.ctx.Err())
 }
 
 // Advertise is provider.Provider.Advertise.

@@ -1,0 +1,106 @@
+package cohortp2p
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/multiformats/go-multiaddr"
+
+	"example.com/cohortnet"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/frontend/cidtopic"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/testnet/virtualnet"
+)
+
+const firstAddress = "/ip4/192.0.2.1/tcp/1"
+
+type mockHost struct {
+	host.Host
+	addresses atomic.Pointer[[]string]
+}
+
+func (h *mockHost) Addrs() (addresses []multiaddr.Multiaddr) {
+	for _, text := range *h.addresses.Load() {
+		addresses = append(addresses, multiaddr.StringCast(text))
+	}
+	return addresses
+}
+
+// startVirtualRouter advertises firstAddress under as many topics as bandwidthBudget admits, up to maxTopicCount.
+func startVirtualRouter(t *testing.T, bandwidthBudget, maxTopicCount int) (router *Router, topics []string) {
+	parameters := epoch.LocalParameters()
+	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize = 4, 1, 4
+	network := virtualnet.New(t, parameters, 4)
+	network.StartEpoch(time.Second, nil, []int{0, 1, 2, 3})
+	network.Configure = func(config *node.Config) { config.BandwidthBudget = bandwidthBudget }
+	router = &Router{
+		host: &mockHost{}, peer: network.AddPeer(node.ModeProvide), genesis: network.Genesis,
+		logger: slog.New(slog.DiscardHandler), advertisements: map[string]*advertisement{},
+	}
+	requireNoError(t, router.peer.WaitReady(t.Context()))
+	for index := range maxTopicCount {
+		topic := cidtopic.HashNamespace(fmt.Sprint(index))
+		_, err := router.peer.Advertise(t.Context(), topic, cohortnet.Advertisement{Addresses: []string{firstAddress}})
+		if index > 0 && errors.Is(err, cohortnet.ErrTopicLimit) {
+			break
+		}
+		requireNoError(t, err)
+		topics, router.advertisements[topic] = append(topics, topic), &advertisement{endsAt: time.Now().Add(time.Hour)}
+	}
+	router.host.(*mockHost).addresses.Store(&[]string{firstAddress})
+	go router.maintainAdvertisements(t.Context())
+	return router, topics
+}
+
+// changeAddresses returns the advertised addresses of topic a few reconciliations after the host has got addresses.
+func changeAddresses(router *Router, topic string, addresses ...string) []string {
+	router.host.(*mockHost).addresses.Store(&addresses)
+	time.Sleep(5*maintenanceInterval + maintenanceInterval/2)
+	advertised, _, _ := router.peer.GetRegistration(topic)
+	return advertised.Addresses
+}
+
+func TestRevertedAddressChangeIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secondAddress = "/ip4/192.0.2.2/tcp/1"
+		router, topics := startVirtualRouter(t, 0, 1)
+		changeAddresses(router, topics[0], secondAddress)
+		// The node returns to the earlier advertisement when it refuses a write that the router has started.
+		must(router.peer.Advertise(t.Context(), topics[0], cohortnet.Advertisement{Addresses: []string{firstAddress}}))
+		if actual := changeAddresses(router, topics[0], secondAddress); !slices.Equal(actual, []string{secondAddress}) {
+			t.Errorf("addresses=%v, expected %s", actual, secondAddress)
+		}
+	})
+}
+
+func TestFullBudgetKeepsNoFormerAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budgetForOneTopic = 14_000 // leaves about 30 bytes for addresses
+		router, topics := startVirtualRouter(t, budgetForOneTopic, 2)
+		if len(topics) != 1 {
+			t.Fatalf("topicCount=%d, expected 1", len(topics))
+		}
+		const shortAddress = "/ip4/8.8.8.8/tcp/1"
+		longAddress := "/dns4/" + strings.Repeat("a", 60) + "." + strings.Repeat("b", 40) + ".example.org/tcp/1"
+		privateAddress, longPrivateAddress := "/ip4/10.0.0.1/tcp/1", strings.Replace(longAddress, ".org", ".local", 1)
+		for _, step := range []struct{ addresses, expected []string }{
+			{[]string{shortAddress, longPrivateAddress}, []string{shortAddress}},
+			{[]string{longAddress}, nil},
+			{[]string{privateAddress}, []string{privateAddress}},
+			{[]string{longAddress, privateAddress}, []string{privateAddress}},
+		} {
+			if actual := changeAddresses(router, topics[0], step.addresses...); !slices.Equal(actual, step.expected) {
+				t.Errorf("host has %v: addresses=%v, expected %v", step.addresses, actual, step.expected)
+			}
+		}
+	})
+}
