@@ -53,6 +53,8 @@ func TestPublicNetworkOmitsPrivateAddresses(t *testing.T) {
 		"/dns4/worker.example.com.np": true, "/dns4/example.co.ck": true, "/dns4/www.ck": true, "/dns4/me.github.io": true,
 		"/ip4/8.8.8.8": true, "/dns4/8.8.8.8": true, "/dns6/2a00::1": true, "/ip6/64:ff9b::8.8.8.8": true, "/ip6/2002:808:808::1": true,
 		"/ip6/64:ff9b::10.0.0.1": false, "/ip6/64:ff9b:1::8.8.8.8": false, "/ip6/2002:c0a8:101::1": false, "/dns6/64:ff9b::7f00:1": false,
+		"/ip6zone/eth0/ip6/64:ff9b::10.0.0.1": false, "/ip6zone/eth0/ip6/2002:c0a8:101::1": false, "/ip6zone/eth0/dns4/printer": false, "/ip6zone/eth0/ip6/2a00::1": true,
+		"/ip6/2001:0:808:808::f5ff:fffe": false, "/ip6/2001:0:a00:1::f7f7:f7f7": false, "/ip6/2001:0:808:808::f7f7:f7f7": true, "/dns4/x.onion": false,
 		"/ip4/10.0.0.1": false, "/ip6/::1": false, "/dns4/localhost": false, "/dns/LOCALHOST": false, "/dns/localhost.": false,
 		"/dns4/192.168.1.1": false, "/dns6/::1": false, "/dns6/::ffff:10.0.0.1": false, "/dns4/127.1": false, "/dns4/2130706433": false,
 		"/dns/printer.local.": false, "/dns/printer": false, "/dnsaddr/db.internal": false, "/dns/nas.HOME.arpa": false, "/dns/10.0.0.1#.org": false,

@@ -19,6 +19,7 @@ var (
 	nat64Prefix      = netip.MustParsePrefix("64:ff9b::/96")
 	localNAT64Prefix = netip.MustParsePrefix("64:ff9b:1::/48")
 	sixToFourPrefix  = netip.MustParsePrefix("2002::/16")
+	teredoPrefix     = netip.MustParsePrefix("2001::/32")
 )
 
 // IsPublic reports whether address starts with a public IP address, or with a name under a top-level
@@ -30,6 +31,8 @@ func IsPublic(address multiaddr.Multiaddr) bool {
 	switch address[0].Code() {
 	case multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR:
 		return isPublicHost(strings.TrimSuffix(strings.ToLower(address[0].Value()), "."))
+	case multiaddr.P_IP6ZONE:
+		return IsPublic(address[1:])
 	case multiaddr.P_IP6:
 		return manet.IsPublicAddr(address) && !embedsPrivateIPv4(address[0].RawValue())
 	default:
@@ -37,13 +40,15 @@ func IsPublic(address multiaddr.Multiaddr) bool {
 	}
 }
 
-// embedsPrivateIPv4 reports whether NAT64 or 6to4 can translate the 16 bytes of ip to an IPv4 address that is not public.
+// embedsPrivateIPv4 reports whether NAT64, 6to4 or Teredo can translate the 16 bytes of ip to an IPv4 address that is not public.
 func embedsPrivateIPv4(ip []byte) bool {
 	switch address := netip.AddrFrom16([16]byte(ip)); {
 	case nat64Prefix.Contains(address):
 		return !isPublicHost(net.IP(ip[12:]).String())
 	case sixToFourPrefix.Contains(address):
 		return !isPublicHost(net.IP(ip[2:6]).String())
+	case teredoPrefix.Contains(address): // It holds the server's address, and the complement of the client's.
+		return !isPublicHost(net.IP(ip[4:8]).String()) || !isPublicHost(net.IP{^ip[12], ^ip[13], ^ip[14], ^ip[15]}.String())
 	default:
 		return localNAT64Prefix.Contains(address)
 	}
@@ -55,7 +60,7 @@ func isPublicHost(host string) bool {
 		return IsPublic(address)
 	}
 	match := qualifiedName.FindStringSubmatch(host)
-	if match == nil {
+	if match == nil || match[1] == "onion" { // The public suffix list has that domain, but the DNS does not.
 		return false
 	}
 	_, isDelegated := publicsuffix.PublicSuffix("_." + match[1]) // The only rule of some domains is a wildcard, such as *.np.
