@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"path"
@@ -19,8 +20,8 @@ func checkRoute(mux *http.ServeMux) http.Handler {
 		switch fallback, pattern := mux.Handler(request); {
 		case resource != "" && path.Clean(resource) != strings.TrimSuffix(resource, "/"):
 			writeError(writer, api.NewError(api.StatusInvalid, `path=%.256q has a segment that is empty, "." or ".."`, request.URL.EscapedPath()))
-		case request.Method == http.MethodGet && request.ContentLength > 0:
-			writeError(writer, api.NewError(api.StatusInvalid, "GET has a body of %d bytes, expected all values in the query", request.ContentLength))
+		case request.Method == http.MethodGet && hasBody(request):
+			writeError(writer, api.NewError(api.StatusInvalid, "GET has a body, expected all values in the query"))
 		case pattern == "":
 			recorder := &statusRecorder{ResponseWriter: writer}
 			fallback.ServeHTTP(recorder, request) // selects 404 or 405, and sets Allow
@@ -29,6 +30,15 @@ func checkRoute(mux *http.ServeMux) http.Handler {
 			mux.ServeHTTP(writer, request)
 		}
 	})
+}
+
+// hasBody reads one byte of a chunked body, because a proxy can send an empty one.
+func hasBody(request *http.Request) bool {
+	if request.ContentLength >= 0 {
+		return request.ContentLength > 0
+	}
+	_, err := io.ReadFull(request.Body, make([]byte, 1))
+	return !errors.Is(err, io.EOF)
 }
 
 // topicHeader holds the percent-encoded name of the topic in the path, where a proxy may decode and merge slashes.
