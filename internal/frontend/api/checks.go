@@ -57,6 +57,9 @@ func (l *Local) RunChecks(ctx context.Context) (*CheckReport, error) {
 	}
 	probes.Wait()
 
+	if l.peer.Resolver().GetActiveHeader(l.peer.Now().UnixMilli()) != nil {
+		headerErr = nil // It can arrive after the probe's timeout.
+	}
 	hasHeader := headerErr == nil
 	clock, cohorts := l.checkClock(ctx, hasHeader), l.checkCohorts(ctx, hasHeader)
 	authorities := directory.checkAuthorities(l.peer.Genesis(), cohorts.Outcome == OutcomePassed)

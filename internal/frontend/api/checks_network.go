@@ -83,6 +83,8 @@ func (l *Local) checkBootstrap(headerErr error, directory directoryProbe) Check 
 			"the network has not started: it needs min_roster_size=%d reachable hosts", l.peer.Genesis().Parameters.MinRosterSize)
 	case l.peer.Now().UnixMilli() < latest.ActivatesAt:
 		return check.markFailed("Wait until then.", "generation %d starts at %s", latest.Generation, convertTime(latest.ActivatesAt).Format(time.RFC3339))
+	case l.peer.Now().UnixMilli() < latest.ExpiresAt:
+		return check.markFailed("Run this check again. If it fails again, check this host's DNS and connection.", "generation %d arrived too late: %v", latest.Generation, headerErr)
 	default:
 		return check.markFailed(directoryFix, "the authorities have issued no header since generation %d, which expired at %s",
 			latest.Generation, convertTime(latest.ExpiresAt).Format(time.RFC3339))
