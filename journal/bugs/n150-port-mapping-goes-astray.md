@@ -9,6 +9,6 @@ Found by a model tester with miniupnpd.
 | With `HTTP_PROXY`, no port was mapped. | The UPnP library uses the default HTTP transport. | It gets one without a proxy. | `TestUPnPUsesNoProxy` |
 | One error 501 at a renewal changed the external port, to which seats are bound. | Any fault drew a new port. | The same port is requested twice first. | `TestUPnPChangesThePortOnlyAfterARepeatedFault` |
 
-**Rejected.** Deleting a mapping that a new port has replaced: the old port can belong to another host by then. It expires within 20 minutes.
+**Rejected.** Deleting a mapping that a new port has replaced: the old port can belong to another host by then. It expires within 20 minutes, unless the router grants only permanent mappings.
 
 **Cost.** One read of the routing table per minute. The library's client is a global variable, so other users of goupnp in the same program bypass the proxy too.

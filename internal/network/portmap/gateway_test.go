@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/huin/goupnp/soap"
 )
 
 // mockDevices serves one gateway device per path of the form /STATUS/EXTERNAL_IP. The status "Broken" has no
@@ -133,6 +136,31 @@ func TestGatewaysForwardToTheListenAddress(t *testing.T) {
 		gateways, err := newGateways(&net.Interface{}, net.IPv4(192, 168, 1, 1), net.IPv4(192, 168, 1, 2), netip.MustParseAddr(listenIP), netip.Addr{})
 		if actual := fmt.Sprint(gateways); err != nil || strings.Count(actual, " for "+expected) != 2 {
 			t.Errorf("listenIP=%s: gateways=%s, err=%v, expected two for %s", listenIP, actual, err, expected)
+		}
+	}
+}
+
+// permanentOnlyService refuses every lease, and the next faultCount permanent mappings.
+type permanentOnlyService struct {
+	connectionService
+	faultCount int
+}
+
+func (s *permanentOnlyService) AddPortMappingCtx(_ context.Context, _ string, _ uint16, _ string, _ uint16, _ string, _ bool, _ string, leaseSeconds uint32) error {
+	fault := &soap.SOAPFaultError{}
+	if leaseSeconds > 0 {
+		fault.Detail.UPnPError.Errorcode = errorCodePermanentOnly
+	} else if s.faultCount--; s.faultCount < 0 {
+		return nil
+	}
+	return fault
+}
+
+func TestPermanentMappingChangesThePortOnlyAfterARepeatedFault(t *testing.T) {
+	for faultCount, keepsPort := range map[int]bool{0: true, 1: true, 2: false} {
+		g := &upnpGateway{service: &permanentOnlyService{faultCount: faultCount}}
+		if granted, err := g.AddMapping(t.Context(), Mapping{7410, 7410, time.Minute}); err != nil || (granted.ExternalPort == 7410) != keepsPort {
+			t.Errorf("faultCount=%d: granted=%+v, err=%v, expected keepsPort=%t", faultCount, granted, err, keepsPort)
 		}
 	}
 }

@@ -28,7 +28,7 @@ const (
 
 	// errorCodePermanentOnly is the answer of a router that grants no leases.
 	errorCodePermanentOnly = 725
-	maxAttemptCount        = 5
+	maxAttemptCount        = 6
 	// After a conflict, ports are drawn from the dynamic range.
 	firstDynamicPort, dynamicPortCount = 49152, 16384
 )
@@ -86,8 +86,8 @@ func (g *upnpGateway) mapOnAnyDevice(ctx context.Context, locations []*url.URL, 
 }
 
 func (g *upnpGateway) requestMapping(ctx context.Context, service connectionService, mapping Mapping) (_ Mapping, err error) {
-	leaseSeconds := uint32(mapping.Lifetime.Seconds())
-	for attempt := range maxAttemptCount {
+	leaseSeconds, faultCount := uint32(mapping.Lifetime.Seconds()), 0
+	for range maxAttemptCount {
 		err = service.AddPortMappingCtx(ctx, "", mapping.ExternalPort, "UDP", mapping.InternalPort, g.localIP.String(), true, "cohortnet", leaseSeconds)
 		if err == nil {
 			return mapping, nil
@@ -98,7 +98,7 @@ func (g *upnpGateway) requestMapping(ctx context.Context, service connectionServ
 		}
 		if fault.Detail.UPnPError.Errorcode == errorCodePermanentOnly {
 			leaseSeconds = 0
-		} else if attempt > 0 { // Routers report a taken or forbidden port with the same codes as a transient failure.
+		} else if faultCount++; faultCount > 1 { // Routers report a taken or forbidden port with the same codes as a transient failure.
 			mapping.ExternalPort = firstDynamicPort + rand.N[uint16](dynamicPortCount)
 		}
 	}
