@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -59,6 +60,13 @@ func (p *Peer) startRelay() error {
 		p.tasks.Go(func() { p.bridge.Run(p.ctx) })
 	}
 	return nil
+}
+
+// WaitForRoute waits for the DNS lookups that a host without the network's IP version needs before its first call.
+func (p *Peer) WaitForRoute(ctx context.Context) {
+	if p.bridge != nil {
+		p.bridge.WaitForRoute(ctx)
+	}
 }
 
 // Forwarder returns the part that relays other hosts' requests.

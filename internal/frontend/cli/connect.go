@@ -123,6 +123,12 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 	if err != nil {
 		return err
 	}
+	// A slow resolver would take the whole timeout of a lookup. A command with --timeout retries until then.
+	if !command.Flags().Changed("timeout") {
+		stopProgress := startProgress(command, func() string { return "waiting for the DNS to resolve the authorities' names" })
+		standalone.WaitForRoute(command.Context())
+		stopProgress()
+	}
 	return errors.Join(run(command, api.NewLocal(standalone)), standalone.Close())
 }
 

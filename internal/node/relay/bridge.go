@@ -9,6 +9,8 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/hostname"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/storage"
@@ -70,6 +72,15 @@ func (b *Bridge) CallEach(ctx context.Context, recipients []netip.AddrPort, fram
 		transport.CallSeparately(ctx, b, recipients, frame, handleResult)
 	} else {
 		transport.CallEach(ctx, b.Network, recipients, frame, handleResult)
+	}
+}
+
+// WaitForRoute returns once the host has a direct route or an entry point, or the DNS has failed to supply one.
+func (b *Bridge) WaitForRoute(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, hostname.LookupTimeout)
+	defer cancel()
+	if b.entries.waitForEntryPoints(ctx, b.config.GetAuthorities()[0].Address).hasRunningLookups {
+		_ = request.Sleep(ctx, relayedRouteCheckInterval) // The other names normally resolve at about the same time.
 	}
 }
 

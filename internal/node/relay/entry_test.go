@@ -169,3 +169,30 @@ func TestFirstCallWaitsForSlowNamesUntilItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForRouteTakesTheDelayOfTheDNSOnlyWithoutARoute(t *testing.T) {
+	const callTimeout = time.Second
+	for _, test := range []struct {
+		hasIPv4, expectsSuccess    bool
+		lookupDelay, expectedDelay time.Duration
+	}{
+		{lookupDelay: 10 * time.Second, expectedDelay: 10 * time.Second, expectsSuccess: true},
+		{lookupDelay: time.Hour, expectedDelay: hostname.LookupTimeout},
+		{lookupDelay: time.Hour, hasIPv4: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			host, startedAt := newMockHost(t), time.Now()
+			host.hasIPv4, host.lookupDelay = test.hasIPv4, test.lookupDelay
+			bridge := host.startBridge()
+			bridge.WaitForRoute(t.Context())
+			delay := time.Since(startedAt)
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			_, err := bridge.Call(ctx, netip.MustParseAddrPort("192.0.2.1:7400"), nil)
+			if (err == nil) != test.expectsSuccess || (delay-test.expectedDelay).Abs() > time.Second {
+				t.Errorf("%+v: err=%v after delay=%s", test, err, delay)
+			}
+			time.Sleep(2 * hostname.LookupTimeout)
+		})
+	}
+}
