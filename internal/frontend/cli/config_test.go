@@ -59,6 +59,11 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 	}
 }
 
+// The node reads the genesis file after its access settings.
+func TestUnusableAllowedHostDoesNotStopTheNode(t *testing.T) {
+	startCommand(t, "node", "--api-allowed-host=*.example.org", "--genesis", filepath.Join(t.TempDir(), "absent.json")).requireExit(exitUsage, "has no effect", "absent.json")
+}
+
 func TestCheckReadsTheDataDirectoryWithoutCreatingIt(t *testing.T) {
 	const contents = "genesis = 'genesis.json'"
 	absent, damaged := filepath.Join(t.TempDir(), "data"), t.TempDir()

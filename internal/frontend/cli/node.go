@@ -108,7 +108,12 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 			return classifySettingError(fmt.Errorf("api-listen=%q: %w", f.apiAddress, err))
 		}
 		if err := f.server.Validate(address); err != nil {
-			return newUsageError("%w; see --api-token-file and --api-allowed-host", err)
+			return newUsageError("%w; see --api-token-file", err)
+		}
+		if err := f.server.CheckAllowedHosts(); err != nil && f.checksOnly {
+			return newUsageError("%w; see --api-allowed-host", err)
+		} else if err != nil {
+			f.peer.Logger.Warn("a value of api-allowed-host has no effect", "error", err)
 		}
 	}
 	return loadPeerConfig(command, f.genesisPath, &f.peer)

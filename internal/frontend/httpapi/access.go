@@ -33,6 +33,11 @@ func (a Access) Validate(address net.Addr) error {
 	if a.Token != "" && len(a.Token) < MinTokenLength {
 		return fmt.Errorf("API token has %d characters, expected at least %d", len(a.Token), MinTokenLength)
 	}
+	return nil
+}
+
+// CheckAllowedHosts returns an error for a value, such as a URL or a wildcard, that no DNS name matches.
+func (a Access) CheckAllowedHosts() error {
 	for _, name := range a.AllowedHosts {
 		if strings.ContainsAny(name, "/*, ") {
 			return fmt.Errorf("allowed host=%q, expected one DNS name such as node.example.org", name)
