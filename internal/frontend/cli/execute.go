@@ -53,6 +53,7 @@ func Main(root *cobra.Command) int {
 func Execute(ctx context.Context, root *cobra.Command, arguments []string) int {
 	root.SetArgs(arguments)
 	root.SilenceErrors, root.SilenceUsage = true, true
+	requireCompletionShell(root, arguments)
 	hasStarted := false
 	observeStart(root, &hasStarted)
 	command, err := root.ExecuteContextC(ctx)
@@ -73,6 +74,16 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) int {
 	}
 	writeFailure(command, arguments, failure)
 	return code
+}
+
+// requireCompletionShell makes an unknown shell a usage error. Cobra checks only the arguments of a command that can run.
+func requireCompletionShell(root *cobra.Command, arguments []string) {
+	root.InitDefaultCompletionCmd(arguments...)
+	for _, command := range root.Commands() {
+		if command.Name() == "completion" {
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+	}
 }
 
 // observeStart sets *hasStarted when a RunE function is entered. Cobra's own errors about flags

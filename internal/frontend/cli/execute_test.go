@@ -41,3 +41,9 @@ func TestEachFailurePrintsOneObjectWithJSON(t *testing.T) {
 		t.Errorf("output=%q, expected only the result of verify", output)
 	}
 }
+
+func TestCompletionRefusesAnUnknownShell(t *testing.T) {
+	startCommand(t, "completion", "PowerShell").requireExit(exitUsage, `"PowerShell"`)
+	startCommand(t, "completion", "powershell").requireExit(exitSuccess, "Register-ArgumentCompleter")
+	startCommand(t, "completion").requireExit(exitSuccess, "powershell")
+}

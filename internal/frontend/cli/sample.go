@@ -43,6 +43,11 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)
 		return err
 	}
+	if checkCompleteness(&result.Topic) == nil {
+		if err := writeDocument(f.proofPath, result.Proof); err != nil {
+			return err
+		}
+	}
 	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err
 	}
@@ -56,7 +61,7 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 	if len(result.Providers) < f.query.Count && f.query.ResumeToken == "" {
 		command.PrintErrf("The sample is smaller than --count=%d because no further provider matches.\n", f.query.Count)
 	}
-	return writeDocument(f.proofPath, result.Proof)
+	return nil
 }
 
 // suggestResume prints token unless it belongs to a standalone peer, which ends with the command.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
@@ -17,7 +19,7 @@ func (f *writeFlags) registerWriteFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.receiptPath, "receipt", "", "write the receipt to this `file`, for 'cohortnet verify'")
 }
 
-// runWrite calls write, prints its confirmation and stores its receipt.
+// runWrite calls write, stores its receipt and prints its confirmation.
 func (f *writeFlags) runWrite(command *cobra.Command, description string, write func() (*api.Confirmation, error)) error {
 	stopProgress := startProgress(command, func() string { return "waiting for a quorum to save the " + description })
 	confirmation, err := write()
@@ -25,15 +27,14 @@ func (f *writeFlags) runWrite(command *cobra.Command, description string, write 
 	if err != nil {
 		return err
 	}
-	err = f.writeResult(command, confirmation, func(text *textBuilder) {
+	if err := writeDocument(f.receiptPath, confirmation.Receipt); err != nil {
+		return fmt.Errorf("the %s is saved, but its receipt is not written: %w", description, err)
+	}
+	return f.writeResult(command, confirmation, func(text *textBuilder) {
 		text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
 		text.addRow("Provider:", confirmation.ProviderID)
 		if !confirmation.ExpiresAt.IsZero() {
 			text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return writeDocument(f.receiptPath, confirmation.Receipt)
 }
