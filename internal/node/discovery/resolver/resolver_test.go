@@ -244,3 +244,19 @@ func FuzzApplyResponse(fuzzer *testing.F) {
 		}
 	})
 }
+
+func TestPollPeerAsksOnlyThatPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publishEpoch()
+		peers := f.startSeatedPeers()
+		_, err := peers[2].AddHeader(f.publishEpoch())
+		f.check(err)
+		for holder, expected := range []uint64{1, 1, 2} {
+			peers[3].PollPeer(t.Context(), memnet.GetAddress(holder))
+			if generation := peers[3].GetLatestGeneration(); generation != expected {
+				t.Errorf("generation=%d after a poll of peer=%d, expected %d", generation, holder, expected)
+			}
+		}
+	})
+}

@@ -2,11 +2,14 @@ package resolver
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 )
 
 const (
@@ -81,6 +84,19 @@ func (r *Resolver) PollHeaders(ctx context.Context) {
 	defer cancel()
 	if err := r.refreshHeaders(ctx, request.Policy{HedgeDelay: backgroundHedgeDelay}); err != nil {
 		r.config.Logger.Debug("header poll failed", "error", err)
+	}
+}
+
+// PollPeer asks only the peer at address for newer headers.
+func (r *Resolver) PollPeer(ctx context.Context, address netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	response, err := rpc.Resolve.Call(ctx, r.config.Client, address, &message.ResolveRequest{KnownGeneration: r.GetLatestGeneration()})
+	if err == nil {
+		err = r.applyResponse(address, nil, response)
+	}
+	if err != nil {
+		r.config.Logger.Debug("header poll failed", "peer", address, "error", err)
 	}
 }
 

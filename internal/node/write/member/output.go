@@ -42,6 +42,9 @@ func (d *driver) startTasks(output *host.Output) {
 	for _, fetch := range output.Fetches {
 		d.tasks.Go(func() { d.performFetch(fetch) })
 	}
+	for _, holder := range output.HeaderHolders {
+		d.tasks.Go(func() { d.config.Resolver.PollPeer(d.ctx, holder) })
+	}
 	for _, call := range output.Calls {
 		if call.Timeout > 0 {
 			d.tasks.Go(func() { d.performCall(call) })

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -60,6 +61,8 @@ type Output struct {
 	// Writes can run concurrently with each other and with inputs. CompleteWrite takes each result.
 	Writes   []Write
 	Offenses []seat.Offense
+	// HeaderHolders joins each seat.Output.HeaderHolders.
+	HeaderHolders []netip.AddrPort
 	// ClaimedTime is the latest seat.Output.ClaimedTime.
 	ClaimedTime int64
 	Deadline    int64

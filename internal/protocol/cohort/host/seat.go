@@ -74,6 +74,7 @@ func (s *hostedSeat) advanceCore(output *Output) (deadline int64) {
 			output.Fetches = append(output.Fetches, Fetch{call, s.id})
 		}
 		output.Offenses = append(output.Offenses, result.Offenses...)
+		output.HeaderHolders = append(output.HeaderHolders, result.HeaderHolders...)
 		output.ClaimedTime = max(output.ClaimedTime, result.ClaimedTime)
 		s.writer.enqueue(&result)
 		for _, m := range append(s.writer.takeReleased(), result.Messages...) {

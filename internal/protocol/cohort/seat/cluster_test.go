@@ -171,6 +171,8 @@ type node struct {
 	clockOffset int64
 	// isUnaware hides all later headers from the seat, and cuts it off from the nodes that know them.
 	isUnaware bool
+	// pollHeaders, if set, handles each of seat.Output.HeaderHolders.
+	pollHeaders func(holder *node)
 	// uplinkRate is in bytes per millisecond. 0 is unlimited.
 	uplinkRate   float64
 	uplinkFreeAt float64
@@ -229,6 +231,11 @@ func (n *node) apply(input func(*seat.Seat)) {
 	n.sendMessages(output.Messages)
 	for _, call := range output.Calls {
 		n.startCall(call)
+	}
+	for _, holder := range output.HeaderHolders {
+		if n.pollHeaders != nil {
+			n.pollHeaders(n.nodes[holder])
+		}
 	}
 	if len(output.Log)+len(output.AfterSync) > 0 {
 		n.schedule(n.now+syncDelay, func() { n.finishSync(s, output) })

@@ -130,6 +130,9 @@ func isSuperseded(certificate, latest *snapshot.Certificate) bool {
 // addCertificate adds a verified certificate.
 func (h *history) addCertificate(certificate *snapshot.Certificate) {
 	h.store.Observe(certificate)
+	if certificate.Checkpoint.IsSealed() {
+		h.lifetime.observeSeal(certificate)
+	}
 	if duration, wasOpen := h.rounds.observeCertificate(h.now, &certificate.Checkpoint); wasOpen && certificate.Checkpoint.Batch.Sequence > 0 {
 		h.congestion.lowerRoundDelay(duration)
 	}

@@ -19,8 +19,10 @@ type lifetime struct {
 	hintTimer        timer
 	// sealsAt is the first slot of the successors, or math.MaxInt64 while the sealing header is unknown.
 	sealsAt int64
-	// isSealed is set once the clock has reached sealsAt. It is logged before the first vote for a seal.
+	// isSealed is set once the clock has reached sealsAt, or seal is set. It is logged before the first vote for a seal.
 	isSealed bool
+	// seal is a verified seal of the cohort, whose state the seat can lack, or nil.
+	seal *snapshot.Certificate
 }
 
 func newLifetime(env *environment, isSealed bool) *lifetime {
@@ -36,6 +38,12 @@ func (l *lifetime) advance() {
 	if !l.isSealed && l.awaitTime(l.sealsAt) {
 		l.isSealed = true
 	}
+}
+
+// observeSeal seals the seat, whatever headers it knows: a quorum has signed seal, and can have lost that vote.
+func (l *lifetime) observeSeal(seal *snapshot.Certificate) {
+	l.needsFlush = l.needsFlush || !l.isSealed
+	l.isSealed, l.seal = true, seal
 }
 
 // searchSealingHeader looks for the first header that omits the cohort.

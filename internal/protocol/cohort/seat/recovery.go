@@ -22,7 +22,12 @@ const (
 	// lateStatusTimeout is how long a seat that has a quorum of replies waits for the others. If a third of
 	// the cohort has returned to old disks, the quorum can lack every member that holds a saved batch.
 	lateStatusTimeout = 800
+	// sealProofTimeout replaces lateStatusTimeout while a member's claim to be sealed has no proof. A liar never gives one.
+	sealProofTimeout = 3_000
 )
+
+// maxHeaderHolderCount is the number of members that a seat asks for the sealing header after each query.
+const maxHeaderHolderCount = 3
 
 // querier is a member's account of one restarted seat.
 type querier struct {
@@ -45,7 +50,11 @@ type recovery struct {
 	silenceTimer timer
 	// quorumTimer runs from the reply that completes the quorum.
 	quorumTimer timer
-	queriers    map[int]querier
+	// hasSealClaim is set once a status has claimed a seal order that the seat lacked.
+	hasSealClaim bool
+	// headerHolderCount counts the members that were asked for the sealing header since the last query.
+	headerHolderCount int
+	queriers          map[int]querier
 }
 
 func newRecovery(env *environment, lifetime *lifetime, history *history, voter *voter) *recovery {
@@ -75,13 +84,20 @@ func (r *recovery) advance() {
 		return
 	}
 	r.startTimer(&r.queryTimer, r.getQueryDelay())
+	r.headerHolderCount = 0
 	query := r.signEnvelope(&message.SeatMessage{LaneQuery: &message.LaneQuery{Nonce: r.nonce, SentAt: r.now, Known: r.store.Known()}})
 	r.send(query, selectSeats(r.seatCount(), func(seat int) bool { return !r.responders.Contains(seat) })...)
 }
 
 func (r *recovery) hasEnoughReplies() bool {
 	count := r.responders.Count()
-	return count == r.seatCount() || count >= r.quorumSize() && r.awaitTimer(&r.quorumTimer)
+	return count == r.seatCount() || count >= r.quorumSize() && r.awaitTimer(&r.quorumTimer) && r.awaitSealProof()
+}
+
+// awaitSealProof keeps a quorum with old disks from resuming a sealed cohort before the seal or the sealing header arrives.
+func (r *recovery) awaitSealProof() bool {
+	startedAt := r.quorumTimer.startedAt
+	return !r.hasSealClaim || r.lifetime.isSealed || r.lifetime.knowsSealingHeader() || r.awaitTimer(&timer{startedAt, startedAt + sealProofTimeout})
 }
 
 // awaitSilence delays a repeated query while first messages still arrive. After a common power loss every
@@ -106,6 +122,9 @@ func (r *recovery) handleQuery(sender int, query *message.LaneQuery) {
 	}
 	account.lastSentAt = query.SentAt
 	r.queriers[sender] = account
+	if seal := r.lifetime.seal; seal != nil { // Certificates can be full.
+		r.sendDeferrable(r.signEnvelope(&message.SeatMessage{Certificate: seal}), sender)
+	}
 	r.sendDeferrable(r.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{
 		Nonce:        query.Nonce,
 		Certificates: r.store.ListProofs(query.Known),
@@ -124,8 +143,11 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 	if err := r.adoptVotes(status.Votes); err != nil {
 		return err
 	}
+	if status.IsSealed {
+		r.requestSealingHeader(sender)
+	}
 	if r.lacksSealingHeader(status) {
-		r.lifetime.requestSealingHeader()
+		r.hasSealClaim = true
 		return nil
 	}
 	r.responders.Add(sender)
@@ -134,6 +156,15 @@ func (r *recovery) handleStatus(sender int, status *message.LaneStatus) error {
 		r.startTimer(&r.quorumTimer, lateStatusTimeout)
 	}
 	return nil
+}
+
+// requestSealingHeader also asks holder itself, because it can be the only reachable peer that has the header.
+func (r *recovery) requestSealingHeader(holder int) {
+	r.lifetime.requestSealingHeader()
+	if !r.lifetime.knowsSealingHeader() && r.headerHolderCount < maxHeaderHolderCount {
+		r.headerHolderCount++
+		r.output.HeaderHolders = append(r.output.HeaderHolders, r.Cohort.Members[holder].Address)
+	}
 }
 
 // lacksSealingHeader reports whether status must not count yet, because the seat may have signed a seal too.

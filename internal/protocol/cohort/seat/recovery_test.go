@@ -1,12 +1,14 @@
 package seat_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/protocol/cohort/seat"
 )
 
 // certifyHiddenBatch returns the certificate of a batch for which members vote. It requires an empty state.
@@ -96,4 +98,72 @@ func TestSealedMemberRestoresARecordBeforeTheSealingHeaderArrives(t *testing.T) 
 			t.Fatal("a complete snapshot lacks the saved record")
 		}
 	}
+}
+
+// restoreSealedMembers rotates the cohort of nodes, and restarts all of them but the last with logs from before the sealing header.
+func (c *cluster) restoreSealedMembers(nodes []*node) {
+	c.runFor(5_000)
+	restored, backups := nodes[:len(nodes)-1], map[*node][][]byte{}
+	for _, n := range restored {
+		backups[n] = slices.Clone(n.log)
+	}
+	successors := c.addCohort(c.now+3_000, 4)
+	c.runFor(5_000)
+	c.registerProviders(successors, 1, 0)
+	stopNodes(successors...)
+	for _, n := range restored {
+		n.log, n.isUnaware = backups[n], true
+		n.start()
+	}
+}
+
+// requireNoResumedCohort fails if n holds an unsealed certificate from the next 30 s.
+func (n *node) requireNoResumedCohort() {
+	n.Helper()
+	for startedAt := n.now; n.now < startedAt+30_000; n.runFor(100) {
+		if latest, _ := n.seat.View().GetLatest(); latest != nil && !latest.Checkpoint.IsSealed() && latest.Checkpoint.Timestamp > startedAt {
+			n.Fatalf("the sealed cohort certified timestamp=%d, without its successor's record", latest.Checkpoint.Timestamp)
+		}
+	}
+}
+
+// The restored members never obtain the sealing header.
+func TestSealOfOneIntactMemberKeepsRestoredMembersSealed(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	c.restoreSealedMembers(nodes)
+	nodes[0].requireNoResumedCohort()
+	stopNodes(nodes[3])
+	startNodes(nodes[:3]...)
+	nodes[0].requireNoResumedCohort()
+}
+
+// No seal reaches the restored members, and the intact member's header takes longer than the wait for late replies.
+func TestRestoredMembersWaitForTheHeaderOfASealedMember(t *testing.T) {
+	const headerDelay = 2_500
+	c, nodes := newRunningCluster(t, 4)
+	c.restoreSealedMembers(nodes)
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool { return from != nodes[3] || body.LaneStatus != nil }
+	for _, n := range nodes[:3] {
+		n.pollHeaders = func(holder *node) {
+			c.schedule(c.now+headerDelay, func() {
+				n.isUnaware = n.isUnaware && holder.isUnaware
+				n.apply(func(s *seat.Seat) { s.ObserveHeaders(c.now) })
+			})
+		}
+	}
+	nodes[0].requireNoResumedCohort()
+}
+
+func TestFalseSealClaimDelaysACatchUpByABoundedTime(t *testing.T) {
+	c, nodes := newRunningCluster(t, 4)
+	l := newLiar(nodes)
+	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {
+		if to == l.node && body.LaneQuery != nil {
+			from.receiveEnvelope(l.node, l.signEnvelope(&message.SeatMessage{LaneStatus: &message.LaneStatus{Nonce: body.LaneQuery.Nonce, IsSealed: true}}))
+		}
+		return true
+	}
+	nodes[1].start()
+	c.waitUntil(8_500, "the end of the catch-up", func() bool { return !nodes[1].seat.View().IsCatchingUp })
+	nodes[1].saveEntry(c.newEntry(0), 10_000)
 }

@@ -92,6 +92,8 @@ type Output struct {
 	Offenses []Offense
 	// ClaimedTime, unless it is 0, is the timestamp of a request from the future. The seat's own clock may be behind.
 	ClaimedTime int64
+	// HeaderHolders claim to have a header that Directory lacks. The driver asks each of them for it.
+	HeaderHolders []netip.AddrPort
 	// Log holds entries to append to the seat's log or, if IsRewrite is set, to replace it with atomically.
 	Log       [][]byte
 	IsRewrite bool
