@@ -7,7 +7,7 @@
 **Fix.** The catch-up gives the coordinator the batch's signed ID. It requests votes for that ID without content, which members that have stored the batch already grant.
 It then fetches the certified batch like any other. No message or voting rule changes.
 
-**Cost.** If no quorum has stored the batch, three rounds fail after each restart, and backups take those slots.
+**Cost.** If no quorum has stored the batch, three rounds fail after each restart, and backups take those slots. [Further rounds](n216-lost-batch-is-not-retried.md) follow while members that may hold it are silent.
 
 **Open.** The lane stays closed if fewer than a quorum have stored the batch, or after a late import. Members keep no tickets, so they cannot hand the batch to the others.
 Abandoning the sequence needs a quorum's agreement that it has no certificate, which is a new round of the protocol.

@@ -27,15 +27,17 @@ type coordinator struct {
 	sharedSlot int64
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
 	failedRoundCount int
-	// lostBatchRoundCount counts the rounds for a batch whose content the seat lacks.
-	lostBatchRoundCount int
+	lostBatch        lostBatchRetry
 	// sealingSince is when the seat became able to sign seals, or 0.
 	sealingSince   int64
 	volunteerTimer timer
 }
 
 func newCoordinator(env *environment, lifetime *lifetime, history *history, voter *voter, builder *batchBuilder) *coordinator {
-	return &coordinator{fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder, pacer: newPacer(env)}
+	return &coordinator{
+		fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder, pacer: newPacer(env),
+		lostBatch: newLostBatchRetry(env),
+	}
 }
 
 func (c *coordinator) handleVote(envelope *message.Envelope, vote *message.Vote) {
@@ -47,6 +49,9 @@ func (c *coordinator) handleVote(envelope *message.Envelope, vote *message.Vote)
 func (c *coordinator) handleRefusal(seat int, refusal *message.Refusal) {
 	if c.round != nil && refusal.Timestamp == c.round.slot {
 		c.round.handleRefusal(seat, refusal)
+		if refusal.NeedsContent && c.round.batch != nil && c.round.batch.IsLost {
+			c.lostBatch.lacksContent.Add(seat)
+		}
 	}
 }
 

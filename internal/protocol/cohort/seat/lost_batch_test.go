@@ -8,7 +8,8 @@ import (
 )
 
 // loseSentBatch restarts coordinator with an empty log, after only voters have received its first batch.
-func (c *cluster) loseSentBatch(coordinator *node, voters []*node) {
+// It stops downNodes once they have stored that batch.
+func (c *cluster) loseSentBatch(coordinator *node, voters []*node, downNodes ...*node) {
 	isSent := false
 	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {
 		if from == coordinator && body.Request != nil && body.Request.Content != nil {
@@ -22,7 +23,9 @@ func (c *cluster) loseSentBatch(coordinator *node, voters []*node) {
 	coordinator.log = nil
 	coordinator.start()
 	c.isDelivered = nil
-	c.runFor(30_000)
+	c.runFor(1_000)
+	stopNodes(downNodes...)
+	c.runFor(29_000)
 }
 
 // countBatchesAfterWrites saves eight writes through coordinator, and returns the certified sequence of its lane.
@@ -37,6 +40,18 @@ func (c *cluster) countBatchesAfterWrites(coordinator *node) uint32 {
 func TestLaneReopensAfterItsCoordinatorLosesASentBatch(t *testing.T) {
 	c, nodes := newRunningCluster(t, 4)
 	c.loseSentBatch(nodes[0], nodes[1:])
+	if batchCount := c.countBatchesAfterWrites(nodes[0]); batchCount < 2 {
+		t.Errorf("batchCount=%d, expected the lost batch and a new one", batchCount)
+	}
+}
+
+// Five of seven members run, so the first rounds need the vote of the coordinator, which lacks the batch.
+func TestLaneReopensAfterMembersReturnWithTheLostBatch(t *testing.T) {
+	c, nodes := newRunningCluster(t, 7)
+	c.loseSentBatch(nodes[0], nodes[1:], nodes[5:]...)
+	c.runFor(60_000)
+	startNodes(nodes[5:]...)
+	c.runFor(45_000)
 	if batchCount := c.countBatchesAfterWrites(nodes[0]); batchCount < 2 {
 		t.Errorf("batchCount=%d, expected the lost batch and a new one", batchCount)
 	}

@@ -23,9 +23,6 @@ const (
 // After crowdedBatchCount batches in a slot, follow-ups and a few remaining writes wait for the next one.
 const crowdedBatchCount = 3
 
-// maxLostBatchRoundCount bounds the rounds for a batch that the seat lost with its log. They fail unless a quorum has stored it.
-const maxLostBatchRoundCount = 3
-
 // takeTurn starts a round unless the slot has an adequate certificate: one that covers the batches and
 // the writes that the seat held before the slot. If the turn must wait, it returns until when.
 func (c *coordinator) takeTurn() (readyAt int64) {
@@ -152,8 +149,7 @@ func (c *coordinator) selectBatch(head *lane.Version, claimed claimedState) (bat
 		}
 		return pending, true
 	}
-	if lost := c.store.FindLostBatch(c.SeatIndex); lost != nil && c.lostBatchRoundCount < maxLostBatchRoundCount {
-		c.lostBatchRoundCount++
+	if lost := c.store.FindLostBatch(c.SeatIndex); lost != nil && c.lostBatch.tryRound() {
 		return lost, false
 	}
 	c.failedRoundCount = 0
