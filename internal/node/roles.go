@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -52,6 +53,8 @@ func (p *Peer) wakeRoles() {
 // maintainRoles supports the peer's seats and replicas until ctx ends.
 func (p *Peer) maintainRoles(ctx context.Context) {
 	var assignedAt time.Time // inspectRoles sees a new seat only once its descriptor has arrived
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
 	for ctx.Err() == nil {
 		changed, seats, interval := p.resolver.Changed(), p.inspectRoles(), idleInterval
 		if len(seats) > 0 || time.Since(assignedAt) < idleInterval {
@@ -60,6 +63,7 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
+			prefetches.Go(func() { p.prefetchSuccessors(ctx, seats) })
 		case <-p.seatAssigned:
 			assignedAt = time.Now()
 		case <-time.After(interval/2 + rand.N(interval)):
@@ -91,14 +95,18 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 	return seats
 }
 
-// maintainSeats stores what a restart needs, and fetches the descriptor
-// of each seat's successor, for which providers and seekers will ask this peer first.
+// maintainSeats stores what a restart needs, and fetches the headers and descriptors that the seats have missed.
 func (p *Peer) maintainSeats(ctx context.Context, seats []*epoch.Cohort) {
 	p.resolver.SaveCache()
 	// A seat without recent certificates may have missed the end of its generation.
 	if p.member.Stats().CertificateAge.Milliseconds() > 2*p.config.Genesis.Parameters.RoundInterval {
 		p.resolver.PollHeaders(ctx)
 	}
+	p.prefetchSuccessors(ctx, seats)
+}
+
+// prefetchSuccessors fetches the descriptor of each seat's successor, for which providers and seekers will ask this peer first.
+func (p *Peer) prefetchSuccessors(ctx context.Context, seats []*epoch.Cohort) {
 	ctx, cancel := context.WithTimeout(ctx, seatInterval)
 	defer cancel()
 	for _, cohort := range seats {

@@ -24,6 +24,8 @@ const (
 	maxHeaderAge = 4096
 	// minPrefetchLeadTime is the time before activation from which a descriptor is urgent.
 	minPrefetchLeadTime = 5 * time.Second
+	// earlyPrefetchCount members of a new cohort, on average, fetch its descriptor without a delay.
+	earlyPrefetchCount = 8
 )
 
 // GetHeader returns the header of generation, from the cache or the network.
@@ -97,11 +99,13 @@ func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPo
 
 // deferPrefetch adapts q to a cohort that is announced but not yet active. All seats learn of it at
 // the same moment, so if there is time, each peer first waits for its own share of the first third of the lead time.
+// A few serving peers do not wait: the header seals the predecessor even if the authorities stop before anyone has the descriptor.
 func (r *Resolver) deferPrefetch(ctx context.Context, info *epoch.CohortInfo, q *query) error {
 	getLeadTime := func() time.Duration { return time.UnixMilli(info.ActivatesAt).Sub(r.config.Now()) }
 	announcedAt := r.getAnnouncementTime()
+	isEarly := r.config.Mux != nil && r.prefetchFraction*float64(info.Size) < earlyPrefetchCount
 	for getLeadTime() >= minPrefetchLeadTime && r.GetActiveHeader(r.now()) != nil {
-		if time.Since(announcedAt).Seconds() >= r.prefetchFraction*getLeadTime().Seconds()/2 {
+		if isEarly || time.Since(announcedAt).Seconds() >= r.prefetchFraction*getLeadTime().Seconds()/2 {
 			q.policy = request.Policy{HedgeDelay: backgroundHedgeDelay}
 			break
 		}
