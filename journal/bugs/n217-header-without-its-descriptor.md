@@ -7,5 +7,6 @@
 - **Cost.** About 16 early requests per new cohort, and the same share of its replicas. The authority's upload limit is unchanged.
 - **Failed attempt.** With early fetches by the new members alone, listings were still refused when the two cohorts shared no member.
 - **Open.** The outage can still begin in the round trips between the announcement and the fetch, or before a large network's paced announcements reach the cohort.
-  Closing that needs the descriptor in the announcement, which changes a message. An old cohort cannot wait for the descriptor before it seals, because the successor may run without its knowledge.
+  A descriptor is also stored only up to 3 s after its fetch, so a crash of all its holders in that time has the same effect.
+  Closing the first gap needs the descriptor in the announcement, which changes a message. An old cohort cannot wait for the descriptor before it seals, because the successor may run without its knowledge.
 - **Tests.** `TestCohortStartsAfterAnOutageThatFollowsItsAnnouncement` failed before the fix. `TestKnownIssueHeaderWithoutItsDescriptorHaltsTheCohort` is expected to fail.

@@ -94,3 +94,18 @@ func (n *virtualNetwork) requireRecovery(timeout time.Duration) {
 		n.t.Errorf("recovery exceeded timeout=%v", timeout)
 	}
 }
+
+// outageHeaderLead is long enough for peers to defer their fetches of a descriptor.
+const outageHeaderLead = 12 * time.Second
+
+func TestCohortStartsAfterAnOutageThatFollowsItsAnnouncement(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), issueCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.StartEpoch(outageHeaderLead, nil, listIndexes(issueCohortSize, 2*issueCohortSize))
+		time.Sleep(100 * time.Millisecond)
+		n.SetAuthoritiesDown(true)
+		time.Sleep(outageHeaderLead + 2*visibilityBound)
+		if recoveryTime := n.observeListings(2 * time.Second); recoveryTime > 0 {
+			t.Errorf("recoveryTime=%v, expected only complete listings", recoveryTime)
+		}
+	})
+}
