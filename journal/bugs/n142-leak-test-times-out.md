@@ -4,8 +4,9 @@
 
 **Cause.** It kept 200 writes with leases of 4 s in flight, in real time. A slower machine saves none within its lease, and the retries sustain the [overload](l9-overload-sustains-itself.md).
 
-**Fix.** The peers run in virtual time, with the same topics, concurrency and limit. A real authority cannot, so `TestMemoryOfAnAuthorityLevelsOffWithShortLivedTopics` sends
-it the same ticket requests and releases. Each part now has the limit of 800 bytes per topic that they shared. The peers measured 92 bytes in one run, and the authority 160 to 420 in four.
+**Fix.** The peers run in virtual time, with the same topics, concurrency and limit. A real authority cannot, so a second subtest sends it the same
+ticket requests, reports of changes and releases. The sum of both parts has the original limit of 800 bytes per topic, and measured 256 to 287 in three runs.
+A model tester found that a first version was weaker: it gave each part that limit, and omitted the reports of changes.
 
 **Failed attempt.** A concurrency that followed the latency had not finished one batch after four minutes on busy cores.
 

@@ -75,8 +75,8 @@ func shortenLeases(p *epoch.Parameters) {
 	p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
 }
 
-// checkHeapGrowth calls useTopic for two batches of new topics, and compares the heap at retention after each.
-func checkHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx context.Context, name string) error) {
+// measureHeapGrowth calls useTopic for two batches of new topics, and compares the heap at retention after each. It returns bytes per topic.
+func measureHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx context.Context, name string) error) int64 {
 	runBatch := func(batch int) (heapBytes int64) {
 		group, batchContext := errgroup.WithContext(t.Context())
 		group.SetLimit(200)
@@ -95,14 +95,22 @@ func checkHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx co
 	}
 	first, second := runBatch(0), runBatch(1)
 	t.Logf("heap after each batch: %d KiB, %d KiB", first>>10, second>>10)
+	return (second - first) / topicCount
+}
+
+// The peers and the authority share one limit.
+func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 	const recordLength = 200
-	if growth := (second - first) / topicCount; growth > memberCount*recordLength {
-		t.Errorf("the heap grew by %d bytes per topic", growth)
+	var peerGrowth, authorityGrowth int64
+	t.Run("peers", func(t *testing.T) { peerGrowth = measurePeerGrowth(t) })
+	t.Run("authority", func(t *testing.T) { authorityGrowth = measureAuthorityGrowth(t) })
+	if growth := max(peerGrowth, 0) + max(authorityGrowth, 0); growth > memberCount*recordLength {
+		t.Errorf("the heap grew by %d bytes per topic: peerGrowth=%d, authorityGrowth=%d", growth, peerGrowth, authorityGrowth)
 	}
 }
 
-// In real time, a busy machine cannot save the writes within their leases of 4 s.
-func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
+// measurePeerGrowth uses virtual time, because a busy machine cannot save the writes within their leases of 4 s.
+func measurePeerGrowth(t *testing.T) (growth int64) {
 	synctest.Test(t, func(t *testing.T) {
 		// A tombstone lasts for the longest lease plus 10 s, and members serve a snapshot for 33 s more.
 		const retention, headerLead = (4 + 10 + 33 + 2) * time.Second, 5 * time.Second
@@ -113,7 +121,7 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 		network.StartEpoch(headerLead, nil, members, members)
 		time.Sleep(headerLead)
 		p := network.AddPeer(node.ModeProvide)
-		checkHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+		growth = measureHeapGrowth(t, retention, func(ctx context.Context, name string) error {
 			saved, err := p.Advertise(ctx, name, provider.Advertisement{})
 			if err == nil {
 				_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
@@ -123,10 +131,11 @@ func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
 			return err
 		})
 	})
+	return growth
 }
 
-// A real authority cannot run in virtual time, so it gets only the ticket requests and the releases of the test above.
-func TestMemoryOfAnAuthorityLevelsOffWithShortLivedTopics(t *testing.T) {
+// measureAuthorityGrowth sends a real authority, which cannot run in virtual time, the requests of the provider in measurePeerGrowth.
+func measureAuthorityGrowth(t *testing.T) int64 {
 	// The ledger removes a ticket of 12 s in its next sweep, within 10 s.
 	const retention = (12 + 10 + 2) * time.Second
 	network := testnet.Start(t, testnet.Options{PeerCount: memberCount, Parameters: shortenLeases})
@@ -139,9 +148,12 @@ func TestMemoryOfAnAuthorityLevelsOffWithShortLivedTopics(t *testing.T) {
 	var checkIns sync.WaitGroup
 	t.Cleanup(checkIns.Wait)
 	checkIns.Go(func() { client.Run(t.Context()) })
-	checkHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+	return measureHeapGrowth(t, retention, func(ctx context.Context, name string) error {
 		topic := record.TopicID(sha256.Sum256([]byte(name)))
 		if _, err := client.RequestTicket(ctx, topic, epoch.CountUnits(0, network.Genesis.Parameters.DefaultLease)); err != nil {
+			return err
+		}
+		if err := client.ReportChange(ctx, topic, time.Now().UnixMilli()); err != nil {
 			return err
 		}
 		return client.ReleaseTicket(ctx, topic, time.Now().UnixMilli())
