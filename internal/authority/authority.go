@@ -108,7 +108,7 @@ func Start(config Config) (*Authority, error) {
 	err := a.openResources(ctx)
 	writer := &overviewWriter{Authority: a, retirements: a.config.Genesis.Retirements}
 	if err == nil {
-		err = writer.writeFiles(true)
+		err = writer.publishFirstOverview()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start authority: %w", err), a.Close())

@@ -16,12 +16,15 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/storage"
 )
 
 const (
 	overviewFileName = "status.json"
 	overviewInterval = 500 * time.Millisecond
 	maxOverviewAge   = 10 * time.Second
+	// livenessLockFileName is not the directory's lock, because a command that probed that could make a start fail.
+	livenessLockFileName = "status.lock"
 	// censusTimePerMember spaces the censuses, which delay blocks and check-ins while they visit every member.
 	censusTimePerMember = 300 * time.Microsecond
 	stoppedProblem      = "the authority is not running; this is its last known state"
@@ -59,10 +62,11 @@ type PendingApproval struct {
 // LoadOverview returns the latest overview of the authority in directory.
 func LoadOverview(directory string) (*Overview, error) {
 	var overview Overview
+	hasCrashed := storage.HasLockHolderCrashed(filepath.Join(directory, livenessLockFileName))
 	if err := loadJSON(filepath.Join(directory, overviewFileName), &overview); err != nil {
 		return nil, fmt.Errorf("no authority has run in dir=%q; start it first: %w", directory, err)
 	}
-	if overview.Problem != stoppedProblem && time.Since(overview.UpdatedAt) > maxOverviewAge {
+	if overview.Problem != stoppedProblem && (hasCrashed || time.Since(overview.UpdatedAt) > maxOverviewAge) {
 		overview.Problem, overview.unreportedDuration = stoppedProblem, 2*overviewInterval
 	}
 	return &overview, nil
@@ -84,6 +88,18 @@ func appendRetirements(known []epoch.Retirement, l *ledger.Ledger) []epoch.Retir
 		known = append(slices.Clip(known), epoch.ComputeRetirement(l.Headers(), len(known)))
 	}
 	return known
+}
+
+// publishFirstOverview takes the liveness lock last, so that the overview of a crashed process never counts as current.
+func (w *overviewWriter) publishFirstOverview() error {
+	if err := w.writeFiles(true); err != nil {
+		return err
+	}
+	lock, err := storage.AcquireLivenessLock(filepath.Join(w.config.Directory, livenessLockFileName))
+	if err == nil {
+		w.resources = append(w.resources, lock)
+	}
+	return err
 }
 
 // writeOverviews runs until ctx ends.

@@ -1,13 +1,17 @@
 package authority
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/authority/consensus"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/storage"
 )
 
 func TestBlockFromThePastOrTheFutureIsUnhealthy(t *testing.T) {
@@ -20,4 +24,35 @@ func TestBlockFromThePastOrTheFutureIsUnhealthy(t *testing.T) {
 			t.Errorf("offset=%s: problem=%q, expected %q", offset, problem, expected)
 		}
 	}
+}
+
+func TestOverviewShowsACrashAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		lockPath := filepath.Join(directory, livenessLockFileName)
+		requireNoError := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectProblem := func(description, expected string) {
+			t.Helper()
+			overview, err := LoadOverview(directory)
+			requireNoError(err)
+			if overview.Problem != expected {
+				t.Errorf("%s: problem=%q, expected %q", description, overview.Problem, expected)
+			}
+		}
+		requireNoError(saveJSON(filepath.Join(directory, overviewFileName), Overview{fileVersion: newFileVersion(), UpdatedAt: time.Now()}))
+		requireNoError(os.WriteFile(lockPath, nil, 0o600))
+		expectProblem("after a crash", stoppedProblem)
+		lock, err := storage.AcquireLivenessLock(lockPath)
+		requireNoError(err)
+		expectProblem("after a restart", "")
+		requireNoError(lock.Close())
+		expectProblem("with a release that has no lock", "")
+		time.Sleep(2 * maxOverviewAge)
+		expectProblem("after maxOverviewAge", stoppedProblem)
+	})
 }

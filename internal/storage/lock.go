@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -27,4 +28,32 @@ func LockDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock data directory: directory=%q: %w", directory, err)
 	}
 	return lock, nil
+}
+
+// livenessLock shows other processes that its holder runs.
+type livenessLock struct{ *flock.Flock }
+
+// AcquireLivenessLock locks the file at path. The caller must hold the lock of its directory,
+// so only the brief shared lock of HasLockHolderCrashed can delay it.
+func AcquireLivenessLock(path string) (io.Closer, error) {
+	lock := flock.New(path, flock.SetPermissions(fileMode))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("acquire liveness lock: path=%q: %w", path, err)
+	}
+	return livenessLock{lock}, nil
+}
+
+// Close removes the file too, because a later process can be of a release that does not lock it.
+func (l livenessLock) Close() error {
+	err := l.Unlock()
+	_ = os.Remove(l.Path()) // A file that remains shows a crash, and the holder has indeed stopped.
+	return err
+}
+
+// HasLockHolderCrashed reports whether the file of AcquireLivenessLock exists at path and no process locks it.
+func HasLockHolderCrashed(path string) bool {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	defer func() { _ = lock.Close() }() // the exit of the command also releases it
+	isLocked, err := lock.TryRLock()
+	return err == nil && isLocked
 }
