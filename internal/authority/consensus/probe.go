@@ -55,7 +55,7 @@ func (e *Engine) probePeerPort(ctx context.Context, authority epoch.Authority) b
 	if !needsVersion3 {
 		return e.requestOffer(ctx, authority.Address) != nil
 	}
-	// Only a release with version 3 knows this method. It ignores a header of version 1.
+	// Only a release with version 3 knows this method. It ignores a header of version 1 with generation 0.
 	_, err := rpc.ReportHeader.Call(ctx, e.config.Client, authority.Address, &epoch.SignedHeader{Header: epoch.Header{ProtocolVersion: 1}})
 	return err == nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -106,4 +107,31 @@ func TestKeysThatShareHostsCompleteTheRosterOfVersion1(t *testing.T) {
 	expectEqual(t, "Generation", c.GetLatestHeader().Generation, 10)
 	c.commitFor(2 * c.Parameters().EpochDuration)
 	expectEqual(t, "cohorts rotate", c.GetLatestHeader().Generation > 10, true)
+}
+
+func TestLedgerRestartsOnlyForAVersion1HeaderThatItDidNotImport(t *testing.T) {
+	for _, importedCount := range []int{0, 2, 9} {
+		for _, issuedCount := range []int{0, 1, 12} {
+			c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.CohortCount = 1 })
+			imported, shown := c.buildVersion1History(importedCount, false), c.buildVersion1History(9, false).Headers
+			latest := shown[len(shown)-1]
+			expectEqual(t, "LacksHeader during the import", New(c.genesis).LacksHeader(&latest.Header), false)
+			c.restartWithHistories([]*History{imported})
+			expectEqual(t, "LacksHeader of a probe", c.LacksHeader(&epoch.Header{ProtocolVersion: 1}), false)
+			c.approve([]int{0}) // states the authority's release
+			c.commitUnanimously(newJoinBatch(0, 10))
+			for range issuedCount {
+				c.commitUntilHeader()
+			}
+			for _, signed := range append(shown, c.buildVersion1History(1, false).Headers...) {
+				c.reportHeader(signed)
+			}
+			name := fmt.Sprintf("importedCount=%d, issuedCount=%d", importedCount, issuedCount)
+			header := c.commitUntilHeader()
+			hasBarrier := slices.ContainsFunc(c.Headers(), func(signed epoch.SignedHeader) bool { return signed.Header.IsBarrier() })
+			expectEqual(t, name+": hasBarrier", hasBarrier, importedCount < 9)
+			expectEqual(t, name+": the header follows the nodes' generation", header.Generation > latest.Header.Generation, true)
+			expectEqual(t, name+": LacksHeader", c.LacksHeader(&latest.Header), false)
+		}
+	}
 }

@@ -41,7 +41,23 @@ func (l *Ledger) listIssuedHeaders() []epoch.SignedHeader {
 // LacksHeader reports whether header, if its signatures are valid, shows decisions that l lacks, or history that l
 // has neither issued nor planned a restart for. The headers of superseded authorities show nothing.
 func (l *Ledger) LacksHeader(header *epoch.Header) bool {
-	return !header.IsVersion1() && epoch.ExtendsChain(header.Replacements, l.Replacements()) && (l.needsRestart(header) || l.lacksDecisions(header))
+	return !l.isCoveredByImport(header) && epoch.ExtendsChain(header.Replacements, l.Replacements()) && (l.needsRestart(header) || l.lacksDecisions(header))
+}
+
+// isCoveredByImport reports whether header is of version 1 and shows no lost history: the import is
+// pending or has reached its generation, or it precedes all retained headers.
+func (l *Ledger) isCoveredByImport(header *epoch.Header) bool {
+	if !header.IsVersion1() {
+		return false
+	}
+	issued, oldestGeneration := l.listIssuedHeaders(), uint64(1) // The probe of an authority has generation 0.
+	if len(issued) > 0 {
+		oldestGeneration = issued[0].Header.Generation
+	}
+	return l.state.Import != nil || header.Generation < oldestGeneration ||
+		slices.ContainsFunc(issued, func(signed epoch.SignedHeader) bool {
+			return signed.Header.IsVersion1() && signed.Header.Generation >= header.Generation
+		})
 }
 
 // needsRestart requires that the current or later authorities signed header.
