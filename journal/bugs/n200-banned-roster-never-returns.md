@@ -5,4 +5,4 @@
 - **Fix.** A key that offers a seat is admitted as soon as its exclusion ends. Only its tickets wait for the draw. Other keys wait as before.
 - **Cost.** Such a serving node is ready for up to an epoch while its registrations are pending because of the ban.
 - **Test.** `TestWholeRosterReturnsAfterAnUnban` fails without the fix.
-- **Documentation.** The same tester found that a revoked key's wait was understated by `max_lease_ms`. That is corrected.
+- **Documentation.** The same tester found that a revoked key's wait was understated by `max_lease_ms`, and that the draw after a ban of the whole roster does not wait for `min_roster_size`. Both statements are corrected.
