@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 )
@@ -29,6 +31,8 @@ const (
 	startTimeout = 20 * time.Millisecond
 	// addressBudget is the part of a record, in bytes, that its other fields leave for addresses.
 	addressBudget = record.MaxLength - 256
+	// unitAddressBudget is that part of a record that every ticket covers.
+	unitAddressBudget = epoch.UnitLength - 256
 )
 
 // advertisement is what the callers of one topic asked for. The node renews a registration indefinitely,
@@ -112,7 +116,7 @@ func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *a
 		return fmt.Errorf("%w: wait for an earlier call for the same topic: %w", cohortnet.ErrNotSaved, err)
 	}
 	defer current.writeLock.Release(1)
-	addresses := r.formatAddresses(r.listAddresses())
+	addresses := r.prepareAddresses(ctx, topic, current)
 	r.mutex.Lock()
 	isWithdrawn := r.advertisements[topic] != current
 	r.mutex.Unlock()
@@ -121,6 +125,17 @@ func (r *Router) saveAdvertisement(ctx context.Context, topic string, current *a
 	}
 	_, err := r.node.Advertise(ctx, topic, cohortnet.Advertisement{Addresses: addresses})
 	return err
+}
+
+// prepareAddresses returns the Addresses for a call's write, and starts the interim write that must precede it.
+func (r *Router) prepareAddresses(ctx context.Context, topic string, current *advertisement) []string {
+	addresses := r.listAddresses()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.advertisements[topic] == current {
+		r.startInterimAdvertisement(ctx, topic, addresses)
+	}
+	return r.formatAddresses(addresses)
 }
 
 func (r *Router) withdrawTopic(ctx context.Context, topic string) error {
@@ -212,15 +227,16 @@ func (r *Router) reconcileTopic(ctx context.Context, topic string) error {
 // updateAddresses makes the node advertise the longest prefix of addresses that its limits admit. If they admit none, it
 // removes the former addresses, and suspends the registration if no address remains. It requires r.mutex.
 func (r *Router) updateAddresses(ctx context.Context, topic string, current *advertisement, addresses []string) error {
+	r.startInterimAdvertisement(ctx, topic, addresses)
 	advertised, _, err := r.peer.GetRegistration(topic)
 	if err != nil && !current.isSuspended {
 		return err
 	}
+	isFormer := func(address string) bool { return !slices.Contains(addresses, address) }
 	candidates := [][]string{addresses}
 	for count := len(addresses) - 1; count > 0; count-- {
 		candidates = append(candidates, addresses[:count])
 	}
-	isFormer := func(address string) bool { return !slices.Contains(addresses, address) }
 	if remaining := slices.DeleteFunc(slices.Clone(advertised.Addresses), isFormer); len(remaining) > 0 {
 		candidates = append(candidates, remaining)
 	}
@@ -240,6 +256,16 @@ func (r *Router) updateAddresses(ctx context.Context, topic string, current *adv
 	}
 	current.isSuspended = true
 	return errors.Join(fmt.Errorf("withdrawn until a current address is admitted: %w", limitErr), r.startWithdrawal(ctx, topic))
+}
+
+// startInterimAdvertisement replaces a former address with addresses[0] if addresses can need a larger ticket.
+// Until the authorities grant that, the node renews the write before the whole list. It requires r.mutex.
+func (r *Router) startInterimAdvertisement(ctx context.Context, topic string, addresses []string) {
+	advertised, _, _ := r.peer.GetRegistration(topic) // A failure has no addresses.
+	isFormer := func(address string) bool { return !slices.Contains(addresses, address) }
+	if len(strings.Join(addresses, "")) > unitAddressBudget && slices.ContainsFunc(advertised.Addresses, isFormer) {
+		_ = r.startAdvertisement(ctx, topic, addresses[:1]) // The write of the whole list reports a failure.
+	}
 }
 
 func (r *Router) startAdvertisement(ctx context.Context, topic string, addresses []string) error {

@@ -16,6 +16,7 @@ import (
 
 	"example.com/cohortnet"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/testing/testnet/virtualnet"
@@ -36,10 +37,10 @@ func (h *mockHost) Addrs() (addresses []multiaddr.Multiaddr) {
 }
 
 // startVirtualRouter advertises firstAddress under as many topics as bandwidthBudget admits, up to maxTopicCount.
-func startVirtualRouter(t *testing.T, bandwidthBudget, maxTopicCount int) (router *Router, topics []string) {
+func startVirtualRouter(t *testing.T, bandwidthBudget, maxTopicCount int) (router *Router, topics []string, network *virtualnet.Network) {
 	parameters := epoch.LocalParameters()
 	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize = 4, 1, 4
-	network := virtualnet.New(t, parameters, 4)
+	network = virtualnet.New(t, parameters, 4)
 	network.StartEpoch(time.Second, nil, []int{0, 1, 2, 3})
 	network.Configure = func(config *node.Config) { config.BandwidthBudget = bandwidthBudget }
 	router = &Router{
@@ -58,7 +59,7 @@ func startVirtualRouter(t *testing.T, bandwidthBudget, maxTopicCount int) (route
 	}
 	router.host.(*mockHost).addresses.Store(&[]string{firstAddress})
 	go router.maintainAdvertisements(t.Context())
-	return router, topics
+	return router, topics, network
 }
 
 // changeAddresses returns the advertised addresses of topic a few reconciliations after the host has got addresses.
@@ -72,7 +73,7 @@ func changeAddresses(router *Router, topic string, addresses ...string) []string
 func TestRevertedAddressChangeIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const secondAddress = "/ip4/192.0.2.2/tcp/1"
-		router, topics := startVirtualRouter(t, 0, 1)
+		router, topics, _ := startVirtualRouter(t, 0, 1)
 		changeAddresses(router, topics[0], secondAddress)
 		// The node returns to the earlier advertisement when it refuses a write that the router has started.
 		must(router.peer.Advertise(t.Context(), topics[0], cohortnet.Advertisement{Addresses: []string{firstAddress}}))
@@ -85,7 +86,7 @@ func TestRevertedAddressChangeIsRepeated(t *testing.T) {
 func TestFullBudgetKeepsNoFormerAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budgetForOneTopic = 14_000 // leaves about 30 bytes for addresses
-		router, topics := startVirtualRouter(t, budgetForOneTopic, 2)
+		router, topics, _ := startVirtualRouter(t, budgetForOneTopic, 2)
 		if len(topics) != 1 {
 			t.Fatalf("topicCount=%d, expected 1", len(topics))
 		}
@@ -101,6 +102,42 @@ func TestFullBudgetKeepsNoFormerAddress(t *testing.T) {
 			if actual := changeAddresses(router, topics[0], step.addresses...); !slices.Equal(actual, step.expected) {
 				t.Errorf("host has %v: addresses=%v, expected %v", step.addresses, actual, step.expected)
 			}
+		}
+	})
+}
+
+func TestAddressesBeyondTheTicketKeepNoFormerAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, topics, network := startVirtualRouter(t, 0, 1)
+		findAddresses := func() []string {
+			time.Sleep(30 * time.Second)
+			result := must(network.Peers[0].Seeker().FindProvider(t.Context(), must(record.NewTopicID(topics[0])), router.peer.ID()))
+			if len(result.Providers) != 1 {
+				t.Fatalf("providerCount=%d, expected 1", len(result.Providers))
+			}
+			return result.Providers[0].Record.Addresses()
+		}
+		var addresses []string
+		network.SetAuthoritiesDown(true)
+		for labelIndex, label := range []string{"a", "b", "c"} {
+			addresses = nil
+			for index := range record.MaxAddressCount {
+				addresses = append(addresses, fmt.Sprintf("/dns4/%s.example.org/tcp/%d", strings.Repeat(label, 60), index+1))
+			}
+			if labelIndex == 2 { // A call of the application precedes the reconciliation.
+				time.Sleep(maintenanceInterval / 2) // A reconciliation that waits for the mutex would stop virtual time.
+				router.host.(*mockHost).addresses.Store(new(addresses))
+				prepared := router.prepareAddresses(t.Context(), topics[0], router.advertisements[topics[0]])
+				requireNoError(t, router.startAdvertisement(t.Context(), topics[0], prepared))
+			}
+			changeAddresses(router, topics[0], addresses...)
+			if actual := findAddresses(); !slices.Equal(actual, addresses[:1]) {
+				t.Errorf("without authorities: addresses=%v, expected %v", actual, addresses[:1])
+			}
+		}
+		network.SetAuthoritiesDown(false)
+		if actual := findAddresses(); !slices.Equal(actual, addresses) {
+			t.Errorf("with authorities: addresses=%v, expected %v", actual, addresses)
 		}
 	})
 }
