@@ -5,7 +5,7 @@ Thirteen bugs in `bugs/` came from that. A topic now has the last saved advertis
 
 | Rule | Reason |
 |---|---|
-| The file holds the latest issue time that this data directory has used or seen. A later record of the key overrides the whole file, unless it can be an [unstored renewal](bugs/n120-undated-request-is-dropped.md). | It shows that the file is an old copy, whatever the file holds. No request needs a date. |
+| The file holds the latest issue time that this data directory has used or seen. A later record of the key overrides the whole file, unless it can be an unstored renewal ([N120](bugs/n120-undated-request-is-dropped.md), [N160](bugs/n160-dated-change-is-dropped.md)). | It shows that the file is an old copy, whatever the file holds. No request needs a date. |
 | Only a saved write or a request to withdraw changes the saved advertisement. | No refusal or error can end it. |
 | A request is refused only while its caller waits. | Every other caller was told that the node keeps trying. |
 | The core signs a change only once the ticket admits it. | A refusal has nothing to undo, and the saved content is published even after its lease has lapsed. |

@@ -24,11 +24,19 @@
 
 ## What remains
 
-The snapshot's request still overrides a later write of the previous content in these cases:
+The snapshot's undated request still overrides a later write of the previous content in these cases.
+`TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite` shows the last three, except version 2.
 
 | Case | Reason |
 |---|---|
 | The clock was fast by about the snapshot's age, and the authorities are down | The file and the replies equal those without a rollback (`TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutage`). |
 | The network runs version 2, or the later write was never reported | No authority can answer. The history equals one with a slow clock and no rollback; see [A2](a2-backup-undoes-withdrawal.md). |
 | The cohort has a gap, and the authorities are down | The record can be outdated itself, so the node does not renew it. No other rule was tried. |
-| A full disk stored the request, a DELETE, by a rename | The name then holds no time. From reading; no other rule was tried. |
+| A full disk stored the request, a DELETE, by a rename | The name then holds no time. No other rule was tried. |
+
+The deferral also drops unsaved requests that 22ae29b kept. A model tester found both cases. It stays, because without it a saved write is undone.
+
+| Case | Reason |
+|---|---|
+| A PATCH waits behind a snapshot's outdated request, and the node restarts | The file holds their merged content, which is dropped as one request (`TestKnownIssueRestartDropsTheUpdateOfASnapshotsDeferredRequest`). A fix must store the PATCH itself, and was not tried. |
+| The directory is copied during a deferral | The file lacks the deferral's renewals; see [N160](n160-dated-change-is-dropped.md#what-remains). |

@@ -3,9 +3,17 @@
 - **Found by:** a model tester. It was a regression of [W12](w12-backup-with-pending-write.md)'s fix.
 - **Symptom:** a PUT waited for its ticket and ended as `not_saved`. The disk was full during a renewal, or the node was killed while it stored one. After the restart, it renewed the old content for good.
 - **Cause:** a renewal is sent before its time is stored, so it looked like a later write. [N120](n120-undated-request-is-dropped.md) covered only requests without a date.
-- **Fix:** every file with a pending request and a previous advertisement notes that it can lack renewals, so N120's rule applies. That needs no further write.
-- **Cost:** after such a restart, the request waits for the authorities. N120's remainders now include dated requests: under version 2, or if the later write was never reported,
-  a disk snapshot with a pending change overrides a later write of exactly the previous content. A refused request that the disk failed to remove is no longer dropped by a later renewal (from reading).
-- **Remains:** a copy of such a file still drops its request.
+- **Fix:** one bit of the issue time marks a record that is signed while a later request is pending. N120's rule applies to a marked record with the previous content. That needs no further write.
+- **Failed attempt:** a flag in every file with a pending request and a previous advertisement caused [N161](n161-snapshot-overrides-unreported-write.md), and missed [N162](n162-request-after-a-deferred-withdrawal.md).
+- **Cost:** after such a restart, the request waits for the authorities. An issue time can be 7 ms ahead instead of 3 ms.
 - **Tests:** `TestStoredChangeYieldsToNoUnstoredRenewal` failed before the fix. `TestSnapshotWithDatedChangeYieldsToLaterWrite` covers the other side. The reference model no longer excuses this loss.
-- **Reproduction:** the tester's scripts with a full disk (one run) and with a kill (two runs) pass.
+- **Reproduction:** the tester's scripts with a full disk and with a kill pass.
+
+## What remains
+
+A restart drops the unsaved request in these cases. No fix was tried: accepting the record would let a backup undo a saved write that was never reported.
+
+| Case | Test |
+|---|---|
+| The file lacks a renewal, and is then copied | `TestKnownIssueCopyThatLacksARenewalDropsItsRequest` |
+| Two changes are pending, and the disk misses the record of the first | `TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest` |

@@ -52,13 +52,15 @@ func (i *intent) listsExplicitly(content record.Content) bool {
 }
 
 // markIssueTime returns the first time from earliest on whose parity describes the address of content,
-// and whose unverifiedBit describes the state.
+// and whose unverifiedBit and pendingRequestBit describe the state.
 func (w *worker) markIssueTime(content record.Content, earliest int64) int64 {
 	hasAddressMark := findDefaultAddress(content).IsValid()
 	isExplicit := slices.ContainsFunc([]*intent{w.applied, w.running, w.state.saved}, func(i *intent) bool { return i.listsExplicitly(content) })
 	isUnverified := w.state.isUnverified() || w.isDeferralContent(w.applied)
+	latest := w.state.getLatestOperation()
+	hasPendingRequest := latest != nil && (latest.intent != w.applied || w.core.HasQueuedContent())
 	issuedAt := earliest
-	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != isUnverified {
+	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != isUnverified || (issuedAt&pendingRequestBit != 0) != hasPendingRequest {
 		issuedAt++
 	}
 	return issuedAt

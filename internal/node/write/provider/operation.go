@@ -82,7 +82,8 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 	return added
 }
 
-// pruneOperations removes those without waiters, except the one that the core runs, a deferred one, and the latest, to which a refusal returns.
+// pruneOperations removes those without waiters, except the one that the core runs, and the latest, to which a refusal returns.
+// It also keeps a stored request that is deferred, or that is not yet reconciled and has updates.
 func (w *worker) pruneOperations() {
 	var latest *operation
 	for _, o := range w.state.operations {
@@ -92,8 +93,11 @@ func (w *worker) pruneOperations() {
 	}
 	isDeferring := w.getDeferralContent() != nil
 	w.state.removeOperations(func(o *operation) bool {
-		isDeferred := isDeferring && o.isStoredRequest()
-		return o.waiterCount == 0 && o != latest && o.intent != w.running && !isDeferred
+		if o.waiterCount > 0 || o == latest || o.intent == w.running {
+			return false
+		}
+		isKept := o.isStoredRequest() && (isDeferring || !w.isReconciled && o.origin == latest.origin)
+		return !isKept
 	})
 }
 

@@ -25,6 +25,9 @@ const (
 	// unverifiedBit is set in the issue time of a record that was signed while topicState.isUnverified held, or for a deferral.
 	// Such a record is later than a write that it may undo, so it proves nothing to a run from the same backup.
 	unverifiedBit = 2
+	// pendingRequestBit is set in the issue time of a record that was signed while a later request was pending.
+	// A renewal is sent before its time is stored, so only this bit tells it from a later write of the same content.
+	pendingRequestBit = 4
 )
 
 var (

@@ -1,12 +1,16 @@
 package provider_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/knownissue"
 )
@@ -74,11 +78,98 @@ func TestSnapshotWithDatedChangeYieldsToLaterWrite(t *testing.T) {
 		h.isDirectoryDown.Store(true)
 		h.startProvider(0)
 		h.requireCapacity(1, settleTime)
-		h.requireWarning(deferralWarning, true)
+		h.requireWarning(deferralWarning, false)
 		h.isDirectoryDown.Store(false)
 		h.requireCapacity(1, 2*settleTime)
 		h.requireWarning(deferralWarning, false)
 	})
+}
+
+// rollBackToCanceledChange leaves a stopped provider with a snapshot whose pending change precedes a saved advertisement
+// of capacity 1. The directory is down, and knows of neither. beforeCrash runs after that advertisement.
+func (h *harness) rollBackToCanceledChange(beforeCrash func()) {
+	h.requireNoError(h.advertiseCapacity(1))
+	time.Sleep(settleTime)
+	h.isDirectoryDown.Store(true)
+	h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+	backupDirectory := h.createBackup()
+	h.requireNoError(h.advertiseCapacity(1))
+	beforeCrash()
+	h.crashProvider()
+	h.rollBackFiles(backupDirectory)
+}
+
+func TestSnapshotWithDatedChangeYieldsToUnreportedWrite(t *testing.T) {
+	for _, uptime := range []time.Duration{0, defaultLease} {
+		t.Run(fmt.Sprint("uptime=", uptime), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.rollBackToCanceledChange(func() { time.Sleep(uptime) })
+				h.isDirectoryDown.Store(false)
+				h.startProvider(0)
+				h.requireCapacity(1, 2*settleTime)
+			})
+		})
+	}
+}
+
+// The file and the replies equal those of TestStoredChangeYieldsToNoUnstoredRenewal.
+func TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.rollBackToCanceledChange(func() {
+			h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 3, Lease: shortLease}), provider.ErrNotSaved)
+			time.Sleep(defaultLease)
+		})
+		h.isDirectoryDown.Store(false)
+		h.startProvider(0)
+		failure = h.checkSettledCapacity(1)
+	})
+	knownissue.Report(t, "snapshot-with-pending-request", failure)
+}
+
+func TestKnownIssueCopyThatLacksARenewalDropsItsRequest(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		time.Sleep(defaultLease)
+		h.crashProvider()
+		h.restoreFiles(h.createBackup())
+		h.isDirectoryDown.Store(false)
+		h.startProvider(0)
+		failure = h.checkSettledCapacity(2)
+	})
+	knownissue.Report(t, "unsaved-request-is-dropped", failure)
+}
+
+// The file holds only the second change, so the record of the first looks like a later write.
+func TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.isCohortDown.Store(true)
+		h.requireError(h.advertiseCapacity(3), provider.ErrNotSaved)
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		h.isCohortDown.Store(false)
+		time.Sleep(defaultLease)
+		h.requireCapacity(3, 0)
+		h.isDirectoryDown.Store(false)
+		h.restartProvider()
+		failure = h.checkSettledCapacity(2)
+	})
+	knownissue.Report(t, "unsaved-request-is-dropped", failure)
 }
 
 func TestUpdateAfterRestoreAppliesToTheLaterWrite(t *testing.T) {
@@ -352,6 +443,59 @@ func TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutag
 	knownissue.Report(t, "snapshot-with-undated-request", failure)
 }
 
+func TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite(t *testing.T) {
+	const headerLifetime = 6 * time.Minute
+	for name, rollBack := range map[string]func(*harness){
+		"unreported write": func(h *harness) {
+			h.areReportsDown.Store(true)
+			h.rollBackToUndatedRequest(func(h *harness) error {
+				h.isDirectoryDown.Store(true)
+				return h.withdrawTopic()
+			}, 0)
+			h.isDirectoryDown.Store(false)
+		},
+		"gap": func(h *harness) {
+			time.Sleep(headerLifetime - 2*settleTime) // The successor saves writes once the lost cohort has expired.
+			for index := range memberCount {
+				h.network.AddPeer(node.ModeServe)
+				h.network.StopPeer(index)
+			}
+			h.network.StartEpoch(5*time.Second, nil, []int{6, 7, 8, 9})
+			time.Sleep(2 * settleTime)
+			h.rollBackToUndatedRequest((*harness).withdrawTopic, 0)
+			h.isDirectoryDown.Store(true)
+		},
+		"full disk": func(h *harness) {
+			h.rollBackToUndatedRequest(func(h *harness) error {
+				h.setDiskFault(diskFull)
+				defer h.setDiskFault(diskHealthy)
+				return h.withdrawTopic()
+			}, 0)
+			h.isDirectoryDown.Store(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, func(parameters *epoch.Parameters) {
+					parameters.HeaderLifetime, parameters.EpochDuration = headerLifetime.Milliseconds(), headerLifetime.Milliseconds()/2
+				})
+				rollBack(h)
+				signedCount := h.countSignedRecords()
+				h.startProvider(0)
+				time.Sleep(defaultLease)
+				h.mutex.Lock()
+				defer h.mutex.Unlock()
+				if slices.ContainsFunc(h.signed[signedCount:], record.Record.IsWithdrawal) {
+					failure = errors.New("the provider has signed the snapshot's withdrawal")
+				}
+			})
+			knownissue.Report(t, "snapshot-with-undated-request", failure)
+		})
+	}
+}
+
 const deferralWarning = "the pending request waits"
 
 // deferStoredRequest leaves a provider whose stored request waits for the directory, because its clock was slow.
@@ -437,6 +581,54 @@ func TestAdvertisementAfterADeferredRequestSurvivesARestart(t *testing.T) {
 		h.startProvider(0)
 		h.requireSettledCapacity(3)
 	})
+}
+
+func TestAdvertisementAfterADeferredWithdrawalYieldsToNoUnstoredRenewal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.deferStoredRequest((*harness).withdrawTopic)
+		h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 3, Lease: shortLease}), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		time.Sleep(defaultLease)
+		h.isDirectoryDown.Store(false)
+		h.restartProvider()
+		h.requireSettledCapacity(3)
+	})
+}
+
+func TestUpdatesOfAnUnreconciledRequestKeepItsContent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.storeUndatedRequest(undatedRequests["advertisement"].write)
+		h.restartProvider()
+		for _, tag := range []string{"first", "second"} {
+			h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Tags = []string{tag} }), provider.ErrNotSaved)
+		}
+		h.isOffline.Store(false)
+		if tags := h.requireSettledCapacity(2).Tags; !slices.Equal(tags, []string{"second"}) {
+			t.Errorf("tags=%q, expected those of the latest update", tags)
+		}
+	})
+}
+
+// The file holds the update merged into the deferred request, which the directory then shows to be outdated.
+func TestKnownIssueRestartDropsTheUpdateOfASnapshotsDeferredRequest(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.rollBackToUndatedRequest(undatedRequests["advertisement"].write, 0)
+		h.isDirectoryDown.Store(true)
+		h.startProvider(0)
+		time.Sleep(settleTime)
+		h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Capacity = 3 }), provider.ErrNotSaved)
+		h.isDirectoryDown.Store(false)
+		h.restartProvider()
+		failure = h.checkSettledCapacity(3)
+	})
+	knownissue.Report(t, "unsaved-request-is-dropped", failure)
 }
 
 func TestUpdatesOfADeferredRequestKeepItsContent(t *testing.T) {

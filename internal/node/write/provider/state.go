@@ -75,8 +75,7 @@ func (s *topicState) encodeState() storedIntent {
 		if s.isCopy && latest.isIndependent {
 			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
 		}
-		// A renewal of Previous is sent before its time is stored.
-		stored.MayLackRenewals = stored.Previous != nil || s.mayLackRenewals && latest.requestedAt == 0
+		stored.MayLackRenewals = s.mayLackRenewals && latest.requestedAt == 0
 		if stored.MayLackRenewals {
 			stored.LocalRequestedAt = latest.localRequestedAt
 		}
@@ -206,7 +205,9 @@ func (s *topicState) recordSignature(signed record.Record, running *intent) {
 // mayPrecedeStoredRequest reports whether a record with content and issuedAt can be a renewal that the stored request was made to replace.
 // A copy is likely to be a backup, so its request yields to any later record.
 func (s *topicState) mayPrecedeStoredRequest(content *intent, issuedAt int64) bool {
-	return s.mayLackRenewals && !s.isCopy && content.isAdvertisement() && (s.saved == nil || content.equals(s.saved)) &&
+	// Without a saved advertisement, only a deferral renews content. Earlier releases set both bits at random.
+	isPendingRenewal := s.isTracked && issuedAt&pendingRequestBit != 0 && (s.saved != nil || issuedAt&unverifiedBit != 0)
+	return (s.mayLackRenewals || isPendingRenewal) && !s.isCopy && content.isAdvertisement() && (s.saved == nil || content.equals(s.saved)) &&
 		slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isStoredRequest() && s.isOverridden(o, content, issuedAt) })
 }
 

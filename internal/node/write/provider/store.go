@@ -54,7 +54,7 @@ type storedIntent struct {
 	IsRemembered    bool    `cbor:",omitempty"`
 	IsCopy          bool    `cbor:",omitempty"`
 	MayBeReleased   bool    `cbor:",omitempty"`
-	// MayLackRenewals is set if the pending request can replace a renewal that Since does not cover.
+	// MayLackRenewals is set if the pending request can be later than a renewal that Since does not cover.
 	MayLackRenewals bool `cbor:",omitempty"`
 	// LocalRequestedAt is the localRequestedAt of such a request.
 	LocalRequestedAt int64 `cbor:",omitempty"`
