@@ -5,7 +5,7 @@ M other promises, A to C earlier audits, T tests that failed at random, and N la
 
 ## With a test that is expected to fail
 
-Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows the Go tests.
+Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known issue'` shows the Go tests.
 
 | Bug | Test |
 |---|---|
@@ -38,18 +38,32 @@ Scripts are in `test/knownissues`. `go test ./... -v | grep 'known issue'` shows
 | A full ban list; a full ledger | `TestKnownIssueFullBanListOmitsProviders`, `TestKnownIssueFullLedgerAdmitsNoUninvitedKey` |
 | [Credentials of an earlier, smaller set of authorities](bugs/l26-old-credentials.md) | `TestKnownIssueTwoOfSevenAuthoritiesSignCredentials` |
 | Floods of [a server](bugs/l28-floods-of-one-server.md) or [a relay](bugs/l13-exhausted-relays.md) | `TestKnownIssueAHundredHostsTakeTheCapacityForLookups`, `TestKnownIssueManyHostsExhaustTheWriteReserve` |
+| [N103](bugs/n103-write-saved-before-a-future-snapshot.md): a cohort waits for the time of a snapshot that it logged while it was fast | `TestKnownIssueCohortWaitsForTheTimeOfALoggedSnapshot` |
+| [N102](bugs/n102-distant-members-lose-their-error-bounds.md): drift after a large error bound takes the time of seats and records beyond 1 s | `TestKnownIssueClockDriftsBeyondItsAllowanceAfterALargeErrorBound` |
+| [N170](bugs/n170-replica-keeps-a-future-snapshot.md): `watch --api` keeps a node's fast time | `TestKnownIssueRemoteWatchStaysStaleAfterTheNodeWasSetBack` |
+| Superseded authorities [mislead a newcomer](bugs/l15-restored-authorities.md) or [backdate proofs](bugs/w4-superseded-set-verifies.md) | `TestKnownIssueSupersededAuthoritiesMisleadANewcomer`, `TestKnownIssueSupersededAuthoritiesBackdateAProof` |
+| [N6](bugs/n6-restore-undoes-decisions.md): a restore forgets decisions that no header lists, and bans beyond the latest 128 | `TestKnownIssueRestoreForgetsADecisionThatNoHeaderLists`, `TestKnownIssueRestoreForgetsBansBeyondTheLatest` |
+| The [timing assumptions of the flag](bugs/l3-timing-of-the-flag.md): a late or lost escalation | `TestKnownIssueLateOrLostEscalationDelaysTheFlag` |
+| A [crash shortly before a lease ends](bugs/l20-restart-before-the-lease-ends.md) | `TestKnownIssueRestartShortlyBeforeTheLeaseEndsLeavesAGap` |
+| [N110](bugs/n110-returning-chain-stalls-the-directory.md): a liar that has kept a lost chain stalls the new one | `TestKnownIssueKeptChainStallsTheNewOne` |
+| [N130](bugs/n130-pause-starts-serial-rounds.md): pauses with a backlog start serial rounds | `TestKnownIssuePausesWithABacklogSerializeRounds` |
+| [N131](bugs/n131-liars-occupy-serial-turns.md): three liars delay receipts while members lack CPU time | `TestKnownIssueLiarsDelayReceiptsInSerialRounds` |
+| [N152](bugs/n152-late-header-bans-servers.md): a late header refuses lookups | `TestKnownIssueLateHeaderRefusesLookups` |
+| [A node behind a NAT pool](bugs/nat-pool-is-not-admitted.md) needs an invitation | `TestKnownIssueKeyBehindANATPoolIsNotAdmitted` |
+| [Any local user](bugs/l27-loopback-api-without-a-token.md) can use an API without a token | `TestKnownIssueLocalClientWithdrawsWithoutAToken` |
+| [N82](bugs/n82-proxy-changes-the-topic.md): a proxy that cleans paths changes a plain client's topic | `TestKnownIssueProxyChangesTheTopicOfAPlainClient` |
+| [N204](bugs/n204-puzzle-lowered-before-the-launch.md): a puzzle that is lowered before the first header is ignored | `TestKnownIssuePuzzleLoweredBeforeTheFirstHeaderIsIgnored` |
+| [N217](bugs/n217-header-without-its-descriptor.md): the authorities stop between a header and its descriptor | `TestKnownIssueHeaderWithoutItsDescriptorHaltsTheCohort` |
+| [N218](bugs/n218-header-that-only-clients-hold.md): only clients hold the last header | `TestKnownIssueClientWithAHeaderThatServersLackIsRefused` |
+| [W12](bugs/w12-backup-with-pending-write.md): an upgrade drops an unsaved write if its file is a copy or has no birth time | `TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime` |
+| [N121](bugs/n121-restored-directory-forgets-withdrawals.md): a restore of all authorities forgets some later withdrawals | `TestKnownIssueRestoredAuthoritiesForgetTheWithdrawalOfAStoppedProvider` |
+| [N125](bugs/n125-longer-address-needs-a-ticket.md): a change is saved before its ticket covers the longest address | `TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit` |
 
 ## Without such a test
 
-- The [timing assumptions of the flag](bugs/l3-timing-of-the-flag.md), and a [crash shortly before a lease ends](bugs/l20-restart-before-the-lease-ends.md). `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) is too large for CI.
-- A restore of all authorities forgets [some later withdrawals](bugs/n121-restored-directory-forgets-withdrawals.md), decisions that reached no header of version 3, and bans beyond the latest 128.
-- After a quorum has lost its chain, a liar or an authority of f1cdbf1 that has kept it can stall the new one ([N110](bugs/n110-returning-chain-stalls-the-directory.md), from reading).
-- An upgrade drops an unsaved write [if its file is a copy or has no birth time](bugs/w12-backup-with-pending-write.md).
+- The flag's [other timing assumptions](bugs/l3-timing-of-the-flag.md): probes that miss every honest member, and a successor that is found late.
+- `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
-- Superseded authorities can mislead a newcomer that has the first genesis file, and can backdate proofs.
-- While members lack CPU time, [three liars delay receipts](bugs/n131-liars-occupy-serial-turns.md). A [late header](bugs/n152-late-header-bans-servers.md) refuses lookups for about 7 s.
-- A node without an invitation is not admitted if its NAT shows each authority another address, and `doctor` then blames the puzzle.
-- [Any local user](bugs/l27-loopback-api-without-a-token.md) can use an API without a token. Behind a proxy that cleans paths, [plain HTTP clients](bugs/n82-proxy-changes-the-topic.md) must write a name with a slash as its ID.
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.
 - Some [tests stay eased](bugs/l36-eased-tests.md).
 
@@ -59,7 +73,11 @@ From reading, unless a run is named:
 
 - Before serial rounds, the history checker's outage suite failed in 3 of 3 runs on two shared cores, without a wrong answer. Twice the cores stayed saturated after the authorities
   returned, as in B4, and once 2 of 1,616 reads were stale. With serial rounds it passed its only run.
-- `no-cohort-growth.json` once had complete results without running providers, at a load average over 700. Its first header came after 110 s. The checker counts the wait for a ticket as trying, which P13 does not.
+- A restored member fetches a missing batch only from its certificate's signers and from coordinators that request votes. Lookups were still refused 35 s after
+  two runs of [N215](bugs/n215-restored-members-resume-a-sealed-cohort.md), in which only a sealed member held it.
+- In a network without nodes, three or four authorities that were restored from before a replacement had not recovered after 160 s (seen twice).
+  `set protocol_version=2` before the activation prints "Nothing to change".
+- Without authorities, an exact seeker was still refused with `clock` 39 s after all members had stepped by 25 s and back (seen twice).
 - At 128 kbit/s, one download of about 2,000 providers neither ended nor was refused within 252 s (seen). Each attempt that makes progress earns further ones.
 - After a change from a symmetric NAT to another kind, the address has no port until the next check-in. After a change of the local address, NAT-PMP may grant another external port.
 - Relayed nodes cannot ask for a suspect cohort, so their `/healthz` can miss one. Cohorts that hold only leaves can share a probe topic, so one failure may mark them all.
