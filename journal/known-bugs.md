@@ -65,6 +65,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.
+- Two UPnP faults in a row change the external port, and a router without leases then keeps the former mapping. Lookups on a closed node take 5 s and return `ErrRefused`.
 - Some [tests stay eased](bugs/l36-eased-tests.md).
 
 ## Suspicions
