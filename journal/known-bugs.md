@@ -11,7 +11,10 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 |---|---|
 | [A2](bugs/a2-backup-undoes-withdrawal.md): a disk snapshot while the authorities are down; two restores in one outage | `TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestSecondRestoreInAnOutageYieldsToLaterChange` |
 | [A2](bugs/a2-backup-undoes-withdrawal.md): a write whose report never reached the authorities | `TestBackupYieldsToWriteThatWasNeverReported` |
-| New with [N120](bugs/n120-undated-request-is-dropped.md): a disk snapshot with an undated request, while the authorities are down | `TestKnownIssueSnapshotWithUndatedRequestOverridesLaterWriteInAnOutage` |
+| [N120](bugs/n120-undated-request-is-dropped.md#what-remains): a snapshot's undated request overrides a later write | `TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutage`, `TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite` |
+| New with [N120](bugs/n120-undated-request-is-dropped.md#what-remains): a restart drops the PATCH of a snapshot's deferred request | `TestKnownIssueRestartDropsTheUpdateOfASnapshotsDeferredRequest` |
+| [N160](bugs/n160-dated-change-is-dropped.md#what-remains): a copy that lacks a renewal (new during a deferral); two pending changes and a disk fault | `TestKnownIssueCopyThatLacksARenewalDropsItsRequest`, `TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest` |
+| New with N160, [N161](bugs/n161-snapshot-overrides-unreported-write.md): a snapshot's request overrides an unreported write while another request is pending | `TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending` |
 | [W3](bugs/l15-restored-authorities.md): no peer corrects restored ledgers | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory` |
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): the authorities are split between two chains | `TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt` |
 | [New bans wait for a pending restart](bugs/l15-restored-authorities.md) | `TestKnownIssueBanWaitsForAPendingRestart` |
@@ -102,15 +105,4 @@ Commit cff6254 mixed fixes with features and was never released. Its fixes of A1
 
 ## Promises checked
 
-Model testers recorded clients' requests under kills, pauses, partitions, clock errors and liars, and checked the records. A run on 2d30f40 had 19 and 37 seats,
-censoring liars, and 2,200 providers through a split and a merge. Ten on 78afbb8 had 13,106 complete reads, up to 73 seats, a rolling upgrade and a restore of all authorities.
-
-| Promises | Result |
-|---|---|
-| Signatures and leases, receipts, withdrawals, uniqueness, fairness, filters, listings, handovers, proofs, completeness, watches | held |
-| Churn of 150% an hour; damaged files; withdrawals on a full disk | held |
-| Changing addresses | held in 51 changes; N125, fixed since |
-| Resuming; lookups without authorities | [N88](bugs/n88-rejected-lease-ends-resume.md) and [N70](bugs/n70-members-baseline-blocks-recovery.md), both fixed since |
-| Recovery after a lost quorum | held in two runs; a third, on saturated cores, had not recovered after 270 s |
-| A refusal within 5 s | held with spare CPU time; on saturated cores some took 8 s |
-| Scale, 3,000 lookups/s on a hot topic, availability with 160 seats, power loss | not checked |
+[promises-checked.md](promises-checked.md) has the result for each promise.
