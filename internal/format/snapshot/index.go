@@ -177,6 +177,21 @@ func (p *IndexProof) IsComplete(now int64) bool {
 	return RateEntries(p.ListEntries(), now).UsableFraction == 1
 }
 
+// GetLatestTimestamp returns the latest timestamp of p's certificate and of the shards in its manifest.
+func (p *IndexProof) GetLatestTimestamp() int64 {
+	latest := p.Certificate.Checkpoint.Timestamp
+	for i := range p.Summary.Manifest {
+		latest = max(latest, p.Summary.Manifest[i].Timestamp)
+	}
+	return latest
+}
+
+// IsFromFuture reports whether p or one of its shards is further ahead of now than honest clocks can differ. IsComplete
+// holds for such a shard until after its timestamp, although it lacks every write that is saved meanwhile.
+func (p *IndexProof) IsFromFuture(now int64) bool {
+	return p.GetLatestTimestamp() > now+2*epoch.ClockAllowance
+}
+
 // CompareQuality is positive if p serves a seeker better than other at now, and negative if worse.
 // A lying proposer can certify a needlessly stale or incomplete state, so the newest is not always best.
 func (p *IndexProof) CompareQuality(other *IndexProof, now int64) int {

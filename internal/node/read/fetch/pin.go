@@ -36,11 +36,8 @@ type Pin struct {
 // IsComplete reports whether every shard yields complete results at now.
 func (p *Pin) IsComplete(now int64) bool { return p.Proof.IsComplete(now) }
 
-// IsFromFuture reports whether the snapshot is further ahead of now than honest clocks can differ. IsComplete holds
-// for such a snapshot until after its timestamp, although it lacks every write that is saved meanwhile.
-func (p *Pin) IsFromFuture(now int64) bool {
-	return p.Proof.Certificate.Checkpoint.Timestamp-now > maxTimestampLead
-}
+// IsFromFuture reports whether the snapshot or one of its shards is further ahead of now than honest clocks can differ.
+func (p *Pin) IsFromFuture(now int64) bool { return p.Proof.IsFromFuture(now) }
 
 // GetCohortID returns the cohort that certified the snapshot.
 func (p *Pin) GetCohortID() epoch.CohortID { return p.Proof.Certificate.Checkpoint.Cohort }
@@ -84,7 +81,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return nil, err
 	}
 	if now := c.Now(); pin.IsFromFuture(now) {
-		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, pin.Proof.Certificate.Checkpoint.Timestamp-now)
+		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, pin.Proof.GetLatestTimestamp()-now)
 	}
 	if !c.config.Options.DisablePinCache {
 		c.pins.addPin(pin)

@@ -72,7 +72,7 @@ func (c *Client) buildPoll(v verifier, topic record.TopicID, id epoch.CohortID, 
 // cohort whose descriptor is available without delay: one that has started and did not end long ago.
 func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool {
 	checkpoint, now := &proof.Certificate.Checkpoint, c.Now()
-	if checkpoint.Timestamp > now+maxTimestampLead || c.config.Resolver.HasEnded(checkpoint.Cohort, now-baseRetention) {
+	if proof.IsFromFuture(now) || c.config.Resolver.HasEnded(checkpoint.Cohort, now-baseRetention) {
 		return false
 	}
 	return current == nil || proof.CompareQuality(current.Proof, now) > 0

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// maxTimestampLead is how far a checkpoint can be ahead of a clock that is within its allowance.
-	maxTimestampLead = 2 * epoch.ClockAllowance
 
 	// A pass over hinted servers ends after hintedCallCount calls, or hintedOfferCount stale snapshots.
 	hintedCallCount  = 5
@@ -192,7 +189,7 @@ func (s *pinSearch) handleProof(ctx context.Context, server netip.AddrPort, resp
 	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil {
 		return request.ErrInsufficient
 	}
-	if now := c.Now(); !proof.IsComplete(now) || proof.Certificate.Checkpoint.Timestamp-now > maxTimestampLead {
+	if now := c.Now(); !proof.IsComplete(now) || proof.IsFromFuture(now) {
 		s.offers = append(s.offers, offer{server: server, proof: proof})
 		return errNotComplete
 	}

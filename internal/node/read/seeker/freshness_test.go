@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -117,5 +118,28 @@ func TestCertificateOfEndedCohortBansNoServer(t *testing.T) {
 		if bans := client.Fetcher().Stats().Bans; !errors.Is(sampleErr, seeker.ErrRefused) || pin != nil || bans > 0 {
 			t.Errorf("err=%v, pin=%v, banCount=%d, expected a refusal without bans", sampleErr, pin, bans)
 		}
+	})
+}
+
+// Members of earlier releases certify such a manifest.
+func TestManifestWithAShardFromTheFutureIsRefused(t *testing.T) {
+	const providerCount = 20
+	runOnNetwork(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		following := network.NewSeeker()
+		defer following.Follow(network.Topic).Close()
+		requireSamples := func(lead time.Duration) {
+			network.SetCondition(readnet.Condition{LastShardLead: lead})
+			time.Sleep(visibilityBound)
+			requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: providerCount}, providerCount)
+			requireSample(t, following, network.Topic, seeker.SampleOptions{Count: providerCount}, providerCount)
+		}
+		requireSamples(2 * epoch.ClockAllowance * time.Millisecond)
+		network.SetCondition(readnet.Condition{LastShardLead: 2 * time.Minute})
+		time.Sleep(3 * visibilityBound)
+		for _, client := range []*seeker.Seeker{network.NewSeeker(), following} {
+			_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: providerCount})
+			_ = requireRefusal(t, err, seeker.ReasonClock)
+		}
+		requireSamples(0)
 	})
 }

@@ -207,6 +207,27 @@ func TestManifestStaysFreshWhileAFifthOfAFullCohortWithholds(t *testing.T) {
 	}
 }
 
+// A report from the future would outrank all later reports of its shard.
+func TestCoordinatorKeepsNoReportFromTheFuture(t *testing.T) {
+	peers := fixture.NewPeers(4)
+	leaf := epoch.ShardID{Topic: topic, Prefix: epoch.RootPrefix.Children()[0]}
+	for lead, expectedTimestamp := range map[int64]int64{maxLead: startsAt + maxLead, maxLead + 1: startsAt, 120_000: startsAt} {
+		n := newTestNetwork(t, peers)
+		n.addGeneration(startsAt, listSplits(1), peers)
+		c := n.cohorts[0]
+		certifier := n.certifiers[0][c.id]
+		n.Peers[0].Now = startsAt
+		for _, timestamp := range []int64{startsAt + lead, startsAt} {
+			if err := certifier.HandleReport(c.state.Prove(n.certifyState(c, timestamp), leaf)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if selected := certifier.reports.selectReports(); len(selected) != 1 || selected[0].Certificate.Checkpoint.Timestamp != expectedTimestamp {
+			t.Errorf("lead=%d ms: expected one report with timestamp=%d", lead, expectedTimestamp)
+		}
+	}
+}
+
 func TestMemberSignsNoInvalidProposal(t *testing.T) {
 	peers := fixture.NewPeers(4)
 	const endedAt = startsAt + 2*slotInterval
@@ -229,6 +250,9 @@ func TestMemberSignsNoInvalidProposal(t *testing.T) {
 			p.Reports[0].Path = append(p.Reports[0].Path, make([]byte, 60_000)...)
 		},
 		"padded stream": func(_ *testNetwork, p *proposed) { p.Padding = make([]byte, 60_000) },
+		"future report": func(n *testNetwork, p *proposed) {
+			p.Reports[0] = *n.cohorts[1].state.Prove(n.certifyState(n.cohorts[1], endedAt+maxLead+1), leaf)
+		},
 		"ended cohort": func(n *testNetwork, p *proposed) {
 			p.Reports[0] = *n.cohorts[0].state.Prove(n.certifyState(n.cohorts[0], endedAt), leaf)
 		},

@@ -15,7 +15,7 @@ import (
 )
 
 // ErrUnverifiable reports a shard whose header or descriptor is still being fetched, or whose cohort
-// a header unknown to the sender has ended. The sender can be honest.
+// a header unknown to the sender has ended, or whose timestamp is in the future. The sender can be honest.
 var ErrUnverifiable = errors.New("report cannot be verified")
 
 // reportPool holds the best verified proof of each leaf shard of a root cohort's topics.
@@ -36,11 +36,12 @@ func (p *reportPool) addReport(report *snapshot.IndexProof) error {
 
 func (p *reportPool) isImprovement(report *snapshot.IndexProof) bool {
 	held, isHeld := p.best[report.Summary.Shard]
-	return report.Summary.Shard.Prefix.IsValid() && !p.isStale(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now) > 0)
+	return report.Summary.Shard.Prefix.IsValid() && p.isCurrent(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now) > 0)
 }
 
-func (p *reportPool) isStale(report *snapshot.IndexProof) bool {
-	return p.peer.Now-report.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge
+// isCurrent reports whether report is neither stale nor from the future, where it would outrank all later reports.
+func (p *reportPool) isCurrent(report *snapshot.IndexProof) bool {
+	return p.peer.Now-report.Certificate.Checkpoint.Timestamp <= epoch.MaxSnapshotAge && !report.IsFromFuture(p.peer.Now)
 }
 
 // verifyReports checks that each report proves a leaf shard of one of p.topics, and keeps the improvements.
@@ -82,6 +83,9 @@ func (p *reportPool) buildClaims(report *snapshot.IndexProof) ([]certificate.Cla
 		return nil, err
 	}
 	checkpoint := &report.Certificate.Checkpoint
+	if report.IsFromFuture(p.peer.Now) {
+		return nil, fmt.Errorf("%w: timestamp=%d is ahead of now=%d", ErrUnverifiable, checkpoint.Timestamp, p.peer.Now)
+	}
 	header := p.peer.Directory.FindHeader(checkpoint.Cohort.Generation)
 	if header == nil || !p.wasInService(checkpoint) {
 		return nil, fmt.Errorf("%w: cohort=%s is unknown or had ended at timestamp=%d", ErrUnverifiable, checkpoint.Cohort, checkpoint.Timestamp)
@@ -115,7 +119,7 @@ func (p *reportPool) wasInService(checkpoint *snapshot.Checkpoint) bool {
 
 // selectReports returns the best cover of every topic.
 func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
-	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return p.isStale(&report) })
+	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return !p.isCurrent(&report) })
 	reports := slices.Collect(maps.Values(p.best)) // selectCover returns position order
 	for _, topic := range p.topics {
 		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now)...)

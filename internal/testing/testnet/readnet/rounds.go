@@ -24,6 +24,8 @@ type Condition struct {
 	IsStalled bool
 	// StalePrefix, if valid, names a shard whose manifest entry is no longer updated.
 	StalePrefix epoch.Prefix
+	// LastShardLead is added to the timestamp of the last manifest entry, as by a cohort with fast clocks.
+	LastShardLead time.Duration
 	// AreReportsMissing replaces every manifest entry by one without a root, as a long outage does.
 	AreReportsMissing bool
 	// IsRecovering marks every new checkpoint incomplete.
@@ -145,6 +147,7 @@ func (n *Network) proveTopic(r *round, now int64) *snapshot.IndexProof {
 				manifest[i] = n.rounds[0].proof.Summary.Manifest[i]
 			}
 		}
+		manifest[len(manifest)-1].Timestamp += n.condition.LastShardLead.Milliseconds()
 		state = state.SetManifest(n.Topic, manifest)
 	}
 
