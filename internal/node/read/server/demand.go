@@ -164,6 +164,8 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
+	// After a backward correction of the clock, an old snapshot can have a fresh timestamp.
+	d.offers = slices.DeleteFunc(d.offers, func(o timedProof) bool { return now.Sub(o.seenAt) > epoch.MaxSnapshotAge*time.Millisecond })
 	if len(d.offers) == 0 || d.offers[len(d.offers)-1].proof.Certificate.Checkpoint.Timestamp != latest.Certificate.Checkpoint.Timestamp {
 		// Without requests, the seat may have had it for a while.
 		heldFor := max(time.Duration(networkTime-latest.Certificate.Checkpoint.Timestamp)*time.Millisecond-settlingDelay, 0)

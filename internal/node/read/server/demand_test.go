@@ -40,6 +40,18 @@ func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
 	}
 }
 
+// The clock is set back by 30 s after the first request, and reaches that snapshot's timestamp again before the second.
+func TestMemberOffersNoSnapshotFromBeforeItsClockWasSetBack(t *testing.T) {
+	table, startedAt := newDemandTable(), time.Now()
+	for elapsed, timestamp := time.Duration(0), int64(100_000); elapsed <= 30*time.Second; elapsed, timestamp = elapsed+30*time.Second, timestamp+1500 {
+		latest := &snapshot.IndexProof{Summary: snapshot.Summary{Shard: epoch.GetRootShard(record.TopicID{})}}
+		latest.Certificate.Checkpoint.Timestamp = timestamp
+		if actual := table.selectSettledProof(record.TopicID{}, latest, startedAt.Add(elapsed), timestamp); actual != latest {
+			t.Errorf("elapsed=%v: timestamp=%d, expected %d", elapsed, actual.Certificate.Checkpoint.Timestamp, timestamp)
+		}
+	}
+}
+
 func TestBusyMembersActivateReplicasAndLargeTopicsWaitForTheDownload(t *testing.T) {
 	observed := observation{population: 30_000, memberCount: 160, poolSize: 1024, bitsPerSecond: 4_000_000}
 	idleCount := observed.countReplicas(300)
