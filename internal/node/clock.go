@@ -76,16 +76,33 @@ type timeCohorts struct {
 	peer *Peer
 	// resolved is the latest result of resolveCohort, or nil if drawCohort has chosen a cohort since.
 	resolved *epoch.Cohort
+	// hasResolveFailed is set if resolveCohort has returned an error, and drawCohort has not chosen a cohort since.
+	hasResolveFailed bool
 }
 
 func (c *timeCohorts) resolveCohort(ctx context.Context) (_ *epoch.Cohort, err error) {
 	c.resolved, err = c.peer.resolveAnyCohort(ctx)
+	c.hasResolveFailed = err != nil
 	return c.resolved, err
+}
+
+// fetchPreviousCohort returns a random cohort of the header before latest. If only the authorities have
+// the descriptors of latest, those cohorts keep running during their outage.
+func (c *timeCohorts) fetchPreviousCohort(ctx context.Context, latest *epoch.Header) (*epoch.Cohort, error) {
+	previous, err := c.peer.resolver.GetHeader(ctx, latest.Generation-1)
+	if err != nil {
+		return nil, err
+	}
+	return c.peer.resolver.GetCohort(ctx, previous, rand.N(len(previous.Cohorts)))
 }
 
 // drawCohort follows a failure. It alternates between resolveCohort, because no download may be possible,
 // and any other cohort of a recent header.
 func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
+	if latest := c.peer.resolver.GetLatestHeader(); c.hasResolveFailed && latest != nil && latest.Generation > 1 {
+		c.hasResolveFailed = false
+		return c.fetchPreviousCohort(ctx, latest)
+	}
 	failed := c.resolved
 	if failed == nil {
 		return c.resolveCohort(ctx)

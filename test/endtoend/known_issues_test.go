@@ -150,19 +150,45 @@ func TestKnownIssueHeaderWithoutItsDescriptorHaltsTheCohort(t *testing.T) {
 	})
 }
 
+// addUnpublishedHeader gives only holder the header of generation, whose descriptor only the authorities have.
+func addUnpublishedHeader(t *testing.T, n *virtualnet.Network, holder *node.Peer, generation uint64) {
+	t.Helper()
+	header := *n.Peers[0].Resolver().GetLatestHeader()
+	header.Generation, header.Epoch, header.ActivatesAt = generation, generation, time.Now().Add(outageHeaderLead).UnixMilli()
+	cohort, _ := n.Peers[0].Resolver().GetCachedCohort(n.Peers[0].Resolver().GetLatestHeader(), 0)
+	descriptor := cohort.Descriptor
+	descriptor.Epoch = header.Epoch
+	term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
+	header.Cohorts = []epoch.CohortInfo{epoch.NewCohortInfo(&header, term, &descriptor)}
+	_, err := holder.Resolver().AddHeader(n.ServeHeader(&header, [][]byte{codec.Encode(&descriptor)}))
+	requireNoError(t, err)
+}
+
+// A restarted provider asks only the cohorts of its last two headers for the time and for its own record.
+func TestKnownIssueProviderWithTwoHeadersThatServersLackIsAbsentAfterARestart(t *testing.T) {
+	runIssueTest(t, "N174", func(n *issueNetwork) error {
+		n.SetAuthoritiesDown(true)
+		n.observer = n.Peers[0]
+		for _, generation := range []uint64{2, 3} {
+			addUnpublishedHeader(n.t, n.Network, n.Peers[issueProviderIndex], generation)
+			time.Sleep(time.Second)
+		}
+		n.StopPeer(issueProviderIndex)
+		time.Sleep(outageHeaderLead)
+		n.RestartPeer(issueProviderIndex)
+		time.Sleep(time.Minute + 3*visibilityBound)
+		if _, emptyCount := n.countListings(2 * time.Second); emptyCount > 0 {
+			return fmt.Errorf("%d complete listings lack the running provider", emptyCount)
+		}
+		return nil
+	})
+}
+
 // The seeker obtains the last header before the outage, and no serving peer does.
 func TestKnownIssueClientWithAHeaderThatServersLackIsRefused(t *testing.T) {
 	runIssueTest(t, "N218", func(n *issueNetwork) error {
 		n.SetAuthoritiesDown(true)
-		header := *n.Peers[0].Resolver().GetLatestHeader()
-		header.Generation, header.Epoch, header.ActivatesAt = 2, 2, time.Now().Add(outageHeaderLead).UnixMilli()
-		cohort, _ := n.Peers[0].Resolver().GetCachedCohort(n.Peers[0].Resolver().GetLatestHeader(), 0)
-		descriptor := cohort.Descriptor
-		descriptor.Epoch = header.Epoch
-		term := epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + header.Parameters.EpochDuration}
-		header.Cohorts = []epoch.CohortInfo{epoch.NewCohortInfo(&header, term, &descriptor)}
-		_, err := n.observer.Resolver().AddHeader(n.ServeHeader(&header, [][]byte{codec.Encode(&descriptor)}))
-		requireNoError(n.t, err)
+		addUnpublishedHeader(n.t, n.Network, n.observer, 2)
 		return n.findRefusalsAfterActivation()
 	})
 }

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +108,23 @@ func TestCohortStartsAfterAnOutageThatFollowsItsAnnouncement(t *testing.T) {
 		if recoveryTime := n.observeListings(2 * time.Second); recoveryTime > 0 {
 			t.Errorf("recoveryTime=%v, expected only complete listings", recoveryTime)
 		}
+	})
+}
+
+// A provider stores no descriptors, so it must download one to ask members for the time and for its own record.
+func TestProviderWithAHeaderThatServersLackRenewsAfterARestart(t *testing.T) {
+	parameters := epoch.LocalParameters()
+	parameters.DefaultLease = time.Minute.Milliseconds()
+	runVirtualTest(t, parameters, issueCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.SetAuthoritiesDown(true)
+		addUnpublishedHeader(t, n.Network, n.providers[0], 2)
+		time.Sleep(outageHeaderLead + visibilityBound)
+		index := slices.Index(n.Peers, n.providers[0])
+		n.RestartPeer(index)
+		time.Sleep(time.Duration(n.Genesis.Parameters.DefaultLease)*time.Millisecond + 3*visibilityBound)
+		if _, err := n.Peers[index].CheckClock(t.Context()); err != nil {
+			t.Error(err)
+		}
+		n.requireRecovery(recoveryTimeout)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -13,16 +14,40 @@ import (
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
-// queriedMemberCount members are asked at once for the provider's own record.
-const queriedMemberCount = 3
+const (
+	// queriedMemberCount members are asked at once for the provider's own record.
+	queriedMemberCount = 3
+	// predecessorDelay, from the provider's start, allows one attempt to download the active owner's descriptor.
+	predecessorDelay = restartDelay + taskTimeout
+)
 
 // findRecordAtMembers is Config.FindRecord without the root cohort and the replicas: it needs only the cohort
-// that a renewal needs. It returns the first proof that is verified.
-func (p *Provider) findRecordAtMembers(ctx context.Context, topic record.TopicID, key record.PublicKey) (held *record.Record, shard *snapshot.ManifestEntry, _ error) {
+// that a renewal needs. While that cohort's descriptor stays missing, it asks the replaced one, which keeps running
+// if no server has received the header.
+func (p *Provider) findRecordAtMembers(ctx context.Context, topic record.TopicID, key record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error) {
 	header, err := p.config.Resolver.ResolveActiveHeader(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
+	owner := header.FindOwner(header.Layout.FindShard(topic, epoch.ComputePosition(topic, key)))
+	// FindCohort continues the download in the background.
+	if time.Since(p.startedAt) < predecessorDelay || owner.Generation == 1 || p.directory.FindCohort(owner) != nil {
+		return p.findRecordUnderHeader(ctx, header, topic, key, (*snapshot.Checkpoint).IsReadable)
+	}
+	previous, err := p.config.Resolver.GetHeader(ctx, owner.Generation-1)
+	if err != nil {
+		return nil, nil, err
+	}
+	// Successors save no write until after the cohort's last unsealed checkpoint.
+	return p.findRecordUnderHeader(ctx, previous, topic, key, func(c *snapshot.Checkpoint) bool {
+		return c.Kind == snapshot.KindState && c.Timestamp < previous.FindCohortInfo(c.Cohort).ExpiresAt
+	})
+}
+
+// findRecordUnderHeader asks the owner under header, and returns the first verified proof whose checkpoint satisfies isUsable.
+func (p *Provider) findRecordUnderHeader(ctx context.Context, header *epoch.Header, topic record.TopicID, key record.PublicKey,
+	isUsable func(*snapshot.Checkpoint) bool,
+) (held *record.Record, shard *snapshot.ManifestEntry, _ error) {
 	if header.ProtocolVersion < epoch.Version3 {
 		return nil, nil, fmt.Errorf("%w: members of protocolVersion=%d prove no keys", errors.ErrUnsupported, header.ProtocolVersion)
 	}
@@ -42,6 +67,9 @@ func (p *Provider) findRecordAtMembers(ctx context.Context, topic record.TopicID
 		}
 		if err == nil {
 			held, err = verifyKeyProof(response, query, header, cohort)
+		}
+		if err == nil && !isUsable(&response.Index.Certificate.Checkpoint) {
+			err = fmt.Errorf("cohort=%s has ended", query.Cohort)
 		}
 		if failure = errors.Join(failure, err); err == nil {
 			shard = &response.Index.ListEntries()[0]
