@@ -61,6 +61,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [W12](bugs/w12-backup-with-pending-write.md): an upgrade drops an unsaved write if its file is a copy or has no birth time | `TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime` |
 | [N121](bugs/n121-restored-directory-forgets-withdrawals.md): a restore of all authorities forgets some later withdrawals | `TestKnownIssueRestoredAuthoritiesForgetTheWithdrawalOfAStoppedProvider` |
 | [N125](bugs/n125-longer-address-needs-a-ticket.md): a change is saved before its ticket covers the longest address | `TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit` |
+| [N174](bugs/n174-provider-with-two-headers-that-servers-lack.md): a restarted provider with two headers that no server has | `TestKnownIssueProviderWithTwoHeadersThatServersLackIsAbsentAfterARestart` |
 
 ## Without such a test
 

@@ -13,7 +13,7 @@ None of these runs had a wrong answer. The broken promises come from scripts tha
 |---|---|
 | Returned records are signed, and their leases run | held: 465,000 records |
 | A complete result holds every saved provider | held: 144,000 checks |
-| It holds every provider that renews, or has tried for 60 s with a ticket; a node renews across restarts; omissions are marked | broken by [N230](bugs/n230-provider-without-a-descriptor.md), fixed since; otherwise held |
+| It holds every provider that renews, or has tried for 60 s with a ticket; a node renews across restarts; omissions are marked | broken by [N230](bugs/n230-provider-without-a-descriptor.md), fixed since except for [N174](bugs/n174-provider-with-two-headers-that-servers-lack.md); otherwise held |
 | Withdrawn and replaced records disappear; a restored node adopts its later write | broken by two cases of [A2](bugs/a2-backup-undoes-withdrawal.md), open; otherwise held |
 | Shards get their shares, and samples are uniform and distinct, also with filters and liars | held: over 127,750 draws, prefix shares were within 0.10 points |
 | A receipt has a quorum | held: 11,380 receipts |
