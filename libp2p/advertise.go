@@ -225,7 +225,7 @@ func (r *Router) reconcileTopic(ctx context.Context, topic string) error {
 }
 
 // updateAddresses makes the node advertise the longest prefix of addresses that its limits admit. If they admit none, it
-// removes the former addresses, and suspends the registration if no address remains. It requires r.mutex.
+// removes the former addresses, and suspends the registration if the host has only other addresses. It requires r.mutex.
 func (r *Router) updateAddresses(ctx context.Context, topic string, current *advertisement, addresses []string) error {
 	r.startInterimAdvertisement(ctx, topic, addresses)
 	advertised, _, err := r.peer.GetRegistration(topic)
@@ -252,6 +252,9 @@ func (r *Router) updateAddresses(ctx context.Context, topic string, current *adv
 		}
 	}
 	if err != nil { // The registration is already suspended.
+		return nil
+	}
+	if len(addresses) == 0 { // The address can return, and a node above its budget would not admit the topic again.
 		return nil
 	}
 	current.isSuspended = true

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
 	"example.com/cohortnet"
@@ -19,6 +20,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/cidtopic"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/testnet/virtualnet"
 )
 
@@ -27,6 +29,10 @@ const firstAddress = "/ip4/192.0.2.1/tcp/1"
 type mockHost struct {
 	host.Host
 	addresses atomic.Pointer[[]string]
+}
+
+func (*mockHost) ID() peer.ID {
+	return must(peer.Decode("12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA"))
 }
 
 func (h *mockHost) Addrs() (addresses []multiaddr.Multiaddr) {
@@ -38,9 +44,14 @@ func (h *mockHost) Addrs() (addresses []multiaddr.Multiaddr) {
 
 // startVirtualRouter advertises firstAddress under as many topics as bandwidthBudget admits, up to maxTopicCount.
 func startVirtualRouter(t *testing.T, bandwidthBudget, maxTopicCount int) (router *Router, topics []string, network *virtualnet.Network) {
+	return startRouterWithCohortSize(t, 4, bandwidthBudget, maxTopicCount)
+}
+
+// startRouterWithCohortSize is startVirtualRouter with cohortSize servers, of which the first roster has 4.
+func startRouterWithCohortSize(t *testing.T, cohortSize, bandwidthBudget, maxTopicCount int) (router *Router, topics []string, network *virtualnet.Network) {
 	parameters := epoch.LocalParameters()
-	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize = 4, 1, 4
-	network = virtualnet.New(t, parameters, 4)
+	parameters.CohortSize, parameters.CohortCount, parameters.MinRosterSize = cohortSize, 1, 4
+	network = virtualnet.New(t, parameters, cohortSize)
 	network.StartEpoch(time.Second, nil, []int{0, 1, 2, 3})
 	network.Configure = func(config *node.Config) { config.BandwidthBudget = bandwidthBudget }
 	router = &Router{
@@ -140,4 +151,55 @@ func TestAddressesBeyondTheTicketKeepNoFormerAddress(t *testing.T) {
 			t.Errorf("with authorities: addresses=%v, expected %v", actual, addresses)
 		}
 	})
+}
+
+// startRouterAboveBudget returns a router whose cohort has grown since its budget admitted topic.
+func startRouterAboveBudget(t *testing.T) (router *Router, topic string) {
+	router, topics, network := startRouterWithCohortSize(t, 7, 14_000, 1)
+	network.StartEpoch(time.Second, nil, []int{0, 1, 2, 3, 4, 5, 6})
+	time.Sleep(2 * time.Minute)
+	return router, topics[0]
+}
+
+func TestTopicAboveBudgetOutlastsAddressLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, topic := startRouterAboveBudget(t)
+		changeAddresses(router, topic)
+		if actual := changeAddresses(router, topic, firstAddress); !slices.Equal(actual, []string{firstAddress}) {
+			t.Errorf("addresses=%v, expected %s", actual, firstAddress)
+		}
+	})
+}
+
+func TestTopicAboveBudgetReturnsAfterLongerAddress(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		router, topic := startRouterAboveBudget(t)
+		changeAddresses(router, topic, "/ip4/192.0.2.100/tcp/40001")
+		if actual := changeAddresses(router, topic, firstAddress); !slices.Equal(actual, []string{firstAddress}) {
+			failure = fmt.Errorf("addresses=%v, expected %s", actual, firstAddress)
+		}
+	})
+	knownissue.Report(t, "N191", failure)
+}
+
+func TestEachTopicGetsOneAddressBeforeAnyGetsMore(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		router, topics, _ := startVirtualRouter(t, 28_000, 2)
+		addresses := []string{"/dns4/provider-host.example.org/tcp/4001"}
+		for port := 1; port < record.MaxAddressCount; port++ {
+			addresses = append(addresses, fmt.Sprintf("/ip4/10.0.0.1/tcp/%d", port))
+		}
+		if changeAddresses(router, topics[0], addresses[0]); len(topics) != 2 || changeAddresses(router, topics[1], addresses[0]) == nil {
+			t.Fatalf("topicCount=%d, expected 2 that fit with one address", len(topics))
+		}
+		changeAddresses(router, topics[0], firstAddress)
+		for index, topic := range topics {
+			if len(changeAddresses(router, topic, addresses...)) == 0 {
+				failure = fmt.Errorf("topics[%d] is withdrawn", index)
+			}
+		}
+	})
+	knownissue.Report(t, "N190", failure)
 }
