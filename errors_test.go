@@ -68,6 +68,7 @@ func TestInvalidArgumentIsNamedAndNotStored(t *testing.T) {
 		"Issuers[0]":            getError(node.Watch(ctx, "t", cohortnet.Filter{Issuers: []ed25519.PublicKey{nil}})),
 		"lookup":                getError(node.Resume(ctx, nil)),
 		"issuerKey has 0 bytes": getError(cohortnet.Endorse(network.Genesis, nil, node.ID(), time.Now())),
+		"half of issuerKey":     getError(cohortnet.Endorse(network.Genesis, make([]byte, ed25519.PrivateKeySize), node.ID(), time.Now())),
 	} {
 		expectError(t, err, cohortnet.ErrInvalidArgument, expectedText)
 	}

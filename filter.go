@@ -37,10 +37,21 @@ func Endorse(genesis *Genesis, issuerKey ed25519.PrivateKey, providerID string, 
 	if err != nil {
 		return Endorsement{}, err
 	}
-	if len(issuerKey) != ed25519.PrivateKeySize {
-		return Endorsement{}, fmt.Errorf("%w: issuerKey has %d bytes, expected %d", ErrInvalidArgument, len(issuerKey), ed25519.PrivateKeySize)
+	if err := checkPrivateKey("issuerKey", issuerKey); err != nil {
+		return Endorsement{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	return record.Endorse(issuerKey, genesis.NetworkID(), key, expiresAt.UnixMilli()), nil
+}
+
+// checkPrivateKey refuses a key whose signatures would not verify. name is the parameter that holds it.
+func checkPrivateKey(name string, key ed25519.PrivateKey) error {
+	if len(key) != ed25519.PrivateKeySize {
+		return fmt.Errorf("%s has %d bytes, expected %d", name, len(key), ed25519.PrivateKeySize)
+	}
+	if !key.Equal(ed25519.NewKeyFromSeed(key.Seed())) {
+		return fmt.Errorf("the public half of %s does not belong to its seed", name)
+	}
+	return nil
 }
 
 func parseProviderID(id string) (record.PublicKey, error) {

@@ -96,11 +96,8 @@ func New(config Config) (*Node, error) {
 		MaxFlowCount:       config.MaxFlowCount,
 		Logger:             config.Logger,
 	}
-	if length := len(config.IdentityKey); config.IdentityKey != nil && length != ed25519.PrivateKeySize {
-		return nil, fmt.Errorf("%w: IdentityKey has %d bytes, expected %d", ErrInvalidConfig, length, ed25519.PrivateKeySize)
-	}
-	if key := config.IdentityKey; key != nil && !key.Equal(ed25519.NewKeyFromSeed(key.Seed())) {
-		return nil, fmt.Errorf("%w: the public half of IdentityKey does not belong to its seed", ErrInvalidConfig)
+	if err := checkPrivateKey("IdentityKey", config.IdentityKey); config.IdentityKey != nil && err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	if err := peerConfig.PublicAddress.UnmarshalText([]byte(config.PublicAddress)); err != nil {
 		return nil, fmt.Errorf("%w: PublicAddress=%q is not ip:port", ErrInvalidConfig, config.PublicAddress)

@@ -35,6 +35,8 @@ type clientFlags struct {
 	standalone  node.Config
 	// requiresIdentity keeps the standalone peer from creating a key.
 	requiresIdentity bool
+	// validateFlags, if set, runs before the standalone peer starts and waits for the DNS.
+	validateFlags func() error
 }
 
 // serviceFunc is the body of a client command.
@@ -113,6 +115,11 @@ func (f *clientFlags) runRemote(command *cobra.Command, run serviceFunc) error {
 }
 
 func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) error {
+	if f.validateFlags != nil {
+		if err := f.validateFlags(); err != nil {
+			return err
+		}
+	}
 	if err := loadPeerConfig(command, f.genesisPath, &f.standalone); err != nil {
 		return err
 	}

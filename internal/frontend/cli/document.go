@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+
+	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/node/read/proof"
@@ -24,6 +27,29 @@ func writeDocument(path string, document *proof.Document) error {
 		return err
 	}
 	return os.WriteFile(path, encoded, 0o644)
+}
+
+// writeDocumentWithResult calls storeDocument before printResult, so that a failure prints no result. If path is
+// an output stream of command, the document comes last: the stream's own file offset would overwrite it.
+func writeDocumentWithResult(command *cobra.Command, path string, storeDocument, printResult func() error) error {
+	first, second := storeDocument, printResult
+	if isSameFile(command.OutOrStdout(), path) || isSameFile(command.ErrOrStderr(), path) {
+		first, second = second, first
+	}
+	if err := first(); err != nil {
+		return err
+	}
+	return second()
+}
+
+func isSameFile(stream io.Writer, path string) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	streamInfo, streamErr := file.Stat()
+	pathInfo, pathErr := os.Stat(path)
+	return streamErr == nil && pathErr == nil && os.SameFile(streamInfo, pathInfo)
 }
 
 // checkReplaceable refuses a path whose file holds anything but an earlier proof or receipt. A snapshot

@@ -47,3 +47,7 @@ func TestCompletionRefusesAnUnknownShell(t *testing.T) {
 	startCommand(t, "completion", "powershell").requireExit(exitSuccess, "Register-ArgumentCompleter")
 	startCommand(t, "completion").requireExit(exitSuccess, "powershell")
 }
+
+func TestSampleValidatesCountBeforeItsPeerStarts(t *testing.T) {
+	startCommand(t, "sample", "topic", "--count", "-1", "--genesis", "absent.json").requireExit(exitUsage, "count=-1")
+}

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node/read/seeker"
 )
 
 type sampleFlags struct {
@@ -23,6 +24,7 @@ Exit code: 0 complete, 3 partial, 4 refused, 2 usage error, 1 other failure.`,
 		Example: `  cohortnet sample transcode-av1 --count 50
   cohortnet sample transcode-av1 --genesis genesis.json --tag gpu --proof proof.json`,
 	}, f.run)
+	f.validateFlags = func() error { return seeker.SampleOptions{Count: f.query.Count, Filter: f.query.Filter}.Validate() }
 	flags := command.Flags()
 	flags.IntVar(&f.query.Count, "count", api.DefaultSampleCount, "number of providers")
 	flags.BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial sample instead of refusing; it may be biased")
@@ -43,11 +45,16 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)
 		return err
 	}
-	if checkCompleteness(&result.Topic) == nil {
-		if err := writeDocument(f.proofPath, result.Proof); err != nil {
-			return err
+	storeProof := func() error {
+		if checkCompleteness(&result.Topic) == nil {
+			return writeDocument(f.proofPath, result.Proof)
 		}
+		return nil
 	}
+	return writeDocumentWithResult(command, f.proofPath, storeProof, func() error { return f.printSample(command, result) })
+}
+
+func (f *sampleFlags) printSample(command *cobra.Command, result *api.Result) error {
 	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
 		return err
 	}

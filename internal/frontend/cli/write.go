@@ -27,14 +27,19 @@ func (f *writeFlags) runWrite(command *cobra.Command, description string, write 
 	if err != nil {
 		return err
 	}
-	if err := writeDocument(f.receiptPath, confirmation.Receipt); err != nil {
-		return fmt.Errorf("the %s is saved, but its receipt is not written: %w", description, err)
-	}
-	return f.writeResult(command, confirmation, func(text *textBuilder) {
-		text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
-		text.addRow("Provider:", confirmation.ProviderID)
-		if !confirmation.ExpiresAt.IsZero() {
-			text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
+	storeReceipt := func() error {
+		if err := writeDocument(f.receiptPath, confirmation.Receipt); err != nil {
+			return fmt.Errorf("the %s is saved, but its receipt is not written: %w", description, err)
 		}
+		return nil
+	}
+	return writeDocumentWithResult(command, f.receiptPath, storeReceipt, func() error {
+		return f.writeResult(command, confirmation, func(text *textBuilder) {
+			text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
+			text.addRow("Provider:", confirmation.ProviderID)
+			if !confirmation.ExpiresAt.IsZero() {
+				text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
+			}
+		})
 	})
 }

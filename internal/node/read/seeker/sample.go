@@ -36,6 +36,17 @@ type SampleOptions struct {
 	Transcript bool
 }
 
+// Validate returns ErrInvalidArgument for an invalid Count or Filter.
+func (o SampleOptions) Validate() error {
+	if o.Count < 1 || o.Count > MaxSampleCount {
+		return fmt.Errorf("%w: count=%d, expected 1 to %d", ErrInvalidArgument, o.Count, MaxSampleCount)
+	}
+	if err := o.Filter.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return nil
+}
+
 // Lookup is a sample in progress: a pinned snapshot, a seed and the records fetched so far.
 type Lookup struct {
 	mutex   sync.Mutex
@@ -55,11 +66,8 @@ type Lookup struct {
 // filter, each shard's part of the sample is within one provider of its exact share, plus
 // Result.LapsedCount.
 func (s *Seeker) Sample(ctx context.Context, topic record.TopicID, options SampleOptions) (*Result, error) {
-	if options.Count < 1 || options.Count > MaxSampleCount {
-		return nil, fmt.Errorf("%w: count=%d, expected 1 to %d", ErrInvalidArgument, options.Count, MaxSampleCount)
-	}
-	if err := options.Filter.Validate(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
 	query := sampling.Query{Seed: sampling.NewSeed(), Count: options.Count, Filter: options.Filter.WithCache()}
 	if options.Seed != nil {
