@@ -62,6 +62,9 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [N121](bugs/n121-restored-directory-forgets-withdrawals.md): a restore of all authorities forgets some later withdrawals | `TestKnownIssueRestoredAuthoritiesForgetTheWithdrawalOfAStoppedProvider` |
 | [N125](bugs/n125-longer-address-needs-a-ticket.md): a change is saved before its ticket covers the longest address | `TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit` |
 | [N174](bugs/n174-provider-with-two-headers-that-servers-lack.md): a restarted provider with two headers that no server has | `TestKnownIssueProviderWithTwoHeadersThatServersLackIsAbsentAfterARestart` |
+| [N190](bugs/n190-libp2p-withdraws-a-topic-that-fits.md), [N191](bugs/n191-withdrawn-libp2p-topic-does-not-return.md): the libp2p router withdraws a topic under a full budget | `TestEachTopicGetsOneAddressBeforeAnyGetsMore`, `TestTopicAboveBudgetReturnsAfterLongerAddress` |
+| New with [N202](bugs/n202-status-passes-after-a-crash.md): `authority status` after a crash and a downgrade | `TestKnownIssuePreviousReleaseCountsAsStoppedAfterACrash` |
+| [M10](bugs/m10-total-record-length.md): a record's total length | `TestKnownIssueAdvertisementWithinEachFieldLimitIsRefused` |
 
 ## Without such a test
 
@@ -69,6 +72,8 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.
+- An upgrade from version 1 on [old or empty chains](bugs/n203-old-version-1-chains-start-a-second-history.md) refuses lookups for over an hour.
+- On an IPv6-only host with a silent DNS, commands other than `sample` report an invalid value [up to 15 s late](bugs/n193-usage-error-waits-for-the-dns.md).
 - Two UPnP faults in a row change the external port, and a router without leases then keeps the former mapping. Lookups on a closed node take 5 s and return `ErrRefused`.
 - Some [tests stay eased](bugs/l36-eased-tests.md).
 

@@ -32,3 +32,15 @@ None of these runs had a wrong answer. The broken promises come from scripts tha
 libp2p, Delegated Routing, governance, connectivity, access control and resource limits. Other testers tried the interfaces and the operator's tools with scripts.
 
 On saturated cores, earlier records had refusals that took 8 s, and one cohort that had not recovered from a lost quorum after 270 s.
+
+Two of the random runs, with restores, clock steps and outages of the authorities, were repeated on c25851c without a violation.
+
+## The testers' reproductions
+
+e2577ce passed 119 of the 125 scripts with which model testers had shown the W, H and M bugs, and all 13 on connectivity and operations.
+
+| Scripts | Why they fail |
+|---|---|
+| [M10](bugs/m10-total-record-length.md), two | The limit on a whole record stays. |
+| [M12](bugs/m12-unclassified-go-errors.md) | Its list of exported errors lacks the new `ErrClosed`. |
+| W3, and two of W10 | Their setup relies on behavior that the fixes changed. Copies with a new setup pass. Other testers confirmed that they are as strict, and that they show the bugs on f1cdbf1. |

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/storage"
+	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 func TestBlockFromThePastOrTheFutureIsUnhealthy(t *testing.T) {
@@ -55,4 +57,27 @@ func TestOverviewShowsACrashAtOnce(t *testing.T) {
 		time.Sleep(2 * maxOverviewAge)
 		expectProblem("after maxOverviewAge", stoppedProblem)
 	})
+}
+
+// The previous release writes overviews, and neither locks nor removes the file that a crash has left.
+func TestKnownIssuePreviousReleaseCountsAsStoppedAfterACrash(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, livenessLockFileName), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		if err := saveJSON(filepath.Join(directory, overviewFileName), Overview{fileVersion: newFileVersion(), UpdatedAt: time.Now()}); err != nil {
+			t.Fatal(err)
+		}
+		overview, err := LoadOverview(directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if overview.Problem != "" {
+			failure = fmt.Errorf("problem=%q, expected none", overview.Problem)
+		}
+	})
+	knownissue.Report(t, "N202", failure)
 }

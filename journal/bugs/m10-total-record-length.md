@@ -6,5 +6,5 @@
   default 5 Mbit/s covers that for two topics of 1.5 kB (docs/writes.md). At 3,962 bytes it covers none, so such a provider would either exceed its budget
   or be missing from complete results without a flag.
 - **Change.** docs/cli.md and the OpenAPI file state the total, and the error names the fields to shorten. The testers' scripts expect the record to be saved, and still fail.
-- **Test.** `TestInvalidArgumentIsNamedAndNotStored` checks the error.
+- **Test.** `TestInvalidArgumentIsNamedAndNotStored` checks the error. `TestKnownIssueAdvertisementWithinEachFieldLimitIsRefused` is expected to fail.
 - **Cost.** None: only a message and the documents changed.

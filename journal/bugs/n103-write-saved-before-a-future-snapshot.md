@@ -21,7 +21,8 @@ Members sign no snapshot after their header's expiry, so `header_lifetime_ms` bo
 also on the second release: 107 s after an error of 2 minutes. With a rotation, the next cohort saved writes sooner.
 
 **Open.** A certificate without a batch is not logged, so the restarted seats forget it and no longer serve it. A liar that kept it can present it when its
-time comes. Honest replicas [discard it](n170-replica-keeps-a-future-snapshot.md) once their own clocks are corrected.
+time comes. Honest replicas [discard it](n170-replica-keeps-a-future-snapshot.md) once their own clocks are corrected. A model tester showed that an honest member which
+is cut off from the correction presents it too: a watching seeker's complete samples then held withdrawn records for 3 s, also on f1cdbf1. Offering no snapshot that a seat has held for 8 s is untried.
 
 **No fix keeps the cohort available.** A new seeker cannot tell that certificate from a current one, and nothing revokes it. So every write that is
 saved well before its timestamp can be hidden. Short of a protocol change, the only fix is to save none until then.

@@ -6,5 +6,7 @@
 - **Cause:** every later record with the previous content counted as an unstored renewal.
 - **Fix:** that flag is removed. Only a record whose issue time has `pendingRequestBit` can precede a dated request.
 - **Tests:** `TestSnapshotWithDatedChangeYieldsToUnreportedWrite` failed before the fix. `TestSnapshotWithDatedChangeYieldsToLaterWrite` now expects no deferral.
+  A model tester showed that this left the directory's check untested, and wrote `TestSnapshotWithDatedChangeYieldsToMarkedRenewalOfReportedWrite`.
 - **Remains:** the same result if the unreported write was renewed while yet another request was pending. The file and the replies then equal those of N160
-  (`TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending`). The previous release sets the bit at random, so a downgrade between the snapshot and the rollback can do that too (from reading).
+  (`TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending`). The previous release sets the bit at random, so a downgrade between the snapshot and the rollback can do that too.
+  On real processes, the snapshot's PUT then won on 8 of 16 topics, and its DELETE on 5 of 32. N160's fix stays, because f1cdbf1 lost 18 of 24 such writes, and did not have N160.

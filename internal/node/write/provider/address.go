@@ -58,7 +58,8 @@ func (w *worker) markIssueTime(content record.Content, earliest int64) int64 {
 	isExplicit := slices.ContainsFunc([]*intent{w.applied, w.running, w.state.saved}, func(i *intent) bool { return i.listsExplicitly(content) })
 	isUnverified := w.state.isUnverified() || w.isDeferralContent(w.applied)
 	latest := w.state.getLatestOperation()
-	hasPendingRequest := latest != nil && (latest.intent != w.applied || w.core.HasQueuedContent())
+	isRenewalOfListed := content.IssuedAt > 0 // Requested content has none; see buildContent.
+	hasPendingRequest := latest != nil && (latest.intent != w.applied || w.core.HasQueuedContent() || isRenewalOfListed)
 	issuedAt := earliest
 	for hasAddressMark && (issuedAt%2 == 0) != isExplicit || (issuedAt&unverifiedBit != 0) != isUnverified || (issuedAt&pendingRequestBit != 0) != hasPendingRequest {
 		issuedAt++

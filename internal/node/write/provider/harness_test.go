@@ -134,6 +134,8 @@ type harness struct {
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit atomic.Int32
 	isBanned  atomic.Bool
+	// maxRequestLength, if positive, drops longer requests.
+	maxRequestLength atomic.Int64
 	// isSlotBound follows the granted ticket requests and releases for the topic.
 	isSlotBound       atomic.Bool
 	changeReportCount atomic.Int32
@@ -161,7 +163,7 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 	isAuthority, changedAt := to == l.network.Genesis.Authorities[0].Address, findReportedTime(request)
 	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
 		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) ||
-		l.areReportsDown.Load() && changedAt > 0 {
+		l.areReportsDown.Load() && changedAt > 0 || l.maxRequestLength.Load() > 0 && int64(len(request)) > l.maxRequestLength.Load() {
 		return nil, waitForTimeout(ctx)
 	}
 	frame, err := l.Network.Call(ctx, to, request)

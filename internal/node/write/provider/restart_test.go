@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,6 +83,52 @@ func TestSnapshotWithDatedChangeYieldsToLaterWrite(t *testing.T) {
 		h.isDirectoryDown.Store(false)
 		h.requireCapacity(1, 2*settleTime)
 		h.requireWarning(deferralWarning, false)
+	})
+}
+
+// The cohort's record has pendingRequestBit, so only the directory shows that the snapshot's request is outdated.
+func TestSnapshotWithDatedChangeYieldsToMarkedRenewalOfReportedWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.isCohortDown.Store(true)
+		h.requireError(h.advertiseCapacity(2), provider.ErrNotSaved)
+		backupDirectory := h.createBackup()
+		h.isCohortDown.Store(false)
+		time.Sleep(settleTime)
+		h.requireNoError(h.advertiseCapacity(1))
+		time.Sleep(settleTime)
+		h.isDirectoryDown.Store(true)
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		time.Sleep(defaultLease)
+		h.crashProvider()
+		h.rollBackFiles(backupDirectory)
+		h.startProvider(0)
+		h.requireCapacity(1, settleTime)
+		h.requireWarning(deferralWarning, true)
+		h.isDirectoryDown.Store(false)
+		h.requireCapacity(1, 2*settleTime)
+		h.requireWarning(deferralWarning, false)
+	})
+}
+
+// The change has its ticket and is signed, but only the shorter renewals reach the cohort.
+func TestSignedChangeYieldsToNoUnstoredRenewal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.maxRequestLength.Store(600)
+		change := provider.Advertisement{Capacity: 2, Payload: make([]byte, 256), Tags: []string{strings.Repeat("a", 64), strings.Repeat("b", 64)}}
+		h.requireError(h.advertiseContent(change), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		time.Sleep(defaultLease) // The file lacks these renewals.
+		h.maxRequestLength.Store(0)
+		h.restartProvider()
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(2)
 	})
 }
 
