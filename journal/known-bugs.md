@@ -62,7 +62,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [N121](bugs/n121-restored-directory-forgets-withdrawals.md): a restore of all authorities forgets some later withdrawals | `TestKnownIssueRestoredAuthoritiesForgetTheWithdrawalOfAStoppedProvider` |
 | [N125](bugs/n125-longer-address-needs-a-ticket.md): a change is saved before its ticket covers the longest address | `TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit` |
 | [N174](bugs/n174-provider-with-two-headers-that-servers-lack.md): a restarted provider with two headers that no server has | `TestKnownIssueProviderWithTwoHeadersThatServersLackIsAbsentAfterARestart` |
-| [N190](bugs/n190-libp2p-withdraws-a-topic-that-fits.md), [N191](bugs/n191-withdrawn-libp2p-topic-does-not-return.md): the libp2p router withdraws a topic under a full budget | `TestEachTopicGetsOneAddressBeforeAnyGetsMore`, `TestTopicAboveBudgetReturnsAfterLongerAddress` |
+| [N190](bugs/n190-libp2p-withdraws-a-topic-that-fits.md), [N191](bugs/n191-withdrawn-libp2p-topic-does-not-return.md): the libp2p router withdraws a topic or shortens its list under a full budget | `TestEachTopicGetsOneAddressBeforeAnyGetsMore`, `TestTopicAboveBudgetReturnsAfterLongerAddress`, `TestKnownIssueTopicAboveBudgetLosesAddressesAfterAChange` |
 | New with [N202](bugs/n202-status-passes-after-a-crash.md): `authority status` after a crash and a downgrade | `TestKnownIssuePreviousReleaseCountsAsStoppedAfterACrash` |
 | [M10](bugs/m10-total-record-length.md): a record's total length | `TestKnownIssueAdvertisementWithinEachFieldLimitIsRefused` |
 

@@ -183,6 +183,27 @@ func TestTopicAboveBudgetReturnsAfterLongerAddress(t *testing.T) {
 	knownissue.Report(t, "N191", failure)
 }
 
+func TestKnownIssueTopicAboveBudgetLosesAddressesAfterAChange(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		router, topics, network := startRouterWithCohortSize(t, 7, 24_000, 1)
+		var addresses []string
+		for port := range record.MaxAddressCount {
+			addresses = append(addresses, fmt.Sprintf("/ip4/192.0.2.1/tcp/%d", 4001+port))
+		}
+		if actual := changeAddresses(router, topics[0], addresses...); len(actual) != len(addresses) {
+			t.Fatalf("addresses=%v before the growth, expected %d", actual, len(addresses))
+		}
+		network.StartEpoch(time.Second, nil, []int{0, 1, 2, 3, 4, 5, 6})
+		time.Sleep(2 * time.Minute)
+		addresses[0] = "/ip4/192.0.2.1/tcp/5001"
+		if actual := changeAddresses(router, topics[0], addresses...); len(actual) != len(addresses) {
+			failure = fmt.Errorf("addresses=%v, expected %d", actual, len(addresses))
+		}
+	})
+	knownissue.Report(t, "N191", failure)
+}
+
 func TestEachTopicGetsOneAddressBeforeAnyGetsMore(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {

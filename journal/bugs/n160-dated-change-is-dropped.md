@@ -6,6 +6,7 @@
 - **Fix:** one bit of the issue time marks a record that is signed while a later request is pending. N120's rule applies to a marked record with the previous content. That needs no further write.
 - **Failed attempt:** a flag in every file with a pending request and a previous advertisement caused [N161](n161-snapshot-overrides-unreported-write.md), and missed [N162](n162-request-after-a-deferred-withdrawal.md).
 - **A gap in the fix:** a model tester dropped the packets of a signed change, but not those of the shorter renewals, which were then unmarked. They are now marked too (`TestSignedChangeYieldsToNoUnstoredRenewal`).
+  Another tester showed that such a change then counts as the pending request in the remainder of [N161](n161-snapshot-overrides-unreported-write.md).
 - **Cost:** after such a restart, the request waits for the authorities. An issue time can be 7 ms ahead instead of 3 ms.
 - **Tests:** `TestStoredChangeYieldsToNoUnstoredRenewal` failed before the fix. `TestSnapshotWithDatedChangeYieldsToLaterWrite` covers the other side. The reference model no longer excuses this loss.
 - **Reproduction:** the tester's scripts with a full disk and with a kill pass.

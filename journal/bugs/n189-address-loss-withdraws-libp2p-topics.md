@@ -5,4 +5,5 @@
 - **Cause.** The placeholder `/p2p/ID` is longer than the address, so the budget refused it and the router withdrew. A node above its budget admits no topic again.
 - **Fix.** The router does not withdraw while the host has no address.
 - **Cost.** If the budget refuses the placeholder, the last addresses stay listed until the host has an address again.
+- **Remains.** An address that is longer than the placeholder is refused when it returns, as in [N191](n191-withdrawn-libp2p-topic-does-not-return.md). A model tester saw 2 of 4 topics stay withdrawn.
 - **Test.** `TestTopicAboveBudgetOutlastsAddressLoss`.
