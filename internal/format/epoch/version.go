@@ -19,6 +19,13 @@ const Version3 = 3
 // ErrUpgradeRequired reports a network whose protocol version is newer than this release.
 var ErrUpgradeRequired = errors.New("upgrade cohortnet")
 
+// Version4 is the protocol version of spec/version-4.md. Peers choose between its rules and those of
+// Version3 with Header.HasVersion4.
+const Version4 = 4
+
+// HasVersion4 reports whether the cohorts that h lists, and their replicas, follow the rules of Version4.
+func (h *Header) HasVersion4() bool { return h.ProtocolVersion >= Version4 }
+
 // VersionRange is the protocol versions that a release runs. The zero value is MinProtocolVersion alone.
 type VersionRange struct {
 	_        struct{} `cbor:",toarray"`
