@@ -16,6 +16,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -72,6 +73,8 @@ func (r *Resolver) runQueryOnce(ctx context.Context, key any, q *query) error {
 }
 
 func (r *Resolver) runQuery(ctx context.Context, q *query) error {
+	ctx, span := trace.Start(ctx, trace.Header)
+	defer span.End()
 	client := r.config.Client
 	if client == nil {
 		return ErrNotFound

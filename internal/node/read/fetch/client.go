@@ -25,6 +25,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -117,6 +118,8 @@ func (c *Client) Now() int64 { return c.config.Now().UnixMilli() }
 
 // CheckClock returns ErrClock unless Now can be trusted to judge freshness and leases.
 func (c *Client) CheckClock(ctx context.Context) error {
+	ctx, span := trace.Start(ctx, trace.Clock)
+	defer span.End()
 	if c.config.CheckClock != nil {
 		if err := c.config.CheckClock(ctx); err != nil {
 			return fmt.Errorf("%w: %w", ErrClock, err)

@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/stack"
+	"example.com/cohortnet/internal/network/trace"
 )
 
 // Pin is a verified snapshot of one topic: the root and population of each shard. It is immutable.
@@ -70,6 +71,8 @@ func (p *Pin) getShardID(shard int) epoch.ShardID {
 // best stale or incomplete one only after several randomly drawn members had none better, so liars
 // cannot force that by answering first.
 func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, error) {
+	ctx, span := trace.Start(ctx, trace.PinWait)
+	defer span.End()
 	if recent := c.pins.getPin(topic); recent != nil && c.CheckClock(ctx) == nil && recent.IsComplete(c.Now()) {
 		return recent, nil
 	}
@@ -99,6 +102,8 @@ func (c *Client) startClockCheck(ctx context.Context) {
 	if !isStarted || c.config.Resolver.GetActiveHeader(c.Now()) != nil {
 		return
 	}
+	_, span := trace.Start(ctx, trace.Header)
+	defer span.End()
 	select {
 	case <-c.config.Client.Peers().FirstReply():
 	case <-time.After(nearRoundTrip):
@@ -108,6 +113,8 @@ func (c *Client) startClockCheck(ctx context.Context) {
 
 // AttachDescriptor returns pin with its Descriptor, which an offline proof needs.
 func (c *Client) AttachDescriptor(ctx context.Context, pin *Pin) (*Pin, error) {
+	ctx, span := trace.Start(ctx, trace.Header)
+	defer span.End()
 	index := pin.GetCohortID().Index
 	if _, err := c.config.Resolver.GetCohort(ctx, pin.Header, index); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)

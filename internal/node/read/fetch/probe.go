@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -91,6 +92,8 @@ func computeWaveLength(paths request.Paths, missingCount int) int {
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
 // is, it waits briefly for the first.
 func (p *prober) findNearServers(ctx context.Context, r *route) {
+	ctx, span := trace.Start(ctx, trace.Probes)
+	defer span.End()
 	if !p.isUseful() {
 		return
 	}

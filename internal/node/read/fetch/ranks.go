@@ -16,6 +16,7 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 )
 
 const (
@@ -46,6 +47,8 @@ type RankResult struct {
 // FetchRanks returns results that together cover exactly the ranks of selections, in their order.
 // It asks servers that hold the whole topic first, and then the members of each shard until ctx ends.
 func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selection) []RankResult {
+	ctx, span := trace.Start(ctx, trace.FetchWait)
+	defer span.End()
 	batches := splitBatches(selections)
 	if len(batches) == 1 {
 		c.fetchBatch(ctx, pin, batches[0], false)

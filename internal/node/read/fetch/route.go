@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -185,6 +186,8 @@ func (c *Client) startsNear(tier request.Tier) bool {
 
 // locateTopic obtains headers and hints from the entry points.
 func (c *Client) locateTopic(ctx context.Context, topic record.TopicID, minReplicaCount int) error {
+	ctx, span := trace.Start(ctx, trace.Header)
+	defer span.End()
 	replicas, err := c.config.Resolver.LocateTopic(ctx, topic, minReplicaCount)
 	c.hints.setReplicas(topic, replicas)
 	return err

@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 )
 
 // tagPathLength is the typical size of a tag proof without its bitmap, in bytes.
@@ -21,6 +22,8 @@ const tagPathLength = 200
 // FetchTags returns which ranks of pin have each of tags. It uses at most half of the time of ctx,
 // and leaves the shards that it cannot obtain unproven.
 func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snapshot.TagRanks {
+	ctx, span := trace.Start(ctx, trace.FetchWait)
+	defer span.End()
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
 	defer cancel()
 	var group errgroup.Group

@@ -73,7 +73,7 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 		last := selections[len(selections)-1].Record
 		result.NextCursor = formatCursor(epoch.ComputePosition(last.Topic(), last.Provider()))
 	}
-	s.addAccepted(result, selections, options.Filter.WithCache())
+	s.addAccepted(ctx, result, selections, options.Filter.WithCache())
 	return s.finishLookup(result, options.AllowPartial)
 }
 
@@ -128,7 +128,7 @@ func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provide
 		return s.finishLookup(result, false)
 	}
 	if located.IsLive {
-		s.addAccepted(result, []sampling.Selection{{Position: sampling.Position{Shard: shard}, Record: located.Record}}, sampling.Filter{})
+		s.addAccepted(ctx, result, []sampling.Selection{{Position: sampling.Position{Shard: shard}, Record: located.Record}}, sampling.Filter{})
 	}
 	result.Shards, result.Population = result.Shards[shard:shard+1], result.Shards[shard].Count
 	return s.finishLookup(result, false)
@@ -199,10 +199,10 @@ func (s *Seeker) fetchPage(ctx context.Context, result *Result, page []fetch.Sel
 }
 
 // addAccepted verifies the selections that filter accepts and adds them to result.
-func (s *Seeker) addAccepted(result *Result, selections []sampling.Selection, filter sampling.Filter) {
+func (s *Seeker) addAccepted(ctx context.Context, result *Result, selections []sampling.Selection, filter sampling.Filter) {
 	verifier := s.newRecordVerifier(result.Pin, len(selections))
 	// Signature checks take time, so leases are judged again after them.
-	for isPending := true; isPending; isPending = verifier.verifyPending(selections) || s.hasExpiredSelection(&filter, selections) {
+	for isPending := true; isPending; isPending = verifier.verifyPending(ctx, selections) || s.hasExpiredSelection(&filter, selections) {
 		result.CheckedAt = s.getLeaseHorizon()
 		selections = slices.DeleteFunc(selections, func(selection sampling.Selection) bool {
 			result.addLapse(selection.Position.Shard, selection.Record, &filter)

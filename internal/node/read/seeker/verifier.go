@@ -1,7 +1,10 @@
 package seeker
 
 import (
+	"context"
+
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
@@ -22,7 +25,9 @@ func (s *Seeker) newRecordVerifier(pin *Pin, capacity int) recordVerifier {
 }
 
 // verifyPending checks the selections that have no outcome yet, and reports whether there were any.
-func (v recordVerifier) verifyPending(selections []sampling.Selection) bool {
+func (v recordVerifier) verifyPending(ctx context.Context, selections []sampling.Selection) bool {
+	_, span := trace.Start(ctx, trace.Verification)
+	defer span.End()
 	pending := make([]sampling.Selection, 0, max(len(selections)-len(v.outcomes), 0))
 	for _, selection := range selections {
 		if _, isChecked := v.outcomes[selection.Position]; !isChecked {
