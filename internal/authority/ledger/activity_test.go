@@ -15,6 +15,7 @@ func newActivityBatch(claims []Claim, isInactive bool) (batch Batch) {
 }
 
 func TestInactivityNeedsQuorumAndEndsWithOneVoteOrClaim(t *testing.T) {
+	t.Parallel()
 	c, claims := newChain(t, nil), newTicketClaims(0, 1, getTestTopic(), 2)
 	c.commitClaims(slices.Clone(claims))
 	expectDemand := func(name string, expected shardDemand) {
@@ -38,6 +39,7 @@ func TestInactivityNeedsQuorumAndEndsWithOneVoteOrClaim(t *testing.T) {
 
 // Liars can stop checking in and still use their tickets.
 func TestTicketsOfInactiveKeysAreBoundedAndDeferNoOthers(t *testing.T) {
+	t.Parallel()
 	const capacity, stepCount, stepLength = 100, 30, 10
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {
 		p.CohortCapacity, p.CohortCount, p.EpochDuration = capacity, 1, p.HeaderLifetime/2

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOneAuthorityCanNeitherAddNorRemovePeers(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	batch := newJoinBatch(0, 1)
 	c.commitBlock(batch, 0)
@@ -33,6 +34,7 @@ func TestOneAuthorityCanNeitherAddNorRemovePeers(t *testing.T) {
 }
 
 func TestAddressChangeRequiresNewPresenceVotes(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	batch := newJoinBatch(0, 1)
 	c.commitUnanimously(batch)
@@ -42,6 +44,7 @@ func TestAddressChangeRequiresNewPresenceVotes(t *testing.T) {
 }
 
 func TestCapsLimitKeysPerAddressAndSubnet(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) { p.MaxKeysPerAddress, p.MaxKeysPerSubnet = 1, 2 })
 	for _, step := range []struct {
 		peerIndex int
@@ -69,6 +72,7 @@ func TestCapsLimitKeysPerAddressAndSubnet(t *testing.T) {
 }
 
 func TestInvitationReplacesAddressCaps(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) { p.RequireInvitation, p.MaxKeysPerAddress = true, 1 })
 	issuers := c.genesis.GetAuthorityKeys()[:2]
 	submit := func(peerIndex int, invitation *rules.Invitation) message.Outcome {
@@ -87,6 +91,7 @@ func TestInvitationReplacesAddressCaps(t *testing.T) {
 }
 
 func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = 2 })
 	claim, lifetime := newClaim(0), c.genesis.Parameters.TicketLifetime
 	submit := func(topic byte) message.Outcome {
@@ -105,6 +110,7 @@ func TestTopicSlotIsReusedOnlyAfterItsTicketExpires(t *testing.T) {
 }
 
 func TestUnsecondedClaimsDoNotBlockAdmission(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	for _, v := range c.state.Voters {
 		for i := range rules.MaxOpenVoteCount {
@@ -115,6 +121,7 @@ func TestUnsecondedClaimsDoNotBlockAdmission(t *testing.T) {
 }
 
 func TestUninvitedKeysLeaveRoomForInvitedOnes(t *testing.T) {
+	t.Parallel()
 	c, claim := newSingleAuthorityChain(t, nil), attachInvitation(newClaim(1), 0)
 	c.fillLedger()
 	expectEqual(t, "outcome", c.EvaluateClaim(&claim), message.OutcomePending)

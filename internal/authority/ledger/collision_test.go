@@ -9,6 +9,7 @@ import (
 
 // A claim names a topic by its ID, so an attacker chooses IDs without computing any hash.
 func TestAdjacentTopicIDsDoNotDeferTicketsOfATopic(t *testing.T) {
+	t.Parallel()
 	const attackerKeyCount, commonPrefixLength = 32, 28
 	c := newChain(t, func(p *epoch.Parameters) {
 		*p = epoch.DefaultParameters()

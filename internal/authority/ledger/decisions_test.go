@@ -12,6 +12,7 @@ import (
 )
 
 func TestRestoreOfAllAuthoritiesKeepsTheirDecisions(t *testing.T) {
+	t.Parallel()
 	for _, isBackupEmpty := range []bool{false, true} {
 		c, known, unknown, unbanned := newLaunchedChain(t), newProviderClaim(20), newProviderClaim(21), newClaim(22)
 		inSubnet, invited := newProviderClaim(23), attachInvitation(newClaim(24), 0)
@@ -47,6 +48,7 @@ func TestRestoreOfAllAuthoritiesKeepsTheirDecisions(t *testing.T) {
 }
 
 func TestLaterDecisionOfEitherHistoryPrevails(t *testing.T) {
+	t.Parallel()
 	c, first, second, third := newLaunchedChain(t), record.PublicKey{1}, record.PublicKey{2}, record.PublicKey{3}
 	c.enact(Proposal{Action: ActionBan, Key: first})
 	c.enact(Proposal{Action: ActionBan, Key: third})
@@ -77,6 +79,7 @@ func TestLaterDecisionOfEitherHistoryPrevails(t *testing.T) {
 }
 
 func TestHeadersListTheLatestDecisionsAndAllParameters(t *testing.T) {
+	t.Parallel()
 	c := newLaunchedChain(t)
 	c.reportHeader(c.restoreAfterHeaders(2)[1])
 	c.commitUntilHeader()
@@ -103,6 +106,7 @@ func TestHeadersListTheLatestDecisionsAndAllParameters(t *testing.T) {
 }
 
 func TestDecisionThatRemovesNoKeyGetsOneHeader(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	before := c.GetLatestHeader()
 	c.enact(Proposal{Action: ActionBan, Key: record.PublicKey{1}})
@@ -114,6 +118,7 @@ func TestDecisionThatRemovesNoKeyGetsOneHeader(t *testing.T) {
 }
 
 func TestUnbanOnARestoredLedgerOfVersion2Lasts(t *testing.T) {
+	t.Parallel()
 	c, key := newChainOfVersion(t, epoch.MinProtocolVersion, 1, nil), record.PublicKey{1}
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -132,6 +137,7 @@ func TestUnbanOnARestoredLedgerOfVersion2Lasts(t *testing.T) {
 
 // The backup's headers ban the key, but the running cohorts are those of the lost history.
 func TestKeyThatWasUnbannedAfterTheBackupGetsTicketsBeforeTheBarrier(t *testing.T) {
+	t.Parallel()
 	c, claim := newLaunchedChain(t), newProviderClaim(20)
 	c.commitClaims([]Claim{claim})
 	c.enact(Proposal{Action: ActionBan, Key: claim.Key})

@@ -25,6 +25,7 @@ func newDepartureChain(t *testing.T) (*chain, []epoch.Member) {
 }
 
 func TestDepartureOfFMembersStartsAnEarlyEpoch(t *testing.T) {
+	t.Parallel()
 	c, members := newDepartureChain(t)
 	c.commitUnanimously(newNoticeBatch(members[:3]))
 	c.commitFor(10_000)
@@ -43,6 +44,7 @@ func TestDepartureOfFMembersStartsAnEarlyEpoch(t *testing.T) {
 }
 
 func TestSilenceAloneStartsNoEarlyEpoch(t *testing.T) {
+	t.Parallel()
 	c, members := newDepartureChain(t)
 	var batch Batch
 	for _, member := range members[:6] {
@@ -57,6 +59,7 @@ func TestSilenceAloneStartsNoEarlyEpoch(t *testing.T) {
 }
 
 func TestEarlyEpochsAreRateLimited(t *testing.T) {
+	t.Parallel()
 	const intervalCount = 4
 	c, _ := newDepartureChain(t)
 	for end := c.now + intervalCount*earlyEpochInterval + minGenerationDuration; c.now < end; {
@@ -66,6 +69,7 @@ func TestEarlyEpochsAreRateLimited(t *testing.T) {
 }
 
 func TestRosterThatShrinksWithNoticeIsRedrawn(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.EpochDuration = 12, 1, 1_000_000 })
 	members := c.getCohort(c.startNetwork(12), 0).Members
 	for index := range 9 {
@@ -77,6 +81,7 @@ func TestRosterThatShrinksWithNoticeIsRedrawn(t *testing.T) {
 }
 
 func TestRepeatedNoticesDoNotHideACollapseOfTheRoster(t *testing.T) {
+	t.Parallel()
 	const hostCount, liarCount = 100, 20
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 1, 1_000_000 })
 	c.startNetwork(hostCount)
@@ -96,6 +101,7 @@ func TestRepeatedNoticesDoNotHideACollapseOfTheRoster(t *testing.T) {
 
 // A member that is reachable under other values than its descriptor's can neither vote nor sign a fence.
 func TestMembersThatMovedDepleteTheirCohort(t *testing.T) {
+	t.Parallel()
 	for name, move := range map[string]func(*epoch.Member){
 		"address":  func(m *epoch.Member) { m.Address = netip.AddrPortFrom(m.Address.Addr().Next(), testPort) },
 		"port":     func(m *epoch.Member) { m.Address = netip.AddrPortFrom(m.Address.Addr(), testPort+1) },

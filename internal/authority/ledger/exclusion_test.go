@@ -17,6 +17,7 @@ import (
 
 // Cohorts that ban a key drop its withdrawals, so a full list must keep it until the withdrawn records have expired.
 func TestFullBanListKeepsRecentKeyAndAdmitsBanByID(t *testing.T) {
+	t.Parallel()
 	c, first, leaked := newGovernedChain(t), newProviderClaim(0), newProviderClaim(1)
 	c.submitClaim(first)
 	c.submitClaim(leaked)
@@ -48,6 +49,7 @@ func (c *chain) commitUntilBanned(key record.PublicKey, maxDelay int64) {
 
 // After an unban, the ticket from before the ban is valid again, although the ledger no longer has its slot.
 func TestSecondBanVoidsTicketFromBeforeTheFirst(t *testing.T) {
+	t.Parallel()
 	claim := newProviderClaim(0)
 	for _, subject := range []string{claim.Key.String(), claim.Address.String()} {
 		for _, isReadmitted := range []bool{false, true} {
@@ -70,6 +72,7 @@ func TestSecondBanVoidsTicketFromBeforeTheFirst(t *testing.T) {
 }
 
 func TestMoveIntoBannedSubnetVoidsTicketsAtALimitedRate(t *testing.T) {
+	t.Parallel()
 	c, bannedAddress := newGovernedChain(t), newClaim(50).Address
 	claims := []Claim{newProviderClaim(0), newProviderClaim(1), newProviderClaim(20)}
 	c.commitClaims(slices.Clone(claims[:2]))
@@ -94,6 +97,7 @@ func TestMoveIntoBannedSubnetVoidsTicketsAtALimitedRate(t *testing.T) {
 
 // The chain that follows version 1 starts without members, although their tickets stay valid.
 func TestBanAfterVersion1VoidsUnknownTickets(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCount = 1 })
 	c.restartWithHistories(slices.Repeat([]*History{c.buildVersion1History(9, false)}, testAuthorityCount))
 	early, absent, returning, late := newClaim(20), newClaim(21), newClaim(22), newClaim(23)
@@ -112,6 +116,7 @@ func TestBanAfterVersion1VoidsUnknownTickets(t *testing.T) {
 }
 
 func TestBanVoidsTheLastRecordOfAnExpiredAdmission(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), newProviderClaim(20)
 	c.submitClaim(claim)
 	c.advanceTime(c.Parameters().TicketLifetime)
@@ -121,6 +126,7 @@ func TestBanVoidsTheLastRecordOfAnExpiredAdmission(t *testing.T) {
 }
 
 func TestConsecutiveBansKeepAtMostTwoHeadersPending(t *testing.T) {
+	t.Parallel()
 	for _, version := range []int{epoch.MinProtocolVersion, epoch.Version3} {
 		c := newChainOfVersion(t, version, 1, func(p *epoch.Parameters) { p.EpochDuration = 600_000 })
 		first, claims := c.startNetwork(8), newTicketClaims(0, 20, getTestTopic(), 1)
@@ -143,6 +149,7 @@ func TestConsecutiveBansKeepAtMostTwoHeadersPending(t *testing.T) {
 }
 
 func TestBanOfTheWholeRosterPostponesTheDraw(t *testing.T) {
+	t.Parallel()
 	for _, version := range []int{epoch.MinProtocolVersion, epoch.Version3} {
 		c := newChainOfVersion(t, version, 1, func(p *epoch.Parameters) { p.EpochDuration = 600_000 })
 		c.commitUnanimously(newJoinBatch(0, 8))
@@ -162,6 +169,7 @@ func TestBanOfTheWholeRosterPostponesTheDraw(t *testing.T) {
 }
 
 func TestSubnetBanSparesKeysWithoutAnAddress(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), attachInvitation(newTicketClaim(0, getTestTopic(), 1), 0, 1)
 	ban := Proposal{Action: ActionBan, Subnet: netip.MustParsePrefix("0.0.0.0/8")}
 	claim.Address = netip.IPv4Unspecified()
@@ -172,6 +180,7 @@ func TestSubnetBanSparesKeysWithoutAnAddress(t *testing.T) {
 }
 
 func TestKnownIssueFullBanListOmitsProviders(t *testing.T) {
+	t.Parallel()
 	const keyCount = epoch.MaxBannedKeyCount + keysPerSubnet
 	c := newDefaultNetwork(t)
 	claims := newInterleavedClaims(0, keyCount/keysPerSubnet, keyCount, getTestTopic(), 1)
@@ -187,6 +196,7 @@ func TestKnownIssueFullBanListOmitsProviders(t *testing.T) {
 
 // An exclusion that expires starts no epoch, so the cohorts' headers list the key for longer.
 func TestKeyIsNotAdmittedWhileCohortsBanIt(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), newProviderClaim(20)
 	c.submitClaim(claim)
 	c.enact(Proposal{Action: ActionBan, Subnet: rules.GetSubnet(claim.Address)})
@@ -206,6 +216,7 @@ func TestKeyIsNotAdmittedWhileCohortsBanIt(t *testing.T) {
 
 // The cohorts ban the keys until the next draw, which needs those keys on the roster.
 func TestWholeRosterReturnsAfterAnUnban(t *testing.T) {
+	t.Parallel()
 	const hostCount = 4
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.EpochDuration = 600_000 })
 	c.startNetwork(hostCount)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNoCohortExpiresBeforeAnEarlierOneAfterHeaderLifetimeIsLowered(t *testing.T) {
+	t.Parallel()
 	const loweredLifetime = 600_000
 	for _, returnsToVersion2 := range []bool{false, true} {
 		c := newChain(t, func(p *epoch.Parameters) { p.EpochDuration = loweredLifetime / 2 })
@@ -28,6 +29,7 @@ func TestNoCohortExpiresBeforeAnEarlierOneAfterHeaderLifetimeIsLowered(t *testin
 }
 
 func TestLowerHeaderLifetimeWaitsForVersion3(t *testing.T) {
+	t.Parallel()
 	lower, raise := newAssignment("header_lifetime_ms", "600000"), newAssignment("header_lifetime_ms", "7200000")
 	for version, expected := range map[int]error{epoch.MinProtocolVersion: ErrNotReady, epoch.Version3: nil} {
 		c := newChainOfVersion(t, version, testAuthorityCount, nil)

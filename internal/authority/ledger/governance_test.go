@@ -121,6 +121,7 @@ func attachInvitation(claim Claim, issuerNumbers ...int) Claim {
 }
 
 func TestParameterNeedsQuorumAndStartsEpoch(t *testing.T) {
+	t.Parallel()
 	c, proposal := newGovernedChain(t), newAssignment("cohort_size", "5")
 	c.approve([]int{0, 1}, proposal, proposal)
 	c.approve([]int{2}, newAssignment("cohort_size", "6"))
@@ -138,6 +139,7 @@ func TestParameterNeedsQuorumAndStartsEpoch(t *testing.T) {
 }
 
 func TestUnsafeParametersAreRefused(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	for assignment, expected := range map[string]string{
 		"max_lease_ms=900000": "withdrawn records", "min_lease_ms=60000": "cannot change", "round_interval_ms=500": "cannot change",
@@ -157,6 +159,7 @@ func TestUnsafeParametersAreRefused(t *testing.T) {
 }
 
 func TestBanVoidsTicketAndSeatUntilUnban(t *testing.T) {
+	t.Parallel()
 	claim := newProviderClaim(0)
 	for _, subject := range []string{claim.Key.String(), claim.Address.String(), claim.Address.String() + "/24"} {
 		c := newGovernedChain(t)
@@ -187,6 +190,7 @@ func TestBanVoidsTicketAndSeatUntilUnban(t *testing.T) {
 
 // Cohorts that ban a key drop its withdrawals, so they would accept a replay of any record that is still live.
 func TestUnbanWaitsUntilWithdrawnRecordsHaveExpired(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), newProviderClaim(0)
 	c.submitClaim(claim)
 	c.enact(Proposal{Action: ActionBan, Key: claim.Key})
@@ -204,6 +208,7 @@ func TestUnbanWaitsUntilWithdrawnRecordsHaveExpired(t *testing.T) {
 
 // Members vote for any batch with valid tickets, and only the cohort's own header keeps a key out of its state.
 func TestBanReachesEveryCohortWhileDrawsArePostponed(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), newProviderClaim(0)
 	c.submitClaim(claim)
 	before := c.GetLatestHeader()
@@ -216,6 +221,7 @@ func TestBanReachesEveryCohortWhileDrawsArePostponed(t *testing.T) {
 }
 
 func TestBanVoidsReleasedTicket(t *testing.T) {
+	t.Parallel()
 	c, claim := newGovernedChain(t), newProviderClaim(0)
 	c.submitClaim(claim)
 	claim.UnitCount = 0
@@ -225,6 +231,7 @@ func TestBanVoidsReleasedTicket(t *testing.T) {
 }
 
 func TestBanOfMostOfTheRosterDoesNotPostponeEpoch(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	c.commitUnanimously(newJoinBatch(256, 40))
 	c.enact(newAssignment("puzzle_bits", "24"))
@@ -237,6 +244,7 @@ func TestBanOfMostOfTheRosterDoesNotPostponeEpoch(t *testing.T) {
 }
 
 func TestVersionWaitsForAdoptionAndUnseatsOldPeers(t *testing.T) {
+	t.Parallel()
 	c, proposal := newGovernedChainOfVersion(t, epoch.MinProtocolVersion), newAssignment(ProtocolVersionName, "3")
 	c.approve([]int{0, 1, 2}, proposal)
 	for _, claim := range newJoinBatch(0, 6).Claims {
@@ -253,6 +261,7 @@ func TestVersionWaitsForAdoptionAndUnseatsOldPeers(t *testing.T) {
 }
 
 func TestSeatsForInvitedHostsAndRevocation(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	for peerIndex := range 4 {
 		expectEqual(t, "outcome", c.submitClaim(attachInvitation(newProviderClaim(peerIndex), 0, 1)), message.OutcomeGranted)
@@ -272,6 +281,7 @@ func TestSeatsForInvitedHostsAndRevocation(t *testing.T) {
 }
 
 func TestAuthoritiesGrowMoveAndShrink(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	for number := 4; number < 7; number++ {
 		c.enact(newAddition(number))
@@ -299,6 +309,7 @@ func TestAuthoritiesGrowMoveAndShrink(t *testing.T) {
 }
 
 func TestImpossibleAuthorityChangesNameTheCause(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	member, stranger := c.Authorities()[1], newAddition(9).Successor
 	squatter := stranger
@@ -317,6 +328,7 @@ func TestImpossibleAuthorityChangesNameTheCause(t *testing.T) {
 }
 
 func TestInvitationOutlivesItsIssuerUnlessThatKeyIsBanned(t *testing.T) {
+	t.Parallel()
 	c := newGovernedChain(t)
 	predecessor := c.Authorities()[0].Key
 	c.enact(Proposal{Action: ActionReplace, Key: predecessor, Successor: newAddition(4).Successor})
@@ -329,6 +341,7 @@ func TestInvitationOutlivesItsIssuerUnlessThatKeyIsBanned(t *testing.T) {
 }
 
 func TestAuthorityVotesForCanonicalAssignmentsOnly(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	for _, proposal := range []Proposal{
 		newAssignment("max_lea\u017fe_ms", "300000"), newAssignment("MAX_LEASE_MS", "300000"), newAssignment("puzzle_bits", `9,"max_lease_ms":300000`),
@@ -338,6 +351,7 @@ func TestAuthorityVotesForCanonicalAssignmentsOnly(t *testing.T) {
 }
 
 func TestBallotOfStoppedAuthorityLapses(t *testing.T) {
+	t.Parallel()
 	c, ban := newGovernedChain(t), Proposal{Action: ActionBan, Key: newClaim(0).Key}
 	var batch Batch
 	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{ban}, c.now+10_000)
@@ -350,6 +364,7 @@ func TestBallotOfStoppedAuthorityLapses(t *testing.T) {
 }
 
 func TestSharedApprovalsApplyBehindAFullBallotOfOthers(t *testing.T) {
+	t.Parallel()
 	const ownCount, sharedCount = 400, 8
 	c := newChain(t, nil)
 	for range 40 {

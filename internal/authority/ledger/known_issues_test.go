@@ -26,6 +26,7 @@ func (c *chain) checkSeatShare(header *epoch.Header, isAttacker func(netip.Addr)
 }
 
 func TestKnownIssueOneIPv6SiteCountsAsManyHosts(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount = 160, 1 })
 	site, batch := netip.MustParsePrefix("2001:db8:ffff::/48"), Batch{}
 	for index := range 2 * keysPerSubnet {
@@ -41,6 +42,7 @@ func TestKnownIssueOneIPv6SiteCountsAsManyHosts(t *testing.T) {
 }
 
 func TestKnownIssueLongPartitionOfTheAuthoritiesYieldsTheRoster(t *testing.T) {
+	t.Parallel()
 	const hostCount, attackerCount = 100, 20
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.HeaderLifetime = 1, 5*p.EpochDuration })
 	c.startNetwork(hostCount)
@@ -52,6 +54,7 @@ func TestKnownIssueLongPartitionOfTheAuthoritiesYieldsTheRoster(t *testing.T) {
 
 // An overload silences honest hosts only. The roster stays above minRosterPercentage, so the ledger draws from it.
 func TestKnownIssueShrunkenRosterYieldsAThirdOfTheSeats(t *testing.T) {
+	t.Parallel()
 	const hostCount, attackerCount = 100, 20
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount = hostCount, 1 })
 	c.startNetwork(hostCount)
@@ -62,6 +65,7 @@ func TestKnownIssueShrunkenRosterYieldsAThirdOfTheSeats(t *testing.T) {
 
 // Seven authorities tolerate two liars, but what two of the first four sign stays valid.
 func TestKnownIssueTwoOfSevenAuthoritiesSignCredentials(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	c.startNetwork(4)
 	for number := testAuthorityCount; number < 7; number++ {
@@ -90,6 +94,7 @@ func (c *chain) fillLedger() {
 }
 
 func TestKnownIssueFullLedgerAdmitsNoUninvitedKey(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, nil)
 	c.fillLedger()
 	var failure error

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReplicaRestoredBeforeEveryBlockStaysIdentical(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) { p.CohortCapacity = 250 })
 	c.executeBlock = func(blockTime int64, transactions [][]byte) {
 		replica, err := Decode(c.genesis, c.Encode())
@@ -33,6 +34,7 @@ func TestReplicaRestoredBeforeEveryBlockStaysIdentical(t *testing.T) {
 }
 
 func TestReplayedAndAlteredTransactionsAreRejected(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	valid := c.signers[1].SignBatch(c.Ledger, &Batch{})
 	for offset := range valid {
@@ -65,6 +67,7 @@ func (c *chain) replaceAuthority(index int, voters ...int) {
 }
 
 func TestReplacementNeedsQuorumAndRetiresTicketKey(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -84,6 +87,7 @@ func TestReplacementNeedsQuorumAndRetiresTicketKey(t *testing.T) {
 }
 
 func TestHeadersVerifyAfterEveryAuthorityWasReplaced(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	for index := range testAuthorityCount {
 		c.replaceAuthority(index, 0, 1, 2)

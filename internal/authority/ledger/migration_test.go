@@ -58,6 +58,7 @@ func (c *chain) restartWithHistories(histories []*History) {
 }
 
 func TestGenerationsContinueAfterVersion1(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCount = 1 })
 	empty, stale, current, drafting, ahead := &History{}, c.buildVersion1History(2, false), c.buildVersion1History(9, false),
 		c.buildVersion1History(9, true), c.buildVersion1History(10, false)
@@ -90,6 +91,7 @@ func TestGenerationsContinueAfterVersion1(t *testing.T) {
 
 // A header of version 1 counts keys, so its 10 can be all back on 3 hosts.
 func TestKeysThatShareHostsCompleteTheRosterOfVersion1(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCount = 1 })
 	history := c.buildVersion1History(9, false)
 	c.signers = c.signers[:3] // The fourth authority does not return.
@@ -110,6 +112,7 @@ func TestKeysThatShareHostsCompleteTheRosterOfVersion1(t *testing.T) {
 }
 
 func TestLedgerRestartsOnlyForAVersion1HeaderThatItDidNotImport(t *testing.T) {
+	t.Parallel()
 	for _, importedCount := range []int{0, 2, 9} {
 		for _, issuedCount := range []int{0, 1, 12} {
 			c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.CohortCount = 1 })

@@ -10,6 +10,7 @@ import (
 
 // Each authority votes for the claim with the source address that it observes.
 func TestKnownIssueKeyBehindANATPoolIsNotAdmitted(t *testing.T) {
+	t.Parallel()
 	c, claim := newChain(t, nil), newClaim(0)
 	for index := range c.signers {
 		claim.Address = claim.Address.Next()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestNewTicketsOfACohortAreIssuedInOrderAtItsRate(t *testing.T) {
+	t.Parallel()
 	const burstCount = ticketBurstDuration / ticketInterval
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {
 		p.CohortCount, p.CohortCapacity, p.SplitThreshold = 1, 8192, 8192

@@ -105,6 +105,7 @@ func (c *chain) checkHandovers(claims []Claim) {
 }
 
 func TestTopicSplitsAtOnceAndMergesWithHysteresis(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.EpochDuration = 300_000 }) // split_threshold=100
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 100, getTestTopic(), 1))
@@ -126,6 +127,7 @@ func TestTopicSplitsAtOnceAndMergesWithHysteresis(t *testing.T) {
 }
 
 func TestNearlyFullLeavesSplitInTheSameGeneration(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, nil)
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 401, getTestTopic(), 1)) // at least one of four leaves exceeds 100
@@ -134,6 +136,7 @@ func TestNearlyFullLeavesSplitInTheSameGeneration(t *testing.T) {
 
 // An outage lets all leases expire. A layout that followed live records would merge and then split again.
 func TestLayoutOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, nil)
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 500, getTestTopic(), 1))
@@ -157,6 +160,7 @@ func listTestTopics(count int, prefixLength int) []record.TopicID {
 }
 
 func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		peerCount, cohortCount, providerCount, ticketCount int
 		topics                                             []record.TopicID
@@ -224,6 +228,7 @@ func (c *chain) requestTickets(claims []Claim, duration int64) (delay int64, pea
 }
 
 func TestSplitRecreatesOnlyTheCohortsThatItChanges(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.EpochDuration = 16, 300_000 })
 	c.startNetwork(8)
 	c.commitClaims(newTicketClaims(0, 101, getTestTopic(), 1))
@@ -235,6 +240,7 @@ func listCreatedCohorts(header *epoch.Header) []int {
 }
 
 func TestKeysChosenForOneLeafDeferNoOtherSubnet(t *testing.T) {
+	t.Parallel()
 	const capacity = 16
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCapacity, p.CohortCount = capacity, 1 })
 	c.startNetwork(8)
@@ -258,6 +264,7 @@ func TestKeysChosenForOneLeafDeferNoOtherSubnet(t *testing.T) {
 }
 
 func TestKeysChosenForOneLeafDeferNoOtherShard(t *testing.T) {
+	t.Parallel()
 	const capacity = 16
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCapacity, p.CohortCount = capacity, 1 })
 	c.startNetwork(8)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestKeysOfVersion1KeepTheirShareOfACap(t *testing.T) {
+	t.Parallel()
 	const lifetime = 60_000
 	c := newChain(t, func(p *epoch.Parameters) { p.MaxKeysPerAddress = 3 })
 	c.commitBlock(Batch{})

@@ -18,6 +18,7 @@ func newLaunchedChain(t *testing.T) *chain {
 }
 
 func TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory(t *testing.T) {
+	t.Parallel()
 	c := newLaunchedChain(t)
 	lost := c.restoreAfterHeaders(2)
 	var failure error
@@ -28,12 +29,14 @@ func TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory(t *testing.T) {
 }
 
 func TestKnownIssueBanWaitsForAPendingRestart(t *testing.T) {
+	t.Parallel()
 	c := newLaunchedChain(t)
 	c.reportHeader(c.restoreAfterHeaders(1)[0])
 	knownissue.Report(t, "ban-during-restart", c.CheckProposal(&Proposal{Action: ActionBan, Key: newClaim(0).Key}))
 }
 
 func TestDirectoryContinuesAfterMostClocksWereAhead(t *testing.T) {
+	t.Parallel()
 	const clockError = 4 * 3_600_000
 	c := newLaunchedChain(t)
 	c.ExecuteBlock(c.now+clockError, nil)
@@ -57,6 +60,7 @@ func (c *chain) findLostBans(backup []byte, expectedCount int) error {
 }
 
 func TestKnownIssueRestoreForgetsBansBeyondTheLatest(t *testing.T) {
+	t.Parallel()
 	const banCount = maxDecisionCount + 2
 	c := newLaunchedChain(t)
 	backup := c.Encode()
@@ -73,6 +77,7 @@ func TestKnownIssueRestoreForgetsBansBeyondTheLatest(t *testing.T) {
 }
 
 func TestKnownIssueRestoreForgetsADecisionThatNoHeaderLists(t *testing.T) {
+	t.Parallel()
 	ban := Proposal{Action: ActionBan, Key: record.PublicKey{1}}
 	t.Run("the restore precedes the next header", func(t *testing.T) {
 		c := newLaunchedChain(t)

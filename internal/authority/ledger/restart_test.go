@@ -34,6 +34,7 @@ func (c *chain) reportHeader(signed epoch.SignedHeader) {
 }
 
 func TestBarrierFollowsEveryHeaderOfALostHistory(t *testing.T) {
+	t.Parallel()
 	for _, hasForked := range []bool{false, true} {
 		c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 10 * p.EpochDuration })
 		c.commitUnanimously(newJoinBatch(0, 4))
@@ -65,6 +66,7 @@ func TestBarrierFollowsEveryHeaderOfALostHistory(t *testing.T) {
 }
 
 func TestOwnOrUnsignedHeadersCauseNoRestart(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 2 * p.EpochDuration })
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -83,6 +85,7 @@ func TestOwnOrUnsignedHeadersCauseNoRestart(t *testing.T) {
 
 // A liar can complete every draft from the public signatures, and report it at any later time.
 func TestNoDraftOfTheLedgerCausesARestart(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.HeaderLifetime = 2 * p.EpochDuration })
 	var drafts []epoch.Header
 	c.executeBlock = func(blockTime int64, transactions [][]byte) {
@@ -120,6 +123,7 @@ func TestNoDraftOfTheLedgerCausesARestart(t *testing.T) {
 }
 
 func TestLedgerOfVersion2RestartsOnceAllAuthoritiesKnowHow(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, 1, func(p *epoch.Parameters) { p.HeaderLifetime = 10 * p.EpochDuration })
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -138,6 +142,7 @@ func TestLedgerOfVersion2RestartsOnceAllAuthoritiesKnowHow(t *testing.T) {
 }
 
 func TestChangesThatNeedAHeaderWaitForTheBarrier(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 2 * p.EpochDuration })
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -154,6 +159,7 @@ func TestChangesThatNeedAHeaderWaitForTheBarrier(t *testing.T) {
 }
 
 func TestLaterReportPostponesTheBarrier(t *testing.T) {
+	t.Parallel()
 	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.HeaderLifetime = 3 * p.EpochDuration })
 	c.commitUnanimously(newJoinBatch(0, 4))
 	c.commitUntilHeader()
@@ -166,6 +172,7 @@ func TestLaterReportPostponesTheBarrier(t *testing.T) {
 }
 
 func TestLedgerFromBeforeAChangeOfTheAuthoritiesRestarts(t *testing.T) {
+	t.Parallel()
 	_, moved := newTestAuthority(0)
 	moved.Host = "authority.example"
 	for _, proposals := range [][]Proposal{

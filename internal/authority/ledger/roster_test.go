@@ -17,6 +17,7 @@ import (
 // Of 500 hosts, 100 run max_keys_per_address keys each. Drawn per key, they would hold 80% of the seats.
 // Drawn per host, three cohorts seat 480 distinct hosts, so at most 100 of their seats are theirs.
 func TestMoreKeysWinAHostNoMoreSeatsOrReplicaSlots(t *testing.T) {
+	t.Parallel()
 	const hostCount, crowdedHostCount = 500, 100
 	for name, getAddress := range map[string]func(hostIndex, keyIndex int) netip.Addr{
 		"IPv4": func(hostIndex, _ int) netip.Addr { return newClaim(hostIndex).Address },
@@ -51,6 +52,7 @@ func TestMoreKeysWinAHostNoMoreSeatsOrReplicaSlots(t *testing.T) {
 }
 
 func TestLocalNetworkSeatsManyPeersPerAddress(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) { p.AllowPrivateAddresses = true })
 	batch := newJoinBatch(0, 4)
 	for i := range batch.Claims {
@@ -62,6 +64,7 @@ func TestLocalNetworkSeatsManyPeersPerAddress(t *testing.T) {
 }
 
 func TestUpdatedRosterEqualsRebuiltOne(t *testing.T) {
+	t.Parallel()
 	const peerCount = 30
 	c, random := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.MinRosterSize = 2 * peerCount }), rand.New(rand.NewPCG(1, 1))
 	seatKey := deriveSeatKey(record.PublicKey{}).PublicKey()
@@ -93,6 +96,7 @@ func newSharedHostBatch(keyCount, hostCount int) (batch Batch) {
 }
 
 func TestKeysOfOneHostMeetNoStricterSeatPolicy(t *testing.T) {
+	t.Parallel()
 	for version, proposal := range map[int]Proposal{
 		epoch.MinProtocolVersion: newAssignment(ProtocolVersionName, "3"), epoch.Version3: newAssignment("require_seat_invitation", "true"),
 	} {

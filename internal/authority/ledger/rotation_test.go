@@ -14,6 +14,7 @@ func newRotationChain(t *testing.T, cohortCount int, epochDuration int64) *chain
 }
 
 func TestCohortsRotateInEvenStepsOncePerEpoch(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		cohortCount, stepCount int
 		epochDuration          int64
@@ -40,6 +41,7 @@ func TestCohortsRotateInEvenStepsOncePerEpoch(t *testing.T) {
 }
 
 func TestRotationIsStaggeredAgainAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []int64{100_000, 600_000} {
 		c := newRotationChain(t, 16, 300_000)
 		previous := c.commitUntilEpoch()
@@ -56,6 +58,7 @@ func TestRotationIsStaggeredAgainAfterAnOutage(t *testing.T) {
 
 // With 16 cohorts, the added one rotates with cohort 0, unless an outage has made that one skip its phase.
 func TestRotationThatRemovesItsOnlyCohortDrawsNoSeats(t *testing.T) {
+	t.Parallel()
 	const epochDuration, providersPerTopic = 300_000, 52
 	for cohortCount, outageDuration := range map[int]int64{2: 0, 16: 260_000} {
 		c := newSingleAuthorityChain(t, func(p *epoch.Parameters) {

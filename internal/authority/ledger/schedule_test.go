@@ -14,6 +14,7 @@ import (
 )
 
 func TestSeedSharesFollowTheFrozenRoster(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	hasReleasedShares := false
 	c.rewriteBatch = func(batch *Batch) { hasReleasedShares = hasReleasedShares || len(batch.SeedShares) > 0 }
@@ -31,6 +32,7 @@ func TestSeedSharesFollowTheFrozenRoster(t *testing.T) {
 }
 
 func TestLyingAuthorityChangesNoHeader(t *testing.T) {
+	t.Parallel()
 	for name, rewriteBatch := range map[string]func(*Batch){
 		"silence": func(batch *Batch) { *batch = Batch{} },
 		"invalid key share for one authority, then silence": func(batch *Batch) {
@@ -68,6 +70,7 @@ func TestLyingAuthorityChangesNoHeader(t *testing.T) {
 }
 
 func TestHeadersKeepTheirScheduleAndOldOnesAreDropped(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, func(p *epoch.Parameters) {
 		p.CohortCount, p.HeaderLifetime, p.MaxLease, p.DefaultLease = 1, 120_000, 60_000, 60_000
 	})
@@ -86,6 +89,7 @@ func TestHeadersKeepTheirScheduleAndOldOnesAreDropped(t *testing.T) {
 }
 
 func TestCollapsedRosterDelaysReshuffleUntilHeaderIsExpiring(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	c.commitUnanimously(newJoinBatch(0, 40))
 	first := c.commitUntilHeader()
@@ -103,6 +107,7 @@ func TestCollapsedRosterDelaysReshuffleUntilHeaderIsExpiring(t *testing.T) {
 }
 
 func TestFirstPeersAfterAnOutageDoNotFillTheCohorts(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []int64{120_000, 2 * epoch.DefaultParameters().TicketLifetime} {
 		c := newChain(t, nil)
 		c.commitUnanimously(newJoinBatch(0, 40))
@@ -119,6 +124,7 @@ func TestFirstPeersAfterAnOutageDoNotFillTheCohorts(t *testing.T) {
 }
 
 func TestPeersThatLeftDuringAnAuthorityOutageReceiveNoSeats(t *testing.T) {
+	t.Parallel()
 	lifetime := epoch.DefaultParameters().HeaderLifetime
 	for outageDuration, expectedRosterSize := range map[int64]int{lifetime / 2: 20, lifetime - 30_000: 40, 2 * lifetime: 20} {
 		c := newChain(t, nil)
@@ -137,6 +143,7 @@ func TestPeersThatLeftDuringAnAuthorityOutageReceiveNoSeats(t *testing.T) {
 
 // The statistic has 49 degrees of freedom and exceeds 100 with probability 2e-5 per seat tested.
 func TestSeatsAreUniformAndDistinct(t *testing.T) {
+	t.Parallel()
 	const rosterSize, cohortSize, trialCount, maxChiSquare = 50, 20, 5000, 100
 	var roster []epoch.Member
 	for i := range rosterSize {
@@ -166,6 +173,7 @@ func TestSeatsAreUniformAndDistinct(t *testing.T) {
 }
 
 func TestReplicaPoolsOutlastEpochs(t *testing.T) {
+	t.Parallel()
 	const poolSize, departureCount = 64, 30
 	c := newChain(t, func(p *epoch.Parameters) { p.ReplicaPoolSize = poolSize })
 	c.commitUnanimously(newJoinBatch(0, 200))

@@ -54,6 +54,7 @@ func newDefaultNetwork(t *testing.T) *chain {
 // One subnet after the other takes all the tickets that it can, with few large keys and then with many small ones.
 // A provider without a ticket sends no write, so no member would flag the new topic.
 func TestGreedySubnetsKeepNoProviderOutOfNewTopic(t *testing.T) {
+	t.Parallel()
 	const honestCount = 400
 	for _, subnetCount := range []int{27, 50} {
 		t.Run(fmt.Sprint("subnetCount=", subnetCount), func(t *testing.T) {
@@ -120,6 +121,7 @@ func TestOneSubnetCausesNoHeader(t *testing.T) {
 // The attackers take their tickets for a new topic first. Their 16,000 keys then flood its cohort, and repeat
 // their claims in every block, ahead of the honest ones. Until an honest ticket is issued, they have its share.
 func TestFloodDelaysNoOtherSubnetBeyondTheVisibilityDelay(t *testing.T) {
+	t.Parallel()
 	const subnetCount, honestCount, maxDelay = 63, 400, 3_000
 	for _, floodDuration := range []int64{testBlockInterval, 10_000} {
 		t.Run(fmt.Sprint("floodDuration=", floodDuration), func(t *testing.T) {
@@ -187,6 +189,7 @@ func measureDelaysInFullCohort(t *testing.T, largeSubnetCount, smallSubnetCount,
 
 // If no unit is left, honest claims wait for one relief, but not for a second.
 func TestSmallSubnetsDelayTicketsOnlyUntilCohortIsRelieved(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ largeSubnetCount, smallSubnetCount, honestCount, maxGrantDelay int }{
 		{4, 100, 400, testBlockInterval}, {4, 203, 1, testBlockInterval}, {4, 205, 400, 18_000}, {250, 410, 400, 18_000},
 	} {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestReleasedSlotsAreReusedUpToABound(t *testing.T) {
+	t.Parallel()
 	p := epoch.DefaultParameters()
 	checkReleasedSlots(t, epoch.MinProtocolVersion, 8, p.MaxLease)
 	checkReleasedSlots(t, epoch.Version3, 2+6*7, p.MaxLease+p.HeaderLifetime) // the same 6 further topics per longest lease
@@ -32,6 +33,7 @@ func checkReleasedSlots(t *testing.T, protocolVersion, maxTicketCount int, short
 }
 
 func TestTicketBeyondTheRegularSlotsOutlastsTheHeader(t *testing.T) {
+	t.Parallel()
 	c, topics := newChain(t, func(p *epoch.Parameters) { p.TopicSlotCount = 1 }), listTestTopics(2, 0)
 	c.submitClaim(newTicketClaim(0, topics[0], 1))
 	c.submitClaim(newTicketClaim(0, topics[0], 0))
@@ -41,6 +43,7 @@ func TestTicketBeyondTheRegularSlotsOutlastsTheHeader(t *testing.T) {
 }
 
 func TestUnitsOfASlotGrowButNeverShrink(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	for _, step := range []struct{ requested, expected uint8 }{{1, 1}, {3, 3}, {2, 3}, {200, 4}} {
 		claim := newTicketClaim(0, getTestTopic(), step.requested)
@@ -51,6 +54,7 @@ func TestUnitsOfASlotGrowButNeverShrink(t *testing.T) {
 }
 
 func TestFullCohortDefersNewTicketsButNoRenewal(t *testing.T) {
+	t.Parallel()
 	const capacity = 10
 	c := newChain(t, func(p *epoch.Parameters) { p.CohortSize, p.CohortCount, p.CohortCapacity = 8, 1, capacity })
 	c.startNetwork(4) // too few peers for a second cohort
@@ -62,6 +66,7 @@ func TestFullCohortDefersNewTicketsButNoRenewal(t *testing.T) {
 }
 
 func TestVersion2KeepsReservedUnitsAfterSharedUnitsAreExhausted(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, testAuthorityCount, func(p *epoch.Parameters) { p.CohortCapacity = 40 }) // 120 shared units
 	takeUnits := func(providerIndex int) int {
 		var claims []Claim
@@ -79,6 +84,7 @@ func TestVersion2KeepsReservedUnitsAfterSharedUnitsAreExhausted(t *testing.T) {
 
 // A renewal with a later ticket is due but cannot be compressed, so frequent ones would saturate a cohort.
 func TestRebindingReleasedSlotDoesNotExtendTicket(t *testing.T) {
+	t.Parallel()
 	c := newChain(t, nil)
 	claim := newTicketClaim(0, getTestTopic(), 1)
 	expectEqual(t, "outcome of a request", c.submitClaim(claim), message.OutcomeGranted)

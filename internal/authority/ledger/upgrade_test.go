@@ -25,6 +25,7 @@ func newVersion2Chain(t *testing.T) *chain {
 }
 
 func TestUpgradeNeedsAllAuthoritiesAndStaysReverted(t *testing.T) {
+	t.Parallel()
 	c := newVersion2Chain(t)
 	isPossible := func() bool {
 		_, isPossible := c.ProposeUpgrade()
@@ -51,6 +52,7 @@ func TestUpgradeNeedsAllAuthoritiesAndStaysReverted(t *testing.T) {
 }
 
 func TestRemainderOfCollapsedRosterAdoptsNoVersion(t *testing.T) {
+	t.Parallel()
 	c := newVersion2Chain(t)
 	c.commitUnanimously(newJoinBatch(0, 2))
 	c.commitUnanimously(newDepartureBatch(2, 6))
@@ -60,6 +62,7 @@ func TestRemainderOfCollapsedRosterAdoptsNoVersion(t *testing.T) {
 // The last release of protocol version 2 recorded the file. Its chain has paced tickets of one subnet, relieved cohorts,
 // a release, a ban, a lowered header lifetime, an added authority and an outage.
 func TestChainOfVersion2ReplaysToTheSameStates(t *testing.T) {
+	t.Parallel()
 	var recording struct {
 		Genesis epoch.Genesis
 		Blocks  []struct {

@@ -15,6 +15,7 @@ func newWithdrawalClaim(withdrawnAt int64) Claim {
 }
 
 func TestLatestWithdrawalOutlastsTicketsAndAdmissionUntilItsRetentionEnds(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	claim := newTicketClaim(0, getTestTopic(), 1)
 	for _, next := range []Claim{claim, newWithdrawalClaim(5), newWithdrawalClaim(7), claim, newWithdrawalClaim(6)} {
@@ -30,6 +31,7 @@ func TestLatestWithdrawalOutlastsTicketsAndAdmissionUntilItsRetentionEnds(t *tes
 }
 
 func TestLatestChangeIsRecordedBesideTheWithdrawalAndKeepsTheTicket(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	claim := newTicketClaim(0, getTestTopic(), 1)
 	expectEqual(t, "outcome", c.submitClaim(newWithdrawalClaim(5)), message.OutcomeGranted)
@@ -43,6 +45,7 @@ func TestLatestChangeIsRecordedBesideTheWithdrawalAndKeepsTheTicket(t *testing.T
 }
 
 func TestLateReportOfAChangeBindsNoSlot(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	ticketClaim, report := newTicketClaim(0, getTestTopic(), 1), newTicketClaim(0, getTestTopic(), 1)
 	report.WithdrawnAt = 5
@@ -53,6 +56,7 @@ func TestLateReportOfAChangeBindsNoSlot(t *testing.T) {
 }
 
 func TestVotesMustAgreeOnTheTimeOfAWithdrawal(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	honest := newWithdrawalClaim(5)
 	c.commitBlock(Batch{Claims: []Claim{honest}}, 0)
@@ -62,6 +66,7 @@ func TestVotesMustAgreeOnTheTimeOfAWithdrawal(t *testing.T) {
 }
 
 func TestVersion2KeepsItsBatchFormat(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, 4, nil)
 	batch := Batch{Claims: []Claim{newWithdrawalClaim(5)}}
 	expectEqual(t, "encoding", string(c.encodeBatch(&batch)), string(codec.Encode(Batch{Claims: []Claim{newWithdrawalClaim(0)}})))
@@ -72,6 +77,7 @@ func TestVersion2KeepsItsBatchFormat(t *testing.T) {
 }
 
 func TestFloodOfWithdrawalsEvictsOnlyItsOwnOrigins(t *testing.T) {
+	t.Parallel()
 	const maxCount, honestCount, floodOriginCount, floodCount = 64, 10, 4, 255
 	var withdrawals withdrawalSet
 	for index := range byte(honestCount) {
@@ -91,6 +97,7 @@ func TestFloodOfWithdrawalsEvictsOnlyItsOwnOrigins(t *testing.T) {
 }
 
 func TestLedgerDatesTheEndOfAReturnToVersion2(t *testing.T) {
+	t.Parallel()
 	c := newChainOfVersion(t, epoch.Version3, 4, nil)
 	c.enact(newVersionProposal(ActionSet, epoch.MinProtocolVersion))
 	revertedAt := c.Time()

@@ -202,6 +202,7 @@ func expectAtMost(t testing.TB, name string, actual, limit int) {
 
 // After one ticket lifetime, a constant population has almost twice as many tickets as providers.
 func TestChurnSplitsNoShard(t *testing.T) {
+	t.Parallel()
 	changes := runConstantPopulation(t, 8, 5, 15_000)
 	expectEqual(t, "maxLeafCount", changes.maxLeafCount, 16)
 	expectAtMost(t, "maxCohortCount", changes.maxCohortCount, 17)
@@ -209,6 +210,7 @@ func TestChurnSplitsNoShard(t *testing.T) {
 }
 
 func TestSlowGrowthAndDeclineFollowTheRotation(t *testing.T) {
+	t.Parallel()
 	const scaleDivisor, blockInterval = 8, 2_000
 	w := newWorkload(t, scaleDivisor)
 	epochDuration := w.Parameters().EpochDuration
@@ -233,6 +235,7 @@ func TestSlowGrowthAndDeclineFollowTheRotation(t *testing.T) {
 
 // Two levels of splits need 4 + 16 handovers.
 func TestFastGrowthNeedsFewHandovers(t *testing.T) {
+	t.Parallel()
 	w := newWorkload(t, 1)
 	w.addZipfProviders(2_000, 20, 2)
 	unitCounts := []uint8{3, 2, 2, 1, 1}

@@ -19,6 +19,7 @@ func (d *evictingDirectory) FindSignatures(*epoch.Header) ([]epoch.AuthoritySign
 }
 
 func TestConfirmationHasTheSignaturesOfAHeaderThatWasEvictedDuringTheCall(t *testing.T) {
+	t.Parallel()
 	h, expected := newHarness(t, 4), []epoch.AuthoritySignature{{Authority: 1}}
 	directory := &evictingDirectory{h.directory, expected}
 	h.config.Directory = directory

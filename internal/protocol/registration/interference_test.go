@@ -27,6 +27,7 @@ func requireNoneAfterExpiry(t *testing.T, name string, completeTimestamps []int6
 
 // A liar escalates each renewal that the provider sends it, with the provider's previous, unexpired ticket.
 func TestReplayWithPreviousTicketKeepsRenewalTimer(t *testing.T) {
+	t.Parallel()
 	for name, isReplayed := range map[string]bool{"control": false, "replay": true} {
 		for _, lease := range []int64{30_000, 60_000} {
 			c := newCensoringCohort(newHarness(t, cohortSize), 32, 50)
@@ -60,6 +61,7 @@ func TestReplayWithPreviousTicketKeepsRenewalTimer(t *testing.T) {
 
 // The change keeps its ticket, and the renewal of the previous content reveals the next one. The censor saves the change with that.
 func TestChangeSavedWithNextTicketIsFlagged(t *testing.T) {
+	t.Parallel()
 	for name, isReplaced := range map[string]bool{"control": false, "next ticket": true} {
 		c := newListedCohort(t, 300_000)
 		c.runFor(c.Status().RenewsAt - 2_000 - c.now)
@@ -75,6 +77,7 @@ func TestChangeSavedWithNextTicketIsFlagged(t *testing.T) {
 
 // A censored first record is overdue when a successor is announced. Liars answer the provider's first missCount refreshes.
 func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
+	t.Parallel()
 	template := newHarness(t, cohortSize)
 	previous := template.directory.latest
 	const activatesAt = startTime + 125_000
@@ -148,6 +151,7 @@ func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
 
 // The first cohort misses the header and keeps certifying. Its successor has a gap, and returns provisional receipts. No seat lies.
 func TestProvisionalReceiptKeepsEscalationToPredecessor(t *testing.T) {
+	t.Parallel()
 	for name, hasReceipts := range map[string]bool{"control": false, "provisional receipts": true} {
 		for _, lease := range []int64{30_000, 60_000, 300_000} {
 			c := newListedCohort(t, lease)

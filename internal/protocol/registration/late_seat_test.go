@@ -9,6 +9,7 @@ import (
 
 // The seats of a new cohort start late, and refuse the provider's escalations until then.
 func TestProviderThatWaitedForLateSeatsIsFlaggedInTime(t *testing.T) {
+	t.Parallel()
 	const registrationBound, liarCount = 60_000, 32
 	template := newHarness(t, cohortSize)
 	for startDelay := int64(1_000); startDelay < 30_000; startDelay += 500 {

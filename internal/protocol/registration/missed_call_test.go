@@ -43,6 +43,7 @@ func listOwedOffsets(completeTimestamps []int64, requestedAt int64) (offsets []i
 }
 
 func TestPausedMembersFlagFirstRecordInTime(t *testing.T) {
+	t.Parallel()
 	template := newHarness(t, cohortSize)
 	for _, liarCount := range []int{32} {
 		for _, resumeOffset := range []int64{16_000, 24_500, 27_000} {
@@ -65,6 +66,7 @@ func TestPausedMembersFlagFirstRecordInTime(t *testing.T) {
 }
 
 func TestPauseAfterRestartKeepsProviderFlagged(t *testing.T) {
+	t.Parallel()
 	for _, pauseDuration := range []int64{0, 6_000} {
 		c := newCensoringCohort(newHarness(t, cohortSize), 32, 50)
 		requestedAt := c.requestLease(300_000).IssuedAt()
@@ -82,6 +84,7 @@ func TestPauseAfterRestartKeepsProviderFlagged(t *testing.T) {
 
 // The liars acknowledge. Each half of the honest members restarts with its disk, and sheds the provider's next call.
 func TestShedCallCountsUntilNextRecord(t *testing.T) {
+	t.Parallel()
 	for _, doLiarsAcknowledge := range []bool{false, true} {
 		c := newCensoringCohort(newHarness(t, cohortSize), 53, 50)
 		requestedAt := c.requestLease(300_000).IssuedAt()
@@ -113,6 +116,7 @@ func TestShedCallCountsUntilNextRecord(t *testing.T) {
 
 // Members postpone as seat.writeQueue does. A write is shed between the arrival and the verification of the escalation.
 func TestPostponedEscalationKeepsBackdating(t *testing.T) {
+	t.Parallel()
 	for _, isShed := range []bool{false, true} {
 		t.Run(fmt.Sprint("isShed=", isShed), func(t *testing.T) {
 			c := newCensoringCohort(newHarness(t, cohortSize), 32, 50)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestWriteIsEscalatedToReplacedCohortUntilAQuorumKnowsTheHeader(t *testing.T) {
+	t.Parallel()
 	const seatCount, quorumSize = 7, 5
 	h := newHarness(t, seatCount)
 	h.requestContent(record.Content{ExpiresAt: 300_000})
@@ -38,6 +39,7 @@ func TestWriteIsEscalatedToReplacedCohortUntilAQuorumKnowsTheHeader(t *testing.T
 
 // The replaced cohort missed the header and still certifies snapshots. The provider starts after the handovers.
 func TestNewProviderIsFlaggedByCohortThatMissedItsReplacement(t *testing.T) {
+	t.Parallel()
 	for _, handoverCount := range []int{1, 2, 12} {
 		c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
 		for range handoverCount {
@@ -67,6 +69,7 @@ func (d directoryWithoutDescriptor) FindCohort(id epoch.CohortID) *epoch.Cohort 
 
 // Only the provider has the latest header, so no peer can supply its descriptor.
 func TestProviderWithoutTheOwnersDescriptorReachesTheReplacedCohort(t *testing.T) {
+	t.Parallel()
 	for _, handoverCount := range []int{1, 3} {
 		c := newCensoringCohort(newHarness(t, cohortSize), epoch.CoordinatorCount, 50)
 		for range handoverCount {
@@ -85,6 +88,7 @@ func TestProviderWithoutTheOwnersDescriptorReachesTheReplacedCohort(t *testing.T
 }
 
 func TestOnlyValidCertificateOfReceiptKindSparesPredecessors(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		signedKind, sentKind snapshot.Kind
 		isSpared             bool

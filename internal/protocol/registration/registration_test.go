@@ -137,6 +137,7 @@ func (h *harness) saveLatestRecord() {
 }
 
 func TestCensoredRenewalReachesEveryMemberOnSchedule(t *testing.T) {
+	t.Parallel()
 	for _, lease := range []int64{4_000, 30_000, 45_000, 60_000, 300_000, 600_000} {
 		h := newHarness(t, 160)
 		h.requestContent(record.Content{ExpiresAt: lease})
@@ -158,6 +159,7 @@ func TestCensoredRenewalReachesEveryMemberOnSchedule(t *testing.T) {
 }
 
 func TestEscalationIncludesAnnouncedSuccessorWithinUplink(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 160)
 	h.directory.latest = h.directory.AddGeneration(startTime+14_000, endTime, nil, h.peers)
 	h.requestContent(record.Content{ExpiresAt: 300_000, Payload: make([]byte, record.MaxPayloadLength)})
@@ -179,6 +181,7 @@ func TestEscalationIncludesAnnouncedSuccessorWithinUplink(t *testing.T) {
 }
 
 func TestEscalationProbesDuringOutageAndResumesAfterIt(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 160)
 	h.silentCount = 160
 	h.requestContent(record.Content{ExpiresAt: 300_000})
@@ -199,6 +202,7 @@ func TestEscalationProbesDuringOutageAndResumesAfterIt(t *testing.T) {
 }
 
 func TestLiarsThatAcknowledgeDuringStallCauseOneFullPass(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 160)
 	h.silentCount = 128
 	h.requestContent(record.Content{ExpiresAt: 300_000})
@@ -209,6 +213,7 @@ func TestLiarsThatAcknowledgeDuringStallCauseOneFullPass(t *testing.T) {
 }
 
 func TestReceiptForEarlierRecordEndsWriteUnlessItsRenewalWouldBeLate(t *testing.T) {
+	t.Parallel()
 	for lease, expected := range map[int64]bool{300_000: true, 30_000: false} {
 		h := newHarness(t, 4)
 		h.requestContent(record.Content{ExpiresAt: lease})
@@ -220,6 +225,7 @@ func TestReceiptForEarlierRecordEndsWriteUnlessItsRenewalWouldBeLate(t *testing.
 }
 
 func TestSavedContentIsRenewedWhileChangeIsUnsaved(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: 1})
 	h.saveLatestRecord()
@@ -235,6 +241,7 @@ func TestSavedContentIsRenewedWhileChangeIsUnsaved(t *testing.T) {
 }
 
 func TestUnsavedRenewalOfReplacedContentOutlastsItsLease(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: 1})
 	h.saveLatestRecord()
@@ -246,6 +253,7 @@ func TestUnsavedRenewalOfReplacedContentOutlastsItsLease(t *testing.T) {
 }
 
 func TestWithdrawalEndsRenewalsAndIsNeverEscalated(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	h.requestContent(record.Content{ExpiresAt: 30_000})
 	h.saveLatestRecord()
@@ -264,6 +272,7 @@ func TestWithdrawalEndsRenewalsAndIsNeverEscalated(t *testing.T) {
 }
 
 func TestLaterRecordOfEarlierRunIsSuperseded(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	h.requestContent(record.Content{})
 	later := h.directory.NewEntry(0, h.config.Topic, h.now+1_500, 30_000).Record
@@ -277,6 +286,7 @@ func TestLaterRecordOfEarlierRunIsSuperseded(t *testing.T) {
 }
 
 func TestUnusableTicketIsReplacedBeforeAnySubmission(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	damaged := h.issueTicket(endTime, 4)
 	damaged.Signatures[0].Signature[0] ^= 1
@@ -293,6 +303,7 @@ func TestUnusableTicketIsReplacedBeforeAnySubmission(t *testing.T) {
 }
 
 func TestOneAnsweringCoordinatorIsAskedAgainPerRetry(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 16)
 	h.requestContent(record.Content{ExpiresAt: 30_000})
 	for _, call := range h.calls[:changeFanOut] {
@@ -305,6 +316,7 @@ func TestOneAnsweringCoordinatorIsAskedAgainPerRetry(t *testing.T) {
 }
 
 func TestUnsavedWriteKeepsItsTicketUntilItExpires(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	h.SetTicket(h.issueTicket(startTime+20_000, 4))
 	h.requestContent(record.Content{ExpiresAt: 300_000})
@@ -318,6 +330,7 @@ func TestUnsavedWriteKeepsItsTicketUntilItExpires(t *testing.T) {
 }
 
 func TestLeaseWaitsForPreviousReceiptAndOnlyLatestIsSigned(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 4)
 	for capacity := range uint64(3) {
 		h.requestContent(record.Content{ExpiresAt: 30_000, Capacity: capacity})

@@ -11,6 +11,7 @@ import (
 // A stall delays the escalation of a punctual renewal until shortly before a handover. Either the seal
 // or the successor, which holds the renewal from its announcement, must flag the lapse.
 func TestSealCoversRenewalThatStallDelayed(t *testing.T) {
+	t.Parallel()
 	const lease, slotDuration = 300_000, 1_500
 	template := newHarness(t, cohortSize)
 	for sealAge := int64(268_500); sealAge <= 276_000; sealAge += slotDuration {

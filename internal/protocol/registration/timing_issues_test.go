@@ -21,6 +21,7 @@ func (c *censoringCohort) findOmission(deliverCall func(Call)) error {
 
 // The coordinators censor a punctual renewal, and its escalation misses the assumed bound on delivery.
 func TestKnownIssueLateOrLostEscalationDelaysTheFlag(t *testing.T) {
+	t.Parallel()
 	const lease = 30_000
 	c := newListedCohort(t, lease)
 	c.linkDelay, c.clockOffset = 750, -2*epoch.ClockAllowance

@@ -41,6 +41,7 @@ func (c *censoringCohort) findUnflaggedLapse() int {
 
 // All topics are censored at the same time, and a successor is announced.
 func TestAllTopicsWithinMinBitRateAreFlaggedInTime(t *testing.T) {
+	t.Parallel()
 	template := newHarness(t, cohortSize)
 	template.directory.latest = template.directory.AddGeneration(endTime-1, endTime, nil, template.peers)
 	for _, test := range []struct{ lease, changeDelay int64 }{{30_000, Never}, {30_000, 0}, {30_000, 1_000}, {30_000, 3_000}, {30_000, 8_000}, {36_000, 2_000}, {60_000, 0}, {60_000, 14_000}} {

@@ -14,6 +14,7 @@ import (
 // Seat 0 certifies renewals of long records with a bare quorum. They cost it 81 bytes each, and the
 // other members fetch them uncompressed.
 func TestBatchesWithheldFromMembersDoNotSaturateHonestCoordinators(t *testing.T) {
+	t.Parallel()
 	const seatCount, quorumSize, providerCount, slotCount, uplinkRate = 160, 107, 32, 24, 600
 	c, nodes := newRunningCluster(t, seatCount)
 	var providers []*provider
@@ -52,6 +53,7 @@ func TestBatchesWithheldFromMembersDoNotSaturateHonestCoordinators(t *testing.T)
 // Seat 0 imports the predecessor's seal long after the gap has closed, without the other coordinators,
 // and stops once the members are locked on that batch.
 func TestLateImportDoesNotStallHonestCoordinators(t *testing.T) {
+	t.Parallel()
 	const providerCount, seatCount, uplinkRate = 2_048, 37, 600
 	c, predecessors := newRunningCluster(t, 4)
 	for index := range providerCount {

@@ -12,6 +12,7 @@ import (
 // One liar certifies each slot before rank 0 has finished the probe that an abandoned round causes. It
 // announces the certificate only to the coordinators, which then stay silent. Seekers ask the other members.
 func TestCertificateAnnouncedOnlyToCoordinatorsReachesMembers(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 48)
 	l, coordinators, members := newLiar(nodes), nodes[1:epoch.CoordinatorCount], nodes[epoch.CoordinatorCount:]
 	sendMessage := func(body *message.SeatMessage, recipients []*node) {
@@ -45,6 +46,7 @@ func TestCertificateAnnouncedOnlyToCoordinatorsReachesMembers(t *testing.T) {
 }
 
 func TestMembersStayFreshUnderConsecutiveLeadersThatWithholdAnnouncements(t *testing.T) {
+	t.Parallel()
 	const liarCount = 6
 	c, nodes := newRunningCluster(t, 19)
 	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {
@@ -59,6 +61,7 @@ func TestMembersStayFreshUnderConsecutiveLeadersThatWithholdAnnouncements(t *tes
 }
 
 func TestMemberFetchesCertificatesWhoseAnnouncementIsLostWithinItsBudget(t *testing.T) {
+	t.Parallel()
 	const slotCount = 20
 	c, nodes := newRunningCluster(t, 19)
 	member := nodes[len(nodes)-1]

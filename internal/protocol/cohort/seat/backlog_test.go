@@ -10,6 +10,7 @@ import (
 )
 
 func TestBacklogOfAStallIsSavedAtFullRate(t *testing.T) {
+	t.Parallel()
 	const seatCount, providerCount, fanOut, stallDuration, minRenewalsPerSecond = 15, 2_000, 6, 40_000, 500
 	c, nodes := newRunningCluster(t, seatCount)
 	providers := c.registerProviders(nodes, providerCount, 150)

@@ -12,6 +12,7 @@ import (
 // The coordinators ignore a waiting advertisement. The withdrawal before it is saved by the predecessor, whose
 // seal then accounts for the advertisement, or by the successor.
 func TestWaitingWriteIsOverdueOnlyAfterSuccessorsOwnWithdrawal(t *testing.T) {
+	t.Parallel()
 	for _, isInherited := range []bool{true, false} {
 		c, nodes := newRunningCluster(t, 4)
 		p := c.registerProviders(nodes, 1, 0)[0]
@@ -68,6 +69,7 @@ func (l *liar) announceCertificate(certified *snapshot.Certificate, members []*n
 // A liar hides a certified withdrawal until the successor has imported a complete seal without it. Another
 // liar then imports a later seal, which holds the withdrawal and lacks the provider's new advertisement.
 func TestWithdrawalInSecondSealMakesWaitingWriteOverdue(t *testing.T) {
+	t.Parallel()
 	const seatCount = 19
 	c, nodes := newRunningCluster(t, seatCount)
 	sealer, p := newLiar(nodes), c.newProvider(0)

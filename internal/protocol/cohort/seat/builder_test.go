@@ -12,6 +12,7 @@ import (
 )
 
 func TestPendingBatchWithoutTicketsIsNotProposed(t *testing.T) {
+	t.Parallel()
 	directory := fixture.NewDirectory()
 	scope := snapshot.Scope{Parameters: &directory.Parameters, Header: directory.AddGeneration(0, 1<<40, nil, fixture.NewPeers(4))}
 	for _, tickets := range [][][]byte{nil, {{1}}} {

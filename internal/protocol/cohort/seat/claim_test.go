@@ -11,6 +11,7 @@ import (
 )
 
 func TestClaimsBindTheirCoordinator(t *testing.T) {
+	t.Parallel()
 	directory := fixture.NewDirectory()
 	claimed, other := directory.NewEntry(0, record.TopicID{}, 0, 1), directory.NewEntry(1, record.TopicID{}, 0, 1)
 	newRequest := func(sequence uint32) *message.VoteRequest {

@@ -13,6 +13,7 @@ import (
 
 // The members share one processor. A round takes 0.4 s on it, and each 100 renewals batchDuration ms more.
 func TestBacklogIsSavedWhileRoundsAreSlow(t *testing.T) {
+	t.Parallel()
 	const seatCount, providerCount, fanOut, stallDuration, renewalLength = 16, 600, 9, 15_000, 81
 	for _, test := range []struct{ batchDuration, timeout int64 }{{1_600, 20_000}, {3_200, 50_000}} {
 		t.Run(fmt.Sprint("batchDuration=", test.batchDuration), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestBacklogIsSavedWhileRoundsAreSlow(t *testing.T) {
 // A round trip takes 700 ms, four coordinators are down, and all members pause for 4 s in every 12 s. The writes
 // follow each other, and minSavedCount is what a cohort without serial rounds saves.
 func TestPausesOnSlowLinksDoNotSerializeRounds(t *testing.T) {
+	t.Parallel()
 	const minSavedCount = 19
 	if savedCount := countWritesBetweenPauses(t, 1); savedCount < minSavedCount {
 		t.Errorf("savedCount=%d, expected at least %d", savedCount, minSavedCount)
@@ -56,6 +58,7 @@ func TestPausesOnSlowLinksDoNotSerializeRounds(t *testing.T) {
 
 // As in TestPausesOnSlowLinksDoNotSerializeRounds, but with groups of writes that count as a backlog.
 func TestKnownIssuePausesWithABacklogSerializeRounds(t *testing.T) {
+	t.Parallel()
 	const groupSize, minSavedCount = 25, 19
 	var failure error
 	if savedCount := countWritesBetweenPauses(t, groupSize); savedCount < minSavedCount {
@@ -94,6 +97,7 @@ func countWritesBetweenPauses(t *testing.T, groupSize int) int {
 func TestLiarsCannotOccupyAllSerialTurns(t *testing.T) { measureReceiptsUnderLiars(t) }
 
 func TestKnownIssueLiarsDelayReceiptsInSerialRounds(t *testing.T) {
+	t.Parallel()
 	const escalationDelay = 10_000
 	var failure error
 	if delays := measureReceiptsUnderLiars(t); slices.Max(delays) > escalationDelay {

@@ -29,6 +29,7 @@ func sumSentLengths(nodes []*node) (length int) {
 }
 
 func TestHandoverKeepsLookupsCompleteAndRetiresOldSeats(t *testing.T) {
+	t.Parallel()
 	for _, seatCount := range []int{1, 4, 16} {
 		c, nodes := newRunningCluster(t, seatCount)
 		providers := c.registerProviders(nodes, 10, 0)
@@ -48,6 +49,7 @@ func TestHandoverKeepsLookupsCompleteAndRetiresOldSeats(t *testing.T) {
 
 // The cluster fails on any message above 64 KiB, so the size of a state does not limit its handover.
 func TestLargeStateIsPrefetchedInPages(t *testing.T) {
+	t.Parallel()
 	const recordCount, stateLength = 3_000, 3_000 * 500
 	c, nodes := newRunningCluster(t, 4)
 	c.registerProviders(nodes, recordCount, record.MaxPayloadLength)
@@ -66,6 +68,7 @@ func TestLargeStateIsPrefetchedInPages(t *testing.T) {
 }
 
 func TestSplitAndMergeMoveEachRecordToItsOwner(t *testing.T) {
+	t.Parallel()
 	const recordCount = 1_000
 	c, nodes := newRunningCluster(t, 4)
 	c.registerProviders(nodes, recordCount, 0)
@@ -86,6 +89,7 @@ func TestSplitAndMergeMoveEachRecordToItsOwner(t *testing.T) {
 }
 
 func TestMemberCollectsSealWithoutCoordinators(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 40)
 	nodes[0].saveEntry(c.newEntry(0), 3_000)
 	stopNodes(nodes[:epoch.CoordinatorCount]...)
@@ -93,6 +97,7 @@ func TestMemberCollectsSealWithoutCoordinators(t *testing.T) {
 }
 
 func TestSuccessorIssuesNoReceiptWhilePredecessorCan(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.Parameters.MaxLease = 60_000
 	nodes := c.addCohort(startTime, 4)
@@ -117,6 +122,7 @@ func TestSuccessorIssuesNoReceiptWhilePredecessorCan(t *testing.T) {
 }
 
 func TestLastCheckpointIsServedAsPartialUntilSealArrives(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.registerProviders(nodes, 5, 0)
 	stopNodes(nodes[2:]...)
@@ -133,6 +139,7 @@ func TestLastCheckpointIsServedAsPartialUntilSealArrives(t *testing.T) {
 }
 
 func TestRecordsPassCohortThatNeverStarted(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.registerProviders(nodes, 5, 0)
 	stopNodes(c.addCohort(c.now+3_000, 4)...)
@@ -144,6 +151,7 @@ func TestRecordsPassCohortThatNeverStarted(t *testing.T) {
 // Providers need time to find a cohort that starts long after its predecessor expired. Further
 // handovers must not restart that time.
 func TestRecoveryAfterExpiredHeaderIsNotProlongedByHandovers(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	stopNodes(nodes...)
 	c.runFor(2 * headerLifetime)
@@ -157,6 +165,7 @@ func TestRecoveryAfterExpiredHeaderIsNotProlongedByHandovers(t *testing.T) {
 
 // The predecessor has no spare vote, so the flag of its one member that holds the write is in every certificate.
 func TestSealWithOneFlagKeepsOnlyWaitingProviderOverdue(t *testing.T) {
+	t.Parallel()
 	const seatCount, quorumSize = 19, 13
 	for _, isWaiting := range []bool{true, false} {
 		c, nodes := newRunningCluster(t, seatCount)
@@ -182,6 +191,7 @@ func TestSealWithOneFlagKeepsOnlyWaitingProviderOverdue(t *testing.T) {
 
 // A lying authority can give its block a stale time, and so backdate the header that the block drafts.
 func TestBackdatedHeaderLosesNoSavedWrite(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	activatesAt := c.now
 	c.runFor(90_000)
@@ -195,6 +205,7 @@ func TestBackdatedHeaderLosesNoSavedWrite(t *testing.T) {
 }
 
 func TestBackdatedHeaderLeavesRecoveryPeriodAfterOutage(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	stopNodes(nodes...)
 	c.runFor(2 * headerLifetime)
@@ -204,6 +215,7 @@ func TestBackdatedHeaderLeavesRecoveryPeriodAfterOutage(t *testing.T) {
 }
 
 func TestFrequentHandoversDoNotPreventTheFence(t *testing.T) {
+	t.Parallel()
 	const epochDuration = 9_000
 	c := newCluster(t)
 	stopNodes(c.addCohort(startTime, 4)...)

@@ -9,6 +9,7 @@ import (
 
 // The members with empty logs are a quorum, and answer each other's catch-up. The only intact member stays down.
 func TestRollbackOfMostMembersLosesNoSavedRecordSilently(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.registerProviders(nodes, 1, 0)
 	stopNodes(nodes...)
@@ -26,6 +27,7 @@ func TestRollbackOfMostMembersLosesNoSavedRecordSilently(t *testing.T) {
 
 // Too few members hold the lost batch to certify it, and too many to certify another.
 func TestLaneReopensAfterItsCoordinatorLosesAPartlySentBatch(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.loseSentBatch(nodes[0], nodes[1:3])
 	var failure error

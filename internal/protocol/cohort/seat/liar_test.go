@@ -69,6 +69,7 @@ func (l *liar) countVotes(request message.VoteRequest, members ...*node) int {
 }
 
 func TestMemberSignsOnlyWithinVotingWindow(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.runUntil(startTime + 10*slotDuration)
 	l := newLiar(nodes)
@@ -86,6 +87,7 @@ func TestMemberSignsOnlyWithinVotingWindow(t *testing.T) {
 }
 
 func TestLockRefusesVectorWithoutSavedWrite(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		c, nodes := newRunningCluster(t, 4)
 		l := newLiar(nodes)
@@ -102,6 +104,7 @@ func TestLockRefusesVectorWithoutSavedWrite(t *testing.T) {
 }
 
 func TestMemberVotesForOneBatchPerSequence(t *testing.T) {
+	t.Parallel()
 	for name, disrupt := range map[string]func(nodes []*node){
 		"running":    func([]*node) {},
 		"power loss": func(nodes []*node) { startNodes(nodes[1:]...) },
@@ -123,6 +126,7 @@ func TestMemberVotesForOneBatchPerSequence(t *testing.T) {
 }
 
 func TestMemberRefusesInvalidBatches(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	l := newLiar(nodes)
 	forged, foreignTicket, falseGrant := c.newEntry(0), c.newEntry(0), c.newEntry(0)
@@ -146,6 +150,7 @@ func TestMemberRefusesInvalidBatches(t *testing.T) {
 }
 
 func TestMemberRefusesImportThatHidesAncestors(t *testing.T) {
+	t.Parallel()
 	c, first := newRunningCluster(t, 4)
 	second := c.addCohort(c.now+3_000, 4)
 	stopNodes(slices.Concat(first, second)...)
@@ -163,6 +168,7 @@ func TestMemberRefusesImportThatHidesAncestors(t *testing.T) {
 }
 
 func TestSealedMemberSignsNoCheckpointAfterRestart(t *testing.T) {
+	t.Parallel()
 	for _, keepsLog := range []bool{true, false} {
 		c, nodes := newRunningCluster(t, 4)
 		l := newLiar(nodes)
@@ -183,6 +189,7 @@ func TestSealedMemberSignsNoCheckpointAfterRestart(t *testing.T) {
 // A vote for a batch is no obligation, so a coordinator that gives each member other records, some of
 // them postdated, can stall neither the rounds nor the seal.
 func TestDisjointBatchesStallNeitherRoundsNorSeal(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 10)
 	l := newLiar(nodes)
 	for index, member := range nodes[1:] {
@@ -200,6 +207,7 @@ func TestDisjointBatchesStallNeitherRoundsNorSeal(t *testing.T) {
 // The liars certify batches without the other coordinators, and reveal each certificate only to
 // enough members to lock them.
 func TestHiddenCertificatesDoNotStallHonestCoordinators(t *testing.T) {
+	t.Parallel()
 	const liarCount = 11
 	c, nodes := newRunningCluster(t, 34)
 	honest := nodes[liarCount]
@@ -217,6 +225,7 @@ func TestHiddenCertificatesDoNotStallHonestCoordinators(t *testing.T) {
 }
 
 func TestCensoredRenewalMakesSnapshotsIncomplete(t *testing.T) {
+	t.Parallel()
 	const shortLease = 30_000
 	c, nodes := newRunningCluster(t, 37)
 	p := c.newProvider(0)
@@ -236,6 +245,7 @@ func TestCensoredRenewalMakesSnapshotsIncomplete(t *testing.T) {
 }
 
 func TestForgedCertificateBansOnlyItsSigner(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	l := newLiar(nodes)
 	genuine, _ := nodes[1].seat.View().GetLatest()
@@ -254,6 +264,7 @@ func TestForgedCertificateBansOnlyItsSigner(t *testing.T) {
 }
 
 func TestInvalidAndFalselyFlaggedVotesDoNotSpoilCertificates(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 7)
 	nodes[5].submitEntry(c.newEntry(0), false)
 	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {
@@ -300,6 +311,7 @@ func TestDecodingAllocatesInProportionToInput(t *testing.T) {
 }
 
 func TestLaterRankFollowsUpBatchOfLyingLeader(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 7)
 	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
 		return from != nodes[0] || body.Request == nil || body.Request.Batch != nil
@@ -311,6 +323,7 @@ func TestLaterRankFollowsUpBatchOfLyingLeader(t *testing.T) {
 }
 
 func TestCoordinatorSurvivesBatchFromAnotherProcessWithItsKey(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	duplicate := &liar{node: nodes[0], attemptCount: 20}
 	duplicate.countVotes(duplicate.buildRequest(c.newEntry(0)), nodes[0])
@@ -319,6 +332,7 @@ func TestCoordinatorSurvivesBatchFromAnotherProcessWithItsKey(t *testing.T) {
 }
 
 func TestAbandonedRoundBeforeEachSlotDelaysRankZeroByOneProbe(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 7)
 	providers := c.registerProviders(nodes, len(nodes), 0)
 	abandoner := nodes[0]

@@ -38,6 +38,7 @@ func (c *cluster) countBatchesAfterWrites(coordinator *node) uint32 {
 }
 
 func TestLaneReopensAfterItsCoordinatorLosesASentBatch(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.loseSentBatch(nodes[0], nodes[1:])
 	if batchCount := c.countBatchesAfterWrites(nodes[0]); batchCount < 2 {
@@ -47,6 +48,7 @@ func TestLaneReopensAfterItsCoordinatorLosesASentBatch(t *testing.T) {
 
 // Five of seven members run, so the first rounds need the vote of the coordinator, which lacks the batch.
 func TestLaneReopensAfterMembersReturnWithTheLostBatch(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 7)
 	c.loseSentBatch(nodes[0], nodes[1:], nodes[5:]...)
 	c.runFor(60_000)
@@ -58,6 +60,7 @@ func TestLaneReopensAfterMembersReturnWithTheLostBatch(t *testing.T) {
 }
 
 func TestCoordinatorStopsRequestingALostBatchThatNoQuorumHolds(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.loseSentBatch(nodes[0], nodes[1:3])
 	c.runFor(120_000)

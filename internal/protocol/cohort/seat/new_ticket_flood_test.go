@@ -11,6 +11,7 @@ import (
 
 // Each long record is stored under its earlier ticket, and renewed just before its lapse with the later one.
 func TestRenewalsWithLaterTicketsDoNotForceIncompleteFlag(t *testing.T) {
+	t.Parallel()
 	const seatCount, targetCount, shortLease, providerCount = 19, 7, 30_000, 1_024
 	c, nodes := newRunningCluster(t, seatCount)
 	var providers []*provider

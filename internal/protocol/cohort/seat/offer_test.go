@@ -8,6 +8,7 @@ import (
 
 // All seats are honest. One provider replaces its held write between each offer and the coordinator's request.
 func TestProviderThatReplacesOfferedWriteCannotForceFlag(t *testing.T) {
+	t.Parallel()
 	const shortLease = 30_000
 	c, nodes := newRunningCluster(t, 19)
 	p, members := c.newProvider(0), nodes[epoch.CoordinatorCount:]

@@ -11,6 +11,7 @@ import (
 
 // The forgery has the ticket of another provider. Members verify both writes in one batch.
 func TestPostponedEscalationIsFlaggedUnlessItIsForged(t *testing.T) {
+	t.Parallel()
 	const registrationBound = 60_000
 	c, nodes := newRunningCluster(t, 19)
 	genuine, forged := c.newEntry(0), c.newEntry(1)
@@ -30,6 +31,7 @@ func TestPostponedEscalationIsFlaggedUnlessItIsForged(t *testing.T) {
 
 // The driver charges the sender of a request that fails with an invalid signature.
 func TestForgedEscalationsAreRefusedAfterTheFirstIsFound(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 19)
 	member, forged := nodes[epoch.CoordinatorCount], c.newEntry(1)
 	forged.Ticket = c.newEntry(0).Ticket

@@ -33,6 +33,7 @@ func (l *liar) certifyHiddenBatch(members ...*node) *snapshot.Certificate {
 // The liar reports a vote far ahead of its lane, and then reveals the certificate of the stored batch.
 // Members that replaced that batch with the reported vote would adopt a lock that none of them can meet.
 func TestReportedVoteDoesNotDiscardStoredBatchAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	l := newLiar(nodes)
 	hidden := l.certifyHiddenBatch(nodes[1], nodes[2])
@@ -51,6 +52,7 @@ func TestReportedVoteDoesNotDiscardStoredBatchAfterPowerLoss(t *testing.T) {
 
 // The members that have lost the record are a quorum, and their messages arrive before those of the last one.
 func TestOneIntactMemberRestoresARecordAfterARollbackOfAllOthers(t *testing.T) {
+	t.Parallel()
 	const intactDelay = 400
 	for name, keepsOldLog := range map[string]bool{"old logs": true, "empty logs": false} {
 		t.Run(name, func(t *testing.T) {
@@ -82,6 +84,7 @@ func TestOneIntactMemberRestoresARecordAfterARollbackOfAllOthers(t *testing.T) {
 
 // Only the intact member knows the successor's header, so it has sealed. The others have lost the record, and are a quorum.
 func TestSealedMemberRestoresARecordBeforeTheSealingHeaderArrives(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	restored := nodes[:3]
 	c.registerProviders(nodes, 1, 0)
@@ -129,6 +132,7 @@ func (n *node) requireNoResumedCohort() {
 
 // The restored members never obtain the sealing header.
 func TestSealOfOneIntactMemberKeepsRestoredMembersSealed(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.restoreSealedMembers(nodes)
 	nodes[0].requireNoResumedCohort()
@@ -139,6 +143,7 @@ func TestSealOfOneIntactMemberKeepsRestoredMembersSealed(t *testing.T) {
 
 // No seal reaches the restored members, and the intact member's header takes longer than the wait for late replies.
 func TestRestoredMembersWaitForTheHeaderOfASealedMember(t *testing.T) {
+	t.Parallel()
 	const headerDelay = 2_500
 	c, nodes := newRunningCluster(t, 4)
 	c.restoreSealedMembers(nodes)
@@ -155,6 +160,7 @@ func TestRestoredMembersWaitForTheHeaderOfASealedMember(t *testing.T) {
 }
 
 func TestFalseSealClaimDelaysACatchUpByABoundedTime(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	l := newLiar(nodes)
 	c.isDelivered = func(from, to *node, body *message.SeatMessage) bool {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestEachSeatHasTwoRelaysThatShareFewOtherSeats(t *testing.T) {
+	t.Parallel()
 	for seatCount := minRelayedSeatCount; seatCount <= epoch.MaxCohortSize; seatCount += 24 {
 		drawn := rand.New(rand.NewPCG(1, 0)).Perm(seatCount)[:countRelays(seatCount)]
 		relaysBySeat := make([][]int, seatCount)

@@ -3,6 +3,7 @@ package seat_test
 import "testing"
 
 func TestRestartFlagsOnlyWhatTheLogCannotRuleOut(t *testing.T) {
+	t.Parallel()
 	for logAge, expectedComplete := range map[int64]bool{0: true, 15_000: true, 42_000: false} {
 		c, nodes := newRunningCluster(t, 4)
 		c.runFor(30_000)
@@ -18,6 +19,7 @@ func TestRestartFlagsOnlyWhatTheLogCannotRuleOut(t *testing.T) {
 }
 
 func TestRestartedMembersWithoutAQuorumHandOverTheLastBatch(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 5)
 	nodes[0].saveEntry(c.newEntry(0), 3_000)
 	nodes[0].saveEntry(c.newEntry(1), 3_000)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRecordsOfASnapshotOutlastTheResumeWindow(t *testing.T) {
+	t.Parallel()
 	const resumeWindow = 25_000
 	c, nodes := newRunningCluster(t, 4)
 	entry := c.newEntry(0)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWritesAreSavedInCohortsOfEverySize(t *testing.T) {
+	t.Parallel()
 	for _, seatCount := range []int{1, 2, 4, 7, 16, 43} {
 		for _, roundInterval := range []int64{250, 1_500, 2_000} {
 			t.Run(fmt.Sprintf("seats=%d/interval=%d", seatCount, roundInterval), func(t *testing.T) {
@@ -28,6 +29,7 @@ func TestWritesAreSavedInCohortsOfEverySize(t *testing.T) {
 }
 
 func TestSteadyCohortSignsAboutOncePerSlot(t *testing.T) {
+	t.Parallel()
 	const slotCount = 20
 	c, nodes := newRunningCluster(t, 16)
 	providers := c.registerProviders(nodes, 15*slotCount, 0)
@@ -49,6 +51,7 @@ func TestSteadyCohortSignsAboutOncePerSlot(t *testing.T) {
 }
 
 func TestIdleMemberWritesNothing(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	nodes[0].saveEntry(c.newEntry(0), 3_000)
 	entryCount := len(nodes[3].log)
@@ -60,6 +63,7 @@ func TestIdleMemberWritesNothing(t *testing.T) {
 }
 
 func TestCohortStaysFreshWithFaultyThirdLossAndSkew(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 16)
 	stopNodes(nodes[1:6]...)
 	c.lossRate = 0.05
@@ -75,6 +79,7 @@ func TestCohortStaysFreshWithFaultyThirdLossAndSkew(t *testing.T) {
 }
 
 func TestSlowCoordinatorDoesNotDelayItsCohort(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 43)
 	nodes[1].uplinkRate = 20 // a tenth of what 2 Mbit/s gives per member of a full cohort
 	for index := range 12 * 10 {
@@ -87,6 +92,7 @@ func TestSlowCoordinatorDoesNotDelayItsCohort(t *testing.T) {
 }
 
 func TestNoCertificateWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 7)
 	stopNodes(nodes[4:]...)
 	entry := c.newEntry(0)
@@ -100,6 +106,7 @@ func TestNoCertificateWithoutQuorum(t *testing.T) {
 }
 
 func TestSavedWritesSurvivePowerLossOfAllMembers(t *testing.T) {
+	t.Parallel()
 	for _, seatCount := range []int{1, 4} {
 		c, nodes := newRunningCluster(t, seatCount)
 		for index := range 3 {
@@ -115,6 +122,7 @@ func TestSavedWritesSurvivePowerLossOfAllMembers(t *testing.T) {
 }
 
 func TestMembersWithOldOrEmptyDisksCatchUpInPages(t *testing.T) {
+	t.Parallel()
 	const recordCount = 400
 	c, nodes := newRunningCluster(t, 4)
 	oldLog := slices.Clone(nodes[0].log)
@@ -132,6 +140,7 @@ func TestMembersWithOldOrEmptyDisksCatchUpInPages(t *testing.T) {
 
 // After an outage longer than the leases, the first snapshots lack providers that are still running.
 func TestSnapshotsAreIncompleteUntilBacklogOfOutageIsSaved(t *testing.T) {
+	t.Parallel()
 	const providerCount = 2_000
 	c, nodes := newRunningCluster(t, 4)
 	c.isDelivered = func(_, _ *node, _ *message.SeatMessage) bool { return false }

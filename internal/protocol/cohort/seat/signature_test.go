@@ -38,6 +38,7 @@ func signWithTorsion(t *testing.T, p *provider, issuedAt int64) snapshot.Entry {
 }
 
 func TestCohortSavesOnlySignaturesThatEveryVerifierAccepts(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	l := newLiar(nodes)
 	entry := signWithTorsion(t, c.newProvider(0), c.now)
@@ -51,6 +52,7 @@ func TestCohortSavesOnlySignaturesThatEveryVerifierAccepts(t *testing.T) {
 
 // Members of the previous release accept such a record, and a cohort needs their votes.
 func TestCohortOfVersion2AcceptsSignaturesUnderZIP215(t *testing.T) {
+	t.Parallel()
 	c, nodes := newRunningCluster(t, 4)
 	c.FindHeader(1).ProtocolVersion = 2
 	if l := newLiar(nodes); l.countVotes(l.buildRequest(signWithTorsion(t, c.newProvider(0), c.now)), nodes[2]) != 1 {

@@ -103,6 +103,7 @@ func (c *cluster) measureRounds(nodes []*node, providers []*provider, slotCount 
 }
 
 func TestWorkPerSlotDoesNotGrowUnderCPUStarvation(t *testing.T) {
+	t.Parallel()
 	const seatCount, slotCount = 16, 16
 	// load is the share of the processor that one round per slot needs.
 	for _, load := range []float64{0.6, 0.9, 1.5} {
@@ -124,6 +125,7 @@ func TestWorkPerSlotDoesNotGrowUnderCPUStarvation(t *testing.T) {
 }
 
 func TestRestartedMembersRarelyRepeatQueriesUnderCPUStarvation(t *testing.T) {
+	t.Parallel()
 	const seatCount, exchangeDuration = 16, 5_000
 	c, nodes := newRunningCluster(t, seatCount)
 	c.processor = &processor{ballots: map[ballot]bool{}, slowdown: exchangeDuration / (2 * seatCount * seatCount * messageCost)}
