@@ -50,7 +50,8 @@ func NewBridge(config BridgeConfig, selector *Selector) *Bridge {
 	client := rpc.NewClient(config.Network, config.NetworkID)
 	b := &Bridge{
 		Network: config.Network, config: config, client: client, selector: selector,
-		entries: entryCache{config: config.EntryConfig}, routes: routeTable{client: client}, usage: make(chan struct{}, 1),
+		entries: entryCache{config: config.EntryConfig, runningLookups: map[netip.AddrPort]bool{}},
+		routes:  routeTable{client: client}, usage: make(chan struct{}, 1),
 	}
 	b.loadCache()
 	return b
@@ -68,7 +69,7 @@ func (b *Bridge) CallStream(ctx context.Context, to netip.AddrPort, frame []byte
 
 // CallEach implements transport.Broadcaster.
 func (b *Bridge) CallEach(ctx context.Context, recipients []netip.AddrPort, frame []byte, handleResult transport.ResultHandler) {
-	if entries := b.entries.resolveEntryPoints(); len(entries.relays) > 0 || entries.hasRunningLookups {
+	if entries := b.entries.resolveEntryPoints(); len(entries.relays) > 0 || entries.isAwaitingRelay() {
 		transport.CallSeparately(ctx, b, recipients, frame, handleResult)
 	} else {
 		transport.CallEach(ctx, b.Network, recipients, frame, handleResult)
@@ -79,7 +80,7 @@ func (b *Bridge) CallEach(ctx context.Context, recipients []netip.AddrPort, fram
 func (b *Bridge) WaitForRoute(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, hostname.LookupTimeout)
 	defer cancel()
-	if b.entries.waitForEntryPoints(ctx, b.config.GetAuthorities()[0].Address).hasRunningLookups {
+	if entries := b.entries.waitForEntryPoints(ctx, b.config.GetAuthorities()[0].Address, true); len(entries.runningLookups) > 0 {
 		_ = request.Sleep(ctx, relayedRouteCheckInterval) // The other names normally resolve at about the same time.
 	}
 }
@@ -88,7 +89,7 @@ func (b *Bridge) WaitForRoute(ctx context.Context) {
 func (b *Bridge) CountRelays() int { return len(b.routes.listRoutes()) }
 
 func (b *Bridge) routeCall(ctx context.Context, to netip.AddrPort, frame []byte, callDirectly callFunc) ([]byte, error) {
-	entries := b.entries.waitForEntryPoints(ctx, to)
+	entries := b.entries.waitForEntryPoints(ctx, to, findReadMethod(frame) != nil)
 	b.routes.setEntryRelays(entries.relays)
 	if len(entries.relays) == 0 || hasSameVersion(to, entries.relays[0]) {
 		return callDirectly(ctx, to, frame)

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -52,8 +51,16 @@ type entryPoints struct {
 	// byAuthority is keyed by epoch.Authority.Address.
 	byAuthority map[netip.AddrPort]netip.AddrPort
 	relays      []netip.AddrPort
-	// hasRunningLookups is set if the DNS can still add addresses.
-	hasRunningLookups bool
+	// runningLookups has the keys of byAuthority for which the DNS can still add an address.
+	runningLookups map[netip.AddrPort]bool
+}
+
+// isAwaitingRelay reports whether there is no relay, and a running lookup can yield one.
+func (p entryPoints) isAwaitingRelay() bool { return len(p.relays) == 0 && len(p.runningLookups) > 0 }
+
+// isAwaitingAuthority reports whether the authority at address has no entry point, and a running lookup can yield one.
+func (p entryPoints) isAwaitingAuthority(address netip.AddrPort) bool {
+	return p.runningLookups[address] && !p.byAuthority[address].IsValid()
 }
 
 // entryCache keeps the entry points current. It is safe for concurrent use.
@@ -64,20 +71,21 @@ type entryCache struct {
 	points    entryPoints
 	expiresAt time.Time
 
-	runningLookupCount atomic.Int64
-
 	// namesMutex guards the fields below, which have the keys of entryPoints.byAuthority. Lookups outlast the holder of mutex.
 	namesMutex sync.Mutex
 	// knownAddresses holds the last address that each authority's name had.
 	knownAddresses map[netip.AddrPort]netip.AddrPort
 	lookupDueAt    map[netip.AddrPort]time.Time
+	runningLookups map[netip.AddrPort]bool
 }
 
-// waitForEntryPoints waits until ctx ends for lookups that can yield the first entry point, if a call to destination needs one.
-func (c *entryCache) waitForEntryPoints(ctx context.Context, destination netip.AddrPort) entryPoints {
+// waitForEntryPoints waits until ctx ends for lookups that can yield the entry point that a call to destination needs:
+// any one if the call isRelayable, and otherwise that of destination itself.
+func (c *entryCache) waitForEntryPoints(ctx context.Context, destination netip.AddrPort, isRelayable bool) entryPoints {
 	for {
 		points := c.resolveEntryPoints()
-		if len(points.relays) > 0 || !points.hasRunningLookups || c.config.HasRoute(destination) || request.Sleep(ctx, relayedRouteCheckInterval) != nil {
+		isAwaiting := points.isAwaitingRelay() || !isRelayable && points.isAwaitingAuthority(destination)
+		if !isAwaiting || c.config.HasRoute(destination) || request.Sleep(ctx, relayedRouteCheckInterval) != nil {
 			return points
 		}
 	}
@@ -125,11 +133,8 @@ func (c *entryCache) startLookups(authorities epoch.AuthoritySet) (_ <-chan stru
 		}
 		if dueAt[authority.Address] = c.lookupDueAt[authority.Address]; !time.Now().Before(dueAt[authority.Address]) {
 			dueAt[authority.Address] = time.Now().Add(nameCheckInterval)
-			c.runningLookupCount.Add(1)
-			lookups.Go(func() {
-				defer c.runningLookupCount.Add(-1)
-				c.lookUpAuthority(authority)
-			})
+			c.runningLookups[authority.Address] = true
+			lookups.Go(func() { c.lookUpAuthority(authority) })
 		}
 	}
 	c.knownAddresses, c.lookupDueAt = known, dueAt
@@ -148,6 +153,7 @@ func (c *entryCache) lookUpAuthority(authority epoch.Authority) {
 	address, _ := hostname.LookUpOtherVersion(ctx, c.config.Names, authority.Host, authority.Address)
 	c.namesMutex.Lock()
 	defer c.namesMutex.Unlock()
+	delete(c.runningLookups, authority.Address)
 	if address.IsValid() {
 		c.knownAddresses[authority.Address] = address
 	} else if !c.knownAddresses[authority.Address].IsValid() {
@@ -156,8 +162,9 @@ func (c *entryCache) lookUpAuthority(authority epoch.Authority) {
 }
 
 func (c *entryCache) listEntryPoints(authorities epoch.AuthoritySet) entryPoints {
-	points := entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}, hasRunningLookups: c.runningLookupCount.Load() > 0}
-	known := c.getKnownAddresses()
+	c.namesMutex.Lock()
+	known, points := maps.Clone(c.knownAddresses), entryPoints{byAuthority: map[netip.AddrPort]netip.AddrPort{}, runningLookups: maps.Clone(c.runningLookups)}
+	c.namesMutex.Unlock()
 	for _, authority := range authorities {
 		if address := known[authority.Address]; address.IsValid() && c.config.HasRoute(address) {
 			c.config.Hostnames.AddAuthorities(epoch.AuthoritySet{{Host: authority.Host, Address: address}})

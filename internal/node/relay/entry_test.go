@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
@@ -28,6 +29,8 @@ type mockHost struct {
 	cachePath string
 	// lookupDelay precedes each answer of the DNS.
 	lookupDelay time.Duration
+	// extraDelays is added to lookupDelay, by name.
+	extraDelays map[string]time.Duration
 }
 
 func newMockHost(t *testing.T) *mockHost {
@@ -35,7 +38,7 @@ func newMockHost(t *testing.T) *mockHost {
 }
 
 func (h *mockHost) LookupNetIP(ctx context.Context, _, host string) (addresses []netip.Addr, _ error) {
-	if h.lookupDelay > 0 && request.Sleep(ctx, h.lookupDelay) != nil || h.records[host] == "" {
+	if delay := h.lookupDelay + h.extraDelays[host]; delay > 0 && request.Sleep(ctx, delay) != nil || h.records[host] == "" {
 		return nil, errors.New("server failure")
 	}
 	for text := range strings.FieldsSeq(h.records[host]) {
@@ -193,6 +196,27 @@ func TestWaitForRouteTakesTheDelayOfTheDNSOnlyWithoutARoute(t *testing.T) {
 				t.Errorf("%+v: err=%v after delay=%s", test, err, delay)
 			}
 			time.Sleep(2 * hostname.LookupTimeout)
+		})
+	}
+}
+
+func TestCallWaitsForTheNameOfItsDestinationUnlessItCanBeRelayed(t *testing.T) {
+	const slowDelay = 5 * time.Second
+	for _, isRelayable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			host, startedAt := newMockHost(t), time.Now()
+			host.extraDelays = map[string]time.Duration{"a.example": slowDelay}
+			bridge := host.startBridge()
+			var frame []byte
+			if isRelayable {
+				frame = rpc.Resolve.EncodeRequest(bridge.client, &message.ResolveRequest{})
+			}
+			_, err := bridge.Call(t.Context(), netip.MustParseAddrPort("192.0.2.1:7400"), frame)
+			// The relay b.example does not answer.
+			if elapsed := time.Since(startedAt); (elapsed < slowDelay) != isRelayable || (err != nil) != isRelayable {
+				t.Errorf("isRelayable=%t: err=%v after %s", isRelayable, err, elapsed)
+			}
+			time.Sleep(hostname.LookupTimeout)
 		})
 	}
 }
