@@ -113,7 +113,7 @@ func TestKeysOfOneHostMeetNoStricterSeatPolicy(t *testing.T) {
 		c.approve([]int{0, 1, 2, 3})
 		expectEqual(t, proposal.String()+": isNotReady", errors.Is(c.CheckVote(&proposal), ErrNotReady), true)
 		census := c.TakeCensus()
-		expectEqual(t, "hosts by version", census.Versions[epoch.MinProtocolVersion]+census.Versions[epoch.Version3], 5)
+		expectEqual(t, "hosts by version", census.Versions[version]+census.Versions[epoch.ProtocolVersion], 5)
 		expectEqual(t, "hosts of the subnet", census.Subnets[0].RosterSize, 1)
 		expectEqual(t, "hosts of the invitation", census.Invitations[0].RosterSize, 1)
 		if version == epoch.Version3 {

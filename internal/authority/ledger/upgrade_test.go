@@ -33,20 +33,20 @@ func TestUpgradeNeedsAllAuthoritiesAndStaysReverted(t *testing.T) {
 	}
 	for index := range c.signers {
 		expectEqual(t, "isPossible", isPossible(), false)
-		expectEqual(t, "isNotReady", errors.Is(c.CheckAuthorityVersions(epoch.Version3), ErrNotReady), true)
+		expectEqual(t, "isNotReady", errors.Is(c.CheckAuthorityVersions(epoch.ProtocolVersion), ErrNotReady), true)
 		c.approve([]int{index})
 	}
 	expectEqual(t, "isPossible", isPossible(), true)
 	expectEqual(t, "tallyCount", len(c.ListTallies()), 0)
 	for _, claim := range newJoinBatch(0, c.RosterSize()).Claims {
-		expectEqual(t, "IsAdopted", c.IsAdopted(epoch.Version3), false)
+		expectEqual(t, "IsAdopted", c.IsAdopted(epoch.ProtocolVersion), false)
 		claim.Versions = epoch.GetSupportedVersions()
 		c.submitClaim(claim)
 	}
-	expectEqual(t, "IsAdopted", c.IsAdopted(epoch.Version3), true)
+	expectEqual(t, "IsAdopted", c.IsAdopted(epoch.ProtocolVersion), true)
 
-	c.enact(newVersionProposal(ActionSet, epoch.Version3))
-	expectEqual(t, "ProtocolVersion", c.commitUntilNewCohorts().ProtocolVersion, epoch.Version3)
+	c.enact(newVersionProposal(ActionSet, epoch.ProtocolVersion))
+	expectEqual(t, "ProtocolVersion", c.commitUntilNewCohorts().ProtocolVersion, epoch.ProtocolVersion)
 	c.enact(newVersionProposal(ActionSet, epoch.MinProtocolVersion))
 	expectEqual(t, "isPossible after a revert", isPossible(), false)
 }

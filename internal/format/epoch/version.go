@@ -9,7 +9,7 @@ import (
 // starts at the version of its genesis, and its authorities activate later ones.
 const (
 	MinProtocolVersion = 2
-	ProtocolVersion    = Version3
+	ProtocolVersion    = Version4
 )
 
 // Version3 gates the rules that nodes and authorities of version 2 cannot follow. Cohorts compare it
