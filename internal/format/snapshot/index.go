@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -137,35 +136,6 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 	}}
 }
 
-// Quality orders snapshots of the same positions by how useful they are to a seeker.
-type Quality struct {
-	// UsableFraction is the share of all positions that lie in fresh, complete shards.
-	UsableFraction float64
-	// OldestTimestamp is the oldest timestamp of those shards, or 0 if there are none.
-	OldestTimestamp int64
-}
-
-// RateEntries returns the quality of entries at the time now.
-func RateEntries(entries []ManifestEntry, now int64) (quality Quality) {
-	for i := range entries {
-		if entry := &entries[i]; !entry.Incomplete && now-entry.Timestamp <= epoch.MaxSnapshotAge {
-			quality.UsableFraction += 1 / float64(int(1)<<(2*entry.Prefix.Depth())) // exact: a power of two
-			if quality.OldestTimestamp == 0 || entry.Timestamp < quality.OldestTimestamp {
-				quality.OldestTimestamp = entry.Timestamp
-			}
-		}
-	}
-	return quality
-}
-
-// IsBetterThan reports whether q covers more than other, or as much with fresher data.
-func (q Quality) IsBetterThan(other Quality) bool {
-	if q.UsableFraction != other.UsableFraction {
-		return q.UsableFraction > other.UsableFraction
-	}
-	return q.OldestTimestamp > other.OldestTimestamp
-}
-
 // EstimateIndexProofLength returns the typical size in bytes of the proof of a topic with shardCount shards.
 func EstimateIndexProofLength(shardCount int) int {
 	const fixedLength, entryLength = 600, 56
@@ -190,17 +160,4 @@ func (p *IndexProof) GetLatestTimestamp() int64 {
 // holds for such a shard until after its timestamp, although it lacks every write that is saved meanwhile.
 func (p *IndexProof) IsFromFuture(now int64) bool {
 	return p.GetLatestTimestamp() > now+2*epoch.ClockAllowance
-}
-
-// CompareQuality is positive if p serves a seeker better than other at now, and negative if worse.
-// A lying proposer can certify a needlessly stale or incomplete state, so the newest is not always best.
-func (p *IndexProof) CompareQuality(other *IndexProof, now int64) int {
-	quality, otherQuality := RateEntries(p.ListEntries(), now), RateEntries(other.ListEntries(), now)
-	switch {
-	case quality.IsBetterThan(otherQuality):
-		return 1
-	case otherQuality.IsBetterThan(quality):
-		return -1
-	}
-	return cmp.Compare(p.Certificate.Checkpoint.Timestamp, other.Certificate.Checkpoint.Timestamp)
 }

@@ -75,7 +75,7 @@ func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool
 	if proof.IsFromFuture(now) || c.config.Resolver.HasEnded(checkpoint.Cohort, now-baseRetention) {
 		return false
 	}
-	return current == nil || proof.CompareQuality(current.Proof, now) > 0
+	return current == nil || c.CompareProofs(proof, current.Proof, now) > 0
 }
 
 // verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.

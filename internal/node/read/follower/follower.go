@@ -323,7 +323,7 @@ func (f *Follower) addVersion(version *Version) {
 	defer f.mutex.Unlock()
 	f.versions = slices.DeleteFunc(f.versions, func(v *Version) bool { return time.Since(v.loadedAt) > versionRetention })
 	f.versions = append(f.versions, version)
-	slices.SortStableFunc(f.versions, func(a, b *Version) int { return a.Pin.Proof.CompareQuality(b.Pin.Proof, now) })
+	slices.SortStableFunc(f.versions, func(a, b *Version) int { return f.config.Client.CompareProofs(a.Pin.Proof, b.Pin.Proof, now) })
 	f.notifyChange()
 }
 

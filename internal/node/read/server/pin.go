@@ -87,7 +87,7 @@ func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapsho
 	if proof != nil && proof.IsComplete(now+epoch.ClockAllowance) {
 		return proof, false
 	}
-	if own, isHeld := s.config.Member.GetIndexProof(topic); isHeld && (proof == nil || own.CompareQuality(proof, now) > 0) {
+	if own, isHeld := s.config.Member.GetIndexProof(topic); isHeld && (proof == nil || s.fetcher.CompareProofs(own, proof, now) > 0) {
 		return own, true
 	}
 	return proof, false

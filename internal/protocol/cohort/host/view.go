@@ -18,7 +18,8 @@ type View struct {
 	// StorageError is the result of the latest disk operation.
 	StorageError error
 
-	retired []retiredView
+	retired      []retiredView
+	defaultLease int64
 }
 
 // retiredView is the last view of a retired seat, whose records are served until dropAt.
@@ -54,7 +55,7 @@ func (h *Host) publishView() {
 	if slices.EqualFunc(h.seats, h.view.Seats, isCurrent) && slices.Equal(h.retiredViews, h.view.retired) && errors.Is(h.view.StorageError, h.storageError) {
 		return
 	}
-	h.view = &View{Seats: make([]SeatView, len(h.seats)), StorageError: h.storageError, retired: slices.Clone(h.retiredViews)}
+	h.view = &View{Seats: make([]SeatView, len(h.seats)), StorageError: h.storageError, retired: slices.Clone(h.retiredViews), defaultLease: h.config.Parameters.DefaultLease}
 	for index, s := range h.seats {
 		h.view.Seats[index] = s.getView()
 	}
@@ -67,7 +68,7 @@ func (v *View) GetIndexProof(topic record.TopicID, now int64) (best *snapshot.In
 		if proof == nil {
 			proof = v.Seats[i].GetIndexProof(epoch.GetRootShard(topic), now)
 		}
-		if proof != nil && (best == nil || proof.CompareQuality(best, now) > 0) {
+		if proof != nil && (best == nil || proof.CompareQuality(best, now, v.defaultLease) > 0) {
 			best = proof
 		}
 	}

@@ -139,7 +139,7 @@ func (n *testNetwork) measureAge(indexes ...int) int64 {
 			if certifier == nil {
 				continue
 			}
-			if proof := certifier.View().GetIndexProof(topic, n.Now); proof != nil && (best == nil || proof.CompareQuality(best, n.Now) > 0) {
+			if proof := certifier.View().GetIndexProof(topic, n.Now); proof != nil && (best == nil || proof.CompareQuality(best, n.Now, epoch.DefaultParameters().DefaultLease) > 0) {
 				best = proof
 			}
 		}

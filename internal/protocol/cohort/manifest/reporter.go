@@ -47,7 +47,7 @@ func (r *Reporter) SendReports(getProof func(shard epoch.ShardID, now int64) *sn
 		if root == nil || peer.Now < route.opensAt {
 			continue
 		}
-		if proof := getProof(route.leaf, peer.Now); proof != nil && (route.sent == nil || proof.CompareQuality(route.sent, peer.Now) > 0) {
+		if proof := getProof(route.leaf, peer.Now); proof != nil && (route.sent == nil || proof.CompareQuality(route.sent, peer.Now, r.seat.Parameters.DefaultLease) > 0) {
 			route.sent = proof
 			request := &message.HostRequest{Report: &message.ShardReport{Recipient: route.root, Proof: *proof}}
 			peer.Send(root, r.selectRecipients(root, proof.Certificate.Checkpoint.Timestamp), request)

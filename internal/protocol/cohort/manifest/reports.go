@@ -20,11 +20,10 @@ var ErrUnverifiable = errors.New("report cannot be verified")
 
 // reportPool holds the best verified proof of each leaf shard of a root cohort's topics.
 type reportPool struct {
-	peer   *local.Peer
-	topics []record.TopicID
-	// slotInterval is the time between checkpoints.
-	slotInterval int64
-	best         map[epoch.ShardID]snapshot.IndexProof
+	peer       *local.Peer
+	topics     []record.TopicID
+	parameters *epoch.Parameters
+	best       map[epoch.ShardID]snapshot.IndexProof
 }
 
 func (p *reportPool) addReport(report *snapshot.IndexProof) error {
@@ -36,7 +35,7 @@ func (p *reportPool) addReport(report *snapshot.IndexProof) error {
 
 func (p *reportPool) isImprovement(report *snapshot.IndexProof) bool {
 	held, isHeld := p.best[report.Summary.Shard]
-	return report.Summary.Shard.Prefix.IsValid() && p.isCurrent(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now) > 0)
+	return report.Summary.Shard.Prefix.IsValid() && p.isCurrent(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now, p.parameters.DefaultLease) > 0)
 }
 
 // isCurrent reports whether report is neither stale nor from the future, where it would outrank all later reports.
@@ -106,7 +105,7 @@ func (p *reportPool) wasInService(checkpoint *snapshot.Checkpoint) bool {
 	const readableSealSlotCount = 3
 	since := checkpoint.Timestamp
 	if checkpoint.IsSealed() {
-		since -= readableSealSlotCount * p.slotInterval
+		since -= readableSealSlotCount * p.parameters.RoundInterval
 	}
 	directory := p.peer.Directory
 	for header := directory.GetLatestHeader(); header != nil; header = directory.FindHeader(header.Generation - 1) {
