@@ -144,13 +144,17 @@ type FetchShardDeltaRequest struct {
 	Root  merkle.Hash
 	// BaseRoot is the root of the client's version; the zero hash asks for the whole shard.
 	BaseRoot merkle.Hash
-	// BaseTimestamp is when that version was certified.
+	// BaseTimestamp is when that version was certified, or PacedDownload.
 	BaseTimestamp int64
 	// Fingerprints, if set, describes the client's version instead of BaseRoot.
 	Fingerprints *snapshot.Fingerprints
 	// Start is the Next field of the previous page, or zero.
 	Start merkle.Key
 }
+
+// PacedDownload is the BaseTimestamp with which a new replica asks for a whole shard. The server sends it
+// within its share for downloads, and may use snapshot.Shard.ComputeDownloadPage.
+const PacedDownload = -1
 
 // FetchShardDeltaResponse holds one page.
 type FetchShardDeltaResponse struct {
@@ -161,7 +165,7 @@ type FetchShardDeltaResponse struct {
 	LacksBase bool
 }
 
-// ReplicaActivation asks its recipient to follow Topic if it is among the first ReplicaCount peers of the pool.
+// ReplicaActivation asks its recipient to follow Topic if it is among the first ReplicaCount of its candidates.
 type ReplicaActivation struct {
 	_            struct{} `cbor:",toarray"`
 	Topic        record.TopicID
@@ -177,6 +181,7 @@ type BundleRequest struct {
 }
 
 // BundleResponse holds a snapshot and, for each shard, the whole delta from the client's version, or nil.
+// Poll.IsOverloaded is set if deltas are omitted for lack of room. Poll.ServesRecords is unset if the server has too many children.
 type BundleResponse struct {
 	_     struct{} `cbor:",toarray"`
 	Poll  PinResponse

@@ -173,7 +173,7 @@ func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry b
 		}
 		return pass
 	}
-	if err := e.askServers(ctx, request.NewTier(e.pin.feeders), listMembers()); err != nil {
+	if err := e.askServers(ctx, listMembers()); err != nil {
 		return fmt.Errorf("cohort=%s: %w", id, err)
 	}
 	return nil

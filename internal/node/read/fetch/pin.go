@@ -29,9 +29,6 @@ type Pin struct {
 
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
-	// feeders holds the replica whose bundle supplied the snapshot of an unsplit topic. It is asked for a delta
-	// that did not fit, because that topic's members also serve all new seekers.
-	feeders []netip.AddrPort
 }
 
 // IsComplete reports whether every shard yields complete results at now.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
@@ -20,6 +21,8 @@ const (
 	// minRecordsPerPage live records. The limit stops a liar from sending pages forever.
 	basePageLimit     = 256
 	minRecordsPerPage = 16
+	// largeDeltaHedgeDelay replaces the estimate from reply times, which concurrent large deltas inflate.
+	largeDeltaHedgeDelay = 700 * time.Millisecond
 	// baseRetention is how long servers hold a version that a delta can start from, in milliseconds.
 	baseRetention = 20_000
 )
@@ -87,19 +90,20 @@ const (
 
 // FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base. With an
 // error it returns the unverified base for the next attempt, so that a download can outlast its snapshot.
-func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source) (Base, error) {
+// With SourceMembers, it asks parents before the members.
+func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source, parents ...netip.AddrPort) (Base, error) {
 	entry := &pin.Shards[shard]
 	if entry.Root == (merkle.Hash{}) {
 		return Base{Timestamp: entry.Timestamp}, nil
 	}
 	var err error
 	if base.ResumeAt != nil && base.Root() != entry.Root {
-		if base, err = c.runTransfer(ctx, pin, shard, base, source); err != nil {
+		if base, err = c.runTransfer(ctx, pin, shard, base, source, parents); err != nil {
 			return base, err
 		}
 	}
 	if base.Root() != entry.Root {
-		if base, err = c.runTransfer(ctx, pin, shard, base, source); err != nil {
+		if base, err = c.runTransfer(ctx, pin, shard, base, source, parents); err != nil {
 			return base, err
 		}
 	}
@@ -107,11 +111,9 @@ func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base,
 }
 
 // runTransfer downloads the records from base.ResumeAt, which yields an unverified base, or else the delta from base.
-func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base, source Source) (result Base, err error) {
+func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base, source Source, parents []netip.AddrPort) (result Base, err error) {
 	entry := &pin.Shards[shard]
-	transfer := &shardTransfer{client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage}
-	transfer.isBaseUnusable = !base.IsUsableFor(entry)
-	transfer.request = message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp}
+	transfer := c.newShardTransfer(pin, shard, base)
 	e := exchange[snapshot.Shard]{client: c, pin: pin, policy: planDownload(entry, base), isSpread: true, call: transfer.downloadShard}
 	if base.ResumeAt != nil {
 		transfer.request.BaseRoot, transfer.request.BaseTimestamp, transfer.request.Start = merkle.Hash{}, 0, *base.ResumeAt
@@ -124,10 +126,14 @@ func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base
 		result = Base{Shard: downloaded, Timestamp: base.Timestamp}
 		return nil
 	}
-	if source == SourceMembers {
-		err = e.askMembers(ctx, shard, e.policy.IsRetry)
-	} else {
+	switch {
+	case source == SourceAny:
 		err = e.askAnyServer(ctx, shard)
+	case len(parents) == 0:
+		err = e.askMembers(ctx, shard, e.policy.IsRetry)
+	case e.queryParents(ctx, parents) != nil:
+		c.LocateShards(ctx, pin)
+		err = e.askMembers(ctx, shard, true)
 	}
 	if err != nil {
 		return transfer.applyProgress(base, entry.Timestamp), err
@@ -135,12 +141,24 @@ func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base
 	return result, nil
 }
 
+// queryParents makes one pass over parents, which hold the request while they load the shard themselves.
+func (e exchange[Response]) queryParents(ctx context.Context, parents []netip.AddrPort) error {
+	e.policy.HedgeDelay, e.policy.MaxCallCount = DeltaHoldTime, maxParentCallCount
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	return e.askServers(ctx, request.NewTier(parents))
+}
+
 // planDownload returns the policy for the delta from base to entry. After an outage all replicas need
 // large deltas at once, so the retry budget pays for each and limits how many are in flight.
 func planDownload(entry *snapshot.ManifestEntry, base Base) request.Policy {
 	growth := int(entry.Count) - int(base.Weight())
-	changeCount := max(growth, -growth, 1)
+	const withdrawalsPerRecord = 3 // by their length
+	changeCount := max(growth, -growth/withdrawalsPerRecord, 1)
 	policy := request.Policy{RoundTripCount: 2 + changeCount/recordsPerPage, ResponseLength: estimateDeltaLength(changeCount)}
+	if base.IsUsableFor(entry) && max(growth, -growth) > recordsPerPage {
+		policy.HedgeDelay = largeDeltaHedgeDelay
+	}
 	if base.Timestamp != 0 && entry.Timestamp-base.Timestamp >= baseRetention {
 		policy.IsRetry, policy.ResponseLength = true, estimateDeltaLength(int(entry.Count))
 	}

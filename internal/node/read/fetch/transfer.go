@@ -32,6 +32,14 @@ type shardTransfer struct {
 	baseFailureCount atomic.Int32
 }
 
+func (c *Client) newShardTransfer(pin *Pin, shard int, base Base) *shardTransfer {
+	entry := &pin.Shards[shard]
+	return &shardTransfer{
+		client: c, base: base.Shard, pageLimit: basePageLimit + int(entry.Count)/minRecordsPerPage, isBaseUnusable: !base.IsUsableFor(entry),
+		request: message.FetchShardDeltaRequest{Shard: pin.getShardID(shard), Root: entry.Root, BaseRoot: base.Root(), BaseTimestamp: base.Timestamp},
+	}
+}
+
 // hasExactBase reports whether some server can probably send the exact delta. Without one, false changes can
 // cost a download of the whole shard, so a single failure does not end that assumption.
 func (t *shardTransfer) hasExactBase() bool {
@@ -121,6 +129,9 @@ func (t *shardTransfer) finishDownload(ctx context.Context, server netip.AddrPor
 		t.latest.Store(nil)
 		if response.Page == nil || response.Page.IsOversized() {
 			return snapshot.Shard{}, fmt.Errorf("%w: delta page is missing or oversized", request.ErrInvalid)
+		}
+		if err := response.Page.ExpandRecords(); err != nil {
+			return snapshot.Shard{}, request.MarkInvalid(err)
 		}
 		if len(d.pages) == t.pageLimit { // An earlier server may have sent them.
 			return snapshot.Shard{}, fmt.Errorf("delta exceeds pageLimit=%d", t.pageLimit)

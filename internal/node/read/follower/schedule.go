@@ -9,9 +9,9 @@ import (
 const (
 	// minCertificationDelay is the usual time from a checkpoint's timestamp until members hold its certificate.
 	minCertificationDelay = 300 * time.Millisecond
-	// Polls start 1/marginDivisor of a round before the last observed delay, and the start moves later by
-	// at most as much per certificate, so that one late round does not defer the next poll.
-	marginDivisor = 5
+	// Polls start 1/marginDivisor of a round before the last observed delay. That start moves later by at most
+	// 1/riseDivisor of the margin per certificate, because a late root delays its whole subtree.
+	marginDivisor, riseDivisor = 5, 4
 )
 
 // pollSchedule predicts when the next certificate can be fetched. That of a manifest follows its timestamp
@@ -33,8 +33,11 @@ func (s *pollSchedule) recordCertificate(timestamp, arrivedAt int64) {
 		return
 	}
 	observed, margin := time.Duration(arrivedAt-timestamp)*time.Millisecond, s.interval/marginDivisor
-	s.timestamp = timestamp
-	s.certificationDelay = max(min(observed-margin, s.certificationDelay+margin), minCertificationDelay)
+	delay := observed - margin
+	if s.timestamp != 0 {
+		delay = min(delay, s.certificationDelay+margin/riseDivisor)
+	}
+	s.timestamp, s.certificationDelay = timestamp, max(delay, minCertificationDelay)
 }
 
 // computePollDelay returns the time from now until the next certificate is due. Once it is overdue, polls

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"sync"
+	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,10 @@ import (
 
 const (
 	maxConcurrentShards = 32
-	// maxRetriedDownloadCount whole shards are downloaded at once after a timeout. On a slow link, more would not complete one page.
-	maxRetriedDownloadCount = 2
+	// After a timeout, one whole shard is downloaded at a time per recordsPerDownload records that had arrived, and at
+	// least minDownloadCount. On a slow link, more would not complete one page.
+	recordsPerDownload = 1000
+	minDownloadCount   = 2
 )
 
 // Version is a whole topic at one snapshot. It is immutable once it is shared.
@@ -33,10 +36,10 @@ type Version struct {
 
 	// bases is Shards, except that it keeps the last known records of an unavailable shard. Without
 	// them, every replica would download the whole topic when an outage ends.
-	bases             []fetch.Base
-	hasTimedOut       bool
-	loadedAt          time.Time
-	certificateDigest merkle.Hash
+	bases []fetch.Base
+	// maxDownloadCount limits the concurrent downloads of whole shards. It is maxConcurrentShards unless the last attempt timed out.
+	maxDownloadCount int
+	loadedAt         time.Time
 }
 
 // ShardError reports the shard that prevented a version from loading.
@@ -52,7 +55,8 @@ func (e *ShardError) Unwrap() error { return e.Cause }
 // LoadVersion downloads the records of pin as a difference from base, which can be nil.
 // Its error is a *ShardError. The version is then usable only as the next base.
 func LoadVersion(ctx context.Context, client *fetch.Client, pin *fetch.Pin, base *Version) (*Version, error) {
-	return loadShards(ctx, client, fetch.Bundle{Pin: pin}, base, fetch.SourceAny)
+	version := newVersion(pin, base)
+	return version, version.fetchShards(ctx, client, version.listOutdated(), fetch.SourceAny, nil, func(_, _ snapshot.Shard) {})
 }
 
 // CountHeldRecords returns the number of records in v as a base.
@@ -74,43 +78,65 @@ func (v *Version) HasExtendedDownload(previous *Version) bool {
 	return false
 }
 
-func loadShards(ctx context.Context, client *fetch.Client, bundle fetch.Bundle, base *Version, source fetch.Source) (*Version, error) {
-	pin := bundle.Pin
-	locateShards := sync.OnceFunc(func() { client.LocateShards(ctx, pin) })
-	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards))}
+// newVersion returns a version of pin that has only its bases, which it takes from base.
+func newVersion(pin *fetch.Pin, base *Version) *Version {
+	v := &Version{Pin: pin, Shards: make([]snapshot.Shard, len(pin.Shards)), bases: make([]fetch.Base, len(pin.Shards)), maxDownloadCount: maxConcurrentShards}
+	if base != nil {
+		v.maxDownloadCount = base.maxDownloadCount
+	}
+	for i := range pin.Shards {
+		v.bases[i] = base.selectPrefix(pin.Shards[i].Prefix)
+	}
+	return v
+}
+
+// listOutdated completes the shards whose base has the certified root, and returns the indexes of the other available ones.
+func (v *Version) listOutdated() (outdated []int) {
+	for i, entry := range v.Pin.Shards {
+		switch {
+		case entry.Incomplete && entry.Root == (merkle.Hash{}):
+		case entry.Root == v.bases[i].Root():
+			v.Shards[i], v.bases[i].Timestamp, v.bases[i].ResumeAt = v.bases[i].Shard, entry.Timestamp, nil
+		default:
+			outdated = append(outdated, i)
+		}
+	}
+	return outdated
+}
+
+// fetchShards completes the shards at indexes, and calls onFetched concurrently for each. source and parents are those
+// of fetch.Client.FetchShard. After an error, v is still usable as a base.
+func (v *Version) fetchShards(ctx context.Context, client *fetch.Client, indexes []int, source fetch.Source, parents []netip.AddrPort, onFetched func(base, shard snapshot.Shard)) error {
+	if len(indexes) > 0 && len(parents) == 0 {
+		client.LocateShards(ctx, v.Pin)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
-	downloads := semaphore.NewWeighted(maxRetriedDownloadCount)
-	for i, entry := range pin.Shards {
-		v.bases[i] = base.selectPrefix(entry.Prefix)
-		if supplied, found := bundle.Shards[entry.Root]; found {
-			v.bases[i].Shard = supplied
-		}
-		if entry.Incomplete && entry.Root == (merkle.Hash{}) {
-			continue
-		}
-		if entry.Root == v.bases[i].Root() {
-			v.Shards[i], v.bases[i].Timestamp, v.bases[i].ResumeAt = v.bases[i].Shard, entry.Timestamp, nil
-			continue
-		}
-		locateShards()
+	var addedCount atomic.Int64
+	downloads := semaphore.NewWeighted(int64(v.maxDownloadCount))
+	for _, i := range indexes {
 		group.Go(func() (err error) {
-			if base != nil && base.hasTimedOut && !v.bases[i].IsUsableFor(&entry) {
+			entry, base := &v.Pin.Shards[i], v.bases[i]
+			if !base.IsUsableFor(entry) {
 				if err := downloads.Acquire(ctx, 1); err != nil {
 					return &ShardError{entry.Prefix, err}
 				}
 				defer downloads.Release(1)
 			}
-			if v.bases[i], err = client.FetchShard(ctx, pin, i, v.bases[i], source); err != nil {
+			v.bases[i], err = client.FetchShard(ctx, v.Pin, i, base, source, parents...)
+			if addedCount.Add(int64(v.bases[i].Len() - base.Len())); err != nil {
 				return &ShardError{entry.Prefix, err}
 			}
 			v.Shards[i] = v.bases[i].Shard
+			onFetched(base.Shard, v.Shards[i])
 			return nil
 		})
 	}
 	err := group.Wait()
-	v.loadedAt, v.hasTimedOut = time.Now(), err != nil && ctx.Err() != nil
-	return v, err
+	if v.maxDownloadCount = maxConcurrentShards; err != nil && ctx.Err() != nil {
+		v.maxDownloadCount = min(max(int(addedCount.Load())/recordsPerDownload, minDownloadCount), maxConcurrentShards)
+	}
+	return err
 }
 
 // selectPrefix returns the records of v under prefix, so a split or a merge needs no new download.

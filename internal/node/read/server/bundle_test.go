@@ -14,7 +14,7 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-func TestFeedersSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
+func TestParentsSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
 	const providerCount, shardCount, roundCount = 200, 16, 8
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, PoolSize: 200}, func(t *testing.T, network *readnet.Network) {
 		falsify := func(response []byte) []byte {
@@ -48,7 +48,7 @@ func TestFeedersSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
 }
 
 // Late rounds are a sign of busy members, so they must not multiply the requests to them.
-func TestLateShardKeepsReplicasWithTheirFeeders(t *testing.T) {
+func TestLateShardKeepsReplicasWithTheirParents(t *testing.T) {
 	const providerCount, shardCount, roundCount = 200, 16, 3
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, PoolSize: 200}, func(t *testing.T, network *readnet.Network) {
 		network.SetCondition(readnet.Condition{StalePrefix: requirePin(t, network.NewSeeker().Fetcher(), network.Topic).Shards[0].Prefix})
@@ -69,7 +69,7 @@ func TestLateShardKeepsReplicasWithTheirFeeders(t *testing.T) {
 	})
 }
 
-func TestFeedersOfUnsplitTopicSupplyDeltaThatExceedsBundle(t *testing.T) {
+func TestParentsOfUnsplitTopicSupplyDeltaThatExceedsBundle(t *testing.T) {
 	const providerCount = 300
 	runWithReplicas(t, readnet.Options{ProviderCount: 1, PoolSize: 150}, func(t *testing.T, network *readnet.Network) {
 		pool := activatePool(t, network)

@@ -11,9 +11,9 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
-	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/follower"
 )
 
 // Thresholds of transport.Egress.Utilization.
@@ -26,47 +26,74 @@ const (
 	fullUtilization = 0.95
 )
 
-// maxActivationCount is the number of pool peers that one server activates at a time. The
-// 50 honest servers of a small split topic together reach 96% of 500 peers.
-const maxActivationCount = 32
-
 // topicView is what a server holds of one topic when a request arrives. Its pointers can be nil.
 type topicView struct {
-	header       *epoch.Header
-	cohort       *epoch.Cohort
-	proof        *snapshot.IndexProof
-	isFromSeat   bool
-	replicaCount int
+	header     *epoch.Header
+	cohort     *epoch.Cohort
+	proof      *snapshot.IndexProof
+	isFromSeat bool
+	// claimedCount is the number of replicas that most seekers expect.
+	claimedCount int
+	// replicas lists those that seekers can use.
+	replicas []netip.AddrPort
+	// mayLackReplicas is set if the server cannot judge the load yet, or gets no reports because it holds no records.
+	mayLackReplicas bool
 	// hasExtraReplicas is set if the load has raised replicaCount.
 	hasExtraReplicas bool
 	egress           transport.Egress
 }
 
-// inspectTopic accounts for a request that stands for weight lookups and expects claimedCount replicas.
-func (s *Service) inspectTopic(topic record.TopicID, weight, claimedCount int) (view topicView) {
+// inspectTopic accounts for a request that expects claimedCount replicas. It leaves the replicas to inspectReplicas.
+func (s *Service) inspectTopic(topic record.TopicID, claimedCount int) (view topicView) {
 	now := s.fetcher.Now()
 	view.egress = s.fetcher.Config().Client.GetEgress()
 	view.header = s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), now)
 	if view.header == nil {
 		return view
 	}
-	s.requestFollowing(view.header, topic, claimedCount)
+	view.claimedCount = s.demand.recordClaim(topic, claimedCount, time.Now())
+	s.requestFollowing(view.header, topic, view.claimedCount, netip.AddrPort{})
 	view.proof, view.isFromSeat = s.findBestProof(topic, now)
-	view.cohort, _ = s.config.Resolver.GetCachedCohort(view.header, resolver.FindRootCohort(view.header, topic))
-	switch {
-	case view.cohort == nil || !s.isReplicationEnabled():
-	case view.proof == nil:
-		view.replicaCount = resolver.CountBaseReplicas(view.header, view.cohort, topic)
-	default:
-		view.replicaCount = s.scaleReplicas(topic, &view, weight, claimedCount)
-		view.hasExtraReplicas = max(view.replicaCount, claimedCount) > resolver.CountBaseReplicas(view.header, view.cohort, topic)
-	}
 	return view
 }
 
+// inspectReplicas completes view, for a request that stands for weight lookups.
+func (s *Service) inspectReplicas(topic record.TopicID, view *topicView, weight int) {
+	view.cohort, _ = s.config.Resolver.GetCachedCohort(view.header, resolver.FindRootCohort(view.header, topic))
+	if view.cohort == nil || !s.isReplicationEnabled() {
+		return
+	}
+	baseCount := 0
+	if view.header.Layout.IsSplit(epoch.GetRootShard(topic)) {
+		baseCount = s.listCandidates(view.header, topic, 0).baseCount
+	}
+	replicaCount := baseCount
+	if view.holdsRecords() {
+		replicaCount = s.scaleReplicas(topic, view, observation{weight: weight, baseCount: baseCount, claimedCount: view.claimedCount})
+		view.hasExtraReplicas = max(replicaCount, view.claimedCount) > baseCount
+	}
+	isReplica := s.getFollower(topic) != nil
+	view.mayLackReplicas = (isReplica || view.proof != nil) && (!view.holdsRecords() || !s.demand.hasEstimate(topic))
+	if replicaCount > 0 || isReplica {
+		list := s.listCandidates(view.header, topic, 0)
+		if view.mayLackReplicas && isReplica {
+			replicaCount = max(replicaCount, min(list.ownIndex+1, view.claimedCount))
+		}
+		view.replicas = list.getFirst(replicaCount)
+	}
+}
+
+func (v *topicView) holdsRecords() bool {
+	return v.proof != nil && (!v.isFromSeat || len(v.proof.Summary.Manifest) == 0)
+}
+
+// hasManyReplicas reports whether there are 1.5 times as many replicas as members.
+func (v *topicView) hasManyReplicas() bool {
+	return len(v.replicas) > 0 && 2*len(v.replicas) >= 3*len(v.cohort.Members)
+}
+
 func (v *topicView) describeCapacity() message.Capacity {
-	holdsRecords := v.proof != nil && (!v.isFromSeat || len(v.proof.Summary.Manifest) == 0)
-	capacity := message.Capacity{ServesRecords: holdsRecords && rand.Float64() >= v.computeSpillProbability()}
+	capacity := message.Capacity{ServesRecords: v.holdsRecords() && rand.Float64() >= v.computeSpillProbability()}
 	capacity.IsIdle = capacity.ServesRecords && v.egress.Utilization < idleUtilization && !v.hasExtraReplicas
 	if v.egress.IsLinkLimited {
 		capacity.BitsPerSecond = uint32(v.egress.BitsPerSecond)
@@ -77,34 +104,36 @@ func (v *topicView) describeCapacity() message.Capacity {
 // computeSpillProbability can be outside [0, 1]. A member passes seekers on to replicas early, because
 // those depend on its bandwidth for their records.
 func (v *topicView) computeSpillProbability() float64 {
-	if v.isFromSeat && v.replicaCount > 0 {
+	if v.isFromSeat && len(v.replicas) > 0 {
 		return (v.egress.Utilization - idleUtilization) / (fullUtilization - idleUtilization)
 	}
 	return (v.egress.Utilization - busyUtilization) / (fullUtilization - busyUtilization)
 }
 
-// isOverloaded reports whether the server's last bandwidth is better spent on referrals to replicas.
+// isOverloaded reports whether the server's last bandwidth is better spent on referrals to replicas. The
+// members of a split topic keep more of it, for their manifests and their cohort's other topics.
 func (v *topicView) isOverloaded() bool {
-	return v.replicaCount > 0 && v.egress.Utilization >= fullUtilization
+	return len(v.replicas) > 0 && (v.egress.Utilization >= fullUtilization || !v.holdsRecords() && v.egress.Utilization >= busyUtilization)
 }
 
-func (s *Service) handleProbe(_ context.Context, _ netip.AddrPort, probe *message.ServerProbe) (*message.Capacity, error) {
-	view := s.inspectTopic(probe.Topic, int(probe.Weight), int(probe.ReplicaCount))
+func (s *Service) handleProbe(_ context.Context, _ netip.AddrPort, query *message.ServerProbe) (*message.Capacity, error) {
+	view := s.inspectTopic(query.Topic, int(query.ReplicaCount))
+	if view.header != nil && (query.Weight > 0 || view.isFromSeat && view.egress.Utilization > idleUtilization) {
+		s.inspectReplicas(query.Topic, &view, int(query.Weight))
+	}
 	return new(view.describeCapacity()), nil
 }
 
-// scaleReplicas adds weight to the load of topic, activates replicas if that calls for more, and
+// scaleReplicas adds observed to the load of topic, activates replicas if that calls for more, and
 // returns the number that seekers can use.
-func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, weight, claimedCount int) int {
+func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, observed observation) int {
 	cohort := view.cohort
-	observed := observation{
-		weight:        min(weight, len(cohort.Members)+len(cohort.Replicas)),
-		baseCount:     resolver.CountBaseReplicas(view.header, cohort, topic),
-		claimedCount:  claimedCount,
-		isBusy:        view.egress.Utilization > busyUtilization,
-		bitsPerSecond: view.egress.BitsPerSecond,
-		poolSize:      len(cohort.Replicas),
+	observed.isBusy, observed.bitsPerSecond, observed.poolSize = view.egress.Utilization > busyUtilization, view.egress.BitsPerSecond, len(cohort.Replicas)
+	observed.isLinkLimited = view.egress.IsLinkLimited
+	if expectedCount := s.demand.getExpectedCount(topic); max(expectedCount, observed.claimedCount) > observed.poolSize {
+		observed.poolSize = len(s.listCandidates(view.header, topic, expectedCount).addresses)
 	}
+	observed.cohortSize = len(cohort.Members)
 	for _, entry := range view.proof.ListEntries() {
 		observed.population += int(entry.Count)
 	}
@@ -112,25 +141,22 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, weight, c
 	if !s.config.Resolver.GetLatestHeader().Layout.IsSplit(epoch.GetRootShard(topic)) {
 		observed.memberCount = len(cohort.Members)
 	}
-	readyCount, targetCount := s.demand.recordRequest(topic, observed, time.Now())
-	if targetCount > 0 {
-		// The running replicas activate too, so a small step needs few messages from each.
-		added := resolver.ListReplicas(cohort, topic, targetCount)[readyCount:]
-		recipients := resolver.SampleAddresses(added, max(maxActivationCount*len(added)/targetCount, 1))
-		rpc.ActivateReplica.Send(s.fetcher.Config().Client, &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(targetCount)}, recipients...)
+	readyCount, step := s.demand.recordRequest(topic, observed, time.Now())
+	if step.targetCount > 0 {
+		candidates := s.listCandidates(view.header, topic, step.targetCount).getFirst(step.targetCount)
+		if view.header.HasVersion4() {
+			s.startTask(func(ctx context.Context) { s.activateReplicas(ctx, topic, candidates, step.runningCount) })
+		} else {
+			s.startTask(func(ctx context.Context) {
+				s.activateUnconfirmed(ctx, topic, candidates, step.runningCount, observed.population)
+			})
+		}
 	}
 	return readyCount
 }
 
-func (s *Service) handleActivation(_ context.Context, _ netip.AddrPort, activation *message.ReplicaActivation) (*rpc.Empty, error) {
-	if header := s.config.Resolver.FindReadHeader(epoch.GetRootShard(activation.Topic), s.fetcher.Now()); header != nil {
-		s.requestFollowing(header, activation.Topic, int(activation.ReplicaCount))
-	}
-	return &rpc.Empty{}, nil
-}
-
-// classifyFollower leaves the priority of replication only to the pool of topic. An idle server does
-// not need the descriptor that this takes.
+// classifyFollower leaves the priority of replication only to the first replicas of topic. An idle server
+// does not need the descriptor that this takes.
 func (s *Service) classifyFollower(ctx context.Context, client netip.AddrPort, topic record.TopicID) error {
 	header := s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), s.fetcher.Now())
 	if header == nil || s.fetcher.Config().Client.GetEgress().Utilization < idleUtilization {
@@ -139,7 +165,8 @@ func (s *Service) classifyFollower(ctx context.Context, client netip.AddrPort, t
 	switch cohort := s.requestCohort(header, resolver.FindRootCohort(header, topic)); {
 	case cohort == nil:
 		return transport.LowerClass(ctx, transport.ClassRecords)
-	case !slices.Contains(cohort.Replicas, client):
+	case !header.HasVersion4() && slices.Contains(cohort.Replicas, client): // Any of them may follow the members.
+	case !slices.Contains(s.listCandidates(header, topic, 0).getFirst(follower.CountDirectReplicas(len(cohort.Members))), client):
 		return transport.LowerClass(ctx, transport.ClassLookup)
 	}
 	return nil

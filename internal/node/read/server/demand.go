@@ -1,7 +1,6 @@
 package server
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,55 +14,51 @@ import (
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.25 Mbit/s.
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.3 Mbit/s.
 	// The rest of the budget covers liars, failures and uneven load.
-	targetBytesPerSecond = 1_250_000 / 8
+	targetBytesPerSecond = 1_300_000 / 8
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
 	// surgeReplicaCount replicas can take all fetches of a surge until more have started.
-	surgeReplicaCount = 128
+	surgeReplicaCount = 256
+	// maxGrowthFactor bounds each later step, so that most new replicas have running parents.
+	maxGrowthFactor = 6
 
-	// demandWindow is the time constant of the load estimate.
-	demandWindow = 4 * time.Second
-	// A surge is minSurgeCount requests within surgeWindow at surgeFactor times the estimated rate,
-	// which noise does not produce. For surgeDuration the estimate then has the time constant surgeWindow.
-	surgeWindow   = 400 * time.Millisecond
-	surgeDuration = 1500 * time.Millisecond
-	minSurgeCount = 6
-	surgeFactor   = 4
-	// activationInterval separates two rounds of activation messages.
-	activationInterval = 250 * time.Millisecond
-	// startupDelay is the time that an activated replica gets before seekers are sent to it.
-	startupDelay = time.Second
-	// startupDelayPerRecord adds 9 s for the download of 30,000 records.
-	startupDelayPerRecord = 300 * time.Microsecond
+	// An estimate converges within estimateDelay. Until then, the load can be earlyEstimateFactor times its lower bound.
+	earlyEstimateFactor = 3
+	estimateDelay       = 18 * time.Second
+	// Two rounds of activations are minActivationInterval apart, plus 1/activationBackoffDivisor of the time without progress.
+	minActivationInterval, maxActivationInterval = 250 * time.Millisecond, 5 * time.Second
+	activationBackoffDivisor                     = 8
 	// activationLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
 	activationLifetime = idleTimeout * 4 / 5
 
+	// claimHistoryLength claims have a false median with probability 0.1% if a tenth of the seekers is misled.
+	claimHistoryLength  = 9
 	maxDemandTopicCount = 128
 )
 
 // demand is one server's view of the load on one topic. Servers do not coordinate: each scales
 // its own share of the requests up to the whole network and so reaches about the same replica count.
 type demand struct {
-	createdAt, usedAt time.Time
-	lookupsPerSecond  float64
-	// recentWeight and recentCount are sums over requests that decay with surgeWindow.
-	recentWeight, recentCount float64
-	updatedAt, surgeEndsAt    time.Time
-	// ready is the latest activation whose replicas have had time to start, and starting holds the later ones.
-	ready    activation
-	starting []activation
+	estimatedSince, usedAt time.Time
+	load                   loadEstimate
+	// claims holds the replica counts of the last requests, oldest first.
+	claims []int
+	// requiredCount is the number of replicas that the load calls for next, whatever the pools hold.
+	requiredCount int
+	// readyCount candidates were found to run at readyAt.
+	readyCount int
+	readyAt    time.Time
+	// waitingSince is the time of the last progress, or of the last request that needed no activation.
+	waitingSince, activatedAt time.Time
 	// offers holds the snapshots that the peer's own seat has recently had, oldest first.
 	offers []timedProof
 }
 
-// activation records that replicaCount pool peers were asked to follow the topic.
-type activation struct {
-	replicaCount int
-	sentAt       time.Time
-}
+// growthStep names the candidates to activate: those from runningCount up to targetCount. The zero value names none.
+type growthStep struct{ runningCount, targetCount int }
 
 type timedProof struct {
 	proof  *snapshot.IndexProof
@@ -79,9 +74,11 @@ type observation struct {
 	isBusy bool
 	// bitsPerSecond is the server's capacity to send.
 	bitsPerSecond int
+	isLinkLimited bool
 	// memberCount is the number of members that hold the whole topic.
 	memberCount int
-	// baseCount replicas follow without load, and the seeker believes that claimedCount do.
+	cohortSize  int
+	// baseCount replicas follow without load, and most seekers believe that claimedCount do.
 	baseCount, claimedCount, poolSize int
 }
 
@@ -102,60 +99,100 @@ func (t *demandTable) getDemand(topic record.TopicID, now time.Time) *demand {
 	}
 	d, isKnown := t.topics.Get(topic)
 	if !isKnown {
-		d = &demand{createdAt: now}
+		d = &demand{}
 		t.topics.Add(topic, d)
 	}
 	d.usedAt = now
 	return d
 }
 
-// recordRequest returns the replica count to report to the seeker. If activatedCount is positive,
-// the caller asks that many pool peers to follow topic.
-func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount, activatedCount int) {
+// recordClaim takes the replica count that one seeker expects for topic, and returns the median of the last ones. Servers
+// repeat that count to seekers, so a single false claim would otherwise spread, and activate every candidate.
+func (t *demandTable) recordClaim(topic record.TopicID, claimedCount int, now time.Time) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
-	d.updateEstimate(observed, now)
-	readyDelay := min(startupDelay+time.Duration(observed.population)*startupDelayPerRecord, activationLifetime/2)
-	for len(d.starting) > 0 && now.Sub(d.starting[0].sentAt) >= readyDelay {
-		d.ready, d.starting = d.starting[0], d.starting[1:]
-	}
-	if now.Sub(d.ready.sentAt) > activationLifetime {
-		d.ready.replicaCount = 0
-	}
-	latest := d.ready
-	if len(d.starting) > 0 {
-		latest = d.starting[len(d.starting)-1]
-	} else if now.Sub(latest.sentAt) > activationLifetime/2 {
-		latest.replicaCount = 0 // due for renewal
-	}
-	// New replicas download from the members before they relieve them, so each step at most doubles their number.
-	runningCount := max(d.ready.replicaCount, observed.baseCount, observed.claimedCount)
-	targetCount := min(observed.countReplicas(d.lookupsPerSecond), max(2*runningCount, surgeReplicaCount))
-	// The margin covers the noise of the estimate.
-	knownCount := max(latest.replicaCount, observed.baseCount, observed.claimedCount)
-	if targetCount > min(knownCount*9/8, (knownCount+observed.poolSize)/2) && now.Sub(latest.sentAt) >= activationInterval {
-		activatedCount, d.starting = targetCount, append(d.starting, activation{targetCount, now})
-	}
-	if now.Sub(d.createdAt) < 2*demandWindow {
-		targetCount = max(targetCount, min(observed.claimedCount, observed.poolSize)) // A new server has no estimate yet.
-	}
-	return max(observed.baseCount, min(targetCount, max(d.ready.replicaCount, observed.claimedCount))), activatedCount
+	d.claims = append(slices.Delete(d.claims, 0, len(d.claims)/claimHistoryLength), claimedCount)
+	sorted := append(make([]int, 0, claimHistoryLength), d.claims...)
+	slices.Sort(sorted)
+	return sorted[(len(sorted)-1)/2]
 }
 
-func (d *demand) updateEstimate(observed observation, now time.Time) {
-	weight, elapsed := observed.weight, max(now.Sub(d.updatedAt), 0).Seconds()
-	decay, recentDecay := math.Exp(-elapsed/demandWindow.Seconds()), math.Exp(-elapsed/surgeWindow.Seconds())
-	d.lookupsPerSecond, d.updatedAt = d.lookupsPerSecond*decay+float64(weight)/demandWindow.Seconds(), now
-	d.recentWeight, d.recentCount = d.recentWeight*recentDecay+float64(weight), d.recentCount*recentDecay+float64(min(weight, 1))
-	recentRate := d.recentWeight / surgeWindow.Seconds()
-	// Once seekers know of activated replicas, a surge is only the start of such a replica.
-	if observed.claimedCount <= observed.baseCount && d.recentCount >= minSurgeCount && recentRate > surgeFactor*d.lookupsPerSecond {
-		d.surgeEndsAt = now.Add(surgeDuration)
+// hasEstimate reports whether the load estimate of topic has converged.
+func (t *demandTable) hasEstimate(topic record.TopicID) bool {
+	d := t.copyDemand(topic)
+	return !d.estimatedSince.IsZero() && time.Since(d.estimatedSince) > estimateDelay
+}
+
+// copyDemand returns the zero value for an unknown topic. The caller must not use the slices of the result.
+func (t *demandTable) copyDemand(topic record.TopicID) demand {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if d, isKnown := t.topics.Peek(topic); isKnown {
+		return *d
 	}
-	if now.Before(d.surgeEndsAt) {
-		d.lookupsPerSecond = recentRate
+	return demand{}
+}
+
+// hasReplicas reports whether the server refers the seekers of topic to replicas that it has activated.
+func (t *demandTable) hasReplicas(topic record.TopicID) bool {
+	return t.copyDemand(topic).readyCount >= surgeReplicaCount
+}
+
+// getExpectedCount returns the most replicas that other servers may have activated for the load of topic.
+func (t *demandTable) getExpectedCount(topic record.TopicID) int {
+	return 3 * t.copyDemand(topic).requiredCount / 2
+}
+
+// recordReadyCount takes the result of an activation.
+func (t *demandTable) recordReadyCount(topic record.TopicID, readyCount int, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if d := t.getDemand(topic, now); readyCount > d.getConfirmedCount(now) {
+		d.readyCount, d.readyAt, d.waitingSince = readyCount, now, now
 	}
+}
+
+// getConfirmedCount returns d.readyCount, or 0 if it is due for renewal.
+func (d *demand) getConfirmedCount(now time.Time) int {
+	if now.Sub(d.readyAt) > activationLifetime/2 {
+		return 0
+	}
+	return d.readyCount
+}
+
+// recordRequest returns the replica count to report to the seeker, and the candidates that the caller activates.
+func (t *demandTable) recordRequest(topic record.TopicID, observed observation, now time.Time) (reportedCount int, step growthStep) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	d := t.getDemand(topic, now)
+	if d.load.updatedAt.IsZero() {
+		d.estimatedSince, d.waitingSince = now, now
+	}
+	// An honest weight is the number of servers that its seeker knows of.
+	d.load.addReport(min(observed.weight, max(observed.cohortSize, observed.memberCount)+3*max(d.readyCount, observed.baseCount, observed.claimedCount)/2), now)
+	minRate, maxRate := d.load.computeBounds()
+	if now.Sub(d.readyAt) > activationLifetime {
+		d.readyCount = 0
+	}
+	runningCount := max(d.readyCount, observed.baseCount, observed.claimedCount)
+	// One slow uplink says little about the others once there are many replicas.
+	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*runningCount < surgeReplicaCount)
+	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
+	targetCount := min(d.requiredCount, observed.poolSize)
+	knownCount := max(d.getConfirmedCount(now), observed.baseCount, observed.claimedCount)
+	if targetCount <= min(knownCount*9/8, (knownCount+observed.poolSize)/2) {
+		d.waitingSince = now
+	} else if now.Sub(d.activatedAt) >= min(minActivationInterval+max(d.activatedAt.Sub(d.waitingSince), 0)/activationBackoffDivisor, maxActivationInterval) {
+		step, d.activatedAt = growthStep{knownCount, targetCount}, now
+	}
+	// The server repeats a claim only as far as its own estimate supports it.
+	reportedCount = max(d.readyCount, min(observed.claimedCount, earlyEstimateFactor*d.requiredCount))
+	if now.Sub(d.estimatedSince) > estimateDelay {
+		reportedCount = min(max(d.readyCount, observed.claimedCount), observed.countReplicas(maxRate))
+	}
+	reportedCount = min(reportedCount, observed.poolSize)
+	return max(observed.baseCount, reportedCount), step
 }
 
 // selectSettledProof remembers latest, the best snapshot of the peer's own seat. It returns the newest
@@ -185,12 +222,15 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 // because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
 	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
-	serverCount := int(lookupsPerSecond * float64(lookupLength) / targetBytesPerSecond)
+	// The other servers may have as little capacity as this one. A slow uplink suggests that only if it is busy.
+	bytesPerSecond := float64(targetBytesPerSecond)
+	if o.bitsPerSecond > 0 && (o.isBusy || !o.isLinkLimited) {
+		bytesPerSecond = min(bytesPerSecond, idleUtilization*float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))/8)
+	}
+	serverCount := int(lookupsPerSecond * float64(lookupLength) / bytesPerSecond)
 	replicaCount := min(max(2*serverCount-o.memberCount, 0), serverCount)
 	if o.isBusy {
-		// The other servers may have as little capacity as this one.
-		busyCount := int(lookupsPerSecond * float64(8*lookupLength) / (idleUtilization * float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))))
-		replicaCount = max(replicaCount, busyCount-o.memberCount/2, min(busyCount, surgeReplicaCount))
+		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
 	}
-	return min(replicaCount, o.poolSize)
+	return replicaCount
 }

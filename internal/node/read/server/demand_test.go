@@ -17,9 +17,14 @@ func TestSurgeIsProvisionedQuicklyAndNoiseIsNot(t *testing.T) {
 	expected := observed.countReplicas(lookupsPerSecond)
 	for elapsed := 0.0; elapsed < 60; elapsed += random.ExpFloat64() * float64(observed.weight) / lookupsPerSecond {
 		now := start.Add(time.Duration(elapsed * float64(time.Second)))
-		reportedCount, activatedCount := table.recordRequest(record.TopicID{}, observed, now)
-		estimatedCount := observed.countReplicas(table.getDemand(record.TopicID{}, now).lookupsPerSecond)
-		isSlow := elapsed > 2 && (estimatedCount < expected/2 || reportedCount < surgeReplicaCount) || elapsed > 3 && reportedCount < expected/2
+		reportedCount, step := table.recordRequest(record.TopicID{}, observed, now)
+		activatedCount := step.targetCount
+		if activatedCount > 0 && elapsed >= 1 {
+			table.recordReadyCount(record.TopicID{}, activatedCount, now)
+		}
+		minRate, _ := table.getDemand(record.TopicID{}, now).load.computeBounds()
+		estimatedCount := observed.countReplicas(minRate)
+		isSlow := elapsed > 2 && (estimatedCount < expected/2 || reportedCount < surgeReplicaCount/2) || elapsed > 3 && reportedCount < expected/2
 		if elapsed < 1 && (reportedCount > 0 || activatedCount > surgeReplicaCount) || isSlow || activatedCount > expected*3/2 {
 			t.Fatalf("elapsed=%.2f s: reportedCount=%d, activatedCount=%d, expected about %d", elapsed, reportedCount, activatedCount, expected)
 		}
@@ -59,10 +64,36 @@ func TestBusyMembersActivateReplicasAndLargeTopicsWaitForTheDownload(t *testing.
 		t.Errorf("replicaCount=%d when idle and %d when busy, expected 0 and at least 50", idleCount, observed.countReplicas(300))
 	}
 	table, start := newDemandTable(), time.Now()
-	observed.weight = 300
-	for second := range 12 {
-		if reportedCount, _ := table.recordRequest(record.TopicID{}, observed, start.Add(time.Duration(second)*time.Second)); (reportedCount > 0) != (second >= 10) {
-			t.Errorf("second=%d: reportedCount=%d, expected replicas from second 10", second, reportedCount)
+	observed.weight = 15
+	const downloadTime, requestInterval, maxRoundCount = 20 * time.Second, 50 * time.Millisecond, 22
+	var latest growthStep
+	roundCount := 0
+	for elapsed := time.Duration(0); elapsed < downloadTime; elapsed += requestInterval {
+		reportedCount, step := table.recordRequest(record.TopicID{}, observed, start.Add(elapsed))
+		if reportedCount > 0 {
+			t.Fatalf("elapsed=%s: reportedCount=%d, expected 0 until replicas run", elapsed, reportedCount)
+		}
+		if step.targetCount > 0 {
+			latest, roundCount = step, roundCount+1
+		}
+	}
+	if roundCount < maxRoundCount/2 || roundCount > maxRoundCount {
+		t.Errorf("roundCount=%d, expected %d to %d", roundCount, maxRoundCount/2, maxRoundCount)
+	}
+	table.recordReadyCount(record.TopicID{}, latest.targetCount, start.Add(downloadTime))
+	if reportedCount, _ := table.recordRequest(record.TopicID{}, observed, start.Add(downloadTime)); reportedCount != latest.targetCount {
+		t.Errorf("reportedCount=%d, expected %d", reportedCount, latest.targetCount)
+	}
+}
+
+func TestMinorityOfRunningRecipientsMakesNoPrefixReady(t *testing.T) {
+	for replies, expected := range map[string]int{"": 0, "1": 1, "10": 0, "0000": 0, "1100100": 0, "1110": 3, "11011101000": 8, "11100001111": 11} {
+		var isRunning []bool
+		for _, reply := range replies {
+			isRunning = append(isRunning, reply == '1')
+		}
+		if actual := findReadyPrefix(isRunning); actual != expected {
+			t.Errorf("replies=%q: length=%d, expected %d", replies, actual, expected)
 		}
 	}
 }

@@ -26,19 +26,21 @@ const (
 var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
 
 func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
-	view := s.inspectTopic(request.Topic, 0, int(request.ReplicaCount))
+	view := s.inspectTopic(request.Topic, int(request.ReplicaCount))
 	if view.header == nil {
 		return nil, errNoHeader
 	}
+	s.inspectReplicas(request.Topic, &view, 0)
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
 	case view.proof == nil:
 	case isRedundant(view.proof, request, s.fetcher.Now()):
 		response.Proof = nil
-	case view.isOverloaded():
+	case view.isOverloaded(), view.isFromSeat && !response.ServesRecords && view.hasManyReplicas() && view.holdsRecords() && request.ReplicaCount == 0:
+		// The keys of a first snapshot are a third of a lookup's bytes, so a busy member leaves them to the replicas.
 		s.overloadCount.Add(1)
 		response.Proof, response.IsOverloaded = nil, true
-	case view.isFromSeat && view.replicaCount > 0:
+	case view.isFromSeat && len(view.replicas) > 0:
 		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
 	}
 	s.attachHeaders(request, response, view.computeSpillProbability() > 0)
@@ -155,9 +157,14 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	if len(response.Headers) > 0 && !isSplit {
 		cache.AppendNewReferrals(referrals, &response.Headers[len(response.Headers)-1].Header, request.KnownGeneration)
 	}
-	referrals.ReplicaCount = uint16(view.replicaCount)
-	hasChanged := 8*max(view.replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-view.replicaCount) > view.replicaCount
-	if view.cohort != nil && view.replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords) {
-		referrals.Replicas = resolver.SampleReplicas(view.header, view.cohort, request.Topic, view.replicaCount).Addresses
+	replicaCount := len(view.replicas)
+	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas {
+		referrals.ReplicaCount = request.ReplicaCount // Without addresses, a false count cannot spread.
+		return
+	}
+	referrals.ReplicaCount = uint16(replicaCount)
+	hasChanged := 8*max(replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-replicaCount) > replicaCount
+	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords) {
+		referrals.Replicas = resolver.SampleAddresses(view.replicas, message.MaxReferralCount)
 	}
 }

@@ -14,8 +14,6 @@ const (
 	maxPrefetchInterval = time.Minute
 	// referrerLifetime is how long a seeker's last servers are asked for referrals, in milliseconds.
 	referrerLifetime = 300_000
-	// descriptorTimeout includes the time for which the resolver defers the download of an announced descriptor.
-	descriptorTimeout = 15 * time.Second
 )
 
 // runPrefetch keeps the latest header and referrals to all of its cohorts while the peer serves
@@ -43,23 +41,4 @@ func (s *Service) updateReferrals(ctx context.Context) bool {
 		}
 	}
 	return cache.FetchReferrals(ctx, ids) == nil && !cache.IsOverdue(0)
-}
-
-// requestCohort returns the cached cohort that header lists at index. Otherwise it returns nil and
-// downloads the descriptor in the background; the next call retries a failed download.
-func (s *Service) requestCohort(header *epoch.Header, index int) *epoch.Cohort {
-	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil {
-		return cohort
-	}
-	if _, isRunning := s.downloads.LoadOrStore(header.Cohorts[index].Descriptor, nil); !isRunning {
-		s.startTask(func(ctx context.Context) {
-			defer s.downloads.Delete(header.Cohorts[index].Descriptor)
-			ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
-			defer cancel()
-			if _, err := s.config.Resolver.GetCohort(ctx, header, index); err == nil {
-				s.wakeProvisioning()
-			}
-		})
-	}
-	return nil
 }

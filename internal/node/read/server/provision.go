@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	lingerDuration = fetch.MaxTimeout
 	// maxRequestedCount bounds the topics that other peers can make this one follow.
 	maxRequestedCount = 4
+	maxActivatorCount = 3
 
 	provisionInterval = 2 * time.Second
 )
@@ -28,6 +30,8 @@ const (
 type followRequest struct {
 	replicaCount int
 	receivedAt   time.Time
+	// activators have sent the last activations, so they should hold the descriptors. The slice is immutable.
+	activators []netip.AddrPort
 }
 
 type followedTopic struct {
@@ -44,13 +48,18 @@ func (s *Service) getFollower(topic record.TopicID) *follower.Follower {
 	return nil
 }
 
+func (s *Service) getRequest(topic record.TopicID) followRequest {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.requested[topic]
+}
+
 // requestFollowing records that another peer expects replicaCount pool peers to follow topic.
-func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int) {
-	index := resolver.FindRootCohort(header, topic)
-	if replicaCount == 0 || !s.isInPool(header, index) {
+func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int, activator netip.AddrPort) {
+	if replicaCount == 0 || !s.isInPool(header, topic, replicaCount) {
 		return
 	}
-	if cohort, _ := s.config.Resolver.GetCachedCohort(header, index); cohort != nil && !s.isAmongReplicas(cohort, topic, replicaCount) {
+	if list, isCached := s.candidates.Peek(candidateKey{topic, header.Generation}); isCached && list.excludesPeer(replicaCount) {
 		return
 	}
 	// A needed replica gets several claims per second. Single ones come from one server's noisy
@@ -65,10 +74,14 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	}
 	isAdmitted := isKnown || len(s.requested) < maxRequestedCount
 	if isAdmitted {
-		s.requested[topic] = followRequest{max(replicaCount, previous.replicaCount), time.Now()}
+		activators := previous.activators
+		if activator.IsValid() && !slices.Contains(activators, activator) {
+			activators = append([]netip.AddrPort{activator}, activators[:min(len(activators), maxActivatorCount-1)]...)
+		}
+		s.requested[topic] = followRequest{replicaCount, time.Now(), activators}
 	}
 	s.mutex.Unlock()
-	if isAdmitted && replicaCount > previous.replicaCount {
+	if isAdmitted && replicaCount > previous.replicaCount && s.getFollower(topic) == nil {
 		s.wakeProvisioning()
 	}
 }
@@ -92,18 +105,19 @@ func (s *Service) evictIdleRequest() {
 	}
 }
 
-// isInPool reports whether the pool of a cohort probably holds the peer. Slots last for about eight
-// epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
-func (s *Service) isInPool(header *epoch.Header, index int) bool {
+// isInPool reports whether one of the pools that supply the first replicaCount replicas of topic probably holds the
+// peer. It stays there for about eight epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
+func (s *Service) isInPool(header *epoch.Header, topic record.TopicID, replicaCount int) bool {
 	const assignmentLifetime = 4 // generations
+	rootIndex, poolSize := resolver.FindRootCohort(header, topic), s.fetcher.Config().Genesis.GetParameters(header).ReplicaPoolSize
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	generation, isAssigned := s.pools[index]
-	return isAssigned && generation+assignmentLifetime > header.GetCohortID(index).Generation
-}
-
-func (s *Service) isAmongReplicas(cohort *epoch.Cohort, topic record.TopicID, replicaCount int) bool {
-	return slices.Contains(resolver.ListReplicas(cohort, topic, replicaCount), s.config.Address())
+	for index, generation := range s.pools {
+		if (index == rootIndex || replicaCount > poolSize && index < len(header.Cohorts)) && generation+assignmentLifetime > header.Cohorts[index].Generation {
+			return true
+		}
+	}
+	return false
 }
 
 // runProvisioning starts and stops followers until ctx ends.
@@ -135,17 +149,13 @@ func (s *Service) startFollowers() (hasWork bool) {
 	requested := maps.Clone(s.requested)
 	s.mutex.Unlock()
 
-	for _, header := range s.listCurrentHeaders() {
+	// The active header comes last, so that its placement prevails.
+	for _, header := range slices.Backward(s.listCurrentHeaders()) {
 		for _, topic := range slices.AppendSeq(header.Layout.ListSplitTopics(), maps.Keys(requested)) {
-			index := resolver.FindRootCohort(header, topic)
-			if !s.isInPool(header, index) {
+			if !s.isInPool(header, topic, requested[topic].replicaCount) {
 				continue
 			}
-			if cohort := s.requestCohort(header, index); cohort == nil {
-				hasWork = true
-			} else {
-				s.followIfListed(header, cohort, topic, requested[topic].replicaCount)
-			}
+			hasWork = !s.followIfListed(header, topic, requested[topic].replicaCount) || hasWork
 		}
 	}
 	return hasWork || len(requested) > 0
@@ -158,25 +168,39 @@ func (s *Service) listCurrentHeaders() []*epoch.Header {
 }
 
 // followIfListed follows topic if the peer is among its base replicas or the first requestedCount.
-func (s *Service) followIfListed(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID, requestedCount int) {
-	baseCount := resolver.CountBaseReplicas(header, cohort, topic)
-	replicas := resolver.ListReplicas(cohort, topic, max(baseCount, requestedCount))
-	index := slices.Index(replicas, s.config.Address())
-	if index < 0 {
-		return
+// It reports false if the root cohort's descriptor is not cached yet.
+func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, requestedCount int) bool {
+	list := s.listCandidates(header, topic, 0)
+	cohort, _ := s.config.Resolver.GetCachedCohort(header, resolver.FindRootCohort(header, topic))
+	if cohort == nil {
+		return false
 	}
-	s.followTopic(topic).SetFeeders(selectFeeders(replicas, index))
+	// requestedCount is unverified, so the list grows only to the peer's own index, and then to its children.
+	count := max(resolver.CountBaseReplicas(header, cohort, topic), requestedCount)
+	for knownCount := 0; list.ownIndex < 0 && len(list.addresses) > knownCount; {
+		knownCount = len(list.addresses)
+		list = s.listCandidates(header, topic, min(count, follower.TreeDegree*knownCount))
+	}
+	if list.ownIndex >= 0 && list.ownIndex < count {
+		placement := &follower.Placement{Index: list.ownIndex, CohortSize: len(cohort.Members)}
+		list = s.listCandidates(header, topic, min(max(count, s.demand.getExpectedCount(topic)), placement.CountCandidates()))
+		placement.Replicas, placement.Candidates = list.getFirst(count), list.addresses
+		if list.ownIndex == placement.Index {
+			s.followTopic(topic, placement)
+		}
+	}
+	return true
 }
 
-func (s *Service) followTopic(topic record.TopicID) *follower.Follower {
+func (s *Service) followTopic(topic record.TopicID, placement *follower.Placement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.followed[topic] == nil {
 		s.config.Logger.Debug("starting a replica", "topic", topic)
-		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic})}
+		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement})}
 	}
 	s.followed[topic].neededAt = time.Now()
-	return s.followed[topic].follower
+	s.followed[topic].follower.SetPlacement(placement)
 }
 
 // stopFollowers stops the followers that have not been needed for minIdleTime.

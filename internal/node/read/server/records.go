@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/read/fetch"
 )
 
 const (
@@ -33,6 +34,10 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 	}
 	if rankCount > message.MaxRankCount {
 		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
+	}
+	// New seekers find the replicas only through the members, so a busy member prefers those seekers' requests for snapshots.
+	if s.getFollower(request.Topic) == nil && s.demand.hasReplicas(request.Topic) && s.fetcher.Config().Client.GetEgress().Utilization > busyUtilization {
+		return nil, rpc.ErrOverloaded
 	}
 	response, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, rpc.ErrUnavailable) && request.Proof != nil && replica != nil {
@@ -73,37 +78,61 @@ func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *m
 }
 
 func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, error) {
+	isDownload := request.BaseTimestamp == message.PacedDownload
+	var isEntitled bool
+	var err error
+	if !isDownload {
+		if isEntitled, err = s.admitDelta(ctx, client, request); err != nil {
+			return nil, err
+		}
+	}
 	shard, err := s.findShard(request.Shard, request.Root)
-	if err == nil {
-		err = s.classifyDelta(ctx, client, request)
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case isDownload:
+		return s.uploadPage(ctx, request, shard)
 	}
+	response := s.computeDelta(ctx, request, shard)
+	if isEntitled {
+		s.chargeChildQuota(ctx, response.Page.ComputeLength())
+	}
+	return response, nil
+}
+
+func (s *Service) computeDelta(ctx context.Context, request *message.FetchShardDeltaRequest, shard snapshot.Shard) *message.FetchShardDeltaResponse {
 	var response message.FetchShardDeltaResponse
 	if request.Fingerprints != nil {
 		response.Page = shard.ComputeBucketPage(request.Fingerprints, request.Start)
+	} else if request.BaseTimestamp == message.PacedDownload {
+		response.Page = shard.ComputeDownloadPage(request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
 		response.Page = shard.ComputeDeltaPage(base, request.Start)
 	} else {
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}
-	if response.LacksBase || request.Fingerprints != nil || request.Start != (merkle.Key{}) {
+	if response.LacksBase || request.Fingerprints != nil {
 		transport.Charge(ctx, time.Duration(shard.Len())*scanCostPerLeaf)
 	}
 	s.servedLength.Add(uint64(response.Page.ComputeLength()))
-	return &response, nil
+	return &response
 }
 
-// classifyDelta puts the start of a download behind a round's deltas and the pages of downloads in progress.
-func (s *Service) classifyDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) error {
-	if err := s.classifyFollower(ctx, client, request.Shard.Topic); err != nil {
-		return err
-	}
+// admitDelta puts the start of a long catch-up behind a round's deltas. A child may wait for a shard that is still loading.
+// isEntitled is that of follower.Follower.WaitForShard.
+func (s *Service) admitDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (isEntitled bool, _ error) {
 	if request.Start == (merkle.Key{}) && request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge {
-		return transport.LowerClass(ctx, transport.ClassRecords)
+		if err := transport.LowerClass(ctx, transport.ClassRecords); err != nil {
+			return false, err
+		}
 	}
-	return nil
+	replica := s.getFollower(request.Shard.Topic)
+	if replica == nil || !replica.IsChild(client) {
+		return false, s.classifyFollower(ctx, client, request.Shard.Topic)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, fetch.DeltaHoldTime)
+	defer cancel()
+	return replica.WaitForShard(waitCtx, client, request.Root), nil
 }
 
 // findShard returns the version of a shard that has root, from a followed topic or an own seat.

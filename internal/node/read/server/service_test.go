@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -98,11 +99,23 @@ func TestReplicaLoadsPinnedVersionThatItMissed(t *testing.T) {
 	})
 }
 
+func countPuts(pages ...*snapshot.DeltaPage) (putCount int64) {
+	for _, page := range pages {
+		if page != nil {
+			putCount += int64(len(page.Delta.Puts) + len(page.Renewals) + len(page.Withdrawals))
+		}
+	}
+	return putCount
+}
+
 func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
 	const providerCount = 1200
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		var putCount atomic.Int64
 		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if bundle, err := rpc.FetchBundle.DecodeResponse(response); err == nil && rpc.FetchBundle.Matches(request) {
+				putCount.Add(countPuts(bundle.Pages...))
+			}
 			decoded, err := rpc.FetchShardDelta.DecodeResponse(response)
 			switch {
 			case rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount:
@@ -112,7 +125,7 @@ func TestHandoverTransfersOnlyChangesAndRejectsFalseDeltas(t *testing.T) {
 			case peerIndex%2 == 0:
 				decoded.Page.Delta.Puts = nil
 			}
-			putCount.Add(int64(len(decoded.Page.Delta.Puts)))
+			putCount.Add(countPuts(decoded.Page))
 			return rpc.FetchShardDelta.EncodeResponse(decoded)
 		})
 		for index := range 10 {

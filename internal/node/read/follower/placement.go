@@ -1,0 +1,88 @@
+package follower
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// The replicas of a topic form a tree of groups. A replica takes its updates from any one of parentGroupSize
+// earlier replicas, and each such group serves TreeDegree times as many later ones. See journal/replica-tree.md.
+const (
+	// TreeDegree is the mean number of children of a parent.
+	TreeDegree      = 4
+	parentGroupSize = 8
+	childGroupSize  = TreeDegree * parentGroupSize
+	// directReplicasPerSeat bounds the replicas that fetch from the members what exceeds a bundle.
+	directReplicasPerSeat = 6
+)
+
+// Placement is the position of a peer among the replicas of a topic. It is immutable.
+type Placement struct {
+	// Replicas lists the running and the starting replicas in the order of their activation. The peer has Index.
+	Replicas []netip.AddrPort
+	Index    int
+	// Candidates continues Replicas with the peers that are activated next.
+	Candidates []netip.AddrPort
+	// CohortSize is the number of seats of the topic's root cohort.
+	CohortSize int
+}
+
+// CountDirectReplicas returns how many replicas the members of a cohort with cohortSize seats serve ahead of lookups.
+func CountDirectReplicas(cohortSize int) int { return directReplicasPerSeat * cohortSize }
+
+// countRoots returns the number of replicas that follow the members.
+func (p *Placement) countRoots() int { return max(2*p.CohortSize/5, parentGroupSize) }
+
+func (p *Placement) isDirect() bool { return p.Index < CountDirectReplicas(p.CohortSize) }
+
+// sharesMembers reports whether the replica fetches large deltas of a topic with shardCount shards from the members.
+// Fewer shards have fewer members, which supply proportionally fewer replicas.
+func (p *Placement) sharesMembers(shardCount int) bool {
+	const fullShardCount = 16
+	return p.isDirect() && p.Index*fullShardCount < CountDirectReplicas(p.CohortSize)*shardCount
+}
+
+// listParents returns the possible parents in random order, starting with preferred if it is one. p can be nil.
+func (p *Placement) listParents(preferred netip.AddrPort) []netip.AddrPort {
+	if p == nil || p.Index < p.countRoots() {
+		return nil
+	}
+	start := (p.Index - p.countRoots()) / childGroupSize * parentGroupSize
+	parents := resolver.SampleAddresses(p.Replicas[start:start+parentGroupSize], parentGroupSize)
+	if index := slices.Index(parents, preferred); index > 0 {
+		parents[0], parents[index] = preferred, parents[0]
+	}
+	return parents
+}
+
+// isChild also accepts the children of the adjacent groups, because indexes shift when a pool is redrawn.
+func (p *Placement) isChild(address netip.AddrPort) bool {
+	end := p.CountCandidates()
+	return slices.Contains(p.Candidates[min(max(end-3*childGroupSize, 0), len(p.Candidates)):min(end, len(p.Candidates))], address)
+}
+
+// CountCandidates returns the length of Candidates that includes all possible children.
+func (p *Placement) CountCandidates() int {
+	return p.countRoots() + (p.Index/parentGroupSize+2)*childGroupSize
+}
+
+// getSeedShard returns the shard that the replica downloads first, and then supplies to other new replicas.
+func (p *Placement) getSeedShard(shardCount int) int { return p.Index % shardCount }
+
+// selectDownloadPeer returns the server for one attempt at the download of shard, as in fetch.Client.DownloadShard.
+// Only its seed shard has to come from a member or a running replica, so any number of replicas start in about the same time.
+func (p *Placement) selectDownloadPeer(shard, shardCount, attempt int) netip.AddrPort {
+	const cycleLength = 4
+	switch isSeed := shard == p.getSeedShard(shardCount); {
+	case isSeed && (attempt%2 == 0) == (p.Index < 2*p.countRoots() || shardCount > 1), !isSeed && attempt%cycleLength == cycleLength-1:
+		return netip.AddrPort{}
+	case isSeed:
+		return p.Replicas[rand.IntN(rand.IntN(p.Index+1)+1)] // Earlier replicas are likelier to run.
+	case attempt%2 == 0 && shard < len(p.Replicas):
+		return p.Replicas[shard+shardCount*rand.IntN((len(p.Replicas)-shard-1)/shardCount+1)]
+	}
+	return p.Replicas[rand.IntN(len(p.Replicas))]
+}
