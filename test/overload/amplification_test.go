@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/testnet/linknet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -121,7 +122,7 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 
 				network.SetCondition(test.condition)
 				network.GetEmulator().SetPartition(func(_, to netip.AddrPort) bool {
-					return test.isPartitioned && int(to.Port()) > len(network.Services)+1
+					return test.isPartitioned && to.Addr() != linknet.GetAddress(0).Addr() // All servers share one host.
 				})
 				time.Sleep(visibilityBound)
 				failing := measureLookupCost(network, seekers, test.rewrite)
