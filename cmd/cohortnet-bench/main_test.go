@@ -16,6 +16,7 @@ import (
 
 	"example.com/cohortnet/internal/frontend/cli"
 	"example.com/cohortnet/internal/testing/checker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/runner"
 )
 
@@ -71,6 +72,7 @@ func TestRunRecordsFaultsAndRemovesData(t *testing.T) {
 }
 
 func TestRestartedHostResumesAndTalliesEqualCentralCheck(t *testing.T) {
+	long.Require(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestReachablePeersReceiveSeatsAndAllPeersReceiveTickets(t *testing.T) {
@@ -62,6 +63,7 @@ func TestGenerationsContinueAfterAllAuthoritiesRestart(t *testing.T) {
 }
 
 func TestAuthorityWithEmptyDiskCatchesUpAfterPruning(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	n.startAuthorities(0, 1, 2, 3)

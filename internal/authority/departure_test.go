@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestReleasedTopicSlotServesAnotherTopic(t *testing.T) {
@@ -37,6 +38,7 @@ func TestDepartureNoticesStartAnEarlyEpoch(t *testing.T) {
 }
 
 func TestTopicMergesAfterItsProvidersStopCheckingIn(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const splitThreshold = 4
 	n := newNetwork(t, 1, func(p *epoch.Parameters) {

@@ -25,6 +25,7 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // startCandidate starts an authority that is not in the genesis, and returns its index in n.authorities.
@@ -72,6 +73,7 @@ func (n *network) waitForBlocks(index int) {
 }
 
 func TestRunningAuthoritiesAreReplacedWhileAnotherIsDown(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	running := []int{0, 1, 2}
@@ -95,6 +97,7 @@ func TestRunningAuthoritiesAreReplacedWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestAuthorityThatInstalledASnapshotSuppliesIt(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	n.startAuthorities(0, 1, 2)

@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // growNetwork adds authorities to a network whose authorities all run, until it has authorityCount.
@@ -26,6 +27,7 @@ func (n *network) growNetwork(authorityCount int) {
 }
 
 func TestRestoredFirstAuthorityStartsNoSecondChain(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, loseLedger := range map[string]func(testing.TB, *authority.Config){
 		"only the secret remains": func(t testing.TB, config *authority.Config) {
@@ -79,6 +81,7 @@ func TestCurrentGenesisBoundsTheSupersededAuthorities(t *testing.T) {
 }
 
 func TestSuccessorOfASoleAuthorityFetchesItsLedger(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 1, nil)
 	n.startAuthorities(0)

@@ -21,6 +21,7 @@ import (
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestRestartedAuthorityIsUnhealthyUntilItVotes(t *testing.T) {
@@ -64,6 +65,7 @@ func TestSuccessorMustAnswerWithItsConsensusKey(t *testing.T) {
 }
 
 func TestVoteOutlastsTheRemovalOfTheChain(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	n.startAuthorities(0, 1, 2)

@@ -25,6 +25,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // backUpChain copies the chain directory of a running authority, which it stops meanwhile.
@@ -48,6 +49,7 @@ func (n *network) restoreWithCurrentGenesis(backup string, indexes ...int) {
 }
 
 func TestBackupsFromBeforeAReplacementRestartTheDirectory(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, func(p *epoch.Parameters) { p.CheckInInterval = 2_000 })
 	n.startAuthorities(0, 1, 2, 3)
@@ -82,6 +84,7 @@ func (n *network) findStall(index int) error {
 }
 
 func TestKnownIssueBackupsFromBeforeAGrowthOfTheAuthoritiesHalt(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 1, nil)
 	n.startAuthorities(0)
@@ -97,6 +100,7 @@ func TestKnownIssueBackupsFromBeforeAGrowthOfTheAuthoritiesHalt(t *testing.T) {
 }
 
 func TestKnownIssueBackupsOfDistantHeightsHalt(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	for index := range n.configs {
@@ -120,6 +124,7 @@ func TestKnownIssueBackupsOfDistantHeightsHalt(t *testing.T) {
 }
 
 func TestAuthoritiesContinueAfterAllChainsAreRemoved(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	n.startAuthorities(0, 1, 2, 3)
@@ -136,6 +141,7 @@ func TestAuthoritiesContinueAfterAllChainsAreRemoved(t *testing.T) {
 
 // The others still have the blocks, so a second vote at the same height could decide another one.
 func TestMinorityWithoutItsChainKeepsItsLastVote(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	n.startAuthorities(0, 1, 2, 3)
@@ -239,6 +245,7 @@ func (n *network) waitForHeight(index int, height int64) {
 }
 
 func TestAuthorityWithAnAbandonedChainJoinsTheQuorum(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ oldHeight, newHeight, snapshotInterval int64 }{
 		"the abandoned chain is longer":  {12, 2, 1024},
@@ -272,6 +279,7 @@ func TestAuthorityWithAnAbandonedChainJoinsTheQuorum(t *testing.T) {
 
 // One liar, and one authority to which retired keys have supplied forged blocks, must not make the others abandon their chain.
 func TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n := newNetwork(t, 4, nil)
 	first, second := n.recordChain(2), n.recordChain(2)
@@ -290,6 +298,7 @@ func TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt(t *testing.T) {
 
 // The last votes are precommits for a block that no authority has any more.
 func TestAuthoritiesContinueAfterTheLossOfTheLastBlock(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, hasNextVote := range map[string]bool{"precommits are last": false, "prevotes for the next block are last": true} {
 		t.Run(name, func(t *testing.T) {
@@ -338,6 +347,7 @@ func (callBlockingNetwork) Call(context.Context, netip.AddrPort, []byte) ([]byte
 
 // Authorities 2 and 3 vote on the first ledger regardless of any later change, as stolen keys or a liar would.
 func TestRestoredAuthorityDecidesNoBlockWithRetiredKeys(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, retiredIndexes := range map[string][]int{"two retired keys": {3, 2}, "a retired key and a liar": {3}} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -315,6 +316,7 @@ func TestStaleSnapshotsStartAMeasurement(t *testing.T) {
 }
 
 func TestExpiredSeatRetiresWithoutItsSealingHeader(t *testing.T) {
+	long.Require(t)
 	parameters := newOutageParameters()
 	parameters.EpochDuration = time.Minute.Milliseconds()
 	parameters.HeaderLifetime = 2 * time.Minute.Milliseconds()

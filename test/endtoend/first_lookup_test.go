@@ -12,12 +12,14 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/virtualnet"
 )
 
 // The clock needs the replies of two authorities. The header, two waves of probes and the snapshot fit into that time.
 func TestFirstLookupWaitsOnlyForTheSecondNearestAuthority(t *testing.T) {
+	long.Require(t)
 	const cohortSize, seekerCount = 24, 20
 	roundTrips := []time.Duration{20 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond}
 	getAddress := func(port int) netip.AddrPort {

@@ -12,9 +12,11 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestAnonymousBatchFetchesExcludeNoProvider(t *testing.T) {
+	long.Require(t)
 	runFetchFlood(t, 4, 20, func(n *virtualNetwork, _ int) *node.Peer { return n.AddPeer(node.ModeSeek) })
 }
 

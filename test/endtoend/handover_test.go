@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -75,6 +76,7 @@ func (m *visibilityMonitor) toggleProvider(ctx context.Context, p *node.Peer, fi
 }
 
 func TestWritesAreVisibleThroughSplitMergeAndEpochChanges(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const splitThreshold, togglerCount = 48, 8
 	network := testnet.Start(t, testnet.Options{PeerCount: 16, AuthorityCount: 4, Parameters: func(p *epoch.Parameters) {

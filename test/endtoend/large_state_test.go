@@ -15,11 +15,15 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
 // 2,048 records of four units each are the most that the directory admits to one cohort.
-func TestCohortHandsOverTheLargestAdmittedState(t *testing.T) { checkLargeHandover(t, 32) }
+func TestCohortHandsOverTheLargestAdmittedState(t *testing.T) {
+	long.Require(t)
+	checkLargeHandover(t, 32)
+}
 
 // checkLargeHandover replaces a cohort in which each of keyCount keys has 64 records of 1.5 kB.
 func checkLargeHandover(t *testing.T, keyCount int) {

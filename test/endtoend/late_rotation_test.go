@@ -7,10 +7,12 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // A request to a server of another cohort costs a retry token, of which a failing client gets one per second.
 func TestLookupsAskTheMembersFirstWhileARotationIsLate(t *testing.T) {
+	long.Require(t)
 	runVirtualTest(t, newOutageParameters(), diskCohortSize, func(t *testing.T, n *virtualNetwork) {
 		header := n.StartEpoch(headerLead, nil, listIndexes(0, diskCohortSize), listIndexes(diskCohortSize, 2*diskCohortSize))
 		time.Sleep(2 * visibilityBound)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 const (
@@ -36,6 +37,7 @@ func (n *virtualNetwork) interruptQuorum(stoppedCount int) {
 }
 
 func TestNoListingIsCompleteAfterAnOutageUntilProvidersHaveReturned(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, stoppedCount := range map[string]int{"a quorum is lost": 3, "every member stops": outageCohortSize} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +50,7 @@ func TestNoListingIsCompleteAfterAnOutageUntilProvidersHaveReturned(t *testing.T
 }
 
 func TestAuthoritiesReturnMoreThanALeaseAfterTheHeaderExpired(t *testing.T) {
+	long.Require(t)
 	parameters := newOutageParameters()
 	parameters.EpochDuration = time.Minute.Milliseconds()
 	parameters.HeaderLifetime = 4 * time.Minute.Milliseconds()
@@ -64,6 +67,7 @@ func TestAuthoritiesReturnMoreThanALeaseAfterTheHeaderExpired(t *testing.T) {
 }
 
 func TestHandoversAfterAnOutageDoNotProlongTheRecovery(t *testing.T) {
+	long.Require(t)
 	runVirtualTest(t, newOutageParameters(), outageCohortSize, func(t *testing.T, n *virtualNetwork) {
 		const handoverCount, handoverInterval = 10, 8 * time.Second
 		n.interruptQuorum(3)

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -64,6 +65,7 @@ func requireRestart(t *testing.T, observers []*node.Peer, trustedGeneration, las
 }
 
 func TestNetworkRecoversAfterAllAuthoritiesAreRestored(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n, restore := startRestorableNetwork(t)
 	n.StopAuthorities()
@@ -91,6 +93,7 @@ func TestNetworkRecoversAfterAllAuthoritiesAreRestored(t *testing.T) {
 
 // No peer can show the later history before the restored authorities have started a second one.
 func TestTwoHistoriesBecomeOneWhenTheirPeersMeet(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	n, restore := startRestorableNetwork(t)
 	n.StopAuthorities()

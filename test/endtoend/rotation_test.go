@@ -7,6 +7,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 const (
@@ -51,6 +52,7 @@ func runRotationTest(t *testing.T, test func(*testing.T, *rotatingNetwork)) {
 }
 
 func TestStaggeredTermsAreExtendedWithoutTheAuthorities(t *testing.T) {
+	long.Require(t)
 	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
 		n.SetAuthoritiesDown(true)
 		if failedAfter := n.observeListings(3 * time.Minute); failedAfter > 0 {
@@ -60,6 +62,7 @@ func TestStaggeredTermsAreExtendedWithoutTheAuthorities(t *testing.T) {
 }
 
 func TestStatusReportsTheFirstExpiryOfACohort(t *testing.T) {
+	long.Require(t)
 	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
 		member := n.Peers[n.members[rotatingCohortCount-1][0]]
 		oldest := member.Resolver().GetLatestHeader().Cohorts[0]
@@ -70,6 +73,7 @@ func TestStatusReportsTheFirstExpiryOfACohort(t *testing.T) {
 }
 
 func TestOneLostCohortIsFencedWhileTheOthersContinue(t *testing.T) {
+	long.Require(t)
 	runRotationTest(t, func(t *testing.T, n *rotatingNetwork) {
 		lost := n.Peers[n.members[1][0]].Resolver().GetLatestHeader()
 		isAffected := func(p *node.Peer) bool {

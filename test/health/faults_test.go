@@ -21,6 +21,7 @@ import (
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -86,6 +87,7 @@ func stopAuthorities(n *network, _ []int) func() {
 }
 
 func TestSignalsFollowLookups(t *testing.T) {
+	long.Require(t)
 	kill := applyToEach((*network).StopPeer, (*network).RestartPeer)
 	fillDisk := applyToEach(func(n *network, index int) { n.getDisk(index).SetFull(true) }, func(n *network, index int) { n.getDisk(index).SetFull(false) })
 	delaySyncs := applyToEach(func(n *network, index int) { n.getDisk(index).SetSyncDelay(400 * time.Millisecond) }, func(n *network, index int) { n.getDisk(index).SetSyncDelay(0) })

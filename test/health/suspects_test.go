@@ -10,9 +10,11 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestIdleNodesOfALargeNetworkReportOneCohortsOutage(t *testing.T) {
+	long.Require(t)
 	const cohortCount, failedIndex, observerCount = 16, 11, 8
 	for name, test := range map[string]struct {
 		stoppedPeers []int

@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,6 +22,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet"
 	"example.com/cohortnet/internal/testing/testnet/virtualnet"
 )
@@ -98,15 +102,43 @@ func measureHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx 
 	return (second - first) / topicCount
 }
 
-// The peers and the authority share one limit.
+// partVariable names the measurement that a child process takes.
+const partVariable = "COHORTNET_TEST_MEMORY_PART"
+
+// The peers and the authority share one limit. Each has a process of its own, so they can be measured at once.
 func TestMemoryLevelsOffWithShortLivedTopics(t *testing.T) {
+	long.Require(t)
 	const recordLength = 200
+	measurements := map[string]func(*testing.T) int64{"peers": measurePeerGrowth, "authority": measureAuthorityGrowth}
+	if part := os.Getenv(partVariable); part != "" {
+		t.Logf("growth=%d", measurements[part](t))
+		return
+	}
 	var peerGrowth, authorityGrowth int64
-	t.Run("peers", func(t *testing.T) { peerGrowth = measurePeerGrowth(t) })
-	t.Run("authority", func(t *testing.T) { authorityGrowth = measureAuthorityGrowth(t) })
+	var children errgroup.Group
+	children.Go(func() error { return measureInChildProcess(t, "peers", &peerGrowth) })
+	children.Go(func() error { return measureInChildProcess(t, "authority", &authorityGrowth) })
+	if err := children.Wait(); err != nil {
+		t.Fatal(err)
+	}
 	if growth := max(peerGrowth, 0) + max(authorityGrowth, 0); growth > memberCount*recordLength {
 		t.Errorf("the heap grew by %d bytes per topic: peerGrowth=%d, authorityGrowth=%d", growth, peerGrowth, authorityGrowth)
 	}
+}
+
+func measureInChildProcess(t *testing.T, part string, growth *int64) error {
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), partVariable+"="+part)
+	output, err := command.CombinedOutput()
+	t.Logf("part=%s:\n%s", part, output)
+	if err == nil {
+		_, value, _ := strings.Cut(string(output), "growth=")
+		_, err = fmt.Sscan(value, growth)
+	}
+	if err != nil {
+		return fmt.Errorf("measure part=%s: %w", part, err)
+	}
+	return nil
 }
 
 // measurePeerGrowth uses virtual time, because a busy machine cannot save the writes within their leases of 4 s.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet/linknet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -88,6 +89,7 @@ func delayResponses(delay time.Duration) readnet.Rewrite {
 }
 
 func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const seekerCount, cohortSize, poolSize = 16, 16, 64
 	matchesAll := func([]byte) bool { return true }

@@ -12,12 +12,14 @@ import (
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 )
 
 // The member downloads a state and then batches, while lookups fill the uplinks of all other members.
 // In some runs it is still behind at the timeout.
 func TestMemberCatchesUpDuringReadOverload(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const largeRecordCount, seekerCount, lookupRate = 30, 100, 60
 	const outageDuration, loadLead, catchUpTimeout = 25 * time.Second, 5 * time.Second, 15 * time.Second

@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 )
 
@@ -73,6 +74,7 @@ func shareCore() func(*node.Config) {
 }
 
 func TestOverloadKeepsGoodputRoundsAndLeases(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const capacity, seekerCount, stepDuration, recoveryTime = 25, 400, 12 * time.Second, 5 * time.Second
 	loadFactors := []int{2, 4, 10}

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 )
 
@@ -47,6 +48,7 @@ func (n *loadedNetwork) measureSampleBytes(link netem.AccessLink) (byteCounts [4
 }
 
 func TestSampleCompletesOverSlowLinks(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := startLoadedNetwork(t, 4, netem.AccessLink{UplinkBitsPerSecond: 50e6}, nil)

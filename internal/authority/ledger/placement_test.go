@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func getTestTopic() record.TopicID { return record.TopicID{1} }
@@ -160,6 +161,7 @@ func listTestTopics(count int, prefixLength int) []record.TopicID {
 }
 
 func TestCapacityFollowsFastGrowthAndDecline(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		peerCount, cohortCount, providerCount, ticketCount int

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 const (
@@ -202,6 +203,7 @@ func expectAtMost(t testing.TB, name string, actual, limit int) {
 
 // After one ticket lifetime, a constant population has almost twice as many tickets as providers.
 func TestChurnSplitsNoShard(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	changes := runConstantPopulation(t, 8, 5, 15_000)
 	expectEqual(t, "maxLeafCount", changes.maxLeafCount, 16)
@@ -210,6 +212,7 @@ func TestChurnSplitsNoShard(t *testing.T) {
 }
 
 func TestSlowGrowthAndDeclineFollowTheRotation(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const scaleDivisor, blockInterval = 8, 2_000
 	w := newWorkload(t, scaleDivisor)

@@ -6,11 +6,13 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/testing/fixture"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // A faulty seat can register the seat key of an honest one and replay its votes. That equals signing with
 // a key of its own: every certificate still has the votes of quorumSize-f distinct honest seats.
 func TestCopiedSeatKeysDoNotReduceTheHonestSignersOfACertificate(t *testing.T) {
+	long.Require(t)
 	const seatCount, honestCount, expectedHonestSignerCount = 7, 5, 3
 	message := []byte("checkpoint")
 	for _, copiedSeats := range [][2]int{{0, 0}, {0, 1}} {

@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func requireNoneAfterExpiry(t *testing.T, name string, completeTimestamps []int64, stored record.Record) {
@@ -151,6 +152,7 @@ func TestMissedRefreshKeepsProviderFlagged(t *testing.T) {
 
 // The first cohort misses the header and keeps certifying. Its successor has a gap, and returns provisional receipts. No seat lies.
 func TestProvisionalReceiptKeepsEscalationToPredecessor(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for name, hasReceipts := range map[string]bool{"control": false, "provisional receipts": true} {
 		for _, lease := range []int64{30_000, 60_000, 300_000} {

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/testing/adversary/attack"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/simulation"
 )
 
@@ -117,6 +118,7 @@ func TestSeeds(t *testing.T) {
 
 // Released networks run version 2 until they activate a later one.
 func TestProtocolVersion2(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	plans := make([]simulation.Plan, *seedCount)
 	for i := range plans {

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -53,6 +54,7 @@ var seekerCount = flag.Int("seekers", 100, "number of seekers of TestSeekersFind
 
 // Two round trips to the nearest other region take at least 140 ms.
 func TestSeekersFindNearServersDespiteLiars(t *testing.T) {
+	long.Require(t)
 	for name, depth := range map[string]int{"members": 0, "replicas": 1} {
 		t.Run(name, func(t *testing.T) {
 			options := readnet.Options{ProviderCount: 300, Depth: depth, CohortSize: 40, PoolSize: 128, Links: readnet.NewRegions()}

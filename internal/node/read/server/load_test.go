@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -37,6 +38,7 @@ func measureGoodput(network *readnet.Network, clients []readnet.LinkedSeeker, lo
 
 // The budgets of the 8 replicas suffice for about 24 lookups per second.
 func TestGoodputHoldsUnderOverloadAndRecoversAfterIt(t *testing.T) {
+	long.Require(t)
 	const capacity, normalRate = 24, 10
 	for _, factor := range []int{2, 10} {
 		t.Run(fmt.Sprintf("factor=%d", factor), func(t *testing.T) {

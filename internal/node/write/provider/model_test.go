@@ -13,6 +13,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/write/provider"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 var modelSeedCount = flag.Uint64("seeds", 8, "number of seeds of TestProviderFollowsReferenceModel")
@@ -36,6 +37,7 @@ type model struct {
 }
 
 func TestProviderFollowsReferenceModel(t *testing.T) {
+	long.Require(t)
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

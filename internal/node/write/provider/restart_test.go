@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func setShortLease(advertisement *provider.Advertisement) {
@@ -410,6 +411,7 @@ func (h *harness) storeUndatedRequestWithClockError(write func(*harness) error, 
 }
 
 func TestUndatedRequestYieldsToNoEarlierRenewal(t *testing.T) {
+	long.Require(t)
 	for name, request := range undatedRequests {
 		for _, isDirectoryDown := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ",isDirectoryDown=", isDirectoryDown), func(t *testing.T) {
@@ -456,6 +458,7 @@ func (h *harness) rollBackToUndatedRequest(write func(*harness) error, clockErro
 }
 
 func TestSnapshotWithUndatedRequestYieldsToLaterWriteInAnOutage(t *testing.T) {
+	long.Require(t)
 	for name, clockError := range map[string]time.Duration{"withdrawal": 0, "advertisement": 2 * time.Hour, "update": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -491,6 +494,7 @@ func TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutag
 }
 
 func TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite(t *testing.T) {
+	long.Require(t)
 	const headerLifetime = 6 * time.Minute
 	for name, rollBack := range map[string]func(*harness){
 		"unreported write": func(h *harness) {

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/lane"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 const (
@@ -246,6 +247,7 @@ func sendWithDecoys(m *cohortModel, now int64, keyIndex int, entry snapshot.Entr
 
 // The directory splits a cohort above 4,096 ticket units, and defers tickets above 8,192.
 func TestFloodNeitherDisplacesRenewalsNorForcesFlag(t *testing.T) {
+	long.Require(t)
 	largeFloodTargets := []sendFunc{sendToCoordinatorsAndOneMember}
 	allTargets := []sendFunc{sendToAllMembers, sendToOneMember, sendToCoordinatorsAndOneMember}
 	for _, test := range []struct {

@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // sendWithLapsedCopy leaves the members a timer for a renewal of the copy, but only a change with which to end it.
@@ -18,6 +19,7 @@ func sendWithLapsedCopy(m *cohortModel, now int64, keyIndex int, lease snapshot.
 }
 
 func TestKnownIssueAdmittedKeysForceTheFlag(t *testing.T) {
+	long.Require(t)
 	for _, test := range []struct {
 		flood
 		send sendFunc

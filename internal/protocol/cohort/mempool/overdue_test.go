@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // newSuccessorModel returns a cohort that activates at startTime with a complete seal that holds inherited.
@@ -66,6 +67,7 @@ func (s writeStream) sendWrite(m *cohortModel, now int64) {
 }
 
 func TestRandomWritesOfOneKeyDoNotForceFlag(t *testing.T) {
+	long.Require(t)
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		streams := []writeStream{drawWriteStream(random, Escalated), drawWriteStream(random, Escalated), drawWriteStream(random, Submitted)}

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // Seat 0 certifies renewals of long records with a bare quorum. They cost it 81 bytes each, and the
@@ -53,6 +54,7 @@ func TestBatchesWithheldFromMembersDoNotSaturateHonestCoordinators(t *testing.T)
 // Seat 0 imports the predecessor's seal long after the gap has closed, without the other coordinators,
 // and stops once the members are locked on that batch.
 func TestLateImportDoesNotStallHonestCoordinators(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const providerCount, seatCount, uplinkRate = 2_048, 37, 600
 	c, predecessors := newRunningCluster(t, 4)

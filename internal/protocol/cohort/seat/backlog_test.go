@@ -7,9 +7,11 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func TestBacklogOfAStallIsSavedAtFullRate(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const seatCount, providerCount, fanOut, stallDuration, minRenewalsPerSecond = 15, 2_000, 6, 40_000, 500
 	c, nodes := newRunningCluster(t, seatCount)

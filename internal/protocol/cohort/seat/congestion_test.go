@@ -9,10 +9,12 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/testing/knownissue"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // The members share one processor. A round takes 0.4 s on it, and each 100 renewals batchDuration ms more.
 func TestBacklogIsSavedWhileRoundsAreSlow(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const seatCount, providerCount, fanOut, stallDuration, renewalLength = 16, 600, 9, 15_000, 81
 	for _, test := range []struct{ batchDuration, timeout int64 }{{1_600, 20_000}, {3_200, 50_000}} {

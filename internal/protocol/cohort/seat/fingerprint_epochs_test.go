@@ -7,6 +7,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 const (
@@ -37,6 +38,7 @@ func (c *cluster) scheduleHonestRenewals(endsAt int64, getNodes func() []*node) 
 
 // The control sends the same stored records and the same escalation, but shows the escalated record to no coordinator.
 func TestOneKeyCannotKeepRunningCohortIncomplete(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for _, isControl := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isControl=%t", isControl), func(t *testing.T) {
@@ -71,6 +73,7 @@ func TestOneKeyCannotKeepRunningCohortIncomplete(t *testing.T) {
 // Two keys take turns, one per epoch. A successor pools the later record before its import, and drops it after the import.
 // Timers that start before a handover need no hold time. The timeline covers two epochs from the first handover.
 func TestTwoKeysCannotKeepSuccessorsIncomplete(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	for _, isControl := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isControl=%t", isControl), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 func submitToNodes(nodes []*node, entry snapshot.Entry, isEscalated bool) {
@@ -18,6 +19,7 @@ func submitToNodes(nodes []*node, entry snapshot.Entry, isEscalated bool) {
 
 // The successor's members acknowledge an overdue write, and restart with a restored disk before their cohort activates.
 func TestRestartBeforeActivationKeepsProviderFlagged(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	c, nodes := newRunningCluster(t, 37)
 	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // The registrations fit the topic slots of 10 keys. Each is renewed just before its lapse, with a long
 // record that reaches f+1 members and no coordinator.
 func TestLateLongRenewalsDoNotForceIncompleteFlag(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const seatCount, targetCount, shortLease = 19, 7, 30_000
 	const burstCount, burstSize, burstInterval = 14, 45, slotDuration

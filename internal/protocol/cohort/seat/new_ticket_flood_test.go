@@ -7,10 +7,12 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/long"
 )
 
 // Each long record is stored under its earlier ticket, and renewed just before its lapse with the later one.
 func TestRenewalsWithLaterTicketsDoNotForceIncompleteFlag(t *testing.T) {
+	long.Require(t)
 	t.Parallel()
 	const seatCount, targetCount, shortLease, providerCount = 19, 7, 30_000, 1_024
 	c, nodes := newRunningCluster(t, seatCount)

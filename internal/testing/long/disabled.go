@@ -1,0 +1,5 @@
+//go:build !long && !race
+
+package long
+
+const isEnabled = false
