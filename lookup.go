@@ -14,6 +14,8 @@ type SampleOptions struct {
 	// AllowPartial returns a result marked StatusPartial where the lookup would be refused.
 	AllowPartial bool
 	Filter       Filter
+	// Trace requests Result.Trace, or RefusedError.Trace.
+	Trace bool
 }
 
 // Sample returns distinct providers of topic, each equally likely. It gives up after 5 s or when
@@ -23,8 +25,10 @@ func (n *Node) Sample(ctx context.Context, topic string, options SampleOptions) 
 	if err != nil {
 		return nil, err
 	}
-	return parsed.convertResult(n.peer.Seeker().Sample(ctx, parsed.topic,
-		seeker.SampleOptions{Count: options.Count, AllowPartial: options.AllowPartial, Filter: parsed.filter}))
+	sampleOptions := seeker.SampleOptions{Count: options.Count, AllowPartial: options.AllowPartial, Filter: parsed.filter}
+	return parsed.convertResult(seeker.TraceLookup(ctx, options.Trace, func(ctx context.Context) (*seeker.Result, error) {
+		return n.peer.Seeker().Sample(ctx, parsed.topic, sampleOptions)
+	}))
 }
 
 // Resume continues a refused or partial sample with the same snapshot and ranks, so that the

@@ -22,6 +22,12 @@ type Fault = seeker.Fault
 // Lookup holds the snapshot and the ranks of an unfinished sample, for Node.Resume.
 type Lookup = seeker.Lookup
 
+// Trace has the Phases of a sample, which add up to its duration, and its CallCount and ByteCount.
+type Trace = seeker.Trace
+
+// TracePhase has the Name and the total Duration of one phase.
+type TracePhase = seeker.TracePhase
+
 // Shard describes one part of a topic.
 type Shard struct {
 	// Prefix is a string of base-4 digits. It is empty for a topic that has not split.
@@ -50,6 +56,8 @@ type Result struct {
 	Lookup *Lookup
 	// Warnings name doubtful spellings of the topic and the tags, such as a trailing space.
 	Warnings []string
+	// Trace is set if SampleOptions.Trace was.
+	Trace *Trace
 }
 
 func (s scope) convertResult(source *seeker.Result, err error) (*Result, error) {
@@ -66,6 +74,7 @@ func (s scope) convertResult(source *seeker.Result, err error) (*Result, error) 
 		NextCursor:   source.NextCursor,
 		Lookup:       source.Lookup,
 		Warnings:     s.warnings,
+		Trace:        source.Trace,
 	}
 	for i, verified := range source.Providers {
 		result.Providers[i] = Provider{verified}

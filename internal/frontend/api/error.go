@@ -45,6 +45,8 @@ type Error struct {
 	Faults []Fault `json:"faults,omitempty"`
 	// ResumeToken is set if a refused sample had pinned a snapshot. See SampleQuery.
 	ResumeToken string `json:"resume_token,omitempty"`
+	// Trace is set for a refused sample with SampleQuery.IncludeTrace.
+	Trace *Trace `json:"trace,omitempty"`
 	// AckCount and QuorumSize are set for StatusNotSaved.
 	AckCount   *int `json:"ack_count,omitempty"`
 	QuorumSize *int `json:"quorum_size,omitempty"`
@@ -64,7 +66,7 @@ func ClassifyError(err error) *Error {
 		return classified
 	}
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
-		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault)}
+		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault), Trace: newTrace(refused.Trace)}
 	}
 	switch notSaved, isNotSaved := errors.AsType[*provider.NotSavedError](err); {
 	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit), errors.Is(err, provider.ErrSuperseded):

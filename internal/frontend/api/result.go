@@ -27,6 +27,7 @@ type Result struct {
 	NextCursor  string          `json:"next_cursor,omitempty"`
 	ResumeToken string          `json:"resume_token,omitempty"`
 	Proof       *proof.Document `json:"proof,omitempty"`
+	Trace       *Trace          `json:"trace,omitempty"`
 }
 
 // Provider is a verified record. Plain Ed25519 verifies Signature over SignedBytes with PublicKey.
@@ -111,6 +112,7 @@ func newResult(result *seeker.Result, now time.Time) *Result {
 		},
 		Providers:  convertAll(result.Providers, newProvider),
 		NextCursor: result.NextCursor,
+		Trace:      newTrace(result.Trace),
 	}
 }
 

@@ -21,7 +21,9 @@ const (
 
 // Sample implements Service.
 func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error) {
-	sample, err := l.runSample(ctx, topic, &query)
+	sample, err := seeker.TraceLookup(ctx, query.IncludeTrace, func(ctx context.Context) (*seeker.Result, error) {
+		return l.runSample(ctx, topic, &query)
+	})
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
 		failure := ClassifyError(err)
 		if !errors.Is(ctx.Err(), context.Canceled) { // Clients that have disconnected would fill the table.

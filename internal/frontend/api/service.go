@@ -72,6 +72,8 @@ type SampleQuery struct {
 	AllowPartial bool
 	// IncludeProof requests Result.Proof, which only a complete result has.
 	IncludeProof bool
+	// IncludeTrace requests Result.Trace or Error.Trace. It applies to this call only, also with ResumeToken.
+	IncludeTrace bool
 	// ResumeToken continues a refused or partial lookup on the same snapshot and ranks.
 	// The other fields then keep the values of that lookup, and Count can be 0.
 	ResumeToken string

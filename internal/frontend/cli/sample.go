@@ -30,6 +30,7 @@ Exit code: 0 complete, 3 partial, 4 refused, 2 usage error, 1 other failure.`,
 	flags.BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial sample instead of refusing; it may be biased")
 	flags.StringVar(&f.proofPath, "proof", "", "write the proof of a complete sample to this `file`, for 'cohortnet verify'")
 	flags.StringVar(&f.query.ResumeToken, "resume", "", "continue the failed lookup with this `token` on its snapshot and ranks, with its --count and --allow-partial")
+	flags.BoolVar(&f.query.IncludeTrace, "trace", false, "print the time of each phase of the lookup, and its calls and bytes")
 	registerFilterFlags(command, &f.query.Filter)
 	command.MarkFlagsMutuallyExclusive("resume", "genesis")
 	return command
@@ -42,6 +43,7 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 	}
 	result, err := service.Sample(command.Context(), topic, f.query)
 	if err != nil {
+		f.printFailureTrace(command, err)
 		f.suggestResume(command, api.ClassifyError(err).ResumeToken)
 		return err
 	}
@@ -55,7 +57,11 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 }
 
 func (f *sampleFlags) printSample(command *cobra.Command, result *api.Result) error {
-	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
+	format := func(text *textBuilder) {
+		formatResult(text, result)
+		formatTrace(text, result.Trace)
+	}
+	if err := f.writeResult(command, result, format); err != nil {
 		return err
 	}
 	if err := checkCompleteness(&result.Topic); err != nil {

@@ -63,6 +63,9 @@ func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery
 	if !query.AllowPartial {
 		delete(bound, "allow_partial") // An explicit false would override that of a resumed lookup.
 	}
+	if !query.IncludeTrace {
+		delete(bound, "trace") // Older nodes reject the parameter.
+	}
 	return getResource(ctx, c, locateTopic(topic, "/sample?"+bound.encode()), isResult)
 }
 

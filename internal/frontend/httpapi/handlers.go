@@ -52,7 +52,10 @@ func (h *handlers) sample(request *http.Request) (any, error) {
 	}
 	result, err := h.service.Sample(request.Context(), request.PathValue("topic"), query)
 	if err == nil && result.Status == api.StatusPartial && !query.AllowPartial && request.URL.Query().Has("allow_partial") {
-		return nil, &api.Error{Status: api.StatusRefused, Reason: "the resumed sample is partial, and allow_partial=false", Faults: result.Faults, ResumeToken: result.ResumeToken}
+		return nil, &api.Error{
+			Status: api.StatusRefused, Reason: "the resumed sample is partial, and allow_partial=false",
+			Faults: result.Faults, ResumeToken: result.ResumeToken, Trace: result.Trace,
+		}
 	}
 	return result, err
 }

@@ -72,6 +72,10 @@ paths:
           in: query
           description: Add a `proof` to a complete result.
           schema: { type: boolean, default: false }
+        - name: trace
+          in: query
+          description: Add a `trace` to a complete, partial or refused result.
+          schema: { type: boolean, default: false }
         - name: resume
           in: query
           description: >-
@@ -460,6 +464,23 @@ components:
             next_cursor: { type: string }
             resume_token: { type: string }
             proof: { $ref: "#/components/schemas/Document" }
+            trace: { $ref: "#/components/schemas/Trace" }
+
+    Trace:
+      type: object
+      description: Where a sample spent its time. Each phase occurs once, and their durations add up to that of the lookup.
+      required: [phases, call_count, byte_count]
+      properties:
+        phases:
+          type: array
+          items:
+            type: object
+            required: [name, duration_ms]
+            properties:
+              name: { type: string }
+              duration_ms: { type: number }
+        call_count: { type: integer }
+        byte_count: { type: integer, description: "Requests and responses, without packet headers and retransmissions." }
 
     Provider:
       type: object
@@ -579,5 +600,6 @@ components:
         reason: { type: string }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
         resume_token: { type: string }
+        trace: { $ref: "#/components/schemas/Trace" }
         ack_count: { type: integer }
         quorum_size: { type: integer }

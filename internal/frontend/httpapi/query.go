@@ -26,6 +26,7 @@ func bindSampleQuery(query *api.SampleQuery) parameters {
 		"count":         &query.Count,
 		"allow_partial": &query.AllowPartial,
 		"proof":         &query.IncludeProof,
+		"trace":         &query.IncludeTrace,
 		"resume":        (*optionalToken)(&query.ResumeToken),
 	}.addFilter(&query.Filter)
 }

@@ -103,6 +103,8 @@ type Result struct {
 	NextCursor string
 	// Transcript is set if SampleOptions.Transcript was.
 	Transcript *Transcript
+	// Trace is set by TraceLookup.
+	Trace *Trace
 	// Lookup is set if Resume can complete the sample.
 	Lookup *Lookup
 }
@@ -187,6 +189,8 @@ type RefusedError struct {
 	Faults []Fault
 	// Lookup is nil if no ranks were drawn, or if resuming cannot help.
 	Lookup *Lookup
+	// Trace is set if the lookup was traced.
+	Trace *Trace
 }
 
 func (e *RefusedError) Error() string {
