@@ -1,0 +1,165 @@
+//go:build long
+
+package seeker_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/trace"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/adversary"
+	"example.com/cohortnet/internal/testing/testnet/readnet"
+)
+
+// The flags of TestTailOfReturningSeekers. The defaults imitate scenarios/five-regions.json.
+var (
+	tailSeekerCount = flag.Int("tail.seekers", 1000, "number of returning seekers")
+	tailLookupCount = flag.Int("tail.lookups", 5, "lookups per seeker, of which the first is not measured")
+	tailCohortCount = flag.Int("tail.cohorts", 4, "number of cohorts")
+	tailLiars       = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
+	tailVersion     = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
+	tailLinks       = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
+	tailSlowCount   = flag.Int("tail.slowest", 0, "number of slow lookups to list")
+)
+
+const tailInterval = 40 * time.Second
+
+func newTailLinks() *readnet.Links {
+	links := readnet.NewHomeLinks()
+	for _, row := range links.RoundTrips {
+		for index := range row {
+			row[index] -= 6 * time.Millisecond // NewHomeLinks includes the mean jitter.
+		}
+	}
+	links.Jitter, links.TickInterval = 7500*time.Microsecond, time.Millisecond
+	return map[string]*readnet.Links{
+		"five": links, "four": readnet.NewRegions(),
+		"wan": {RoundTrips: [][]time.Duration{{80 * time.Millisecond}}, Jitter: time.Millisecond, Loss: 0.002},
+		"lan": {RoundTrips: [][]time.Duration{{2 * time.Millisecond}}},
+	}[*tailLinks]
+}
+
+type tracedLookup struct {
+	trace.Summary
+	latency       time.Duration
+	region, round int
+}
+
+// TestTailOfReturningSeekers is a benchmark in virtual time, in which computing is free. See journal/lookup-tail.md.
+func TestTailOfReturningSeekers(t *testing.T) {
+	const smallTopicCount, smallProviderCount = 60, 900
+	var smallCounts, smallDraws []int // Both follow Zipf's law.
+	for rank := range smallTopicCount {
+		smallCounts = append(smallCounts, int(smallProviderCount/math.Log(1.8*smallTopicCount))/(rank+1))
+		smallDraws = append(smallDraws, slices.Repeat([]int{rank}, smallCounts[rank])...)
+	}
+	t.Run("hot", func(t *testing.T) {
+		measureTail(t, readnet.TopicOptions{ProviderCounts: []int{2000}, Depth: 2, PoolSize: 256}, []int{0}, []int{50})
+	})
+	t.Run("small", func(t *testing.T) {
+		measureTail(t, readnet.TopicOptions{ProviderCounts: smallCounts, PoolSize: 256}, smallDraws, []int{5, 5, 5, 5, 5, 20, 20, 20, 50, 50})
+	})
+}
+
+// measureTail draws each lookup's topic index from topicDraws, and its sample size from countDraws.
+func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDraws []int) {
+	behaviors, err := adversary.ParseBehaviors(strings.Split(*tailLiars, ",")...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.PeerCount, options.CohortCount, options.CohortSize, options.LiarFraction = 1000, *tailCohortCount, 160, 0.2
+	options.ProtocolVersion, options.Links = *tailVersion, newTailLinks()
+	synctest.Test(t, func(t *testing.T) {
+		network, random := readnet.StartTopics(t, options), rand.New(rand.NewPCG(5, 0))
+		var clients []readnet.LinkedSeeker
+		for index := range *tailSeekerCount {
+			clients = append(clients, network.NewLinkedSeeker(options.Links.GetRegion(index), options.Links.DrawAccessLink(options.PeerCount+index)))
+		}
+		lookups := make([]tracedLookup, *tailLookupCount*len(clients))
+		var running sync.WaitGroup
+		var initialBytes, initialDatagrams int
+		for index := range lookups {
+			if index == len(clients) {
+				network.Coalition.SetBehaviors(behaviors...)
+				initialBytes, initialDatagrams = readnet.CountBytes(clients...), countDatagrams(clients)
+			}
+			topic, count := network.Topics[topicDraws[random.IntN(len(topicDraws))]], countDraws[random.IntN(len(countDraws))]
+			running.Go(func() {
+				lookups[index] = traceLookup(t, clients[index%len(clients)], topic, count)
+				lookups[index].region, lookups[index].round = options.Links.GetRegion(index%len(clients)), index/len(clients)
+			})
+			time.Sleep(tailInterval / time.Duration(len(clients)))
+		}
+		running.Wait()
+		measured := lookups[len(clients):]
+		t.Logf("per lookup: %d bytes, %.1f datagrams; first lookups: %d bytes, %.1f datagrams", (readnet.CountBytes(clients...)-initialBytes)/len(measured),
+			float64(countDatagrams(clients)-initialDatagrams)/float64(len(measured)), initialBytes/len(clients), float64(initialDatagrams)/float64(len(clients)))
+		logTail(t, "first", lookups[:len(clients)])
+		logTail(t, "returning", measured)
+		for _, slow := range measured[len(measured)-*tailSlowCount:] {
+			t.Logf("%d ms, region=%d, round=%d:%s", slow.latency.Milliseconds(), slow.region, slow.round, formatPhases([]tracedLookup{slow}))
+		}
+	})
+}
+
+func countDatagrams(clients []readnet.LinkedSeeker) (count int) {
+	for _, client := range clients {
+		count += int(client.GetStatistics().SentDatagrams + client.GetStatistics().ReceivedDatagrams)
+	}
+	return count
+}
+
+func traceLookup(t *testing.T, client readnet.LinkedSeeker, topic record.TopicID, count int) tracedLookup {
+	ctx, recorder := trace.WithRecorder(t.Context())
+	startedAt := time.Now()
+	if _, err := client.Sample(ctx, topic, seeker.SampleOptions{Count: count}); err != nil {
+		t.Error(err)
+	}
+	return tracedLookup{Summary: recorder.Summarize(), latency: time.Since(startedAt)}
+}
+
+// logTail sorts lookups by their latency.
+func logTail(t *testing.T, name string, lookups []tracedLookup) {
+	slices.SortFunc(lookups, func(a, b tracedLookup) int { return cmp.Compare(a.latency, b.latency) })
+	getMillis := func(permille int) int64 { return lookups[len(lookups)*permille/1000].latency.Milliseconds() }
+	t.Logf("%s: p50=%d p90=%d p98=%d p99=%d p99.9=%d ms", name, getMillis(500), getMillis(900), getMillis(980), getMillis(990), getMillis(999))
+	t.Logf("  mean of all:%s", formatPhases(lookups))
+	t.Logf("  slowest 2%%:%s", formatPhases(lookups[len(lookups)*98/100:]))
+}
+
+// formatPhases returns the mean milliseconds of each phase, and the shares of hedged requests and of distant servers.
+func formatPhases(lookups []tracedLookup) (text string) {
+	addMean := func(name string, getValue func(*tracedLookup) float64) {
+		sum := 0.0
+		for index := range lookups {
+			sum += getValue(&lookups[index])
+		}
+		if mean := sum / float64(len(lookups)); mean >= 0.5 {
+			text += fmt.Sprintf(" %s=%.0f", name, mean)
+		}
+	}
+	addShare := func(name string, holds func(*tracedLookup) bool) {
+		addMean(name+"%", func(l *tracedLookup) float64 { return map[bool]float64{true: 100}[holds(l)] })
+	}
+	for _, phase := range trace.ListPhases() {
+		addMean(phase.String(), func(l *tracedLookup) float64 { return l.Durations[phase].Seconds() * 1000 })
+	}
+	const distantReplyTime = 95 * time.Millisecond
+	addShare("pin_hedged", func(l *tracedLookup) bool { return l.Pin.IsHedged })
+	addShare("pin_distant", func(l *tracedLookup) bool { return l.Pin.ReplyTime > distantReplyTime })
+	addShare("fetch_hedged", func(l *tracedLookup) bool { return l.Fetch.IsHedged })
+	addShare("fetch_distant", func(l *tracedLookup) bool { return l.Fetch.ReplyTime > distantReplyTime })
+	return text
+}
