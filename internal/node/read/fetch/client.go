@@ -97,7 +97,7 @@ func New(config Config) (*Client, error) {
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
 	c.verifier = verifier{cache: config.Resolver, partialKeys: partialKeys}
 	c.hints = hintTable{c.engine, topics}
-	c.prober = prober{client: config.Client, tasks: c.tasks}
+	c.prober = prober{client: config.Client, cache: config.Resolver, tasks: c.tasks}
 	c.sweepReserve = rate.NewLimiter(rate.Every(time.Second), sweepReserveCallCount)
 	c.pins.lifetime = c.getRoundInterval()
 	return c, nil

@@ -93,6 +93,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {
 			overloadCount.Add(1)
+			e.client.engine.RecordBandwidth(server, busyBitsPerSecond)
 		}
 		return response, err
 	}

@@ -29,6 +29,8 @@ const (
 type topicHints struct {
 	replicas  resolver.ReplicaSample
 	sampledAt time.Time
+	// grownAt is when replicas.Count last rose by more than a quarter.
+	grownAt time.Time
 	// retained holds the best replicas of earlier samples.
 	retained []netip.AddrPort
 	// isIdle is message.Capacity.IsIdle of the last server that supplied a snapshot.
@@ -69,6 +71,9 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 	}
 	hints := t.getHints(topic)
 	hints.retained = t.selectRetained(hints.listReplicas())
+	if hints.replicas.Count > 0 && 4*sample.Count > 5*hints.replicas.Count {
+		hints.grownAt = time.Now()
+	}
 	hints.replicas, hints.sampledAt = sample, time.Now()
 	t.topics.Add(topic, hints)
 }
@@ -79,7 +84,7 @@ func (t hintTable) selectRetained(replicas []netip.AddrPort) []netip.AddrPort {
 	roundTrips := map[netip.AddrPort]time.Duration{}
 	for _, address := range replicas {
 		if state := t.engine.GetPeer(address); state.RoundTrip > 0 && (!state.HasFailed || state.SuccessCount > 0) {
-			roundTrips[address] = state.RoundTrip / time.Duration(1+state.SuccessCount)
+			roundTrips[address] = (state.RoundTrip + typicalSampleLength*state.ByteTime) / time.Duration(1+state.SuccessCount)
 		}
 	}
 	nearest := slices.SortedFunc(maps.Keys(roundTrips), func(a, b netip.AddrPort) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })

@@ -40,11 +40,11 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
-	if r.isProbablyReplaced(c.Now()) && !c.areRotationsLate() || len(r.listPinServers()) == 0 {
+	if r.isProbablyReplaced(c.Now()) && !c.areRotationsLate() || r.lacksMembers() && len(r.hints.replicas.Addresses) == 0 {
 		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
-	c.prober.findNearServers(ctx, r)
+	s.hasStartedWave = c.prober.findNearServers(ctx, r) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))
 	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
 }
@@ -112,6 +112,7 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	pass := &request.Pass{MaxCallCount: retryCallCount}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 	defer cancel()
+	s.cancelRepair.Store(&cancel)
 	s.failedPassCount++
 	// After a failed repair, the pass uses the servers that it has.
 	switch {

@@ -27,6 +27,8 @@ type Pin struct {
 	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
 	Shards []snapshot.ManifestEntry
 
+	// server supplied a complete snapshot to a search.
+	server netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
 }
@@ -103,7 +105,7 @@ func (c *Client) startClockCheck(ctx context.Context) {
 	defer span.End()
 	select {
 	case <-c.config.Client.Peers().FirstReply():
-	case <-time.After(nearRoundTrip):
+	case <-time.After(shortRoundTrip):
 	case <-ctx.Done():
 	}
 }

@@ -12,16 +12,23 @@ import (
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/trace"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
 // See journal/near-servers.md.
 const (
-	// nearRoundTrip covers one region. Within it, a hedge or an extra round trip costs little.
-	nearRoundTrip = 45 * time.Millisecond
+	// nearRoundTrip covers one region. Within shortRoundTrip, a hedge or an extra round trip costs little.
+	nearRoundTrip  = 65 * time.Millisecond
+	shortRoundTrip = 45 * time.Millisecond
+	// Behind a queue of more than maxQueueDelay, near servers would look distant. One late reply cannot raise the estimate that far.
+	maxQueueDelay = 40 * time.Millisecond
 	// targetNearCount near servers allow two hedges.
 	targetNearCount = 3
 	// A wave has probesPerNearServer probes for each near server that is missing.
 	probesPerNearServer = 4
+	// A server that was busy is ranked as if its uplink had busyBitsPerSecond, until it has delivered again.
+	// Seekers thus move to new replicas for good, but still prefer a busy near server to a distant one.
+	busyBitsPerSecond = 2_500_000
 	// minPathCount round trips show whether some servers are nearer than others.
 	minPathCount = 8
 	probeTimeout = 600 * time.Millisecond
@@ -31,6 +38,7 @@ const (
 // can look near only by being near.
 type prober struct {
 	client *rpc.Client
+	cache  *resolver.Resolver
 	tasks  *taskGroup
 	// isProbing is set for each server with a probe in flight.
 	isProbing sync.Map
@@ -51,6 +59,30 @@ func (p *prober) reportLookupToReplica(r route) {
 	p.reportLookup(&r)
 }
 
+// hasEnoughNear accepts one near member less than targetNearCount, because each epoch replaces them all.
+func (r *route) hasEnoughNear(nearCount int) bool {
+	return nearCount >= targetNearCount || nearCount == targetNearCount-1 && r.hints.replicas.Count == 0
+}
+
+// startResample asks server for other replicas in the background if too few of those of r turn out to be near.
+// The next lookup then starts with near ones.
+func (c *Client) startResample(r *route, server netip.AddrPort) {
+	if len(r.hints.replicas.Addresses) >= r.hints.replicas.Count || r.hints.resampleCount >= maxResampleCount {
+		return
+	}
+	c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, 2*probeTimeout) != nil || !c.prober.needsCandidates(c.planRoute(r.topic)) {
+			return
+		}
+		query := c.buildPoll(c.verifier, r.topic, r.cohort, nil)
+		query.NeedsReplicas, query.ReplicaCount = true, uint16(r.hints.replicas.Count)
+		if response, err := callServer(ctx, c, rpc.Pin, server, query); err == nil {
+			c.hints.setReplicas(r.topic, resolver.ParseReplicas(server, &response.Referrals))
+			c.prober.startWaves(c.planRoute(r.topic), message.MaxReferralCount, func() {})
+		}
+	})
+}
+
 // computeNearLimit returns the longest round trip that is about as good as the shortest one.
 func computeNearLimit(paths request.Paths) time.Duration {
 	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
@@ -63,7 +95,7 @@ func isUniform(paths request.Paths) bool {
 
 // isUseful reports whether probes can find better servers. Behind a long queue, near ones would look distant.
 func (p *prober) isUseful() bool {
-	return !isUniform(p.client.Engine().GetPaths()) && p.client.Engine().GetQueueDelay() <= nearRoundTrip/2
+	return !isUniform(p.client.Engine().GetPaths()) && p.client.Engine().GetQueueDelay() <= maxQueueDelay
 }
 
 // computeProbeWait returns how long a lookup gains by waiting for its first near server.
@@ -90,22 +122,23 @@ func computeWaveLength(paths request.Paths, missingCount int) int {
 }
 
 // findNearServers probes the servers of r in the background while too few are known to be near. If none
-// is, it waits briefly for the first.
-func (p *prober) findNearServers(ctx context.Context, r *route) {
+// is, it waits briefly for the first. It reports whether it has started a wave.
+func (p *prober) findNearServers(ctx context.Context, r *route) (isStarted bool) {
 	ctx, span := trace.Start(ctx, trace.Probes)
 	defer span.End()
 	if !p.isUseful() {
-		return
+		return false
 	}
-	nearCount, _ := p.classifyServers(r.listPinServers())
-	if nearCount >= targetNearCount {
-		return
+	nearCount, _ := p.classifyServers(r)
+	if r.hasEnoughNear(nearCount) {
+		return false
 	}
 	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(p.client.Engine().GetPaths()))
 	defer stopWaiting()
-	if isStarted := p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
+	if isStarted = p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
 		<-ctx.Done()
 	}
+	return isStarted
 }
 
 // startWaves sends one wave of probes, and the next once the near servers have had time to answer.
@@ -129,23 +162,24 @@ func (p *prober) needsCandidates(r *route) bool {
 	if !p.isUseful() {
 		return false
 	}
-	nearCount, unmeasured := p.classifyServers(r.listPinServers())
-	return nearCount < targetNearCount && len(unmeasured) == 0
+	nearCount, unmeasured := p.classifyServers(r)
+	return !r.hasEnoughNear(nearCount) && len(unmeasured) == 0
 }
 
-// classifyServers ignores the servers whose last response failed.
-func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmeasured []netip.AddrPort) {
+// classifyServers ignores the servers whose last response failed. In the lookup that learns of new replicas, a busy one does not count as near.
+func (p *prober) classifyServers(r *route) (nearCount int, unmeasured []netip.AddrPort) {
 	// A small sample can miss the client's own region, so only a large one makes a distant server near.
 	nearLimit := nearRoundTrip
 	if paths := p.client.Engine().GetPaths(); paths.PeerCount >= message.MaxReferralCount {
 		nearLimit = computeNearLimit(paths)
 	}
-	for _, server := range servers {
+	hasGrown := time.Since(r.hints.grownAt) < DefaultTimeout/2
+	for _, server := range r.listPinServers() {
 		switch state := p.client.Engine().GetPeer(server); {
 		case state.HasFailed && (state.SuccessCount == 0 || state.IsAvoided()), state.IsAvoided() && state.RoundTrip == 0:
 		case state.RoundTrip == 0:
 			unmeasured = append(unmeasured, server)
-		case state.RoundTrip <= nearLimit:
+		case state.RoundTrip <= nearLimit && (!hasGrown || state.ByteTime < 8*time.Second/busyBitsPerSecond):
 			nearCount++
 		}
 	}
@@ -154,7 +188,10 @@ func (p *prober) classifyServers(servers []netip.AddrPort) (nearCount int, unmea
 
 // claimWave returns the next servers to probe, and marks them in isProbing.
 func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
-	nearCount, unmeasured := p.classifyServers(r.listPinServers())
+	nearCount, unmeasured := p.classifyServers(r)
+	if r.hasEnoughNear(nearCount) {
+		return nil
+	}
 	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), targetNearCount-nearCount), maxCount)
 	for _, server := range unmeasured {
 		if len(wave) >= maxCount {
@@ -167,7 +204,7 @@ func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 	return wave
 }
 
-// sendWave records the outcome of one wave, and calls stopWaiting once a server has capacity or the nearest ones have none.
+// sendWave records the outcome of one wave, and calls stopWaiting once a near server has capacity or several have none.
 func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, stopWaiting func()) {
 	replyCount := 0
 	engine, sentAt := p.client.Engine(), time.Now()
@@ -184,6 +221,10 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 		if len(r.holders) > 0 {
 			recordCapacity(engine, server, capacity)
 		}
+		if time.Since(sentAt) > nearRoundTrip {
+			return // The next wave may still find a near server.
+		}
+		p.cache.AddServer(server) // It can refer to the members of other topics.
 		replyCount++
 		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
 			stopWaiting()

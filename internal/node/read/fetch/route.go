@@ -174,14 +174,14 @@ func (r *route) countReplicasToLocate(isOverloaded bool) int {
 	return 0
 }
 
-// startsNear reports whether the server that tier yields first is near. An unmeasured one is if all others are.
+// startsNear reports whether the server that tier yields first is within shortRoundTrip. An unmeasured one is if all others are.
 func (c *Client) startsNear(tier request.Tier) bool {
 	best, _ := c.engine.SelectPeer(tier, func(netip.AddrPort) bool { return false })
 	roundTrip := c.engine.GetPeer(best).RoundTrip
 	if paths := c.engine.GetPaths(); isUniform(paths) {
 		roundTrip = cmp.Or(roundTrip, paths.Mean)
 	}
-	return roundTrip > 0 && roundTrip <= nearRoundTrip
+	return roundTrip > 0 && roundTrip <= shortRoundTrip
 }
 
 // locateTopic obtains headers and hints from the entry points.
