@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [acceptance, mutation]
+  build-tags: [acceptance, mutation, long]
   allow-parallel-runners: true
 linters:
   default: standard
