@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// LookupTimeout covers the retries of a system resolver whose first server is down.
-	LookupTimeout = 15 * time.Second
+	// LookupTimeout covers both attempts of a system resolver with two servers and the default timeout of 5 s.
+	// If the first server is silent and one datagram of the second is lost, the answer arrives just after 15 s.
+	LookupTimeout = 20 * time.Second
 	// A name is resolved again after refreshInterval, or after retryInterval if an address failed.
 	refreshInterval = 5 * time.Minute
 	retryInterval   = 2 * time.Second

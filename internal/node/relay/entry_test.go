@@ -180,6 +180,7 @@ func TestWaitForRouteTakesTheDelayOfTheDNSOnlyWithoutARoute(t *testing.T) {
 		lookupDelay, expectedDelay time.Duration
 	}{
 		{lookupDelay: 10 * time.Second, expectedDelay: 10 * time.Second, expectsSuccess: true},
+		{lookupDelay: 15_500 * time.Millisecond, expectedDelay: 15_500 * time.Millisecond, expectsSuccess: true}, // the second attempt of a second server
 		{lookupDelay: time.Hour, expectedDelay: hostname.LookupTimeout},
 		{lookupDelay: time.Hour, hasIPv4: true},
 	} {
