@@ -40,17 +40,26 @@ func TestTopicNamesSurviveURLEncoding(t *testing.T) {
 		t.Run(topic, func(t *testing.T) {
 			t.Parallel()
 			advertisement := api.Advertisement{Addresses: []string{"/ip4/192.0.2.1/tcp/1"}, Tags: []string{"a&b=c"}, Capacity: 3, LeaseSeconds: new(uint32(120))}
-			saved := must(server.Advertise(t.Context(), topic, advertisement))
+			saved, err := server.Advertise(t.Context(), topic, advertisement)
+			if err != nil {
+				t.Fatal(err)
+			}
 			if _, err := proof.Verify(network.Genesis, saved.Receipt); err != nil || 3*saved.AckCount <= 2*saved.CohortSize {
 				t.Fatalf("confirmation=%+v, err=%v", saved, err)
 			}
 			server.waitForPopulation(t, topic, 1)
-			found := must(server.Sample(t.Context(), topic, api.SampleQuery{Count: 5, Filter: sampling.Filter{RequiredTags: advertisement.Tags}})).Providers[0]
+			sample, err := server.Sample(t.Context(), topic, api.SampleQuery{Count: 5, Filter: sampling.Filter{RequiredTags: advertisement.Tags}})
+			if err != nil || len(sample.Providers) == 0 {
+				t.Fatalf("sample=%+v, err=%v", sample, err)
+			}
+			found := sample.Providers[0]
 			if !ed25519.Verify(found.PublicKey, found.SignedBytes, found.Signature) || found.ProviderID != saved.ProviderID ||
 				found.Capacity != 3 || !slices.Equal(found.Addresses, advertisement.Addresses) || time.Until(found.ExpiresAt) > 121*time.Second {
 				t.Errorf("provider=%+v does not match the advertisement", found)
 			}
-			must(server.Withdraw(t.Context(), topic))
+			if _, err := server.Withdraw(t.Context(), topic); err != nil {
+				t.Fatal(err)
+			}
 			server.waitForPopulation(t, topic, 0)
 		})
 	}

@@ -35,6 +35,8 @@ type session struct {
 	err             error                   // of the latest check-in
 	// failureBackoff spans the check-ins and the polls, until the authority answers one.
 	failureBackoff request.Backoff
+	// retryAt is the end of the latest delay of failureBackoff. Concurrent calls share it, so that one outage doubles the delay once.
+	retryAt time.Time
 }
 
 // recordOutcome returns the least time to wait after a call of the session's authority with this outcome.
@@ -44,9 +46,13 @@ func (c *Client) recordOutcome(s *session, response *message.CheckInResponse, er
 	if err != nil {
 		s.failureBackoff.Initial = minRetryDelay
 		s.failureBackoff.Max = max(maxRetryDelay, c.config.Genesis.Parameters.GetCheckInInterval()/failureDelayDivisor)
-		return max(transport.GetRetryAfter(err), s.failureBackoff.NextDelay())
+		if now := time.Now(); !now.Before(s.retryAt) {
+			s.retryAt = now.Add(s.failureBackoff.NextDelay())
+		}
+		return max(transport.GetRetryAfter(err), time.Until(s.retryAt))
 	}
 	s.failureBackoff.Reset()
+	s.retryAt = time.Time{}
 	return time.Duration(response.RetryAfter) * time.Millisecond
 }
 
