@@ -105,16 +105,6 @@ func (n *issueNetwork) sendRequest(method, target string, rewrite func(*http.Req
 	return response
 }
 
-// A loopback connection does not identify the local user.
-func TestKnownIssueLocalClientWithdrawsWithoutAToken(t *testing.T) {
-	runIssueTest(t, "loopback-api", func(n *issueNetwork) error {
-		if response := n.sendRequest(http.MethodDelete, "/v1/topics/"+topicName+"/registration", nil); strings.Contains(response.Body.String(), `"status":"saved"`) {
-			return fmt.Errorf("a request without credentials withdrew topic=%q", topicName)
-		}
-		return nil
-	})
-}
-
 // The client escapes the slash, and sends no Cohortnet-Topic header. The proxy decodes the path and merges its slashes.
 func TestKnownIssueProxyChangesTheTopicOfAPlainClient(t *testing.T) {
 	runIssueTest(t, "N82", func(n *issueNetwork) error {

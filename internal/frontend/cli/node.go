@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,7 @@ import (
 	"example.com/cohortnet/internal/frontend/httpapi"
 	"example.com/cohortnet/internal/frontend/spelling"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/socketowner"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/storage"
 	"example.com/cohortnet/internal/testing/process"
@@ -36,6 +39,7 @@ type nodeFlags struct {
 	genesisPath string
 	apiAddress  string
 	tokenPath   string
+	writerNames []string
 	checksOnly  bool
 }
 
@@ -65,6 +69,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&f.apiAddress, "api-listen", httpapi.DefaultAddress, "TCP `host:port` of the HTTP API; empty disables it")
 	flags.StringVar(&f.tokenPath, "api-token-file", "", "`file` with the API's bearer token, required off loopback (default $"+tokenVariable+")")
 	flags.StringArrayVar(&f.server.AllowedHosts, "api-allowed-host", nil, "DNS `name` under which the API is reached (repeatable)")
+	flags.StringArrayVar(&f.writerNames, "api-writer", nil, "on Linux: name or ID of a local `user` who may write without a token, besides the node's own and root (repeatable)")
 	flags.BoolVar(&f.server.EnableProfiling, "profiling", false, "serve /debug/pprof/ to loopback clients")
 	flags.BoolVar(&f.checksOnly, "check", false, "check the settings and the data directory, print the settings and exit")
 	f.register(command)
@@ -102,6 +107,16 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 	if f.server.Token, err = readToken(f.tokenPath); err != nil {
 		return err
 	}
+	if len(f.writerNames) > 0 && !socketowner.IsSupported() {
+		f.peer.Logger.Warn("api-writer has no effect, because this system does not reveal the user of a connection; see --api-token-file")
+	}
+	for _, name := range f.writerNames {
+		userID, err := findUserID(name)
+		if err != nil {
+			return newUsageError("api-writer=%q: %w", name, err)
+		}
+		f.server.WriterUserIDs = append(f.server.WriterUserIDs, userID)
+	}
 	if f.apiAddress != "" {
 		address, err := net.ResolveTCPAddr("tcp", f.apiAddress)
 		if err := cmp.Or(err, node.CheckListenAddress(f.apiAddress)); err != nil {
@@ -117,6 +132,18 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 		}
 	}
 	return loadPeerConfig(command, f.genesisPath, &f.peer)
+}
+
+// findUserID accepts an ID without an account, as containers use them.
+func findUserID(name string) (int, error) {
+	if userID, err := strconv.ParseUint(name, 10, 32); err == nil {
+		return int(userID), nil
+	}
+	account, err := user.Lookup(name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(account.Uid)
 }
 
 func validateTopicName(name string) (string, error) {

@@ -23,6 +23,11 @@ type Access struct {
 	Token string
 	// AllowedHosts lists the DNS names under which the server is reached, besides localhost.
 	AllowedHosts []string
+	// WriterUserIDs lists the local users who may write if Token is empty, besides the node's own and root.
+	WriterUserIDs []int
+
+	// userToken, if set, authorizes writes while Token is empty. See createUserToken.
+	userToken string
 }
 
 // Validate returns an error if a is unsafe for a server that listens at address.
@@ -87,8 +92,7 @@ func getHostname(hostPort string) string {
 
 func (a Access) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		if a.Token == "" || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(a.Token)) == 1 {
+		if a.Token == "" || hasToken(request, a.Token) {
 			limit.AuthorizeConnection(request)
 			next.ServeHTTP(writer, request)
 			return
@@ -97,6 +101,11 @@ func (a Access) requireToken(next http.Handler) http.Handler {
 		writeJSON(writer, http.StatusUnauthorized,
 			api.NewError(api.StatusDenied, "the API token is missing or wrong; send Authorization: Bearer TOKEN, or use --api-token-file"))
 	})
+}
+
+func hasToken(request *http.Request, expected string) bool {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
 }
 
 func requireLoopback(next http.Handler) http.Handler {

@@ -58,6 +58,8 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
+	} else if method != http.MethodGet {
+		addUserToken(request)
 	}
 	response, err := c.httpClient.Do(request) //nolint:bodyclose // body closes it
 	if err != nil {

@@ -22,7 +22,10 @@ func must[Value any](value Value, err error) Value {
 }
 
 func startServer(t *testing.T, config Config) *testServer {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	return serveListener(t, must(net.Listen("tcp", "127.0.0.1:0")), config)
+}
+
+func serveListener(t *testing.T, listener net.Listener, config Config) *testServer {
 	result := make(chan error)
 	go func() { result <- Serve(t.Context(), listener, config) }()
 	t.Cleanup(func() {
@@ -51,7 +54,11 @@ func (s *testServer) send(t *testing.T, e exchange) (http.Header, string) {
 		request.Header.Set(name, value)
 	}
 	request.Host = request.Header.Get("Host")
-	response, err := http.DefaultClient.Do(request)
+	client := http.DefaultClient
+	if s.Client != nil {
+		client = &http.Client{Transport: s.httpClient.Transport}
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,8 @@
 // Package httpapi serves an api.Service over HTTP and provides the matching client. The server
 // also offers Delegated Routing V1, Prometheus metrics and the dashboard. openapi.yaml specifies /v1.
 //
-// Whoever can use the API acts with the node's identity. Without a token the server accepts only
-// loopback connections, and it refuses the requests that a foreign web page can make a browser send.
+// Whoever can write through the API acts with the node's identity. Without a token the server accepts only loopback
+// connections, and only writes of its own user and root. It refuses the requests that a foreign web page can make a browser send.
 package httpapi
 
 import (
@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +22,7 @@ import (
 	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/frontend/dashboard"
 	"example.com/cohortnet/internal/network/limit"
+	"example.com/cohortnet/internal/network/socketowner"
 	"example.com/cohortnet/internal/node"
 )
 
@@ -70,6 +72,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Logger != nil {
 		logHandler = config.Logger.Handler()
 	}
+	if config.Token == "" && !socketowner.IsSupported() {
+		path, err := config.createUserToken(listener.Addr())
+		if err != nil {
+			slog.New(logHandler).Warn("the API refuses all writes, because it cannot identify the node's user; "+tokenAdvice, "error", err)
+		}
+		defer func() { _ = os.Remove(path) }() // a token that remains is valid for no later server
+	}
+	listener = socketowner.Listener{Listener: listener}
 	server := &http.Server{
 		Handler:        NewHandler(ctx, config),
 		ReadTimeout:    readTimeout,
@@ -122,7 +132,7 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		"GET /v1/status":                                 adaptGetter(h.service.GetStatus),
 		"GET /metrics":                                   metrics,
 	} {
-		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireToken(applyTopicHeader(handler))))
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireAccess(pattern, applyTopicHeader(handler))))
 	}
 	routing := config.requireToken(requests(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
 	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
