@@ -308,6 +308,7 @@ func TestAuthoritiesContinueAfterTheLossOfTheLastBlock(t *testing.T) {
 				n.writeVotesForLostBlock(config, hasNextVote)
 			}
 			n.startAuthorities(0, 1, 2, 3)
+			n.discardVotesOnRequest(0, 1, 2, 3) // An authority that is locked on that block would report the same height.
 			n.waitForBlocks(0)
 		})
 	}

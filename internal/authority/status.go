@@ -72,6 +72,8 @@ func (a *Authority) hasRecentBlock(l *ledger.Ledger) bool {
 func (a *Authority) findProblem(l *ledger.Ledger) string {
 	index, lead := a.signer.FindIndex(l), time.Until(time.UnixMilli(l.Time()))
 	switch versionErr := epoch.CheckProtocolVersion(l.Policy().ProtocolVersion); {
+	case a.engine.IsBlockLossClaimed():
+		return claimedLossProblem
 	case a.engine.IsSuperseded(l):
 		return "the authorities have changed since this ledger's latest block; this authority signs no header or ticket until its ledger has that change"
 	case lead > 2*consensus.MaxTimeLead:

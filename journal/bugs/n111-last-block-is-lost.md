@@ -11,3 +11,5 @@ stored votes, as it does for a lower height.
 **Cost.** The first block after such a restore takes about 20 s.
 
 **Test.** `TestAuthoritiesContinueAfterTheLossOfTheLastBlock` times out without the fix, in both of its cases.
+
+**Superseded.** That discard was [unsafe](claimed-heights-fork-the-ledger.md), and is now the operator's command.

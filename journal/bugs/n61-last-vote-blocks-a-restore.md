@@ -19,3 +19,5 @@ A liar can bring that about if one honest authority has lost its chain and anoth
 The tester's script fails before the fix and passes after it.
 
 **Regression.** An authority that returned with its intact chain stalled the others: [N110](n110-returning-chain-stalls-the-directory.md).
+
+**Superseded.** The quorum's heights let one liar [fork the ledger](claimed-heights-fork-the-ledger.md), so the rule now needs all authorities, or the operator.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -39,7 +40,12 @@ func (d *forkDetector) abandonForkedChain() error {
 	if err := errors.Join(d.stopNode(), os.RemoveAll(abandoned)); err != nil {
 		return fmt.Errorf("abandon chain: %w", err)
 	}
+	var isSuperseded bool
+	d.ViewLedger(func(l *ledger.Ledger) { isSuperseded = d.IsSuperseded(l) })
 	d.retainReplacements()
 	d.isJoining.Store(true)
-	return errors.Join(os.Rename(d.getChainDirectory(), abandoned), storage.OS{}.SyncDirectory(d.config.Directory))
+	if err := errors.Join(os.Rename(d.getChainDirectory(), abandoned), storage.OS{}.SyncDirectory(d.config.Directory)); err != nil || isSuperseded {
+		return err // Retired keys can have supplied a superseded chain, while the stored votes belong to the genuine one.
+	}
+	return d.discardVotes() // They belong to the abandoned chain.
 }

@@ -87,7 +87,8 @@ type Engine struct {
 	votedHeight atomic.Int64
 	isJoining   atomic.Bool
 	// storedVoteHeight is that of last-vote.json at the start of the node.
-	storedVoteHeight atomic.Int64
+	storedVoteHeight   atomic.Int64
+	isBlockLossClaimed atomic.Bool
 	// lostBlockHeight is the height at which repeatVotes last withheld a precommit, or 0. Only monitorProgress uses it.
 	lostBlockHeight int64
 

@@ -70,11 +70,10 @@ func (l *voteLog) addVote(vote typesproto.Vote) error {
 	return errors.Join(err, file.Close())
 }
 
-func (l *voteLog) removeVotes() error {
+func (l *voteLog) clearVotes() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.votes = nil
-	return os.RemoveAll(l.path)
 }
 
 // listVotes returns the well-formed votes for height.

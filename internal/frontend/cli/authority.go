@@ -60,7 +60,7 @@ func newAuthorityCommand() *cobra.Command {
 	flags.Var(newBootstrapValue(command, &f.config.BootstrapAddresses, nil), "bootstrap",
 		"`host:port` of a current authority, if none of the genesis remains (repeatable)")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "", "`host:port` at which to serve /metrics and /healthz")
-	command.AddCommand(newKeygenCommand(), newAddressCommand(), newInviteCommand(), newAuthorityStatusCommand(), newCancelCommand())
+	command.AddCommand(newKeygenCommand(), newAddressCommand(), newInviteCommand(), newAuthorityStatusCommand(), newCancelCommand(), newDiscardVotesCommand())
 	command.AddCommand(listApprovalCommands()...)
 	return addConfigFlag(command)
 }
