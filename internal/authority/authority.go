@@ -36,6 +36,7 @@ import (
 // Config configures an Authority. Genesis, Secret and Directory are required.
 type Config struct {
 	Genesis   *epoch.Genesis
+	Sizing    *Sizing
 	Secret    Secret
 	Directory string
 	// ListenHost is the local IP address of all sockets. The default is the authority's public one.

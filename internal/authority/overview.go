@@ -38,6 +38,7 @@ type Overview struct {
 	Status
 	ledger.Policy
 	ledger.Census
+	Reachability     *Reachability      `json:"reachability,omitempty"`
 	Authorities      epoch.AuthoritySet `json:"authorities"`
 	PendingApprovals []PendingApproval  `json:"pending_approvals"`
 	// VotesCommittedAt is a time at which the operator's approvals were those by which the authority votes in the ledger.
@@ -76,6 +77,7 @@ func LoadOverview(directory string) (*Overview, error) {
 type overviewWriter struct {
 	*Authority
 	census       ledger.Census
+	reachability *Reachability
 	nextCensusAt time.Time
 	savedGenesis *epoch.Genesis
 	retirements  []epoch.Retirement
@@ -152,12 +154,13 @@ func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
 	now := time.Now()
 	if now.After(w.nextCensusAt) {
 		w.census = l.TakeCensus()
+		w.reachability = compareReachability(w.config.Sizing, l.Parameters(), w.census.ReachableHostCount, w.census.HostCount)
 		w.nextCensusAt = now.Add(time.Duration(l.MemberCount()) * censusTimePerMember)
 	}
 	return &Overview{
 		fileVersion: newFileVersion(), UpdatedAt: now.UTC(), Key: w.key, Status: w.buildStatus(l), Policy: *l.Policy(), Census: w.census,
 		Authorities: l.Authorities(), PendingApprovals: w.listPendingApprovals(l), BannedProviderCount: l.ExclusionCount(),
-		VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
+		Reachability: w.reachability, VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
 	}
 }
 

@@ -93,7 +93,7 @@ func (n *mixedNetwork) startAuthorities() {
 		n.runScript("%s authority keygen --dir %s --address %s.test:%s", n.binaryPath, n.getPath(host), host, nodePort)
 		flags += " --authority " + n.getPath(host+"/authority.json")
 	}
-	n.runScript("%s init --dir %s %s", n.binaryPath, n.directory, flags)
+	n.runScript("%s init --dir %s --reachable-share 100%% %s", n.binaryPath, n.directory, flags)
 	for _, host := range hosts {
 		n.startProcess(host, n.binaryPath, "authority", "--genesis", n.getPath("genesis.json"), "--dir", n.getPath(host))
 	}

@@ -14,6 +14,9 @@ const maxGroupCount = 10
 
 // Census summarizes the admitted keys. Each list holds the groups with the most keys.
 type Census struct {
+	// HostCount is the number of hosts that could hold seats if they were reachable, and ReachableHostCount the number that are.
+	HostCount          int `json:"host_count"`
+	ReachableHostCount int `json:"reachable_host_count"`
 	// Versions maps a protocol version to the number of roster hosts for which it is the newest.
 	Versions    map[int]int `json:"versions"`
 	Subnets     []KeyGroup  `json:"top_subnets"`
@@ -44,12 +47,16 @@ func (l *Ledger) TakeCensus() Census {
 	census := Census{Versions: make(map[int]int)}
 	subnets, networks, invitations := keyGroups[netip.Prefix]{}, keyGroups[netip.Prefix]{}, keyGroups[record.PublicKey]{}
 	newestVersions, isInvitedHostCounted := make(map[host]int, l.RosterSize()), make(map[invitedHost]bool)
+	hosts := make(map[host]struct{}, l.RosterSize())
 	for _, m := range l.state.Members {
 		counts, h, isReachable := l.countKey(m), l.getHost(m), l.findAgreedPort(m) != 0
 		if !m.Address.IsUnspecified() {
 			isNewHost := isReachable && newestVersions[h] == 0
 			subnets.addCounts(rules.GetSubnet(m.Address), counts, isNewHost)
 			networks.addCounts(rules.MaskAddress(m.Address, 16, 32), counts, isNewHost)
+		}
+		if m.Invitation != nil || !l.Parameters().RequireSeatInvitation {
+			hosts[h] = struct{}{}
 		}
 		if isReachable {
 			newestVersions[h] = max(newestVersions[h], m.Versions.GetNewest())
@@ -60,6 +67,7 @@ func (l *Ledger) TakeCensus() Census {
 			isInvitedHostCounted[invited] = isInvitedHostCounted[invited] || isReachable
 		}
 	}
+	census.HostCount, census.ReachableHostCount = len(hosts), len(newestVersions)
 	for _, version := range newestVersions {
 		census.Versions[version]++
 	}

@@ -72,6 +72,9 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 	if err := f.files.loadFiles(&f.config); err != nil {
 		return err
 	}
+	if f.config.Sizing, err = authority.LoadSizing(authority.GetSizingPath(f.files.genesisPath), f.config.Genesis.NetworkID()); err != nil {
+		f.config.Logger.Warn("the sizing file is ignored; the status assumes that all hosts are reachable and that 20% lie", "error", err)
+	}
 	authority, err := authority.Start(f.config)
 	if err != nil {
 		return err

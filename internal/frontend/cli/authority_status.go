@@ -48,6 +48,7 @@ func formatOverview(text *textBuilder, o *authority.Overview) {
 	} else {
 		text.addRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
 	}
+	formatReachability(text, o.Reachability)
 	if excess := o.BannedProviderCount - epoch.MaxBannedKeyCount; excess > 0 {
 		text.addRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
 	}
@@ -63,6 +64,17 @@ func formatOverview(text *textBuilder, o *authority.Overview) {
 	}
 	for _, pending := range o.PendingApprovals {
 		text.addRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
+	}
+}
+
+func formatReachability(text *textBuilder, r *authority.Reachability) {
+	if r == nil {
+		return
+	}
+	text.addRow("Reachable:", fmt.Sprintf("%s of the hosts; expected %s of the honest ones, and %s liars",
+		formatShare(r.MeasuredShare), formatShare(r.AssumedShare), formatShare(r.LiarShare)))
+	if r.Warning != "" {
+		text.addRow("Warning:", r.Warning)
 	}
 }
 

@@ -26,10 +26,13 @@ type initFlags struct {
 	liarShare        float64
 	reachableShare   float64
 	assignments      []string
+	// hasReachableShare is set if the operator has given reachableShare.
+	hasReachableShare bool
 }
 
 type initResult struct {
 	GenesisPath          string     `json:"genesis"`
+	SizingPath           string     `json:"sizing,omitempty"`
 	Network              string     `json:"network"`
 	AuthorityCount       int        `json:"authority_count"`
 	FaultyAuthorityLimit int        `json:"faulty_authority_limit"`
@@ -46,9 +49,12 @@ func newInitCommand() *cobra.Command {
 		Long: `Create genesis.json, which every node of a network needs.
 
 With --authority, it lists authorities whose operators ran "cohortnet authority keygen".
-Without it, the network is for this machine only, and init also creates the authorities' keys.`,
+Without it, the network is for this machine only, and init also creates the authorities' keys.
+
+A public network needs --reachable-share. Hosts behind NAT hold no seat, so liars get a larger
+share of the seats than of the hosts, and cohorts must be larger. Give a low estimate.`,
 		Example: `  cohortnet init --dir net --set cohort_size=4
-  cohortnet init --dir net --name meshwork --authority a.json --authority b.json --authority c.json --authority d.json`,
+  cohortnet init --dir net --name meshwork --reachable-share 80% --authority a.json --authority b.json --authority c.json --authority d.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
 	}
@@ -70,6 +76,7 @@ func (f *initFlags) run(command *cobra.Command) error {
 	if _, err := os.Lstat(result.GenesisPath); err == nil {
 		return fmt.Errorf("path=%q: %w; choose another --dir", result.GenesisPath, fs.ErrExist)
 	}
+	f.hasReachableShare = command.Flags().Changed("reachable-share")
 	genesis, secrets, err := f.buildGenesis()
 	if err != nil {
 		return newUsageError("%w", err)
@@ -91,6 +98,12 @@ func (f *initFlags) run(command *cobra.Command) error {
 			return err
 		}
 		result.AuthorityDirectories = append(result.AuthorityDirectories, path)
+	}
+	if f.hasReachableShare {
+		result.SizingPath = authority.GetSizingPath(result.GenesisPath)
+		if err := authority.SaveSizing(result.SizingPath, &authority.Sizing{Network: result.Network, LiarShare: f.liarShare, ReachableShare: f.reachableShare}); err != nil {
+			return err
+		}
 	}
 	if err := authority.SaveGenesis(result.GenesisPath, genesis); err != nil {
 		return err
@@ -118,7 +131,11 @@ func (f *initFlags) buildGenesis() (*epoch.Genesis, []authority.Secret, error) {
 		isPrivate = isPrivate && !parameters.IsDialable(description.Address)
 	}
 	parameters.AllowPrivateAddresses = isPrivate
-	if err := f.completeParameters(&parameters); err != nil {
+	if !isPrivate && !f.hasReachableShare {
+		return nil, nil, errors.New("a public network needs --reachable-share, such as 80%: the least share of the honest hosts that accept UDP requests from the Internet. " +
+			"The others hold no seat, which raises the liars' share of the seats; see 'cohortnet risk cohort --help'")
+	}
+	if err := f.completeParameters(&parameters, !isPrivate); err != nil {
 		return nil, nil, err
 	}
 	genesis, err := authority.NewGenesis(f.name, parameters, authorities)
@@ -131,14 +148,15 @@ func (f *initFlags) buildLoopbackGenesis() (*epoch.Genesis, []authority.Secret, 
 	}
 	parameters := epoch.LocalParameters()
 	addresses, err := authority.FindLoopbackAddresses(f.authorityCount)
-	if err := errors.Join(err, f.completeParameters(&parameters)); err != nil {
+	if err := errors.Join(err, f.completeParameters(&parameters, false)); err != nil {
 		return nil, nil, err
 	}
 	return authority.GenerateNetwork(rand.Reader, f.name, parameters, addresses)
 }
 
 // completeParameters applies --set, then derives cohort_size and min_roster_size unless they were set.
-func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
+// If isPublic is set, some cohort size must suffice even then.
+func (f *initFlags) completeParameters(parameters *epoch.Parameters, isPublic bool) error {
 	isSet := make(map[string]bool)
 	for _, assignment := range f.assignments {
 		name, value, err := epoch.ParseAssignment(assignment)
@@ -153,12 +171,13 @@ func (f *initFlags) completeParameters(parameters *epoch.Parameters) error {
 	if err := parameters.Validate(); err != nil {
 		return err
 	}
+	model := f.getRiskModel(parameters)
+	cohort, err := model.FindSize(risk.DefaultMaxStallProbability)
+	if err != nil && (isPublic || !isSet["cohort_size"]) {
+		return fmt.Errorf("liars would hold %s of the seats; use --set require_seat_invitation=true with the liar share and the reachable share of the invited hosts: %w",
+			formatShare(model.LiarShare), err)
+	}
 	if !isSet["cohort_size"] {
-		model := f.getRiskModel(parameters)
-		cohort, err := model.FindSize(risk.DefaultMaxStallProbability)
-		if err != nil {
-			return fmt.Errorf("liars would hold %s of the seats; use --set require_seat_invitation=true with the liar share of the invited hosts: %w", formatShare(model.LiarShare), err)
-		}
 		parameters.CohortSize = cohort.Size
 	}
 	if !isSet["min_roster_size"] {
@@ -175,6 +194,9 @@ func (f *initFlags) getRiskModel(parameters *epoch.Parameters) risk.Cohorts {
 
 func (r *initResult) formatText(text *textBuilder) {
 	text.addRow("Genesis:", r.GenesisPath)
+	if r.SizingPath != "" {
+		text.addRow("Sizing:", r.SizingPath+"; each authority keeps it beside its genesis file")
+	}
 	text.addRow("Network:", r.Network)
 	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
 	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
