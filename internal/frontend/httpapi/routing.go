@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
@@ -119,6 +120,7 @@ func findPeerRecords(ctx context.Context, service api.Service, key cid.Cid, filt
 
 func writePeerRecords(writer http.ResponseWriter, records []peerRecord, isStreamed bool) {
 	writer.Header().Set("Vary", "Accept")
+	writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat)) // Each response is a new sample.
 	if !isStreamed {
 		writeJSON(writer, http.StatusOK, map[string]any{"Providers": records})
 		return
@@ -167,14 +169,15 @@ func (f routingFilter) apply(provider api.Provider) (peerRecord, bool) {
 }
 
 // acceptsAddress reports whether address has none of the protocols that are negated with "!",
-// and one of the others if there are any.
+// and one of the others if there are any. A /dnsaddr address can resolve to any protocols, so it passes the second
+// condition. The client resolves it: otherwise providers could make the node send thousands of DNS queries per request.
 func (f routingFilter) acceptsAddress(address multiaddr.Multiaddr) bool {
 	isAccepted := !slices.ContainsFunc(f.addresses, func(item string) bool { return !strings.HasPrefix(item, "!") })
 	for _, protocol := range address.Protocols() {
 		if slices.Contains(f.addresses, "!"+protocol.Name) {
 			return false
 		}
-		isAccepted = isAccepted || slices.Contains(f.addresses, protocol.Name)
+		isAccepted = isAccepted || protocol.Code == multiaddr.P_DNSADDR || slices.Contains(f.addresses, protocol.Name)
 	}
 	return isAccepted
 }

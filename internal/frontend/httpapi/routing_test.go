@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -20,6 +21,7 @@ func computeCID(namespace string) string {
 func TestRoutingFilter(t *testing.T) {
 	dualStack := api.Provider{Addresses: []string{"/ip4/192.0.2.1/tcp/1", "/ip6/2001:db8::1/udp/1/quic-v1", "malformed"}, Tags: []string{"gpu"}}
 	gateway := api.Provider{Tags: []string{"transport-ipfs-gateway-http"}}
+	named := api.Provider{Addresses: []string{"/dnsaddr/provider.test", "/ip4/192.0.2.1/udp/1/quic-v1"}}
 	const rejected = -1
 	for _, test := range []struct {
 		query                string
@@ -32,6 +34,10 @@ func TestRoutingFilter(t *testing.T) {
 		{"filter-addrs=tcp,quic-v1", dualStack, 2},
 		{"filter-addrs=quic-v1,!ip6", dualStack, rejected},
 		{"filter-addrs=unknown", dualStack, rejected},
+		{"filter-addrs=tcp", named, 1},
+		{"filter-addrs=quic-v1,!ip6", named, 2},
+		{"filter-addrs=tcp,!dnsaddr", named, rejected},
+		{"filter-addrs=tcp", api.Provider{Addresses: []string{"/dns4/provider.test/udp/1/quic-v1"}}, rejected},
 		{"filter-addrs=tcp", gateway, rejected},
 		{"filter-addrs=tcp,unknown", gateway, 0},
 		{"filter-addrs=unknown", api.Provider{Addresses: []string{"malformed"}}, 0},
@@ -135,5 +141,16 @@ func TestFilteredResponseIsEmptyOnlyIfNoProviderMatches(t *testing.T) {
 		server := httptest.NewServer(newRoutingHandler(rareMatchTopic{population: population}, true))
 		(&testServer{url: server.URL}).send(t, expected)
 		server.Close()
+	}
+}
+
+func TestRoutingResponseStatesTheTimeOfItsResolution(t *testing.T) {
+	for _, mediaType := range []string{mediaTypeJSON, mediaTypeNDJSON} {
+		server, startedAt := httptest.NewServer(newRoutingHandler(rareMatchTopic{population: 1}, true)), time.Now().Truncate(time.Second)
+		header, _ := (&testServer{url: server.URL}).send(t, exchange{"GET /routing/v1/providers/" + computeCID("a"), "Accept: " + mediaType, 200, "192.0.2.1"})
+		server.Close()
+		if actual, err := http.ParseTime(header.Get("Last-Modified")); err != nil || actual.Before(startedAt) || actual.After(time.Now()) {
+			t.Errorf("mediaType=%s: Last-Modified=%v, err=%v, expected about %v", mediaType, actual, err, startedAt)
+		}
 	}
 }
