@@ -27,6 +27,8 @@ const (
 	// saveTimeout bounds a write, because go-libp2p passes contexts without a deadline.
 	saveTimeout         = 30 * time.Second
 	maintenanceInterval = time.Second
+	// gracePeriod extends every lifetime, because go-libp2p-pubsub repeats a call only after its TTL has passed.
+	gracePeriod = 5 * time.Second
 	// startTimeout lets a write start. The node completes it in the background.
 	startTimeout = 20 * time.Millisecond
 	// addressBudget is the part of a record, in bytes, that its other fields leave for addresses.
@@ -47,10 +49,12 @@ type advertisement struct {
 	writeLock *semaphore.Weighted
 }
 
-func (a *advertisement) hasEnded() bool { return a.runningCallCount == 0 && time.Now().After(a.endsAt) }
+func (a *advertisement) hasEnded() bool {
+	return a.runningCallCount == 0 && time.Since(a.endsAt) > gracePeriod
+}
 
 // Advertise implements discovery.Advertiser. It returns once the registration is saved, and
-// keeps it for the returned TTL, or until the end of another call's lifetime if that is later.
+// keeps it for 5 s beyond the returned TTL, or beyond another call's lifetime if that ends later.
 func (r *Router) Advertise(ctx context.Context, namespace string, options ...discovery.Option) (time.Duration, error) {
 	var settings discovery.Options
 	if err := settings.Apply(options...); err != nil {

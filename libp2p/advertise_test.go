@@ -224,3 +224,19 @@ func TestEachTopicGetsOneAddressBeforeAnyGetsMore(t *testing.T) {
 	})
 	knownissue.Report(t, "N190", failure)
 }
+
+// go-libp2p-pubsub repeats a call once its TTL has passed, so that call always comes slightly late.
+func TestAdvertisementOutlastsItsTTLByAGracePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, topics, _ := startVirtualRouter(t, 0, 1)
+		router.mutex.Lock()
+		router.advertisements[topics[0]].endsAt = time.Now()
+		router.mutex.Unlock()
+		for _, isExpected := range []bool{true, false} {
+			time.Sleep(4 * time.Second)
+			if _, _, err := router.peer.GetRegistration(topics[0]); (err == nil) != isExpected {
+				t.Errorf("err=%v, expected isAdvertised=%t", err, isExpected)
+			}
+		}
+	})
+}

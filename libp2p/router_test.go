@@ -151,7 +151,7 @@ func testAdvertisementEnds(t *testing.T, provider, seeker *Router) {
 func testLongerLifetimeRemains(t *testing.T, provider, seeker *Router) {
 	must(provider.Advertise(t.Context(), "shared", discovery.TTL(time.Hour)))
 	must(provider.Advertise(t.Context(), "shared", discovery.TTL(time.Millisecond)))
-	time.Sleep(3 * maintenanceInterval)
+	time.Sleep(gracePeriod + 3*maintenanceInterval)
 	if registrations := provider.Status().Registrations; len(registrations) != 1 || registrations[0].Withdrawing {
 		t.Errorf("registrations=%+v, expected the first call's to remain", registrations)
 	}
