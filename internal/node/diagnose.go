@@ -80,6 +80,29 @@ func (p *Peer) CheckDisk() error {
 	return p.config.FS.Remove(path)
 }
 
+// CopyDetection is the evidence by which a node recognizes a restored backup of its registrations.
+type CopyDetection string
+
+// Values of CopyDetection. A file ID can miss a copy, or take the original for one.
+const (
+	CopyDetectionBirthTime CopyDetection = "birth_time"
+	CopyDetectionFileID    CopyDetection = "file_id"
+)
+
+// GetCopyDetection returns what the data directory's file system offers, or "" if the peer stores no registration there.
+func (p *Peer) GetCopyDetection() CopyDetection {
+	switch {
+	case p.config.Mode == ModeSeek:
+		return ""
+	case storage.ReadBirthTime(p.config.FS, p.config.Directory) != 0:
+		return CopyDetectionBirthTime
+	case storage.ReadFileID(p.config.FS, p.config.Directory) != 0:
+		return CopyDetectionFileID
+	default:
+		return ""
+	}
+}
+
 // CheckPublicAddress compares Config.PublicAddress with the IP address that the authorities last observed.
 func (p *Peer) CheckPublicAddress() error {
 	if p.admission == nil {

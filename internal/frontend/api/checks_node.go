@@ -48,6 +48,9 @@ func checkIdentity(status *node.Status, admissionErr error) Check {
 	}
 }
 
+// FileIDNotice explains node.CopyDetectionFileID.
+const FileIDNotice = "without birth times, only file IDs show a restored backup; a file system that reuses them can hide one"
+
 func (l *Local) checkDisk(status *node.Status) Check {
 	const fix = "Free space on the data directory's disk, or make it writable. Until then the node stores no new registration and casts no vote."
 	check := Check{Name: "disk"}
@@ -59,6 +62,9 @@ func (l *Local) checkDisk(status *node.Status) Check {
 	}
 	if status.Cohorts.StorageError != "" {
 		return check.markFailed(fix, "%s", status.Cohorts.StorageError)
+	}
+	if l.peer.GetCopyDetection() == node.CopyDetectionFileID {
+		return check.markPassed("the data directory is writable, but %s", FileIDNotice)
 	}
 	return check.markPassed("the data directory is writable")
 }

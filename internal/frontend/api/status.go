@@ -30,7 +30,8 @@ type NodeStatus struct {
 	CohortSize       int `json:"cohort_size"`
 	TargetCohortSize int `json:"target_cohort_size"`
 	// ClockOffsetMilliseconds is network time minus system time.
-	ClockOffsetMilliseconds int64 `json:"clock_offset_ms"`
+	ClockOffsetMilliseconds int64              `json:"clock_offset_ms"`
+	CopyDetection           node.CopyDetection `json:"copy_detection,omitempty"`
 	// SplitTopics names topics by ID, because the network does not know their names.
 	SplitTopics   []string       `json:"split_topics"`
 	Registrations []Registration `json:"registrations"`
@@ -78,6 +79,7 @@ func (l *Local) GetStatus(ctx context.Context) (*NodeStatus, error) {
 		Generation:              current.Generation,
 		SeatCount:               current.SeatCount,
 		ClockOffsetMilliseconds: current.ClockOffset.Milliseconds(),
+		CopyDetection:           l.peer.GetCopyDetection(),
 		SplitTopics:             []string{},
 		Registrations:           convertAll(current.Registrations, newRegistration),
 		Warnings:                current.Warnings,

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/frontend/api"
+	"example.com/cohortnet/internal/node"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -58,6 +59,9 @@ func formatStatus(text *textBuilder, status *api.NodeStatus) {
 	}
 	text.addRow("Cohort seats:", status.SeatCount)
 	text.addRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
+	if status.CopyDetection == node.CopyDetectionFileID {
+		text.addRow("Backups:", api.FileIDNotice)
+	}
 	for _, warning := range status.Warnings {
 		text.addRow("Warning:", warning)
 	}

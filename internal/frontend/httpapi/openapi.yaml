@@ -577,6 +577,7 @@ components:
         cohort_size: { type: integer, description: The seats of the smallest cohort. }
         target_cohort_size: { type: integer, description: The parameter `cohort_size` in force. }
         seat_count: { type: integer }
+        copy_detection: { type: string, enum: [birth_time, file_id], description: The evidence by which the node recognizes a restored backup. }
         clock_offset_ms: { type: integer, description: Network time minus system time. }
         split_topics: { $ref: "#/components/schemas/Strings" }
         topics: { type: array, items: { type: string }, description: "The split topics, and those that the node advertises, replicates or has found providers of." }

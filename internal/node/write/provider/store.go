@@ -60,6 +60,8 @@ type storedIntent struct {
 	LocalRequestedAt int64 `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
 	BirthTime int64 `cbor:",omitempty"`
+	// FileID is that of the same file, or 0.
+	FileID uint64 `cbor:",omitempty"`
 }
 
 // store holds an intent and a grant per topic. Callers serialize writes to the same file.
@@ -145,17 +147,25 @@ func (s store) saveIntent(stored storedIntent) error {
 		stored.BirthTime, err = storage.ReserveBirthTime(s.fileSystem, path)
 	}
 	if err == nil {
-		err = s.writeFile(path, stored)
+		err = s.writeReservedFile(path, stored)
 	}
 	// On some network file systems, a file inherits the birth time of the one that it replaces.
 	if err == nil && s.hasOtherBirthTime(path, stored.BirthTime) {
 		stored.BirthTime = 0
-		err = s.writeFile(path, stored)
+		if _, err = storage.ReserveBirthTime(s.fileSystem, path); err == nil {
+			err = s.writeReservedFile(path, stored)
+		}
 	}
 	if err == nil {
 		s.removeVersion1File(stored.Intent.topicID, version1IntentExtension)
 	}
 	return err
+}
+
+// writeReservedFile writes stored with the ID of the file that storage.ReserveBirthTime has created for path.
+func (s store) writeReservedFile(path string, stored storedIntent) error {
+	stored.FileID = storage.ReadFileID(s.fileSystem, path+storage.TemporaryExtension)
+	return s.writeFile(path, stored)
 }
 
 // markWithdrawn stores a withdrawal with the time since without free space. It fails unless the topic has a file of version 2.
@@ -235,7 +245,7 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if stored.Intent == nil {
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
-	stored.IsCopy = stored.IsCopy || s.hasOtherBirthTime(path, stored.BirthTime)
+	stored.IsCopy = stored.IsCopy || s.isCopiedFile(path, stored)
 	stored.MayLackRenewals = stored.MayLackRenewals || s.isOriginalOfEarlierRelease(path, stored)
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
@@ -263,6 +273,14 @@ func (s store) isOriginalOfEarlierRelease(path string, stored storedIntent) bool
 	}
 	birthTime := storage.ReadBirthTime(s.fileSystem, path)
 	return birthTime != 0 && birthTime <= stored.Since+epoch.ClockAllowance
+}
+
+// isCopiedFile reports whether path is another file than the one to which stored was written. The IDs decide unless both birth times are known.
+func (s store) isCopiedFile(path string, stored storedIntent) bool {
+	if stored.BirthTime != 0 && storage.ReadBirthTime(s.fileSystem, path) != 0 {
+		return s.hasOtherBirthTime(path, stored.BirthTime)
+	}
+	return stored.FileID != 0 && stored.FileID != storage.ReadFileID(s.fileSystem, path)
 }
 
 // hasOtherBirthTime reports whether expected and the birth time of path are both known, and differ.
