@@ -33,6 +33,19 @@ func (f *checkFlags) configureCommand(command *cobra.Command, outputUsage string
 
 func (f *checkFlags) registerOptions(command *cobra.Command) {
 	command.Flags().BoolVar(&f.options.LostHistories, "lost-histories", false, "the histories of some hosts are missing")
+	command.Flags().Func("faults", "JSON `file` of the faults that were injected from outside", func(path string) error {
+		faults, err := checker.ReadExternalFaults(path)
+		f.options.ExternalFaults = append(f.options.ExternalFaults, faults...)
+		return err
+	})
+}
+
+func registerIntervals(command *cobra.Command, options *checker.Options) {
+	command.Flags().Func("interval", "`START-END`: also report these seconds of the measured interval in timing.md; repeatable", func(text string) error {
+		timeRange, err := checker.ParseTimeRange(text)
+		options.TimeRanges = append(options.TimeRanges, timeRange)
+		return err
+	})
 }
 
 func (f *checkFlags) registerTruth(command *cobra.Command) {
@@ -61,7 +74,8 @@ func newCheckCommand() *cobra.Command {
 	var flags checkFlags
 	command := &cobra.Command{Use: "check HISTORY... --output DIRECTORY", Short: "Check all histories of a run, given as files or directories"}
 	flags.registerOptions(command)
-	return flags.configureCommand(command, "directory for report.json and the plots", func(paths []string) error {
+	registerIntervals(command, &flags.options)
+	return flags.configureCommand(command, "directory for report.json, timing.md and the plots", func(paths []string) error {
 		report, err := checker.Check(paths, flags.options)
 		if err != nil {
 			return err
@@ -82,6 +96,7 @@ func newTallyCommand() *cobra.Command {
 	var flags checkFlags
 	command := &cobra.Command{Use: "tally HISTORY... --truth FILE --output FILE", Short: "Check one host's lookups against the ground truth"}
 	flags.registerTruth(command)
+	registerIntervals(command, &flags.options)
 	return flags.configureCommand(command, "output file", func(paths []string) error {
 		truth, err := checker.LoadTruth([]string{flags.truthPath}, flags.options)
 		if err != nil {
@@ -99,7 +114,7 @@ func newReportCommand() *cobra.Command {
 	var flags checkFlags
 	command := &cobra.Command{Use: "report TALLY... --truth FILE --output DIRECTORY", Short: "Combine the tallies of all hosts into a report"}
 	flags.registerTruth(command)
-	return flags.configureCommand(command, "directory for report.json and the plots", func(paths []string) error {
+	return flags.configureCommand(command, "directory for report.json, timing.md and the plots", func(paths []string) error {
 		truth, truthErr := checker.LoadTruth([]string{flags.truthPath}, flags.options)
 		tally, tallyErr := checker.ReadTallies(paths)
 		if err := errors.Join(truthErr, tallyErr); err != nil {

@@ -50,7 +50,10 @@ func (f *hostFlags) runHost(command *cobra.Command, scenarioPath string) (err er
 	if err := f.loadScenario(scenarioPath); err != nil {
 		return err
 	}
-	if f.config.Hosts, err = resolveHosts(command.Context(), f.hostNames); err != nil {
+	for name := range strings.SplitSeq(f.hostNames, ",") {
+		f.config.HostNames = append(f.config.HostNames, strings.TrimSpace(name))
+	}
+	if f.config.Hosts, err = resolveHosts(command.Context(), f.config.HostNames); err != nil {
 		return err
 	}
 	f.config.Options, f.config.StartTime = f.options, time.Unix(f.startSeconds, 0)
@@ -59,10 +62,10 @@ func (f *hostFlags) runHost(command *cobra.Command, scenarioPath string) (err er
 	return runner.RunHost(command.Context(), f.config, f.hostIndex, newProgressLogger(command))
 }
 
-func resolveHosts(ctx context.Context, names string) ([]netip.Addr, error) {
+func resolveHosts(ctx context.Context, names []string) ([]netip.Addr, error) {
 	var hosts []netip.Addr
-	for name := range strings.SplitSeq(names, ",") {
-		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", strings.TrimSpace(name))
+	for _, name := range names {
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
 		if err != nil {
 			return nil, fmt.Errorf("resolve host: name=%q: %w", name, err)
 		}

@@ -105,6 +105,10 @@ func TestRestartedHostResumesAndTalliesEqualCentralCheck(t *testing.T) {
 	if checked, expected := readReport(t, distributed).Checked, readReport(t, central).Checked; checked != expected {
 		t.Errorf("checked=%+v, expected %+v", checked, expected)
 	}
+	timing := readReport(t, distributed).Timings[0]
+	if len(timing.Machines) != 2 || timing.Streams["sample"].All.PhaseMillis["fetch_round_trip"] == 0 {
+		t.Errorf("timing=%+v, expected 2 machines and traced lookups", timing)
+	}
 }
 
 func TestInvalidArgumentsAreNamed(t *testing.T) {

@@ -40,9 +40,10 @@ func newProgressLogger(command *cobra.Command) *slog.Logger {
 
 func newRunCommand() *cobra.Command {
 	var flags runFlags
+	var checkOptions checker.Options
 	command := &cobra.Command{
 		Use:   "run SCENARIO.json --output DIRECTORY",
-		Short: "Run a scenario on this machine, and write history.jsonl and report.json",
+		Short: "Run a scenario on this machine, and write history.jsonl, report.json and timing.md",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.loadScenario(arguments[0]); err != nil {
@@ -52,7 +53,7 @@ func newRunCommand() *cobra.Command {
 			if historyPath == "" {
 				return runErr
 			}
-			report, err := checker.Check([]string{historyPath}, checker.Options{})
+			report, err := checker.Check([]string{historyPath}, checkOptions)
 			if err == nil {
 				err = publishReport(command, report, flags.options.OutputDirectory)
 			}
@@ -60,6 +61,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.registerFlags(command)
+	registerIntervals(command, &checkOptions)
 	return command
 }
 

@@ -41,12 +41,16 @@ const (
 // batchSize is the number of events that one goroutine decodes and processes.
 const batchSize = 4096
 
-// Options describes what is known about the history's completeness.
+// Options describes what is known beyond the history, and what to report.
 type Options struct {
 	// LostHistories states that the files of some providers are missing, as
 	// after destroying hosts. Their records are still verified, but the
 	// unknown_record and inflated_count checks cannot run.
 	LostHistories bool
+	// ExternalFaults count like the faults in the history.
+	ExternalFaults []ExternalFault
+	// TimeRanges get an element of Report.Timings, as the whole measured interval does. Only CheckLookups uses them.
+	TimeRanges []TimeRange
 }
 
 // Check verifies the history in paths. Violations are reported in the Report;

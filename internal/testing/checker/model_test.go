@@ -69,8 +69,8 @@ func (m *model) startFile() {
 	})
 	m.writer = writer
 	writer.Write(history.Event{Run: &history.Run{
-		JoinStart: getModelTime(-10),
-		Scenario:  "model", NetworkID: make([]byte, 32), PeerCount: 10, Start: getModelTime(0), End: getModelTime(modelDuration),
+		JoinStart: getModelTime(-10), Hosts: []string{"alpha", "beta", "gamma"},
+		Scenario: "model", NetworkID: make([]byte, 32), PeerCount: 10, Start: getModelTime(0), End: getModelTime(modelDuration),
 	}})
 }
 

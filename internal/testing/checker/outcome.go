@@ -68,10 +68,11 @@ func (s *StatusCounts) merge(other *StatusCounts) {
 // Outcomes accumulates a set of lookups of the measured interval.
 type Outcomes struct {
 	StatusCounts
-	Latencies    Histogram `json:"latencies"`
-	RecordCount  int64     `json:"records"`
-	OfflineCount int64     `json:"offline"`
-	ByteCount    int64     `json:"bytes"`
+	Latencies    Histogram       `json:"latencies"`
+	RecordCount  int64           `json:"records"`
+	OfflineCount int64           `json:"offline"`
+	ByteCount    int64           `json:"bytes"`
+	Partial      PartialOutcomes `json:"partial,omitzero"`
 }
 
 func (o *Outcomes) merge(other *Outcomes) {
@@ -80,9 +81,12 @@ func (o *Outcomes) merge(other *Outcomes) {
 	o.RecordCount += other.RecordCount
 	o.OfflineCount += other.OfflineCount
 	o.ByteCount += other.ByteCount
+	o.Partial.merge(&other.Partial)
 }
 
-// tallyOutcome adds the lookup to the second, window and faults in which it was scheduled.
+func (o *Outcomes) computeLatency() Latency { return o.Latencies.computeLatency(o.countLookups()) }
+
+// tallyOutcome adds the lookup to the second, window, time ranges and faults in which it was scheduled.
 func (c *lookupCheck) tallyOutcome() {
 	if !c.truth.isMeasured(c.Scheduled) {
 		return
@@ -90,6 +94,7 @@ func (c *lookupCheck) tallyOutcome() {
 	outcome, second := c.getOutcome(), c.truth.getSecond(c.Scheduled)
 	getOrCreate(c.tally.Seconds, second).merge(&outcome.StatusCounts)
 	getOrCreate(c.tally.Windows, second/c.truth.run.WindowSeconds).getStream(c.Stream).merge(outcome)
+	c.tallyTiming(outcome, second)
 	for index, fault := range c.truth.faults {
 		if fault.Start <= c.Scheduled && c.Scheduled < fault.End.Add(recoveryTarget) {
 			getOrCreate(c.tally.Faults, index).merge(outcome)
@@ -111,12 +116,12 @@ func (c *lookupCheck) getOutcome() *Outcomes {
 		outcome.CompleteCount = 1
 		outcome.Latencies = Histogram{findBucket(c.End.Sub(c.Scheduled)): 1}
 	case history.StatusPartial:
-		outcome.PartialCount = 1
+		outcome.PartialCount, outcome.Partial = 1, c.getPartialOutcome()
 	default:
 		outcome.RefusedCount = 1
 	}
 	for _, record := range c.records {
-		if record.provider != nil && !record.provider.isOnline(c.End) {
+		if record.provider != nil && !c.truth.isOnline(record.provider, c.End) {
 			outcome.OfflineCount++
 		}
 	}
@@ -135,6 +140,8 @@ type LookupFigures struct {
 	OfflineFraction float64 `json:"offline_fraction"`
 	// BytesPerLookup is the seekers' traffic in both directions, if recorded.
 	BytesPerLookup float64 `json:"bytes_per_lookup,omitempty"`
+	// Partial is nil if no sample was partial.
+	Partial *PartialFigures `json:"partial,omitempty"`
 }
 
 func (o *Outcomes) computeFigures(duration time.Duration) LookupFigures {
@@ -143,8 +150,9 @@ func (o *Outcomes) computeFigures(duration time.Duration) LookupFigures {
 		StatusCounts:     o.StatusCounts,
 		LookupsPerSecond: divide(lookupCount, duration.Seconds()),
 		CompleteFraction: divide(o.CompleteCount, lookupCount),
-		LatencyMillis:    o.Latencies.computeLatency(lookupCount),
+		LatencyMillis:    o.computeLatency(),
 		OfflineFraction:  divide(o.OfflineCount, o.RecordCount),
 		BytesPerLookup:   divide(o.ByteCount, lookupCount),
+		Partial:          o.Partial.computeFigures(),
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"example.com/cohortnet/internal/testing/plot"
 )
 
-// WriteFiles writes report.json, lookups.svg and resources.svg into directory.
+// WriteFiles writes report.json, timing.md, lookups.svg and resources.svg into directory.
 func (r *Report) WriteFiles(directory string) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -25,6 +25,7 @@ func (r *Report) WriteFiles(directory string) error {
 	}
 	for name, content := range map[string][]byte{
 		"report.json":   append(encoded, '\n'),
+		"timing.md":     r.formatTiming(),
 		"lookups.svg":   r.plotLookups(),
 		"resources.svg": r.plotResources(),
 	} {
@@ -82,6 +83,9 @@ func (f *LookupFigures) formatFigures() string {
 	text := fmt.Sprintf("%.1f/s, %.3f%% complete, %s", f.LookupsPerSecond, 100*f.CompleteFraction, f.LatencyMillis)
 	if f.BytesPerLookup > 0 {
 		text += fmt.Sprintf(", %.1f kB", f.BytesPerLookup/1000)
+	}
+	if f.Partial != nil {
+		text += fmt.Sprintf("; %d partial: %s", f.PartialCount, f.Partial)
 	}
 	return text
 }

@@ -47,6 +47,8 @@ type Report struct {
 	// Topics is sorted by descending sample count.
 	Topics  []Fairness      `json:"topics,omitempty"`
 	Windows []WindowFigures `json:"windows"`
+	// Timings starts with the whole measured interval.
+	Timings []TimingFigures `json:"timings"`
 }
 
 // Coverage states how much evidence the verdict rests on.
@@ -118,6 +120,9 @@ func (t *Truth) BuildReport(tally *Tally) (*Report, error) {
 	report.MaxPeerEgressMbitPerSecond = report.PeerCost.PeakEgressMbitPerSecond.Worst
 	report.MaxLiarEgressMbitPerSecond = tally.LiarPeakEgress / bytesPerMegabit
 	t.addWindowFigures(tally, report)
+	for _, timing := range tally.Timings {
+		report.Timings = append(report.Timings, t.computeTimingFigures(&timing))
+	}
 
 	mergeEntries(report.Violations, tally.Violations, (*Violation).merge)
 	t.checkReceipts(report.Violations)
@@ -178,7 +183,7 @@ func (t *Truth) computeRegistrationFigures() RegistrationFigures {
 		case savedAt != infiniteTime:
 			figures.SavedCount++
 			latencies[findBucket(savedAt.Sub(write.issuedAt))]++
-		case t.isMeasured(deadline) && write.provider.isOnline(deadline):
+		case t.isMeasured(deadline) && t.isOnline(write.provider, deadline):
 			figures.UnsavedCount++
 		}
 	}

@@ -148,6 +148,9 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 			}
 			window.addUsage(role, usage)
 		}
+		for _, timing := range tally.Timings {
+			timing.CPUSeconds[role] += cpu.computeIncrease(t.getRangeBounds(timing.TimeRange))
+		}
 		t.tallyPeers(tally, samples, cpu.computeIncrease(t.run.Start, t.run.End))
 		tally.Join.merge(t.computeJoinFigures(samples))
 	}

@@ -20,6 +20,12 @@ type returnedRecord struct {
 // recordTable holds the distinct records of the files being checked.
 type recordTable map[history.Fingerprint]*returnedRecord
 
+// usageSamples holds the resource and machine events of the files being checked.
+type usageSamples struct {
+	byProcess map[string][]*history.Resource
+	machines  []*history.Machine
+}
+
 // CheckLookups checks the lookups in paths and tallies them with the resource
 // samples. It reads the files twice; its memory grows with the number of
 // distinct records, not with the number of lookups.
@@ -30,7 +36,11 @@ func (t *Truth) CheckLookups(paths []string) (*Tally, error) {
 	}
 	total := newTally()
 	total.TruthDigest = t.computeDigest()
-	t.tallyResources(total, samples)
+	for _, timeRange := range t.timeRanges {
+		total.getTiming(timeRange)
+	}
+	t.tallyResources(total, samples.byProcess)
+	t.tallyMachines(total, samples.machines)
 
 	var mutex sync.Mutex
 	isLookup := func(kind history.Kind) bool { return kind == history.KindLookup }
@@ -51,16 +61,21 @@ func (t *Truth) CheckLookups(paths []string) (*Tally, error) {
 }
 
 // loadRecordsAndSamples verifies each distinct record once, and groups the resource samples by process.
-func (t *Truth) loadRecordsAndSamples(paths []string) (recordTable, map[string][]*history.Resource, error) {
+func (t *Truth) loadRecordsAndSamples(paths []string) (recordTable, usageSamples, error) {
 	var mutex sync.Mutex
-	records, samples := recordTable{}, map[string][]*history.Resource{}
-	include := func(kind history.Kind) bool { return kind == history.KindRecord || kind == history.KindResource }
+	records, samples := recordTable{}, usageSamples{byProcess: map[string][]*history.Resource{}}
+	include := func(kind history.Kind) bool {
+		return kind == history.KindRecord || kind == history.KindResource || kind == history.KindMachine
+	}
 	err := scanBatches(paths, include, func(events []history.Event) error {
 		unverified := map[*returnedRecord]*history.Record{}
 		mutex.Lock()
 		for _, event := range events {
 			if sample := event.Resource; sample != nil {
-				samples[sample.Process] = append(samples[sample.Process], sample)
+				samples.byProcess[sample.Process] = append(samples.byProcess[sample.Process], sample)
+			}
+			if event.Machine != nil {
+				samples.machines = append(samples.machines, event.Machine)
 			}
 			if record := event.Record; record != nil && records[record.Fingerprint()] == nil {
 				unverified[getOrCreate(records, record.Fingerprint())] = record

@@ -9,11 +9,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/cohortnet/internal/testing/history"
 )
 
-const tallyVersion = 1
+const tallyVersion = 2
 
 // Tally is the result of checking a part of a history. Tallies of disjoint
 // parts add up; their size does not depend on the number of lookups.
@@ -32,6 +33,7 @@ type Tally struct {
 	Faults      map[int]*Outcomes      `json:"faults"`
 	Peers       map[int]*PeerTally     `json:"peers"`
 	Join        JoinFigures            `json:"join"`
+	Timings     []TimingTally          `json:"timings"`
 	// LiarPeakEgress is the highest PeerTally.PeakEgress among the liars, which Peers omits.
 	LiarPeakEgress float64 `json:"liar_peak_egress"`
 }
@@ -71,6 +73,9 @@ func (t *Tally) merge(other *Tally) {
 	mergeEntries(t.Windows, other.Windows, (*WindowTally).merge)
 	mergeEntries(t.Faults, other.Faults, (*Outcomes).merge)
 	mergeEntries(t.Peers, other.Peers, (*PeerTally).merge)
+	for _, timing := range other.Timings {
+		t.getTiming(timing.TimeRange).merge(&timing)
+	}
 }
 
 func (w *WindowTally) getStream(name string) *Outcomes {
@@ -121,6 +126,9 @@ func ReadTallies(paths []string) (*Tally, error) {
 		tally, err := readTally(path)
 		if err == nil && index > 0 && tally.TruthDigest != total.TruthDigest {
 			err = fmt.Errorf("its ground truth differs from that of %q", paths[0])
+		}
+		if err == nil && index > 0 && !slices.Equal(tally.listTimeRanges(), total.listTimeRanges()) {
+			err = fmt.Errorf("intervals=%v, expected %v as in %q", tally.listTimeRanges(), total.listTimeRanges(), paths[0])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read tally: path=%q: %w", path, err)

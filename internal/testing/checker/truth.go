@@ -29,6 +29,9 @@ type Truth struct {
 	presence map[string][]history.Presence // by public key
 	outages  map[string][]history.Outage   // by public key, or "" for all providers
 	faults   []history.Fault               // ascending by start
+	pauses   map[int][]period              // external ones, by host
+
+	timeRanges []TimeRange
 }
 
 // LoadTruth reads the ground truth events of paths, which must together hold
@@ -40,6 +43,7 @@ func LoadTruth(paths []string, options Options) (*Truth, error) {
 		writes:   map[history.Fingerprint]*write{},
 		presence: map[string][]history.Presence{},
 		outages:  map[string][]history.Outage{},
+		pauses:   map[int][]period{},
 	}
 	var mutex sync.Mutex
 	err := scanBatches(paths, history.Kind.IsGroundTruth, func(events []history.Event) error {
@@ -131,7 +135,7 @@ func (t *Truth) addWrite(issued *history.Issued) error {
 	return nil
 }
 
-func (t *Truth) buildIndexes() error {
+func (t *Truth) buildIndexes() (err error) {
 	if t.run == nil {
 		return errors.New("the history has no run event")
 	}
@@ -140,6 +144,12 @@ func (t *Truth) buildIndexes() error {
 			duration, t.run.WindowSeconds, maxRunDuration)
 	}
 	t.run.WindowSeconds = cmp.Or(t.run.WindowSeconds, defaultWindowSeconds)
+	if t.timeRanges, err = t.listTimeRanges(); err != nil {
+		return err
+	}
+	if err := t.addExternalFaults(); err != nil {
+		return err
+	}
 	for _, receipt := range t.receipts {
 		write := t.writes[receipt.Record]
 		if write == nil {
@@ -173,7 +183,7 @@ func (t *Truth) getTopic(name string) *topic {
 
 // computeDigest identifies the truth, whatever the order of its events.
 func (t *Truth) computeDigest() history.Fingerprint {
-	summary := history.Record{SignedBytes: fmt.Append(nil, *t.run, t.faults, t.options)}
+	summary := history.Record{SignedBytes: fmt.Append(nil, *t.run, t.faults, t.options.LostHistories, t.options.ExternalFaults)}
 	digest := summary.Fingerprint()
 	for fingerprint := range t.writes {
 		digest += fingerprint

@@ -46,6 +46,7 @@ const (
 	KindRecord   Kind = "record"
 	KindLookup   Kind = "lookup"
 	KindResource Kind = "resource"
+	KindMachine  Kind = "machine"
 )
 
 // Event is one line of a history. Exactly one field is set.
@@ -61,6 +62,7 @@ type Event struct {
 	Record   *Record   `json:"record,omitempty"`
 	Lookup   *Lookup   `json:"lookup,omitempty"`
 	Resource *Resource `json:"resource,omitempty"`
+	Machine  *Machine  `json:"machine,omitempty"`
 }
 
 // Run describes the whole run. A history needs at least one; all must be equal.
@@ -79,6 +81,10 @@ type Run struct {
 	// ClockErrorMillis bounds the difference between the recorders' clocks. It
 	// is zero on one machine.
 	ClockErrorMillis int `json:"clock_error_ms,omitempty"`
+	// Hosts names the machines of a run on many hosts.
+	Hosts []string `json:"hosts,omitempty"`
+	// Phases lists the keys of Trace.Phases in the order of a typical lookup.
+	Phases []string `json:"phases,omitempty"`
 }
 
 // Issued states that a provider signed a registration, a renewal or a
@@ -110,6 +116,8 @@ type Presence struct {
 	Time      Time   `json:"time"`
 	PublicKey []byte `json:"public_key"`
 	Online    bool   `json:"online"`
+	// Host is an index into Run.Hosts.
+	Host int `json:"host,omitempty"`
 }
 
 // Intent states that a provider's operator asked it to advertise or to withdraw.
@@ -158,6 +166,9 @@ type Lookup struct {
 	Topic     string `json:"topic"`
 	Count     int    `json:"count,omitempty"`
 	TargetKey []byte `json:"target_key,omitempty"`
+	// Host is an index into Run.Hosts, and Region is the seeker's emulated region.
+	Host   int    `json:"host,omitempty"`
+	Region string `json:"region,omitempty"`
 	// Filtered marks a lookup that asked for a subset of the topic.
 	Filtered     bool `json:"filtered,omitempty"`
 	AllowPartial bool `json:"allow_partial,omitempty"`
@@ -183,7 +194,8 @@ type Lookup struct {
 	// Records are the returned providers. Writer.WriteLookup sets the field.
 	Records Fingerprints `json:"records,omitempty"`
 	// ByteCount is the seeker's traffic for this lookup, or zero if unknown.
-	ByteCount int64 `json:"byte_count,omitempty"`
+	ByteCount int64  `json:"byte_count,omitempty"`
+	Trace     *Trace `json:"trace,omitempty"`
 }
 
 // Resource is a sample of one process, to be taken about every 2 s and at exit.

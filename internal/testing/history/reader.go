@@ -29,7 +29,7 @@ func (l Line) Kind() Kind {
 	rest, hasPrefix := bytes.CutPrefix(l, []byte(kindLinePrefix))
 	name, _, _ := bytes.Cut(rest, []byte(`"`))
 	for _, kind := range [...]Kind{
-		KindLookup, KindRecord, KindIssued, KindSaved, KindResource, KindPresence, KindIntent, KindOutage, KindFault, KindRun, KindVersion,
+		KindLookup, KindRecord, KindIssued, KindSaved, KindResource, KindMachine, KindPresence, KindIntent, KindOutage, KindFault, KindRun, KindVersion,
 	} {
 		if hasPrefix && string(name) == string(kind) {
 			return kind

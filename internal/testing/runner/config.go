@@ -35,6 +35,8 @@ type Options struct {
 type Config struct {
 	Options
 	Hosts []netip.Addr
+	// HostNames has the name of each host. It is empty in a local run.
+	HostNames []string
 	// FirstPort and LastPort bound the ports that the run uses on each host.
 	FirstPort, LastPort uint16
 	// StartTime is when the first peer joins.

@@ -21,6 +21,8 @@ type network struct {
 	hostIndex   int
 	hostIndexes map[netip.Addr]int
 	bindAddress netip.Addr
+	// authorityRegions is indexed by port. No other endpoint of any host has one of those ports.
+	authorityRegions map[uint16]int
 	// emulator is nil if the scenario has neither link conditions nor partitions.
 	emulator *netem.Emulator
 	// partitions has one element for each fault of the scenario that is a partition.
@@ -42,6 +44,7 @@ func newNetwork(config *Config, hostIndex int) (_ *network, err error) {
 	for index, host := range config.Hosts {
 		n.hostIndexes[host] = index
 	}
+	n.spreadAuthorities(config.listAuthorityAddresses())
 	for index := range n.scenario.Faults {
 		if fault := &n.scenario.Faults[index]; fault.IsPartition() {
 			n.partitions = append(n.partitions, &partition{fault: fault, seed: n.scenario.NewRandom("fault", index).Uint64()})
@@ -101,13 +104,40 @@ func (n *network) getHostIndex(address netip.AddrPort) int {
 	return n.hostIndex
 }
 
+func (n *network) countRegions() int { return max(1, len(n.scenario.Network.Regions)) }
+
 func (n *network) getRegion(address netip.AddrPort) int {
-	return (n.getHostIndex(address) + int(address.Port())) % max(1, len(n.scenario.Network.Regions))
+	if region, isAuthority := n.authorityRegions[address.Port()]; isAuthority {
+		return region
+	}
+	return (n.getHostIndex(address) + int(address.Port())) % n.countRegions()
+}
+
+// getRegionName returns "" if the scenario has no regions.
+func (n *network) getRegionName(address netip.AddrPort) string {
+	if len(n.scenario.Network.Regions) == 0 {
+		return ""
+	}
+	return n.scenario.Network.Regions[n.getRegion(address)]
+}
+
+// spreadAuthorities moves each of authorities whose region has more than its share to the next region that has less.
+func (n *network) spreadAuthorities(authorities []netip.AddrPort) {
+	n.authorityRegions = map[uint16]int{}
+	counts := make([]int, n.countRegions())
+	for _, address := range authorities {
+		region := n.getRegion(address)
+		for counts[region] > slices.Min(counts) {
+			region = (region + 1) % len(counts)
+		}
+		counts[region]++
+		n.authorityRegions[address.Port()] = region
+	}
 }
 
 // isInRegion reports whether address is in the named region. The empty name matches all.
 func (n *network) isInRegion(address netip.AddrPort, region string) bool {
-	return region == "" || n.scenario.Network.Regions[n.getRegion(address)] == region
+	return region == "" || n.getRegionName(address) == region
 }
 
 func (n *network) isIsolated(cut *partition, address netip.AddrPort) bool {

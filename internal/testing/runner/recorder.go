@@ -37,7 +37,7 @@ func (e *environment) newWriteRecorder(faulty bool) func(provider.Event) {
 func (e *environment) recordPresence(plan *scenario.Peer, online bool) {
 	if len(plan.Registrations) > 0 {
 		publicKey := record.GetPublicKey(e.Scenario.DeriveKey(plan))
-		e.history.Write(history.Event{Presence: &history.Presence{Time: e.history.Now(), PublicKey: publicKey[:], Online: online}})
+		e.history.Write(history.Event{Presence: &history.Presence{Time: e.history.Now(), PublicKey: publicKey[:], Online: online, Host: e.getMachineIndex()}})
 	}
 }
 

@@ -75,6 +75,7 @@ func (s *supervisor) superviseWorkers(ctx context.Context) (err error) {
 	defer startTask(ctx, func(ctx context.Context) {
 		s.runFaults(ctx, injector{handlesFault: func(*scenario.Fault) bool { return true }, prepareFault: s.prepareFault})
 	})()
+	defer startTask(ctx, s.sampleMachine)()
 	if s.isFirstHost() {
 		defer startTask(ctx, s.logHeaders)()
 	}
@@ -98,6 +99,7 @@ func (s *supervisor) recordRun() {
 		Scenario: s.Scenario.Name, NetworkID: networkID[:], PeerCount: s.Scenario.PeerCount + s.Scenario.UnreachablePeerCount,
 		JoinStart: history.Time(s.StartTime.UnixMicro()), Start: s.convertOffset(0), End: s.convertOffset(s.getEndOffset()),
 		WindowSeconds: int(s.Scenario.Timing.Window.Seconds()), ClockErrorMillis: int(s.ClockError.Milliseconds()),
+		Hosts: s.HostNames, Phases: listPhaseNames(),
 	}})
 }
 
