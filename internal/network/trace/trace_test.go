@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -75,4 +76,32 @@ func TestUntracedContextAllocatesNothing(t *testing.T) {
 	if allocationCount != 0 {
 		t.Errorf("allocationCount=%g, expected 0", allocationCount)
 	}
+}
+
+// BenchmarkLookup runs the hooks of a lookup with one pin and one fetch.
+func BenchmarkLookup(b *testing.B) {
+	runHooks := func(ctx context.Context) {
+		for _, phase := range []Phase{PinWait, FetchWait} {
+			ctx, span := Start(ctx, phase)
+			AddCalls(ctx, 1, 1000)
+			for _, nestedPhase := range []Phase{Clock, Probes, Verification} {
+				_, nested := Start(ctx, nestedPhase)
+				nested.End()
+			}
+			AddRequest(ctx, Request{})
+			span.End()
+		}
+	}
+	b.Run("untraced", func(b *testing.B) {
+		for b.Loop() {
+			runHooks(b.Context())
+		}
+	})
+	b.Run("traced", func(b *testing.B) {
+		for b.Loop() {
+			ctx, recorder := WithRecorder(b.Context())
+			runHooks(ctx)
+			recorder.Summarize()
+		}
+	})
 }
