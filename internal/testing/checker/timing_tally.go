@@ -16,6 +16,8 @@ const (
 	lateStartPhase = "late_start"
 	// distantReplyTime exceeds a round trip within a region, with jitter and queueing.
 	distantReplyTime = 95 * time.Millisecond
+	// phaseBucketWidth buckets of a Histogram share one PhaseTally, which keeps a tally small. They span 5% of latency.
+	phaseBucketWidth = 5
 )
 
 // TimeRange is the part [StartSeconds, EndSeconds) of the measured interval.
@@ -67,7 +69,7 @@ type TimingTally struct {
 type StreamTally struct {
 	Regions map[string]*Outcomes `json:"regions"`
 	Hosts   map[int]*Outcomes    `json:"hosts"`
-	// Buckets holds the complete, traced lookups by the Histogram bucket of their latency.
+	// Buckets holds the complete, traced lookups by the Histogram bucket of their latency, divided by phaseBucketWidth.
 	Buckets map[int]*PhaseTally `json:"buckets"`
 }
 
@@ -135,7 +137,7 @@ func (t *TimingTally) merge(other *TimingTally) {
 func (c *lookupCheck) tallyTiming(outcome *Outcomes, second int) {
 	stream := &StreamTally{Regions: map[string]*Outcomes{c.Region: outcome}, Hosts: map[int]*Outcomes{c.Host: outcome}}
 	if c.Status == history.StatusComplete && c.Trace != nil {
-		stream.Buckets = map[int]*PhaseTally{findBucket(c.End.Sub(c.Scheduled)): c.getPhaseTally()}
+		stream.Buckets = map[int]*PhaseTally{findBucket(c.End.Sub(c.Scheduled)) / phaseBucketWidth: c.getPhaseTally()}
 	}
 	for _, timeRange := range c.truth.timeRanges {
 		if timeRange.StartSeconds <= second && second < timeRange.EndSeconds {
