@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -29,40 +28,39 @@ const (
 
 // The test runs in virtual time, from one minute after the released binary wrote the directories.
 func TestReleasedNodeDirectoriesKeepTheirRegistrations(t *testing.T) {
-	for name, variant := range map[string]struct{ hasLostLogs, hasAnnouncedHeader bool }{
-		"unchanged": {},
-		"the quorum needs two members that never voted": {hasLostLogs: true},
-		"the last generation was only announced":        {hasAnnouncedHeader: true},
+	for name, variant := range map[string]struct {
+		releasedCommit                  string
+		hasLostLogs, hasAnnouncedHeader bool
+	}{
+		"version 1": {releasedCommit: version1Commit},
+		"version 1 needs two members that never voted": {releasedCommit: version1Commit, hasLostLogs: true},
+		"version 1 only announced its last generation": {releasedCommit: version1Commit, hasAnnouncedHeader: true},
+		"version 2": {releasedCommit: version2Commit},
+		"version 3": {releasedCommit: version3Commit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			directory := copyTestdata(t)
+			directory := extractNetwork(t, variant.releasedCommit)
 			if variant.hasLostLogs {
 				requireNoError(t, os.Remove(filepath.Join(directory, "node-0/cohort/seat-2-0.log")))
 				requireNoError(t, os.Remove(filepath.Join(directory, "node-1/cohort/seat-2-0.log")))
 			}
-			synctest.Test(t, func(t *testing.T) { checkRegistrations(t, restartNetwork(t, directory, variant.hasAnnouncedHeader)) })
+			synctest.Test(t, func(t *testing.T) {
+				checkRegistrations(t, directory, restartNetwork(t, directory, variant.hasAnnouncedHeader))
+			})
 		})
 	}
 }
 
-// copyTestdata restores the private file modes, which git does not keep.
-func copyTestdata(t *testing.T) (directory string) {
-	directory = t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS("testdata")))
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
-	return directory
-}
-
-func readSnapshotTime(t *testing.T) time.Time {
+func readSnapshotTime(t *testing.T, directory string) time.Time {
 	type document struct {
 		SnapshotTime time.Time `json:"snapshot_time"`
 	}
-	return readJSON[document](t, "testdata/documents/"+smallTopic+"-snapshot.json").SnapshotTime
+	return readJSON[document](t, filepath.Join(directory, "documents", smallTopic+"-snapshot.json")).SnapshotTime
 }
 
 func restartNetwork(t *testing.T, directory string, hasAnnouncedHeader bool) *virtualnet.Network {
-	time.Sleep(time.Until(readSnapshotTime(t)) + time.Minute)
+	time.Sleep(time.Until(readSnapshotTime(t, directory)) + time.Minute)
 	genesis, err := node.LoadGenesis(filepath.Join(directory, "genesis.json"))
 	requireNoError(t, err)
 	secrets := make([]authority.Secret, authorityCount)
@@ -104,9 +102,9 @@ func deriveNextHeader(t *testing.T, header epoch.Header) (next *epoch.Header) {
 	return next
 }
 
-func checkRegistrations(t *testing.T, n *virtualnet.Network) {
+func checkRegistrations(t *testing.T, directory string, n *virtualnet.Network) {
 	restartedAt, observer := time.Now(), n.AddPeer(node.ModeSeek)
-	for name, expected := range readJSON[map[string]listing](t, "testdata/listings.json") {
+	for name, expected := range readJSON[map[string]listing](t, filepath.Join(directory, "listings.json")) {
 		topic, err := record.NewTopicID(name)
 		requireNoError(t, err)
 		var result *seeker.Result

@@ -3,5 +3,9 @@ package upgrade
 import "testing"
 
 func TestReleasedDocumentsVerifyAndGiveTheSameDraws(t *testing.T) {
-	checkDocuments(t, buildBinary(t, "../.."), "testdata")
+	t.Parallel()
+	binaryPath := buildBinary(t, "../..")
+	for _, releasedCommit := range releasedCommits {
+		t.Run(releasedCommit, func(t *testing.T) { checkDocuments(t, binaryPath, extractNetwork(t, releasedCommit)) })
+	}
 }

@@ -18,6 +18,26 @@ const (
 	nodeCount  = 7
 )
 
+// The last commits of protocol versions 1 to 3.
+const (
+	version1Commit = "d8e7626"
+	version2Commit = "f1cdbf1"
+	version3Commit = "cdaa3aa"
+)
+
+var releasedCommits = []string{version1Commit, version2Commit, version3Commit}
+
+func getArchivePath(releasedCommit string) string {
+	return filepath.Join("testdata", releasedCommit+".tar.gz")
+}
+
+// extractNetwork returns a copy of the stopped network that releasedCommit wrote.
+func extractNetwork(t *testing.T, releasedCommit string) (directory string) {
+	directory = t.TempDir()
+	requireSuccess(t, "tar", "-xzf", getArchivePath(releasedCommit), "-C", directory)
+	return directory
+}
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

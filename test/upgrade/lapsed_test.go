@@ -16,10 +16,10 @@ import (
 // Listings must stay partial until one that is slow or censored has escalated.
 func TestCompleteListingsHoldRunningProvidersAfterAnUpgradeOutlastsTheirLeases(t *testing.T) {
 	t.Parallel()
-	directory := copyTestdata(t)
+	directory := extractNetwork(t, version1Commit)
 	synctest.Test(t, func(t *testing.T) {
 		const downtime = 15 * time.Minute
-		time.Sleep(time.Until(readSnapshotTime(t)) + downtime)
+		time.Sleep(time.Until(readSnapshotTime(t, directory)) + downtime)
 		n := restartNetwork(t, directory, false)
 		var running []record.PublicKey
 		for _, peer := range n.Peers {

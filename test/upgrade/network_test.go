@@ -3,10 +3,8 @@
 package upgrade
 
 import (
-	"encoding/json"
-	"flag"
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -21,29 +19,32 @@ const (
 	smallPopulation = 3
 )
 
-var updatesTestdata = flag.Bool("update", false, "rewrite testdata with the files of the released binary")
-
 func TestRestartedNetworkKeepsItsIdentitiesAndRegistrations(t *testing.T) {
 	t.Parallel()
-	for _, releasedCommit := range []string{version1Commit, version2Commit} {
-		t.Run(releasedCommit, func(t *testing.T) { checkRestart(t, releasedCommit) })
+	for _, releasedCommit := range releasedCommits {
+		t.Run(releasedCommit, func(t *testing.T) {
+			t.Parallel()
+			checkRestart(t, releasedCommit)
+		})
 	}
 }
 
 // startReleasedNetwork returns a network with registrations, withdrawals and documents, and its listings by topic.
 func startReleasedNetwork(t *testing.T, releasedCommit string) (n *processNetwork, providerIDs []string, listings map[string]listing) {
-	n = newProcessNetwork(t, buildReleasedBinary(t, releasedCommit))
-	providerIDs = n.startProcesses(nodeCount)
+	n = newProcessNetwork(t, buildReleasedBinary(t, releasedCommit), t.ArtifactDir())
+	n.createGenesis("--authority-count", fmt.Sprint(authorityCount))
+	return n, n.startProcesses(nodeCount), n.populateTopics()
+}
+
+// populateTopics creates registrations, withdrawals and documents, and returns the listings by topic.
+func (n *processNetwork) populateTopics() map[string]listing {
 	n.registerProviders()
-	return n, providerIDs, map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
+	return map[string]listing{splitTopic: n.createDocuments(splitTopic, splitPopulation, 4), smallTopic: n.createDocuments(smallTopic, smallPopulation, 1)}
 }
 
 func checkRestart(t *testing.T, releasedCommit string) {
 	n, providerIDs, expected := startReleasedNetwork(t, releasedCommit)
 	n.stopProcesses()
-	if *updatesTestdata && releasedCommit == version1Commit {
-		n.saveTestdata(expected)
-	}
 
 	n.binaryPath = buildBinary(t, "../..")
 	restartedAt := time.Now()
@@ -87,20 +88,4 @@ func (n *processNetwork) createDocuments(topic string, population, minShardCount
 	n.runUntilSuccess("snapshot", topic, n.getAPIFlag(0), "--count=3", "--output", snapshotPath)
 	n.run("draw", snapshotPath, n.getGenesisFlag(), "--seed", drawSeed, "--proof", n.getPath("documents/%s-draw.json", topic))
 	return result
-}
-
-func (n *processNetwork) saveTestdata(listings map[string]listing) {
-	requireNoError(n.t, os.RemoveAll("testdata"))
-	encoded, err := json.MarshalIndent(listings, "", "  ")
-	requireNoError(n.t, err)
-	requireNoError(n.t, os.WriteFile(n.getPath("listings.json"), encoded, 0o600))
-	for _, pattern := range []string{"*.json", "documents/*", "authority-*/authority.key", "node-*/*.key", "node-*/port", "node-*/*/*"} {
-		paths, err := filepath.Glob(filepath.Join(n.directory, pattern))
-		requireNoError(n.t, err)
-		for _, path := range paths {
-			target := filepath.Join("testdata", path[len(n.directory):])
-			requireNoError(n.t, os.MkdirAll(filepath.Dir(target), 0o755))
-			requireSuccess(n.t, "cp", path, target)
-		}
-	}
 }

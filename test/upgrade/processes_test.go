@@ -16,12 +16,7 @@ import (
 	"example.com/cohortnet/internal/authority"
 )
 
-const (
-	// The last commits of protocol versions 1 and 2.
-	version1Commit = "d8e7626"
-	version2Commit = "f1cdbf1"
-	stepTimeout    = 2 * time.Minute
-)
+const stepTimeout = 2 * time.Minute
 
 func buildReleasedBinary(t *testing.T, releasedCommit string) string {
 	directory := t.TempDir()
@@ -43,10 +38,9 @@ type processNetwork struct {
 	processes map[string]*exec.Cmd
 }
 
-func newProcessNetwork(t *testing.T, binaryPath string) *processNetwork {
-	n := &processNetwork{t: t, directory: t.ArtifactDir(), binaryPath: binaryPath, processes: map[string]*exec.Cmd{}}
-	n.run("init", "--dir", n.directory, "--authority-count", fmt.Sprint(authorityCount), "--set", fmt.Sprint("cohort_size=", nodeCount),
-		"--set", "cohort_count=2", "--set", "split_threshold=4", "--set", "puzzle_bits=8")
+// newProcessNetwork returns a network in directory, which need not have a genesis file yet.
+func newProcessNetwork(t *testing.T, binaryPath, directory string) *processNetwork {
+	n := &processNetwork{t: t, directory: directory, binaryPath: binaryPath, processes: map[string]*exec.Cmd{}}
 	addresses, err := authority.FindLoopbackAddresses(nodeCount)
 	requireNoError(t, err)
 	for _, address := range addresses {
@@ -54,6 +48,12 @@ func newProcessNetwork(t *testing.T, binaryPath string) *processNetwork {
 	}
 	t.Cleanup(n.stopProcesses)
 	return n
+}
+
+// createGenesis runs init with flags. Without --authority, that also creates the authorities.
+func (n *processNetwork) createGenesis(flags ...string) {
+	n.run(append([]string{"init", "--dir", n.directory, "--set", fmt.Sprint("cohort_size=", nodeCount),
+		"--set", "cohort_count=2", "--set", "split_threshold=4", "--set", "puzzle_bits=8"}, flags...)...)
 }
 
 func (n *processNetwork) getPath(format string, values ...any) string {

@@ -28,7 +28,7 @@ const (
 func TestRunningNetworkUpgradesWithoutAFailedLookup(t *testing.T) {
 	t.Parallel()
 	currentBinaryPath := buildBinary(t, "../..")
-	n, _, expected := startReleasedNetwork(t, version2Commit)
+	n, _, expected := startReleasedNetwork(t, version3Commit)
 	defer n.startLookups(n.binaryPath, expected)()
 	defer n.startLookups(currentBinaryPath, expected)()
 
