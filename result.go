@@ -12,7 +12,7 @@ type ResultStatus = seeker.Status
 const (
 	// StatusComplete marks a result from a snapshot that holds every live registration saved 10 s before the call.
 	StatusComplete = seeker.StatusComplete
-	// StatusPartial marks a result that may be biased in the shards that Result.Faults names.
+	// StatusPartial marks a result that may lack providers of the shards that Result.Faults names. See Result.IsBounded.
 	StatusPartial = seeker.StatusPartial
 )
 
@@ -48,6 +48,14 @@ type Result struct {
 	Population uint64
 	// SnapshotTime is when the oldest shard was certified.
 	SnapshotTime time.Time
+	// SnapshotAge is the age of that shard at the return.
+	SnapshotAge time.Duration
+	// Coverage is the share of the topic for which the snapshot has shards, from 0 to 1. A partial sample
+	// draws that share of its Count, and replaces no provider whose lease has ended.
+	Coverage float64
+	// IsBounded is set if no lease length, shard or choice of a liar can have raised the expected number of attackers
+	// in a sample. Their share of a partial one can still be high, so measure a quorum against Count.
+	IsBounded bool
 	// Faults is empty exactly if the result is complete.
 	Faults []Fault
 	// NextCursor continues a listing. It is empty on the last page.
@@ -70,6 +78,9 @@ func (s scope) convertResult(source *seeker.Result, err error) (*Result, error) 
 		Shards:       make([]Shard, len(source.Shards)),
 		Population:   source.Population,
 		SnapshotTime: time.UnixMilli(source.SnapshotTime),
+		SnapshotAge:  time.Duration(source.SnapshotAge) * time.Millisecond,
+		Coverage:     source.Coverage,
+		IsBounded:    source.IsBounded,
 		Faults:       source.Faults,
 		NextCursor:   source.NextCursor,
 		Lookup:       source.Lookup,

@@ -18,6 +18,15 @@ type Topic struct {
 	Faults       []Fault   `json:"faults,omitempty"`
 	// Warnings name doubtful spellings in the request.
 	Warnings []string `json:"warnings,omitempty"`
+	// Bound is nil in the response of a node of an earlier release.
+	*Bound
+}
+
+// Bound says how far a sample of a snapshot can be biased. The fields are those of seeker.Result.
+type Bound struct {
+	SnapshotAgeMilliseconds int64   `json:"snapshot_age_ms"`
+	Coverage                float64 `json:"coverage"`
+	IsBounded               bool    `json:"bounded"`
 }
 
 // Result is a sample, a page of a listing or a single provider.
@@ -109,6 +118,7 @@ func newResult(result *seeker.Result, now time.Time) *Result {
 			Generation:   result.Generation,
 			Shards:       convertAll(result.Shards, newShard),
 			Faults:       convertAll(result.Faults, newFault),
+			Bound:        &Bound{result.SnapshotAge, result.Coverage, result.IsBounded},
 		},
 		Providers:  convertAll(result.Providers, newProvider),
 		NextCursor: result.NextCursor,

@@ -42,7 +42,7 @@ func (f *listFlags) run(command *cobra.Command, service api.Service, topic strin
 	return checkCompleteness(&result.Topic)
 }
 
-// fetchProviders joins all pages. The result describes the snapshot of the first, the oldest.
+// fetchProviders joins all pages. The result describes the snapshot of the first, the oldest, and the worst bound of all.
 func (f *listFlags) fetchProviders(command *cobra.Command, service api.Service, topic string) (*api.Result, error) {
 	if f.providerID != "" {
 		return service.FindProvider(command.Context(), topic, f.providerID)
@@ -70,6 +70,10 @@ func appendPage(listing, page *api.Result) {
 	listing.NextCursor = page.NextCursor
 	if page.Status != api.StatusComplete {
 		listing.Status = page.Status
+	}
+	if joined, added := listing.Bound, page.Bound; joined != nil && added != nil {
+		joined.SnapshotAgeMilliseconds = max(joined.SnapshotAgeMilliseconds, added.SnapshotAgeMilliseconds)
+		joined.Coverage, joined.IsBounded = min(joined.Coverage, added.Coverage), joined.IsBounded && added.IsBounded
 	}
 	for _, fault := range page.Faults {
 		if !slices.ContainsFunc(listing.Faults, func(known api.Fault) bool { return known.Prefix == fault.Prefix }) {

@@ -50,12 +50,26 @@ func formatTime(timestamp time.Time) string {
 	return timestamp.UTC().Format(time.RFC3339)
 }
 
+// describePartial returns the summary of a partial result. bound can be nil.
+func describePartial(bound *api.Bound) string {
+	const unbounded = "the result is partial, so it may be biased"
+	if bound == nil {
+		return unbounded
+	}
+	summary := unbounded
+	if bound.IsBounded {
+		summary = "the result is partial, but bounded: no lease or shard raises a provider's chance in a sample"
+	}
+	age := (time.Duration(bound.SnapshotAgeMilliseconds) * time.Millisecond).Round(100 * time.Millisecond)
+	return fmt.Sprintf("%s\n  it covers %.1f%% of the topic, and its oldest shard is %s old", summary, 100*bound.Coverage, age)
+}
+
 // checkCompleteness returns an error with exitPartial, naming each fault, unless topic is complete.
 func checkCompleteness(topic *api.Topic) error {
 	if topic.Status == api.StatusComplete {
 		return nil
 	}
-	lines := []string{"the result is partial, so it may be biased"}
+	lines := []string{describePartial(topic.Bound)}
 	for _, fault := range topic.Faults {
 		lines = append(lines, fmt.Sprintf("  shard %s is %s: %s", formatPrefix(fault.Prefix), fault.Reason, fault.Detail))
 	}

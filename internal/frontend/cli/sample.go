@@ -27,7 +27,7 @@ Exit code: 0 complete, 3 partial, 4 refused, 2 usage error, 1 other failure.`,
 	f.validateFlags = func() error { return seeker.SampleOptions{Count: f.query.Count, Filter: f.query.Filter}.Validate() }
 	flags := command.Flags()
 	flags.IntVar(&f.query.Count, "count", api.DefaultSampleCount, "number of providers")
-	flags.BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial sample instead of refusing; it may be biased")
+	flags.BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial sample instead of refusing; it states whether its bias is bounded")
 	flags.StringVar(&f.proofPath, "proof", "", "write the proof of a complete sample to this `file`, for 'cohortnet verify'")
 	flags.StringVar(&f.query.ResumeToken, "resume", "", "continue the failed lookup with this `token` on its snapshot and ranks, with its --count and --allow-partial")
 	flags.BoolVar(&f.query.IncludeTrace, "trace", false, "print the time of each phase of the lookup, and its calls and bytes")

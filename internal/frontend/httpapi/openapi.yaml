@@ -306,7 +306,7 @@ components:
     allow_partial:
       name: allow_partial
       in: query
-      description: Return a partial result, which may be biased, instead of a refusal.
+      description: Return a partial result instead of a refusal. It may be biased unless it is `bounded`.
       schema: { type: boolean, default: false }
     tag:
       { name: tag, in: query, description: Require all of these tags., schema: { $ref: "#/components/schemas/Strings" } }
@@ -444,11 +444,18 @@ components:
 
     Topic:
       type: object
-      required: [status, population, snapshot_time, generation, shards]
+      required: [status, population, snapshot_time, snapshot_age_ms, coverage, bounded, generation, shards]
       properties:
         status: { type: string, enum: [complete, partial] }
         population: { type: integer, description: The certified number of providers before filtering. }
         snapshot_time: { $ref: "#/components/schemas/Time" }
+        snapshot_age_ms: { type: integer, description: The age of the oldest shard. }
+        coverage: { type: number, minimum: 0, maximum: 1, description: "The share of the topic for which the snapshot has shards. A sample draws that share of `count`." }
+        bounded:
+          type: boolean
+          description: >-
+            No lease length, shard or choice of a liar can raise the expected number of attackers in a sample of
+            this snapshot. Their share of a partial sample can still be high, so measure a quorum against `count`.
         generation: { type: integer }
         shards: { type: array, items: { $ref: "#/components/schemas/Shard" } }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }

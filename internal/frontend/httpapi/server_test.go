@@ -130,6 +130,9 @@ func TestRefusedSampleResumesOnItsSnapshot(t *testing.T) {
 	withholdsRecords.Store(true)
 	server.send(t, exchange{"GET /v1/topics/workers/sample?allow_partial=true", "", 200, `"status":"partial"`})
 	partial := must(server.Sample(t.Context(), "workers", api.SampleQuery{Count: 1, AllowPartial: true}))
+	if partial.Bound == nil || !partial.IsBounded || partial.Coverage != 1 || partial.SnapshotAgeMilliseconds == 0 {
+		t.Errorf("bound=%+v, expected a bounded result with coverage=1 and an age", partial.Bound)
+	}
 	server.send(t, exchange{"GET /v1/topics/workers/sample?proof=true&resume=" + partial.ResumeToken, "", 400, "proof=false"})
 	server.send(t, exchange{"GET /v1/topics/workers/sample?allow_partial=false&resume=" + partial.ResumeToken, "", 503, `"resume_token"`})
 	server.send(t, exchange{"GET /routing/v1/providers/" + computeCID("workers"), "", 503, `"status":"refused"`})

@@ -28,7 +28,9 @@ func (s *Sampler) drawFromCensus(timestamp int64, getRecord RecordSource) (selec
 				missing = append(missing, Position{shard, rank})
 			} else if !held.IsLive(cutoff) {
 				s.skipped = append(s.skipped, Position{shard, rank})
-				continue
+				if !s.keepsPosition(shard, held, timestamp) {
+					continue
+				}
 			}
 			candidates[shard] = append(candidates[shard], Selection{Position{shard, rank}, held})
 			liveCounts[shard]++
@@ -47,7 +49,12 @@ func (s *Sampler) drawFromCensus(timestamp int64, getRecord RecordSource) (selec
 			drawnCount++
 			selections = append(selections, selection)
 		default:
-			s.skipped = append(s.skipped, selection.Position)
+			if !slices.Contains(s.skipped, selection.Position) {
+				s.skipped = append(s.skipped, selection.Position)
+			}
+			if s.keepsPosition(selection.Position.Shard, selection.Record, timestamp) {
+				drawnCount++
+			}
 		}
 	}
 	return selections, missing

@@ -129,6 +129,9 @@ type Query struct {
 	// Shards, unless it is nil, holds the shards' timestamps. Within maxCensusPopulation, a lease that outlasts its
 	// shard's timestamp by epoch.ReadHorizon keeps its position after it ends, because it may have been renewed.
 	Shards []snapshot.ManifestEntry
+	// KeepsRenewable, which requires Shards, replaces no record for which Filter.MayBeRenewed holds.
+	// It does not change a draw that skips no such record.
+	KeepsRenewable bool
 }
 
 // Selection is one member of a sample.
@@ -161,6 +164,9 @@ type Sampler struct {
 	selections []Selection
 	missing    []Position
 	skipped    []Position
+	// keptCount of the skipped positions are not replaced.
+	keptCount int
+	isPartial bool
 }
 
 // NewSampler returns the sampler of query for shards with the populations shardCounts.
@@ -172,7 +178,10 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 	const spareDivisor = 8 // leaves room for prefetched positions
 	sequence := NewSequence(query.Seed, shardCounts, stratifiedCount)
 	capacity := len(sequence.stratified) + len(sequence.stratified)/spareDivisor
-	sampler := &Sampler{query, sequence, nil, make([]Position, 0, capacity), make([]Selection, 0, capacity), make([]Position, 0, capacity), nil}
+	sampler := &Sampler{
+		query: query, sequence: sequence,
+		candidates: make([]Position, 0, capacity), selections: make([]Selection, 0, capacity), missing: make([]Position, 0, capacity),
+	}
 	if stratifiedCount > 0 && !query.UsesCertifiedCounts && len(shardCounts) > 1 && slices.Max(sequence.shardEnds) <= maxCensusPopulation {
 		sampler.censusCounts = shardCounts
 	}
@@ -182,12 +191,12 @@ func NewSampler(query Query, shardCounts []uint64) *Sampler {
 // Draw is the function Draw, continued along the same sequence for extraCount more records. Those can be
 // prefetched in case the filter rejects earlier ones. The next call overwrites both results.
 func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) (selections []Selection, missing []Position) {
-	s.skipped = s.skipped[:0]
+	s.skipped, s.keptCount = s.skipped[:0], 0
 	if s.censusCounts != nil {
 		return s.drawFromCensus(timestamp, getRecord)
 	}
 	s.selections, s.missing = s.selections[:0], s.missing[:0]
-	for index := 0; len(s.selections)+len(s.missing) < s.query.Count+extraCount; index++ {
+	for index := 0; len(s.selections)+len(s.missing)+s.keptCount < s.query.Count+extraCount; index++ {
 		if index == len(s.candidates) && !s.addCandidate() {
 			break
 		}
@@ -198,6 +207,9 @@ func (s *Sampler) Draw(timestamp int64, getRecord RecordSource, extraCount int) 
 			s.selections = append(s.selections, Selection{position, candidate})
 		} else {
 			s.skipped = append(s.skipped, position)
+			if s.keepsPosition(position.Shard, candidate, timestamp) {
+				s.keptCount++
+			}
 		}
 	}
 	return s.selections, s.missing

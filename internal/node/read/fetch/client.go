@@ -70,6 +70,7 @@ type Client struct {
 	config Config
 	engine *request.Engine
 	pins   pinCache
+	stalls stallTable
 	hints  hintTable
 	prober prober
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.

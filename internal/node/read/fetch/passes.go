@@ -81,7 +81,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
 	s.route = c.planRoute(s.topic)
 	planned := s.buildPinRequest(false)
-	if best := s.selectOffer(ctx); best != nil {
+	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		planned.responseLength = 0
 	}

@@ -85,7 +85,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 	if now := c.Now(); pin.IsFromFuture(now) {
 		return nil, fmt.Errorf("%w: it is at least %d ms behind a certified checkpoint", ErrClock, pin.Proof.GetLatestTimestamp()-now)
 	}
-	if !c.config.Options.DisablePinCache {
+	if !c.config.Options.DisablePinCache && !pin.isSettled() {
 		c.pins.addPin(pin)
 	}
 	return pin, nil

@@ -98,7 +98,7 @@ func (s *Seeker) getLocalSnapshot(topic record.TopicID) (*Snapshot, *Result) {
 		return nil, nil
 	}
 	now := s.fetcher.Now()
-	result := newResult(version.Pin, now)
+	result := s.describePin(version.Pin, now)
 	if len(result.Faults) > 0 || version.Pin.IsFromFuture(now) {
 		return nil, nil
 	}

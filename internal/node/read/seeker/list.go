@@ -67,6 +67,8 @@ func (s *Seeker) List(ctx context.Context, topic record.TopicID, options ListOpt
 	page, isLastPage := selectPage(result.Shards, start, cmp.Or(options.Limit, DefaultListLimit))
 	removeExcludedRanks(page, &options.Filter, s.fetchTagRanks(ctx, result, &options.Filter))
 	selections := s.fetchPage(ctx, result, page)
+	// One unavailable shard can use up the timeout of the others, so the next page continues with those.
+	isLastPage = isLastPage && isPageEndFetched(page, selections)
 	if !isLastPage && len(selections) == 0 {
 		result.skipShard(page[slices.IndexFunc(page, func(selection fetch.Selection) bool { return len(selection.Ranks) > 0 })].Shard)
 	} else if !isLastPage {
@@ -168,14 +170,24 @@ func selectPage(shards []Shard, start sampling.Position, limit int) (page []fetc
 	return page, true
 }
 
-// removeExcludedRanks removes the ranks that filter is proven to reject. The page's last rank stays, as its cursor.
-func removeExcludedRanks(page []fetch.Selection, filter *sampling.Filter, tagRanks []snapshot.TagRanks) {
-	var last sampling.Position
+// isPageEndFetched reports whether page is empty, or selections ends with its last rank.
+func isPageEndFetched(page []fetch.Selection, selections []sampling.Selection) bool {
+	last, exists := findLastPosition(page)
+	return !exists || len(selections) > 0 && selections[len(selections)-1].Position == last
+}
+
+func findLastPosition(page []fetch.Selection) (last sampling.Position, exists bool) {
 	for _, selection := range page {
 		if len(selection.Ranks) > 0 {
-			last = sampling.Position{Shard: selection.Shard, Rank: uint64(slices.Max(selection.Ranks))}
+			last, exists = sampling.Position{Shard: selection.Shard, Rank: uint64(slices.Max(selection.Ranks))}, true
 		}
 	}
+	return last, exists
+}
+
+// removeExcludedRanks removes the ranks that filter is proven to reject. The page's last rank stays, as its cursor.
+func removeExcludedRanks(page []fetch.Selection, filter *sampling.Filter, tagRanks []snapshot.TagRanks) {
+	last, _ := findLastPosition(page)
 	for i, selection := range page {
 		page[i].Ranks = slices.DeleteFunc(selection.Ranks, func(rank uint32) bool {
 			position := sampling.Position{Shard: selection.Shard, Rank: uint64(rank)}

@@ -38,3 +38,27 @@ func TestPartialSampleUsesTheOnlyReplicaThatAnswered(t *testing.T) {
 		}
 	})
 }
+
+// The first page spans all shards and gets none of them, as if the unavailable one had used up its timeout.
+func TestFailedLastPageHasACursor(t *testing.T) {
+	const providerCount = 40
+	runOnNetwork(t, readnet.Options{ProviderCount: providerCount, Depth: 1, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.FetchRanks.Matches(request) {
+				return nil
+			}
+			return response
+		})
+		client := network.NewSeeker()
+		first, err := client.List(t.Context(), network.Topic, seeker.ListOptions{AllowPartial: true})
+		if err != nil || len(first.Providers) > 0 || first.NextCursor == "" {
+			t.Fatalf("page=%+v, err=%v, expected an empty page with a cursor", first, err)
+		}
+		network.Intercept(nil)
+		second, err := client.List(t.Context(), network.Topic, seeker.ListOptions{AllowPartial: true, Cursor: first.NextCursor})
+		requireComplete(t, second, err)
+		if expected := providerCount - int(first.Shards[0].Count); len(second.Providers) != expected || second.NextCursor != "" {
+			t.Errorf("providerCount=%d, cursor=%q, expected a last page with %d", len(second.Providers), second.NextCursor, expected)
+		}
+	})
+}

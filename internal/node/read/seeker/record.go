@@ -14,10 +14,11 @@ import (
 func (s *Seeker) FindRecord(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error) {
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	result, err := s.pinSnapshot(ctx, topic, true)
+	pin, err := s.fetcher.PinSnapshot(ctx, topic) // A provider needs the best snapshot more than a fast one.
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
 	}
+	result := newResult(pin, s.fetcher.Now())
 	position := epoch.ComputePosition(topic, provider)
 	shardIndex := result.findShard(position)
 	shard := &result.Pin.Shards[shardIndex]

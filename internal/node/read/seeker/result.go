@@ -91,6 +91,14 @@ type Result struct {
 	Population uint64
 	// SnapshotTime is the timestamp of the oldest shard.
 	SnapshotTime int64
+	// SnapshotAge is the age of that shard at the return, in milliseconds.
+	SnapshotAge int64
+	// Coverage is the share of the topic's positions whose shards the snapshot holds, with an age below the
+	// longest lease. A sample draws that share of its count. It is 1 in a complete result.
+	Coverage float64
+	// IsBounded is set if no covered shard is incomplete or corrupt. A provider's chance in a sample is then
+	// at most count × Coverage over the matching providers of those shards, whatever its lease.
+	IsBounded bool
 	// CheckedAt is the time at which leases were judged: the time of return plus the clock allowance.
 	CheckedAt  int64
 	Generation uint64
@@ -107,6 +115,9 @@ type Result struct {
 	Trace *Trace
 	// Lookup is set if Resume can complete the sample.
 	Lookup *Lookup
+
+	// covered is Pin.Shards after sampling.ListCoveredShards.
+	covered []snapshot.ManifestEntry
 }
 
 // newResult describes pin, with a fault for each shard that is not usable at now.
@@ -119,7 +130,7 @@ func newResult(pin *Pin, now int64) *Result {
 		entry := &pin.Shards[i]
 		result.Shards[i] = Shard{entry.Prefix, uint64(entry.Count), uint64(entry.CountBucket()), entry.Timestamp, entry.Cohort.Generation, entry.Cohort.Index}
 		result.Population += uint64(entry.Count)
-		if entry.Timestamp != 0 {
+		if entry.IsReported() {
 			result.SnapshotTime = min(result.SnapshotTime, entry.Timestamp)
 		}
 		switch age := now - entry.Timestamp; {
@@ -145,7 +156,7 @@ func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Fi
 	if !examined.IsLive(r.CheckedAt) {
 		r.LapsedCount++
 	}
-	if entry := &r.Pin.Shards[shard]; filter.HasLapsed(examined, entry.Timestamp+epoch.ComputeReadHorizon(examined.Lease()), r.CheckedAt) {
+	if entry := &r.Pin.Shards[shard]; filter.MayBeRenewed(examined, entry.Timestamp, r.CheckedAt) {
 		r.addFault(Fault{entry.Prefix, ReasonStale,
 			fmt.Sprintf("a lease or an endorsement in the snapshot of age=%d ms has ended and may have been renewed", r.CheckedAt-entry.Timestamp)})
 	}

@@ -104,12 +104,12 @@ func (s *Seeker) getLeaseHorizon() int64 { return s.fetcher.Now() + epoch.ClockA
 // pinSnapshot returns a result that describes a newly pinned snapshot and has no providers yet.
 func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPartial bool) (*Result, error) {
 	calledAt := time.Now()
-	pin, err := s.fetcher.PinSnapshot(ctx, topic)
+	pin, err := s.fetcher.PinForLookup(ctx, topic, allowPartial)
 	if err != nil {
 		return nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
 	}
 	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
-	result := newResult(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
+	result := s.describePin(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
 	result.CheckedAt = s.getLeaseHorizon()
 	if len(result.Faults) > 0 && !allowPartial {
 		return s.finishLookup(result, false)
@@ -150,6 +150,7 @@ func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error
 	if len(result.Faults) > 0 {
 		s.failedTopic.Store(new(result.Pin.Topic))
 	}
+	result.setBound()
 	switch {
 	case len(result.Faults) == 0:
 		s.completeCount.Add(1)

@@ -1,0 +1,231 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/rpc"
+)
+
+const (
+	// A confirmation of a stall shortens all lookups for stallLifetime, and those that accept a partial result for partialStallLifetime.
+	stallLifetime        = epoch.MaxSnapshotAge * time.Millisecond
+	partialStallLifetime = time.Minute
+	// A lookup waits for one offer of the search that renews a confirmation, or for expiredOfferCount
+	// after stallLifetime, but no longer than offerTimeout.
+	expiredOfferCount = 2
+	offerTimeout      = 400 * time.Millisecond
+	// maxResponderCount bounds Pin.responders of a stalled topic.
+	maxResponderCount = 8
+)
+
+// stall is what a client knows of a topic without a complete snapshot. stallTable.mutex guards it.
+type stall struct {
+	// pin is the best snapshot since the stall began, whatever its age. It is nil after a clock error.
+	pin *Pin
+	// confirmedAt is when a search with the whole timeout last ended without a complete snapshot.
+	confirmedAt time.Time
+	// search is the background search in progress, or nil.
+	search *stallSearch
+}
+
+// stallSearch lets lookups wait for the first offers of a background search.
+type stallSearch struct {
+	missingOfferCount int
+	// offers ends with the last missing offer, with the search, or after offerTimeout.
+	offers  context.Context
+	endWait context.CancelFunc
+}
+
+// stallTable holds the stalls of at most maxTopicCount topics. The zero value is empty.
+type stallTable struct {
+	mutex  sync.Mutex
+	stalls map[record.TopicID]*stall
+}
+
+// PinForLookup is PinSnapshot, except that it takes at most one pass over the nearest servers once a search has
+// confirmed that topic has no complete snapshot. That search then repeats in the background while lookups arrive.
+//
+// Only a whole search confirms a stall, so a few liars cannot start or renew one. After a real one, they can
+// withhold a complete snapshot only from the lookups that overlap the next search.
+func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPartial bool) (*Pin, error) {
+	if c.config.Options.DisablePinCache {
+		return c.PinSnapshot(ctx, topic)
+	}
+	if pin := c.pinStalledTopic(ctx, topic, allowPartial); pin != nil {
+		return pin, nil
+	}
+	deadline, hasDeadline := ctx.Deadline()
+	hasWholeTimeout := !hasDeadline || time.Until(deadline) >= c.config.Options.Timeout*9/10
+	pin, err := c.PinSnapshot(ctx, topic)
+	if err != nil {
+		return nil, err
+	}
+	c.stalls.mutex.Lock()
+	defer c.stalls.mutex.Unlock()
+	isConfirmed := hasWholeTimeout && ctx.Err() == nil
+	s := c.recordPin(pin, isConfirmed)
+	if s == nil {
+		return pin, nil
+	}
+	if !isConfirmed {
+		c.startStallSearch(topic, s)
+	}
+	return s.pin, nil
+}
+
+// pinStalledTopic returns the best snapshot of topic, or nil unless a stall has been confirmed recently.
+func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allowPartial bool) *Pin {
+	lifetime := stallLifetime
+	if allowPartial {
+		lifetime = partialStallLifetime
+	}
+	c.stalls.mutex.Lock()
+	s := c.stalls.stalls[topic]
+	if s == nil || time.Since(s.confirmedAt) > lifetime {
+		c.stalls.mutex.Unlock()
+		return nil
+	}
+	if time.Since(s.confirmedAt) >= c.getRoundInterval() {
+		c.startStallSearch(topic, s)
+	}
+	search := s.search
+	c.stalls.mutex.Unlock()
+	if search != nil {
+		select {
+		case <-search.offers.Done():
+		case <-ctx.Done():
+		}
+	}
+	if recent := c.pins.getPin(topic); c.CheckClock(ctx) != nil || recent != nil && recent.IsComplete(c.Now()) {
+		return nil
+	}
+	now := c.Now()
+	c.stalls.mutex.Lock()
+	defer c.stalls.mutex.Unlock()
+	if s.pin == nil || s.pin.IsFromFuture(now) {
+		return nil
+	}
+	return s.pin
+}
+
+// startStallSearch does nothing while a search for s is in progress. It requires c.stalls.mutex.
+func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
+	if s.search != nil {
+		return
+	}
+	search := &stallSearch{missingOfferCount: 1}
+	if time.Since(s.confirmedAt) > stallLifetime {
+		search.missingOfferCount = expiredOfferCount
+	}
+	search.offers, search.endWait = context.WithTimeout(context.Background(), offerTimeout)
+	s.search = search
+	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
+		defer search.endWait()
+		pin, err := c.PinSnapshot(ctx, topic)
+		c.stalls.mutex.Lock()
+		defer c.stalls.mutex.Unlock()
+		s.search = nil
+		switch {
+		case c.stalls.stalls[topic] != s: // Another search has found a complete snapshot meanwhile.
+		case err == nil:
+			c.recordPin(pin, true)
+		case errors.Is(err, ErrNoSnapshot) && !rpc.IsOverload(err): // The root cohort's successor has no quorum either.
+			s.confirmedAt = time.Now()
+		default:
+			s.pin = nil
+			delete(c.stalls.stalls, topic)
+		}
+	})
+	if !isStarted {
+		search.endWait()
+		s.search, s.pin = nil, nil
+		delete(c.stalls.stalls, topic)
+	}
+}
+
+// recordPin applies the result of a search, and returns the stall of its topic or nil. It requires c.stalls.mutex.
+func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
+	t := &c.stalls
+	s := t.stalls[pin.Topic]
+	if !pin.isSettled() {
+		if s != nil {
+			s.pin = pin
+			delete(t.stalls, pin.Topic)
+		}
+		return nil
+	}
+	now := c.Now()
+	if recent := c.pins.getPin(pin.Topic); recent != nil && recent.IsComplete(now) {
+		return nil
+	}
+	if s == nil {
+		maps.DeleteFunc(t.stalls, func(_ record.TopicID, s *stall) bool {
+			return s.search == nil && time.Since(s.confirmedAt) > partialStallLifetime
+		})
+		if len(t.stalls) >= maxTopicCount {
+			return nil
+		}
+		if t.stalls == nil {
+			t.stalls = map[record.TopicID]*stall{}
+		}
+		s = &stall{pin: pin}
+		t.stalls[pin.Topic] = s
+	}
+	if isExpired := time.Since(s.confirmedAt) > partialStallLifetime; isExpired || s.pin.IsFromFuture(now) || c.CompareProofs(pin.Proof, s.pin.Proof, now) >= 0 {
+		s.pin = pin
+	}
+	if isConfirmed {
+		s.confirmedAt = time.Now()
+	}
+	return s
+}
+
+// observeOffer passes the stale or incomplete proof of server to the lookups that wait for a background search.
+// It fetches no descriptor, because a liar could delay the search with one that nobody has.
+func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.AddrPort, proof *snapshot.IndexProof) {
+	c.stalls.mutex.Lock()
+	s := c.stalls.stalls[topic]
+	if s == nil || s.search == nil {
+		c.stalls.mutex.Unlock()
+		return
+	}
+	search, held := s.search, s.pin
+	c.stalls.mutex.Unlock()
+
+	best, now := held, c.Now()
+	order := c.CompareProofs(proof, held.Proof, now)
+	if order > 0 {
+		var err error
+		if best, err = v.VerifyCached(topic, proof); err != nil || proof.IsFromFuture(now) {
+			return
+		}
+	}
+	c.stalls.mutex.Lock()
+	defer c.stalls.mutex.Unlock()
+	if order >= 0 && s.pin == held && !slices.Contains(best.responders, server) {
+		s.pin = new(*best)
+		s.pin.responders = append(slices.Clone(best.responders[:min(len(best.responders), maxResponderCount-1)]), server)
+	}
+	if search.missingOfferCount--; search.missingOfferCount == 0 {
+		search.endWait()
+	}
+}
+
+// isSettled reports whether the search for p found no complete snapshot.
+func (p *Pin) isSettled() bool { return len(p.responders) > 0 }
+
+// hasOutdatedEntries reports whether a shard of p was missing or stale when p was certified. Its coordinator
+// may have chosen that, so a manifest can be better than p without being newer.
+func (p *Pin) hasOutdatedEntries() bool {
+	certifiedAt := p.Proof.Certificate.Checkpoint.Timestamp
+	return slices.ContainsFunc(p.Shards, func(entry snapshot.ManifestEntry) bool { return certifiedAt-entry.Timestamp > epoch.MaxSnapshotAge })
+}

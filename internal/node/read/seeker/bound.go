@@ -1,0 +1,42 @@
+package seeker
+
+import (
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/sampling"
+)
+
+// describePin is newResult with the shards that can still hold a live lease at now.
+func (s *Seeker) describePin(pin *Pin, now int64) *Result {
+	result := newResult(pin, now)
+	result.covered = pin.Shards
+	if len(result.Faults) > 0 {
+		result.covered = sampling.ListCoveredShards(pin.Shards, now-s.fetcher.Config().Genesis.Parameters.MaxLease)
+	}
+	return result
+}
+
+// newSampler returns the sampler of query for the snapshot that r describes before any draw.
+func (r *Result) newSampler(query sampling.Query) *sampling.Sampler {
+	query.Shards, query.KeepsRenewable = r.covered, true
+	if len(r.Faults) > 0 {
+		return sampling.NewPartialSampler(query)
+	}
+	return sampling.NewSampler(query, r.Pin.ListShardCounts())
+}
+
+// setBound sets SnapshotAge, Coverage and IsBounded from the final faults of r.
+func (r *Result) setBound() {
+	r.SnapshotAge = max(r.CheckedAt-epoch.ClockAllowance-r.SnapshotTime, 0)
+	r.Coverage, r.IsBounded = 1, true
+	if len(r.Faults) == 0 {
+		return
+	}
+	r.Coverage = float64(snapshot.ComputeReportedWidth(r.covered)) / snapshot.RootWidth
+	// Liars can have kept the other providers out of an incomplete shard, and a corrupt cohort can certify any count.
+	mayLackProviders := func(entry snapshot.ManifestEntry) bool { return entry.IsReported() && entry.Incomplete }
+	r.IsBounded = !slices.ContainsFunc(r.covered, mayLackProviders) &&
+		!slices.ContainsFunc(r.Faults, func(fault Fault) bool { return fault.Reason == ReasonInvalid })
+}
