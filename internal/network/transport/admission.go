@@ -26,6 +26,8 @@ const (
 	lookupShare, lookupBurst = 0.1, 0.2
 	// All unvalidated sources together have this allowance in each class. Beyond it they must echo a token first.
 	unvalidatedShare, unvalidatedBurst = 0.3, 1.0
+	// firstContactFactor enlarges that allowance for the responses of MarkFirstContact.
+	firstContactFactor = 2
 	// Validated and unvalidated sources each have this allowance for replies without data.
 	noticeShare, noticeBurst = 0.05, 0.1
 	// idleNoticeFactor enlarges it while the egress is idle. A client without a refusal retransmits, which costs CPU time.

@@ -26,7 +26,9 @@ type requestContext struct {
 	isExcess bool
 	// hasOwnQuota is set by ExemptFromHostShare.
 	hasOwnQuota bool
-	arrivedAt   time.Time
+	// isFirstContact is set by MarkFirstContact.
+	isFirstContact bool
+	arrivedAt      time.Time
 
 	dispatcher *dispatcher // Nil for a stream.
 	// activeQueue is the queue in which the handler counts as active, if any.
@@ -72,6 +74,14 @@ func LowerClass(ctx context.Context, class Class) error {
 func ExemptFromHostShare(ctx context.Context) {
 	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
 		request.hasOwnQuota = true
+	}
+}
+
+// MarkFirstContact lets the responses of a method whose clients never have a token fill twice the allowance of unvalidated
+// sources. Each is still at most three times its request. Only the handler's goroutine may call it.
+func MarkFirstContact(ctx context.Context) {
+	if request, ok := ctx.Value(requestKey{}).(*requestContext); ok {
+		request.isFirstContact = true
 	}
 }
 
