@@ -30,6 +30,7 @@ import (
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/introduction"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -187,6 +188,10 @@ func (a *Authority) startServices(ctx context.Context) error {
 	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	rpc.ReportHeader.Handle(mux, a.handleReportHeader)
 	a.serveRelay(client, mux)
+	introducer := introduction.NewServer(introduction.ServerConfig{
+		Network: config.Genesis.NetworkID(), Key: a.signer.SigningKey, Now: time.Now, Resolver: a.publisher.resolver, Client: client, Mux: mux,
+	})
+	a.goroutines.Go(func() { introducer.Run(ctx) })
 	clock.Serve(mux, config.Genesis.NetworkID(), a.signer.SigningKey, time.Now)
 	config.Logger.Info("authority started", "key", a.key, "address", self.Address, "consensus_address", self.ConsensusAddress)
 	return nil

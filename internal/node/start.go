@@ -6,6 +6,7 @@ import (
 
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/introduction"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -84,6 +85,7 @@ func (p *Peer) startSeeker() (err error) {
 	p.seeker, err = seeker.New(seeker.Config{
 		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
 		Now: p.clock.ReadLookupTime, CheckClock: p.clock.Synchronize, ClockObserver: p.clock, Options: config.Lookup, Logger: config.Logger,
+		Introducer: introduction.NewClient(introduction.Config{Genesis: config.Genesis, Client: p.client, Resolver: p.resolver, Clock: p.clock}),
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)

@@ -90,6 +90,7 @@ func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
+func FuzzIntroduce(f *testing.F)       { fuzzMethod(f, rpc.Introduce) }
 func FuzzSeatMessage(f *testing.F)     { fuzzMethod(f, rpc.SeatMessage) }
 func FuzzSeatTransfer(f *testing.F)    { fuzzMethod(f, rpc.SeatTransfer) }
 func FuzzManifest(f *testing.F)        { fuzzMethod(f, rpc.Manifest) }

@@ -19,3 +19,8 @@ var (
 		Kind: 43, Name: "get-bounded-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond,
 	}
 )
+
+// Introduce replaces GetTimestamp in a first lookup. Only authorities answer it.
+var Introduce = Method[message.IntroductionRequest, message.Introduction]{
+	Kind: 120, Name: "introduce", MaxRequestLength: 1 << 10, Class: transport.ClassReplication, Cost: 40 * time.Microsecond,
+}

@@ -19,7 +19,7 @@ type method interface {
 // findReadMethod returns the method of frame if it changes nothing and its responses prove themselves, and otherwise nil.
 func findReadMethod(frame []byte) method {
 	for _, m := range [...]method{
-		&rpc.Resolve, &rpc.GetTimestamp, &rpc.GetBoundedTimestamp,
+		&rpc.Resolve, &rpc.GetTimestamp, &rpc.GetBoundedTimestamp, &rpc.Introduce,
 		&rpc.Pin, &rpc.FetchRanks, &rpc.FetchKey, &rpc.FetchTag, &rpc.Poll, &rpc.FetchShardDelta, &rpc.FetchBundle, &rpc.ProveKey,
 	} {
 		if m.Matches(frame) {

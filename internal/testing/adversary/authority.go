@@ -3,14 +3,17 @@ package adversary
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/authority/beacon"
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/clock"
 )
 
 type checkInCall = call[message.CheckInRequest, message.CheckInResponse]
@@ -31,6 +34,7 @@ func buildAuthorityRules() []rule {
 			c.response.Signature = ed25519.Sign(l.identityKey, c.request.ComputeDigest(l.networkID(), c.response.Timestamp))
 			return altered
 		}),
+		newRule(OutgoingResponse, rpc.Introduce, (*Liar).falsifyIntroduction),
 		newRule(OutgoingRequest, rpc.Announce, func(l *Liar, c *call[message.Announcement, message.AnnounceResponse]) verdict {
 			l.falsifyAnnouncement(c.request)
 			return altered
@@ -42,6 +46,17 @@ func buildAuthorityRules() []rule {
 			return reportAlteredIf(len(c.response.Headers) > 0)
 		}),
 	}
+}
+
+// falsifyIntroduction backdates the time, names a false generation, and in half of the cases servers that hold no topic.
+func (l *Liar) falsifyIntroduction(c *call[message.IntroductionRequest, message.Introduction]) verdict {
+	response := c.response
+	response.Time = *clock.SignTimestamp(&c.request.Time, l.networkID(), l.identityKey, time.UnixMilli(l.drawPastTimestamp()))
+	response.Generation = uint64(l.drawInt(2)) * math.MaxUint32
+	if l.drawInt(2) == 0 {
+		response.Servers = l.coalition.config.Genesis.ListAuthorityAddresses(nil)
+	}
+	return altered
 }
 
 // misinformRival ignores or refuses a rival, or grants it a wrong address, expiry, ticket and seats.

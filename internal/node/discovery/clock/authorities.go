@@ -32,9 +32,10 @@ func (c *Clock) StartReading() (finishReading func(authority record.PublicKey, t
 }
 
 // queryAuthorities asks all authorities at once, until their precise measurement cancels ctx. The result describes a failure.
-func (c *Clock) queryAuthorities(ctx context.Context) error {
+func (c *Clock) queryAuthorities(ctx context.Context, callAuthority TimestampCall) error {
 	authorities := c.config.GetAuthorities()
 	q := c.newQuery(ctx, len(authorities), transport.CallOptions{IsRedundant: len(authorities) > authorities.WeakQuorumSize()})
+	q.preferredCall = callAuthority
 	defer q.close()
 	for _, authority := range authorities {
 		q.startCall(authority.Address, authority.Key)

@@ -28,6 +28,8 @@ type attempt struct {
 	startsAt time.Time
 	cancel   context.CancelFunc
 	done     chan struct{}
+	// callAuthority is that of StartMeasurement, or nil.
+	callAuthority TimestampCall
 }
 
 // measurer runs at most one attempt at a time. Clock.mutex guards its fields.
@@ -119,15 +121,32 @@ func (c *Clock) joinAttempt() *attempt {
 		return nil
 	}
 	if c.running == nil {
-		ctx, cancel := context.WithCancel(context.Background())
-		started := &attempt{startsAt: time.Now(), cancel: cancel, done: make(chan struct{})}
-		if c.lastError != nil && c.retryAt.After(started.startsAt) {
-			started.startsAt = c.retryAt
-		}
-		c.running = started
-		c.tasks.Go(func() { c.runAttempt(ctx, started) })
+		c.startAttempt(nil)
 	}
 	return c.running
+}
+
+// StartMeasurement starts a measurement that asks the authorities through callAuthority, and returns a channel that is
+// closed at its end. It returns nil if the clock has been measured, is being measured, or is closed.
+func (c *Clock) StartMeasurement(callAuthority TimestampCall) (done <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.running != nil || c.latest.Load() != nil {
+		return nil
+	}
+	c.startAttempt(callAuthority)
+	return c.running.done
+}
+
+// startAttempt requires c.mutex.
+func (c *Clock) startAttempt(callAuthority TimestampCall) {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &attempt{startsAt: time.Now(), cancel: cancel, done: make(chan struct{}), callAuthority: callAuthority}
+	if c.lastError != nil && c.retryAt.After(started.startsAt) {
+		started.startsAt = c.retryAt
+	}
+	c.running = started
+	c.tasks.Go(func() { c.runAttempt(ctx, started) })
 }
 
 func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
@@ -135,7 +154,7 @@ func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
 	defer a.cancel()
 	err := errClosed
 	if request.Sleep(ctx, time.Until(a.startsAt)) == nil {
-		err = c.measureOffset(ctx)
+		err = c.measureOffset(ctx, a.callAuthority)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -154,14 +173,14 @@ func (c *Clock) runAttempt(ctx context.Context, a *attempt) {
 
 // measureOffset asks the authorities, and also a cohort once they have failed or fallbackDelay has passed.
 // A precise measurement by the authorities cancels ctx. The result describes the failure of both sources.
-func (c *Clock) measureOffset(ctx context.Context) error {
+func (c *Clock) measureOffset(ctx context.Context, callAuthority TimestampCall) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	var authorityErr, memberErr error
 	authoritiesDone := make(chan struct{})
 	go func() {
 		defer close(authoritiesDone)
-		authorityErr = c.queryAuthorities(ctx)
+		authorityErr = c.queryAuthorities(ctx, callAuthority)
 	}()
 	select {
 	case <-authoritiesDone:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"net/http/httptrace"
 	"net/netip"
 	"sync"
@@ -27,10 +28,17 @@ const (
 // Serve answers timestamp requests on mux with the result of now, signed by key.
 func Serve(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, now func() time.Time) {
 	rpc.GetTimestamp.Handle(mux, func(_ context.Context, _ netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error) {
-		timestamp := now().UnixMilli()
-		return &message.TimestampResponse{Timestamp: timestamp, Signature: record.SignMessage(key, request.ComputeDigest(network, timestamp))}, nil
+		return SignTimestamp(request, network, key, now()), nil
 	})
 }
+
+// SignTimestamp returns the response to request at now.
+func SignTimestamp(request *message.TimestampRequest, network record.NetworkID, key ed25519.PrivateKey, now time.Time) *message.TimestampResponse {
+	return &message.TimestampResponse{Timestamp: now.UnixMilli(), Signature: record.SignMessage(key, request.ComputeDigest(network, now.UnixMilli()))}
+}
+
+// TimestampCall performs rpc.GetTimestamp as part of another method. The clock verifies and times the response.
+type TimestampCall func(ctx context.Context, address netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error)
 
 // ServeBounded answers the requests for a member's time with the result of readTime, which is Clock.ReadBoundedTime.
 func ServeBounded(mux *rpc.Mux, network record.NetworkID, key ed25519.PrivateKey, readTime func() (time.Time, time.Duration)) {
@@ -65,7 +73,9 @@ type query struct {
 	cancel context.CancelFunc
 	// isBounded selects rpc.GetBoundedTimestamp.
 	isBounded bool
-	calls     sync.WaitGroup
+	// preferredCall, unless it is nil, replaces rpc.GetTimestamp for each signer that does not refuse it.
+	preferredCall TimestampCall
+	calls         sync.WaitGroup
 	// readings receives one value per call: nil if the call failed.
 	readings chan *reading
 }
@@ -99,18 +109,28 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 		result.errorBound = errorBound
 		return &result
 	}
+	result, err := q.exchangeTimestamp(address, signer, q.preferredCall)
+	// An authority or a relay of an earlier release refuses a method that it does not know.
+	if q.preferredCall != nil && (errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrRejected)) {
+		result, _ = q.exchangeTimestamp(address, signer, nil)
+	}
+	return result
+}
+
+// exchangeTimestamp performs one round trip. call is as in requestTimestamp.
+func (q *query) exchangeTimestamp(address netip.AddrPort, signer record.PublicKey, call TimestampCall) (*reading, error) {
 	ctx, getSentAt, cancel := q.startRoundTrip()
 	defer cancel()
-	response, digest, err := q.requestTimestamp(ctx, address)
+	response, digest, err := q.requestTimestamp(ctx, address, call)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	result := newReading(signer, getSentAt(), response.Timestamp)
 	result.errorBound = time.Duration(response.ErrorBound) * time.Millisecond
 	if !signer.VerifySignature(digest, response.Signature) {
-		return nil
+		return nil, record.ErrInvalidSignature
 	}
-	return &result
+	return &result, nil
 }
 
 // startRoundTrip returns the context of one call, which ends callTimeout after the result of getSentAt. Through an HTTP
@@ -129,8 +149,8 @@ func (q *query) startRoundTrip() (_ context.Context, getSentAt func() instant, c
 	return ctx, func() instant { return *cmp.Or(connectedAt.Load(), &startedAt) }, func() { timer.Stop(); cancelCall() }
 }
 
-// requestTimestamp returns an unverified response and the digest that it must sign.
-func (q *query) requestTimestamp(ctx context.Context, address netip.AddrPort) (_ *message.BoundedTimestampResponse, digest []byte, _ error) {
+// requestTimestamp returns an unverified response and the digest that it must sign. A nil call selects the clock's own method.
+func (q *query) requestTimestamp(ctx context.Context, address netip.AddrPort, call TimestampCall) (_ *message.BoundedTimestampResponse, digest []byte, _ error) {
 	config := &q.clock.config
 	// Each call has its own nonce. A relay could answer a later call with a timestamp that it fetched for an earlier one.
 	var request message.TimestampRequest
@@ -142,7 +162,12 @@ func (q *query) requestTimestamp(ctx context.Context, address netip.AddrPort) (_
 		}
 		return response, response.ComputeDigest(config.Network, &request), nil
 	}
-	response, err := rpc.GetTimestamp.Call(ctx, config.Client, address, &request)
+	if call == nil {
+		call = func(ctx context.Context, address netip.AddrPort, request *message.TimestampRequest) (*message.TimestampResponse, error) {
+			return rpc.GetTimestamp.Call(ctx, config.Client, address, request)
+		}
+	}
+	response, err := call(ctx, address, &request)
 	if err != nil {
 		return nil, nil, err
 	}

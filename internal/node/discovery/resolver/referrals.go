@@ -65,17 +65,18 @@ func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, is
 
 // AddReferrals keeps the members that sender reported for cohorts that serve reads or are about to.
 func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referrals) {
-	const retention = 4 * epoch.MaxSnapshotAge // for the lookups that have pinned a cohort's last snapshot
-	isObsolete := func(id epoch.CohortID) bool {
-		return r.FindListingHeader(id, math.MaxInt64) == nil || r.HasEnded(id, r.now()-retention)
-	}
 	for i := range min(len(referrals.Cohorts), len(referrals.Members), message.MaxReferralCohortCount) {
 		members := FilterHints(sender, referrals.Members[i], message.MaxReferralCount)
 		if len(members) > 0 && len(r.referrals.getReferral(referrals.Cohorts[i]).trusted) == 0 {
 			r.isDirty.Store(true)
 		}
-		r.referrals.addMembers(referrals.Cohorts[i], members, r.isAuthority(sender), isObsolete)
+		r.referrals.addMembers(referrals.Cohorts[i], members, r.isAuthority(sender), r.isReferralObsolete)
 	}
+}
+
+func (r *Resolver) isReferralObsolete(id epoch.CohortID) bool {
+	const retention = 4 * epoch.MaxSnapshotAge // for the lookups that have pinned a cohort's last snapshot
+	return r.FindListingHeader(id, math.MaxInt64) == nil || r.HasEnded(id, r.now()-retention)
 }
 
 // ParseReplicas returns the replicas that sender reported.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -26,6 +27,7 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/trace"
+	"example.com/cohortnet/internal/node/discovery/introduction"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -53,8 +55,10 @@ type Config struct {
 	CheckClock func(context.Context) error
 	// ClockObserver, if not nil, receives the evidence that Now is wrong.
 	ClockObserver ClockObserver
-	Logger        *slog.Logger
-	Options       Options
+	// Introducer, if not nil, spares the authorities the header of a first lookup. It requires the CheckClock of its clock.
+	Introducer *introduction.Client
+	Logger     *slog.Logger
+	Options    Options
 }
 
 // Stats counts a peer's requests since its creation.
@@ -76,6 +80,8 @@ type Client struct {
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
 	sweepReserve *rate.Limiter
 	tasks        *taskGroup
+	// firstSearches admits one firstSearch at a time.
+	firstSearches *semaphore.Weighted
 
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
@@ -93,7 +99,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Options = config.Options.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup()}
+	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup(), firstSearches: semaphore.NewWeighted(1)}
 	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // These fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
 	c.verifier = verifier{cache: config.Resolver, partialKeys: partialKeys}

@@ -147,8 +147,6 @@ type pinRequest struct {
 
 func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
 	c, r := s.client, s.route
-	// A client without keys typically lacks those of an eighth of the seats.
-	const provedKeyLength, absentDivisor = 300, 8
 	lacksNearServers := c.prober.needsCandidates(r)
 	needsCandidates := lacksNearServers && r.hints.resampleCount < maxResampleCount
 	planned := &pinRequest{
@@ -162,10 +160,16 @@ func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
 		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),
 	}
 	if !slices.ContainsFunc(planned.KnownCohorts, func(known message.KnownCohort) bool { return known.Keys.Count() > 0 }) {
-		planned.responseLength += provedKeyLength * r.header.FindCohortInfo(r.cohort).Size / absentDivisor
+		planned.responseLength += estimateAbsentKeyLength(r.header.FindCohortInfo(r.cohort).Size)
 	}
 	if expectsHeader {
 		planned.responseLength = max(planned.responseLength, 2*c.config.Resolver.EstimateHeaderLength())
 	}
 	return planned
+}
+
+// estimateAbsentKeyLength returns the bytes of the keys that a new client needs. Typically an eighth of seatCount have not signed.
+func estimateAbsentKeyLength(seatCount int) int {
+	const provedKeyLength, absentDivisor = 300, 8
+	return provedKeyLength * seatCount / absentDivisor
 }

@@ -76,7 +76,6 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return recent, nil
 	}
 	stack.Reserve()
-	c.startClockCheck(ctx)
 	pin, err := (&pinSearch{client: c, verifier: c.retainSigners(), topic: topic, backoff: newBackoff()}).findPin(ctx)
 	c.recheckClockIfStale(pin)
 	if err != nil {

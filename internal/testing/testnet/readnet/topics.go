@@ -38,7 +38,9 @@ type TopicOptions struct {
 	// LiarFraction of the peers belong to TopicNetwork.Coalition.
 	LiarFraction    float64
 	ProtocolVersion int
-	Links           *Links
+	// AuthorityCount defaults to 1.
+	AuthorityCount int
+	Links          *Links
 }
 
 // TopicNetwork serves many topics from cohorts that rotate in turn, as the directory schedules them. Its liars are those of
@@ -74,15 +76,13 @@ func StartTopics(t testing.TB, options TopicOptions) *TopicNetwork {
 	n.links = linknet.NewWithLinks(t, options.Links.buildConfig())
 	n.Genesis = &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
-		Authorities: []epoch.Authority{{Key: record.GetPublicKey(fixture.NewDirectory().Key), Address: linknet.GetAddress(options.PeerCount)}},
+		Authorities: listAuthorities(options.PeerCount, options.AuthorityCount),
 		Parameters:  epoch.DefaultParameters(),
 	}
 	n.Genesis.Parameters.CohortCount = options.CohortCount
 	n.requireSuccess(n.Genesis.Finalize())
 	n.Coalition = adversary.NewCoalition(adversary.Config{Genesis: n.Genesis, IsAccomplice: func(key record.PublicKey) bool { return key[0]%5 == 0 }})
-	mux := rpc.NewMux(n.Genesis.NetworkID())
-	n.directory = resolver.New(resolver.Config{Genesis: n.Genesis, Now: time.Now, Mux: mux})
-	n.connectServer(options.PeerCount, mux, mux.Serve, 0)
+	n.startAuthorities()
 	for index := range options.PeerCount {
 		n.startPeer(index, n.random.Float64() < options.LiarFraction)
 	}
@@ -99,6 +99,7 @@ func StartTopics(t testing.TB, options TopicOptions) *TopicNetwork {
 
 func (n *TopicNetwork) startPeer(index int, isLiar bool) {
 	mux := rpc.NewMux(n.Genesis.NetworkID())
+	rpc.ObserveAddress.Handle(mux, func(_ context.Context, from netip.AddrPort, _ *rpc.Empty) (*netip.AddrPort, error) { return &from, nil })
 	handler := mux.Serve
 	if isLiar {
 		handler = n.Coalition.NewLiar(n.peers[index].IdentityKey, n.peers[index].SeatKey).WrapHandler(handler)
@@ -158,7 +159,7 @@ func (n *TopicNetwork) announceHeader(header *epoch.Header) {
 		header.Cohorts[index] = epoch.NewCohortInfo(header, epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + duration + epoch.ExtensionLead}, descriptor)
 		descriptors[index] = codec.Encode(descriptor)
 	}
-	signed := fixture.NewDirectory().SignHeader(header)
+	signed := n.signHeader(header)
 	for peerIndex, cache := range append(slices.Clip(n.resolvers), n.directory) {
 		cached, err := cache.AddHeader(&signed)
 		n.requireSuccess(err)

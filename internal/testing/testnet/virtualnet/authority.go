@@ -14,6 +14,7 @@ import (
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/clock"
+	"example.com/cohortnet/internal/node/discovery/introduction"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/testing/testnet"
 )
@@ -55,6 +56,7 @@ func (n *Network) startAuthority(index int, key ed25519.PrivateKey) *scriptedAut
 	n.requireNoError(err)
 	n.t.Cleanup(func() { n.requireNoError(endpoint.Close()) })
 	a.client = rpc.NewClient(endpoint, n.Genesis.NetworkID())
+	introduction.NewServer(introduction.ServerConfig{Network: n.Genesis.NetworkID(), Key: key, Now: a.readClock, Resolver: a.cache, Client: a.client, Mux: mux})
 	return a
 }
 

@@ -1,0 +1,235 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/introduction"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// See journal/introductions.md.
+const (
+	// introducedProbeCount servers of each introduction are probed. They cover two regions that are equally far from its authority.
+	introducedProbeCount = 6
+	// introducedCallCount bounds the snapshot requests that one introduction causes.
+	introducedCallCount = 4
+)
+
+// firstSearch asks introduced servers for a snapshot together with its header, while the clock is being verified.
+// Its goroutines share only session and client.
+type firstSearch struct {
+	client   *Client
+	verifier verifier
+	topic    record.TopicID
+	session  *introduction.Session
+	// reply is the introduction of the current pass.
+	reply *introduction.Reply
+
+	// pin is valid, but its age has not been judged. It came from server, with response.
+	pin      *Pin
+	server   netip.AddrPort
+	response *message.PinResponse
+}
+
+// followIntroduction sets s.pin or s.clockErr for a client that knows only the genesis. If it sets neither, the
+// usual search follows, normally with a header and referrals.
+func (s *pinSearch) followIntroduction(ctx context.Context) {
+	c := s.client
+	if c.config.Introducer == nil || c.config.Options.Route != RouteReplica || c.config.Resolver.GetLatestHeader() != nil {
+		return
+	}
+	first := &firstSearch{client: c, verifier: s.verifier, topic: s.topic}
+	if first.findPin(ctx); first.pin == nil {
+		return
+	}
+	s.hasStartedWave = c.prober.findNearServers(canceledContext, c.planRouteUnder(first.pin.Header, s.topic))
+	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil || c.confirmGeneration(ctx) != nil {
+		return
+	}
+	if now := c.Now(); first.pin.IsComplete(now) && !first.pin.IsFromFuture(now) && s.verifier.checkLifetimes(first.pin.Proof) == nil {
+		s.route = c.planRoute(s.topic)
+		s.request.Store(&pinRequest{})
+		s.acceptPin(first.server, first.response, first.pin)
+	}
+}
+
+// confirmGeneration follows CheckClock, and precedes the acceptance of any snapshot.
+func (c *Client) confirmGeneration(ctx context.Context) error {
+	if c.config.Introducer == nil {
+		return nil
+	}
+	ctx, span := trace.Start(ctx, trace.Header)
+	defer span.End()
+	if err := c.config.Introducer.ConfirmGeneration(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrNoHeader, err)
+	}
+	return nil
+}
+
+// findPin returns once f.pin is set, a server has sent a current header without a usable snapshot, or the introduced servers have failed.
+func (f *firstSearch) findPin(ctx context.Context) {
+	// Concurrent lookups wait for this one's header, instead of asking an authority for it.
+	_, span := trace.Start(ctx, trace.Header)
+	if f.client.firstSearches.Acquire(ctx, 1) == nil {
+		defer f.client.firstSearches.Release(1)
+		if f.session = f.client.config.Introducer.StartSession(f.topic); f.session != nil {
+			trace.AddCalls(ctx, len(f.client.config.Genesis.ListAuthorities(nil)), 0)
+			f.reply = f.session.WaitForReply(ctx, nil)
+		}
+	}
+	if span.End(); f.reply != nil {
+		f.queryServers(ctx)
+		f.storeServers()
+	}
+}
+
+func (f *firstSearch) queryServers(ctx context.Context) {
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	first := f.reply
+	policy := request.Policy{
+		InitialCount: f.probeFirstServers(ctx), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
+		CallTimeout: pinTimeout, OvertakesCalls: true, IsFree: true, PlanPass: f.planPass,
+	}
+	prober.Go(func() {
+		for reply := f.session.WaitForReply(ctx, first); reply != nil; reply = f.session.WaitForReply(ctx, reply) {
+			f.startProbes(reply, func() {})
+		}
+	})
+	callServer := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
+		pinRequest := &message.PinRequest{
+			Topic: f.topic, NeedsMembers: true, NeedsReplicas: true, Padding: f.client.makePadding(server, policy.ResponseLength),
+		}
+		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), f.client, rpc.Pin, server, pinRequest)
+	}
+	// The usual search reports a failure.
+	_ = request.Execute(ctx, f.client.engine, policy, f.listTiers(), callServer, func(server netip.AddrPort, response *message.PinResponse) error {
+		err := f.handleResponse(server, response)
+		if err != nil && f.hasCurrentHeader() {
+			cancel() // The usual search does not download it again.
+		}
+		return err
+	})
+}
+
+// probeFirstServers returns the number of servers to ask at once. The probes' round trip is free if the first authority is
+// near, because the clock needs a second one. Otherwise the requests leave with the probes, and a nearer server can overtake them.
+func (f *firstSearch) probeFirstServers(ctx context.Context) (initialCount int) {
+	ctx, span := trace.Start(ctx, trace.Probes)
+	defer span.End()
+	ctx, stopWaiting := context.WithTimeout(ctx, f.reply.RoundTrip+shortRoundTrip)
+	defer stopWaiting()
+	if f.startProbes(f.reply, stopWaiting); f.reply.RoundTrip > nearRoundTrip {
+		return 2
+	}
+	<-ctx.Done()
+	return 1
+}
+
+// startProbes measures the likely nearest servers of reply. Each answer also carries an address token.
+func (f *firstSearch) startProbes(reply *introduction.Reply, stopWaiting func()) {
+	c, wave := f.client, reply.Servers[:min(len(reply.Servers), introducedProbeCount)]
+	c.tasks.startTask(probeTimeout, func(ctx context.Context) {
+		c.prober.sendWave(ctx, &route{topic: f.topic, holders: wave}, wave, stopWaiting)
+	})
+}
+
+// listTiers ranks the servers of f.reply, and those of any other introduction that have answered a probe.
+func (f *firstSearch) listTiers() []request.Tier {
+	named := f.reply.Servers
+	isUnmeasured := func(server netip.AddrPort) bool { return f.client.engine.GetPeer(server).RoundTrip == 0 }
+	return []request.Tier{{RankedLength: typicalSampleLength, List: func() []netip.AddrPort {
+		return slices.Concat(named, slices.DeleteFunc(introduction.ListServers(f.session.ListReplies()), isUnmeasured))
+	}}}
+}
+
+// planPass turns to the next authority's servers. Waiting for them costs nothing, because the clock waits too.
+func (f *firstSearch) planPass(ctx context.Context, _ error) *request.Pass {
+	if f.reply = f.session.WaitForReply(ctx, f.reply); f.reply == nil {
+		return nil
+	}
+	// The previous authority may have named only liars.
+	own := newRankedTier(f.reply.Servers, 0)
+	return &request.Pass{Tiers: []request.Tier{own}, InitialCount: 2, MaxCallCount: introducedCallCount, IsFree: true}
+}
+
+// estimateResponseLength returns the size in bytes of a snapshot with a header, the absent signers' keys and referrals.
+func (f *firstSearch) estimateResponseLength() int {
+	const referralLength = 180
+	parameters := &f.client.config.Genesis.Parameters
+	return f.client.config.Resolver.EstimateHeaderLength() + snapshot.EstimateIndexProofLength(max(f.reply.ShardCount, 1)) +
+		estimateAbsentKeyLength(parameters.CohortSize) + referralLength*min(parameters.CohortCount+1, message.MaxReferralCohortCount)
+}
+
+// handleResponse sets f.pin from a valid snapshot that is probably complete. Finding out after the clock would cost a round trip.
+func (f *firstSearch) handleResponse(server netip.AddrPort, response *message.PinResponse) error {
+	if err := f.verifier.cacheResponse(server, response); err != nil {
+		return request.MarkInvalid(err)
+	}
+	f.server, f.response = server, response
+	switch {
+	case response.Proof == nil && response.IsOverloaded:
+		return rpc.ErrOverloaded
+	case response.Proof == nil:
+		return errNoProof
+	case !response.Proof.IsComplete(f.reply.EstimateTime()) && !response.Proof.IsComplete(f.client.Now()):
+		return errNotComplete
+	}
+	pin, err := f.verifier.VerifyCached(f.topic, response.Proof)
+	if f.pin = pin; err != nil {
+		return markInvalidProof(err)
+	}
+	return nil
+}
+
+// hasCurrentHeader reports whether a cached header satisfies any of the authorities.
+func (f *firstSearch) hasCurrentHeader() bool {
+	latest := f.client.config.Resolver.GetLatestHeader()
+	return latest != nil && slices.ContainsFunc(f.session.ListReplies(), func(reply *introduction.Reply) bool {
+		return len(reply.Servers) > 0 && reply.Generation <= latest.Generation
+	})
+}
+
+// storeServers adds the introduced servers to the topic's route, so that a lying server's referrals are not the only ones.
+func (f *firstSearch) storeServers() {
+	c, replies := f.client, f.session.ListReplies()
+	c.config.Resolver.AddIntroducedPeers(introduction.ListServers(replies))
+	r := c.planRoute(f.topic)
+	if r == nil {
+		return
+	}
+	var members, replicas []*introduction.Reply
+	replicaCount := epoch.MaxReplicaPoolSize
+	for _, reply := range replies {
+		if reply.ReplicaCount == 0 && !r.isSplit {
+			members = append(members, reply)
+		} else if reply.ReplicaCount > 0 && r.isSplit {
+			replicas, replicaCount = append(replicas, reply), min(replicaCount, reply.ReplicaCount)
+		}
+	}
+	c.config.Resolver.AddIntroducedMembers(r.cohort, introduction.ListServers(members))
+	sample := resolver.ReplicaSample{Addresses: introduction.ListServers(replicas)}
+	if len(sample.Addresses) > 0 {
+		sample.Count = replicaCount
+	}
+	if f.response != nil {
+		reported := resolver.ParseReplicas(f.server, &f.response.Referrals)
+		isIntroduced := func(replica netip.AddrPort) bool { return slices.Contains(sample.Addresses, replica) }
+		sample = resolver.ReplicaSample{Addresses: append(sample.Addresses, slices.DeleteFunc(reported.Addresses, isIntroduced)...), Count: max(sample.Count, reported.Count)}
+	}
+	c.hints.setReplicas(f.topic, sample)
+}
