@@ -200,6 +200,24 @@ func TestRenewalsWriteNoFile(t *testing.T) {
 	})
 }
 
+// The files are the request, the ticket and the saved advertisement.
+func TestFirstAdvertisementWritesThreeFilesHoweverOftenItIsSigned(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		time.Sleep(settleTime)
+		h.disk.writeCount.Store(0)
+		h.isCohortDown.Store(true)
+		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
+		time.Sleep(time.Minute)
+		h.isCohortDown.Store(false)
+		h.requireSettledCapacity(1)
+		if count := h.disk.writeCount.Load(); count != 3 {
+			t.Errorf("writeCount=%d, expected 3", count)
+		}
+	})
+}
+
 // A copy yields to every record that it does not know, so a clean stop must store the latest renewal.
 func TestUndatedUpdateOfAMovedDirectorySurvivesARestart(t *testing.T) {
 	t.Parallel()

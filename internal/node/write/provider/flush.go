@@ -42,7 +42,16 @@ func (w *worker) needsFlush() bool {
 
 // isIntentDirty reports whether stored must replace the intent's file. A worker that stops also stores its latest renewal.
 func (w *worker) isIntentDirty(stored storedIntent) bool {
-	return !stored.equals(w.disk.intent) && (w.ctx.Err() != nil || !stored.isRecentRenewalOf(w.disk.intent))
+	isRenewal := stored.isSettled() && stored.isRecentRenewalOf(w.disk.intent)
+	return !stored.equals(w.disk.intent) && (w.ctx.Err() != nil || !isRenewal && !w.repeatsFirstRequest(stored))
+}
+
+// repeatsFirstRequest reports whether stored adds to the file only the issue times of a running first advertisement.
+// Those records have the content of the stored request, so after a restart they do not override it.
+func (w *worker) repeatsFirstRequest(stored storedIntent) bool {
+	operations := w.state.operations
+	isRunningAlone := len(operations) == 1 && operations[0].intent == w.running && operations[0].isStored && !operations[0].isResumed
+	return isRunningAlone && w.ctx.Err() == nil && stored.Intent.isAdvertisement() && stored.Previous == nil && stored.isRecentRenewalOf(w.disk.intent)
 }
 
 func (w *worker) startFlush() {
@@ -65,6 +74,9 @@ func (w *worker) startFlush() {
 func (w *worker) flushState() {
 	p, stored, storedGrant := w.provider, w.state.encodeState(), w.grant
 	hasFailed, operations := w.disk.err != nil, w.listUnfinishedOperations()
+	if !hasFailed && w.repeatsFirstRequest(stored) {
+		stored = w.disk.intent
+	}
 	isIntentDirty, isGrantDirty := hasFailed || !w.disk.intent.equals(stored), hasFailed || w.disk.isGrantDirty || w.disk.intent.Intent == nil
 	operations = slices.DeleteFunc(operations, func(o *operation) bool { return o.isStored && !o.needsWrite })
 	// An operation that is refused during the writes needs another attempt.

@@ -99,12 +99,16 @@ func (s storedIntent) equals(other storedIntent) bool {
 	return hasEqualIntents && s == other
 }
 
-// isRecentRenewalOf reports whether s differs from previous only by renewals within renewalStoreInterval, and has no pending work.
+// isSettled reports whether s has no pending work.
+func (s storedIntent) isSettled() bool {
+	return s.IsSaved && s.WithdrawnAt == 0 && s.UnverifiedSince == 0
+}
+
+// isRecentRenewalOf reports whether s differs from previous only by issue times within renewalStoreInterval.
 func (s storedIntent) isRecentRenewalOf(previous storedIntent) bool {
-	isSettled := s.IsSaved && s.WithdrawnAt == 0 && s.UnverifiedSince == 0
 	age := s.Since - previous.Since
 	s.Since, s.SavedAt = previous.Since, previous.SavedAt
-	return isSettled && age >= 0 && age < renewalStoreInterval.Milliseconds() && s.equals(previous)
+	return age >= 0 && age < renewalStoreInterval.Milliseconds() && s.equals(previous)
 }
 
 func (s *topicState) getLatestOperation() *operation {
