@@ -3,7 +3,7 @@
  * seekers still use the snapshot.
  *
  * A quorum holds the escalated write, so every complete certificate has an honest signer that holds
- * it, and the model follows that signer. Either a handover or an outage can happen at any time.
+ * it, and the model follows that signer. A handover, an outage or a backlog can happen at any time.
  * Times are in ticks of 250 ms since the provider's first attempt, or since the lease began. */
 #define SECOND 4
 #define CLOCK_ERROR SECOND
@@ -108,6 +108,26 @@ inline check_outage() {
   assert(timestamp < excluded_at || has_stalled || get_deadline(held_at) <= next_timestamp)
 }
 
+/* From event_at to timestamp the member refuses escalations for a backlog. The provider's last refused pass starts just before
+ * the end, and the next one arrives with a backdated timer. Until retried_at, the member flags whatever can be overdue. */
+inline check_backlog() {
+  short retried_at = timestamp + STALL_RECOVERY_PERIOD;
+  short arrived_at = timestamp + MAX_PROBE_INTERVAL + PASS_DURATION;
+  short flagged_from = (is_renewal -> get_lapse_time : event_at + MAX_HOLD_TIME);
+  short started_at = event_at;
+#ifdef WITHOUT_RECOVERY_AFTER_BACKLOG
+  retried_at = timestamp;
+#endif
+#ifdef WITHOUT_BACKDATING_AFTER_BACKLOG
+  started_at = arrived_at;
+#endif
+  if
+  :: held_at < event_at || held_at >= timestamp
+  :: else -> assert(max(get_deadline(started_at), arrived_at) <= excluded_at ||
+      flagged_from <= excluded_at && max(get_deadline(started_at), arrived_at) <= retried_at)
+  fi
+}
+
 active proctype run_member() {
   if
   :: select_write(false, ESCALATION_DELAY + PROBE_ALLOWANCE, MAX_HOLD_TIME, REGISTRATION_BOUND)
@@ -131,5 +151,7 @@ active proctype run_member() {
   /* A provider that a shorter outage delays does not count as connected. */
   :: select (timestamp : (event_at + (is_renewal -> MIN_STALL_DURATION : MAX_STALL_DURATION)) .. (event_at + MAX_STALL_DURATION + SECOND));
     check_outage()
+  :: select (timestamp : event_at .. (excluded_at + READ_HORIZON));
+    check_backlog()
   fi
 }

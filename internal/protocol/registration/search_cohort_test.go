@@ -21,6 +21,8 @@ type searchMember struct {
 	startedAt, votesAt int64
 	// It sheds all calls before overloadedUntil.
 	overloadedUntil int64
+	// It has a backlog before backlogEndsAt, and other providers probe it before probesEndAt.
+	backlogEndsAt, probesEndAt int64
 	// It is suspended from suspendedAt until resumesAt, which is 0 while it runs. queuedCalls wait in its socket.
 	suspendedAt, resumesAt int64
 	queuedCalls            []Call

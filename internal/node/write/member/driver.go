@@ -37,6 +37,10 @@ type driver struct {
 	view   atomic.Pointer[host.View]
 	wakeup chan struct{}
 
+	// submissionMutex admits one write at a time to mutex, so a round waits for at most one, and for no signature check.
+	// A strict priority would let a flood of envelopes delay a write that no seat counts as shed.
+	submissionMutex sync.Mutex
+
 	mutex     sync.Mutex
 	host      *host.Host
 	directory *directoryCache

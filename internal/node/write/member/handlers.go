@@ -34,13 +34,18 @@ func (s *Service) registerHandlers() {
 
 // serveRequest runs handle, which calls the host, for a request that was sent by from. It does not wait
 // for the clock, because waiting requests would displace those for the time.
-func (d *driver) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) (err error) {
+func (d *driver) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) error {
+	return d.reportRefusal(ctx, from, d.applyRequest(handle))
+}
+
+// applyRequest returns the error of handle, or the reason why it did not run.
+func (d *driver) applyRequest(handle func(now int64) error) (err error) {
 	inputErr := d.tryInput(func(now int64) {
 		d.directory.isServingRequest = true
 		err = handle(now)
 		d.directory.isServingRequest = false
 	})
-	return d.reportRefusal(ctx, from, cmp.Or(inputErr, err))
+	return cmp.Or(inputErr, err)
 }
 
 func (s *Service) handleEnvelope(ctx context.Context, from netip.AddrPort, envelope *message.Envelope) (*rpc.Empty, error) {
@@ -82,14 +87,22 @@ func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request 
 func (s *Service) handleSubmit(ctx context.Context, from netip.AddrPort, request *message.SubmitRequest) (*message.SubmitResponse, error) {
 	responses := make(chan *message.SubmitResponse, 1)
 	d := s.driver.Load()
-	err := d.serveRequest(ctx, from, func(now int64) error {
-		return d.host.Submit(now, request, func(response *message.SubmitResponse) { responses <- response })
+	err := host.SubmitThrough(request, func(submission *host.Submission) error {
+		d.submissionMutex.Lock()
+		defer d.submissionMutex.Unlock()
+		return d.applyRequest(func(now int64) error {
+			return d.host.AddSubmission(now, submission, func(response *message.SubmitResponse) { responses <- response })
+		})
 	})
 	if errors.Is(err, errUnverifiedClock) {
 		s.refusedWriteCount.Add(1)
 	}
 	if err != nil {
-		return nil, err
+		return nil, d.reportRefusal(ctx, from, err)
+	}
+	// ctx.Done would start another goroutine for the next request.
+	if len(responses) > 0 {
+		return <-responses, nil
 	}
 	select {
 	case response := <-responses:

@@ -41,6 +41,8 @@ func (w *worker) performCalls(core *registration.Registration, calls []registrat
 	rpc.Submit.CallEach(ctx, w.provider.config.Client, recipients, calls[0].Request, func(index int, response *message.SubmitResponse, err error) {
 		if err == nil {
 			w.observeCohortTime(response)
+		} else if calls[index].Request.IsEscalated {
+			return
 		}
 		w.queueCompletion(func() { w.reportOutcome(calls[index], core.HandleResponse(calls[index], response, err)) })
 	})

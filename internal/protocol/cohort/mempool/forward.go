@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -38,9 +37,8 @@ type Forward struct {
 // have them too, so a seat sends one datagram at a time, and a write only on request.
 type forwarder struct {
 	// links has an element for each coordinator but the seat itself. The first one gets the next offer.
-	links         []*link
-	hasHeldWrites bool
-	// checkedAt is the time of the last scan. Unless a deadline is near, the next offer waits for regularOfferAt.
+	links []*link
+	// checkedAt is the time of the last call of OfferWrites. Unless a deadline is near, the next offer waits for regularOfferAt.
 	checkedAt, regularOfferAt int64
 }
 
@@ -69,7 +67,7 @@ func newForwarder(config Config, random *rand.Rand) (f forwarder) {
 // and while no certificates arrive, since the coordinators can then save nothing.
 func (p *Pool) GetOfferTime() (offerAt int64, ok bool) {
 	f := &p.forwarder
-	return f.checkedAt + forwardInterval, len(f.links) > 0 && f.hasHeldWrites && f.checkedAt-p.certifiedAt <= epoch.MaxSnapshotAge
+	return f.checkedAt + forwardInterval, len(f.links) > 0 && p.held.transitions.Len() > 0 && f.checkedAt-p.certifiedAt <= epoch.MaxSnapshotAge
 }
 
 // OfferWrites returns the offer to send now, if there is one. Coordinators take turns: one per slot,
@@ -80,79 +78,37 @@ func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
 	}
 	f := &p.forwarder
 	f.checkedAt = now
+	p.advanceIndex(now)
 	isRegular := now >= f.regularOfferAt
-	if !p.scanDeadlines(now) && !isRegular {
+	if p.held.nearCount == 0 && !isRegular {
 		return Offer{}, false
 	}
-	offered := p.selectOffered(now, isRegular)
+	offered := takeHeldWrites(&p.held.urgent, MaxOfferCount)
+	if isRegular {
+		offered = append(offered, takeHeldWrites(&p.held.regular, MaxOfferCount-len(offered))...)
+	}
 	if len(offered) == 0 {
 		return Offer{}, false
 	}
 	if isRegular {
 		f.regularOfferAt = now + p.config.Parameters.RoundInterval
 	}
-	return f.buildOffer(offered), true
+	offer = f.buildOffer(offered)
+	for _, element := range offered {
+		p.indexRegistration(now, element.registration)
+	}
+	return offer, true
 }
 
-// iterateHeldWrites yields each live held write with the time from which it would cause the flag.
-func (p *Pool) iterateHeldWrites(now int64) iter.Seq2[*write, int64] {
-	return func(yield func(*write, int64) bool) {
-		for _, r := range p.registrations {
-			for _, w := range r.writes {
-				if w != nil && w.isHeld() && r.log != nil && w.Record.IsLive(now) && !yield(w, max(p.getDeadline(r, r.stored, now), p.recoversAt)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// scanDeadlines updates hasHeldWrites, and reports whether a deadline is within the duration of a save from now.
-func (p *Pool) scanDeadlines(now int64) (isNearDeadline bool) {
-	p.forwarder.hasHeldWrites = false
-	for _, deadline := range p.iterateHeldWrites(now) {
-		p.forwarder.hasHeldWrites = true
-		if max(deadline-now, now-deadline) <= p.getSaveDuration() {
-			return true
-		}
-	}
-	return false
-}
-
-// selectOffered returns the writes that must be saved at once, and in a regular offer then others, each with the
-// least offered first. The others wait for as long as the coordinators need if they have them already.
-func (p *Pool) selectOffered(now int64, isRegular bool) (offered []*write) {
-	var urgent, others []candidate
-	for w, deadline := range p.iterateHeldWrites(now) {
-		c := candidate{write: w, round: overdueWeight * w.offerCount, priority: deadline / p.config.Parameters.RoundInterval}
-		switch saveDuration := p.getSaveDuration(); {
-		case now >= deadline:
-			c.round = w.offerCount
-			urgent = append(urgent, c)
-		case now >= deadline-saveDuration:
-			urgent = append(urgent, c)
-		case isRegular && now >= w.heldAt+saveDuration:
-			others = append(others, c)
-		}
-	}
-	for _, candidates := range [][]candidate{urgent, others} {
-		sortCandidates(candidates)
-		for _, c := range candidates[:min(len(candidates), MaxOfferCount-len(offered))] {
-			offered = append(offered, c.write)
-		}
-	}
-	return offered
-}
-
-func (f *forwarder) buildOffer(offered []*write) Offer {
+func (f *forwarder) buildOffer(offered []*heldWrite) Offer {
 	next := f.links[0]
 	f.links = append(f.links[1:], next)
 	next.offered = nil
 	offer := Offer{SeatIndex: next.seatIndex}
-	for _, w := range offered {
-		w.offerCount++
-		fingerprint := message.ComputeFingerprint(w.Entry)
-		next.offered = append(next.offered, offeredWrite{w, fingerprint})
+	for _, element := range offered {
+		element.offerCount++
+		fingerprint := message.ComputeFingerprint(element.Entry)
+		next.offered = append(next.offered, offeredWrite{element.write, fingerprint})
 		offer.Fingerprints = append(offer.Fingerprints, fingerprint)
 	}
 	return offer

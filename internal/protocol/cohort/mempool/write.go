@@ -129,6 +129,8 @@ type registration struct {
 	pending []pendingEntry
 	// log is nil unless the provider has escalated. It outlasts the writes.
 	log *timerLog
+	// indexed lists the registration's elements of the heldIndex.
+	indexed []*heldWrite
 }
 
 // isChangedBy reports whether next replaces r.stored with other content.

@@ -81,11 +81,7 @@ func (v validator) checkRecords(entries []snapshot.Entry, version *lane.Version)
 			return fmt.Errorf("%w: record with issuedAt=%d is postdated or foreign", snapshot.ErrInvalid, entry.Record.IssuedAt())
 		}
 	}
-	// The cohort's shards come from its own header, and the ticket signers from the latest one.
-	header := *v.getLatestHeader()
-	header.Layout = v.Header.Layout
-	unverified := slices.DeleteFunc(slices.Clone(entries), v.writes.pool.Contains)
-	return snapshot.VerifyEntriesInBatch(v.writes.newSignatureBatch(len(unverified)), v.scope.Parameters, &header, unverified, version.State)
+	return v.writes.verifyAgainst(entries, version.State)
 }
 
 // checkHandover checks the imports and the fences of batch, and sets its images. The caller repeats

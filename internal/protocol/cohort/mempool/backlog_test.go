@@ -1,0 +1,101 @@
+package mempool
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/cohortnet/internal/format/snapshot"
+)
+
+// holdFirstRecords escalates the first records of count providers to p at now.
+func holdFirstRecords(t *testing.T, p *Pool, now int64, count int) (entries []snapshot.Entry) {
+	for index := range count {
+		entries = append(entries, newEntry(index, now, 300_000, 0))
+		addEntry(t, p, now, entries[index], Escalated)
+	}
+	return entries
+}
+
+func TestBacklogNeedsCPUShortageAndDelayedDueWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		heldCount                       int
+		delay                           int64
+		lacksCPU, isNotDue, isBackdated bool
+		isRefused                       bool
+	}{
+		"backlog":          {heldCount: minDelayedCount, delay: minBacklogDelay, lacksCPU: true, isRefused: true},
+		"spare CPU time":   {heldCount: 1_000, delay: minBacklogDelay},
+		"few writes":       {heldCount: minDelayedCount - 1, delay: minBacklogDelay, lacksCPU: true},
+		"recent writes":    {heldCount: 1_000, delay: minBacklogDelay - 1, lacksCPU: true},
+		"writes not due":   {heldCount: minDelayedCount, delay: minBacklogDelay, lacksCPU: true, isNotDue: true},
+		"backdated timers": {heldCount: minDelayedCount, delay: minBacklogDelay - 1, lacksCPU: true, isBackdated: true},
+	} {
+		state := newState()
+		for index := 0; test.isNotDue && index < test.heldCount; index++ {
+			state = state.mergeEntries([]snapshot.Entry{newEntry(index, startTime-1_000, 300_000, 0)})
+		}
+		p, now := newMemberPool(state), startTime+test.delay
+		if test.isBackdated {
+			p.ObserveSuspension(startTime-30_000, startTime)
+		}
+		holdFirstRecords(t, p, startTime, test.heldCount)
+		p.ObserveCheckpoint(startTime+5_000, state, startTime+5_000)
+		if test.lacksCPU {
+			p.ObserveCPUShortage(now + 1)
+		}
+		if err := p.AdmitEscalation(now); errors.Is(err, ErrStalled) != test.isRefused || p.NeedsSample(now) != test.isRefused {
+			t.Errorf("%s: err=%v, needsSample=%t", name, err, p.NeedsSample(now))
+		}
+	}
+}
+
+// The delayed writes are saved at once, so only the probes, which anyone can send, prolong the refusals.
+func TestProbesProlongTheRefusalsOfABacklogUpToALimit(t *testing.T) {
+	const confirmedAt, step = startTime + minBacklogDelay, 50
+	for _, test := range []struct{ waitingCount, minExpected, maxExpected int64 }{
+		{100, maxShedRefusal - step, maxShedRefusal},
+		{1_000, maxDrainDuration, maxDrainDuration + maxShedRefusal},
+	} {
+		p := newMemberPool(newState())
+		state := newState(holdFirstRecords(t, p, startTime, minDelayedCount)...)
+		p.ObserveCheckpoint(confirmedAt-slotDuration, newState(), confirmedAt-slotDuration)
+		p.ObserveCPUShortage(never)
+		probeInterval := MaxProbeInterval * int64(p.config.Parameters.CohortSize) / ProbeCount / test.waitingCount / step * step
+		var lastRefusedAt, lastAccountedAt int64
+		for elapsed := int64(0); elapsed < 90_000; elapsed += step {
+			now := confirmedAt + elapsed
+			if elapsed%probeInterval == 0 {
+				_ = p.AdmitEscalation(now)
+			}
+			p.ObserveCheckpoint(now, state, now)
+			if now < p.overload.refusesUntil {
+				lastRefusedAt = elapsed
+			}
+			if p.IsSealIncomplete(state, now) {
+				lastAccountedAt = elapsed
+			}
+		}
+		if lastRefusedAt < test.minExpected || lastRefusedAt > test.maxExpected || lastAccountedAt != lastRefusedAt+stallRecoveryPeriod {
+			t.Errorf("%+v: refusals ended %d ms and the seal's flag %d ms after the confirmation", test, lastRefusedAt, lastAccountedAt)
+		}
+	}
+}
+
+func TestFirstRecordThatABacklogRefusedKeepsItsDeadline(t *testing.T) {
+	const refusedAt, retriedAt = startTime + minBacklogDelay, startTime + minBacklogDelay + maxShedRefusal + MaxProbeInterval
+	p := newMemberPool(newState())
+	state := newState(holdFirstRecords(t, p, startTime, minDelayedCount)...)
+	p.ObserveCheckpoint(refusedAt-slotDuration, newState(), refusedAt-slotDuration)
+	p.ObserveCPUShortage(refusedAt + 1)
+	if p.AdmitEscalation(refusedAt) == nil {
+		t.Fatal("an escalation was admitted during a backlog")
+	}
+	flaggedAt := findFirstIncomplete(p, state, refusedAt, refusedAt+maxHoldTime, func(now int64) {
+		if now == retriedAt {
+			addEntry(t, p, now, newEntry(minDelayedCount, now, 300_000, 0), Escalated)
+		}
+	})
+	if expected := int64(refusedAt - maxShedDelay + maxHoldTime); flaggedAt != expected {
+		t.Errorf("first flag at %d, expected %d", flaggedAt, expected)
+	}
+}
