@@ -50,12 +50,15 @@ func (t *downloadTable) setMissing(pin *fetch.Pin, missing []int) {
 	}
 }
 
-// addWorkers returns the number of workers that the caller must start: one until the first shard has arrived.
-func (t *downloadTable) addWorkers() (addedCount int) {
+// addWorkers returns the number of workers that the caller must start: one until the first shard has arrived,
+// unless placement prefers the members.
+func (t *downloadTable) addWorkers(placement *Placement, elapsed time.Duration) (addedCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maxCount := 1
-	if t.hasSeed {
+	if len(t.missing) > 0 && placement.prefersMembers(len(t.pin.Shards), elapsed) {
+		maxCount = fullShardCount
+	} else if t.hasSeed {
 		maxCount = downloadCount
 	}
 	addedCount = max(min(len(t.missing), maxCount)-t.workerCount, 0)
@@ -138,7 +141,7 @@ func (f *Follower) runDownloads(ctx context.Context) {
 		if isPaced {
 			base, err = f.config.Client.DownloadShard(ctx, pin, shard, func() netip.AddrPort {
 				attemptCount++
-				return f.placement.Load().selectDownloadPeer(shard, len(pin.Shards), attemptCount-1)
+				return f.placement.Load().selectDownloadPeer(shard, len(pin.Shards), attemptCount-1, time.Since(f.startedAt))
 			})
 		} else {
 			base, err = f.resumeDownload(ctx, pin, shard, base)
@@ -161,7 +164,7 @@ func (f *Follower) resumeDownload(ctx context.Context, pin *fetch.Pin, shard int
 }
 
 func (f *Follower) startDownloads() {
-	for range f.downloads.addWorkers() {
+	for range f.downloads.addWorkers(f.placement.Load(), time.Since(f.startedAt)) {
 		f.goroutines.Go(func() { f.runDownloads(f.ctx) })
 	}
 }

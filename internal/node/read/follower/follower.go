@@ -70,6 +70,7 @@ type State struct {
 // Follower is safe for concurrent use.
 type Follower struct {
 	config        Config
+	startedAt     time.Time
 	ctx           context.Context
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
@@ -106,13 +107,13 @@ type timedShard struct {
 func Start(config Config) *Follower {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &Follower{
-		config: config, ctx: ctx, cancel: cancel, changed: make(chan struct{}), shards: map[merkle.Hash]timedShard{}, announced: newAnnouncement(nil, nil),
+		config: config, startedAt: time.Now(), ctx: ctx, cancel: cancel, changed: make(chan struct{}), shards: map[merkle.Hash]timedShard{}, announced: newAnnouncement(nil, nil),
 		loading: semaphore.NewWeighted(1), requestedLoad: semaphore.NewWeighted(1),
 		refreshBackoff: request.Backoff{Initial: 2 * time.Second, Max: 20 * time.Second},
 	}
 	f.schedule.interval = time.Duration(config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	f.loadLimiter = rate.NewLimiter(requestedShardsPerSecond, requestedShardBurst)
-	f.downloads.shards, f.downloads.progressAt = map[epoch.Prefix]shardDownload{}, time.Now()
+	f.downloads.shards, f.downloads.progressAt = map[epoch.Prefix]shardDownload{}, f.startedAt
 	f.placement.Store(config.Placement)
 	f.goroutines.Go(func() { f.runUpdates(ctx) })
 	return f

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
@@ -17,6 +18,9 @@ const (
 	childGroupSize  = TreeDegree * parentGroupSize
 	// directReplicasPerSeat bounds the replicas that fetch from the members what exceeds a bundle.
 	directReplicasPerSeat = 6
+	// The members of fullShardCount shards supply as many new replicas per waveInterval.
+	fullShardCount = 16
+	waveInterval   = 3 * time.Second
 )
 
 // Placement is the position of a peer among the replicas of a topic. It is immutable.
@@ -41,7 +45,6 @@ func (p *Placement) isDirect() bool { return p.Index < CountDirectReplicas(p.Coh
 // sharesMembers reports whether the replica fetches large deltas of a topic with shardCount shards from the members.
 // Fewer shards have fewer members, which supply proportionally fewer replicas.
 func (p *Placement) sharesMembers(shardCount int) bool {
-	const fullShardCount = 16
 	return p.isDirect() && p.Index*fullShardCount < CountDirectReplicas(p.CohortSize)*shardCount
 }
 
@@ -69,14 +72,22 @@ func (p *Placement) CountCandidates() int {
 	return p.countRoots() + (p.Index/parentGroupSize+2)*childGroupSize
 }
 
+// prefersMembers reports whether a replica that started elapsed ago downloads every shard from the members. They supply
+// the replicas in the order of their indexes, because seekers are referred only to a prefix, and need the first ones soon.
+func (p *Placement) prefersMembers(shardCount int, elapsed time.Duration) bool {
+	return p.Index*fullShardCount < int(1+elapsed/waveInterval)*CountDirectReplicas(p.CohortSize)*min(shardCount, fullShardCount)
+}
+
 // getSeedShard returns the shard that the replica downloads first, and then supplies to other new replicas.
 func (p *Placement) getSeedShard(shardCount int) int { return p.Index % shardCount }
 
 // selectDownloadPeer returns the server for one attempt at the download of shard, as in fetch.Client.DownloadShard.
 // Only its seed shard has to come from a member or a running replica, so any number of replicas start in about the same time.
-func (p *Placement) selectDownloadPeer(shard, shardCount, attempt int) netip.AddrPort {
+func (p *Placement) selectDownloadPeer(shard, shardCount, attempt int, elapsed time.Duration) netip.AddrPort {
 	const cycleLength = 4
 	switch isSeed := shard == p.getSeedShard(shardCount); {
+	case p.prefersMembers(shardCount, elapsed) && shardCount > 1 && attempt%cycleLength != 2:
+		return netip.AddrPort{}
 	case isSeed && (attempt%2 == 0) == (p.Index < 2*p.countRoots() || shardCount > 1), !isSeed && attempt%cycleLength == cycleLength-1:
 		return netip.AddrPort{}
 	case isSeed:

@@ -52,7 +52,8 @@ func (s *Service) inspectTopic(topic record.TopicID, claimedCount int) (view top
 		return view
 	}
 	view.claimedCount = s.demand.recordClaim(topic, claimedCount, time.Now())
-	s.requestFollowing(view.header, topic, view.claimedCount, netip.AddrPort{})
+	// Any one claim keeps a replica running, because a flood can lower the median.
+	s.requestFollowing(view.header, topic, max(view.claimedCount, min(claimedCount, s.getRequest(topic).replicaCount)), netip.AddrPort{})
 	view.proof, view.isFromSeat = s.findBestProof(topic, now)
 	return view
 }

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.3 Mbit/s.
-	// The rest of the budget covers liars, failures and uneven load.
-	targetBytesPerSecond = 1_300_000 / 8
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1 Mbit/s.
+	// The rest of the budget covers liars, failures, uneven load, its children and the start of a surge.
+	targetBytesPerSecond = 1_000_000 / 8
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
@@ -24,10 +24,11 @@ const (
 	surgeReplicaCount = 256
 	// maxGrowthFactor bounds each later step, so that most new replicas have running parents.
 	maxGrowthFactor = 6
+	// A server repeats a claim up to maxClaimFactor times the replicas that it has found to run.
+	maxClaimFactor = 2
 
-	// An estimate converges within estimateDelay. Until then, the load can be earlyEstimateFactor times its lower bound.
-	earlyEstimateFactor = 3
-	estimateDelay       = 18 * time.Second
+	// An estimate converges within estimateDelay.
+	estimateDelay = 18 * time.Second
 	// Two rounds of activations are minActivationInterval apart, plus 1/activationBackoffDivisor of the time without progress.
 	minActivationInterval, maxActivationInterval = 250 * time.Millisecond, 5 * time.Second
 	activationBackoffDivisor                     = 8
@@ -175,24 +176,23 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	if now.Sub(d.readyAt) > activationLifetime {
 		d.readyCount = 0
 	}
-	runningCount := max(d.readyCount, observed.baseCount, observed.claimedCount)
+	// A flood can decide the median of the claims, so they neither prevent an activation nor count as running replicas.
+	runningCount := max(d.readyCount, observed.baseCount)
 	// One slow uplink says little about the others once there are many replicas.
-	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*runningCount < surgeReplicaCount)
+	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount) < surgeReplicaCount)
 	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
 	targetCount := min(d.requiredCount, observed.poolSize)
-	knownCount := max(d.getConfirmedCount(now), observed.baseCount, observed.claimedCount)
+	knownCount := max(d.getConfirmedCount(now), observed.baseCount)
 	if targetCount <= min(knownCount*9/8, (knownCount+observed.poolSize)/2) {
 		d.waitingSince = now
 	} else if now.Sub(d.activatedAt) >= min(minActivationInterval+max(d.activatedAt.Sub(d.waitingSince), 0)/activationBackoffDivisor, maxActivationInterval) {
 		step, d.activatedAt = growthStep{knownCount, targetCount}, now
 	}
-	// The server repeats a claim only as far as its own estimate supports it.
-	reportedCount = max(d.readyCount, min(observed.claimedCount, earlyEstimateFactor*d.requiredCount))
+	reportedCount = max(d.readyCount, min(observed.claimedCount, maxClaimFactor*runningCount))
 	if now.Sub(d.estimatedSince) > estimateDelay {
-		reportedCount = min(max(d.readyCount, observed.claimedCount), observed.countReplicas(maxRate))
+		reportedCount = min(reportedCount, observed.countReplicas(maxRate))
 	}
-	reportedCount = min(reportedCount, observed.poolSize)
-	return max(observed.baseCount, reportedCount), step
+	return max(observed.baseCount, min(reportedCount, observed.poolSize)), step
 }
 
 // selectSettledProof remembers latest, the best snapshot of the peer's own seat. It returns the newest

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -95,5 +96,24 @@ func TestMinorityOfRunningRecipientsMakesNoPrefixReady(t *testing.T) {
 		if actual := findReadyPrefix(isRunning); actual != expected {
 			t.Errorf("replies=%q: length=%d, expected %d", replies, actual, expected)
 		}
+	}
+}
+
+func TestFloodOfFalseClaimsNeitherStopsActivationsNorOutnumbersRunningReplicas(t *testing.T) {
+	const runningCount = 600
+	table, start, roundCount := newDemandTable(), time.Now(), 0
+	observed := observation{weight: math.MaxUint16, claimedCount: math.MaxUint16, baseCount: 512, population: 30_000, poolSize: 16_000}
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 10 * time.Millisecond {
+		reportedCount, step := table.recordRequest(record.TopicID{}, observed, start.Add(elapsed))
+		if reportedCount > 2*runningCount || step.targetCount > maxGrowthFactor*runningCount {
+			t.Fatalf("elapsed=%s: reportedCount=%d, step=%+v with runningCount=%d", elapsed, reportedCount, step, runningCount)
+		}
+		if step.targetCount > 0 {
+			roundCount++
+			table.recordReadyCount(record.TopicID{}, runningCount, start.Add(elapsed))
+		}
+	}
+	if roundCount == 0 {
+		t.Error("roundCount=0, expected activations")
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// servingWindow milliseconds, and otherwise idleUploadShare.
 	servingUploadShare, idleUploadShare = 0.3, 0.9
 	servingWindow                       = 2_000
+	// leafUploadShare is that of a member for a shard of a split topic, whose records seekers take from the replicas.
+	leafUploadShare = 0.5
 	// uploadBurstLength covers a topic of a few hundred records, in bytes.
 	uploadBurstLength = 96 << 10
 	// maxPageDelay bounds the time for which a page waits for the share.
@@ -36,7 +38,10 @@ func (s *Service) uploadPage(ctx context.Context, query *message.FetchShardDelta
 	_, isMember := s.config.Member.GetShard(query.Shard, query.Root)
 	_, isRunning := s.GetReplicaAge(query.Shard.Topic)
 	isServing := isRunning && s.fetcher.Now()-s.servedAt.Load() < servingWindow
-	if isMember || isServing {
+	switch {
+	case isMember && query.Shard.Prefix != epoch.RootPrefix:
+		share = leafUploadShare
+	case isMember || isServing:
 		share = servingUploadShare
 	}
 	bytesPerSecond := share * float64(egress.BitsPerSecond) / 8
