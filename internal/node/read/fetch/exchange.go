@@ -85,38 +85,48 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 }
 
 // askHolders makes one pass over the holders of r. If they report overload, it continues slowly until
-// ctx ends, among more replicas, and its error is then an overload.
+// ctx ends, among verified or new replicas, and its error is then an overload.
 func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	var overloadCount atomic.Int32
-	call := e.call
+	isOverloaded := func() bool { return overloadCount.Load() >= minOverloadCount }
+	call, hinted := e.call, r
 	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {
 			overloadCount.Add(1)
 			e.client.engine.RecordBandwidth(server, busyBitsPerSecond)
+		} else if err == nil && isOverloaded() {
+			e.client.hints.retainReplica(hinted, server)
 		}
 		return response, err
+	}
+	listTiers := func() []request.Tier {
+		return slices.Insert(e.listHolders(r), 0, e.client.newBaseReplicaTier(r, isOverloaded))
 	}
 	backoff, hasLocated := newBackoff(), false
 	e.policy.MaxCallCount = hintedCallCount
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
-		if overloadCount.Load() < minOverloadCount {
+		if !isOverloaded() {
 			return nil
 		}
-		if !hasLocated {
+		if !hasLocated && !e.client.locateBaseReplicas(ctx, r) {
 			r, hasLocated = e.client.locateMoreReplicas(ctx, r), true
 		}
 		if len(r.holders) == 0 {
 			return nil
 		}
-		return &request.Pass{Tiers: e.listHolders(r), Delay: backoff.NextDelay()}
+		return &request.Pass{Tiers: listTiers(), Delay: backoff.NextDelay()}
 	}
-	err := e.askServers(ctx, e.listHolders(r)...)
+	// The descriptor costs more than one further call to a hinted holder, and is likelier to help.
+	needsDescriptor := func() bool {
+		return hinted.isSplit && overloadCount.Load() > minOverloadCount && e.client.config.Resolver.FindCachedCohort(hinted.cohort) == nil
+	}
+	err := e.askServers(ctx, endTiersWhen(listTiers(), needsDescriptor)...)
 	if err == nil || len(r.holders) == 0 {
 		return err
 	}
 	e.client.fallbackCount.Add(1)
-	if overloadCount.Load() >= minOverloadCount {
+	if isOverloaded() {
 		return fmt.Errorf("%w: overloadCount=%d: %w", errHoldersOverloaded, overloadCount.Load(), err)
 	}
 	return err

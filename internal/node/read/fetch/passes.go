@@ -67,7 +67,7 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 	return pass
 }
 
-// planVerifiedPass asks random members of the descriptor, because hints may lead only to liars.
+// planVerifiedPass asks random servers of the descriptor, because hints may lead only to liars.
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	switch isLast := s.stalePassCount == verifiedPassCount; {
 	case !time.Now().Before(s.settleAt), isLast && s.pendingCount.Load() == 0:
@@ -78,7 +78,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	c := s.client
 	ctx, cancel := context.WithDeadline(ctx, s.settleAt)
 	defer cancel()
-	_, _ = c.resolveCohort(ctx, s.route.cohort, s.offers[0].server) // Without it, the referrals have to do.
+	replicaTiers := s.locateVerifiedServers(ctx)
 	s.route = c.planRoute(s.topic)
 	planned := s.buildPinRequest(false)
 	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() {
@@ -89,7 +89,9 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	members := s.newUnaskedTier(s.route.members)
 	members.Quota = retryCallCount - 1
 	pass := &request.Pass{Tiers: []request.Tier{members, request.NewTier(s.route.successorMembers)}, InitialCount: retryCallCount, MaxCallCount: retryCallCount}
-	pass.IsFree = true
+	if pass.IsFree = true; replicaTiers != nil {
+		pass.Tiers = replicaTiers
+	}
 	if s.stalePassCount > 0 {
 		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt)-lastPassDuration)
 	}

@@ -1,0 +1,105 @@
+package fetch
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// Hints can name only liars, so a lookup that they fail continues with verified servers: those drawn
+// at random from the root cohort's descriptor. See journal/false-hints.md.
+
+const (
+	// A search that spares the members asks descriptorHolderCount replicas for the descriptor, and then follows
+	// staleChainCount chains of referrals. With 20% liars, all chains fail with probability 3e-4.
+	descriptorHolderCount = 2
+	staleChainCount       = 8
+	// After overload replies, overloadChainCount chains precede a request to an authority.
+	overloadChainCount = 2
+)
+
+// drawMemberPermission reports whether the verified servers of a search are members instead of base replicas. A late
+// round would otherwise send all seekers of a hot topic to one cohort, and keep its rounds late.
+func (r *route) drawMemberPermission() bool {
+	const maxDivisor = 16
+	cohortSize := max(r.header.FindCohortInfo(r.cohort).Size, epoch.DefaultParameters().CohortSize)
+	return !r.isSplit || rand.IntN(min(max(r.hints.replicas.Count/cohortSize, 1), maxDivisor)) == 0
+}
+
+// drawBaseReplicas returns, in random order, peers that hold every shard of r.topic at any load.
+// It returns none unless the descriptor is cached.
+func (c *Client) drawBaseReplicas(r *route) []netip.AddrPort {
+	cohort := c.config.Resolver.FindCachedCohort(r.cohort)
+	if cohort == nil || c.config.Options.Route != RouteReplica {
+		return nil
+	}
+	return resolver.SampleReplicas(r.header, cohort, r.topic, 0).Addresses
+}
+
+// locateVerifiedServers obtains the descriptor after stale offers. It returns the tiers that replace the members, or nil.
+func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
+	c, r := s.client, s.route
+	if s.stalePassCount == 0 {
+		s.sparesMembers = !r.drawMemberPermission()
+	}
+	if !s.sparesMembers {
+		_, _ = c.resolveCohort(ctx, r.cohort, s.offers[0].server) // Without it, the referrals have to do.
+		return nil
+	}
+	c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)
+	replicas := c.drawBaseReplicas(r)
+	if len(replicas) == 0 && c.config.Resolver.FindCachedCohort(r.cohort) != nil {
+		return nil
+	}
+	return []request.Tier{s.newUnaskedTier(replicas), request.NewTier(r.holders)}
+}
+
+// locateBaseReplicas obtains the descriptor of a split topic after overload replies, and reports whether that names any replicas.
+// The authorities could not answer all seekers of a surge, so it does not ask them.
+func (c *Client) locateBaseReplicas(ctx context.Context, r *route) bool {
+	if !r.isSplit {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(transport.WithMaxClass(ctx, transport.ClassLookup), limitToHalf(ctx, repairTimeout))
+	defer cancel()
+	c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, nil, overloadChainCount)
+	return len(c.drawBaseReplicas(r)) > 0
+}
+
+// newBaseReplicaTier yields the base replicas of r once isNeeded.
+func (c *Client) newBaseReplicaTier(r *route, isNeeded func() bool) request.Tier {
+	var replicas []netip.AddrPort
+	return request.Tier{List: func() []netip.AddrPort {
+		if len(replicas) == 0 && isNeeded() {
+			replicas = c.drawBaseReplicas(r)
+		}
+		return replicas
+	}}
+}
+
+// endTiersWhen makes tiers yield no further server once isEnded.
+func endTiersWhen(tiers []request.Tier, isEnded func() bool) []request.Tier {
+	for index, tier := range tiers {
+		tiers[index].List = func() []netip.AddrPort {
+			if isEnded() {
+				return nil
+			}
+			return tier.List()
+		}
+	}
+	return tiers
+}
+
+// retainReplica adds server, which has answered where the hinted holders of r did not, to the hints of r.topic.
+func (t hintTable) retainReplica(r *route, server netip.AddrPort) {
+	if hints := t.getHints(r.topic); r.isSplit && !slices.Contains(hints.listReplicas(), server) {
+		hints.retained = append([]netip.AddrPort{server}, hints.retained[:min(len(hints.retained), maxRetainedCount-1)]...)
+		t.topics.Add(r.topic, hints)
+	}
+}
