@@ -137,18 +137,24 @@ func (f *Follower) findBase(next *announcement, shard int, request *message.Bund
 	return version.Shards[index]
 }
 
-// WaitForShard returns when ctx ends or the follower is no longer loading the shard with root. isEntitled is set if the
-// announced snapshot has that shard, and child has asked for at most maxPageCount of its pages.
-func (f *Follower) WaitForShard(ctx context.Context, child netip.AddrPort, root merkle.Hash) (isEntitled bool) {
+// WaitForShard returns when ctx ends or the follower is no longer loading the shard with root. It returns the length in bytes
+// of the page to which child is entitled: twice that of the follower's own delta to the announced snapshot, for maxPageCount requests.
+func (f *Follower) WaitForShard(ctx context.Context, child netip.AddrPort, root merkle.Hash) (entitledLength int) {
 	f.mutex.RLock()
 	current, isRunning := f.announced, len(f.versions) > 0 && f.announced.pin != nil
 	f.mutex.RUnlock()
-	if !isRunning || !slices.ContainsFunc(current.pin.Shards, func(entry snapshot.ManifestEntry) bool { return entry.Root == root }) {
-		return false
+	if !isRunning {
+		return 0
 	}
-	f.waitUntil(ctx, func() bool { return f.shards[root].Len() > 0 })
-	_, requestCount := current.addRequest(root, child)
-	return requestCount <= maxPageCount
+	index := slices.IndexFunc(current.pin.Shards, func(entry snapshot.ManifestEntry) bool { return entry.Root == root })
+	if index < 0 || !f.waitUntil(ctx, func() bool { return f.shards[root].Len() > 0 }) {
+		return 0
+	}
+	if _, requestCount := current.addRequest(root, child); requestCount > maxPageCount {
+		return 0
+	}
+	shard, _ := f.GetShard(root)
+	return 2 * current.getPage(current.bases[index].Shard, shard).ComputeLength()
 }
 
 // waitUntil reports false if ctx ends before isSatisfied, which runs under f.mutex.

@@ -3,7 +3,6 @@ package follower
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -60,15 +59,13 @@ func (f *Follower) runUpdate(ctx context.Context, parents []netip.AddrPort) erro
 }
 
 // replaceOutdatedBundle returns bundle unless it is about to turn stale. A parent may then be passing on old snapshots,
-// so the follower asks the others next. In case they all do, it sometimes takes a much newer snapshot from a member.
+// so the follower asks the others next. In case they all do, it takes a much newer snapshot from a member.
 func (f *Follower) replaceOutdatedBundle(ctx context.Context, bundle fetch.Bundle) fetch.Bundle {
-	const pollInterval, minLeadInRounds = 2, 2
+	const minLeadInRounds = 2
 	if bundle.Pin.IsComplete(f.config.Client.Now() + updateTimeout.Milliseconds()) {
 		return bundle
 	}
-	if f.parent = (netip.AddrPort{}); rand.N(pollInterval) > 0 {
-		return bundle
-	}
+	f.parent = netip.AddrPort{}
 	minTimestamp := bundle.Pin.Proof.Certificate.Checkpoint.Timestamp + minLeadInRounds*f.schedule.interval.Milliseconds()
 	if f.config.Client.Now() < minTimestamp {
 		return bundle

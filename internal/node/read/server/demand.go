@@ -11,12 +11,16 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/read/follower"
 )
 
 const (
-	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1 Mbit/s.
-	// The rest of the budget covers liars, failures, uneven load, its children and the start of a surge.
-	targetBytesPerSecond = 1_000_000 / 8
+	// targetBytesPerSecond is the load per server that replicas are provisioned for: 1.3 Mbit/s.
+	// The rest of the budget covers liars, failures, uneven load and its children.
+	targetBytesPerSecond = 1_300_000 / 8
+	// Replicas of minSlowPopulation records take seconds to start. Such a topic has surgeReserveFactor
+	// times as many, as far as they are direct replicas.
+	minSlowPopulation, surgeReserveFactor = 8192, 1.75
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
@@ -229,6 +233,9 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	}
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / bytesPerSecond)
 	replicaCount := min(max(2*serverCount-o.memberCount, 0), serverCount)
+	if o.population >= minSlowPopulation {
+		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize)))
+	}
 	if o.isBusy {
 		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
 	}

@@ -79,10 +79,10 @@ func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *m
 
 func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, error) {
 	isDownload := request.BaseTimestamp == message.PacedDownload
-	var isEntitled bool
+	var entitledLength int
 	var err error
 	if !isDownload {
-		if isEntitled, err = s.admitDelta(ctx, client, request); err != nil {
+		if entitledLength, err = s.admitDelta(ctx, client, request); err != nil {
 			return nil, err
 		}
 	}
@@ -94,8 +94,8 @@ func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPo
 		return s.uploadPage(ctx, request, shard)
 	}
 	response := s.computeDelta(ctx, request, shard)
-	if isEntitled {
-		s.chargeChildQuota(ctx, response.Page.ComputeLength())
+	if length := response.Page.ComputeLength(); length <= entitledLength {
+		s.chargeChildQuota(ctx, length)
 	}
 	return response, nil
 }
@@ -119,16 +119,16 @@ func (s *Service) computeDelta(ctx context.Context, request *message.FetchShardD
 }
 
 // admitDelta puts the start of a long catch-up behind a round's deltas. A child may wait for a shard that is still loading.
-// isEntitled is that of follower.Follower.WaitForShard.
-func (s *Service) admitDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (isEntitled bool, _ error) {
+// entitledLength is that of follower.Follower.WaitForShard.
+func (s *Service) admitDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (entitledLength int, _ error) {
 	if request.Start == (merkle.Key{}) && request.BaseTimestamp < s.fetcher.Now()-maxUpdateAge {
 		if err := transport.LowerClass(ctx, transport.ClassRecords); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
 	replica := s.getFollower(request.Shard.Topic)
 	if replica == nil || !replica.IsChild(client) {
-		return false, s.classifyFollower(ctx, client, request.Shard.Topic)
+		return 0, s.classifyFollower(ctx, client, request.Shard.Topic)
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, fetch.DeltaHoldTime)
 	defer cancel()
