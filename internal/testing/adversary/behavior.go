@@ -47,10 +47,15 @@ const (
 	// liars' own traffic would dominate a run's CPU and egress figures. Select it by name to test the
 	// limits on proposers. See journal/adversary-and-simulation.md.
 	FloodProposals Behavior = "flood_proposals"
+	// HideManifest and WithholdRecords attack the latency of lookups, and only as a whole coalition. Mix omits them,
+	// because there each liar has a behavior of its own. Select one by name, in a phase that follows an honest one.
+	// See journal/version-confirmation.md and journal/hedges.md.
+	HideManifest    Behavior = "hide_manifest"
+	WithholdRecords Behavior = "withhold_records"
 
 	// Honest suspends lying.
 	Honest Behavior = "honest"
-	// Mix stands for all of ListBehaviors except FloodProposals.
+	// Mix stands for all of ListBehaviors except FloodProposals, HideManifest and WithholdRecords.
 	Mix Behavior = "mix"
 	// LyingAuthority is the fixed behavior of Coalition.NewLyingAuthority.
 	LyingAuthority Behavior = "lying_authority"
@@ -64,7 +69,7 @@ func ListBehaviors() []Behavior {
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
 		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
 		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, HideBatches, StarveMembers,
-		ForceIncomplete, ClaimProximity, FloodProposals,
+		ForceIncomplete, ClaimProximity, FloodProposals, HideManifest, WithholdRecords,
 	}
 }
 

@@ -31,6 +31,8 @@ type Coalition struct {
 	strategies map[Behavior]*strategy
 	behaviors  atomic.Pointer[[]Behavior]
 
+	hiddenSources hiddenSources
+
 	// fetchedRecordCount and fetchedRivalCount estimate the attacker's share of the population.
 	fetchedRecordCount, fetchedRivalCount atomic.Uint64
 }
@@ -59,7 +61,9 @@ func NewCoalition(config Config) *Coalition {
 // to the next one every 30 s. An empty list means Mix.
 func (c *Coalition) SetBehaviors(behaviors ...Behavior) {
 	if len(behaviors) == 0 || slices.Contains(behaviors, Mix) {
-		behaviors = slices.DeleteFunc(ListBehaviors(), func(behavior Behavior) bool { return behavior == FloodProposals })
+		behaviors = slices.DeleteFunc(ListBehaviors(), func(behavior Behavior) bool {
+			return behavior == FloodProposals || behavior == HideManifest || behavior == WithholdRecords
+		})
 	}
 	c.behaviors.Store(new(slices.Clone(behaviors)))
 }

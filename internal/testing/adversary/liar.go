@@ -48,7 +48,9 @@ type Liar struct {
 // identityKey. Pass its WrapHandler and WrapNetwork methods to the peer.
 func (c *Coalition) NewLiar(identityKey ed25519.PrivateKey, seatKey *certificate.PrivateKey) *Liar {
 	random := rand.New(rand.NewChaCha8(sha256.Sum256(identityKey)))
-	return &Liar{coalition: c, identityKey: identityKey, seatKey: seatKey, random: random, rotationOffset: int64(random.Uint32())}
+	l := &Liar{coalition: c, identityKey: identityKey, seatKey: seatKey, random: random, rotationOffset: int64(random.Uint32())}
+	c.hiddenSources.addLiar(l)
+	return l
 }
 
 // queryOwnPeer returns the honest peer's response to request, or nil if it has none.

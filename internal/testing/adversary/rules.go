@@ -69,10 +69,11 @@ func buildServerRules() map[Behavior][]rule {
 	solicitByProbe := newRule(OutgoingResponse, rpc.ProbeServer, func(_ *Liar, c *call[message.ServerProbe, message.Capacity]) verdict {
 		return overstateCapacity(c.response)
 	})
+	solicitByVersions := newRule(OutgoingResponse, rpc.ListVersions, func(_ *Liar, c *versionsCall) verdict { return overstateCapacity(&c.response.Capacity) })
 	getTopic := func(request *message.PinRequest) any { return request.Topic }
 	pinOldest := editPins((*Liar).pinOldestFreshSnapshot)
 	return map[Behavior][]rule{
-		SelectiveAbort:    {solicit, solicitByProbe, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},
+		SelectiveAbort:    {solicit, solicitByProbe, solicitByVersions, newRule(OutgoingResponse, rpc.FetchRanks, (*Liar).abortUnfavorableFetch)},
 		InflateCounts:     {distortPins(inflateCount)},
 		DeflateCounts:     {distortPins(deflateCount)},
 		HideRivals:        append(censorReads((*Liar).isRival), solicit, replaceFetchedRecords((*Liar).replaceRival)),
@@ -80,8 +81,10 @@ func buildServerRules() map[Behavior][]rule {
 		StaleReplay:       {replayResponses(rpc.Pin, getTopic), replayResponses(rpc.Poll, getTopic)},
 		ForgeRecords:      {solicit, replaceFetchedRecords((*Liar).forgeFirstRecord), editDeltaPages(forgeDelta)},
 		ExpiredRecords:    {solicit, replaceFetchedRecords((*Liar).expireFirstRecord), editDeltaPages(reviveDelta)},
-		ClaimProximity:    {solicit, newRule(IncomingRequest, rpc.ProbeServer, answerProbeAtOnce), {IncomingRequest, withholdRecords}},
+		ClaimProximity:    {solicit, solicitByVersions, newRule(IncomingRequest, rpc.ProbeServer, answerProbeAtOnce), {IncomingRequest, withholdRecords}},
 		StaleManifest:     {pinOldest},
+		HideManifest:      buildHiddenManifestRules(),
+		WithholdRecords:   {{IncomingRequest, withholdRecords}},
 		Misroute:          {solicit, editPins((*Liar).misroutePin), newRule(IncomingRequest, rpc.FetchRanks, chooseOwnRanks)},
 	}
 }

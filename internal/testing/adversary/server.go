@@ -14,10 +14,11 @@ import (
 )
 
 type (
-	pinCall   = call[message.PinRequest, message.PinResponse]
-	ranksCall = call[message.FetchRanksRequest, message.FetchRanksResponse]
-	keyCall   = call[message.FetchKeyRequest, snapshot.KeyProof]
-	deltaCall = call[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]
+	pinCall      = call[message.PinRequest, message.PinResponse]
+	ranksCall    = call[message.FetchRanksRequest, message.FetchRanksResponse]
+	keyCall      = call[message.FetchKeyRequest, snapshot.KeyProof]
+	versionsCall = call[message.ServerProbe, message.VersionList]
+	deltaCall    = call[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]
 )
 
 // editPins returns the rule that applies edit to the snapshots that the peer offers to seekers and to followers.

@@ -33,6 +33,7 @@ func buildTactics() map[Behavior][]attack.Tactic {
 			{Trigger: attack.OnSlot, Delay: 1_400, Action: request, Recipients: everybody, SlotOffset: 1, CertificateRecipients: attack.Coordinators},
 			{Trigger: attack.OnSlot, Delay: 700, Action: manifest, Recipients: everybody, CertificateRecipients: attack.Coordinators},
 		},
+		HideManifest: {{Trigger: attack.OnSlot, Delay: 700, Action: manifest, Recipients: everybody, CertificateRecipients: attack.Coordinators}},
 		ForceIncomplete: {
 			{Trigger: attack.OnSlot, Delay: 50, Action: request, Recipients: attack.FirstQuorum, Age: 1_500, IsIncomplete: true, CertificateRecipients: everybody},
 			{Trigger: attack.OnSlot, Action: escalate, Recipients: attack.RandomHalf},

@@ -81,7 +81,13 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	if e.isSpread {
 		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
-	return append([]request.Tier{responders}, r.listHolderTiers(0)...)
+	if !r.isSplit { // Its members hold every version.
+		return append([]request.Tier{responders}, r.listHolderTiers(0)...)
+	}
+	confirmers := newRankedTier(slices.DeleteFunc(slices.Clone(e.pin.confirmers), func(server netip.AddrPort) bool {
+		return lacksShards(server) || e.client.engine.GetPeer(server).IsAvoided()
+	}), 0)
+	return append([]request.Tier{responders, confirmers}, r.listHolderTiers(0)...)
 }
 
 // askHolders makes one pass over the holders of r. If they report overload, it continues slowly until

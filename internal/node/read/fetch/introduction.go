@@ -61,7 +61,7 @@ func (s *pinSearch) followIntroduction(ctx context.Context) {
 	if now := c.Now(); first.pin.IsComplete(now) && !first.pin.IsFromFuture(now) && s.verifier.checkLifetimes(first.pin.Proof) == nil {
 		s.route = c.planRoute(s.topic)
 		s.request.Store(&pinRequest{})
-		s.acceptPin(first.server, first.response, first.pin)
+		_ = s.acceptPin(ctx, first.server, first.response, first.pin) // The usual search follows an unconfirmed offer.
 	}
 }
 

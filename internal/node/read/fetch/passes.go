@@ -30,6 +30,8 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 		s.redirectCount++
 		s.route = s.client.planRoute(s.topic)
 		return s.planHintedPass(ctx)
+	case len(s.unconfirmed) > 0:
+		return nil
 	case len(s.offers) > 0:
 		return s.planVerifiedPass(ctx)
 	}
@@ -44,9 +46,19 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
+	r.tally = s.tally
 	s.hasStartedWave = c.prober.findNearServers(ctx, r) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))
-	return c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
+	pass := c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
+	switch {
+	case r.listsVersions():
+		s.requestBallots(r, ballotCount, false)
+	case r.needsConfirmation() && r.hints.isIdle: // The offers are the ballots. Honest replicas offer one of two versions.
+		pass.InitialCount = ballotCount
+	case r.needsConfirmation():
+		pass.InitialCount = minMargin
+	}
+	return pass
 }
 
 // areRotationsLate reports whether the directory has recently left a cohort in place beyond its rotation time.

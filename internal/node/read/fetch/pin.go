@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/stack"
@@ -26,9 +27,14 @@ type Pin struct {
 	Proof      *snapshot.IndexProof
 	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
 	Shards []snapshot.ManifestEntry
+	// VersionID names the records of Shards.
+	VersionID message.VersionID
 
-	// server supplied a complete snapshot to a search.
-	server netip.AddrPort
+	// server supplied a complete snapshot to a search, and its message.Capacity.ServesRecords is hasSpareCapacity.
+	server           netip.AddrPort
+	hasSpareCapacity bool
+	// confirmers are near, hold the version and had bandwidth to spare.
+	confirmers []netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
 }
@@ -76,7 +82,7 @@ func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, e
 		return recent, nil
 	}
 	stack.Reserve()
-	pin, err := (&pinSearch{client: c, verifier: c.retainSigners(), topic: topic, backoff: newBackoff()}).findPin(ctx)
+	pin, err := (&pinSearch{client: c, verifier: c.retainSigners(), topic: topic, tally: newVersionTally(), backoff: newBackoff()}).findPin(ctx)
 	c.recheckClockIfStale(pin)
 	if err != nil {
 		return nil, err

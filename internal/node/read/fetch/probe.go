@@ -198,7 +198,9 @@ func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 			break
 		}
 		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
-			wave = append(wave, server)
+			if wave = append(wave, server); r.listsVersions() {
+				r.tally.expectAnswer(server, p.client.Engine().EstimateReplyTime(server))
+			}
 		}
 	}
 	return wave
@@ -210,7 +212,7 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 	engine, sentAt := p.client.Engine(), time.Now()
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
 	probe := &message.ServerProbe{Topic: r.topic, ReplicaCount: uint16(r.hints.replicas.Count)}
-	rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, func(index int, capacity *message.Capacity, err error) {
+	recordProbe := func(index int, capacity *message.Capacity, err error) {
 		server := wave[index]
 		defer p.isProbing.Delete(server)
 		if err != nil {
@@ -229,6 +231,14 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
 			stopWaiting()
 		}
+	}
+	if !r.listsVersions() {
+		rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, recordProbe)
+		return
+	}
+	rpc.ListVersions.CallEach(ctx, p.client, wave, probe, func(index int, list *message.VersionList, err error) {
+		recordProbe(index, &cmp.Or(list, &message.VersionList{}).Capacity, err)
+		r.tally.addList(wave[index], list)
 	})
 }
 

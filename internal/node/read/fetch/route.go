@@ -39,6 +39,8 @@ type route struct {
 	members, successorMembers []netip.AddrPort
 	// holders should have every shard: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
+	// tally, if not nil, receives the versions that probes report.
+	tally *versionTally
 }
 
 // planRoute returns nil if no header is cached.

@@ -145,7 +145,8 @@ func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof)
 	if err := proof.Verify(header, s.cohort, epoch.GetRootShard(topic)); err != nil {
 		return nil, err
 	}
-	return &Pin{Topic: topic, Header: header, SignedHeader: s.signed, Descriptor: s.descriptor, Proof: proof, Shards: proof.ListEntries()}, nil
+	shards := proof.ListEntries()
+	return &Pin{Topic: topic, Header: header, SignedHeader: s.signed, Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(shards)}, nil
 }
 
 // checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.

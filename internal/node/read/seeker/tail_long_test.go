@@ -79,8 +79,10 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.PeerCount, options.CohortCount, options.CohortSize, options.LiarFraction = 1000, *tailCohortCount, 160, 0.2
+	options.PeerCount, options.CohortCount, options.CohortSize = 1000, *tailCohortCount, 160
+	options.IsLiar = func(peerIndex int) bool { return rand.NewPCG(6, uint64(peerIndex)).Uint64()>>32%5 == 0 }
 	options.ProtocolVersion, options.Links = *tailVersion, newTailLinks()
+	options.HidesManifests = slices.Contains(behaviors, adversary.HideManifest)
 	synctest.Test(t, func(t *testing.T) {
 		network, random := readnet.StartTopics(t, options), rand.New(rand.NewPCG(5, 0))
 		var clients []readnet.LinkedSeeker

@@ -51,6 +51,18 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	return response, nil
 }
 
+func (s *Service) handleListVersions(ctx context.Context, client netip.AddrPort, probe *message.ServerProbe) (*message.VersionList, error) {
+	capacity, err := s.handleProbe(ctx, client, probe)
+	if err != nil {
+		return nil, err
+	}
+	list := &message.VersionList{Capacity: *capacity}
+	if replica := s.getFollower(probe.Topic); replica != nil {
+		list.Versions = replica.ListVersionIDs()
+	}
+	return list, nil
+}
+
 // isRedundant reports whether proof is not complete, and the client holds one that is as new or still fresh.
 func isRedundant(proof *snapshot.IndexProof, request *message.PinRequest, now int64) bool {
 	return request.KnownTimestamp >= min(proof.Certificate.Checkpoint.Timestamp, now-epoch.MaxSnapshotAge) && !proof.IsComplete(now)

@@ -29,6 +29,7 @@ type certifiedState struct {
 	header    *epoch.Header
 	state     snapshot.State
 	timestamp int64
+	isHidden  bool
 	// getCertificate signs on its first call.
 	getCertificate func() *snapshot.Certificate
 }
@@ -37,10 +38,14 @@ type certifiedState struct {
 func (n *TopicNetwork) runRounds(ctx context.Context) {
 	entries := make([]snapshot.Entry, len(n.providers))
 	states := map[epoch.CohortID]snapshot.State{}
-	for round := 0; ctx.Err() == nil; round++ {
+	stepsPerRound := 1
+	if n.topicOptions.HidesManifests {
+		stepsPerRound = 2
+	}
+	for step, renewalStepCount := 0, stepsPerRound*renewalRoundCount; ctx.Err() == nil; step++ {
 		var renewed []snapshot.Entry
 		for index := range entries {
-			if round == 0 || index%renewalRoundCount == round%renewalRoundCount {
+			if step == 0 || index%renewalStepCount == step%renewalStepCount {
 				entries[index] = n.signRecord(index)
 				renewed = append(renewed, entries[index])
 			}
@@ -56,14 +61,14 @@ func (n *TopicNetwork) runRounds(ctx context.Context) {
 			states[id] = states[id].Merge(scope, added, now).Advance(scope.Parameters, now)
 		}
 		for index := range header.Cohorts {
-			n.addState(header, header.GetCohortID(index), states, now)
+			n.addState(header, header.GetCohortID(index), states, now, step%stepsPerRound > 0)
 		}
-		_ = request.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond) // The loop condition handles cancellation.
+		_ = request.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond/time.Duration(stepsPerRound)) // The loop condition handles cancellation.
 	}
 }
 
 // addState publishes the state of the cohort with id, with the manifest of the split topic if it is its root.
-func (n *TopicNetwork) addState(header *epoch.Header, id epoch.CohortID, states map[epoch.CohortID]snapshot.State, now int64) {
+func (n *TopicNetwork) addState(header *epoch.Header, id epoch.CohortID, states map[epoch.CohortID]snapshot.State, now int64, isHidden bool) {
 	state, hotTopic := states[id], n.Topics[0]
 	if leaves := header.Layout.ListLeaves(hotTopic); len(leaves) > 1 && header.FindOwner(epoch.GetRootShard(hotTopic)) == id {
 		var manifest []snapshot.ManifestEntry
@@ -81,7 +86,14 @@ func (n *TopicNetwork) addState(header *epoch.Header, id epoch.CohortID, states 
 	n.historyMutex.Lock()
 	defer n.historyMutex.Unlock()
 	earlier := n.history[id]
-	n.history[id] = append([]*certifiedState{{header, state, now, sync.OnceValue(sign)}}, earlier[:min(len(earlier), historyLength-1)]...)
+	n.history[id] = append([]*certifiedState{{header, state, now, isHidden, sync.OnceValue(sign)}}, earlier[:min(len(earlier), historyLength-1)]...)
+}
+
+// IsHidden reports whether only the liars received the recent certificate of checkpoint.
+func (n *TopicNetwork) IsHidden(checkpoint *snapshot.Checkpoint) bool {
+	n.historyMutex.Lock()
+	defer n.historyMutex.Unlock()
+	return slices.ContainsFunc(n.history[checkpoint.Cohort], func(c *certifiedState) bool { return c.isHidden && c.timestamp == checkpoint.Timestamp })
 }
 
 // signWithSharedKey returns a certificate from which a sixteenth of the seats is always absent, and 1% at random.
@@ -122,7 +134,12 @@ func (s seatSource) findState(shard epoch.ShardID, matches func(*certifiedState)
 
 func (s seatSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, bool) {
 	shard, delay := epoch.GetRootShard(topic), certificationDelay+certificationDelay*time.Duration(s.peerIndex%7)/7
-	certified := s.findState(shard, func(c *certifiedState) bool { return time.Since(time.UnixMilli(c.timestamp)) >= delay })
+	certified := s.findState(shard, func(c *certifiedState) bool {
+		if c.isHidden {
+			return s.network.isLiar[s.peerIndex]
+		}
+		return time.Since(time.UnixMilli(c.timestamp)) >= delay && !(s.network.isLiar[s.peerIndex] && s.network.topicOptions.HidesManifests)
+	})
 	if certified == nil {
 		return nil, false
 	}

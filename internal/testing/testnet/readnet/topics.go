@@ -35,8 +35,11 @@ type TopicOptions struct {
 	Depth          int
 	// Each cohort draws CohortSize members and PoolSize pool peers from PeerCount peers.
 	PeerCount, CohortCount, CohortSize, PoolSize int
-	// LiarFraction of the peers belong to TopicNetwork.Coalition.
-	LiarFraction    float64
+	// IsLiar reports whether the peer at peerIndex belongs to TopicNetwork.Coalition. It is called once per peer, in order.
+	IsLiar func(peerIndex int) bool
+	// HidesManifests certifies one more state between any two rounds, whose certificate only the liars receive.
+	// Their behavior then starts as adversary.HideManifest.
+	HidesManifests  bool
 	ProtocolVersion int
 	// AuthorityCount defaults to 1.
 	AuthorityCount int
@@ -55,6 +58,7 @@ type TopicNetwork struct {
 	random       *rand.Rand
 	// providers holds the topic of each provider.
 	providers []record.TopicID
+	isLiar    []bool
 
 	historyMutex sync.Mutex
 	// seats holds the indexes of each cohort's members.
@@ -82,9 +86,12 @@ func StartTopics(t testing.TB, options TopicOptions) *TopicNetwork {
 	n.Genesis.Parameters.CohortCount = options.CohortCount
 	n.requireSuccess(n.Genesis.Finalize())
 	n.Coalition = adversary.NewCoalition(adversary.Config{Genesis: n.Genesis, IsAccomplice: func(key record.PublicKey) bool { return key[0]%5 == 0 }})
+	if options.HidesManifests {
+		n.Coalition.SetBehaviors(adversary.HideManifest)
+	}
 	n.startAuthorities()
 	for index := range options.PeerCount {
-		n.startPeer(index, n.random.Float64() < options.LiarFraction)
+		n.startPeer(index, options.IsLiar(index))
 	}
 	n.announceHeader(n.newFirstHeader())
 
@@ -101,7 +108,7 @@ func (n *TopicNetwork) startPeer(index int, isLiar bool) {
 	mux := rpc.NewMux(n.Genesis.NetworkID())
 	rpc.ObserveAddress.Handle(mux, func(_ context.Context, from netip.AddrPort, _ *rpc.Empty) (*netip.AddrPort, error) { return &from, nil })
 	handler := mux.Serve
-	if isLiar {
+	if n.isLiar = append(n.isLiar, isLiar); isLiar {
 		handler = n.Coalition.NewLiar(n.peers[index].IdentityKey, n.peers[index].SeatKey).WrapHandler(handler)
 	}
 	config := n.configureSeeker(n.connectServer(index, mux, handler, n.options.Links.BandwidthBudget), mux)

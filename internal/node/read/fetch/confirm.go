@@ -1,0 +1,167 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
+	"example.com/cohortnet/internal/network/transport"
+)
+
+// See spec/server-choice.md and journal/version-confirmation.md.
+const (
+	// ballotCount replicas are asked for their versions. If all hold the offered one, it is pinned at once.
+	ballotCount = 3
+	// A version with minMargin more holders than deniers is pinned once no answer is missing, or after stragglerDelay.
+	minMargin      = 2
+	stragglerDelay = 10 * time.Millisecond
+	// extraBallotCount more replicas are asked about a version that is neither confirmed nor denied.
+	extraBallotCount = 2
+	// After maxUnconfirmedCount offers, a search pins the one with the largest margin, so that denials cost a bounded time.
+	maxUnconfirmedCount = 3
+)
+
+var errUnconfirmed = fmt.Errorf("%w: too few replicas hold the offered version", request.ErrInsufficient)
+
+// needsConfirmation reports whether replicas will serve the records. Members need none: they serve
+// every version that they have signed, and most signers of any certificate are honest.
+func (r *route) needsConfirmation() bool {
+	return r.isSplit && len(r.holders) > 0 || r.prefersReplicas()
+}
+
+// listsVersions reports whether the servers of r answer rpc.ListVersions, and the search needs that.
+func (r *route) listsVersions() bool {
+	return r.tally != nil && r.needsConfirmation() && r.header.HasVersion4()
+}
+
+// requestBallots asks those of the count best replicas of r that have not been asked. With isExtra, it skips the others instead.
+func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
+	c, tier := s.client, newRankedTier(r.hints.listReplicas(), 0)
+	var selected, asked []netip.AddrPort
+	for len(selected) < count {
+		server, found := c.engine.SelectPeer(tier, func(server netip.AddrPort) bool {
+			return slices.Contains(selected, server) || isExtra && s.tally.hasAsked(server)
+		})
+		if !found {
+			break
+		}
+		if selected = append(selected, server); !s.tally.hasAsked(server) {
+			asked = append(asked, server)
+			s.tally.expectAnswer(server, c.engine.EstimateReplyTime(server))
+		}
+	}
+	if len(asked) == 0 {
+		return
+	}
+	voting := *r
+	voting.tally = s.tally
+	c.tasks.startTask(probeTimeout, func(ctx context.Context) {
+		if voting.listsVersions() {
+			c.prober.sendWave(ctx, &voting, asked, func() {})
+		} else {
+			c.requestOffers(ctx, &voting, asked)
+		}
+	})
+}
+
+// requestOffers adds the snapshots of servers to r.tally, for a network before epoch.Version4.
+// The request claims every header and key, because the snapshots are only compared.
+func (c *Client) requestOffers(ctx context.Context, r *route, servers []netip.AddrPort) {
+	seatCount := r.header.FindCohortInfo(r.cohort).Size
+	allKeys := certificate.NewBitmap(seatCount)
+	for seat := range seatCount {
+		allKeys.Add(seat)
+	}
+	query := &message.PinRequest{Topic: r.topic, KnownGeneration: math.MaxUint32, ReplicaCount: uint16(r.hints.replicas.Count)}
+	for _, id := range slices.Compact([]epoch.CohortID{r.cohort, r.successor}) {
+		query.KnownCohorts = append(query.KnownCohorts, message.KnownCohort{Generation: id.Generation, Keys: allKeys, HasDescriptor: true})
+	}
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true})
+	rpc.Pin.CallEach(ctx, c.config.Client, servers, query, func(index int, response *message.PinResponse, _ error) {
+		r.tally.addOffer(servers[index], response) // A failure is an abstention.
+	})
+}
+
+// confirmVersion returns the pin that ends the search, or nil if it should continue. offered is valid and complete.
+// It waits for the ballots that have been requested, and for at most one more round trip.
+func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
+	r := s.client.planRouteUnder(offered.Header, s.topic)
+	if !r.needsConfirmation() {
+		return offered
+	}
+	ctx, span := trace.Start(ctx, trace.Probes)
+	defer span.End()
+	votes, offeredAt := s.tally.countVotes(offered.VersionID), time.Now()
+	if votes.getMargin() < minMargin {
+		s.requestBallots(r, ballotCount, false) // Probes may have found better replicas meanwhile.
+	}
+	votes = s.waitForVotes(ctx, offered, offeredAt)
+	isOpen := votes.getMargin() >= 0 && votes.getMargin() < minMargin && votes.dissentCount == 0
+	if isOpen && len(s.unconfirmed) == 0 {
+		s.requestBallots(r, extraBallotCount, true)
+		votes = s.waitForVotes(ctx, offered, offeredAt)
+	}
+	s.unconfirmed = append(s.unconfirmed, offered)
+	// Without any objection, the other replicas are down or starting, and another offer would fare no better.
+	isUnopposed := len(votes.deniers)+votes.dissentCount == 0
+	if votes.getMargin() < minMargin && !isUnopposed && len(s.unconfirmed) < maxUnconfirmedCount {
+		return nil
+	}
+	return s.selectBestConfirmed()
+}
+
+// waitForVotes returns the votes for the version of offered once they decide, or no answer is due any more.
+func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt time.Time) versionVotes {
+	for {
+		votes := s.tally.countVotes(offered.VersionID)
+		deadline := votes.nextDueAt
+		if votes.getMargin() >= minMargin && !deadline.IsZero() {
+			deadline = offeredAt.Add(stragglerDelay)
+		}
+		if votes.getMargin() >= ballotCount || votes.getMargin() < 0 || !time.Now().Before(deadline) || ctx.Err() != nil {
+			return votes
+		}
+		select {
+		case <-s.tally.changed:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// selectBestConfirmed returns the element of s.unconfirmed with the largest margin, or nil if there is none.
+// The replicas that lack its version lag or lie, so it lowers their rank.
+func (s *pinSearch) selectBestConfirmed() (best *Pin) {
+	var bestVotes versionVotes
+	for _, candidate := range s.unconfirmed {
+		if votes := s.tally.countVotes(candidate.VersionID); best == nil || votes.getMargin() >= bestVotes.getMargin() {
+			best, bestVotes = candidate, votes
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	engine := s.client.engine
+	if bestVotes.getMargin() >= minMargin {
+		for _, denier := range bestVotes.deniers {
+			engine.RecordFailure(denier, rpc.ErrUnavailable)
+		}
+		for _, refuted := range s.unconfirmed {
+			if votes := s.tally.countVotes(refuted.VersionID); votes.getMargin() < 0 {
+				engine.RecordFailure(refuted.server, rpc.ErrUnavailable)
+			}
+		}
+	}
+	nearLimit := computeNearLimit(engine.GetPaths())
+	best.confirmers = slices.DeleteFunc(bestVotes.available, func(server netip.AddrPort) bool { return engine.GetPeer(server).RoundTrip > nearLimit })
+	return best
+}

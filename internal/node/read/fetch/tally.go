@@ -1,0 +1,112 @@
+package fetch
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+)
+
+// ballot is what one server has said of its versions.
+type ballot struct {
+	server netip.AddrPort
+	// dueAt is when the answer is overdue. It is zero once the server has answered or failed.
+	dueAt time.Time
+	// offered is the version of the snapshot that the server sent, if hasOffered is set.
+	offered    message.VersionID
+	hasOffered bool
+	// listed holds all of the server's fresh versions, unless it is empty.
+	listed        []message.VersionID
+	servesRecords bool
+}
+
+// versionTally collects the ballots of one group of interchangeable servers during one search. It is safe for concurrent use.
+type versionTally struct {
+	// changed holds a value after each answer.
+	changed chan struct{}
+
+	mutex   sync.Mutex
+	ballots []ballot
+}
+
+func newVersionTally() *versionTally { return &versionTally{changed: make(chan struct{}, 1)} }
+
+// updateBallot applies update to the ballot of server, which it creates if necessary.
+func (t *versionTally) updateBallot(server netip.AddrPort, update func(*ballot)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.IndexFunc(t.ballots, func(b ballot) bool { return b.server == server })
+	if index < 0 {
+		index, t.ballots = len(t.ballots), append(t.ballots, ballot{server: server})
+	}
+	update(&t.ballots[index])
+	select {
+	case t.changed <- struct{}{}:
+	default:
+	}
+}
+
+// expectAnswer records that server has been asked, and should answer within replyTime.
+func (t *versionTally) expectAnswer(server netip.AddrPort, replyTime time.Duration) {
+	t.updateBallot(server, func(b *ballot) { b.dueAt = time.Now().Add(replyTime) })
+}
+
+// addList takes the answer of server to rpc.ListVersions. list is nil if the call failed.
+func (t *versionTally) addList(server netip.AddrPort, list *message.VersionList) {
+	t.updateBallot(server, func(b *ballot) {
+		if b.dueAt = (time.Time{}); list != nil {
+			b.listed, b.servesRecords = list.Versions[:min(len(list.Versions), message.MaxVersionCount)], list.ServesRecords
+		}
+	})
+}
+
+// addOffer takes the answer of server to rpc.Pin. response is nil if the call failed.
+func (t *versionTally) addOffer(server netip.AddrPort, response *message.PinResponse) {
+	t.updateBallot(server, func(b *ballot) {
+		if b.dueAt = (time.Time{}); response != nil && response.Proof != nil {
+			b.offered, b.hasOffered, b.servesRecords = message.ComputeVersionID(response.Proof.ListEntries()), true, response.ServesRecords
+		}
+	})
+}
+
+func (t *versionTally) hasAsked(server netip.AddrPort) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.ballots, func(b ballot) bool { return b.server == server })
+}
+
+// versionVotes is the state of a tally for one version.
+type versionVotes struct {
+	// holders have offered or listed the version, and deniers have listed only others.
+	holders, deniers []netip.AddrPort
+	// available holds the holders that have bandwidth to spare.
+	available []netip.AddrPort
+	// dissentCount servers have offered another version without listing theirs.
+	dissentCount int
+	// nextDueAt is the earliest time at which a missing answer becomes overdue, or zero.
+	nextDueAt time.Time
+}
+
+func (v *versionVotes) getMargin() int { return len(v.holders) - len(v.deniers) }
+
+func (t *versionTally) countVotes(version message.VersionID) (votes versionVotes) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, b := range t.ballots {
+		switch {
+		case b.hasOffered && b.offered == version, slices.Contains(b.listed, version):
+			if votes.holders = append(votes.holders, b.server); b.servesRecords {
+				votes.available = append(votes.available, b.server)
+			}
+		case len(b.listed) > 0:
+			votes.deniers = append(votes.deniers, b.server)
+		case b.hasOffered:
+			votes.dissentCount++
+		case time.Now().Before(b.dueAt) && (votes.nextDueAt.IsZero() || b.dueAt.Before(votes.nextDueAt)):
+			votes.nextDueAt = b.dueAt
+		}
+	}
+	return votes
+}
