@@ -20,7 +20,7 @@ const (
 	// that it assumes that the replicas of an unsplit topic have stopped.
 	replicaSampleLifetime = time.Minute
 	// maxRetainedCount replicas outlast their sample, so that a client keeps its near servers.
-	maxRetainedCount = 6
+	maxRetainedCount = 8
 	// After maxResampleCount lookups in a row have asked for nearer servers, there probably are none.
 	maxResampleCount = 2
 )

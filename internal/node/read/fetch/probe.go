@@ -22,8 +22,9 @@ const (
 	shortRoundTrip = 45 * time.Millisecond
 	// Behind a queue of more than maxQueueDelay, near servers would look distant. One late reply cannot raise the estimate that far.
 	maxQueueDelay = 40 * time.Millisecond
-	// targetNearCount near servers allow two hedges.
-	targetNearCount = 3
+	// targetNearCount near replicas allow a triple hedge after one has failed. With fewer than minNearCount, a lookup would wait for a distant ballot.
+	targetNearCount = 5
+	minNearCount    = ballotCount
 	// A wave has probesPerNearServer probes for each near server that is missing.
 	probesPerNearServer = 4
 	// A server that was busy is ranked as if its uplink had busyBitsPerSecond, until it has delivered again.
@@ -59,9 +60,12 @@ func (p *prober) reportLookupToReplica(r route) {
 	p.reportLookup(&r)
 }
 
-// hasEnoughNear accepts one near member less than targetNearCount, because each epoch replaces them all.
-func (r *route) hasEnoughNear(nearCount int) bool {
-	return nearCount >= targetNearCount || nearCount == targetNearCount-1 && r.hints.replicas.Count == 0
+// countMissingNear returns the near servers that r lacks. Members are worth fewer probes, because each epoch replaces them all.
+func (r *route) countMissingNear(nearCount int) int {
+	if r.hints.replicas.Count == 0 {
+		return max(minNearCount-nearCount, 0)
+	}
+	return max(targetNearCount-nearCount, 0)
 }
 
 // startResample asks server for other replicas in the background if too few of those of r turn out to be near.
@@ -71,7 +75,11 @@ func (c *Client) startResample(r *route, server netip.AddrPort) {
 		return
 	}
 	c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
-		if request.Sleep(ctx, 2*probeTimeout) != nil || !c.prober.needsCandidates(c.planRoute(r.topic)) {
+		if request.Sleep(ctx, 2*probeTimeout) != nil {
+			return
+		}
+		r := c.planRoute(r.topic)
+		if nearCount, _ := c.prober.classifyServers(r); nearCount > minNearCount || !c.prober.isUseful() {
 			return
 		}
 		query := c.buildPoll(c.verifier, r.topic, r.cohort, nil)
@@ -115,7 +123,7 @@ func computeWaveInterval(paths request.Paths) time.Duration {
 // answered and were all near, the probes that can confirm isUniform suffice.
 func computeWaveLength(paths request.Paths, missingCount int) int {
 	length := probesPerNearServer * missingCount
-	if paths.PeerCount >= targetNearCount && paths.PeerCount < minPathCount && paths.Mean+paths.Deviation <= nearRoundTrip {
+	if paths.PeerCount >= minNearCount && paths.PeerCount < minPathCount && paths.Mean+paths.Deviation <= nearRoundTrip {
 		return min(length, max(minPathCount-paths.PeerCount, missingCount))
 	}
 	return length
@@ -130,7 +138,7 @@ func (p *prober) findNearServers(ctx context.Context, r *route) (isStarted bool)
 		return false
 	}
 	nearCount, _ := p.classifyServers(r)
-	if r.hasEnoughNear(nearCount) {
+	if r.countMissingNear(nearCount) == 0 {
 		return false
 	}
 	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(p.client.Engine().GetPaths()))
@@ -163,7 +171,7 @@ func (p *prober) needsCandidates(r *route) bool {
 		return false
 	}
 	nearCount, unmeasured := p.classifyServers(r)
-	return !r.hasEnoughNear(nearCount) && len(unmeasured) == 0
+	return r.countMissingNear(nearCount) > 0 && len(unmeasured) == 0
 }
 
 // classifyServers ignores the servers whose last response failed. In the lookup that learns of new replicas, a busy one does not count as near.
@@ -189,10 +197,7 @@ func (p *prober) classifyServers(r *route) (nearCount int, unmeasured []netip.Ad
 // claimWave returns the next servers to probe, and marks them in isProbing.
 func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 	nearCount, unmeasured := p.classifyServers(r)
-	if r.hasEnoughNear(nearCount) {
-		return nil
-	}
-	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), targetNearCount-nearCount), maxCount)
+	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), r.countMissingNear(nearCount)), maxCount)
 	for _, server := range unmeasured {
 		if len(wave) >= maxCount {
 			break
@@ -228,7 +233,7 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 		}
 		p.cache.AddServer(server) // It can refer to the members of other topics.
 		replyCount++
-		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == targetNearCount {
+		if capacity.ServesRecords && capacity.BitsPerSecond == 0 || len(r.holders) == 0 || replyCount == minNearCount {
 			stopWaiting()
 		}
 	}
