@@ -55,6 +55,18 @@ func (a *attempt) getProgress() (length int, stalledAt time.Time) {
 	return a.length, a.lastDataAt.Add(a.dueAt.Sub(a.startedAt) + lossRecoveryTime)
 }
 
+// computeWholeDeadline returns when the call is overdue if its response should take transferTime. A response that
+// keeps arriving gets up to one more reply time, because no hedge could overtake it sooner.
+func (a *attempt) computeWholeDeadline(transferTime time.Duration) time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.length == 0 {
+		return a.dueAt
+	}
+	deadline := a.dueAt.Add(transferTime)
+	return deadline.Add(min(max(a.lastDataAt.Add(handlerAllowance).Sub(deadline), 0), a.dueAt.Sub(a.startedAt)))
+}
+
 // isReplaceable reports whether a hedge is as good as a retransmission.
 func (a *attempt) isReplaceable() bool {
 	length, _ := a.getProgress()

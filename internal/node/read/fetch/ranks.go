@@ -24,6 +24,8 @@ const (
 	maxConcurrentBatches = 16
 	// maxRacedLength bounds the estimated response that is fetched from two idle, distant servers at once.
 	maxRacedLength = 24_000
+	// fetchHedgeCount servers replace a late one if bandwidth is plentiful. With 20% liars, all of them withhold too in 0.8% of hedges.
+	fetchHedgeCount = 3
 	// Of the calls for one batch, the first maxPaddedCallCount are padded, and maxProofCount let a replica load the snapshot.
 	maxPaddedCallCount = 2
 	maxProofCount      = 2
@@ -90,6 +92,9 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	e.isSpread = isSpread
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
+	}
+	if !isSpread && pin.hasSpareCapacity && c.engine.IsTransferFast(e.policy.ResponseLength) && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
+		e.policy.ExpectsWholeResponse, e.policy.HedgeCount = true, fetchHedgeCount
 	}
 	holderErr := e.askHolders(ctx, r)
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
