@@ -38,4 +38,6 @@ type Introduction struct {
 	ReplicaCount uint16 `cbor:"5,keyasint,omitempty"`
 	// ShardCount is the number of the topic's leaf shards, from which the size of its snapshot follows.
 	ShardCount uint16 `cbor:"6,keyasint,omitempty"`
+	// HasVersion4 is that method of the header that serves the topic.
+	HasVersion4 bool `cbor:"7,keyasint,omitempty"`
 }

@@ -62,7 +62,7 @@ func TestLargestIntroductionNeedsNoToken(t *testing.T) {
 			rpc.Introduce.Handle(mux, func(context.Context, netip.AddrPort, *message.IntroductionRequest) (*message.Introduction, error) {
 				return &message.Introduction{
 					Time:       message.TimestampResponse{Timestamp: math.MaxInt64, Signature: make([]byte, ed25519.SignatureSize)},
-					Generation: math.MaxUint32, ReplicaCount: math.MaxUint16, ShardCount: math.MaxUint16,
+					Generation: math.MaxUint32, ReplicaCount: math.MaxUint16, ShardCount: math.MaxUint16, HasVersion4: true,
 					Servers: slices.Repeat([]netip.AddrPort{authority}, message.MaxIntroducedCount), RoundTrips: make([]uint8, message.MaxIntroducedCount),
 				}, nil
 			})

@@ -29,9 +29,10 @@ type Reply struct {
 	RoundTrip time.Duration
 	// Servers starts with those that can be nearest to the client.
 	Servers []netip.AddrPort
-	// Generation, ReplicaCount and ShardCount are as in message.Introduction.
+	// Generation, ReplicaCount, ShardCount and HasVersion4 are as in message.Introduction.
 	Generation               uint64
 	ReplicaCount, ShardCount int
+	HasVersion4              bool
 
 	timestamp  int64
 	receivedAt time.Time
@@ -45,7 +46,8 @@ func newReply(authority netip.AddrPort, response *message.Introduction, roundTri
 	reply := &Reply{
 		Authority: authority, RoundTrip: roundTrip, Servers: resolver.FilterHints(authority, response.Servers, message.MaxIntroducedCount),
 		Generation: response.Generation, ReplicaCount: min(int(response.ReplicaCount), epoch.MaxReplicaPoolSize), ShardCount: int(response.ShardCount),
-		timestamp: response.Time.Timestamp, receivedAt: time.Now(),
+		HasVersion4: response.HasVersion4,
+		timestamp:   response.Time.Timestamp, receivedAt: time.Now(),
 	}
 	// By the triangle inequality, a server is at least as far as its and the client's round trips to the authority differ.
 	minDistances := map[netip.AddrPort]time.Duration{}

@@ -38,9 +38,19 @@ func (r *route) needsConfirmation() bool {
 	return r.isSplit && len(r.holders) > 0 || r.prefersReplicas()
 }
 
-// listsVersions reports whether the servers of r answer rpc.ListVersions, and the search needs that.
-func (r *route) listsVersions() bool {
-	return r.tally != nil && r.needsConfirmation() && r.header.HasVersion4()
+// attachTally sets r.tally if the servers of r answer rpc.ListVersions and the search needs that. It returns r.
+func (s *pinSearch) attachTally(r *route) *route {
+	if r.needsConfirmation() && r.header.HasVersion4() {
+		r.tally = s.tally
+	}
+	return r
+}
+
+// requestMissingBallots asks the best replicas unless offered is confirmed. Probes may have found better ones than were asked.
+func (s *pinSearch) requestMissingBallots(r *route, offered *Pin) {
+	if votes := s.tally.countVotes(offered.VersionID); votes.getMargin() < minMargin {
+		s.requestBallots(r, ballotCount, false)
+	}
 }
 
 // requestBallots asks those of the count best replicas of r that have not been asked. With isExtra, it skips the others instead.
@@ -62,20 +72,18 @@ func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
 	if len(asked) == 0 {
 		return
 	}
-	voting := *r
-	voting.tally = s.tally
 	c.tasks.startTask(probeTimeout, func(ctx context.Context) {
-		if voting.listsVersions() {
-			c.prober.sendWave(ctx, &voting, asked, func() {})
+		if r.tally != nil {
+			c.prober.sendWave(ctx, r, asked, func() {})
 		} else {
-			c.requestOffers(ctx, &voting, asked)
+			s.requestOffers(ctx, r, asked)
 		}
 	})
 }
 
-// requestOffers adds the snapshots of servers to r.tally, for a network before epoch.Version4.
+// requestOffers adds the snapshots of servers to s.tally, for a network before epoch.Version4.
 // The request claims every header and key, because the snapshots are only compared.
-func (c *Client) requestOffers(ctx context.Context, r *route, servers []netip.AddrPort) {
+func (s *pinSearch) requestOffers(ctx context.Context, r *route, servers []netip.AddrPort) {
 	seatCount := r.header.FindCohortInfo(r.cohort).Size
 	allKeys := certificate.NewBitmap(seatCount)
 	for seat := range seatCount {
@@ -86,25 +94,23 @@ func (c *Client) requestOffers(ctx context.Context, r *route, servers []netip.Ad
 		query.KnownCohorts = append(query.KnownCohorts, message.KnownCohort{Generation: id.Generation, Keys: allKeys, HasDescriptor: true})
 	}
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true})
-	rpc.Pin.CallEach(ctx, c.config.Client, servers, query, func(index int, response *message.PinResponse, _ error) {
-		r.tally.addOffer(servers[index], response) // A failure is an abstention.
+	rpc.Pin.CallEach(ctx, s.client.config.Client, servers, query, func(index int, response *message.PinResponse, _ error) {
+		s.tally.addOffer(servers[index], response) // A failure is an abstention.
 	})
 }
 
 // confirmVersion returns the pin that ends the search, or nil if it should continue. offered is valid and complete.
 // It waits for the ballots that have been requested, and for at most one more round trip.
 func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
-	r := s.client.planRouteUnder(offered.Header, s.topic)
+	r := s.attachTally(s.client.planRouteUnder(offered.Header, s.topic))
 	if !r.needsConfirmation() {
 		return offered
 	}
 	ctx, span := trace.Start(ctx, trace.Probes)
 	defer span.End()
-	votes, offeredAt := s.tally.countVotes(offered.VersionID), time.Now()
-	if votes.getMargin() < minMargin {
-		s.requestBallots(r, ballotCount, false) // Probes may have found better replicas meanwhile.
-	}
-	votes = s.waitForVotes(ctx, offered, offeredAt)
+	offeredAt := time.Now()
+	s.requestMissingBallots(r, offered)
+	votes := s.waitForVotes(ctx, offered, offeredAt)
 	isOpen := votes.getMargin() >= 0 && votes.getMargin() < minMargin && votes.dissentCount == 0
 	if isOpen && len(s.unconfirmed) == 0 {
 		s.requestBallots(r, extraBallotCount, true)
@@ -124,7 +130,7 @@ func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt ti
 	for {
 		votes := s.tally.countVotes(offered.VersionID)
 		deadline := votes.nextDueAt
-		if votes.getMargin() >= minMargin && !deadline.IsZero() {
+		if votes.getMargin() >= minMargin && deadline.After(offeredAt.Add(stragglerDelay)) {
 			deadline = offeredAt.Add(stragglerDelay)
 		}
 		if votes.getMargin() >= ballotCount || votes.getMargin() < 0 || !time.Now().Before(deadline) || ctx.Err() != nil {

@@ -63,7 +63,7 @@ func TestWaveIsShortOnlyAfterSeveralNearReplies(t *testing.T) {
 
 		{PeerCount: 4, Mean: nearRoundTrip, Deviation: nearRoundTrip / 2}: 12,
 	} {
-		if length := computeWaveLength(request.Paths{Paths: paths}, targetNearCount); length != expected {
+		if length := computeWaveLength(request.Paths{Paths: paths}, minNearCount); length != expected {
 			t.Errorf("paths=%+v: length=%d, expected %d", paths, length, expected)
 		}
 	}

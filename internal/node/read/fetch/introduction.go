@@ -28,11 +28,12 @@ const (
 )
 
 // firstSearch asks introduced servers for a snapshot together with its header, while the clock is being verified.
-// Its goroutines share only session and client.
+// Its goroutines share only session, tally and client.
 type firstSearch struct {
 	client   *Client
 	verifier verifier
 	topic    record.TopicID
+	tally    *versionTally
 	session  *introduction.Session
 	// reply is the introduction of the current pass.
 	reply *introduction.Reply
@@ -50,11 +51,15 @@ func (s *pinSearch) followIntroduction(ctx context.Context) {
 	if c.config.Introducer == nil || c.config.Options.Route != RouteReplica || c.config.Resolver.GetLatestHeader() != nil {
 		return
 	}
-	first := &firstSearch{client: c, verifier: s.verifier, topic: s.topic}
+	first := &firstSearch{client: c, verifier: s.verifier, topic: s.topic, tally: s.tally}
 	if first.findPin(ctx); first.pin == nil {
 		return
 	}
-	s.hasStartedWave = c.prober.findNearServers(canceledContext, c.planRouteUnder(first.pin.Header, s.topic))
+	r := s.attachTally(c.planRouteUnder(first.pin.Header, s.topic))
+	s.hasStartedWave = c.prober.findNearServers(canceledContext, r)
+	if s.tally.addOffer(first.server, first.response); r.needsConfirmation() {
+		s.requestMissingBallots(r, first.pin) // They arrive while the clock is being verified.
+	}
 	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil || c.confirmGeneration(ctx) != nil {
 		return
 	}
@@ -143,9 +148,11 @@ func (f *firstSearch) probeFirstServers(ctx context.Context) (initialCount int) 
 // startProbes measures the likely nearest servers of reply. Each answer also carries an address token.
 func (f *firstSearch) startProbes(reply *introduction.Reply, stopWaiting func()) {
 	c, wave := f.client, reply.Servers[:min(len(reply.Servers), introducedProbeCount)]
-	c.tasks.startTask(probeTimeout, func(ctx context.Context) {
-		c.prober.sendWave(ctx, &route{topic: f.topic, holders: wave}, wave, stopWaiting)
-	})
+	r := &route{topic: f.topic, holders: wave}
+	if reply.HasVersion4 && reply.ReplicaCount > 0 {
+		r.tally = f.tally
+	}
+	c.tasks.startTask(probeTimeout, func(ctx context.Context) { c.prober.sendWave(ctx, r, wave, stopWaiting) })
 }
 
 // listTiers ranks the servers of f.reply, and those of any other introduction that have answered a probe.

@@ -46,12 +46,11 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
-	r.tally = s.tally
-	s.hasStartedWave = c.prober.findNearServers(ctx, r) || s.hasStartedWave
+	s.hasStartedWave = c.prober.findNearServers(ctx, s.attachTally(r)) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))
 	pass := c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
 	switch {
-	case r.listsVersions():
+	case r.tally != nil:
 		s.requestBallots(r, ballotCount, false)
 	case r.needsConfirmation() && r.hints.isIdle: // The offers are the ballots. Honest replicas offer one of two versions.
 		pass.InitialCount = ballotCount

@@ -203,7 +203,7 @@ func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
 			break
 		}
 		if _, isClaimed := p.isProbing.LoadOrStore(server, nil); !isClaimed {
-			if wave = append(wave, server); r.listsVersions() {
+			if wave = append(wave, server); r.tally != nil {
 				r.tally.expectAnswer(server, p.client.Engine().EstimateReplyTime(server))
 			}
 		}
@@ -237,7 +237,7 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 			stopWaiting()
 		}
 	}
-	if !r.listsVersions() {
+	if r.tally == nil {
 		rpc.ProbeServer.CallEach(ctx, p.client, wave, probe, recordProbe)
 		return
 	}

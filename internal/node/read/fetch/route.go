@@ -39,7 +39,7 @@ type route struct {
 	members, successorMembers []netip.AddrPort
 	// holders should have every shard: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
-	// tally, if not nil, receives the versions that probes report.
+	// tally, if not nil, makes probes ask for versions, and receives them.
 	tally *versionTally
 }
 

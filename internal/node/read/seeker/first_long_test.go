@@ -37,7 +37,7 @@ func TestTailOfFirstLookups(t *testing.T) {
 	}
 	options := readnet.TopicOptions{
 		ProviderCounts: []int{500 << *firstDepth}, Depth: *firstDepth, PeerCount: 1000 + *firstRotation, CohortCount: *tailCohortCount, CohortSize: *firstCohortSize,
-		PoolSize: 512, LiarFraction: 0.2, ProtocolVersion: *tailVersion, AuthorityCount: 4, Links: newTailLinks(),
+		PoolSize: 512, IsLiar: isTailLiar, ProtocolVersion: *tailVersion, AuthorityCount: 4, Links: newTailLinks(),
 	}
 	options.Links.AuthorityLink = netem.AccessLink{UplinkBitsPerSecond: *firstUplink * 1_000_000}
 	synctest.Test(t, func(t *testing.T) {

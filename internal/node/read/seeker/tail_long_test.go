@@ -51,6 +51,9 @@ func newTailLinks() *readnet.Links {
 	}[*tailLinks]
 }
 
+// isTailLiar selects a fifth of the peers, independently of their regions.
+func isTailLiar(peerIndex int) bool { return rand.NewPCG(6, uint64(peerIndex)).Uint64()>>32%5 == 0 }
+
 type tracedLookup struct {
 	trace.Summary
 	latency       time.Duration
@@ -80,7 +83,7 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 		t.Fatal(err)
 	}
 	options.PeerCount, options.CohortCount, options.CohortSize = 1000, *tailCohortCount, 160
-	options.IsLiar = func(peerIndex int) bool { return rand.NewPCG(6, uint64(peerIndex)).Uint64()>>32%5 == 0 }
+	options.IsLiar = isTailLiar
 	options.ProtocolVersion, options.Links = *tailVersion, newTailLinks()
 	options.HidesManifests = slices.Contains(behaviors, adversary.HideManifest)
 	synctest.Test(t, func(t *testing.T) {

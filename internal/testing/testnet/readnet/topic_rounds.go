@@ -138,7 +138,7 @@ func (s seatSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, b
 		if c.isHidden {
 			return s.network.isLiar[s.peerIndex]
 		}
-		return time.Since(time.UnixMilli(c.timestamp)) >= delay && !(s.network.isLiar[s.peerIndex] && s.network.topicOptions.HidesManifests)
+		return time.Since(time.UnixMilli(c.timestamp)) >= delay && (!s.network.isLiar[s.peerIndex] || !s.network.topicOptions.HidesManifests)
 	})
 	if certified == nil {
 		return nil, false
