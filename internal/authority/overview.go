@@ -39,6 +39,7 @@ type Overview struct {
 	ledger.Policy
 	ledger.Census
 	Reachability     *Reachability      `json:"reachability,omitempty"`
+	Cohorts          []Cohort           `json:"cohorts,omitempty"`
 	Authorities      epoch.AuthoritySet `json:"authorities"`
 	PendingApprovals []PendingApproval  `json:"pending_approvals"`
 	// VotesCommittedAt is a time at which the operator's approvals were those by which the authority votes in the ledger.
@@ -160,7 +161,7 @@ func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
 	return &Overview{
 		fileVersion: newFileVersion(), UpdatedAt: now.UTC(), Key: w.key, Status: w.buildStatus(l), Policy: *l.Policy(), Census: w.census,
 		Authorities: l.Authorities(), PendingApprovals: w.listPendingApprovals(l), BannedProviderCount: l.ExclusionCount(),
-		Reachability: w.reachability, VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
+		Reachability: w.reachability, Cohorts: w.listCohorts(l), VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/health"
 )
 
 // assignment holds the seats and replica slots of one address in one header.
@@ -41,6 +42,8 @@ type publisher struct {
 	resolver *resolver.Resolver
 	// publishedGeneration belongs to publishHeaders. The resolver can hold a later header, which a peer reported.
 	publishedGeneration uint64
+	// cohorts holds the health of the published cohorts, if MonitorCohorts runs.
+	cohorts health.CohortMonitor
 
 	mutex       sync.RWMutex
 	generations []*generation // the most recent ones, ascending

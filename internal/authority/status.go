@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/health"
 )
 
 // maxLedgerAge is the age of the latest block above which an authority grants and submits nothing
@@ -91,7 +93,7 @@ func (a *Authority) findProblem(l *ledger.Ledger) string {
 	case versionErr != nil:
 		return versionErr.Error()
 	default:
-		return a.history.findProblem(l)
+		return cmp.Or(a.history.findProblem(l), health.DescribeStalls(a.publisher.cohorts.ListCohorts()))
 	}
 }
 
@@ -144,5 +146,6 @@ func (a *Authority) newRegistry() *prometheus.Registry {
 	addGauge("generation", "Generation of the latest signed header.", func(s Status) float64 { return float64(s.Generation) })
 	addGauge("admitted_keys", "Keys with an unexpired admission.", func(s Status) float64 { return float64(s.MemberCount) })
 	addGauge("roster_peers", "Peers that are eligible for seats.", func(s Status) float64 { return float64(s.RosterSize) })
+	registry.MustRegister(cohortCollector{a})
 	return registry
 }

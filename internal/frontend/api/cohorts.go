@@ -78,16 +78,9 @@ func (l *Local) resolveHeader(ctx context.Context) (*epoch.Header, error) {
 }
 
 func (l *Local) probeCohort(ctx context.Context, index, size int, topic record.TopicID) Cohort {
-	result, err := l.peer.ProbeSeeker().DescribeTopic(ctx, topic)
-	if err != nil {
-		return Cohort{Index: index, Status: StatusRefused, Reason: err.Error(), Size: size}
+	probe := health.ProbeCohort(ctx, l.peer.ProbeSeeker(), index, topic)
+	return Cohort{
+		Index: index, Status: Status(probe.Status), Reason: probe.Reason, Size: size,
+		SignerCount: probe.SignerCount, RecordCount: probe.RecordCount, certifiedAt: probe.CertifiedAt,
 	}
-	cohort := Cohort{Index: index, Status: Status(result.Status), Size: size, certifiedAt: result.SnapshotTime}
-	if certificate := &result.Pin.Proof.Certificate; certificate.Checkpoint.Cohort.Index == index {
-		cohort.SignerCount, cohort.RecordCount = certificate.Multisignature.Signers.Count(), certificate.Checkpoint.RecordCount
-	}
-	if len(result.Faults) > 0 {
-		cohort.Reason = result.Faults[0].Detail
-	}
-	return cohort
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/testing/process"
@@ -82,12 +83,14 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 	defer func() { err = errors.Join(err, authority.Close()) }()
 	go process.TuneAuthorityRuntime(command.Context())
 	if f.metricsAddress == "" {
-		<-command.Context().Done()
-		return nil
+		return authority.MonitorCohorts(command.Context())
 	}
 	listener, err := net.Listen("tcp", f.metricsAddress)
 	if err != nil {
 		return classifySettingError(fmt.Errorf("metrics-listen=%q: %w", f.metricsAddress, err))
 	}
-	return authority.ServeMetrics(command.Context(), listener)
+	services, ctx := errgroup.WithContext(command.Context())
+	services.Go(func() error { return authority.MonitorCohorts(ctx) })
+	services.Go(func() error { return authority.ServeMetrics(ctx, listener) })
+	return services.Wait()
 }

@@ -20,7 +20,7 @@ func newAuthorityStatusCommand() *cobra.Command {
 	var dataDirectory string
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the directory's state, votes and largest groups of keys; exit with code 1 unless the authority is healthy",
+		Short: "Show the directory's state, votes and largest groups of keys; exit with code 1 unless the authority and the cohorts are healthy",
 		Args:  cobra.NoArgs,
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -56,6 +56,7 @@ func formatOverview(text *textBuilder, o *authority.Overview) {
 	for _, member := range o.Authorities {
 		text.addRow(member.Key, ledger.FormatAddress(member))
 	}
+	formatCohorts(text, o.Cohorts, o.Parameters.CohortCapacity)
 	formatParameters(text, &o.Parameters)
 	formatCensus(text, &o.Census)
 	formatBans(text, &o.Policy)
@@ -75,6 +76,16 @@ func formatReachability(text *textBuilder, r *authority.Reachability) {
 		formatShare(r.MeasuredShare), formatShare(r.AssumedShare), formatShare(r.LiarShare)))
 	if r.Warning != "" {
 		text.addRow("Warning:", r.Warning)
+	}
+}
+
+func formatCohorts(text *textBuilder, cohorts []authority.Cohort, capacity int) {
+	if len(cohorts) > 0 {
+		addHeading(text, "COHORT", "LOOKUP", "CERTIFICATE AGE", "RECORDS", "LOAD")
+	}
+	for _, cohort := range cohorts {
+		text.addRow(cohort.Index, cohort.Status, fmt.Sprintf("%.1f s", float64(cohort.AgeMilliseconds)/1000), cohort.RecordCount,
+			fmt.Sprintf("%d of %d units", cohort.LoadUnits, capacity))
 	}
 }
 

@@ -47,8 +47,13 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())
 		config.WrapHandler, config.WrapNetwork, config.RewriteBatch = liar.WrapHandler, liar.WrapNetwork, liar.RewriteBatch
 	}
-	if _, err := authority.Start(config); err != nil {
+	running, err := authority.Start(config)
+	if err != nil {
 		return err
+	}
+	if t.MonitorsCohorts {
+		go process.TuneAuthorityRuntime(ctx)
+		return running.MonitorCohorts(ctx)
 	}
 	process.TuneAuthorityRuntime(ctx)
 	return nil

@@ -1,0 +1,91 @@
+package authority
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/cohortnet/internal/authority/ledger"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/health"
+)
+
+const cohortProbeInterval = 5 * time.Second
+
+// Cohort combines the authority's lookups of a cohort with its ledger's view.
+type Cohort struct {
+	health.CohortState
+	// LoadUnits is the demand that cohort_capacity limits.
+	LoadUnits int `json:"load_units"`
+}
+
+// MonitorCohorts looks up one topic of each active cohort every cohortProbeInterval, until ctx ends. Status then reports stalls.
+// It uses a seeker with its own socket, which gets the same answers as any user.
+func (a *Authority) MonitorCohorts(ctx context.Context) error {
+	config := node.Config{Genesis: a.config.Genesis, Mode: node.ModeSeek}
+	config.BootstrapAddresses = append([]netip.AddrPort{a.description.Address}, a.config.BootstrapAddresses...)
+	if a.config.ListenHost.IsValid() {
+		config.ListenAddress = netip.AddrPortFrom(a.config.ListenHost, 0).String()
+	}
+	peer, err := node.New(config)
+	if err != nil {
+		return fmt.Errorf("monitor cohorts: %w", err)
+	}
+	for request.Sleep(ctx, cohortProbeInterval) == nil {
+		var active *epoch.Header
+		a.engine.ViewLedger(func(l *ledger.Ledger) {
+			for _, signed := range l.Headers() {
+				if signed.Header.ActivatesAt <= time.Now().UnixMilli() {
+					active = &signed.Header
+				}
+			}
+		})
+		if active != nil {
+			a.publisher.cohorts.ProbeCohorts(ctx, peer.Seeker(), &active.Layout, peer.Now)
+		}
+	}
+	return peer.Close()
+}
+
+func (a *Authority) listCohorts(l *ledger.Ledger) (cohorts []Cohort) {
+	loads := l.ListCohortLoads() // of the latest header, which can have fewer cohorts
+	for index, state := range a.publisher.cohorts.ListCohorts() {
+		cohorts = append(cohorts, Cohort{CohortState: state})
+		if index < len(loads) {
+			cohorts[index].LoadUnits = loads[index]
+		}
+	}
+	return cohorts
+}
+
+// cohortCollector exports gauges with the label cohort.
+type cohortCollector struct{ *Authority }
+
+// Describe implements prometheus.Collector. It describes nothing, because the cohorts change.
+func (cohortCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c cohortCollector) Collect(metrics chan<- prometheus.Metric) {
+	var cohorts []Cohort
+	var capacity int
+	c.engine.ViewLedger(func(l *ledger.Ledger) { cohorts, capacity = c.listCohorts(l), l.Parameters().CohortCapacity })
+	for _, cohort := range cohorts {
+		addGauge := func(name, help string, value float64) {
+			description := prometheus.NewDesc("cohortnet_authority_cohort_"+name, help, nil, prometheus.Labels{"cohort": strconv.Itoa(cohort.Index)})
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
+		}
+		stalled := 0.0
+		if cohort.IsStalled {
+			stalled = 1
+		}
+		addGauge("stalled", "1 if the authority's lookups of the cohort keep failing.", stalled)
+		addGauge("certificate_age_seconds", "Age of the cohort's latest snapshot at the authority's last lookup.", float64(cohort.AgeMilliseconds)/1000)
+		addGauge("load_ratio", "The cohort's load divided by cohort_capacity.", float64(cohort.LoadUnits)/float64(capacity))
+	}
+}
