@@ -21,7 +21,7 @@ type backlog struct {
 
 // isRecent reports whether a backlog was confirmed within maxDrainDuration.
 func (b *backlog) isRecent(now int64) bool {
-	return b.confirmedAt != 0 && now >= b.confirmedAt && now < b.confirmedAt+maxDrainDuration
+	return b.confirmedAt != 0 && now < b.confirmedAt+maxDrainDuration
 }
 
 // ObserveCPUShortage records that the seat counts as short of CPU time before until.

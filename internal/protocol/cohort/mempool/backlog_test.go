@@ -81,6 +81,30 @@ func TestProbesProlongTheRefusalsOfABacklogUpToALimit(t *testing.T) {
 	}
 }
 
+func TestBacklogLimitsOffersToOnePerSlot(t *testing.T) {
+	const overdueAt, duration = startTime + maxHoldTime, 2 * slotDuration
+	for lacksCPU, expected := range map[bool]int{false: duration / forwardInterval, true: duration / slotDuration} {
+		p := newMemberPool(newState())
+		holdFirstRecords(t, p, startTime, minDelayedCount)
+		for now := int64(startTime); now <= overdueAt; now += forwardInterval {
+			p.ObserveCheckpoint(now, newState(), now)
+		}
+		if lacksCPU {
+			p.ObserveCPUShortage(never)
+		}
+		offerCount := 0
+		for now := int64(overdueAt); now < overdueAt+duration; now += forwardInterval {
+			_ = p.AdmitEscalation(now)
+			if _, ok := p.OfferWrites(now); ok {
+				offerCount++
+			}
+		}
+		if offerCount != expected {
+			t.Errorf("lacksCPU=%t: offerCount=%d, expected %d", lacksCPU, offerCount, expected)
+		}
+	}
+}
+
 func TestFirstRecordThatABacklogRefusedKeepsItsDeadline(t *testing.T) {
 	const refusedAt, retriedAt = startTime + minBacklogDelay, startTime + minBacklogDelay + maxShedRefusal + MaxProbeInterval
 	p := newMemberPool(newState())

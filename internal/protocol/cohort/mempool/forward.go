@@ -67,11 +67,15 @@ func newForwarder(config Config, random *rand.Rand) (f forwarder) {
 // and while no certificates arrive, since the coordinators can then save nothing.
 func (p *Pool) GetOfferTime() (offerAt int64, ok bool) {
 	f := &p.forwarder
-	return f.checkedAt + forwardInterval, len(f.links) > 0 && p.held.transitions.Len() > 0 && f.checkedAt-p.certifiedAt <= epoch.MaxSnapshotAge
+	interval := int64(forwardInterval)
+	if p.drain.isActive || p.backlog.isRecent(f.checkedAt) && f.checkedAt < p.overload.refusesUntil {
+		interval = p.config.Parameters.RoundInterval // The coordinators have a backlog, and each offer costs two signature operations.
+	}
+	return f.checkedAt + interval, len(f.links) > 0 && p.held.transitions.Len() > 0 && f.checkedAt-p.certifiedAt <= epoch.MaxSnapshotAge
 }
 
 // OfferWrites returns the offer to send now, if there is one. Coordinators take turns: one per slot,
-// or one per forwardInterval while a write is close to its deadline.
+// or one per forwardInterval while a write is close to its deadline and there is no backlog.
 func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
 	if offerAt, ok := p.GetOfferTime(); !ok || now < offerAt {
 		return Offer{}, false
