@@ -111,15 +111,16 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	offeredAt := time.Now()
 	s.requestMissingBallots(r, offered)
 	votes := s.waitForVotes(ctx, offered, offeredAt)
-	isOpen := votes.getMargin() >= 0 && votes.getMargin() < minMargin && votes.dissentCount == 0
-	if isOpen && len(s.unconfirmed) == 0 {
+	s.unconfirmed = append(s.unconfirmed, offered)
+	// Another offer is on its way from a dissenter, unless this one is the last.
+	isLast, isOpen := len(s.unconfirmed) >= maxUnconfirmedCount, votes.getMargin() >= 0 && votes.getMargin() < minMargin
+	if isOpen && (isLast || len(s.unconfirmed) == 1 && votes.dissentCount == 0) {
 		s.requestBallots(r, extraBallotCount, true)
 		votes = s.waitForVotes(ctx, offered, offeredAt)
 	}
-	s.unconfirmed = append(s.unconfirmed, offered)
 	// Without any objection, the other replicas are down or starting, and another offer would fare no better.
 	isUnopposed := len(votes.deniers)+votes.dissentCount == 0
-	if votes.getMargin() < minMargin && !isUnopposed && len(s.unconfirmed) < maxUnconfirmedCount {
+	if votes.getMargin() < minMargin && !isUnopposed && !isLast {
 		return nil
 	}
 	return s.selectBestConfirmed()
