@@ -133,6 +133,8 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 		_ = c.locateTopic(ctx, s.topic, s.route.countReplicasToLocate(isOverloaded))
 	case s.failedPassCount <= repairedPassCount && !isOverloaded && c.config.Resolver.FindCachedCohort(s.route.cohort) == nil:
 		_, _ = c.resolveCohort(ctx, s.route.cohort)
+	case int(s.pendingCount.Load()) >= len(s.route.listPinServers()):
+		pass.Delay = request.AddJitter(retryDelay) // A pass without a server to ask is no reason to back off further.
 	default:
 		pass.Delay = s.backoff.NextDelay()
 	}
