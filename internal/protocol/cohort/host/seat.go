@@ -26,7 +26,9 @@ type hostedSeat struct {
 	reporter    *manifest.Reporter  // nil unless the seat is a coordinator
 	// reportedView is the view whose shards the reporter has seen.
 	reportedView *seat.View
-	deadline     int64
+	// reportsAt is the reporter's deadline.
+	reportsAt int64
+	deadline  int64
 }
 
 // markDue makes the next Advance of the host advance the seat.
@@ -54,9 +56,11 @@ func (s *hostedSeat) advance(output *Output) (deadline int64) {
 	if !view.IsSealed {
 		s.deadline = min(s.deadline, s.witnesses.MaintainExtension(s.info))
 	}
-	if s.reporter != nil && view != s.reportedView {
-		s.reportedView = view
-		s.reporter.SendReports(view.GetIndexProof)
+	if s.reporter != nil && !s.core.IsInherited() {
+		if view != s.reportedView || s.peer.Now >= s.reportsAt {
+			s.reportedView, s.reportsAt = view, s.reporter.SendReports(view.GetIndexProof)
+		}
+		s.deadline = min(s.deadline, s.reportsAt)
 	}
 	if s.certifier != nil {
 		s.deadline = min(s.deadline, s.certifier.Advance(view.SealsAt))

@@ -62,7 +62,7 @@ func NewCertifier(seat local.Seat) *Certifier {
 		return nil
 	}
 	reports := &reportPool{peer: seat.Peer, topics: topics, parameters: seat.Parameters, best: map[epoch.ShardID]snapshot.IndexProof{}}
-	view := &View{defaultLease: seat.Parameters.DefaultLease}
+	view := &View{topics: topics, defaultLease: seat.Parameters.DefaultLease}
 	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, reports: reports, ballots: map[ballotKey]*ballot{}, view: view}}
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {
 		c.coordinator = newCoordinator(seat, reports, c.voter)

@@ -25,26 +25,26 @@ func findReport(shard epoch.ShardID, reports []snapshot.IndexProof) int {
 
 // selectCover returns the best prefix-free subset of reports for shard. Around a split or a merge,
 // reports of two layouts overlap, and either is a correct snapshot of its positions.
-func selectCover(shard epoch.ShardID, reports []snapshot.IndexProof, now int64) (parts []snapshot.IndexProof) {
+func selectCover(shard epoch.ShardID, reports []snapshot.IndexProof, now, defaultLease int64) (parts []snapshot.IndexProof) {
 	reports = listReportsBelow(shard, reports)
 	if len(reports) <= 1 {
 		return reports
 	}
 	for _, child := range shard.Prefix.Children() {
-		parts = append(parts, selectCover(epoch.ShardID{Topic: shard.Topic, Prefix: child}, reports, now)...)
+		parts = append(parts, selectCover(epoch.ShardID{Topic: shard.Topic, Prefix: child}, reports, now, defaultLease)...)
 	}
-	if index := findReport(shard, reports); index >= 0 && !rateReports(parts, now).IsBetterThan(rateReports(reports[index:index+1], now)) {
+	index := findReport(shard, reports)
+	if index >= 0 && snapshot.CompareEntries(concatEntries(parts), reports[index].ListEntries(), now, defaultLease) <= 0 {
 		return reports[index : index+1]
 	}
 	return parts
 }
 
-func rateReports(reports []snapshot.IndexProof, now int64) snapshot.Quality {
-	var entries []snapshot.ManifestEntry
+func concatEntries(reports []snapshot.IndexProof) (entries []snapshot.ManifestEntry) {
 	for i := range reports {
 		entries = append(entries, reports[i].ListEntries()...)
 	}
-	return snapshot.RateEntries(entries, now)
+	return entries
 }
 
 // listEntries returns the manifest entries for the positions of shard. Positions without a report
@@ -81,6 +81,6 @@ func buildIndex(topics []record.TopicID, reports []snapshot.IndexProof) (index s
 	return index, nil
 }
 
-func rateManifest(index snapshot.State, topic record.TopicID, now int64) snapshot.Quality {
-	return snapshot.RateEntries(index.GetSummary(epoch.GetRootShard(topic)).Manifest, now)
+func getManifest(index snapshot.State, topic record.TopicID) []snapshot.ManifestEntry {
+	return index.GetSummary(epoch.GetRootShard(topic)).Manifest
 }

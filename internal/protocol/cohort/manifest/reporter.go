@@ -13,6 +13,9 @@ import (
 // of them withhold a report with probability 0.2^4 = 0.16%, and the next slot has other senders.
 const senderCount = 4
 
+// repeatSlotCount slots separate the copies of a stale report, which the root cohort can have missed or lost in a restart.
+const repeatSlotCount = 4
+
 // route leads from one of a cohort's leaf shards to a root cohort of its topic.
 type route struct {
 	leaf epoch.ShardID
@@ -20,6 +23,7 @@ type route struct {
 	// opensAt is shortly before the root cohort activates, so that its first manifest is complete.
 	opensAt int64
 	sent    *snapshot.IndexProof
+	sentAt  int64
 }
 
 // Reporter sends the shards of one coordinator's cohort to the root cohorts of their topics.
@@ -33,26 +37,52 @@ type Reporter struct {
 // NewReporter returns the reporter of seat, which must be a coordinator.
 func NewReporter(seat local.Seat) *Reporter { return &Reporter{seat: seat} }
 
-// SendReports sends each proof that is better than the last one of its shard. getProof returns nil
-// for a shard that has no readable certificate.
-func (r *Reporter) SendReports(getProof func(shard epoch.ShardID, now int64) *snapshot.IndexProof) {
-	peer := r.seat.Peer
+// SendReports sends each proof that is better than the last one of its shard, and repeats a stale one for one longest
+// lease. getProof returns nil for a shard that has no readable certificate. The next repetition is due at deadline.
+func (r *Reporter) SendReports(getProof func(shard epoch.ShardID, now int64) *snapshot.IndexProof) (deadline int64) {
+	peer, parameters := r.seat.Peer, r.seat.Parameters
 	if headers := peer.ListCurrentHeaders(); !slices.Equal(headers, r.headers) {
 		r.headers = headers
 		r.routes = r.listRoutes()
 	}
+	deadline = local.NoDeadline
 	for i := range r.routes {
 		route := &r.routes[i]
 		root := peer.Directory.FindCohort(route.root)
-		if root == nil || peer.Now < route.opensAt {
+		if root == nil {
 			continue
 		}
-		if proof := getProof(route.leaf, peer.Now); proof != nil && (route.sent == nil || proof.CompareQuality(route.sent, peer.Now, r.seat.Parameters.DefaultLease) > 0) {
-			route.sent = proof
-			request := &message.HostRequest{Report: &message.ShardReport{Recipient: route.root, Proof: *proof}}
-			peer.Send(root, r.selectRecipients(root, proof.Certificate.Checkpoint.Timestamp), request)
+		if peer.Now < route.opensAt {
+			deadline = min(deadline, route.opensAt)
+			continue
 		}
+		proof := getProof(route.leaf, peer.Now)
+		if proof == nil {
+			continue
+		}
+		rotatedAt := proof.Certificate.Checkpoint.Timestamp
+		isImproved := route.sent == nil || proof.CompareQuality(route.sent, peer.Now, parameters.DefaultLease) > 0
+		if !isImproved {
+			rotatedAt = peer.Now // Other senders reach each recipient than the last time.
+		}
+		if isImproved || peer.Now >= r.computeRepeatTime(route) {
+			route.sent, route.sentAt = proof, peer.Now
+			request := &message.HostRequest{Report: &message.ShardReport{Recipient: route.root, Proof: *proof}}
+			peer.Send(root, r.selectRecipients(root, rotatedAt), request)
+		}
+		deadline = min(deadline, r.computeRepeatTime(route))
 	}
+	return deadline
+}
+
+// computeRepeatTime returns when route.sent is due again, or local.NoDeadline if all of its leases have ended by then.
+func (r *Reporter) computeRepeatTime(route *route) int64 {
+	timestamp, parameters := route.sent.Certificate.Checkpoint.Timestamp, r.seat.Parameters
+	repeatAt := max(route.sentAt, timestamp+epoch.MaxSnapshotAge) + repeatSlotCount*parameters.RoundInterval
+	if repeatAt > timestamp+parameters.MaxLease {
+		return local.NoDeadline
+	}
+	return repeatAt
 }
 
 func (r *Reporter) listRoutes() (routes []route) {

@@ -35,12 +35,12 @@ func (p *reportPool) addReport(report *snapshot.IndexProof) error {
 
 func (p *reportPool) isImprovement(report *snapshot.IndexProof) bool {
 	held, isHeld := p.best[report.Summary.Shard]
-	return report.Summary.Shard.Prefix.IsValid() && p.isCurrent(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now, p.parameters.DefaultLease) > 0)
+	return report.Summary.Shard.Prefix.IsValid() && p.isRetainable(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now, p.parameters.DefaultLease) > 0)
 }
 
-// isCurrent reports whether report is neither stale nor from the future, where it would outrank all later reports.
-func (p *reportPool) isCurrent(report *snapshot.IndexProof) bool {
-	return p.peer.Now-report.Certificate.Checkpoint.Timestamp <= epoch.MaxSnapshotAge && !report.IsFromFuture(p.peer.Now)
+// isRetainable reports whether report can hold a live lease, and is not from the future, where it would outrank all later reports.
+func (p *reportPool) isRetainable(report *snapshot.IndexProof) bool {
+	return p.peer.Now-report.Certificate.Checkpoint.Timestamp <= p.parameters.MaxLease && !report.IsFromFuture(p.peer.Now)
 }
 
 // verifyReports checks that each report proves a leaf shard of one of p.topics, and keeps the improvements.
@@ -108,7 +108,7 @@ func (p *reportPool) wasInService(checkpoint *snapshot.Checkpoint) bool {
 		since -= readableSealSlotCount * p.parameters.RoundInterval
 	}
 	directory := p.peer.Directory
-	for header := directory.GetLatestHeader(); header != nil; header = directory.FindHeader(header.Generation - 1) {
+	for header := directory.GetLatestHeader(); header != nil; header = p.findPreviousHeader(header, checkpoint.Cohort) {
 		if isListed := header.HasCohort(checkpoint.Cohort); isListed || header.ActivatesAt <= since {
 			return isListed
 		}
@@ -116,12 +116,23 @@ func (p *reportPool) wasInService(checkpoint *snapshot.Checkpoint) bool {
 	return false
 }
 
+// findPreviousHeader returns the predecessor of header. If that is missing, it also requests some earlier ones that
+// can list cohort, because a new member would otherwise get only one per proposal that has an old report.
+func (p *reportPool) findPreviousHeader(header *epoch.Header, cohort epoch.CohortID) *epoch.Header {
+	const maxRequestCount = 8
+	previous := p.peer.Directory.FindHeader(header.Generation - 1)
+	for distance := uint64(2); previous == nil && distance <= maxRequestCount && header.Generation > cohort.Generation+distance; distance++ {
+		p.peer.Directory.FindHeader(header.Generation - distance)
+	}
+	return previous
+}
+
 // selectReports returns the best cover of every topic.
 func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
-	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return !p.isCurrent(&report) })
+	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return !p.isRetainable(&report) })
 	reports := slices.Collect(maps.Values(p.best)) // selectCover returns position order
 	for _, topic := range p.topics {
-		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now)...)
+		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now, p.parameters.DefaultLease)...)
 	}
 	return selected
 }
@@ -129,14 +140,13 @@ func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
 // hasAllReports reports whether every position of every topic has a report dated timestamp or later.
 // Overlapping layouts can make it true too early, which only costs freshness.
 func (p *reportPool) hasAllReports(timestamp int64) bool {
-	const rootWidth = 1 << (2 * epoch.MaxDepth)
 	width := 0
 	for shard := range p.best {
 		if p.best[shard].Certificate.Checkpoint.Timestamp >= timestamp {
-			width += rootWidth >> (2 * shard.Prefix.Depth())
+			width += snapshot.RootWidth >> (2 * shard.Prefix.Depth())
 		}
 	}
-	return width >= rootWidth*len(p.topics)
+	return width >= snapshot.RootWidth*len(p.topics)
 }
 
 // prefetchDescriptors requests the descriptors of the cohorts that report under header.
