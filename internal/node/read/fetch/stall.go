@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/trace"
 )
 
 const (
@@ -100,10 +101,12 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allo
 	search := s.search
 	c.stalls.mutex.Unlock()
 	if search != nil {
+		_, span := trace.Start(ctx, trace.PinWait)
 		select {
 		case <-search.offers.Done():
 		case <-ctx.Done():
 		}
+		span.End()
 	}
 	if recent := c.pins.getPin(topic); c.CheckClock(ctx) != nil || recent != nil && recent.IsComplete(c.Now()) {
 		return nil
