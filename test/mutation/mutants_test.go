@@ -49,7 +49,6 @@ func listMutants() []mutant {
 		name:  "stale snapshot is complete",
 		edits: []overlay.Edit{ignoreSnapshotAge},
 		overrides: []string{
-			// The topic is unsplit, because a manifest has a second defense: its signers omit stale shards.
 			"parameters.split_threshold=2048",
 			// The cohort stalls for 15 s after all registrations are saved, and its other members keep answering.
 			`faults=[{"kind": "kill", "target": "members", "topic": "transcode-av1", "fraction": 0.4, "at": "10s", "duration": "15s"}]`,

@@ -16,7 +16,7 @@ import (
 
 func TestCheckerDetectsMutants(t *testing.T) {
 	t.Parallel()
-	for _, mutant := range listMutants() {
+	for _, mutant := range slices.Concat(listMutants(), listPartialMutants()) {
 		t.Run(mutant.name+"/mutant", func(t *testing.T) {
 			t.Parallel()
 			report, exitErr := runScenario(t, buildBinary(t, slices.Concat(mutant.stimulus, mutant.edits)), mutant.overrides)

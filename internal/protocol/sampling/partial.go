@@ -38,7 +38,7 @@ func NewPartialSampler(query Query) *Sampler {
 		}
 	}
 	query.Count = scaleCount(query.Seed, query.Count, snapshot.ComputeReportedWidth(query.Shards))
-	query.UsesCertifiedCounts = true // A census would omit lapsed leases from the sequence.
+	query.UsesCertifiedCounts = true // A census would read every record, although no lapsed one leaves the sequence.
 	sampler := NewSampler(query, shardCounts)
 	sampler.isPartial = true
 	return sampler

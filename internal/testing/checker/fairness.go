@@ -88,6 +88,7 @@ func (t *Truth) evaluateFairness(tally *Tally, report *Report) {
 	const smallestStratumSize = 2
 	report.Fairness = family.addSampleTests("all topics", &pooled, pooledProviders, smallestStratumSize)
 	report.AttackerShare = report.Fairness.AttackerShare
+	family.addPartialTests(tally.Partials)
 	report.Checked.StatisticalTestCount = len(family)
 	family.reportFailures(report.Violations)
 }

@@ -23,6 +23,9 @@ func (c *lookupCheck) run(previous previousSamples) {
 	returnedKeys := c.checkRecords()
 	c.checkTags()
 	c.tallyOutcome()
+	if c.Status == history.StatusPartial && c.Bound != nil {
+		c.checkPartial()
+	}
 	if c.Status != history.StatusComplete {
 		return
 	}

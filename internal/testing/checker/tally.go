@@ -23,17 +23,18 @@ type Tally struct {
 	// TruthDigest identifies the Truth to which provider and fault indexes refer.
 	TruthDigest history.Fingerprint `json:"truth_digest"`
 
-	LookupCount int64                  `json:"lookups"`
-	RecordCount int64                  `json:"records"`
-	Violations  Violations             `json:"violations"`
-	Reasons     map[string]int64       `json:"reasons"`
-	Topics      map[string]*TopicTally `json:"topics"`
-	Seconds     map[int]*StatusCounts  `json:"seconds"`
-	Windows     map[int]*WindowTally   `json:"windows"`
-	Faults      map[int]*Outcomes      `json:"faults"`
-	Peers       map[int]*PeerTally     `json:"peers"`
-	Join        JoinFigures            `json:"join"`
-	Timings     []TimingTally          `json:"timings"`
+	LookupCount int64                    `json:"lookups"`
+	RecordCount int64                    `json:"records"`
+	Violations  Violations               `json:"violations"`
+	Reasons     map[string]int64         `json:"reasons"`
+	Topics      map[string]*TopicTally   `json:"topics"`
+	Partials    map[string]*PartialTally `json:"partials"`
+	Seconds     map[int]*StatusCounts    `json:"seconds"`
+	Windows     map[int]*WindowTally     `json:"windows"`
+	Faults      map[int]*Outcomes        `json:"faults"`
+	Peers       map[int]*PeerTally       `json:"peers"`
+	Join        JoinFigures              `json:"join"`
+	Timings     []TimingTally            `json:"timings"`
 	// LiarPeakEgress is the highest PeerTally.PeakEgress among the liars, which Peers omits.
 	LiarPeakEgress float64 `json:"liar_peak_egress"`
 }
@@ -54,6 +55,7 @@ func newTally() *Tally {
 		Violations: Violations{},
 		Reasons:    map[string]int64{},
 		Topics:     map[string]*TopicTally{},
+		Partials:   map[string]*PartialTally{},
 		Seconds:    map[int]*StatusCounts{},
 		Windows:    map[int]*WindowTally{},
 		Faults:     map[int]*Outcomes{},
@@ -69,6 +71,7 @@ func (t *Tally) merge(other *Tally) {
 	t.Reasons = addCounts(t.Reasons, other.Reasons)
 	mergeEntries(t.Violations, other.Violations, (*Violation).merge)
 	mergeEntries(t.Topics, other.Topics, (*TopicTally).merge)
+	mergeEntries(t.Partials, other.Partials, (*PartialTally).merge)
 	mergeEntries(t.Seconds, other.Seconds, (*StatusCounts).merge)
 	mergeEntries(t.Windows, other.Windows, (*WindowTally).merge)
 	mergeEntries(t.Faults, other.Faults, (*Outcomes).merge)

@@ -20,6 +20,7 @@ type topic struct {
 	providers      []*provider // ascending by position, then by key
 	providersByKey map[publicKey]*provider
 	populations    sync.Map // Interval to func() *population
+	survivors      sync.Map // survivorKey to survivors
 }
 
 func newTopic(name string) *topic {

@@ -17,6 +17,7 @@ const (
 	CheckInflatedCount    CheckName = "inflated_count"
 	CheckStaleSnapshot    CheckName = "stale_snapshot"
 	CheckShardTolerance   CheckName = "shard_tolerance"
+	CheckPartialCoverage  CheckName = "partial_coverage"
 	CheckMalformedResult  CheckName = "malformed_result"
 	CheckReceiptQuorum    CheckName = "receipt_quorum"
 	CheckReceiptIssuer    CheckName = "receipt_issuer"
@@ -31,6 +32,7 @@ const (
 	CheckCaptureRate        CheckName = "capture_rate"
 	CheckIndependence       CheckName = "independence"
 	CheckReplacementRate    CheckName = "replacement_rate"
+	CheckPartialBound       CheckName = "partial_bound"
 )
 
 const maxExampleCount = 8

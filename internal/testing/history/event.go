@@ -191,11 +191,21 @@ type Lookup struct {
 	// Shards maps each leaf prefix (base-4 digits, "" for an unsplit topic) to
 	// the exact population that the result reports for it.
 	Shards map[string]int `json:"shards,omitempty"`
+	// Bound is what a partial result states about its bias. Histories of earlier releases lack it.
+	Bound *Bound `json:"bound,omitempty"`
 	// Records are the returned providers. Writer.WriteLookup sets the field.
 	Records Fingerprints `json:"records,omitempty"`
 	// ByteCount is the seeker's traffic for this lookup, or zero if unknown.
 	ByteCount int64  `json:"byte_count,omitempty"`
 	Trace     *Trace `json:"trace,omitempty"`
+}
+
+// Bound holds the statements of a partial result.
+type Bound struct {
+	Coverage  float64 `json:"coverage"`
+	IsBounded bool    `json:"bounded"`
+	// CoveredShards maps the prefix of each shard that counts toward Coverage to the time of its certificate.
+	CoveredShards map[string]Time `json:"covered_shards"`
 }
 
 // Resource is a sample of one process, to be taken about every 2 s and at exit.

@@ -69,9 +69,22 @@ func (e *environment) recordLookup(event *history.Lookup, result *seeker.Result,
 	for _, shard := range result.Shards {
 		event.Shards[shard.Prefix.String()] = int(shard.Count)
 	}
+	if result.Status == seeker.StatusPartial {
+		event.Bound = convertBound(result)
+	}
 	records := make([]history.Record, len(result.Providers))
 	for index, returned := range result.Providers {
 		records[index] = convertRecord(returned.Record.Record())
 	}
 	e.history.WriteLookup(event, records)
+}
+
+func convertBound(result *seeker.Result) *history.Bound {
+	bound := &history.Bound{Coverage: result.Coverage, IsBounded: result.IsBounded, CoveredShards: map[string]history.Time{}}
+	for index, shard := range result.Shards {
+		if result.IsCovered(index) {
+			bound.CoveredShards[shard.Prefix.String()] = history.Time(time.UnixMilli(shard.Timestamp).UnixMicro())
+		}
+	}
+	return bound
 }

@@ -27,6 +27,9 @@ func (r *Result) newSampler(query sampling.Query) *sampling.Sampler {
 	return sampling.NewSampler(query, r.Pin.ListShardCounts())
 }
 
+// IsCovered reports whether r.Shards[shard] counts toward the Coverage of a partial result.
+func (r *Result) IsCovered(shard int) bool { return r.covered[shard].IsReported() }
+
 // setBound sets SnapshotAge, Coverage and IsBounded from the final faults of r.
 func (r *Result) setBound() {
 	r.SnapshotAge = max(r.CheckedAt-epoch.ClockAllowance-r.SnapshotTime, 0)

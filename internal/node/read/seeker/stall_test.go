@@ -121,18 +121,23 @@ func TestShortSearchConfirmsNoStall(t *testing.T) {
 	})
 }
 
-// Every server of the first passes offers a newer manifest, in which a lying coordinator has listed one incomplete shard.
+// The first five servers offer a newer manifest, in which a lying coordinator has listed one incomplete shard.
 func TestNarrowManifestOfALiarLosesAgainstOlderShards(t *testing.T) {
 	runOnNetwork(t, readnet.Options{ProviderCount: 200, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		network.SetCondition(readnet.Condition{IsRecovering: true, AreReportsMissing: true, ReportedPrefix: epoch.RootPrefix.Children()[0]})
 		time.Sleep(visibilityBound)
-		narrow := requirePartial(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 40}).Pin.Proof
+		offerProof(network, nil, isReplica) // They have kept the last manifest with all shards.
+		narrow := requirePartial(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 40})
+		if narrow.Coverage != 0.25 {
+			t.Fatalf("coverage=%g, expected 0.25", narrow.Coverage)
+		}
+		network.Intercept(nil)
 		network.SetCondition(readnet.Condition{})
 		time.Sleep(visibilityBound)
 		network.SetCondition(readnet.Condition{IsStalled: true})
 		time.Sleep(visibilityBound)
-		startedAt := time.Now()
-		offerProof(network, network.RenewCertificate(narrow), func(int) bool { return time.Since(startedAt) < 400*time.Millisecond })
+		var offerCount atomic.Int32
+		offerProof(network, network.RenewCertificate(narrow.Pin.Proof), func(int) bool { return offerCount.Add(1) <= 5 })
 		if result := requirePartial(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 40}); len(result.Providers) != 40 {
 			t.Errorf("providerCount=%d, expected 40 from the members' manifest", len(result.Providers))
 		}
