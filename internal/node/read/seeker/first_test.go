@@ -107,11 +107,16 @@ func (n *firstNetwork) requireNoHeaderFromAuthorities() {
 func TestFirstLookupTakesThreeRoundTripsAndOneDatagramPerAuthority(t *testing.T) {
 	links := &readnet.Links{RoundTrips: [][]time.Duration{{linknet.RoundTripTime}}}
 	runFirstLookups(t, links, func(t *testing.T, n *firstNetwork) {
-		before := n.ListAuthorityBytes()
+		const maxResponseLength = 240
+		var responseLengths [authorityCount]atomic.Int64
+		n.rewriteAuthorities(func(index int, _, response []byte) []byte {
+			responseLengths[index].Add(int64(len(response)))
+			return response
+		})
 		n.requireFirstSample(0, 3*linknet.RoundTripTime+transportSlack)
-		for index, byteCount := range n.ListAuthorityBytes() {
-			if sentBytes, maxBytes := byteCount-before[index], 300; sentBytes > maxBytes {
-				t.Errorf("authority=%d: sentBytes=%d, expected at most %d", index, sentBytes, maxBytes)
+		for index := range responseLengths {
+			if length := responseLengths[index].Load(); length > maxResponseLength {
+				t.Errorf("authority=%d: responseLength=%d in total, expected at most %d", index, length, maxResponseLength)
 			}
 		}
 	})
