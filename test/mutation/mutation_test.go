@@ -34,6 +34,18 @@ func TestCheckerDetectsMutants(t *testing.T) {
 	}
 }
 
+// TestCheckerMutantsCompile also fills the build cache, so that no compiler competes with the scenarios of TestCheckerDetectsMutants.
+func TestCheckerMutantsCompile(t *testing.T) {
+	t.Parallel()
+	for _, mutant := range listMutants() {
+		t.Run(mutant.name, func(t *testing.T) {
+			t.Parallel()
+			buildBinary(t, mutant.stimulus)
+			buildBinary(t, slices.Concat(mutant.stimulus, mutant.edits))
+		})
+	}
+}
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
