@@ -29,7 +29,7 @@ func listMutants() []mutant {
 		name: "seeker redraws after a timeout",
 		// A call has timed out once a hedge has answered. On a busy CPU, a fixed timeout would also discard honest answers.
 		edits: []overlay.Edit{
-			overlay.ReplaceText("internal/network/request", "if e.handleOutcome(result) {", `if e.handleOutcome(result) {
+			overlay.ReplaceText("internal/network/request", "if e.handleOutcome(ctx, result) {", `if e.handleOutcome(ctx, result) {
 				if hasTimedOut, ok := ctx.Value("hasTimedOut").(*bool); ok && len(e.pending) > 0 {
 					*hasTimedOut = !e.pending[0].dueAt.After(result.attempt.startedAt)
 				}`),
