@@ -30,8 +30,10 @@ const (
 
 // stall is what a client knows of a topic without a complete snapshot. stallTable.mutex guards it.
 type stall struct {
-	// pin is the best snapshot since the stall began, whatever its age. It is nil after a clock error.
+	// pin is the best snapshot since the stall began, whatever its age.
 	pin *Pin
+	// isDiscarded is set if no search could renew the stall. Waiting lookups then run their own.
+	isDiscarded bool
 	// confirmedAt is when a search with the whole timeout last ended without a complete snapshot.
 	confirmedAt time.Time
 	// search is the background search in progress, or nil.
@@ -114,7 +116,7 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allo
 	now := c.Now()
 	c.stalls.mutex.Lock()
 	defer c.stalls.mutex.Unlock()
-	if s.pin == nil || s.pin.IsFromFuture(now) {
+	if s.isDiscarded || s.pin.IsFromFuture(now) {
 		return nil
 	}
 	return s.pin
@@ -144,13 +146,13 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 		case errors.Is(err, ErrNoSnapshot) && !rpc.IsOverload(err): // The root cohort's successor has no quorum either.
 			s.confirmedAt = time.Now()
 		default:
-			s.pin = nil
+			s.isDiscarded = true
 			delete(c.stalls.stalls, topic)
 		}
 	})
 	if !isStarted {
 		search.endWait()
-		s.search, s.pin = nil, nil
+		s.search, s.isDiscarded = nil, true
 		delete(c.stalls.stalls, topic)
 	}
 }

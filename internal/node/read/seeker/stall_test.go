@@ -157,3 +157,17 @@ func TestSeekerKeepsTheLastSnapshotOfAStall(t *testing.T) {
 		}
 	})
 }
+
+// A closed seeker starts no background search, neither to confirm a stall nor to renew one.
+func TestClosedSeekerStillSamplesAStalledTopic(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 30}, func(t *testing.T, network *readnet.Network) {
+		client, _ := startKnownStall(t, network)
+		client.Close()
+		time.Sleep(3 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if result, err := client.Sample(ctx, network.Topic, seeker.SampleOptions{Count: 10, AllowPartial: true}); err != nil || len(result.Providers) != 10 {
+			t.Errorf("result=%+v, err=%v, expected 10 providers", result, err)
+		}
+	})
+}
