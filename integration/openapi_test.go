@@ -31,7 +31,7 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 	client := must(httpapi.NewClient(baseURL, ""))
 	snapshot := must(client.DownloadSnapshot(t.Context(), "workers", proof.Rules{Count: 2}))
 	values := map[string]string{
-		"count": "2", "limit": "2", "allow_partial": "true", "proof": "true", "min_capacity": "0",
+		"count": "2", "limit": "2", "allow_partial": "true", "proof": "true", "trace": "true", "min_capacity": "0",
 		"tag": "even", "exclude_tag": "odd", "exclude_id": providerID, "issuer": providerID, "seed": "beacon", "digest": snapshot.Digest,
 	}
 	statement := identity.Statement{Challenge: make([]byte, 16), Binding: "tls:00"}
