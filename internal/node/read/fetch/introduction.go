@@ -25,6 +25,8 @@ const (
 	introducedProbeCount = 6
 	// introducedCallCount bounds the snapshot requests that one introduction causes.
 	introducedCallCount = 4
+	// Above maxUnprobedLength bytes, padding and redundant responses cost more time than waiting for a probe.
+	maxUnprobedLength = rpc.MaxPaddedResponseLength / 2
 )
 
 // firstSearch asks introduced servers for a snapshot together with its header, while the clock is being verified.
@@ -63,6 +65,7 @@ func (s *pinSearch) followIntroduction(ctx context.Context) {
 	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil || c.confirmGeneration(ctx) != nil {
 		return
 	}
+	first.storeServers() // Only now do they include those of an honest authority.
 	if now := c.Now(); first.pin.IsComplete(now) && !first.pin.IsFromFuture(now) && s.verifier.checkLifetimes(first.pin.Proof) == nil {
 		s.route = c.planRoute(s.topic)
 		s.request.Store(&pinRequest{})
@@ -138,7 +141,7 @@ func (f *firstSearch) probeFirstServers(ctx context.Context) (initialCount int) 
 	defer span.End()
 	ctx, stopWaiting := context.WithTimeout(ctx, f.reply.RoundTrip+shortRoundTrip)
 	defer stopWaiting()
-	if f.startProbes(f.reply, stopWaiting); f.reply.RoundTrip > nearRoundTrip {
+	if f.startProbes(f.reply, stopWaiting); f.reply.RoundTrip > nearRoundTrip && f.estimateResponseLength() <= maxUnprobedLength {
 		return 2
 	}
 	<-ctx.Done()

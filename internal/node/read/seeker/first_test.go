@@ -305,3 +305,33 @@ func TestFirstLookupsWorkDuringAnUpgrade(t *testing.T) {
 		}
 	})
 }
+
+// The nearest authority names only accomplices, which supply a genuine snapshot, refer to each other and withhold the records.
+func TestSeekerKeepsTheServersOfLaterAuthorities(t *testing.T) {
+	runFirstLookups(t, newLosslessRegions(), func(t *testing.T, n *firstNetwork) {
+		var accomplices atomic.Pointer[[]netip.AddrPort]
+		n.falsifyIntroductions(func(_ *message.IntroductionRequest, response *message.Introduction) {
+			response.Servers, response.RoundTrips = response.Servers[:2], response.RoundTrips[:2] // The nearest ones come first.
+			accomplices.Store(new(slices.Clone([]netip.AddrPort(response.Servers))))
+		})
+		var descriptorCount atomic.Int32
+		n.Intercept(func(peerIndex int, request, frame []byte) []byte {
+			if query, err := rpc.Resolve.DecodeRequest(request); err == nil && query.Descriptor != nil {
+				descriptorCount.Add(1)
+			}
+			if named := accomplices.Load(); named == nil || !slices.Contains(*named, linknet.GetAddress(peerIndex)) {
+				return frame
+			}
+			if response, err := rpc.Pin.DecodeResponse(frame); err == nil && rpc.Pin.Matches(request) {
+				response.Referrals = message.Referrals{}
+				return rpc.Pin.EncodeResponse(response)
+			} else if rpc.FetchRanks.Matches(request) {
+				return nil
+			}
+			return frame
+		})
+		if n.requireFirstSample(0, 900*time.Millisecond); descriptorCount.Load() > 0 {
+			t.Errorf("descriptorCount=%d, expected a fetch from the servers of an honest authority", descriptorCount.Load())
+		}
+	})
+}
