@@ -33,10 +33,10 @@ type session struct {
 	knownGeneration uint64
 	response        message.CheckInResponse // the latest one, without announcements
 	err             error                   // of the latest check-in
-	// failureBackoff spans the check-ins and the polls, until the authority answers one.
-	failureBackoff request.Backoff
-	// retryAt is the end of the latest delay of failureBackoff. Concurrent calls share it, so that one outage doubles the delay once.
-	retryAt time.Time
+	// failureDelay spans the check-ins and the polls, until the authority answers one. It doubles no earlier
+	// than nextDoublingAt, the first possible retry, so concurrent calls that fail together double it once.
+	failureDelay   time.Duration
+	nextDoublingAt time.Time
 }
 
 // recordOutcome returns the least time to wait after a call of the session's authority with this outcome.
@@ -44,15 +44,14 @@ func (c *Client) recordOutcome(s *session, response *message.CheckInResponse, er
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err != nil {
-		s.failureBackoff.Initial = minRetryDelay
-		s.failureBackoff.Max = max(maxRetryDelay, c.config.Genesis.Parameters.GetCheckInInterval()/failureDelayDivisor)
-		if now := time.Now(); !now.Before(s.retryAt) {
-			s.retryAt = now.Add(s.failureBackoff.NextDelay())
+		if now := time.Now(); !now.Before(s.nextDoublingAt) {
+			maxDelay := max(maxRetryDelay, c.config.Genesis.Parameters.GetCheckInInterval()/failureDelayDivisor)
+			s.failureDelay = min(max(2*s.failureDelay, minRetryDelay), maxDelay)
+			s.nextDoublingAt = now.Add(s.failureDelay / 2)
 		}
-		return max(transport.GetRetryAfter(err), time.Until(s.retryAt))
+		return max(transport.GetRetryAfter(err), request.AddJitter(s.failureDelay))
 	}
-	s.failureBackoff.Reset()
-	s.retryAt = time.Time{}
+	s.failureDelay, s.nextDoublingAt = 0, time.Time{}
 	return time.Duration(response.RetryAfter) * time.Millisecond
 }
 
