@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -113,21 +114,23 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 		InitialCount: f.probeFirstServers(ctx), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
 		CallTimeout: pinTimeout, OvertakesCalls: true, IsFree: true, PlanPass: f.planPass,
 	}
-	prober.Go(func() {
-		for reply := f.session.WaitForReply(ctx, first); reply != nil; reply = f.session.WaitForReply(ctx, reply) {
-			f.startProbes(reply, func() {})
-		}
-	})
+	prober.Go(func() { f.probeLaterServers(ctx, first) })
+	var pendingCount atomic.Int32
 	callServer := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
 		pinRequest := &message.PinRequest{
 			Topic: f.topic, NeedsMembers: true, NeedsReplicas: true, Padding: f.client.makePadding(server, policy.ResponseLength),
 		}
-		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), f.client, rpc.Pin, server, pinRequest)
+		pendingCount.Add(1)
+		response, err := callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), f.client, rpc.Pin, server, pinRequest)
+		if err != nil {
+			pendingCount.Add(-1)
+		}
+		return response, err
 	}
 	// The usual search reports a failure.
 	_ = request.Execute(ctx, f.client.engine, policy, f.listTiers(), callServer, func(server netip.AddrPort, response *message.PinResponse) error {
 		err := f.handleResponse(server, response)
-		if err != nil && f.hasCurrentHeader() {
+		if pendingCount.Add(-1) == 0 && err != nil && f.hasCurrentHeader() {
 			cancel() // The usual search does not download it again.
 		}
 		return err
@@ -146,6 +149,16 @@ func (f *firstSearch) probeFirstServers(ctx context.Context) (initialCount int) 
 	}
 	<-ctx.Done()
 	return 1
+}
+
+// probeLaterServers probes the servers of the f introductions after reply. Together they include an honest one.
+func (f *firstSearch) probeLaterServers(ctx context.Context, reply *introduction.Reply) {
+	for range f.client.config.Genesis.ListAuthorities(nil).WeakQuorumSize() - 1 {
+		if reply = f.session.WaitForReply(ctx, reply); reply == nil {
+			return
+		}
+		f.startProbes(reply, func() {})
+	}
 }
 
 // startProbes measures the likely nearest servers of reply. Each answer also carries an address token.
@@ -169,6 +182,9 @@ func (f *firstSearch) listTiers() []request.Tier {
 
 // planPass turns to the next authority's servers. Waiting for them costs nothing, because the clock waits too.
 func (f *firstSearch) planPass(ctx context.Context, _ error) *request.Pass {
+	if f.hasCurrentHeader() {
+		return nil
+	}
 	if f.reply = f.session.WaitForReply(ctx, f.reply); f.reply == nil {
 		return nil
 	}
