@@ -18,7 +18,7 @@ import (
 
 func TestBlockFromThePastOrTheFutureIsUnhealthy(t *testing.T) {
 	var secret Secret
-	a := &Authority{engine: &consensus.Engine{}, history: &historyGuard{}, signer: secret.deriveSigner(), description: secret.DescribeAuthority(Addresses{})}
+	a := &Authority{engine: &consensus.Engine{}, history: &historyGuard{}, publisher: &publisher{}, signer: secret.deriveSigner(), description: secret.DescribeAuthority(Addresses{})}
 	for offset, expected := range map[time.Duration]string{-time.Hour: "no recent block", 0: "", time.Hour: "in the future"} {
 		l := ledger.New(&epoch.Genesis{Authorities: []epoch.Authority{a.description}, Parameters: epoch.DefaultParameters()})
 		l.ExecuteBlock(time.Now().Add(offset).UnixMilli(), nil)
