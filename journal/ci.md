@@ -20,7 +20,6 @@ Each of the 1,271 default tests ran in a process of its own. They took about 2,1
 | `devnet`, then `acceptance` | 479 | 114, then 308 | 5 |
 | `upgrade` | 274 | 197 | 4 |
 | `scenarios/faults-short` | 260 | 181 | 3 |
-@@ROWS@@
 | `connectivity`; `link-sharing`; `compare`; `pure-go` | 29; 14; 36; 46 | 59; 41; 39; 55 | 2 each |
 
 **Limit on 32 cores.** The phase `cpu` has 5,600 CPU-seconds, so it needs 175 s, and the builds 55 s. The longest real-time test takes 308 s.
@@ -58,8 +57,8 @@ The memory test took 266 s serially under load, and 117 s with its two measureme
 | `TestFirstCallWaitsForSlowNamesUntilItsDeadline` | A call stopped waiting for the DNS once any authority's name had resolved. | A call that cannot be relayed waits for its destination's name. 0 of 1,200 runs failed. |
 | `TestTopicNamesSurviveURLEncoding`, once | Probably the backoff below. The failure itself did not recur. | It no longer panics. |
 | `TestFailingLookupCostsAboutAsMuchAsSuccessfulOne`, always | It partitioned seekers by port, and they had moved to hosts of their own. | It partitions by host. |
-| `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | **Open.** @@LYING@@ |
-@@FAIL@@
+| `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | **Open.** It did not recur in 627 runs, nor in 1,200 of cdaa3aa. Over the real transport, the slowest of 720 such lookups takes 2.3 s instead of 1.7 s. |
+
 **Backoff of check-ins.** All concurrent requests to an authority doubled one delay. With eight ticket requests, an outage of 1 s cost up to 14 s, and the API waits 25 s.
 The delay now doubles once per round of retries, and the same case costs under 4 s.
 My first fix shared the time of the retry, which sent 200 requests at once. With it, the memory test got no ticket from an overloaded authority for 90 s,
