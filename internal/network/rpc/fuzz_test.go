@@ -86,6 +86,7 @@ func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, rpc.Announce) }
 func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
 func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
 func FuzzListVersions(f *testing.F)    { fuzzMethod(f, rpc.ListVersions) }
+func FuzzListNeighbors(f *testing.F)   { fuzzMethod(f, rpc.ListNeighbors) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }

@@ -35,6 +35,8 @@ type Reputation struct {
 	// SuccessCount counts the valid responses with data since the last failure.
 	SuccessCount uint8
 	HasFailed    bool
+	// IsPreselected is set for a server that was chosen as near before it was measured. It is no sample for Paths.
+	IsPreselected bool
 }
 
 // IsAvoided reports whether the server has recently failed or reported overload.
@@ -181,7 +183,7 @@ func (t *PeerTable) addSample(entry *peerEntry, sample time.Duration) {
 	if t.paths.PeerCount == 0 {
 		close(t.firstReply)
 	}
-	t.paths.addSample(sample, entry.roundTrip.smoothed == 0)
+	t.paths.addSample(sample, entry.roundTrip.smoothed == 0 && (!entry.reputation.IsPreselected || t.paths.PeerCount == 0))
 	entry.roundTrip.addSample(sample)
 	// The cap limits how far one slow server can delay retransmissions to the others.
 	t.overall.addSample(min(sample, t.overall.getRetransmissionTimeout()))

@@ -68,15 +68,16 @@ type Stats struct {
 	Fallbacks uint64 `json:"fallbacks"`
 }
 
-// Client is safe for concurrent use. Between calls it only finishes its probes.
+// Client is safe for concurrent use. Between calls it only measures servers, for up to neighborLifetime.
 type Client struct {
 	verifier
-	config Config
-	engine *request.Engine
-	pins   pinCache
-	stalls stallTable
-	hints  hintTable
-	prober prober
+	config    Config
+	engine    *request.Engine
+	pins      pinCache
+	stalls    stallTable
+	hints     hintTable
+	prober    prober
+	neighbors neighborTable
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
 	sweepReserve *rate.Limiter
 	tasks        *taskGroup

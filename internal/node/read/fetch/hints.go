@@ -40,13 +40,7 @@ type topicHints struct {
 }
 
 func (h *topicHints) listReplicas() []netip.AddrPort {
-	replicas := slices.Grow(slices.Clip(h.retained), len(h.replicas.Addresses))
-	for _, address := range h.replicas.Addresses {
-		if !slices.Contains(h.retained, address) {
-			replicas = append(replicas, address)
-		}
-	}
-	return replicas
+	return appendDistinct(h.retained, h.replicas.Addresses)
 }
 
 func (h *topicHints) needsSample() bool {

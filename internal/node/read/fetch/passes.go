@@ -42,9 +42,14 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
-	if r.isProbablyReplaced(c.Now()) && !c.areRotationsLate() || r.lacksMembers() && len(r.hints.replicas.Addresses) == 0 {
+	isReplaced := r.isProbablyReplaced(c.Now()) && !c.areRotationsLate()
+	if isReplaced || r.lacksMembers() && len(r.hints.replicas.Addresses)+len(r.neighbors) == 0 {
 		s.request.Store(s.buildPinRequest(true))
-		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
+		tiers := []request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}
+		if isReplaced && len(r.laterNeighbors) > 0 {
+			tiers = slices.Insert(tiers, 0, newRankedTier(r.laterNeighbors, minNearCount))
+		}
+		return c.newHintedPass(tiers, false)
 	}
 	s.hasStartedWave = c.prober.findNearServers(ctx, s.attachTally(r)) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))

@@ -195,9 +195,13 @@ func (p *prober) classifyServers(r *route) (nearCount int, unmeasured []netip.Ad
 }
 
 // claimWave returns the next servers to probe, and marks them in isProbing.
-func (p *prober) claimWave(r *route, maxCount int) (wave []netip.AddrPort) {
+func (p *prober) claimWave(r *route, maxCount int) []netip.AddrPort {
 	nearCount, unmeasured := p.classifyServers(r)
-	maxCount = min(computeWaveLength(p.client.Engine().GetPaths(), r.countMissingNear(nearCount)), maxCount)
+	return p.claimServers(r, unmeasured, min(computeWaveLength(p.client.Engine().GetPaths(), r.countMissingNear(nearCount)), maxCount))
+}
+
+// claimServers returns up to maxCount of unmeasured that have no probe in flight, and marks them in isProbing.
+func (p *prober) claimServers(r *route, unmeasured []netip.AddrPort, maxCount int) (wave []netip.AddrPort) {
 	for _, server := range unmeasured {
 		if len(wave) >= maxCount {
 			break

@@ -37,6 +37,8 @@ type route struct {
 	hints             topicHints
 
 	members, successorMembers []netip.AddrPort
+	// neighbors is the part of members that near servers have named. laterNeighbors belong to a cohort that no cached header lists.
+	neighbors, laterNeighbors []netip.AddrPort
 	// holders should have every shard: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
 	// tally, if not nil, makes probes ask for versions, and receives them.
@@ -56,6 +58,11 @@ func (c *Client) planRouteUnder(header *epoch.Header, topic record.TopicID) *rou
 	cache, shard := c.config.Resolver, epoch.GetRootShard(topic)
 	r := &route{topic: topic, header: header, cohort: header.FindOwner(shard), successor: cache.GetLatestHeader().FindOwner(shard), isSplit: header.Layout.IsSplit(shard)}
 	r.members = cache.SampleKnownMembers(r.cohort, epoch.MaxCohortSize)
+	r.neighbors = c.listNeighbors(func(id epoch.CohortID) bool { return id == r.cohort })
+	r.laterNeighbors = c.listNeighbors(func(id epoch.CohortID) bool {
+		return id.Index == r.successor.Index && id.Generation > r.successor.Generation
+	})
+	r.members = appendDistinct(r.members, r.neighbors)
 	if r.successor != r.cohort {
 		r.successorMembers = cache.SampleKnownMembers(r.successor, message.MaxReferralCount)
 	}
