@@ -21,7 +21,7 @@ import (
 const (
 	// ballotCount replicas are asked for their versions. If all hold the offered one, it is pinned at once.
 	ballotCount = 3
-	// A version with minMargin more holders than deniers is pinned once no answer is missing, or after stragglerDelay.
+	// A version with minMargin more holders than deniers is pinned once no answer is missing, or after stragglerDelay if it has no deniers.
 	minMargin      = 2
 	stragglerDelay = 10 * time.Millisecond
 	// extraBallotCount more replicas are asked about a version that is neither confirmed nor denied.
@@ -131,7 +131,7 @@ func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt ti
 	for {
 		votes := s.tally.countVotes(offered.VersionID)
 		deadline := votes.nextDueAt
-		if votes.getMargin() >= minMargin && deadline.After(offeredAt.Add(stragglerDelay)) {
+		if votes.getMargin() >= minMargin && len(votes.deniers) == 0 && deadline.After(offeredAt.Add(stragglerDelay)) {
 			deadline = offeredAt.Add(stragglerDelay)
 		}
 		if votes.getMargin() >= ballotCount || votes.getMargin() < 0 || !time.Now().Before(deadline) || ctx.Err() != nil {
