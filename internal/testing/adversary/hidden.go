@@ -1,7 +1,9 @@
 package adversary
 
 import (
+	"slices"
 	"sync"
+	"weak"
 
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -14,21 +16,27 @@ const hiddenSourceLifetime = 500
 
 // hiddenSources lets the liars of one process offer the snapshots of each other's seats.
 type hiddenSources struct {
-	mutex  sync.Mutex
-	liars  []*Liar
+	mutex sync.Mutex
+	// liars does not keep departed peers in memory.
+	liars  []weak.Pointer[Liar]
 	newest cache[record.TopicID, *Liar]
 }
 
 func (h *hiddenSources) addLiar(l *Liar) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.liars = append(h.liars, l)
+	h.liars = append(slices.DeleteFunc(h.liars, func(known weak.Pointer[Liar]) bool { return known.Value() == nil }), weak.Make(l))
 }
 
-func (h *hiddenSources) listLiars() []*Liar {
+func (h *hiddenSources) listLiars() (liars []*Liar) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.liars
+	for _, known := range h.liars {
+		if l := known.Value(); l != nil {
+			liars = append(liars, l)
+		}
+	}
+	return liars
 }
 
 // buildHiddenManifestRules returns the rules of a server that offers and vouches for the newest snapshot that any accomplice's

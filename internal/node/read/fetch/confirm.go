@@ -24,7 +24,7 @@ const (
 	// A version with minMargin more holders than deniers is pinned once no answer is missing, or after stragglerDelay if it has no deniers.
 	minMargin      = 2
 	stragglerDelay = 10 * time.Millisecond
-	// extraBallotCount more replicas are asked about a version that is neither confirmed nor denied.
+	// extraBallotCount more replicas are asked if the first offer is not confirmed, and again for the last.
 	extraBallotCount = 2
 	// After maxUnconfirmedCount offers, a search pins the one with the largest margin, so that denials cost a bounded time.
 	maxUnconfirmedCount = 3
@@ -112,11 +112,12 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	s.requestMissingBallots(r, offered)
 	votes := s.waitForVotes(ctx, offered, offeredAt)
 	s.unconfirmed = append(s.unconfirmed, offered)
-	// Another offer is on its way from a dissenter, unless this one is the last.
-	isLast, isOpen := len(s.unconfirmed) >= maxUnconfirmedCount, votes.getMargin() >= 0 && votes.getMargin() < minMargin
-	if isOpen && (isLast || len(s.unconfirmed) == 1 && votes.dissentCount == 0) {
+	isLast := len(s.unconfirmed) >= maxUnconfirmedCount
+	if votes.getMargin() < minMargin && (len(s.unconfirmed) == 1 || isLast) {
 		s.requestBallots(r, extraBallotCount, true)
-		votes = s.waitForVotes(ctx, offered, offeredAt)
+		if isLast || votes.dissentCount == 0 { // A dissenter's own offer is the next to be judged.
+			votes = s.waitForVotes(ctx, offered, offeredAt)
+		}
 	}
 	// Without any objection, the other replicas are down or starting, and another offer would fare no better.
 	isUnopposed := len(votes.deniers)+votes.dissentCount == 0
@@ -127,6 +128,7 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 }
 
 // waitForVotes returns the votes for the version of offered once they decide, or no answer is due any more.
+// Denials do not end the wait for the last offer, because the missing answers then choose among all offers.
 func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt time.Time) versionVotes {
 	for {
 		votes := s.tally.countVotes(offered.VersionID)
@@ -134,7 +136,8 @@ func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt ti
 		if votes.getMargin() >= minMargin && len(votes.deniers) == 0 && deadline.After(offeredAt.Add(stragglerDelay)) {
 			deadline = offeredAt.Add(stragglerDelay)
 		}
-		if votes.getMargin() >= ballotCount || votes.getMargin() < 0 || !time.Now().Before(deadline) || ctx.Err() != nil {
+		isDenied := votes.getMargin() < 0 && len(s.unconfirmed) < maxUnconfirmedCount
+		if votes.getMargin() >= ballotCount || isDenied || !time.Now().Before(deadline) || ctx.Err() != nil {
 			return votes
 		}
 		select {

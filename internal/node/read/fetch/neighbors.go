@@ -122,7 +122,7 @@ func (t *neighborTable) listOutdated(header *epoch.Header, now int64) (indexes [
 
 // keepNeighbors follows a lookup that members have served under r, with the snapshot of server.
 func (c *Client) keepNeighbors(r *route, server netip.AddrPort) {
-	if r.isSplit || r.prefersReplicas() || !r.header.HasVersion4() || !c.prober.isUseful() {
+	if r.isSplit || r.prefersReplicas() || !r.header.HasVersion4() {
 		return
 	}
 	t := &c.neighbors
