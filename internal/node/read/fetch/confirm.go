@@ -115,12 +115,12 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	isLast := len(s.unconfirmed) >= maxUnconfirmedCount
 	if votes.getMargin() < minMargin && (len(s.unconfirmed) == 1 || isLast) {
 		s.requestBallots(r, extraBallotCount, true)
-		if isLast || votes.dissentCount == 0 { // A dissenter's own offer is the next to be judged.
+		if isLast || len(votes.dissent) == 0 { // A dissenter's own offer is the next to be judged.
 			votes = s.waitForVotes(ctx, offered, offeredAt)
 		}
 	}
 	// Without any objection, the other replicas are down or starting, and another offer would fare no better.
-	isUnopposed := len(votes.deniers)+votes.dissentCount == 0
+	isUnopposed := len(votes.deniers)+len(votes.dissent) == 0
 	if votes.getMargin() < minMargin && !isUnopposed && !isLast {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt ti
 		if votes.getMargin() >= minMargin && len(votes.deniers) == 0 && deadline.After(offeredAt.Add(stragglerDelay)) {
 			deadline = offeredAt.Add(stragglerDelay)
 		}
-		isDenied := votes.getMargin() < 0 && len(s.unconfirmed) < maxUnconfirmedCount
+		isDenied := (votes.getMargin() < 0 || votes.getMargin() < minMargin && votes.isOutvoted) && len(s.unconfirmed) < maxUnconfirmedCount
 		if votes.getMargin() >= ballotCount || isDenied || !time.Now().Before(deadline) || ctx.Err() != nil {
 			return votes
 		}

@@ -21,10 +21,10 @@ import (
 const (
 	// A client keeps neighbors for neighborLifetime after its last lookup at members.
 	neighborLifetime = 90 * time.Second
-	// A refresh starts between refreshDelay and three times that after a lookup or a rotation. Reads move 4 s after a rotation.
+	// A refresh starts between refreshDelay and three times that after a rotation. Reads move 4 s after it.
 	refreshDelay = time.Second
-	// minRefreshInterval separates the refreshes that rotations cause.
-	minRefreshInterval = 10 * time.Second
+	// refreshInterval separates two refreshes. It also precedes the first, so a client that exits after one lookup causes none.
+	refreshInterval = 10 * time.Second
 	// Of the last maxReferrerCount servers, up to askedReferrerCount are asked in one refresh.
 	maxReferrerCount   = 4
 	askedReferrerCount = 2
@@ -52,7 +52,9 @@ type neighborTable struct {
 	topic                           record.TopicID
 	usedAt                          time.Time
 	isSpecialized, hasSeveralTopics bool
-	timer                           *time.Timer
+	// timer is set from the scheduling of a refresh until its end, at refreshedAt.
+	timer       *time.Timer
+	refreshedAt time.Time
 }
 
 // listNeighbors returns the measured, near members of the lists for whose cohort matches holds.
@@ -133,34 +135,36 @@ func (c *Client) keepNeighbors(r *route, server netip.AddrPort) {
 	t.referrers = append(slices.DeleteFunc(t.referrers, func(known netip.AddrPort) bool { return known == server }), server)
 	t.referrers = slices.Delete(t.referrers, 0, max(len(t.referrers)-maxReferrerCount, 0))
 	if t.topic, t.usedAt = r.topic, time.Now(); t.timer == nil {
-		c.scheduleRefresh(0)
+		c.scheduleRefresh(true)
 	}
 }
 
-// scheduleRefresh requires c.neighbors.mutex. c.neighbors.timer stays set until the last refresh has ended.
-func (c *Client) scheduleRefresh(delay time.Duration) {
-	c.neighbors.timer = time.AfterFunc(delay+refreshDelay+rand.N(2*refreshDelay), func() {
-		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
-			c.refreshNeighbors(ctx)
-			c.scheduleNextRefresh()
-		})
-	})
-}
-
-// scheduleNextRefresh waits for the next rotation, unless the lists will not be needed by then.
-func (c *Client) scheduleNextRefresh() {
-	now, delay := c.Now(), neighborLifetime/2
+// scheduleRefresh waits for the next rotation, or for refreshInterval if isOutdated is set and no rotation follows soon.
+// It requires c.neighbors.mutex. c.neighbors.timer is nil afterwards if the lists will not be needed by then.
+func (c *Client) scheduleRefresh(isOutdated bool) {
+	t, now, delay := &c.neighbors, c.Now(), neighborLifetime
 	for _, info := range c.config.Resolver.GetLatestHeader().Cohorts {
 		if untilRotation := time.Duration(resolver.GetRotationTime(&info)-now) * time.Millisecond; untilRotation > 0 {
-			delay = min(delay, max(untilRotation, minRefreshInterval))
+			delay = min(delay, untilRotation)
 		}
 	}
-	t := &c.neighbors
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.timer = nil; time.Since(t.usedAt)+delay < neighborLifetime {
-		c.scheduleRefresh(delay)
+	if isOutdated && delay > 2*refreshInterval {
+		delay = refreshInterval
 	}
+	delay = max(delay, refreshInterval-time.Since(t.refreshedAt))
+	if t.timer = nil; time.Since(t.usedAt)+delay >= neighborLifetime {
+		return
+	}
+	t.timer = time.AfterFunc(delay+refreshDelay+rand.N(2*refreshDelay), func() {
+		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
+			c.refreshNeighbors(ctx)
+			isOutdated := c.prober.isUseful() && len(t.listOutdated(c.config.Resolver.GetLatestHeader(), c.Now())) > 0
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.refreshedAt = time.Now()
+			c.scheduleRefresh(isOutdated)
+		})
+	})
 }
 
 // refreshNeighbors asks a near server for the outdated lists and probes their members, so a false list costs no lookup any time.

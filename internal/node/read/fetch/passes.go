@@ -57,10 +57,8 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	switch {
 	case r.tally != nil:
 		s.requestBallots(r, ballotCount, false)
-	case r.needsConfirmation() && r.hints.isIdle: // The offers are the ballots. Honest replicas offer one of two versions.
+	case r.needsConfirmation(): // The offers are the ballots. Honest replicas offer one of two versions.
 		pass.InitialCount = ballotCount
-	case r.needsConfirmation():
-		pass.InitialCount = minMargin
 	}
 	return pass
 }

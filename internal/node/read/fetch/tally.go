@@ -83,8 +83,9 @@ type versionVotes struct {
 	holders, deniers []netip.AddrPort
 	// available holds the holders that have bandwidth to spare.
 	available []netip.AddrPort
-	// dissentCount servers have offered another version without listing theirs.
-	dissentCount int
+	// dissent holds the other versions that servers have offered without listing theirs. isOutvoted is set if two agree.
+	dissent    []message.VersionID
+	isOutvoted bool
 	// nextDueAt is the earliest time at which a missing answer becomes overdue, or zero.
 	nextDueAt time.Time
 }
@@ -103,7 +104,8 @@ func (t *versionTally) countVotes(version message.VersionID) (votes versionVotes
 		case len(b.listed) > 0:
 			votes.deniers = append(votes.deniers, b.server)
 		case b.hasOffered:
-			votes.dissentCount++
+			votes.isOutvoted = votes.isOutvoted || slices.Contains(votes.dissent, b.offered)
+			votes.dissent = append(votes.dissent, b.offered)
 		case time.Now().Before(b.dueAt) && (votes.nextDueAt.IsZero() || b.dueAt.Before(votes.nextDueAt)):
 			votes.nextDueAt = b.dueAt
 		}
