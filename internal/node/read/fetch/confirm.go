@@ -26,7 +26,7 @@ const (
 	stragglerDelay = 10 * time.Millisecond
 	// extraBallotCount more replicas are asked if the first offer is not confirmed, and again for the last.
 	extraBallotCount = 2
-	// After maxUnconfirmedCount offers, a search pins the one with the largest margin, so that denials cost a bounded time.
+	// From its maxUnconfirmedCount-th offer on, a search accepts a tie, and after its pass any margin. Denials thus cost a bounded time.
 	maxUnconfirmedCount = 3
 )
 
@@ -113,7 +113,7 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	votes := s.waitForVotes(ctx, offered, offeredAt)
 	s.unconfirmed = append(s.unconfirmed, offered)
 	isLast := len(s.unconfirmed) >= maxUnconfirmedCount
-	if votes.getMargin() < minMargin && (len(s.unconfirmed) == 1 || isLast) {
+	if votes.getMargin() < minMargin && (len(s.unconfirmed) == 1 || len(s.unconfirmed) == maxUnconfirmedCount) {
 		s.requestBallots(r, extraBallotCount, true)
 		if isLast || len(votes.dissent) == 0 { // A dissenter's own offer is the next to be judged.
 			votes = s.waitForVotes(ctx, offered, offeredAt)
@@ -121,6 +121,12 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	}
 	// Without any objection, the other replicas are down or starting, and another offer would fare no better.
 	isUnopposed := len(votes.deniers)+len(votes.dissent) == 0
+	if votes.getMargin() < 0 {
+		for _, holder := range votes.holders {
+			s.client.engine.RecordBusy(holder) // The next offer should come from a denier.
+		}
+		return nil
+	}
 	if votes.getMargin() < minMargin && !isUnopposed && !isLast {
 		return nil
 	}
