@@ -98,7 +98,7 @@ func computeNearLimit(paths request.Paths) time.Duration {
 
 // isUniform reports whether any server is near enough.
 func isUniform(paths request.Paths) bool {
-	return paths.PeerCount >= minPathCount && paths.Mean <= computeNearLimit(paths)
+	return paths.PeerCount >= minPathCount && paths.Mean <= max(shortRoundTrip, paths.Nearest+paths.Nearest/4)
 }
 
 // isUseful reports whether probes can find better servers. Behind a long queue, near ones would look distant.

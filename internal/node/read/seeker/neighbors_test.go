@@ -11,13 +11,14 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-// Half of the peers are near, so 24 referrals lack a near one with probability 1e-9. Both cohorts rotate during the lookups.
+// Each round trip applies to a third of the peers, so a first wave of 12 probes looks uniform with probability below 1e-4.
+// Both cohorts rotate during the lookups.
 func TestSmallTopicsTakeTwoNearRoundTripsThroughRotations(t *testing.T) {
-	const near, distant = 20 * time.Millisecond, 200 * time.Millisecond
+	const near, middle, distant = 20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		network := readnet.StartTopics(t, readnet.TopicOptions{
 			ProviderCounts: []int{3, 3, 3, 3, 3, 3}, PeerCount: 64, CohortCount: 2, CohortSize: 40, ProtocolVersion: epoch.Version4,
-			IsLiar: func(int) bool { return false }, Links: &readnet.Links{RoundTrips: [][]time.Duration{{near, distant}, {distant, near}}},
+			IsLiar: func(int) bool { return false }, Links: &readnet.Links{RoundTrips: [][]time.Duration{{near, distant, middle}, {distant, near, distant}, {middle, distant, near}}},
 		})
 		client := network.NewLinkedSeeker(0, netem.AccessLink{})
 		for index := range 10 {
