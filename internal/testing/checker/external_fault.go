@@ -16,7 +16,7 @@ import (
 	"example.com/cohortnet/internal/testing/history"
 )
 
-// externalTimeError bounds how late the stated start of an external pause may be.
+// externalTimeError bounds the error of the stated start and end of an external pause.
 const externalTimeError = 2 * time.Second
 
 // ExternalFault is a fault that was injected from outside the runner.
@@ -61,6 +61,10 @@ func convertUnixSeconds(seconds float64) history.Time { return history.Time(math
 
 // addExternalFaults adds the events that the runner would have recorded for Options.ExternalFaults.
 func (t *Truth) addExternalFaults() error {
+	t.intactHosts = map[int]bool{}
+	for host := range t.run.Hosts {
+		t.intactHosts[host] = !t.options.LostHistories // The option names no hosts.
+	}
 	for index, fault := range t.options.ExternalFaults {
 		if err := t.addExternalFault(fault); err != nil {
 			return fmt.Errorf("external fault: index=%d: %w", index, err)
@@ -86,7 +90,10 @@ func (t *Truth) addExternalFault(fault ExternalFault) error {
 		return err
 	}
 	t.faults = append(t.faults, history.Fault{Name: cmp.Or(fault.Name, fault.Kind), Start: start, End: end})
-	t.options.LostHistories = t.options.LostHistories || effect.losesHistories
+	if effect.losesHistories {
+		t.options.LostHistories = true
+		maps.DeleteFunc(t.intactHosts, func(host int, _ bool) bool { return hosts[host] })
+	}
 	if fault.End == 0 {
 		end = infiniteTime
 	}
@@ -132,6 +139,11 @@ func (t *Truth) interruptHosts(hosts map[int]bool, effect faultEffect, interrupt
 	}
 }
 
+// mayLackHistory reports whether p, which is nil if the history does not name it, can have issued records that the history lacks.
+func (t *Truth) mayLackHistory(p *provider) bool {
+	return t.options.LostHistories && (p == nil || len(p.presence) == 0 || !t.intactHosts[p.presence[0].Host])
+}
+
 // isPaused reports whether an external fault had paused host at the given time.
 func (t *Truth) isPaused(host int, at history.Time) bool {
 	return slices.ContainsFunc(t.pauses[host], func(pause period) bool { return pause.start <= at && at < pause.end })
@@ -143,12 +155,13 @@ func (t *Truth) isOnline(p *provider, at history.Time) bool {
 }
 
 // getEarliestReturn returns a lower bound on the time at which the lookup returned. Its host
-// can have been paused between that and the timestamp.
+// can have been paused between that and the timestamp, which then lies at the end of the pause.
 func (c *lookupCheck) getEarliestReturn() history.Time {
 	returnedAt := c.End.Add(-recordingDelay)
 	for _, pause := range c.truth.pauses[c.Host] {
-		if pausedAt := pause.start.Add(-externalTimeError); c.Start < pause.start.Add(externalTimeError) && pausedAt < c.End {
-			returnedAt = min(returnedAt, max(pausedAt, c.Start))
+		isAtEnd := c.End.Add(-recordingDelay-externalTimeError) <= pause.end && pause.end <= c.End.Add(externalTimeError)
+		if isAtEnd && c.Start < pause.start.Add(externalTimeError) {
+			returnedAt = min(returnedAt, max(pause.start.Add(-externalTimeError), c.Start))
 		}
 	}
 	return returnedAt

@@ -63,6 +63,35 @@ func TestPauseExcusesALateTimestampOnlyOnItsHost(t *testing.T) {
 	runListingTests(t, []listingTest{newTest("", 50, "0"), newTest(CheckExpiredRecord, 50, "1"), newTest(CheckExpiredRecord, modelLease+5, "0")})
 }
 
+// The lookup starts at 50 s and has a record that expired 1 s before its timestamp.
+func TestPauseExcusesOnlyATimestampAtItsEnd(t *testing.T) {
+	t.Parallel()
+	const timestamp = modelLease + 1
+	newTest := func(expected CheckName, start, end float64) listingTest {
+		return listingTest{fmt.Sprint(start, " ", end), expected, func(f *listingFixture) {
+			f.lookup.End = getModelTime(timestamp)
+			f.options.ExternalFaults = readFault(f, "pause", start, end, "0")
+		}}
+	}
+	runListingTests(t, []listingTest{
+		newTest("", 50, timestamp-2), newTest(CheckExpiredRecord, 50, timestamp-2.2),
+		newTest("", 50, timestamp+1.9), newTest(CheckExpiredRecord, 50, timestamp+2.1), newTest(CheckExpiredRecord, 50, 0),
+	})
+}
+
+func TestDestroyedHostExcusesOnlyItsOwnUnknownRecords(t *testing.T) {
+	t.Parallel()
+	// The listing has a record without an issued event, of a provider on host 1.
+	newTest := func(expected CheckName, hosts string, lostHistories bool) listingTest {
+		return listingTest{fmt.Sprint(hosts, " ", lostHistories), expected, func(f *listingFixture) {
+			f.writer.Write(history.Event{Presence: &history.Presence{Time: getModelTime(0), PublicKey: f.providers[0].key[32:], Online: true, Host: 1}})
+			f.records[0] = f.providers[0].signRecord(1, modelLease)
+			f.options = Options{LostHistories: lostHistories, ExternalFaults: readFault(f, "replace", 1, 5, hosts)}
+		}}
+	}
+	runListingTests(t, []listingTest{newTest("", "1", false), newTest(CheckUnknownRecord, "2", false), newTest("", "2", true)})
+}
+
 func TestExternalFaultHasFigures(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, 1)

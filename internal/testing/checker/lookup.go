@@ -81,7 +81,7 @@ func (c *lookupCheck) checkRecords() map[publicKey]bool {
 			c.failf(CheckInvalidRecord, "provider=%.8x: topicID=%.8x belongs to another topic", record.Provider, record.Topic)
 		case record.getExpiry() <= c.getEarliestReturn().Add(-c.truth.getClockError()):
 			c.failf(CheckExpiredRecord, "provider=%.8x expired %v before return", record.Provider, c.End.Sub(record.getExpiry()))
-		case !record.issued && !c.truth.options.LostHistories:
+		case !record.issued && !c.truth.mayLackHistory(record.provider):
 			c.failf(CheckUnknownRecord, "provider=%.8x sequence=%d has no issued event", record.Provider, record.Sequence)
 		case returnedKeys[record.Provider]:
 			c.failf(CheckMalformedResult, "provider=%.8x is returned twice", record.Provider)

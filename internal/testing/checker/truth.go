@@ -30,6 +30,8 @@ type Truth struct {
 	outages  map[string][]history.Outage   // by public key, or "" for all providers
 	faults   []history.Fault               // ascending by start
 	pauses   map[int][]period              // external ones, by host
+	// intactHosts holds the indexes of the hosts whose histories are known to be whole, despite Options.LostHistories.
+	intactHosts map[int]bool
 
 	timeRanges []TimeRange
 }
@@ -183,7 +185,7 @@ func (t *Truth) getTopic(name string) *topic {
 
 // computeDigest identifies the truth, whatever the order of its events.
 func (t *Truth) computeDigest() history.Fingerprint {
-	summary := history.Record{SignedBytes: fmt.Append(nil, *t.run, t.faults, t.options.LostHistories, t.options.ExternalFaults)}
+	summary := history.Record{SignedBytes: fmt.Append(nil, *t.run, t.faults, t.options.LostHistories, t.intactHosts, t.options.ExternalFaults)}
 	digest := summary.Fingerprint()
 	for fingerprint := range t.writes {
 		digest += fingerprint
