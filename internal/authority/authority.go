@@ -55,6 +55,8 @@ type Config struct {
 	Conn net.PacketConn
 	// ProbeConn replaces the UDP socket that sends probes, which no peer contacts first. Close closes it.
 	ProbeConn net.PacketConn
+	// Engine replaces the consensus engine, whose TCP connections cannot run in virtual time. Close closes it.
+	Engine Engine
 	// SnapshotInterval replaces consensus.DefaultSnapshotInterval. All authorities must use the same.
 	SnapshotInterval int64
 	// WrapHandler, WrapNetwork and RewriteBatch let a test alter what the authority answers, sends and submits.
@@ -69,7 +71,7 @@ type Authority struct {
 	signer      *ledger.Signer
 	key         record.PublicKey
 	cookieKey   cookieKey
-	engine      *consensus.Engine
+	engine      Engine
 	claims      *claimQueue
 	presence    *presenceTable
 	activity    *activityTable
@@ -164,7 +166,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	a.presence = newPresenceTable(config.Genesis, probeClient)
 	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
 	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
-	a.engine, err = consensus.Start(consensus.Config{
+	a.engine, err = a.startEngine(consensus.Config{
 		Genesis:            config.Genesis,
 		SigningKey:         a.signer.SigningKey,
 		ConsensusKey:       config.Secret.deriveConsensusKey(),

@@ -1,6 +1,7 @@
 // Package virtualnet runs whole peers in the virtual time of testing/synctest, on in-memory sockets
-// and temporary directories. Its authorities grant every request, and publish the headers that the
-// test asks for. Create a network inside synctest.Test, and call its methods from that goroutine.
+// and temporary directories. The authorities of New and Open grant every request, and publish the headers that the
+// test asks for. NewWithLedger runs a real authority. Create a network inside synctest.Test, and call its methods from that goroutine.
+// Other goroutines may restart different peers meanwhile.
 package virtualnet
 
 import (
@@ -40,15 +41,22 @@ func getAddress(port int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 2}), uint16(port))
 }
 
-// New returns a network with one authority, peerCount serving peers and no header.
-func New(t *testing.T, parameters epoch.Parameters, peerCount int) *Network {
+const authorityPort, consensusPort, probePort = 60_000, 60_001, 60_002
+
+func generateNetwork(t *testing.T, parameters epoch.Parameters) (*epoch.Genesis, []authority.Secret) {
 	t.Helper()
-	const authorityPort = 60_000
-	addresses := []authority.Addresses{{Peer: getAddress(authorityPort), Consensus: getAddress(authorityPort + 1)}}
+	addresses := []authority.Addresses{{Peer: getAddress(authorityPort), Consensus: getAddress(consensusPort)}}
 	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "virtualnet", parameters, addresses)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return genesis, secrets
+}
+
+// New returns a network with one authority, peerCount serving peers and no header.
+func New(t *testing.T, parameters epoch.Parameters, peerCount int) *Network {
+	t.Helper()
+	genesis, secrets := generateNetwork(t, parameters)
 	n := Open(t, genesis, secrets)
 	for range peerCount {
 		n.AddPeer(node.ModeServe)
