@@ -117,8 +117,8 @@ func New(config Config) (*Node, error) {
 // Close stops the node and waits for its goroutines. Registrations are not withdrawn:
 // they lapse with their leases, or resume when a node starts on the same DataDirectory.
 //
-// In ModeServe it first tells the directory. If a cohort would lose its quorum, the node keeps its
-// seats for up to 30 s, until other peers have taken them over.
+// In ModeServe it first tells the directory. The node keeps its seats until its cohorts have shown
+// a quorum without it, or other peers have taken them over. That takes a few seconds, and at most 30 s.
 func (n *Node) Close() error { return n.Shutdown(context.Background()) }
 
 // Shutdown is Close, except that the end of ctx also ends the wait for the directory and for other peers.

@@ -45,7 +45,8 @@ type Peer struct {
 	// closeOnce returns the result of the first Close.
 	closeOnce func() error
 	// isStarted keeps requests away from parts that New has not yet connected.
-	isStarted atomic.Bool
+	isStarted  atomic.Bool
+	isStopping atomic.Bool
 
 	mux            *rpc.Mux // nil outside ModeServe
 	endpoint       *transport.Endpoint

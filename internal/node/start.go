@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/introduction"
@@ -119,6 +120,7 @@ func (p *Peer) startServices() (err error) {
 		return nil
 	}
 	p.seatAssigned = make(chan struct{}, 1)
+	rpc.IsStopping.Handle(p.mux, p.handleIsStopping)
 	address.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity)
 	clock.Serve(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.Now)
 	clock.ServeBounded(p.mux, config.Genesis.NetworkID(), config.Keys.Identity, p.clock.ReadBoundedTime)

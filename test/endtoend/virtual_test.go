@@ -48,22 +48,27 @@ func runVirtualTest(t *testing.T, parameters epoch.Parameters, cohortSize int, t
 		n.StartEpoch(headerLead, nil, listIndexes(0, cohortSize))
 		time.Sleep(headerLead)
 		n.observer = n.AddPeer(node.ModeSeek)
-		registrations, ctx := errgroup.WithContext(testnet.NewContext(t))
-		for range virtualProviderCount {
-			added := n.AddPeer(node.ModeProvide)
-			n.providers = append(n.providers, added)
-			registrations.Go(func() error {
-				_, err := added.Advertise(ctx, topicName, provider.Advertisement{Addresses: []string{"/ip4/127.0.0.1/tcp/4000"}})
-				return err
-			})
-		}
-		requireNoError(t, registrations.Wait())
-		time.Sleep(visibilityBound)
-		if n.observeListings(time.Second) > 0 {
-			t.Fatal("the first listing is not complete")
-		}
+		n.addProviders()
 		test(t, n)
 	})
+}
+
+// addProviders registers virtualProviderCount providers, and requires a complete listing of them.
+func (n *virtualNetwork) addProviders() {
+	registrations, ctx := errgroup.WithContext(testnet.NewContext(n.t))
+	for range virtualProviderCount {
+		added := n.AddPeer(node.ModeProvide)
+		n.providers = append(n.providers, added)
+		registrations.Go(func() error {
+			_, err := added.Advertise(ctx, topicName, provider.Advertisement{Addresses: []string{"/ip4/127.0.0.1/tcp/4000"}})
+			return err
+		})
+	}
+	requireNoError(n.t, registrations.Wait())
+	time.Sleep(visibilityBound)
+	if n.observeListings(time.Second) > 0 {
+		n.t.Fatal("the first listing is not complete")
+	}
 }
 
 // observeListings lists the topic every second for duration, and returns the time from the start

@@ -64,6 +64,7 @@ func newDriver(ctx context.Context, service *Service) (d *driver, err error) {
 		FS:        config.FS, Path: config.Directory, Logger: config.Logger,
 		GetUptime:         func() int64 { return time.Since(startedAt).Milliseconds() },
 		GetUplinkRate:     func() int64 { return int64(config.Client.GetEgress().BitsPerSecond / 8) },
+		GetAbstention:     service.abstention.Load,
 		GetShedWriteCount: func() uint64 { return config.Client.GetShedWriteCount() + service.refusedWriteCount.Load() },
 	}
 	_, _ = rand.Read(hostConfig.RandomSeed[:]) // never fails

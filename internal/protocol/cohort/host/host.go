@@ -47,6 +47,8 @@ type Config struct {
 	GetUptime func() int64
 	// GetUplinkRate is seat.Config.GetUplinkRate.
 	GetUplinkRate func() int64
+	// GetAbstention is seat.Config.GetAbstention.
+	GetAbstention func() int64
 	// GetShedWriteCount returns the number of writes that the driver has discarded under overload.
 	GetShedWriteCount func() uint64
 }

@@ -50,6 +50,7 @@ func (h *Host) configureSeat(id epoch.CohortID) (seat.Config, error) {
 	config := seat.Config{
 		Header: directory.FindHeader(id.Generation), IdentityKey: h.config.IdentityKey, SeatKey: h.config.SeatKey,
 		Directory: directory, Witnesses: h.witnesses, ProcessStartedAt: h.peer.StartedAt, GetUplinkRate: h.config.GetUplinkRate,
+		GetAbstention: h.config.GetAbstention,
 	}
 	if h.isObsolete(id, cmp.Or(config.Header, h.assignments.loggedHeaders[id.Generation])) {
 		return config, errNotSeated

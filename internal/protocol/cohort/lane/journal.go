@@ -69,7 +69,7 @@ type Watermark struct {
 
 // Journal encodes the changes of a Store as log entries. The zero value starts with a rewrite.
 type Journal struct {
-	isValid                 bool
+	isValid, needsWatermark bool
 	length, rewrittenLength int
 
 	held      snapshot.Vector
@@ -88,6 +88,9 @@ func (j *Journal) Invalidate() { j.isValid = false }
 func (j *Journal) LacksState(latest *snapshot.Certificate) bool {
 	return latest != nil && !j.certified.Covers(latest.Checkpoint.Vector)
 }
+
+// RequireWatermark makes each Flush until the next rewrite log its watermark, even if nothing else has changed.
+func (j *Journal) RequireWatermark() { j.needsWatermark = true }
 
 // Flush returns the entries that bring the log up to date with store, sealState and watermark. If isRewrite
 // is set, they replace the log.
@@ -115,7 +118,7 @@ func (j *Journal) Flush(store *Store, sealState SealState, watermark Watermark) 
 		j.appendEntry(logEntry{Certificate: sealState.Seal})
 	}
 	j.sealState = sealState
-	if len(j.entries) > 0 && watermark.HeldSince != 0 { // An idle seat writes nothing.
+	if (len(j.entries) > 0 || j.needsWatermark) && watermark.HeldSince != 0 { // An idle seat writes nothing.
 		j.appendEntry(logEntry{Watermark: &watermark})
 	}
 	if isRewrite {

@@ -1,0 +1,60 @@
+# D19: rolling restarts refused lookups for a minute
+
+**Symptom.** One large run restarted an eighth of its peers at a time, after it had recovered from a larger crash. Nearly all lookups were refused
+for a minute, first as `no_snapshot` and `stale`, with half of the cores idle. Two simpler variants passed. That run's logs were not available,
+so the causes below reproduce its course, but are not proven to be its causes. No reproduction began with `no_snapshot`.
+
+## Method
+
+`virtualnet.NewWithLedger` runs the real authority and ledger in virtual time, with a block every 300 ms in place of consensus. A throwaway driver ran 64 whole peers,
+all of them providers of one split topic, with two cohorts of 40 (13 may be absent), 20 ms of delay and cheap signatures. It restarted eight batches of 8, drew one
+sample per second, and logged each cohort's voting members. Seeds chose notice or kill, the same or a new port, 1 to 20 s of downtime, an earlier crash of 0 to 50%, the epoch, the lease, and
+0 or 10% silent peers. A schedule took about 30 CPU-seconds.
+
+With pauses of at least 10 s, all 11 random schedules passed. Failures needed a smaller margin:
+
+| Schedule, with 5 s of downtime | Refused samples before | Fewest spare members | After | Time for all batches |
+|---|---|---|---|---|
+| notice; 40% had been down for an epoch; pause 3 s | 31, 32 | −4 | 0, 0, 0 | 70 s, now 125 to 134 s |
+| notice; 22% silent; pause 10 s | 30, 46, 24, 42 | −1 to −5 | 0, 0, 0 | 125 s, now 202 to 248 s |
+| notice; 10% silent; no pause | not run | | 0, 0, 0, 0 | 96 to 103 s |
+| kill; 40% had been down for an epoch; 10% silent; pause 3 s | 38, 31, 30, 31 | −6 to −8 | not changed | 64 s |
+
+Five more random schedules with notice and a pause of 3 s passed after the fix.
+
+## Causes
+
+1. **Nobody knew a cohort's real margin.** The directory holds a departing member back only once a third of the seats have given notice or been silent for two
+   check-in intervals. It does not count liars that withhold, members that are catching up, or members that flag. With 20% withholding, an eighth of the others
+   makes 30%, and one of 16 cohorts of 160 then stalls with probability 95%.
+2. **A crash concentrates the seats.** Cohorts that were drawn during it consist of the survivors, for up to an epoch after the others have returned. After a loss of 40%, a batch
+   of an eighth of the peers holds 21% of those seats. Two batches that overlap by one catch-up are 42%; without the crash they are 25%, and pass.
+3. **A restarted member of an idle cohort flagged for 15 s,** because it logs watermarks only with batches. It was then useless for 15 s instead of 6, and the manual allowed
+   the next batch after 10. In the first row above no snapshot was stale: each batch was still flagging when the next one stopped, so one cohort was incomplete for 35 s.
+
+## Fix
+
+A stopping member [abstains in a trial slot](../../docs/protocol.md#shutdown), and stops once its cohorts certify that slot. This measures the margin, whatever consumes it. The abstention also
+logs a watermark. No replicated rule changes, so it works in version 3 and beside older peers, which just stop without a trial.
+
+| Option | Verdict |
+|---|---|
+| Compare the signers of the last certificate with the quorum | Not built. All members of a batch would see the same margin, and a round stops collecting 100 ms after its quorum. |
+| Let the ledger count returning members as absent for 15 s | Not built. It still cannot see liars, and its remedy is a redraw of all cohorts. |
+| Redraw when the roster has grown | Not built. It addresses only cause 2, and adds handovers to a recovery. |
+| Abstain from the signal on, and vote again after a stall | Not built. Staggered trials would keep a cohort without margin stalled. Common trial slots cost it at most every third slot. |
+| Trials without a survey | 5 of 7 members waited 27 s when a whole network stopped. Hence `is-stopping`. |
+
+**Cost.** A shutdown takes up to three slots and a round longer. In a cohort without margin, every third slot has no certificate while a member waits.
+
+**Tests.** `TestShutdownWaitsForAQuorumWithoutTheMember` fails without the trial, `TestIdleMemberDoesNotFlagAfterAShutdown` without the watermark, and
+`TestShutdownOfTheWholeNetworkDoesNotWait` without the survey. `TestRollingRestartInterruptsNothing` (long; `-rolling-seeds N`) failed in 2 of 3 schedules without the trial.
+
+## Wrong guesses and what remains
+
+- We suspected redraws by notice, missed headers and empty replicas. No failing schedule needed any of them. Split topics of 64 records hardly load a replica, though.
+- Two runs of `cohortnet-bench` with 400 peers and 20% liars shared three cores, refused lookups before their first fault, and showed nothing. The liars in virtual time were only silent.
+- Kills, and stops that time out, remain subject to the [limit on the rate](../../docs/operations.md#stopping-restarting-and-moving).
+- By reading: in a cohort that imported a flagged seal, `InheritIncomplete` applies again after each restart, and flags for 4.5 s from the first vote. That also lasts
+  until the rotation after a crash. A trial waits for it. Removing it needs a watermark that states whether it postdates the import.
+- A member that returns on a new port is absent until a redraw. The directory counts it as departed, as before.

@@ -1,0 +1,71 @@
+package endtoend
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+)
+
+// A cohort of shutdownCohortSize tolerates two absent members. The scripted authorities know of none.
+const shutdownCohortSize = 7
+
+// shutDownPeer stops Peers[index] with notice, and returns how long that took.
+func (n *virtualNetwork) shutDownPeer(index int) time.Duration {
+	start := time.Now()
+	if err := n.Peers[index].Shutdown(n.t.Context()); err != nil {
+		n.t.Error(err)
+	}
+	return time.Since(start)
+}
+
+// requireCompleteListings fails unless every listing of the next duration is complete.
+func (n *virtualNetwork) requireCompleteListings(duration time.Duration) {
+	n.t.Helper()
+	if recoveryTime := n.observeListings(duration); recoveryTime > 0 {
+		n.t.Errorf("recoveryTime=%v, expected only complete listings", recoveryTime)
+	}
+}
+
+func TestShutdownWaitsForAQuorumWithoutTheMember(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), shutdownCohortSize, func(t *testing.T, n *virtualNetwork) {
+		const silentIndex, firstIndex, secondIndex = 0, 1, 2
+		n.StopPeer(silentIndex)
+		if duration := n.shutDownPeer(firstIndex); duration > 8*time.Second {
+			t.Errorf("duration=%v, expected one trial in a cohort with a spare member", duration)
+		}
+		var shutdown sync.WaitGroup
+		defer shutdown.Wait()
+		shutdown.Go(func() { n.shutDownPeer(secondIndex) })
+		n.requireCompleteListings(10 * time.Second)
+		n.RestartPeer(firstIndex)
+		n.requireCompleteListings(30 * time.Second)
+	})
+}
+
+func TestIdleMemberDoesNotFlagAfterAShutdown(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), shutdownCohortSize, func(_ *testing.T, n *virtualNetwork) {
+		time.Sleep(time.Minute) // The watermark of the last batch is then too old.
+		n.StopPeer(0)
+		n.shutDownPeer(1)
+		n.RestartPeer(1)
+		n.StopPeer(2)
+		time.Sleep(visibilityBound) // The restarted member has caught up, and completes the quorum.
+		n.requireCompleteListings(visibilityBound)
+	})
+}
+
+func TestShutdownOfTheWholeNetworkDoesNotWait(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), shutdownCohortSize, func(t *testing.T, n *virtualNetwork) {
+		var shutdowns sync.WaitGroup
+		for index := range 2 * shutdownCohortSize {
+			shutdowns.Go(func() {
+				if duration := n.shutDownPeer(index); duration > 6*time.Second {
+					t.Errorf("peer=%d: duration=%v, expected at most two surveys", index, duration)
+				}
+			})
+		}
+		shutdowns.Wait()
+	})
+}
