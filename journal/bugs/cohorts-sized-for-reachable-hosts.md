@@ -20,3 +20,5 @@ It records both shares in `sizing.json`. `authority status` compares them with t
 
 **Tests.** `TestPublicNetworkIsSizedForItsReachableShare` fails without the fix. `TestOverviewMeasuresTheReachableShare` and
 `TestReachabilityWarnsOnlyIfCohortsAreTooSmallForTheMeasuredShare` cover the status.
+
+An operator who sets `cohort_size` needs no share, because `init` then derives nothing from it. Requiring it there too broke every script that creates a small test network on public addresses.

@@ -51,8 +51,8 @@ func newInitCommand() *cobra.Command {
 With --authority, it lists authorities whose operators ran "cohortnet authority keygen".
 Without it, the network is for this machine only, and init also creates the authorities' keys.
 
-A public network needs --reachable-share. Hosts behind NAT hold no seat, so liars get a larger
-share of the seats than of the hosts, and cohorts must be larger. Give a low estimate.`,
+To derive cohort_size for a public network, init needs --reachable-share. Hosts behind NAT hold no seat,
+so liars get a larger share of the seats than of the hosts, and cohorts must be larger. Give a low estimate.`,
 		Example: `  cohortnet init --dir net --set cohort_size=4
   cohortnet init --dir net --name meshwork --reachable-share 80% --authority a.json --authority b.json --authority c.json --authority d.json`,
 		Args: cobra.NoArgs,
@@ -131,10 +131,6 @@ func (f *initFlags) buildGenesis() (*epoch.Genesis, []authority.Secret, error) {
 		isPrivate = isPrivate && !parameters.IsDialable(description.Address)
 	}
 	parameters.AllowPrivateAddresses = isPrivate
-	if !isPrivate && !f.hasReachableShare {
-		return nil, nil, errors.New("a public network needs --reachable-share, such as 80%: the least share of the honest hosts that accept UDP requests from the Internet. " +
-			"The others hold no seat, which raises the liars' share of the seats; see 'cohortnet risk cohort --help'")
-	}
 	if err := f.completeParameters(&parameters, !isPrivate); err != nil {
 		return nil, nil, err
 	}
@@ -170,6 +166,10 @@ func (f *initFlags) completeParameters(parameters *epoch.Parameters, isPublic bo
 	}
 	if err := parameters.Validate(); err != nil {
 		return err
+	}
+	if isPublic && !f.hasReachableShare && !isSet["cohort_size"] {
+		return errors.New("a public network needs --reachable-share, such as 80%: the least share of the honest hosts that accept UDP requests from the Internet. " +
+			"The others hold no seat, which raises the liars' share of the seats; see 'cohortnet risk cohort --help'")
 	}
 	model := f.getRiskModel(parameters)
 	cohort, err := model.FindSize(risk.DefaultMaxStallProbability)

@@ -28,7 +28,7 @@ func TestPublicNetworkIsSizedForItsReachableShare(t *testing.T) {
 	arguments := []string{"init", "--dir", directory, describeAuthority(t, "203.0.113.1:7400")}
 	for flags, expected := range map[string]string{
 		"":                      "--reachable-share",
-		"--set=cohort_size=160": "--reachable-share",
+		"--set=cohort_count=32": "--reachable-share",
 		"--reachable-share=50%": "33.3% of the seats",
 		"--reachable-share=50% --set=cohort_size=160": "33.3% of the seats",
 	} {
@@ -36,6 +36,9 @@ func TestPublicNetworkIsSizedForItsReachableShare(t *testing.T) {
 		if entries, _ := os.ReadDir(directory); !strings.Contains(message, expected) || len(entries) > 0 {
 			t.Fatalf("flags=%q: message=%q, files=%v, expected %q and no file", flags, message, entries, expected)
 		}
+	}
+	if chosen := runForJSON[initResult](t, append(arguments, "--dir", t.TempDir(), "--set=cohort_size=200")...); chosen.Cohort.Size != 200 {
+		t.Errorf("result=%+v, expected the operator's cohort_size=200", chosen)
 	}
 	result := runForJSON[initResult](t, append(arguments, "--reachable-share=75%")...)
 	genesis, err := node.LoadGenesis(result.GenesisPath)
