@@ -20,11 +20,13 @@ Each of the 1,271 default tests ran in a process of its own. They took about 2,1
 | `devnet`, then `acceptance` | 479 | 114, then 308 | 5 |
 | `upgrade` | 274 | 197 | 4 |
 | `scenarios/faults-short` | 260 | 181 | 3 |
+| `scenarios/withdrawal-wave`; `scenarios/no-cohort-growth` | 163; 395 | 169; 158 | 5; 6 |
+| `checker-mutation`, three scenarios at a time | 526 | 332 | 6 |
 | `connectivity`; `link-sharing`; `compare`; `pure-go` | 29; 14; 36; 46 | 59; 41; 39; 55 | 2 each |
 
 **Limit on 32 cores.** The phase `cpu` has 5,600 CPU-seconds, so it needs 175 s, and the builds 55 s. The longest real-time test takes 308 s.
 With `sleep` in place of each step, the real-time phase took 505 s, and no two jobs shared a core.
-The estimate for a whole run is 13 to 15 minutes. It has not been measured on an idle machine.
+Two long searches use under two cores for about 300 s, which bounds the phase `cpu`. The estimate for a whole run is 15 to 16 minutes. It has not been measured on an idle machine.
 
 ## The queue
 
@@ -48,6 +50,7 @@ The estimate for a whole run is 13 to 15 minutes. It has not been measured on an
 Moving 65 tests into tagged files would have separated them from their helpers, and conflicted with all work in progress.
 `long.Require(t)` is one line, still compiles by default, and shows as a skip. The race detector keeps running these tests.
 `go test ./...` then took 732 s on two cores with a filled build cache, at 70% utilization. A first run also compiles.
+**Cost:** a plain `go test` no longer shows their failures. Within half an hour, changes of the read path broke six long tests unnoticed. Pass `-tags long` to `scripts/test-changed` before a commit.
 The memory test took 266 s serially under load, and 117 s with its two measurements in two processes. Its limit still applies to their sum.
 
 ## Tests that failed
@@ -57,6 +60,7 @@ The memory test took 266 s serially under load, and 117 s with its two measureme
 | `TestFirstCallWaitsForSlowNamesUntilItsDeadline` | A call stopped waiting for the DNS once any authority's name had resolved. | A call that cannot be relayed waits for its destination's name. 0 of 1,200 runs failed. |
 | `TestTopicNamesSurviveURLEncoding`, once | Probably the backoff below. The failure itself did not recur. | It no longer panics. |
 | `TestFailingLookupCostsAboutAsMuchAsSuccessfulOne`, always | It partitioned seekers by port, and they had moved to hosts of their own. | It partitions by host. |
+| a checker mutant | Its text pattern no longer matched. | `TestCheckerMutantsCompile` finds that without a scenario. |
 | `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | **Open.** It did not recur in 627 runs, nor in 1,200 of cdaa3aa. Over the real transport, the slowest of 720 such lookups takes 2.3 s instead of 1.7 s. |
 
 **Backoff of check-ins.** All concurrent requests to an authority doubled one delay. With eight ticket requests, an outage of 1 s cost up to 14 s, and the API waits 25 s.
