@@ -11,16 +11,16 @@ all of them providers of one split topic, with two cohorts of 40 (13 may be abse
 sample per second, and logged each cohort's voting members. Seeds chose notice or kill, the same or a new port, 1 to 20 s of downtime, an earlier crash of 0 to 50%, the epoch, the lease, and
 0 or 10% silent peers. A schedule took about 30 CPU-seconds.
 
-With pauses of at least 10 s, all 11 random schedules passed. Failures needed a smaller margin:
+With pauses of at least 10 s, 12 of 13 random schedules passed. The other one killed the peers and changed their ports; see the last section. Otherwise failures needed a smaller margin:
 
 | Schedule, with 5 s of downtime | Refused samples before | Fewest spare members | After | Time for all batches |
 |---|---|---|---|---|
 | notice; 40% had been down for an epoch; pause 3 s | 31, 32 | −4 | 0, 0, 0 | 70 s, now 125 to 134 s |
-| notice; 22% silent; pause 10 s | 30, 46, 24, 42 | −1 to −5 | 0, 0, 0 | 125 s, now 202 to 248 s |
+| notice; 22% silent; pause 10 s | 30, 46, 24, 42 | −1 to −5 | 0, 0, 0, 5 | 125 s, now 202 to 248 s |
 | notice; 10% silent; no pause | not run | | 0, 0, 0, 0 | 96 to 103 s |
 | kill; 40% had been down for an epoch; 10% silent; pause 3 s | 38, 31, 30, 31 | −6 to −8 | not changed | 64 s |
 
-Five more random schedules with notice and a pause of 3 s passed after the fix.
+The 5 refusals followed a batch whose last members timed out after 27 s, in a cohort with three spare members. Five more random schedules with notice and a pause of 3 s passed after the fix.
 
 ## Causes
 
@@ -48,7 +48,7 @@ logs a watermark. No replicated rule changes, so it works in version 3 and besid
 **Cost.** A shutdown takes up to three slots and a round longer. In a cohort without margin, every third slot has no certificate while a member waits.
 
 **Tests.** `TestShutdownWaitsForAQuorumWithoutTheMember` fails without the trial, `TestIdleMemberDoesNotFlagAfterAShutdown` without the watermark, and
-`TestShutdownOfTheWholeNetworkDoesNotWait` without the survey. `TestRollingRestartInterruptsNothing` (long; `-rolling-seeds N`) failed in 2 of 3 schedules without the trial.
+`TestShutdownOfTheWholeNetworkDoesNotWait` without the survey. `TestRollingRestartInterruptsNothing` (long; `-rolling-seeds N`) failed in 2 of 3 schedules without the trial, and in none of 13 with it.
 
 ## Wrong guesses and what remains
 
@@ -57,4 +57,5 @@ logs a watermark. No replicated rule changes, so it works in version 3 and besid
 - Kills, and stops that time out, remain subject to the [limit on the rate](../../docs/operations.md#stopping-restarting-and-moving).
 - By reading: in a cohort that imported a flagged seal, `InheritIncomplete` applies again after each restart, and flags for 4.5 s from the first vote. That also lasts
   until the rotation after a crash. A trial waits for it. Removing it needs a watermark that states whether it postdates the import.
-- A member that returns on a new port is absent until a redraw. The directory counts it as departed, as before.
+- A member that returns on a new port is absent until a redraw, which needs a third of the seats lost. Killing and moving an eighth every 15 s jumped past that point, so a cohort could not seal,
+  and 114 samples were refused until the run ended. Four such schedules with notice passed. A redraw after f/2 moves would probably help, but 20% liars could then force a draw every minute. Not built.
