@@ -56,7 +56,10 @@ func (t *downloadTable) addWorkers(placement *Placement, elapsed time.Duration) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maxCount := 1
-	if len(t.missing) > 0 && placement.prefersMembers(len(t.pin.Shards), elapsed) {
+	if len(t.missing) == 0 {
+		return 0
+	}
+	if _, shardCount := placement.findShards(t.pin); placement.prefersMembers(shardCount, elapsed) {
 		maxCount = fullShardCount
 	} else if t.hasSeed {
 		maxCount = downloadCount
@@ -79,7 +82,8 @@ func (t *downloadTable) claimShard(placement *Placement) (pin *fetch.Pin, shard 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	order := rand.Perm(len(t.missing))
-	if i := slices.Index(t.missing, placement.getSeedShard(len(t.pin.Shards))); i >= 0 {
+	first, shardCount := placement.findShards(t.pin)
+	if i := slices.Index(t.missing, first+placement.getSeedShard(shardCount)); i >= 0 {
 		order = slices.Insert(order, 0, i)
 	}
 	for _, i := range order {
@@ -141,7 +145,9 @@ func (f *Follower) runDownloads(ctx context.Context) {
 		if isPaced {
 			base, err = f.config.Client.DownloadShard(ctx, pin, shard, func() netip.AddrPort {
 				attemptCount++
-				return f.placement.Load().selectDownloadPeer(shard, len(pin.Shards), attemptCount-1, time.Since(f.startedAt))
+				placement := f.placement.Load()
+				first, shardCount := placement.findShards(pin)
+				return placement.selectDownloadPeer(shard-first, shardCount, attemptCount-1, time.Since(f.startedAt))
 			})
 		} else {
 			base, err = f.resumeDownload(ctx, pin, shard, base)

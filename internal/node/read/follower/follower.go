@@ -128,7 +128,7 @@ func (f *Follower) Close() {
 // Done is closed by Close.
 func (f *Follower) Done() <-chan struct{} { return f.ctx.Done() }
 
-// SetPlacement replaces Config.Placement.
+// SetPlacement replaces Config.Placement by one with the same Stripe.
 func (f *Follower) SetPlacement(placement *Placement) { f.placement.Store(placement) }
 
 // GetState returns the current state.

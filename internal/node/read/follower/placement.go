@@ -1,12 +1,15 @@
 package follower
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/discovery/resolver"
+	"example.com/cohortnet/internal/node/read/fetch"
 )
 
 // The replicas of a topic form a tree of groups. A replica takes its updates from any one of parentGroupSize
@@ -30,12 +33,25 @@ type Placement struct {
 	Index    int
 	// Candidates continues Replicas with the peers that are activated next.
 	Candidates []netip.AddrPort
+	// Stripe is the position prefix whose shards all of these peers hold. The zero value is the whole topic.
+	Stripe epoch.Prefix
 	// CohortSize is the number of seats of the topic's root cohort.
 	CohortSize int
 }
 
 // CountDirectReplicas returns how many replicas the members of a cohort with cohortSize seats serve ahead of lookups.
 func CountDirectReplicas(cohortSize int) int { return directReplicasPerSeat * cohortSize }
+
+// findShards returns the range of pin.Shards that overlaps the stripe. p can be nil.
+func (p *Placement) findShards(pin *fetch.Pin) (first, count int) {
+	stripe := cmp.Or(cmp.Or(p, &Placement{}).Stripe, epoch.RootPrefix)
+	for index, entry := range slices.Backward(pin.Shards) {
+		if entry.Prefix.Overlaps(stripe) {
+			first, count = index, count+1
+		}
+	}
+	return first, count
+}
 
 // countRoots returns the number of replicas that follow the members.
 func (p *Placement) countRoots() int { return max(2*p.CohortSize/5, parentGroupSize) }
@@ -79,6 +95,7 @@ func (p *Placement) prefersMembers(shardCount int, elapsed time.Duration) bool {
 }
 
 // getSeedShard returns the shard that the replica downloads first, and then supplies to other new replicas.
+// Here and in selectDownloadPeer, shards count from the first one of the stripe.
 func (p *Placement) getSeedShard(shardCount int) int { return p.Index % shardCount }
 
 // selectDownloadPeer returns the server for one attempt at the download of shard, as in fetch.Client.DownloadShard.

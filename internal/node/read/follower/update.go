@@ -180,7 +180,7 @@ func (f *Follower) loadVersion(ctx context.Context, bundle fetch.Bundle) error {
 }
 
 // planUpdate adds the shards of bundle and the finished downloads to version. It returns the indexes of the
-// shards that need a delta, and of those that need a download.
+// stripe's shards that need a delta, and of those that need a download.
 func (f *Follower) planUpdate(version *Version, bundle fetch.Bundle) (outdated, missing []int) {
 	f.downloads.completeBases(version.Pin, version.bases)
 	for i, base := range version.bases {
@@ -194,10 +194,13 @@ func (f *Follower) planUpdate(version *Version, bundle fetch.Bundle) (outdated, 
 		}
 	}
 	isNewReplica := f.config.Placement != nil && f.GetState().Latest == nil
+	first, shardCount := f.config.Placement.findShards(version.Pin)
 	for _, i := range version.listOutdated() {
-		if isNewReplica && version.bases[i].Len() == 0 {
+		switch {
+		case i < first || i >= first+shardCount:
+		case isNewReplica && version.bases[i].Len() == 0:
 			missing = append(missing, i)
-		} else {
+		default:
 			outdated = append(outdated, i)
 		}
 	}

@@ -29,7 +29,7 @@ const (
 // Version is a whole topic at one snapshot. It is immutable once it is shared.
 type Version struct {
 	Pin *fetch.Pin
-	// Shards holds the tree of each element of Pin.Shards.
+	// Shards holds the tree of each element of Pin.Shards. Those outside Placement.Stripe are empty.
 	Shards []snapshot.Shard
 	// Records holds each shard's live records by rank. It is nil until VerifyRecords succeeds.
 	Records [][]record.Verified

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/follower"
@@ -111,6 +112,37 @@ func TestLongDeltaContinuesAtNextServer(t *testing.T) {
 		defer cancel()
 		if _, err := follower.LoadVersion(ctx, client, requirePin(t, client, network.Topic), base); err != nil {
 			t.Errorf("with one page from each member: %v", err)
+		}
+	})
+}
+
+// Four shards are silent, so the first attempt times out although the link has carried about 4,500 records.
+func TestRetriedDownloadRunsAsManyShardsAsTheLinkCarries(t *testing.T) {
+	const providerCount, silentCount = 6000, 4
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		var isRequested [silentCount]atomic.Bool
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if query, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && query.Shard.Prefix.Parent() == epoch.RootPrefix.Children()[0] {
+				isRequested[query.Shard.Prefix%silentCount].Store(true)
+				return nil
+			}
+			return response
+		})
+		client := network.NewSeeker().Fetcher()
+		var version *follower.Version
+		for range 2 {
+			time.Sleep(time.Second)
+			for index := range isRequested {
+				isRequested[index].Store(false)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+			version, _ = follower.LoadVersion(ctx, client, requirePin(t, client, network.Topic), version)
+			cancel()
+		}
+		for index := range isRequested {
+			if !isRequested[index].Load() {
+				t.Errorf("shard=%d was not requested in the second attempt", index)
+			}
 		}
 	})
 }

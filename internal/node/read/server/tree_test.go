@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/read/follower"
 	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet/linknet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
@@ -132,6 +134,24 @@ func TestSwitchToVersion4UnderLoadAddsTheOtherPools(t *testing.T) {
 		t.Logf("replicaCount=%d and %d, goodput=%.2f and %.2f/s", countBefore, countAfter, getGoodputBefore(), getGoodputAfter())
 		if countBefore > poolSize || countAfter < 3*poolSize/2 || min(getGoodputBefore(), getGoodputAfter()) < lookupsPerSecond {
 			t.Errorf("expected at most %d replicas and then at least %d, and every lookup complete", poolSize, 3*poolSize/2)
+		}
+	})
+}
+
+func TestFollowerOfOneStripeLoadsOnlyItsShards(t *testing.T) {
+	const providerCount = 200
+	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		stripe := epoch.RootPrefix.Children()[2]
+		placement := &follower.Placement{Replicas: []netip.AddrPort{linknet.GetAddress(0)}, Stripe: stripe, CohortSize: readnet.CohortSize}
+		replica := follower.Start(follower.Config{Client: network.NewSeeker().Fetcher(), Topic: network.Topic, Placement: placement})
+		defer replica.Close()
+		time.Sleep(3 * time.Second)
+		renewForOneRound(network, providerCount)
+		time.Sleep(3 * time.Second)
+		for _, entry := range requirePin(t, network.NewSeeker().Fetcher(), network.Topic).Shards {
+			if _, isHeld := replica.GetShard(entry.Root); isHeld != stripe.Overlaps(entry.Prefix) {
+				t.Errorf("prefix=%q, stripe=%q: isHeld=%t", entry.Prefix, stripe, isHeld)
+			}
 		}
 	})
 }
