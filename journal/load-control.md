@@ -122,3 +122,27 @@ Load control costs CPU time. On a busy machine, two runs each, one core for both
 In a profile at 300 lookups/s, system calls took 8% of all CPU time, the runtime's scheduler 6% and CBOR 5%, so we did not
 batch system calls further. Under a burst of writes, polls for held requests and their replies took an eighth; a busy server is
 now polled once per second instead of every 400 ms. A one-way message of one datagram keeps no state.
+
+## Wasted work under overload
+
+In a predecessor of commit cff6254, we counted the members' datagrams by class and their responses by method, with one peer process on a shared machine.
+
+In `goodput-links.json`, the uplinks are full. Members computed 120 to 145 responses with records per second for 78 to 117 complete lookups.
+A tenth of the bytes overtook the queue through the lookups' reserve, hedges included, because only such responses count against it.
+
+| Complete lookups/s in each 5 s from 260 offered, without the last window | Worst and best, three runs side by side |
+|---|---|
+| Unchanged | 88 and 131, 84 and 114, 93 and 130 |
+| All responses count (`journal/lookup-reserve.patch` in that commit) | 94 and 130, 97 and 133, 95 and 128 |
+
+That gain is small, and a test of the transport in virtual time showed no change in latency, so the patch was not adopted.
+Shorter egress queues, of 30 and 80 ms, gained about 8% by themselves and nothing without the reserve, in runs that a lack of memory later disturbed.
+
+**The worst window is 67 to 74% of the best.** A lookup counts in the window of its scheduled time, and a complete one takes 1.2 s in the median, mostly in retries.
+Those before a step lose to the larger load after it, so the windows alternate. By their end times, the unchanged runs have 96 to 118, 86 to 103 and 99 to 116, or 81 to 85%.
+
+In three of those six runs, some lookups were refused as stale. In one traced run, a member was behind from the start of the load, and its snapshot aged to 46 s,
+although its fetches were being answered. Less than half of those bytes were sent. A large response counts against its host's share of the egress, which is 1.5 kB/s there, but we did not isolate that cause.
+
+In `goodput-cpu.json`, nearly every response completes a lookup. The worst windows, 308 of 600 and 259 of 593, are those in which all providers renew within the same quota.
+With 10-minute leases, the windows have 462 to 670, or 514 to 616 by end times.

@@ -167,7 +167,7 @@ fingerprint request discarded the renewals. The first fix for that let one busy 
 Each replica of a 16-shard topic made 17 requests per round. Now every fifth one, a feeder, does that, and the others leave
 one request with a near feeder, which answers as soon as it has the next version. Unlike the earlier attempt with random delays, no request comes too
 early. There is only one level, because each level would add a timeout when a feeder lies.
-[hot-topic-staleness.md](hot-topic-staleness.md) has the later changes to feeders and provisioning.
+[hot-topic-staleness.md](hot-topic-staleness.md) has the later changes to feeders and provisioning, and [replica-tree.md](replica-tree.md) the design that replaced them.
 
 200 replicas in four regions, 300 renewals per round, the real transport in virtual time. Three runs each, side by side on a busy machine,
 without system calls:

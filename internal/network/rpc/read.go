@@ -24,8 +24,7 @@ var (
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
 	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
 	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
-	// FetchBundle is answered a round later, so its admission must not depend on the egress. Its handler lowers all but children.
-	FetchBundle = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassControl, Cost: 500 * time.Microsecond}
+	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
 	// ProveKey is for a restarted provider, and only members answer it.
 	ProveKey = Method[message.ProveKeyRequest, message.ProveKeyResponse]{Kind: 9, Name: "prove-key", MaxRequestLength: 128, Class: transport.ClassReplication}
 	// ActivateReplica is called by a server whose topic needs more replicas. It fails until the replica runs.

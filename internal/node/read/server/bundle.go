@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -28,31 +27,27 @@ func (s *Service) handleFetchBundle(ctx context.Context, client netip.AddrPort, 
 		return nil, errNotFollowed
 	}
 	if !replica.IsChild(client) {
-		if err := cmp.Or(transport.LowerClass(ctx, transport.ClassReplication), s.classifyFollower(ctx, client, request.Poll.Topic)); err != nil {
+		if err := s.classifyFollower(ctx, client, request.Poll.Topic); err != nil {
 			return nil, err
 		}
 	}
 	holdCtx, cancel := context.WithTimeout(ctx, fetch.BundleHoldTime)
 	defer cancel()
 	response, length, isFirst := replica.BuildBundle(holdCtx, client, request)
-	if !isFirst || !s.chargeChildQuota(ctx, length) {
-		if err := transport.LowerClass(ctx, transport.ClassReplication); err != nil {
-			return nil, err
-		}
+	if isFirst {
+		s.chargeChildQuota(ctx, length)
 	}
 	s.servedLength.Add(uint64(length))
 	s.completePoll(&request.Poll, &response.Poll)
 	return response, nil
 }
 
-// chargeChildQuota reports whether the children's quota pays for a response of length bytes, instead of the recipient's share as a host.
-func (s *Service) chargeChildQuota(ctx context.Context, length int) bool {
+// chargeChildQuota lets the children's quota, while it lasts, pay for a response of length bytes instead of the recipient's share as a host.
+func (s *Service) chargeChildQuota(ctx context.Context, length int) {
 	s.childQuota.SetLimit(rate.Limit(childShare * float64(s.fetcher.Config().Client.GetEgress().BitsPerSecond) / 8))
-	isPaid := s.childQuota.AllowN(time.Now(), length)
-	if isPaid {
+	if s.childQuota.AllowN(time.Now(), length) {
 		transport.ExemptFromHostShare(ctx)
 	}
-	return isPaid
 }
 
 var errNotFollowed = fmt.Errorf("%w: the topic is not followed", rpc.ErrUnavailable)

@@ -155,3 +155,23 @@ func TestFollowerOfOneStripeLoadsOnlyItsShards(t *testing.T) {
 		}
 	})
 }
+
+func TestFloodOfLowClaimsStopsNoReplica(t *testing.T) {
+	const floodCount = 9
+	runWithReplicas(t, readnet.Options{ProviderCount: 1, PoolSize: 4}, func(t *testing.T, network *readnet.Network) {
+		pool, client := activatePool(t, network), rpc.NewClient(nil, network.Genesis.NetworkID())
+		low := rpc.ProbeServer.EncodeRequest(client, &message.ServerProbe{Topic: network.Topic})
+		honest := rpc.ProbeServer.EncodeRequest(client, &message.ServerProbe{Topic: network.Topic, ReplicaCount: uint16(len(pool))})
+		for range 20 {
+			for index := range pool {
+				for _, frame := range append(slices.Repeat([][]byte{low}, floodCount), honest) {
+					network.ServeRequest(t.Context(), readnet.MemberCount+index, frame)
+				}
+			}
+			time.Sleep(5 * time.Second)
+		}
+		if actual := network.CountReadyReplicas(); actual != len(pool) {
+			t.Errorf("readyCount=%d, expected %d", actual, len(pool))
+		}
+	})
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // One liar delays the first rank with a notice, certifies the same manifest itself, and sends the
-// decision only to the coordinators, which then stay silent. Seekers and feeders ask the other members.
+// decision only to the coordinators, which then stay silent. Seekers and replicas ask the other members.
 func TestDecisionSentOnlyToCoordinatorsReachesMembers(t *testing.T) {
 	for _, delay := range []int64{50, 250} {
 		withholdDecisions(t, delay)
