@@ -90,12 +90,20 @@ Complete lookups/s in virtual time, at a thirty-second of `meshwork-hot`, with 2
 | The tree as in cff6254 | 318 | 334 | 386 | 545 | 562 |
 | Members supply the replicas in the order of their indexes, with half of their bandwidth instead of 30%; claims prevent no activation | 317 | 412 | 491 | 558 | |
 | 16 shards at once from the members, 1 Mbit/s per replica instead of 1.3, and seekers that measure again after growth; two runs | 323, 318 | 485, 465 | 532 | 562 | 562 |
-SURGE
-The second step would also have added 30% to the replicas at the peak. The reserve replaces it, only for topics that are slow to start, and only up to the direct replicas.
+
+`TestSurgeIsAbsorbedWithAnyPoolSize/1024` has only 10 s before the jump:
+
+| From the jump; offered | 0 s; 328 | 5 s; 562 | 10 s; 562 | 15 s; 562 | 20 s; 562 |
+|---|---|---|---|---|---|
+| Feeders | 308 | 377 | 363 | 416 | 446 |
+| The tree as in cff6254 | 299 | 288 | 354 | 534 | 562 |
+| All of the above, but 1.3 Mbit/s per replica and a reserve of 1.75 times the replicas | 328 | 519 | 546 | 562 | 562 |
+
+Planning 1 Mbit/s would also have added 30% to the replicas at the peak. The reserve replaces that, only for topics that are slow to start, and only up to the direct replicas.
 A direct replica now starts in 3 to 5 s, and the last ones in 7 to 13 s.
 
 ## Retried downloads
 
 After a timeout, a download ran two shards at a time, whatever its link, so a replica of 300,000 records took 36 to 42 s. A new replica now has no such timeout. Other
 downloads run one shard per 1,000 records that their last attempt received, from 2 to 32. A link of 256 kbit/s stays at two.
-LARGE
+In virtual time, with 300,000 records in 256 shards, 80 ms and links of 10 and 50 Mbit/s, one replica starts in 9 s instead of 30, in one run each.

@@ -94,7 +94,16 @@ No message changed its format, so we asked of each new meaning what an old peer 
 | Candidates from other pools | An old peer there ignores the topic | version 4 |
 | Members prefer only six replicas per seat | Old feeders are spread over the whole pool | version 4 |
 
-MIXED
+We ran 240 peers in 24 processes under version 3, with two cohorts of 32 seats, 10% liars, 64 base replicas and 150 lookups/s. Every 3.2 s a random process was killed
+and restarted as the other release, until about two thirds had changed. On four cores of a busy machine, one run each:
+
+| Seekers, authorities and the first peers | Restarted peers | Complete lookups | Violations |
+|---|---|---|---|
+| cdaa3aa | the port | all 15,753 | 0 |
+| the port | cdaa3aa | all 15,753 | 0 |
+
+`TestSwitchToVersion4UnderLoadAddsTheOtherPools` covers the activation in virtual time. Its first form offered 24 lookups/s from four regions to 12 replicas with a tenth of the budget.
+Up to 6% of those were refused before the switch, so it now offers 20 in one region.
 
 ### Liars
 
@@ -112,4 +121,21 @@ cff6254 also admitted every request for a bundle in the class of writes, before 
 
 Feigned demand still starts replicas, as in cdaa3aa, and can now reach every pool. Each peer follows at most four topics on request.
 
-BENCH
+### Real processes
+
+`compare-saturation.json --set saturate=false --set rate_scale=3`, alternating on 32 cores of a separate machine. The port's commit also has version confirmation and lookup traces.
+
+| | cdaa3aa | The port |
+|---|---|---|
+| Incomplete of 90,114 lookups, with the warm-up | 0, 0, 0 | 0, 0, 0 |
+| p99 of the hot topic, ms | 41, 50, 36 | 454, 43, 63 |
+| p99 of the first 5 s after the warm-up, ms | 45, 1,019, 37 | 1,035, 62, 64 |
+| p99 of the later 5 s windows, ms | 32 to 39 | 31 to 69 |
+| CPU ms per lookup | 6.2, 6.2, 5.7 | 6.4, 6.0, 6.7 |
+| Steal time, % | 0.4, 0.6, 0.1 | 0.3, 0.1, 2.5 |
+
+cff6254 had about 1,400 incomplete lookups in each warm-up. They are gone, but we did not isolate their cause: the port also lacks that commit's introductions and its transport.
+One run of each build has a tail of 1 s just after the warm-up. That is the interval of the retry budget, which makes it the suspect; we did not trace it.
+
+`meshwork-hot` with a sixty-fourth of its lookups, 400 peers, 470 providers and pools of 16 completed all 15,968 lookups on four busy cores, in one run. The hot p99 peaked at 808 ms just after the jump,
+and was 226 ms at the end. The busiest honest peer sent 3.6 Mbit/s. So few records hardly test the downloads, and the full scenario has not run.
