@@ -102,11 +102,7 @@ func (e Entry) newLeaf(parameters *epoch.Parameters, isLive bool) *merkle.Leaf[E
 // a ticket must have the grant that certified, a state under header's layout, holds for its provider.
 // The result does not depend on the current time.
 func VerifyEntries(parameters *epoch.Parameters, header *epoch.Header, entries []Entry, certified State) error {
-	return VerifyEntriesInBatch(record.NewBatch(len(entries)), parameters, header, entries, certified)
-}
-
-// VerifyEntriesInBatch is VerifyEntries under the signature rules of batch.
-func VerifyEntriesInBatch(batch *record.Batch, parameters *epoch.Parameters, header *epoch.Header, entries []Entry, certified State) error {
+	batch := record.NewBatch(len(entries))
 	for _, entry := range entries {
 		previous, _ := certified.Find(&header.Layout, entry)
 		if err := entry.QueueChecks(batch, parameters, header, previous); err != nil {
