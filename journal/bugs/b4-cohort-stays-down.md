@@ -1,7 +1,8 @@
 # B4, B5: a cohort stays down after CPU starvation
 
 - **Found by:** an earlier audit, with `test/knownissues/load/starvation.sh`. After 30 s without enough CPU time, lookups still failed 72 s later.
-- **Verdict: open.** One of two causes is fixed. The unchanged reproduction still fails.
+- **Verdict: open, but smaller.** Both causes are addressed. The cohort now recovers, in a median of 47 s, so the reproduction, which allows 10 s, still fails.
+  [Congestion](../congestion.md) has the second fix and its figures. Those below precede it.
 
 ## Causes
 
@@ -9,7 +10,7 @@ They were counted on real processes, and reproduced with a model of CPU time in 
 
 1. **Parallel rounds (fixed).** Up to nine coordinators proposed the same backlog at once. Their rounds shared the CPU and missed the voting window, and each lane then kept a batch of
    duplicates. A cohort whose certificates took 3 s also counted as stalled, and proposed no writes.
-2. **Escalations (open).** One acknowledgement, even a liar's, makes a late provider call all 160 members. That was 2,000 to 7,500 calls per second instead of 90.
+2. **Escalations (now refused during a backlog).** One acknowledgement, even a liar's, makes a late provider call all 160 members. That was 2,000 to 7,500 calls per second instead of 90.
 
 ## Fix
 

@@ -20,4 +20,4 @@ Unchanged, on 16 cores each of the machine that had failed, both builds complete
 **A saturated disk costs more than it did.** Six of the 18 runs of 22ae29b had violations, and none of f1cdbf1. A later run showed their kind: with up to 11,000 threads waiting for
 the disk, some providers signed their first record over 60 s after the request. The checker counts that wait as trying, so it reported `excluded_provider`. No such call had succeeded, as in [A6](l11-provider-without-a-ticket.md).
 A first advertisement writes four files instead of three, and one more whenever its unsaved record is signed again. The six networks had 30,720 advertisements, and a node has at most 64 by default.
-The extra write was kept, because the stored issue time [orders a restored request](w12-backup-with-pending-write.md).
+The extra write was kept at first, because the stored issue time [orders a restored request](w12-backup-with-pending-write.md). [It has since been removed](../congestion.md#first-advertisements-on-a-saturated-disk) for first advertisements.
