@@ -6,7 +6,7 @@ A provider whose write is late calls all 160 members, every 12 s. Where many sea
 needed to save the writes. In `scenarios/write-collapse.json`, 3,000 providers register within 30 s on 6 cores. cdaa3aa saved 5% of its signed records in 180 s, and no lookup was complete.
 Members refused escalations only in a stall, or for 5 s after shedding. A cohort that still certified slowly did neither for long.
 
-Two virtual machines were used. The *busy* one is a 2.8 GHz Xeon whose other 26 cores ran unrelated work, with about 1% steal time. The *quiet* one is a 32-core EPYC that ran
+Two virtual machines were used. The *busy* one is a 2.8 GHz Xeon whose other 26 cores ran unrelated work, with 1 to 3% steal time. The *quiet* one is a 32-core EPYC that ran
 ten networks at once on separate cores and one disk, with under 0.3% steal time. Neither has AVX-512 IFMA.
 
 | Share of the peers' CPU time, busy machine, one run each | cdaa3aa | Now |
@@ -70,7 +70,7 @@ the refusals after 50 s, which costs only the recovery. Members decide separatel
 |---|---|---|---|---|---|
 | busy | cdaa3aa | never recovered in 180 s | 40,067 | | |
 | busy | step 2 alone | all 3,000 saved at 80 s, when the run ended | | | |
-| busy | both steps | BUSY |
+| busy | both steps | 105 s before the limit on offers; 75 s. All 3,000 were saved. | 5,128; 2,966 | 498,000 in the second | 3.6 million in the second |
 | quiet | cdaa3aa | 80 s | 4,498 | 623,000 | 4.2 million |
 | quiet | step 1 alone | none | 8 | 106,000 | 3.4 million |
 | quiet | both steps | 65 s; none; 65 s | 1,609; 0; 1,473 | 462,000; 17,000; 491,000 | 3.4; 3.4; 3.7 million |
