@@ -6,7 +6,6 @@ import (
 	"os"
 	"time"
 
-	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -22,6 +21,7 @@ type forkDetector struct {
 
 // abandonForkedChain stops the node and moves the chain directory away, once a quorum contradicts it. That chain can
 // decide no further block. Fewer do not suffice, because retired keys can supply forged blocks to an honest authority.
+// The stored votes remain for lostVoteDetector: after a restore of the chain directory, they can belong to the quorum's chain.
 func (d *forkDetector) abandonForkedChain() error {
 	authorities := d.getAuthorities()
 	if d.countPeers(authorities, func(reported *position) bool { return reported.HasConflict }) < authorities.QuorumSize() {
@@ -40,12 +40,7 @@ func (d *forkDetector) abandonForkedChain() error {
 	if err := errors.Join(d.stopNode(), os.RemoveAll(abandoned)); err != nil {
 		return fmt.Errorf("abandon chain: %w", err)
 	}
-	var isSuperseded bool
-	d.ViewLedger(func(l *ledger.Ledger) { isSuperseded = d.IsSuperseded(l) })
 	d.retainReplacements()
 	d.isJoining.Store(true)
-	if err := errors.Join(os.Rename(d.getChainDirectory(), abandoned), storage.OS{}.SyncDirectory(d.config.Directory)); err != nil || isSuperseded {
-		return err // Retired keys can have supplied a superseded chain, while the stored votes belong to the genuine one.
-	}
-	return d.discardVotes() // They belong to the abandoned chain.
+	return errors.Join(os.Rename(d.getChainDirectory(), abandoned), storage.OS{}.SyncDirectory(d.config.Directory))
 }

@@ -26,7 +26,8 @@ const (
 	// lossClaimed means that a quorum reports lower heights. One liar can cause that while an honest authority holds the blocks.
 	lossClaimed
 	// lossCertain means that every authority is below the last of those blocks. A quorum has precommitted that block, so
-	// whoever lies, honest authorities have lost it, and none has it or is locked on it.
+	// whoever lies, honest authorities have lost it, and none has it or is locked on it. No authority is ahead of this one
+	// either, so none holds an earlier block that this one could decide again.
 	lossCertain
 )
 
@@ -59,7 +60,9 @@ func (d *lostVoteDetector) discardLostVotes() error {
 		return nil
 	}
 	d.config.Logger.Warn("all authorities lack the blocks before the last vote; discarding it", "height", d.height, "vote_height", d.storedVoteHeight.Load())
-	return errors.Join(d.stopNode(), d.discardVotes())
+	stopErr := d.stopNode()
+	d.votes.clearVotes()
+	return errors.Join(stopErr, DiscardVotes(d.config.Directory))
 }
 
 // judgeBlockLoss compares the stored vote with the heights of l's authorities and of the current ones.
@@ -73,7 +76,7 @@ func (e *Engine) judgeBlockLoss(l *ledger.Ledger, current epoch.AuthoritySet) bl
 	case l.Height()+1 >= blockedHeight || !e.CanContinue(l) || e.countAuthoritiesBelow(l, l.Authorities(), blockedHeight) < l.Authorities().QuorumSize():
 		return lossNone
 	case len(current) == 1 && len(l.Authorities()) == 1 && current[0] == l.Authorities()[0], // a sole authority has nobody to contradict
-		e.countAuthoritiesBelow(l, current, voteHeight-1) == len(current):
+		e.countAuthoritiesBelow(l, current, min(voteHeight-1, l.Height()+2)) == len(current):
 		return lossCertain
 	default:
 		return lossClaimed
@@ -105,12 +108,6 @@ func (e *Engine) countAuthoritiesBelow(l *ledger.Ledger, authorities epoch.Autho
 // IsBlockLossClaimed reports whether the stored votes keep the authority from voting with a quorum that claims to lack
 // their blocks. Only its operator can establish that, and call DiscardVotes.
 func (e *Engine) IsBlockLossClaimed() bool { return e.isBlockLossClaimed.Load() }
-
-// discardVotes requires a stopped node.
-func (e *Engine) discardVotes() error {
-	e.votes.clearVotes()
-	return DiscardVotes(e.config.Directory)
-}
 
 // DiscardVotes removes the guard against double signing from directory, in which no node may run.
 func DiscardVotes(directory string) error {
