@@ -25,7 +25,7 @@ type Cohort struct {
 	LoadUnits int `json:"load_units"`
 }
 
-// MonitorCohorts looks up one topic of each active cohort every cohortProbeInterval, until ctx ends. Status then reports stalls.
+// MonitorCohorts probes the active cohorts every cohortProbeInterval, until ctx ends. Status then reports stalls.
 // It uses a seeker with its own socket, which gets the same answers as any user.
 func (a *Authority) MonitorCohorts(ctx context.Context) error {
 	config := node.Config{Genesis: a.config.Genesis, Mode: node.ModeSeek}

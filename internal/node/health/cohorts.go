@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +27,18 @@ type CohortProbe struct {
 	CertifiedAt int64 `json:"-"`
 }
 
+// TopicDescriber is implemented by *seeker.Seeker.
+type TopicDescriber interface {
+	DescribeTopic(ctx context.Context, topic record.TopicID) (*seeker.Result, error)
+}
+
 // ProbeCohort looks up topic, which is the element of ListProbeTopics at index.
-func ProbeCohort(ctx context.Context, prober *seeker.Seeker, index int, topic record.TopicID) CohortProbe {
+func ProbeCohort(ctx context.Context, prober TopicDescriber, index int, topic record.TopicID) CohortProbe {
 	result, err := prober.DescribeTopic(ctx, topic)
+	return newCohortProbe(index, result, err)
+}
+
+func newCohortProbe(index int, result *seeker.Result, err error) CohortProbe {
 	if err != nil {
 		return CohortProbe{Status: "refused", Reason: err.Error()}
 	}
@@ -70,17 +78,15 @@ func (m *CohortMonitor) ListCohorts() []CohortState {
 	return nil
 }
 
-// ProbeCohorts looks up one topic of each cohort of layout. now returns the network time.
-func (m *CohortMonitor) ProbeCohorts(ctx context.Context, prober *seeker.Seeker, layout *epoch.Layout, now func() time.Time) {
+// ProbeCohorts looks up one topic of each cohort of layout, and every split topic. now returns the network time.
+func (m *CohortMonitor) ProbeCohorts(ctx context.Context, prober TopicDescriber, layout *epoch.Layout, now func() time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	states, startedAt := make([]CohortState, layout.CohortCount), time.Now()
 	copy(states, m.ListCohorts())
-	var probes sync.WaitGroup
-	for index, topic := range ListProbeTopics(layout) {
-		probes.Go(func() { states[index].addProbe(index, ProbeCohort(ctx, prober, index, topic), startedAt, now()) })
+	for index, probe := range probeLayout(ctx, prober, layout) {
+		states[index].addProbe(index, probe, startedAt, now())
 	}
-	probes.Wait()
 	m.states.Store(&states)
 }
 
