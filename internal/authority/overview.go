@@ -38,6 +38,7 @@ type Overview struct {
 	Status
 	ledger.Policy
 	ledger.Census
+	HostCount        int                `json:"host_count"`
 	Reachability     *Reachability      `json:"reachability,omitempty"`
 	Cohorts          []Cohort           `json:"cohorts,omitempty"`
 	Authorities      epoch.AuthoritySet `json:"authorities"`
@@ -78,6 +79,7 @@ func LoadOverview(directory string) (*Overview, error) {
 type overviewWriter struct {
 	*Authority
 	census       ledger.Census
+	hostCount    int
 	reachability *Reachability
 	nextCensusAt time.Time
 	savedGenesis *epoch.Genesis
@@ -154,14 +156,14 @@ func (w *overviewWriter) saveGenesis(genesis *epoch.Genesis) error {
 func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
 	now := time.Now()
 	if now.After(w.nextCensusAt) {
-		w.census = l.TakeCensus()
-		w.reachability = compareReachability(w.config.Sizing, l.Parameters(), w.census.ReachableHostCount, w.census.HostCount)
+		w.census, w.hostCount = l.TakeCensus(), l.CountRunningHosts(w.presence.offersSeat)
+		w.reachability = compareReachability(w.config.Sizing, l.Parameters(), w.census.ReachableHostCount, w.hostCount)
 		w.nextCensusAt = now.Add(time.Duration(l.MemberCount()) * censusTimePerMember)
 	}
 	return &Overview{
 		fileVersion: newFileVersion(), UpdatedAt: now.UTC(), Key: w.key, Status: w.buildStatus(l), Policy: *l.Policy(), Census: w.census,
 		Authorities: l.Authorities(), PendingApprovals: w.listPendingApprovals(l), BannedProviderCount: l.ExclusionCount(),
-		Reachability: w.reachability, Cohorts: w.listCohorts(l), VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
+		HostCount: w.hostCount, Reachability: w.reachability, Cohorts: w.listCohorts(l), VotesCommittedAt: time.UnixMilli(w.ballot.committedAt.Load()).UTC(),
 	}
 }
 

@@ -104,6 +104,13 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	}
 }
 
+// offersSeat reports whether key has checked in with a seat offer within the absence timeout, reachable or not.
+func (t *presenceTable) offersSeat(key record.PublicKey) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[key] != nil
+}
+
 // getVote requires t.mutex.
 func (t *presenceTable) getVote(key record.PublicKey) rules.PresenceVote {
 	if p := t.peers[key]; p != nil && p.isReachable {

@@ -12,7 +12,7 @@ type Reachability struct {
 	// AssumedShare and LiarShare are those of Config.Sizing. Without it, all hosts are assumed to be reachable, and 20% to lie.
 	AssumedShare float64 `json:"assumed_share"`
 	LiarShare    float64 `json:"liar_share"`
-	// MeasuredShare is the fraction of all admitted hosts that are on the roster.
+	// MeasuredShare is the fraction of all running hosts that are on the roster.
 	MeasuredShare float64 `json:"measured_share"`
 	// SeatLiarShare is the liars' share of the seats at MeasuredShare, if all of them are on the roster.
 	SeatLiarShare float64 `json:"seat_liar_share"`

@@ -14,8 +14,7 @@ const maxGroupCount = 10
 
 // Census summarizes the admitted keys. Each list holds the groups with the most keys.
 type Census struct {
-	// HostCount is the number of hosts that could hold seats if they were reachable, and ReachableHostCount the number that are.
-	HostCount          int `json:"host_count"`
+	// ReachableHostCount is the number of hosts that can hold seats.
 	ReachableHostCount int `json:"reachable_host_count"`
 	// Versions maps a protocol version to the number of roster hosts for which it is the newest.
 	Versions    map[int]int `json:"versions"`
@@ -42,21 +41,30 @@ type invitedHost struct {
 	host       host
 }
 
+// CountRunningHosts returns the number of running hosts that could hold seats if they were reachable. It visits every member.
+// A departed key stays admitted for hours, and only offersSeat tells it from a key that is behind NAT.
+func (l *Ledger) CountRunningHosts(offersSeat func(record.PublicKey) bool) int {
+	hosts := make(map[host]struct{}, l.RosterSize())
+	for key, m := range l.state.Members {
+		onlyProvides := m.SeatKey == nil && m.countUnits() > 0 && l.isActive(m)
+		if (m.Invitation != nil || !l.Parameters().RequireSeatInvitation) && (onlyProvides || l.findAgreedPort(m) != 0 || offersSeat(key)) {
+			hosts[l.getHost(m)] = struct{}{}
+		}
+	}
+	return len(hosts)
+}
+
 // TakeCensus visits every member.
 func (l *Ledger) TakeCensus() Census {
 	census := Census{Versions: make(map[int]int)}
 	subnets, networks, invitations := keyGroups[netip.Prefix]{}, keyGroups[netip.Prefix]{}, keyGroups[record.PublicKey]{}
 	newestVersions, isInvitedHostCounted := make(map[host]int, l.RosterSize()), make(map[invitedHost]bool)
-	hosts := make(map[host]struct{}, l.RosterSize())
 	for _, m := range l.state.Members {
 		counts, h, isReachable := l.countKey(m), l.getHost(m), l.findAgreedPort(m) != 0
 		if !m.Address.IsUnspecified() {
 			isNewHost := isReachable && newestVersions[h] == 0
 			subnets.addCounts(rules.GetSubnet(m.Address), counts, isNewHost)
 			networks.addCounts(rules.MaskAddress(m.Address, 16, 32), counts, isNewHost)
-		}
-		if m.Invitation != nil || !l.Parameters().RequireSeatInvitation {
-			hosts[h] = struct{}{}
 		}
 		if isReachable {
 			newestVersions[h] = max(newestVersions[h], m.Versions.GetNewest())
@@ -67,7 +75,7 @@ func (l *Ledger) TakeCensus() Census {
 			isInvitedHostCounted[invited] = isInvitedHostCounted[invited] || isReachable
 		}
 	}
-	census.HostCount, census.ReachableHostCount = len(hosts), len(newestVersions)
+	census.ReachableHostCount = len(newestVersions)
 	for _, version := range newestVersions {
 		census.Versions[version]++
 	}
