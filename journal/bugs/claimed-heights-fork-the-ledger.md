@@ -29,7 +29,5 @@ In the test, the three then decided heights up to 8 again, while the fourth held
 **Cost.** Two recoveries now need a command: a quorum loses its chains while another authority stays down or holds blocks that they cannot fetch, and all lose exactly the last block.
 A sole authority needs none. By CometBFT's source, a power loss needs none either: it syncs its write-ahead log, with the proposed block, before each signature.
 
-**Remains.** By reading, a first authority that has lost `chain/`, has the genesis file from before the others were added, and hears from nobody, takes itself for the sole one.
-
 **Tests.** `TestClaimedHeightsDoNotMakeARestoredAuthorityVoteTwice` shows the fork without the fix. `TestQuorumWithoutItsChainsContinuesOnTheOperatorsCommand` covers the command.
 `TestAuthoritiesContinueAfterTheLossOfTheLastBlock` now runs it too.
