@@ -48,7 +48,13 @@ Each row includes the earlier ones, and has p99 in ms, kB and datagrams per look
 A first lookup of a small topic, with its preparation, rose from 72 to 101 datagrams with 4 cohorts, and from 75 to 178 with 16.
 The datagrams above are the seekers' own, and omit the probes of servers.
 
-REAL
+On real processes, `five-regions.json` was scaled down to 800 peers, 48 seats, 75 lookups/s and 85 s. Each build ran once on four cores of a busy machine, and all lookups were complete.
+The newer build also has the replica tree, the new first lookups and the faster signatures.
+
+| | Steal time | p99, ms: hot | small | first-time | kB | CPU ms per lookup |
+|---|---|---|---|---|---|---|
+| cdaa3aa | 2% | 270 | 486 | 746 | 20.5 | 37.6 |
+| With these changes | 0% | 201 | 169 | 449 | 19.2 | 25.2 |
 
 After 24 lookups of small topics with 16 cohorts, a heap profile attributed 103 kB to each seeker. The descriptors that a seeker fetches in an outage still remain until their cohorts end.
 
@@ -71,6 +77,8 @@ We ran into the same fault again. With 16 cohorts:
 
 Two more faults appeared only when the test ran 200 times. A fixed timer could fire just before a rotation, and the least interval then delayed the refresh beyond it.
 And the wider limit for "near" had also made networks with a few distant servers look uniform.
+
+A ballot that timed out first counted as a failure of its server. After an outage the seeker had then lost its three best replicas, and its next lookup took 1.6 times the datagrams.
 
 ## What stands in the way
 

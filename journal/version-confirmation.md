@@ -27,6 +27,9 @@ it raised the p90 from 129 to 389 ms and the p99 to 2,083 ms, and a lookup was r
 | More ballots at the first dispute | 211 | 670 | 1,104 |
 | A denied version is not pinned while other servers remain | 219 | 503 | 823 |
 
+The use of the sweep's reserve was withdrawn afterwards, and the last rows were not measured again: it raised the fetches of a lookup whose records are
+unavailable everywhere from 9 to 21. A lookup that pins a hidden manifest can therefore still be refused.
+
 Without the attack, confirmation costs 4 to 5 ms in a typical lookup, and six datagrams. With only three near replicas it raised the p99 from 204 to 251 ms, because a seeker
 that had lost one waited for a distant ballot.
 

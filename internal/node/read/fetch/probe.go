@@ -224,7 +224,11 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 	recordProbe := func(index int, capacity *message.Capacity, err error) {
 		server := wave[index]
 		defer p.isProbing.Delete(server)
-		if err != nil {
+		switch {
+		case err != nil && engine.GetPeer(server).ReplyTime > 0:
+			engine.RecordBusy(server) // The client keeps its near servers through an outage in which no ballot is answered.
+			return
+		case err != nil:
 			engine.RecordFailure(server, err)
 			return
 		}

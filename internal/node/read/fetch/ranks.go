@@ -99,8 +99,8 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	holderErr := e.askHolders(ctx, r)
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
 		shard := c.newRankExchange(pin, batch[i:i+1], false)
-		// Holders that merely lag are no sign of liars, unless several have just claimed the version.
-		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now()) && len(pin.confirmers) < minMargin
+		// Holders that merely lag are no sign of liars.
+		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
 		shard.policy.IsPrepaid = len(r.holders) == 0 || !areHoldersLagging && c.sweepReserve.Allow()
 		return shard.askMembers(ctx, batch[i].Shard, true)
 	})
