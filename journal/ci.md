@@ -16,6 +16,7 @@ Each of the 1,271 default tests ran in a process of its own. They took about 2,1
 | `race-synctest`, 501 tests, the longest 106 s | 1,404 | 669 before | shared |
 | `mutation`; `lint`; `models`; `large-cohorts` | 661; 541; 229; 203 | | shared |
 | `unit` | 1,019 | 732 | 2 |
+| `unit`; `integrations` | 1,072; 112 | 231; 264 | 6; 2 |
 | the race detector in real time, now two steps | 596 | 389 | 4 |
 | `devnet`, then `acceptance` | 479 | 114, then 308 | 5 |
 | `upgrade` | 274 | 197 | 4 |
@@ -25,7 +26,7 @@ Each of the 1,271 default tests ran in a process of its own. They took about 2,1
 | `connectivity`; `link-sharing`; `compare`; `pure-go` | 29; 14; 36; 46 | 59; 41; 39; 55 | 2 each |
 
 **Limit on 32 cores.** The phase `cpu` has 5,600 CPU-seconds, so it needs 175 s, and the builds 55 s. The longest real-time test takes 308 s.
-With `sleep` in place of each step, the real-time phase took 505 s, and no two jobs shared a core.
+With `sleep` in place of each step, the real-time phase took about 500 s, and no two jobs shared a core.
 Two long searches use under two cores for about 300 s, which bounds the phase `cpu`. The estimate for a whole run is 15 to 16 minutes. It has not been measured on an idle machine.
 
 ## The queue
@@ -58,7 +59,7 @@ The memory test took 266 s serially under load, and 117 s with its two measureme
 | Test | Cause | Result |
 |---|---|---|
 | `TestFirstCallWaitsForSlowNamesUntilItsDeadline` | A call stopped waiting for the DNS once any authority's name had resolved. | A call that cannot be relayed waits for its destination's name. 0 of 1,200 runs failed. |
-| `TestTopicNamesSurviveURLEncoding`, once | Probably the backoff below. The failure itself did not recur. | It no longer panics. |
+| `TestTopicNamesSurviveURLEncoding`, once | Probably the backoff below. The failure itself did not recur. | It no longer panics, and passed 200 runs, 25 at a time on six cores. |
 | `TestFailingLookupCostsAboutAsMuchAsSuccessfulOne`, always | It partitioned seekers by port, and they had moved to hosts of their own. | It partitions by host. |
 | a checker mutant | Its text pattern no longer matched. | `TestCheckerMutantsCompile` finds that without a scenario. |
 | `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | **Open.** It did not recur in 627 runs, nor in 1,200 of cdaa3aa. Over the real transport, the slowest of 720 such lookups takes 2.3 s instead of 1.7 s. |
@@ -66,7 +67,7 @@ The memory test took 266 s serially under load, and 117 s with its two measureme
 **Backoff of check-ins.** All concurrent requests to an authority doubled one delay. With eight ticket requests, an outage of 1 s cost up to 14 s, and the API waits 25 s.
 The delay now doubles once per round of retries, and the same case costs under 4 s.
 My first fix shared the time of the retry, which sent 200 requests at once. With it, the memory test got no ticket from an overloaded authority for 90 s,
-in one of two runs at the lowest priority. Each request now has its own jitter.
+in one of two runs at the lowest priority. Each request now has its own jitter, and the test passed its one run since.
 
 **A silent first name server.** My first guess was the race above, but a sample's calls can be relayed. On an IPv6-only host, with the second server's answers
 delayed by up to 4.8 s, 210 of 210 samples of cdaa3aa succeeded. If that server loses its first query, the resolver asks the first one again, and the answer arrives just after 15 s.
