@@ -25,6 +25,17 @@ The second column has a few other changes to the read path too. A temporary log 
 Signing times in batches would save at most 0.15 cores of those, and cost a Merkle path in every response. We did not build it.
 On both commits, the descriptors of the first header fill the uplinks for some seconds during the setup. A crowd at such a moment is not measured.
 
+`five-regions`, scaled down to 300 real peers on three cores, with two cohorts of 60 seats and 1,500 first lookups. All were complete. The second column includes the later
+changes to the choice of servers. The full scenario has not been run with introductions.
+
+| p50 / p99 of first lookups in ms, one run each | cdaa3aa | With introductions |
+|---|---|---|
+| Steal time below 0.1% | 311 / 649 | 224 / 343 |
+| Steal time of 3 to 4%, on a busy machine | 364 / 724 | 235 / 543 |
+
+In the busy run, stalls caused most of the slowest lookups. Several in the region without an authority also waited 130 ms or more for probes after their pin.
+Its round trips of 57 ms probably exceeded the 65 ms that count as near; we did not confirm that.
+
 ## Round trips
 
 The milliseconds at which the seeker sent datagrams, from a tap in the emulator: five regions without loss or jitter, 16 cohorts, a split topic, 50 providers.
