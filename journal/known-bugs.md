@@ -53,7 +53,6 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [N131](bugs/n131-liars-occupy-serial-turns.md): three liars delay receipts while members lack CPU time | `TestKnownIssueLiarsDelayReceiptsInSerialRounds` |
 | [N152](bugs/n152-late-header-bans-servers.md): a late header refuses lookups | `TestKnownIssueLateHeaderRefusesLookups` |
 | [A node behind a NAT pool](bugs/nat-pool-is-not-admitted.md) needs an invitation | `TestKnownIssueKeyBehindANATPoolIsNotAdmitted` |
-| [Any local user](bugs/l27-loopback-api-without-a-token.md) can use an API without a token | `TestKnownIssueLocalClientWithdrawsWithoutAToken` |
 | [N82](bugs/n82-proxy-changes-the-topic.md): a proxy that cleans paths changes a plain client's topic | `TestKnownIssueProxyChangesTheTopicOfAPlainClient` |
 | [N204](bugs/n204-puzzle-lowered-before-the-launch.md): a puzzle that is lowered before the first header is ignored | `TestKnownIssuePuzzleLoweredBeforeTheFirstHeaderIsIgnored` |
 | [N217](bugs/n217-header-without-its-descriptor.md): the authorities stop between a header and its descriptor | `TestKnownIssueHeaderWithoutItsDescriptorHaltsTheCohort` |
@@ -73,7 +72,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.
 - An upgrade from version 1 on [old or empty chains](bugs/n203-old-version-1-chains-start-a-second-history.md) refuses lookups for over an hour.
-- On an IPv6-only host with a silent DNS, commands other than `sample` report an invalid value [up to 15 s late](bugs/n193-usage-error-waits-for-the-dns.md).
+- On an IPv6-only host with a silent DNS, commands other than `sample` report an invalid value [up to 20 s late](bugs/n193-usage-error-waits-for-the-dns.md).
 - Two UPnP faults in a row change the external port, and a router without leases then keeps the former mapping. Lookups on a closed node take 5 s and return `ErrRefused`.
 - Some [tests stay eased](bugs/l36-eased-tests.md).
 
@@ -104,7 +103,7 @@ Commit cff6254 mixed fixes with features and was never released. Its fixes of A1
 |---|---|
 | Certified waivers end B4 | left out: two audits proved exclusions in them |
 | 205 fresh subnets delay first tickets | open, as A6 |
-| False replica hints and feigned overload refuse lookups | fixed for networks without replicas (H22); feigned overload was not examined |
+| False replica hints and feigned overload refuse lookups | fixed, except that a seeker whose 24 referrals all feign overload is [refused with a calculated probability of 0.8%](false-hints.md) |
 | A repeated request lost its escalation | [fixed](bugs/repeated-request-delays-escalation.md) |
 | A late `ErrTopicLimit` fails a withdrawal; a late release frees a new ticket | addressed with W10 and M3 |
 | Under read overload, one member fell 46 s behind | partly fixed, as N50 |
