@@ -52,7 +52,7 @@ cdaa3aa always asks members after stale offers, and an authority after overload 
 | The seeker keeps the base replica that answered | Its next lookup starts there |
 | Without the descriptor, the first pass ends after three overload replies instead of four | The descriptor had raised a failing lookup to 1.27 to 1.33 times the datagrams of a healthy one in 12 runs, against a limit of 1.3. It is now 1.18 to 1.24 in 8 |
 
-Feigned overload for the records refuses 20 of 24 misled seekers with neither verified replicas nor an authority's referrals. With both, it refused 2 of 312 in 13 runs.
+Feigned overload for the records refuses 20 of 24 misled seekers with neither verified replicas nor an authority's referrals. With both, it refused 5 of 1,200 in 50 runs.
 
 **A refusal remains possible.** If all of a seeker's 24 referrals are liars that feign overload, its lookup fails when every verified replica that it asks lies too: by calculation 0.8% without
 a cached descriptor, and 0.03% with one. It can be resumed. Each further call would add a tenth to the datagrams of every failing lookup in a real surge.

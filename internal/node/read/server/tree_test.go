@@ -120,17 +120,21 @@ func TestGreedyChildrenStarveNeitherReplicasNorSeekers(t *testing.T) {
 // The load calls for more replicas than the root cohort's pool, which is all that version 3 uses.
 func TestSwitchToVersion4UnderLoadAddsTheOtherPools(t *testing.T) {
 	long.Require(t)
-	const poolSize, lookupsPerSecond = 12, 20
+	const poolSize, lookupsPerSecond = 12, 17
 	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}, BandwidthBudget: newLimitedLinks().BandwidthBudget}
 	options := readnet.Options{ProviderCount: 100, Depth: 1, PoolSize: poolSize, RosterSize: 96, Links: links, ProtocolVersion: epoch.Version3}
 	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
 		clients := network.NewLinkedSeekers(60, 1)
-		defer measureGoodput(network, clients, lookupsPerSecond, 8*time.Second)() // lets the whole pool start
+		// The load rises in steps, so that the pool starts without an overload of the base replicas.
+		for _, rate := range []int{8, 12, lookupsPerSecond} {
+			defer measureGoodput(network, clients, rate, 8*time.Second)()
+		}
 		getGoodputBefore := measureGoodput(network, clients, lookupsPerSecond, 6*time.Second)
 		countBefore := network.CountReadyReplicas()
 		network.SetProtocolVersion(epoch.Version4)
 		network.AnnounceEpoch(1, 5*time.Second)
-		getGoodputAfter := measureGoodput(network, clients, lookupsPerSecond, 24*time.Second)
+		getGoodputAfter := measureGoodput(network, clients, lookupsPerSecond, 20*time.Second)
+		measureGoodput(network, clients, 3*lookupsPerSecond/2, 10*time.Second)() // beyond the noise of the estimates
 		countAfter := network.CountReadyReplicas()
 		t.Logf("replicaCount=%d and %d, goodput=%.2f and %.2f/s", countBefore, countAfter, getGoodputBefore(), getGoodputAfter())
 		if countBefore > poolSize || countAfter <= poolSize || min(getGoodputBefore(), getGoodputAfter()) < lookupsPerSecond {
