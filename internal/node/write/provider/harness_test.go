@@ -141,6 +141,8 @@ type harness struct {
 	changeReportCount atomic.Int32
 	// areReportsLost drops the responses to reports of changes, and areReportsDown the requests.
 	areReportsLost, areReportsDown atomic.Bool
+	// areReceiptsLost drops the responses to submissions.
+	areReceiptsLost atomic.Bool
 	// grantedUnitCount is that of the latest granted ticket request.
 	grantedUnitCount atomic.Int32
 	// releasedAt is the time that the latest release has stated.
@@ -172,7 +174,7 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 		l.reportedTimes[changedAt] = true
 		l.mutex.Unlock()
 	}
-	if l.areReportsLost.Load() && changedAt > 0 {
+	if l.areReportsLost.Load() && changedAt > 0 || l.areReceiptsLost.Load() && rpc.Submit.Matches(request) {
 		return nil, waitForTimeout(ctx)
 	}
 	if err == nil && rpc.CheckIn.Matches(request) {

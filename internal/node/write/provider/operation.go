@@ -70,6 +70,10 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 			added.applyChange = func(a *Advertisement) { applyEarlierChange(a); applyChange(a) }
 		}
 	}
+	// The file of a first advertisement lacks the issue times of its records, which must not override added after a restart.
+	if previous != nil && previous.isStoredRequest() && previous.intent.isAdvertisement() && w.state.saved == nil && !w.isCohortRead {
+		w.state.mayLackRenewals = true
+	}
 	w.pruneOperations()
 	w.state.operations = append(w.state.operations, added)
 	w.dateOperation(added)

@@ -431,6 +431,30 @@ func TestUndatedRequestYieldsToNoEarlierRenewal(t *testing.T) {
 	}
 }
 
+// The cohort saves a first advertisement whose receipt is lost in a crash. The file lacks the issue time of that record.
+func TestUndatedRequestYieldsToNoRecordOfAFirstAdvertisement(t *testing.T) {
+	for name, request := range undatedRequests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.areReceiptsLost.Store(true)
+				h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
+				h.requireCapacity(1, 0)
+				h.isOffline.Store(true)
+				h.restartProvider()
+				h.requireError(request.write(h), provider.ErrNotSaved)
+				h.crashProvider()
+				h.areReceiptsLost.Store(false)
+				h.isOffline.Store(false)
+				h.startProvider(0)
+				time.Sleep(settleTime)
+				h.requireCapacity(request.expected, settleTime)
+			})
+		})
+	}
+}
+
 func TestSnapshotWithUndatedRequestYieldsToLaterWrite(t *testing.T) {
 	for name, request := range undatedRequests {
 		t.Run(name, func(t *testing.T) {

@@ -32,7 +32,7 @@ type topicState struct {
 	isRemembered bool
 	// isCopy is set if the state comes from a copy of the file that the node wrote, until it is known to be current.
 	isCopy bool
-	// mayLackRenewals is set while an earlier run can have renewed saved after knownAt, until the cohort is read.
+	// mayLackRenewals is set while an earlier run can have renewed saved, or signed a replaced first advertisement, after knownAt, until the cohort is read.
 	mayLackRenewals bool
 	// mayBeReleased is set until the next ticket if a request has replaced unreconciled state, which can be a backup from before a release.
 	mayBeReleased bool
