@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
@@ -38,26 +39,30 @@ func (s *censorshipSearch) injectBacklogs() {
 	}
 }
 
-// confirmBacklog removes the delayed writes at once, so that their timers cannot supply a flag that the refusals lack.
-func (s *censorshipSearch) confirmBacklog(pool *mempool.Pool) {
-	arrivedAt := s.now - backlogDelay
-	signed, err := signContent(s.config.Key, record.Content{Network: s.config.Genesis.NetworkID(), Topic: s.config.Topic, ExpiresAt: 60_000}, arrivedAt)
+// holdDecoys escalates the first records of count other providers to pool at arrivedAt.
+func (h *harness) holdDecoys(pool *mempool.Pool, arrivedAt int64, count byte) {
+	signed, err := signContent(h.config.Key, record.Content{Network: h.config.Genesis.NetworkID(), Topic: h.config.Topic, ExpiresAt: 60_000}, arrivedAt)
 	if err != nil {
-		s.t.Fatal(err)
+		h.t.Fatal(err)
 	}
 	searched := signed.Provider()
-	for index := range byte(delayedWriteCount) {
+	for index := range count {
 		other := record.PublicKey{index} // The pool checks no signature.
 		decoy, err := record.Parse(bytes.Replace(signed.Bytes(), searched[:], other[:], 1))
 		if err = errors.Join(err, pool.Add(arrivedAt, snapshot.Entry{Record: decoy}, mempool.Escalated)); err != nil {
-			s.t.Fatal(err)
+			h.t.Fatal(err)
 		}
 	}
-	pool.ObserveCPUShortage(s.now + 1)
+}
+
+// confirmBacklog removes the delayed writes at once, so that their timers cannot supply a flag that the refusals lack.
+func (s *censorshipSearch) confirmBacklog(pool *mempool.Pool) {
+	s.holdDecoys(pool, s.now-backlogDelay, delayedWriteCount)
+	pool.UpdateBacklog(s.now, true)
 	if pool.AdmitEscalation(s.now) == nil {
 		s.t.Fatalf("an escalation was admitted during a backlog at %d", s.now-startTime)
 	}
-	pool.RemoveProviders(func(provider record.PublicKey) bool { return provider != searched })
+	pool.RemoveProviders(func(provider record.PublicKey) bool { return provider != record.GetPublicKey(s.config.Key) })
 	s.sendProbes(pool)
 }
 
@@ -78,5 +83,26 @@ func TestCensorshipSearchWithBacklogs(t *testing.T) {
 				t.Errorf("the complete checkpoint at %d lacks the provider:\n%s", s.now-startTime, &s.trace)
 			}
 		})
+	}
+}
+
+// No other provider calls during the backlog, and the probes reach too few members to affect a certificate.
+func TestBacklogFlagsARenewalAtTheMembersThatItsProbesMiss(t *testing.T) {
+	t.Parallel()
+	c := newListedCohort(t, 60_000)
+	saved := c.state[0].Record
+	c.runFor(20_000)
+	for _, pool := range c.pools {
+		c.holdDecoys(pool, c.now, 2*delayedWriteCount)
+	}
+	for c.now < saved.ExpiresAt() {
+		for _, pool := range c.pools {
+			pool.UpdateBacklog(c.now, true)
+		}
+		for _, timestamp := range c.runFor(500) {
+			if !saved.IsLive(timestamp + epoch.ReadHorizon) {
+				t.Errorf("the checkpoint %d ms before the expiry of the lease is complete", saved.ExpiresAt()-timestamp)
+			}
+		}
 	}
 }

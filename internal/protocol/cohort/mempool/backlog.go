@@ -12,8 +12,6 @@ const (
 // backlog is a period in which the seat treats each escalation as shed, because acknowledging it would take
 // the CPU time that the rounds need to save it. journal/congestion.md has the measurements and the safety argument.
 type backlog struct {
-	// shortageEndsAt is when the latest evidence that the seat lacks CPU time expires.
-	shortageEndsAt int64
 	// confirmedAt is the latest time at which the seat had a backlog, or 0.
 	confirmedAt int64
 	probes      probeBucket
@@ -24,26 +22,30 @@ func (b *backlog) isRecent(now int64) bool {
 	return b.confirmedAt != 0 && now < b.confirmedAt+maxDrainDuration
 }
 
-// ObserveCPUShortage records that the seat counts as short of CPU time before until.
-func (p *Pool) ObserveCPUShortage(until int64) { p.backlog.shortageEndsAt = until }
-
-// updateBacklog takes an escalation that arrives at now, and extends the refusals if there is a backlog. After its last
-// confirmation they continue while the probes show minBacklogCount waiting providers, for at most maxDrainDuration.
-func (p *Pool) updateBacklog(now int64) {
-	b := &p.backlog
-	p.advanceIndex(now)
-	if now < b.shortageEndsAt && p.held.delayedCount >= minDelayedCount {
-		b.confirmedAt = now
+// UpdateBacklog extends the refusals if the seat has a backlog at now. The seat calls it whether or not escalations arrive.
+// If an escalation started the refusals, the members that a provider's probes miss would not account for that provider.
+func (p *Pool) UpdateBacklog(now int64, lacksCPUTime bool) {
+	if !lacksCPUTime {
+		return
 	}
+	p.advanceIndex(now)
+	if p.held.delayedCount >= minDelayedCount {
+		p.backlog.confirmedAt = now
+		p.refuseEscalations(now, maxShedRefusal)
+	}
+}
+
+// prolongBacklog takes an escalation that an overload refuses at now. After a backlog's last confirmation, the
+// refusals continue while the probes show minBacklogCount waiting providers, for at most maxDrainDuration.
+func (p *Pool) prolongBacklog(now int64) {
+	b := &p.backlog
 	if !b.isRecent(now) {
 		return
 	}
-	if now == b.confirmedAt || b.probes.isBusy(now) {
+	if b.probes.isBusy(now) {
 		p.refuseEscalations(now, maxShedRefusal)
 	}
-	if now < p.overload.refusesUntil {
-		b.probes.addRefusal(now, p.config.Parameters.CohortSize)
-	}
+	b.probes.addRefusal(now, p.config.Parameters.CohortSize)
 }
 
 // NeedsSample reports whether the seat should pass an escalation that AdmitEscalation has just refused to Add all the same.

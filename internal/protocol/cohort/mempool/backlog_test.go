@@ -40,9 +40,7 @@ func TestBacklogNeedsCPUShortageAndDelayedDueWrites(t *testing.T) {
 		}
 		holdFirstRecords(t, p, startTime, test.heldCount)
 		p.ObserveCheckpoint(startTime+5_000, state, startTime+5_000)
-		if test.lacksCPU {
-			p.ObserveCPUShortage(now + 1)
-		}
+		p.UpdateBacklog(now, test.lacksCPU)
 		if err := p.AdmitEscalation(now); errors.Is(err, ErrStalled) != test.isRefused || p.NeedsSample(now) != test.isRefused {
 			t.Errorf("%s: err=%v, needsSample=%t", name, err, p.NeedsSample(now))
 		}
@@ -59,11 +57,11 @@ func TestProbesProlongTheRefusalsOfABacklogUpToALimit(t *testing.T) {
 		p := newMemberPool(newState())
 		state := newState(holdFirstRecords(t, p, startTime, minDelayedCount)...)
 		p.ObserveCheckpoint(confirmedAt-slotDuration, newState(), confirmedAt-slotDuration)
-		p.ObserveCPUShortage(never)
 		probeInterval := MaxProbeInterval * int64(p.config.Parameters.CohortSize) / ProbeCount / test.waitingCount / step * step
 		var lastRefusedAt, lastAccountedAt int64
 		for elapsed := int64(0); elapsed < 90_000; elapsed += step {
 			now := confirmedAt + elapsed
+			p.UpdateBacklog(now, true)
 			if elapsed%probeInterval == 0 {
 				_ = p.AdmitEscalation(now)
 			}
@@ -89,12 +87,9 @@ func TestBacklogLimitsOffersToOnePerSlot(t *testing.T) {
 		for now := int64(startTime); now <= overdueAt; now += forwardInterval {
 			p.ObserveCheckpoint(now, newState(), now)
 		}
-		if lacksCPU {
-			p.ObserveCPUShortage(never)
-		}
 		offerCount := 0
 		for now := int64(overdueAt); now < overdueAt+duration; now += forwardInterval {
-			_ = p.AdmitEscalation(now)
+			p.UpdateBacklog(now, lacksCPU)
 			if _, ok := p.OfferWrites(now); ok {
 				offerCount++
 			}
@@ -110,7 +105,7 @@ func TestFirstRecordThatABacklogRefusedKeepsItsDeadline(t *testing.T) {
 	p := newMemberPool(newState())
 	state := newState(holdFirstRecords(t, p, startTime, minDelayedCount)...)
 	p.ObserveCheckpoint(refusedAt-slotDuration, newState(), refusedAt-slotDuration)
-	p.ObserveCPUShortage(refusedAt + 1)
+	p.UpdateBacklog(refusedAt, true)
 	if p.AdmitEscalation(refusedAt) == nil {
 		t.Fatal("an escalation was admitted during a backlog")
 	}
@@ -121,5 +116,39 @@ func TestFirstRecordThatABacklogRefusedKeepsItsDeadline(t *testing.T) {
 	})
 	if expected := int64(refusedAt - maxShedDelay + maxHoldTime); flaggedAt != expected {
 		t.Errorf("first flag at %d, expected %d", flaggedAt, expected)
+	}
+}
+
+// A member that this probe misses has stopped refusing, and accounts for no provider that starts to wait now.
+func TestProbeRestartsNoRefusals(t *testing.T) {
+	const confirmedAt, endedAt = startTime + minBacklogDelay, startTime + minBacklogDelay + maxShedRefusal
+	p := newMemberPool(newState())
+	state := newState(holdFirstRecords(t, p, startTime, minDelayedCount)...)
+	p.UpdateBacklog(confirmedAt, true)
+	p.ObserveCheckpoint(confirmedAt, state, confirmedAt)
+	if p.AdmitEscalation(endedAt-1) == nil {
+		t.Fatal("an escalation was admitted during a backlog")
+	}
+	if err := p.AdmitEscalation(endedAt); err != nil {
+		t.Errorf("err=%v after the refusals, expected nil", err)
+	}
+}
+
+// Each write that a full pool refuses extends the recovery, which changes every deadline.
+func TestEscalationToAFullPoolScansNoHeldWrites(t *testing.T) {
+	const heldCount = 1_000
+	p, now := newMemberPool(newState()), int64(startTime)
+	holdFirstRecords(t, p, now, heldCount)
+	p.length = maxPoolLength
+	refused := newEntry(heldCount, now, 300_000, 0)
+	allocationCount := testing.AllocsPerRun(10, func() {
+		now++
+		if err := errors.Join(p.AdmitEscalation(now), p.Add(now, refused, Escalated)); !errors.Is(err, ErrFull) {
+			t.Errorf("err=%v, expected ErrFull", err)
+		}
+		p.UpdateBacklog(now, true)
+	})
+	if allocationCount >= heldCount {
+		t.Errorf("allocationCount=%g per escalation, expected under heldCount=%d", allocationCount, heldCount)
 	}
 }

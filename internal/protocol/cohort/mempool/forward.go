@@ -82,6 +82,7 @@ func (p *Pool) OfferWrites(now int64) (offer Offer, ok bool) {
 	}
 	f := &p.forwarder
 	f.checkedAt = now
+	p.refreshDeadlines(now)
 	p.advanceIndex(now)
 	isRegular := now >= f.regularOfferAt
 	if p.held.nearCount == 0 && !isRegular {

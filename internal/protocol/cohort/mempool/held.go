@@ -139,15 +139,20 @@ func (p *Pool) newHeldWrite(now int64, r *registration, w *write) *heldWrite {
 	return element
 }
 
+// refreshDeadlines takes time linear in the pool if the recovery was extended, as by each write that a full pool refuses.
+func (p *Pool) refreshDeadlines(now int64) {
+	if p.held.recoversAt == p.recoversAt {
+		return
+	}
+	p.held.recoversAt = p.recoversAt
+	for _, r := range p.registrations {
+		p.indexRegistration(now, r)
+	}
+}
+
 // advanceIndex applies the transitions until now.
 func (p *Pool) advanceIndex(now int64) {
 	x := &p.held
-	if x.recoversAt != p.recoversAt {
-		x.recoversAt = p.recoversAt
-		for _, r := range p.registrations {
-			p.indexRegistration(now, r)
-		}
-	}
 	for x.transitions.Len() > 0 && x.transitions.elements[0].changesAt <= now {
 		p.indexRegistration(now, x.transitions.elements[0].registration)
 	}

@@ -57,6 +57,7 @@ func TestHeldIndexMatchesAScan(t *testing.T) {
 				p.ObserveCheckpoint(now, state, now)
 			}
 			p.OfferWrites(now)
+			p.refreshDeadlines(now)
 			p.advanceIndex(now)
 			x, expected := &p.held, scanHeldWrites(p, now)
 			actual := heldCounts{x.transitions.Len(), x.urgent.Len(), x.regular.Len(), min(x.nearCount, expected.near), x.delayedCount}

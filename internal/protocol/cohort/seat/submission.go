@@ -18,6 +18,8 @@ type Submission struct {
 	// check is set with ErrUnverified.
 	check      *entryCheck
 	isVerified bool
+	// refusal is decided before the verification, so that an escalation counts as one probe.
+	refusal error
 }
 
 // Verify checks the record and the ticket after ErrUnverified. It can run concurrently with any call of the seat.
@@ -35,16 +37,16 @@ func (q *writeQueue) addSubmission(submission *Submission) error {
 	if !submission.IsEscalated {
 		return q.poolSubmission(submission, mempool.Submitted)
 	}
-	if refusal := q.pool.AdmitEscalation(q.now); refusal != nil {
-		if q.pool.NeedsSample(q.now) {
-			return cmp.Or(q.poolSubmission(submission, mempool.Escalated), refusal)
+	if !submission.isVerified {
+		submission.refusal = q.pool.AdmitEscalation(q.now)
+		if submission.refusal != nil && !q.pool.NeedsSample(q.now) {
+			return submission.refusal
 		}
-		return refusal
+		if submission.refusal == nil && q.hasInheritance && q.pool.Postpone(q.now, entry) {
+			return nil
+		}
 	}
-	if q.hasInheritance && !submission.isVerified && q.pool.Postpone(q.now, entry) {
-		return nil
-	}
-	return q.poolSubmission(submission, mempool.Escalated)
+	return cmp.Or(q.poolSubmission(submission, mempool.Escalated), submission.refusal)
 }
 
 func (q *writeQueue) poolSubmission(submission *Submission, source mempool.Source) error {

@@ -50,23 +50,45 @@ func TestVerifiedRecordAdmitsNoForgery(t *testing.T) {
 	}
 }
 
-// No offer reaches a coordinator, so the writes stay unsaved.
-func TestMemberWithUnsavedWritesRefusesEscalationsOnceItsTimersRunLate(t *testing.T) {
-	t.Parallel()
-	const writeCount, lateTimerCount = 16, 3
+// backlogWriteCount writes that stay unsaved for 10 s are a backlog.
+const backlogWriteCount = 16
+
+// newBackloggedMember returns a member whose timers ran late, and whose offers reach no coordinator.
+func newBackloggedMember(t *testing.T) (*cluster, *node) {
+	const lateTimerCount = 3
 	c, nodes := newRunningCluster(t, epoch.CoordinatorCount+1)
 	member := nodes[epoch.CoordinatorCount]
 	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }
-	for index := range writeCount {
+	for index := range backlogWriteCount {
 		member.submitEntry(c.newEntry(index), true)
 	}
 	c.runFor(10_000)
 	for index := range lateTimerCount {
-		member.submitEntry(c.newEntry(writeCount+index), true)
+		member.submitEntry(c.newEntry(backlogWriteCount+index), true)
 		member.clockOffset += 400
 		member.apply(func(*seat.Seat) {})
 	}
-	if err := member.seat.Submit(member.getLocalTime(), c.newEntry(2*writeCount).Registration(), true); !errors.Is(err, mempool.ErrStalled) {
+	return c, member
+}
+
+// A second probe at the same time would show hundreds of waiting providers, and extend the refusals.
+func TestVerifiedSampleCountsAsOneProbe(t *testing.T) {
+	t.Parallel()
+	const refusalDuration = 5_000
+	c, member := newBackloggedMember(t)
+	endsAt := member.getLocalTime() + refusalDuration
+	if err := member.seat.Submit(endsAt-1_000, c.newEntry(2*backlogWriteCount).Registration(), true); !errors.Is(err, mempool.ErrStalled) {
+		t.Fatalf("err=%v, expected ErrStalled", err)
+	}
+	if err := member.seat.Submit(endsAt, c.newEntry(2*backlogWriteCount+1).Registration(), true); err != nil {
+		t.Errorf("err=%v after the refusals, expected nil", err)
+	}
+}
+
+func TestMemberWithUnsavedWritesRefusesEscalationsOnceItsTimersRunLate(t *testing.T) {
+	t.Parallel()
+	c, member := newBackloggedMember(t)
+	if err := member.seat.Submit(member.getLocalTime(), c.newEntry(2*backlogWriteCount).Registration(), true); !errors.Is(err, mempool.ErrStalled) {
 		t.Errorf("err=%v, expected ErrStalled", err)
 	}
 }
