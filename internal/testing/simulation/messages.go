@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/protocol/cohort/host"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 // shedRate is the probability that an overloaded node discards a write.
@@ -112,6 +113,9 @@ func (n *node) serveSubmit(request *message.SubmitRequest, reply func(*message.S
 		if n.overloadCount > 0 && n.simulation.random.Float64() < shedRate {
 			shed()
 		} else if err := p.host.Submit(p.getLocalTime(), request, reply); err != nil {
+			if errors.Is(err, mempool.ErrBacklog) {
+				n.simulation.recordEvent("refused for a backlog", "node=%d cohort=%s", n.index, request.Cohort)
+			}
 			reply(nil)
 		} else {
 			n.chargeTime(2 * signatureCost)

@@ -1,5 +1,7 @@
 package mempool
 
+import "fmt"
+
 const (
 	// A seat has a backlog if it lacks CPU time, and has held minDelayedCount due writes for minBacklogDelay ms since
 	// their real arrival. It offers them after about two slots, so coordinators with spare capacity save them sooner.
@@ -8,6 +10,9 @@ const (
 	// While it refuses escalations for a backlog, a seat holds up to maxSampleCount of them to measure their delay.
 	maxSampleCount = 2 * minDelayedCount
 )
+
+// ErrBacklog is the ErrStalled of a seat that has recently had a backlog.
+var ErrBacklog = fmt.Errorf("%w: the seat has a backlog", ErrStalled)
 
 // backlog is a period in which the seat treats each escalation as shed, because acknowledging it would take
 // the CPU time that the rounds need to save it. journal/congestion.md has the measurements and the safety argument.
@@ -35,13 +40,10 @@ func (p *Pool) UpdateBacklog(now int64, lacksCPUTime bool) {
 	}
 }
 
-// prolongBacklog takes an escalation that an overload refuses at now. After a backlog's last confirmation, the
+// prolongBacklog takes an escalation that a backlog refuses at now. After its last confirmation, the
 // refusals continue while the probes show minBacklogCount waiting providers, for at most maxDrainDuration.
 func (p *Pool) prolongBacklog(now int64) {
 	b := &p.backlog
-	if !b.isRecent(now) {
-		return
-	}
 	if b.probes.isBusy(now) {
 		p.refuseEscalations(now, maxShedRefusal)
 	}
