@@ -35,7 +35,7 @@ Each checkpoint still takes time linear in the pool, and postponed escalations a
 ## Step 2: refuse for longer
 
 A member has a *backlog* if three timers of the last 9 s ran 100 ms late, and it has held 16 verified, due writes for 10 s since their real arrival (`mempool/backlog.go`).
-Each escalation that arrives then counts as shed, and extends the refusals to 5 s. For 45 s after the last confirmation, probes from 256 or more providers do the same.
+Each step of the seat then counts as a shed write, and extends the refusals to 5 s. For 45 s after the last confirmation, refused probes from 256 or more providers do the same.
 The held writes would soon be saved, and the evidence with them. So the member keeps verifying and holding up to 32 refused escalations, without an acknowledgement.
 
 ### Why the flag keeps its guarantee
@@ -45,7 +45,8 @@ The held writes would soon be saved, and the evidence with them. So the member k
 2. **That call accounts for every refusal.** It opens or continues an overload that starts at least 5 s earlier, and sets `retriedAt` to 10 s after the last possible refusal. Until then the member flags each checkpoint
    in which a refused renewal can have lapsed, every checkpoint from about 45 s after the start, and every seal. A waiting provider starts a pass at least every 7 s, which takes at most 3 s. Its write then
    arrives before `retriedAt`, with a timer from the start of the overload, or is refused within an overload that has not ended. The watermark carries the start across a restart.
-3. **Safety does not depend on the evidence.** A false backlog only refuses and flags more. A missed one leaves the earlier behaviour.
+3. **Safety does not depend on the evidence, but on when it is read.** A false backlog only refuses and flags more, and a missed one leaves the earlier behaviour. No probe starts the refusals:
+   the probes are a sample only if the members that they miss are in the same state as those that they reach. [The first version](#what-a-review-found) broke that.
 4. **A sample only adds timers.** It is verified like any held write, and is not acknowledged, so no provider relies on it.
 5. **Providers are unchanged.** They see the same overload error as after shedding, so those of cdaa3aa work, and so does any mix of members.
 
@@ -61,6 +62,22 @@ the refusals after 50 s, which costs only the recovery. Members decide separatel
 | `spec/flag.pml`, `check_backlog` | holds, and fails without the recovery period or without backdating |
 | The coalition's simulation, drawn plans | no exclusion in 4,500 seeds. They have unlimited CPU time, and none reached a backlog. Two seeds had a receipt later than 15 s, as they did before this work. |
 | The same with 0.2 cores, 80 further providers and a starvation | no exclusion in 200 seeds, in which 375 seats had a backlog. 48 seeds were still down after 75 s, and 47 before this work. |
+
+### What a review found
+
+| Defect of the first version | Fix | Test |
+|---|---|---|
+| **An exclusion.** A member confirmed its backlog only when an escalation arrived. If no other provider called, each probed member refused and flagged, and the other members did neither. With 32 delayed writes at 128 honest members that lack CPU time, every checkpoint was complete until a censored 60 s lease had expired. | The seat confirms it in each step. | `TestBacklogFlagsARenewalAtTheMembersThatItsProbesMiss` |
+| For 3 s after the refusals had ended, a probe could start them again, at the probed member only. | A probe prolongs only running refusals. | `TestProbeRestartsNoRefusals` |
+| A sample passed the admission before and after its verification, and so counted as two probes. | The admission is decided once. | `TestVerifiedSampleCountsAsOneProbe` |
+| Each write that a full pool refused made the next escalation index the whole pool again. | Only an offer does. | `TestEscalationToAFullPoolScansNoHeldWrites` |
+| **A reverted withdrawal.** See [first advertisements](#first-advertisements-on-a-saturated-disk). | | `TestUndatedRequestYieldsToNoRecordOfAFirstAdvertisement` |
+
+No check in the table above could find the exclusion. The model follows one member. The search has four seats and the drawn plans at most 16, so a provider's 12 probes reach all or most members.
+A rule about refusals needs a test with 160 pools.
+
+The review found no way to use the verified-record cache or the two calls of a submission for a wrong acceptance. The cache holds the digest of the whole record, under the one signature rule of its seat, and
+vouches for no ticket. The second call repeats the checks of scope, ban and seal. A record that the state already holds enters the cache unverified, which can admit only that same record again.
 
 ## Results
 
@@ -99,6 +116,9 @@ The calls and the CPU time of a single late write were not isolated. A write tha
 
 A first advertisement wrote four files, and one more whenever its unsaved record was signed again ([N231](bugs/n231-scenarios-starve-each-other.md)). Those records have the content of the stored request, so
 after a restart they do not override it. It now writes three, as f1cdbf1 did: `TestFirstAdvertisementWritesThreeFilesHoweverOftenItIsSigned`. The saturated disk itself was not measured again.
+
+Those records could still override a *later* request. After a crash without a receipt, an undated withdrawal or change and a second crash, the cohort's record passed for a later write, and the provider advertised it again.
+A request that replaces a stored first advertisement now sets `MayLackRenewals`, as one that replaces a saved advertisement does.
 
 ## Tried, or rejected
 
