@@ -25,6 +25,8 @@ type attempt struct {
 	isLastResort bool
 	// isHedge is set if another call was in flight.
 	isHedge bool
+	// isOverdue is set while overduePeers counts the call.
+	isOverdue bool
 
 	mutex                   sync.Mutex
 	firstDataAt, lastDataAt time.Time
