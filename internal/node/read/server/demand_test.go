@@ -25,7 +25,7 @@ func TestSurgeIsProvisionedQuicklyAndNoiseIsNot(t *testing.T) {
 		}
 		minRate, _ := table.getDemand(record.TopicID{}, now).load.computeBounds()
 		estimatedCount := observed.countReplicas(minRate)
-		isSlow := elapsed > 2 && (estimatedCount < expected/2 || reportedCount < surgeReplicaCount/2) || elapsed > 3 && reportedCount < expected/2
+		isSlow := elapsed > 2 && (estimatedCount < expected/2 || reportedCount < surgeReplicaCount) || elapsed > 3 && reportedCount < expected/2
 		if elapsed < 1 && (reportedCount > 0 || activatedCount > surgeReplicaCount) || isSlow || activatedCount > expected*3/2 {
 			t.Fatalf("elapsed=%.2f s: reportedCount=%d, activatedCount=%d, expected about %d", elapsed, reportedCount, activatedCount, expected)
 		}
