@@ -53,6 +53,20 @@ func (a *announcement) getPage(base, shard snapshot.Shard) *snapshot.DeltaPage {
 	return page
 }
 
+// fitsBundle reports whether one bundle can hold the deltas to shards, which belong to a.pin.Shards.
+func (a *announcement) fitsBundle(shards []snapshot.Shard) bool {
+	length := 0
+	for i, shard := range shards {
+		if shard.Len() == 0 {
+			continue
+		}
+		if length += a.getPage(a.bases[i].Shard, shard).ComputeLength(); length > maxBundleLength {
+			return false
+		}
+	}
+	return true
+}
+
 // addRequest returns the number of children that have asked for root, and how often child has.
 func (a *announcement) addRequest(root merkle.Hash, child netip.AddrPort) (childCount, requestCount int) {
 	a.mutex.Lock()
@@ -137,8 +151,8 @@ func (f *Follower) findBase(next *announcement, shard int, request *message.Bund
 	return version.Shards[index]
 }
 
-// WaitForShard returns when ctx ends or the follower is no longer loading the shard with root. It returns the length in bytes
-// of the page to which child is entitled: twice that of the follower's own delta to the announced snapshot, for maxPageCount requests.
+// WaitForShard holds the first request of child for the shard with root, until ctx ends or the follower has loaded it. It returns
+// the length in bytes of the page to which child is entitled: twice that of the follower's own delta to the announced snapshot, for maxPageCount requests.
 func (f *Follower) WaitForShard(ctx context.Context, child netip.AddrPort, root merkle.Hash) (entitledLength int) {
 	f.mutex.RLock()
 	current, isRunning := f.announced, len(f.versions) > 0 && f.announced.pin != nil
@@ -147,13 +161,17 @@ func (f *Follower) WaitForShard(ctx context.Context, child netip.AddrPort, root 
 		return 0
 	}
 	index := slices.IndexFunc(current.pin.Shards, func(entry snapshot.ManifestEntry) bool { return entry.Root == root })
-	if index < 0 || !f.waitUntil(ctx, func() bool { return f.shards[root].Len() > 0 }) {
+	if index < 0 {
 		return 0
 	}
-	if _, requestCount := current.addRequest(root, child); requestCount > maxPageCount {
+	_, requestCount := current.addRequest(root, child)
+	if requestCount == 1 {
+		f.waitUntil(ctx, func() bool { return f.shards[root].Len() > 0 })
+	}
+	shard, isHeld := f.GetShard(root)
+	if !isHeld || requestCount > maxPageCount {
 		return 0
 	}
-	shard, _ := f.GetShard(root)
 	return 2 * current.getPage(current.bases[index].Shard, shard).ComputeLength()
 }
 

@@ -131,6 +131,9 @@ func (f *Follower) Done() <-chan struct{} { return f.ctx.Done() }
 // SetPlacement replaces Config.Placement by one with the same Stripe.
 func (f *Follower) SetPlacement(placement *Placement) { f.placement.Store(placement) }
 
+// GetIndex returns Placement.Index of a replica.
+func (f *Follower) GetIndex() int { return f.placement.Load().Index }
+
 // GetState returns the current state.
 func (f *Follower) GetState() State {
 	f.mutex.RLock()

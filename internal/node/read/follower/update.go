@@ -151,12 +151,12 @@ func (f *Follower) loadVersion(ctx context.Context, bundle fetch.Bundle) error {
 	version := newVersion(pin, base)
 	next := newAnnouncement(pin, slices.Clone(version.bases))
 	outdated, missing := f.planUpdate(version, bundle)
-	if len(outdated) > 0 && bundle.Parent.IsValid() && !bundle.IsTruncated && len(missing) == 0 {
-		f.parent = netip.AddrPort{} // A parent that lacks the base has to guess, so it is not proven faulty.
-	}
 	var err error
 	if len(outdated)+len(missing) > 0 {
 		err = f.fetchDeltas(ctx, version, outdated, bundle, next)
+	}
+	if len(outdated) > 0 && bundle.Parent.IsValid() && len(missing) == 0 && (!bundle.IsTruncated || err != nil || next.fitsBundle(version.Shards)) {
+		f.parent = netip.AddrPort{} // A parent that lacks the base has to guess, so it is not proven faulty.
 	}
 	if basePin := f.getBasePin(); basePin == nil || f.config.Client.CompareProofs(pin.Proof, basePin.Proof, pinnedAt) >= 0 {
 		f.base.Store(version)

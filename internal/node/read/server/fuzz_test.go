@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
@@ -26,6 +27,8 @@ func FuzzReadHandlers(f *testing.F) {
 	f.Add(rpc.FetchRanks.EncodeRequest(client, &message.FetchRanksRequest{Topic: topic, Shards: ranks, Proof: description.Pin.Proof}))
 	f.Add(rpc.FetchKey.EncodeRequest(client, &message.FetchKeyRequest{Shard: shard, Root: entry.Root}))
 	f.Add(rpc.FetchShardDelta.EncodeRequest(client, &message.FetchShardDeltaRequest{Shard: shard, Root: entry.Root, Fingerprints: &snapshot.Fingerprints{}}))
+	f.Add(rpc.FetchShardDelta.EncodeRequest(client, &message.FetchShardDeltaRequest{Shard: shard, Root: entry.Root, BaseTimestamp: message.PacedDownload}))
+	f.Add(rpc.FetchBundle.EncodeRequest(client, &message.BundleRequest{Poll: message.PinRequest{Topic: topic}, BaseRoots: []merkle.Hash{{1}, entry.Root, {}, entry.Root}}))
 	f.Add(rpc.ActivateReplica.EncodeRequest(client, &message.ReplicaActivation{Topic: topic, ReplicaCount: 1 << 15}))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		for peerIndex := 0; peerIndex < readnet.PeerCount; peerIndex += readnet.CohortSize {

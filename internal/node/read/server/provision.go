@@ -62,9 +62,14 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	if list, isCached := s.candidates.Peek(candidateKey{topic, header.Generation}); isCached && list.excludesPeer(replicaCount) {
 		return
 	}
+	// Requests for other topics can evict that list.
+	replica := s.getFollower(topic)
+	if replica != nil && replica.GetIndex() >= replicaCount {
+		return
+	}
 	// A needed replica gets several claims per second. Single ones come from one server's noisy
 	// estimate, or from seekers that a liar has misled.
-	if s.getFollower(topic) == nil && s.ignoredClaims.Allow() {
+	if replica == nil && s.ignoredClaims.Allow() {
 		return
 	}
 	s.mutex.Lock()
