@@ -140,15 +140,14 @@ func (f *Follower) findBase(next *announcement, shard int, request *message.Bund
 		return base
 	}
 	// A round can have several certificates, so the version of a new child may be unknown.
-	index, prefix, cutoff := -1, next.pin.Shards[shard].Prefix, request.Poll.KnownTimestamp-2*f.schedule.interval.Milliseconds()
+	prefix, cutoff := next.pin.Shards[shard].Prefix, request.Poll.KnownTimestamp-2*f.schedule.interval.Milliseconds()
 	version := f.findVersion(func(v *Version) bool {
-		index = slices.IndexFunc(v.Pin.Shards, func(entry snapshot.ManifestEntry) bool { return entry.Prefix == prefix && entry.Timestamp <= cutoff })
-		return index >= 0
+		return shard < len(v.Shards) && v.Pin.Shards[shard].Prefix == prefix && v.Pin.Shards[shard].Timestamp <= cutoff
 	})
 	if version == nil {
 		return snapshot.Shard{}
 	}
-	return version.Shards[index]
+	return version.Shards[shard]
 }
 
 // WaitForShard holds the first request of child for the shard with root, until ctx ends or the follower has loaded it. It returns
