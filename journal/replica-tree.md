@@ -120,7 +120,22 @@ Reading the ported code as an attacker showed five costs without a bound. We did
 
 cff6254 also admitted every request for a bundle in the class of writes, before its handler could tell a child from a stranger. It now has the class of replication.
 
-Feigned demand still starts replicas, as in cdaa3aa, and can now reach every pool. Each peer follows at most four topics on request.
+A second review found four more. The figures are from virtual time, one or two runs each, and the tests are in `server/hostile_test.go`.
+
+| A liar | Effect | Remedy |
+|---|---|---|
+| sends many requests that the server holds | Its share as a host is checked on arrival, so all were answered at once. With 20 per slot from one host, at a tenth of the budget, the members got 131 to 145 polls instead of 96, and 7.3 to 7.5 of 8 lookups/s completed | one held request per host, or per child and shard: 96 polls, and all lookups |
+| as a parent, claims that the deltas exceed a bundle | It kept its children. 20% liars doubled the deltas from the members, and four lying roots of eight got 86% of the requests | the child compares the claim with its own deltas: 16% |
+| polls a busy replica for other topics, and then claims a count of 1 | The polls evicted the candidate list that refuted the claim, and the replica stopped | compare the claim with the follower's own index |
+| names unknown bases in a request for a bundle | 2 to 6 ms of CPU time with 256 shards, on a busy machine, and charged as 0.5 | look only at the shard's own index: 0.02 to 0.04 ms |
+
+**Feigned demand remains unbounded in time.** Nothing authenticates an activation, as in cdaa3aa, and it can now reach every pool. `server/known_issues_test.go` shows two effects:
+
+- A peer follows at most four topics on request. Four activations per 10 s, for topics that are not empty, keep it from replicating a hot one. Base replicas are unaffected.
+- Three activations start a replica, and one per 50 s keeps it. If its parents were not activated, it follows the members: 120 such replicas sent them 198 requests per slot, and a whole tree of 168 sent 15.
+  Beyond the direct replicas, a busy member serves those in the class of lookups.
+
+Children that activate their parents would end the second effect, but would bypass the filter for single claims, and could restart parents while the tree shrinks. That was not built.
 
 ### Real processes
 
