@@ -56,3 +56,14 @@ Feigned overload for the records refuses 20 of 24 misled seekers with neither ve
 
 **A refusal remains possible.** If all of a seeker's 24 referrals are liars that feign overload, its lookup fails when every verified replica that it asks lies too: by calculation 0.8% without
 a cached descriptor, and 0.03% with one. It can be resumed. Each further call would add a tenth to the datagrams of every failing lookup in a real surge.
+
+**Real overload pays for this.** Every retry goes to a base replica, although the new replicas are less busy. With 24 lookups/s from a cold start, 6 base replicas of 12
+and a tenth of the budget, six runs in virtual time each:
+
+| The first call of each later pass | Refused lookups of the first 12 s, of 288 | Misled seeker without the descriptor, by calculation |
+|---|---|---|
+| a base replica, as shipped | 16 to 24 | 0.8% |
+| a later peer of the pool, drawn from the descriptor ([surge-retries.patch](surge-retries.patch)) | 2 to 7 | 4%: a liar that is no replica can end the pass too |
+| the same, only if the descriptor was cached before the lookup | 14 to 25 | 0.8% |
+
+The second gains only in the first seconds of a surge, and helps liars at any time, so it does not ship. Asking both in each pass would exceed the limit on a failing lookup's datagrams, by calculation.
