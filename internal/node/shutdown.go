@@ -20,7 +20,8 @@ const (
 	// handoverTimeout bounds the time for which a departing peer keeps its seats.
 	handoverTimeout      = 30 * time.Second
 	handoverPollInterval = 200 * time.Millisecond
-	// A survey asks a sample of members whether they stop too.
+	// A survey asks surveySize members whether they stop too. If 40% lie, stop or are down, 1 in 10,000 takes the network for stopping.
+	surveySize          = 16
 	surveyTimeout       = time.Second
 	surveyInterval      = 3 * time.Second
 	runningShareDivisor = 8
@@ -77,7 +78,7 @@ func (p *Peer) waitForRelease(ctx context.Context) {
 func (p *Peer) isNetworkStopping(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), surveyTimeout)
 	defer cancel()
-	members, runningCount := p.resolver.SamplePeers(), 0
+	members, runningCount := p.member.SampleOtherMembers(surveySize), 0
 	rpc.IsStopping.CallEach(ctx, p.client, members, &rpc.Empty{}, func(_ int, isStopping *bool, err error) {
 		// A peer that is starting, or that runs an earlier release, replies with ErrUnavailable.
 		if err == nil && !*isStopping || errors.Is(err, rpc.ErrUnavailable) || rpc.IsOverload(err) {

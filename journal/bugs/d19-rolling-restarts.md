@@ -45,10 +45,32 @@ logs a watermark. No replicated rule changes, so it works in version 3 and besid
 | Abstain from the signal on, and vote again after a stall | Not built. Staggered trials would keep a cohort without margin stalled. Common trial slots cost it at most every third slot. |
 | Trials without a survey | 5 of 7 members waited 27 s when a whole network stopped. Hence `is-stopping`. |
 
-**Cost.** A shutdown takes up to three slots and a round longer. In a cohort without margin, every third slot has no certificate while a member waits.
+**Cost.** A shutdown takes up to three slots and a round longer. In a cohort without margin, every third certificate is 1.5 s late while a member waits.
 
 **Tests.** `TestShutdownWaitsForAQuorumWithoutTheMember` fails without the trial, `TestIdleMemberDoesNotFlagAfterAShutdown` without the watermark, and
 `TestShutdownOfTheWholeNetworkDoesNotWait` without the survey. `TestRollingRestartInterruptsNothing` (long; `-rolling-seeds N`) failed in 2 of 3 schedules without the trial, and in none of 13 with it.
+
+## Three defects of the first version
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A failed trial cost more than its slot. A round without a quorum blocks its coordinator for the 3 s of the voting window, and the retry of its batch can fall into the next trial. | Seat cluster of 7 without margin, a write every 0.7 s: the slowest receipt took 9.2 s instead of 1.8 s. With slots of 2 s, snapshots reached an age of 6.1 s, of 8 allowed. | The member votes after 1.5 s, and then stays. Receipts: 3.4 s. Age: 3.6 s. |
+| The survey asked 4 members per known cohort, and filled up with contacts. It could count the member itself, a peer twice, and addresses that any peer had supplied. | Of 7 members, 5 stopped at once. In 3 of 6 runs some took that for the end of the network, and the cohort lost its quorum. | 16 distinct other members of the cohorts that need the peer. |
+| An announced cohort certifies nothing, so each trial before its activation failed and halved the probability. | With a lead of 12 s, 2 of 6 runs missed the successor's first trials. | The first trial follows the handover. |
+
+A late vote keeps the proof: a member leaves only on a certificate that it saw before its own vote, so the earliest such certificate has only signers that stay.
+The price is that a cohort whose rounds take over 1.5 s passes no trial, so its members wait for the timeout. Moving the trial slot off the heartbeat slot alone made receipts slower (13 s).
+
+Seconds from SIGTERM to exit, for 10 processes in one cohort on three shared cores, one run each, before these fixes:
+
+| Case | Without trials | With trials |
+|---|---|---|
+| One node of a healthy network | 0.4 | 3.9 |
+| All nodes and authorities at once | 3.1 | 4.0 |
+| All other processes are dead | 3.1 | 4.1 |
+| Half of the members died 1 s ago | 0.4 | 17.9 |
+| One after another, after the authorities: slowest; sum | 3.1; 30 | 27.0; 75 |
+| One after another: slowest; sum | 30; 134 | 30; 142 |
 
 ## Wrong guesses and what remains
 

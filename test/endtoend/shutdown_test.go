@@ -69,3 +69,33 @@ func TestShutdownOfTheWholeNetworkDoesNotWait(t *testing.T) {
 		shutdowns.Wait()
 	})
 }
+
+// Two members keep running, so the others must not take their own shutdowns for that of the network.
+func TestShutdownOfMostMembersKeepsTheQuorum(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), shutdownCohortSize, func(_ *testing.T, n *virtualNetwork) {
+		var shutdowns sync.WaitGroup
+		defer shutdowns.Wait()
+		for index := range shutdownCohortSize - 2 {
+			shutdowns.Go(func() { n.shutDownPeer(index) })
+		}
+		n.requireCompleteListings(25 * time.Second)
+	})
+}
+
+// A cohort that is only announced certifies no trial slot, which must not count as a lack of spare members.
+func TestShutdownBeforeARotationEndsWithTheFirstTrialOfTheSuccessor(t *testing.T) {
+	runVirtualTest(t, epoch.LocalParameters(), shutdownCohortSize, func(t *testing.T, n *virtualNetwork) {
+		n.StartEpoch(outageHeaderLead, nil, listIndexes(0, shutdownCohortSize))
+		time.Sleep(2 * time.Second)
+		var shutdowns sync.WaitGroup
+		for index := range 2 {
+			shutdowns.Go(func() {
+				if duration := n.shutDownPeer(index); duration > outageHeaderLead+7*time.Second {
+					t.Errorf("peer=%d: duration=%v, expected the lead, the handover and one trial", index, duration)
+				}
+			})
+		}
+		shutdowns.Wait()
+		n.requireCompleteListings(visibilityBound)
+	})
+}

@@ -21,6 +21,8 @@ type View struct {
 	AckCount int
 
 	scope     snapshot.Scope
+	members   []epoch.Member
+	seatIndex int
 	certified []certifiedState
 	signed    []signedState
 	compacted []certifiedState
