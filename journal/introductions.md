@@ -105,6 +105,9 @@ and also completed `cold-start`, with a p99 of 387 and 391 ms. But a single exch
 - The seeker first kept only the introductions that had arrived with its pin. A lying nearest authority then named every server that the fetch knew, and the
   lookup needed the descriptor. It now adds them again once the clock is verified.
 - A liar's header with a false snapshot ended the first search and cancelled the other request in flight. At 80 ms on every link, the p90 was 322 ms instead of 243.
+- The generation did not show who had signed a header. With a quorum of superseded keys, any introduced peer got a complete result from its own cohort; before, the
+  first header came from an authority. Introductions now name the chain of replacements. Its length would not do, because those keys can sign another chain.
+- Only the introduced topic's lookup confirmed the generation. A concurrent lookup of another topic, and a watch after a canceled lookup, accepted an ended cohort.
 - With a local authority defined as one within 45 ms, two of five regions raced three pins for no gain.
 
 ## What is left

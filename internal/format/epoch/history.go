@@ -15,6 +15,15 @@ func ExtendsChain(chain, prefix []Replacement) bool {
 	})
 }
 
+// ComputeChainDigest identifies the changes of chain without their signatures. It returns nil for an empty chain.
+func ComputeChainDigest(chain []Replacement) (digest []byte) {
+	for _, replacement := range chain {
+		next := codec.ComputeDigest("cohortnet/replacement-chain/1", digest, replacement.Index, replacement.Successor)
+		digest = next[:]
+	}
+	return digest
+}
+
 // LinkTo makes h commit to previous, the header of the generation before it. Version 3 introduces the link.
 func (h *Header) LinkTo(previous *Header) {
 	digest := previous.ComputeDigest()

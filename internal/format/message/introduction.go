@@ -40,4 +40,8 @@ type Introduction struct {
 	ShardCount uint16 `cbor:"6,keyasint,omitempty"`
 	// HasVersion4 is that method of the header that serves the topic.
 	HasVersion4 bool `cbor:"7,keyasint,omitempty"`
+	// AllTopicsGeneration is Generation for all topics together.
+	AllTopicsGeneration uint64 `cbor:"8,keyasint,omitempty"`
+	// ChainDigest is epoch.ComputeChainDigest for the replacements in the authority's latest header.
+	ChainDigest []byte `cbor:"9,keyasint,omitempty"`
 }

@@ -3,6 +3,7 @@ package introduction
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"math"
 	"net/netip"
 	"slices"
@@ -63,6 +64,7 @@ func TestLargestIntroductionNeedsNoToken(t *testing.T) {
 				return &message.Introduction{
 					Time:       message.TimestampResponse{Timestamp: math.MaxInt64, Signature: make([]byte, ed25519.SignatureSize)},
 					Generation: math.MaxUint32, ReplicaCount: math.MaxUint16, ShardCount: math.MaxUint16, HasVersion4: true,
+					AllTopicsGeneration: math.MaxUint32, ChainDigest: make([]byte, sha256.Size),
 					Servers: slices.Repeat([]netip.AddrPort{authority}, message.MaxIntroducedCount), RoundTrips: make([]uint8, message.MaxIntroducedCount),
 				}, nil
 			})

@@ -112,7 +112,8 @@ func (s *Server) findListing(topic record.TopicID) *listing {
 func (s *Server) buildListing(header *epoch.Header, topic record.TopicID) *listing {
 	cache := s.config.Resolver
 	built := &listing{summary: message.Introduction{Generation: cache.FindTopicGeneration(topic), ShardCount: uint16(len(header.Layout.ListLeaves(topic)))}}
-	built.summary.HasVersion4 = header.HasVersion4()
+	built.summary.HasVersion4, built.summary.AllTopicsGeneration = header.HasVersion4(), cache.FindAllTopicsGeneration()
+	built.summary.ChainDigest = epoch.ComputeChainDigest(cache.GetLatestHeader().Replacements)
 	cohort, _ := cache.GetCachedCohort(header, resolver.FindRootCohort(header, topic))
 	if cohort == nil {
 		return built

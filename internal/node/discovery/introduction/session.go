@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// ipv6PaddingLength makes a request a third as long as a response with IPv6 servers. One with IPv4 servers needs no padding.
-	ipv6PaddingLength = 80
+	// The padding makes a request a third as long as the largest response with servers of that IP version.
+	ipv4PaddingLength, ipv6PaddingLength = 14, 94
 	// Servers whose distances are equal at distanceResolution are asked in random order, which spreads a region's seekers over them.
 	distanceResolution = 16 * time.Millisecond
 )
@@ -29,10 +29,11 @@ type Reply struct {
 	RoundTrip time.Duration
 	// Servers starts with those that can be nearest to the client.
 	Servers []netip.AddrPort
-	// Generation, ReplicaCount, ShardCount and HasVersion4 are as in message.Introduction.
-	Generation               uint64
-	ReplicaCount, ShardCount int
-	HasVersion4              bool
+	// The remaining exported fields are as in message.Introduction.
+	Generation, AllTopicsGeneration uint64
+	ChainDigest                     []byte
+	ReplicaCount, ShardCount        int
+	HasVersion4                     bool
 
 	timestamp  int64
 	receivedAt time.Time
@@ -46,8 +47,8 @@ func newReply(authority netip.AddrPort, response *message.Introduction, roundTri
 	reply := &Reply{
 		Authority: authority, RoundTrip: roundTrip, Servers: resolver.FilterHints(authority, response.Servers, message.MaxIntroducedCount),
 		Generation: response.Generation, ReplicaCount: min(int(response.ReplicaCount), epoch.MaxReplicaPoolSize), ShardCount: int(response.ShardCount),
-		HasVersion4: response.HasVersion4,
-		timestamp:   response.Time.Timestamp, receivedAt: time.Now(),
+		HasVersion4: response.HasVersion4, AllTopicsGeneration: response.AllTopicsGeneration, ChainDigest: response.ChainDigest,
+		timestamp: response.Time.Timestamp, receivedAt: time.Now(),
 	}
 	// By the triangle inequality, a server is at least as far as its and the client's round trips to the authority differ.
 	minDistances := map[netip.AddrPort]time.Duration{}
@@ -67,6 +68,7 @@ type Session struct {
 	client      *rpc.Client
 	topic       record.TopicID
 	authorities epoch.AuthoritySet
+	startedAt   time.Time
 	// done is closed once no call is in flight.
 	done <-chan struct{}
 
@@ -80,7 +82,7 @@ type Session struct {
 
 // callAuthority is a clock.TimestampCall.
 func (s *Session) callAuthority(ctx context.Context, authority netip.AddrPort, timeRequest *message.TimestampRequest) (*message.TimestampResponse, error) {
-	request, sentAt := &message.IntroductionRequest{Time: *timeRequest, Topic: s.topic}, time.Now()
+	request, sentAt := &message.IntroductionRequest{Time: *timeRequest, Topic: s.topic, Padding: make([]byte, ipv4PaddingLength)}, time.Now()
 	if !authority.Addr().Is4() {
 		request.Padding = make([]byte, ipv6PaddingLength)
 	}

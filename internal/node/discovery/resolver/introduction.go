@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -27,6 +29,34 @@ func (r *Resolver) FindTopicGeneration(topic record.TopicID) uint64 {
 		generation = max(generation, header.FindOwner(shard).Generation)
 	}
 	return generation
+}
+
+// FindAllTopicsGeneration is the maximum of FindTopicGeneration over all topics.
+func (r *Resolver) FindAllTopicsGeneration() (generation uint64) {
+	if header := r.GetActiveHeader(r.now() - handoverLag); header != nil {
+		for index := range header.Cohorts {
+			generation = max(generation, header.Cohorts[index].Generation)
+		}
+	}
+	return generation
+}
+
+// ExpectChain takes the epoch.ComputeChainDigest that an authority has named. See CheckFirstHeaders.
+func (r *Resolver) ExpectChain(digest []byte) { r.expectedChain.Store(&digest) }
+
+// CheckFirstHeaders returns ErrSuperseded if no header is cached, and the newest of headers, which a peer has sent,
+// lacks the chain of ExpectChain. The first header decides which later ones are accepted, and superseded keys can sign one.
+func (r *Resolver) CheckFirstHeaders(headers []epoch.SignedHeader) error {
+	expected := r.expectedChain.Load()
+	if expected == nil || len(headers) == 0 || r.GetLatestHeader() != nil {
+		return nil
+	}
+	// Of equal generations, this selects the one that AddHeaders adds first.
+	newest := slices.MaxFunc(headers, func(a, b epoch.SignedHeader) int { return compareGenerations(&a, &b) }).Header
+	if !bytes.Equal(epoch.ComputeChainDigest(newest.Replacements), *expected) {
+		return fmt.Errorf("%w: generation=%d has replacementCount=%d, and an authority names another chain", ErrSuperseded, newest.Generation, len(newest.Replacements))
+	}
+	return nil
 }
 
 // FetchGeneration returns nil once a header of at least generation is cached. It asks the nearest of holders first.

@@ -133,6 +133,9 @@ func (r *Resolver) sortByRoundTrip(addresses []netip.AddrPort) []netip.AddrPort 
 }
 
 func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *message.ResolveResponse) error {
+	if err := r.CheckFirstHeaders(response.Headers); err != nil && !r.isAuthority(from) {
+		return err
+	}
 	if err := r.applyResponse(from, q.header, response); err != nil {
 		return request.MarkInvalid(err)
 	}
@@ -168,7 +171,7 @@ func (r *Resolver) AddHeaders(headers []epoch.SignedHeader) error {
 	if len(headers) > maxHeaderCount {
 		return fmt.Errorf("%w: headerCount=%d, limit is %d", codec.ErrMalformed, len(headers), maxHeaderCount)
 	}
-	for _, signed := range slices.SortedFunc(slices.Values(headers), func(a, b epoch.SignedHeader) int { return compareGenerations(&b, &a) }) {
+	for _, signed := range slices.SortedStableFunc(slices.Values(headers), func(a, b epoch.SignedHeader) int { return compareGenerations(&b, &a) }) {
 		if _, err := r.AddHeader(&signed); err != nil && !IsOtherHistory(err) {
 			return err
 		}

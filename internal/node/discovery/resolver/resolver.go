@@ -84,6 +84,8 @@ type Resolver struct {
 
 	// unansweredAt is the time of the latest call to an authority, or nil if one has responded since.
 	unansweredAt atomic.Pointer[time.Time]
+	// expectedChain is the argument of ExpectChain, or nil.
+	expectedChain atomic.Pointer[[]byte]
 
 	seated          atomic.Bool
 	saveMutex       sync.Mutex

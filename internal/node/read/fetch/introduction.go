@@ -1,7 +1,9 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -63,7 +65,7 @@ func (s *pinSearch) followIntroduction(ctx context.Context) {
 	if s.tally.addOffer(first.server, first.response); r.needsConfirmation() {
 		s.requestMissingBallots(r, first.pin) // They arrive while the clock is being verified.
 	}
-	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil || c.confirmGeneration(ctx) != nil {
+	if s.clockErr = c.CheckClock(ctx); s.clockErr != nil || c.confirmGeneration(ctx, s.topic) != nil {
 		return
 	}
 	first.storeServers() // Only now do they include those of an honest authority.
@@ -75,13 +77,13 @@ func (s *pinSearch) followIntroduction(ctx context.Context) {
 }
 
 // confirmGeneration follows CheckClock, and precedes the acceptance of any snapshot.
-func (c *Client) confirmGeneration(ctx context.Context) error {
+func (c *Client) confirmGeneration(ctx context.Context, topic record.TopicID) error {
 	if c.config.Introducer == nil {
 		return nil
 	}
 	ctx, span := trace.Start(ctx, trace.Header)
 	defer span.End()
-	if err := c.config.Introducer.ConfirmGeneration(ctx); err != nil {
+	if err := c.config.Introducer.ConfirmGeneration(ctx, topic); err != nil {
 		return fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
 	return nil
@@ -95,12 +97,19 @@ func (f *firstSearch) findPin(ctx context.Context) {
 		defer f.client.firstSearches.Release(1)
 		if f.session = f.client.config.Introducer.StartSession(f.topic); f.session != nil {
 			trace.AddCalls(ctx, len(f.client.config.Genesis.ListAuthorities(nil)), 0)
-			f.reply = f.session.WaitForReply(ctx, nil)
+			f.followNextReply(ctx)
 		}
 	}
 	if span.End(); f.reply != nil {
 		f.queryServers(ctx)
 		f.storeServers()
+	}
+}
+
+// followNextReply advances f.reply, or sets it to nil. A first header needs the chain of replacements that it names.
+func (f *firstSearch) followNextReply(ctx context.Context) {
+	if f.reply = f.session.WaitForReply(ctx, f.reply); f.reply != nil {
+		f.client.config.Resolver.ExpectChain(f.reply.ChainDigest)
 	}
 }
 
@@ -181,12 +190,16 @@ func (f *firstSearch) listTiers() []request.Tier {
 }
 
 // planPass turns to the next authority's servers. Waiting for them costs nothing, because the clock waits too.
-func (f *firstSearch) planPass(ctx context.Context, _ error) *request.Pass {
+func (f *firstSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	if f.hasCurrentHeader() {
 		return nil
 	}
-	if f.reply = f.session.WaitForReply(ctx, f.reply); f.reply == nil {
+	previous := f.reply
+	if f.followNextReply(ctx); f.reply == nil {
 		return nil
+	}
+	if errors.Is(cause, resolver.ErrSuperseded) && bytes.Equal(previous.ChainDigest, f.reply.ChainDigest) {
+		return nil // The authorities have just changed, and the servers lack their header.
 	}
 	// The previous authority may have named only liars.
 	own := newRankedTier(f.reply.Servers, 0)
@@ -203,6 +216,9 @@ func (f *firstSearch) estimateResponseLength() int {
 
 // handleResponse sets f.pin from a valid snapshot that is probably complete. Finding out after the clock would cost a round trip.
 func (f *firstSearch) handleResponse(server netip.AddrPort, response *message.PinResponse) error {
+	if err := f.client.config.Resolver.CheckFirstHeaders(response.Headers); err != nil {
+		return err // The server may lag, or the authority may lie.
+	}
 	if err := f.verifier.cacheResponse(server, response); err != nil {
 		return request.MarkInvalid(err)
 	}

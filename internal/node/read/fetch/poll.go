@@ -26,6 +26,9 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.confirmGeneration(ctx, topic); err != nil {
+		return nil, err
+	}
 	v := c.retainSigners()
 	poll := c.buildPoll(v, topic, id, current)
 	var pin *Pin

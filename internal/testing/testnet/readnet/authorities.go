@@ -82,8 +82,8 @@ func (n *Network) startAuthorities() {
 func (n *Network) InterceptAuthorities(rewrite Rewrite) { n.authorities.rewrite.Store(&rewrite) }
 
 // ReplaceCohortsUnannounced activates a header that replaces every cohort and that only the authorities have. The
-// members continue to certify under the previous one.
-func (n *Network) ReplaceCohortsUnannounced() {
+// members continue to certify under the previous one. The functions in edit can modify the header before it is signed.
+func (n *Network) ReplaceCohortsUnannounced(edit ...func(*epoch.Header)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	header, served := *n.directory.GetLatestHeader(), n.directory
@@ -92,6 +92,9 @@ func (n *Network) ReplaceCohortsUnannounced() {
 	header.ActivatesAt, header.Cohorts = time.Now().UnixMilli(), slices.Clone(header.Cohorts)
 	for index := range header.Cohorts {
 		header.Cohorts[index].Generation, header.Cohorts[index].ActivatesAt = header.Generation, header.ActivatesAt
+	}
+	for _, modify := range edit {
+		modify(&header)
 	}
 	_, err := served.AddHeader(new(n.signHeader(&header)))
 	n.requireSuccess(err)
