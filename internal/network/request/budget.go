@@ -25,6 +25,8 @@ type retryBudget struct {
 	tokenCount   float64
 	refilledAt   time.Time
 	requestCount int
+	// deniedAt is when takeToken last failed.
+	deniedAt time.Time
 	// rewarded is closed by the next addTokens. It is nil while no request waits.
 	rewarded chan struct{}
 }
@@ -71,10 +73,17 @@ func (b *retryBudget) takeToken() (wait tokenWait, isTaken bool) {
 		b.tokenCount--
 		return tokenWait{}, true
 	}
-	if b.rewarded == nil {
+	if b.deniedAt = b.refilledAt; b.rewarded == nil {
 		b.rewarded = make(chan struct{})
 	}
 	// The jitter gives each waiting request the same chance.
 	delay := time.Duration((1-b.tokenCount)*float64(tokenInterval)) + AddJitter(handlerAllowance)
 	return tokenWait{b.refilledAt.Add(delay), b.rewarded}, false
+}
+
+// IsRetryBudgetExhausted reports whether a call has lacked a token within the last tokenInterval.
+func (e *Engine) IsRetryBudgetExhausted() bool {
+	e.budget.mutex.Lock()
+	defer e.budget.mutex.Unlock()
+	return time.Since(e.budget.deniedAt) < tokenInterval
 }

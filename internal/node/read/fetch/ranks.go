@@ -130,11 +130,13 @@ func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, sha
 }
 
 // isRaceWorthwhile reports whether to ask two holders at once: a hedge would be slow, and the bytes hurt nobody.
+// Servers can report spare capacity and still fail every fetch, so an exhausted retry budget ends the races.
 func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 	if c.config.Options.Dispatch == DispatchRace {
 		return responseLength <= rpc.MaxPaddedResponseLength
 	}
-	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !c.startsNear(newRankedTier(r.holders, 0))
+	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !c.engine.IsRetryBudgetExhausted() &&
+		!c.startsNear(newRankedTier(r.holders, 0))
 }
 
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult, startsWithProof bool) exchange[*message.FetchRanksResponse] {
