@@ -66,3 +66,8 @@ The circuit breaker is deleted. It could refuse lookups for up to 4 s after an o
 In the CPU case of `test/overload`, a lookup that started 5 s after the overload failed in 3 of 52 runs. Lookups from the overload kept
 asking for a snapshot until their own 5 s timeout, so the servers' filters opened only after 5.3 to 5.8 s. The search for a snapshot
 now ends up to 1 s before the lookup's deadline. None of 104 runs then had a late failure, or a late lookup above 1 s.
+
+## Races that outlast the servers
+
+A seeker asks two distant, idle servers at once. If they kept reporting spare capacity and failed every fetch, 200 lookups in 4 s sent 613 to 630 fetches at a round trip of 80 ms.
+Without a race while the retry budget is empty, they sent 496 to 544, because each snapshot refills it. Without one for 1 s after a call has lacked a token, they send 424 to 442.

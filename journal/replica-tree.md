@@ -104,7 +104,8 @@ and restarted as the other release, until about two thirds had changed. On four 
 
 `TestSwitchToVersion4UnderLoadAddsTheOtherPools` covers the activation in virtual time. Its first form offered 24 lookups/s from four regions to 12 replicas with a tenth of the budget.
 Up to 6% of those were refused before the switch. At 20 in one region, 6 of 47 runs still refused up to three lookups, 8 to 14 s after the load had begun on six base replicas.
-We did not find the cause; retries that go only to those base replicas are a suspect. The load now rises in steps to 17.
+Nearly all refused lookups had last asked a base replica, but that is not the whole cause: the first form failed 8 of 10 runs, and still 7 of 10 with retries that
+prefer the hinted replicas. The load now rises in steps to 17.
 
 ### Liars
 

@@ -134,11 +134,11 @@ func TestSwitchToVersion4UnderLoadAddsTheOtherPools(t *testing.T) {
 		network.SetProtocolVersion(epoch.Version4)
 		network.AnnounceEpoch(1, 5*time.Second)
 		getGoodputAfter := measureGoodput(network, clients, lookupsPerSecond, 20*time.Second)
-		measureGoodput(network, clients, 3*lookupsPerSecond/2, 10*time.Second)() // beyond the noise of the estimates
+		measureGoodput(network, clients, 2*lookupsPerSecond, 10*time.Second)() // beyond the noise of the estimates
 		countAfter := network.CountReadyReplicas()
 		t.Logf("replicaCount=%d and %d, goodput=%.2f and %.2f/s", countBefore, countAfter, getGoodputBefore(), getGoodputAfter())
-		if countBefore > poolSize || countAfter <= poolSize || min(getGoodputBefore(), getGoodputAfter()) < lookupsPerSecond {
-			t.Errorf("expected at most %d replicas and then more, and every lookup complete", poolSize)
+		if countBefore > poolSize || countAfter < 3*poolSize/2 || min(getGoodputBefore(), getGoodputAfter()) < lookupsPerSecond {
+			t.Errorf("expected at most %d replicas and then at least %d, and every lookup complete", poolSize, 3*poolSize/2)
 		}
 	})
 }
