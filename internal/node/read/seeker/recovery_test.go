@@ -35,7 +35,7 @@ func TestSlowDownloadOutlastsItsSnapshots(t *testing.T) {
 	for name, operation := range operations {
 		for _, depth := range []int{0, 2} {
 			t.Run(fmt.Sprintf("%s/depth=%d", name, depth), func(t *testing.T) {
-				links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
+				links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}, Jitter: time.Millisecond}
 				runOnNetwork(t, readnet.Options{Depth: depth, Links: links, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
 					content := record.Content{Tags: slices.Repeat([]string{fmt.Sprintf("%064d", 0)}, record.MaxTagCount)}
 					for index := range providerCount {
@@ -99,7 +99,7 @@ func TestDownloadOfATopicThatChangesFasterThanTheLinkIsRefused(t *testing.T) {
 // change changeCount times, and addedCount providers join each time.
 func downloadDuringChanges(t *testing.T, depth int, changeInterval time.Duration, changeCount, addedCount int) (duration time.Duration, err error) {
 	const providerCount = 420
-	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
+	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}, Jitter: time.Millisecond}
 	runOnNetwork(t, readnet.Options{Depth: depth, Links: links, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
 		registerAll := func(changeIndex int) {
 			for index := range providerCount + changeIndex*addedCount {
