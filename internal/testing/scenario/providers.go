@@ -121,6 +121,9 @@ func (p *providerPool) addProvider(topic string, at time.Duration) {
 	p.arrivalCounts[topic]++
 
 	lease := time.Duration(p.scenario.Leases[p.leases.drawIndex(p.random)].Duration)
+	if faulty && p.scenario.Liars.Lease != 0 {
+		lease = time.Duration(p.scenario.Liars.Lease)
+	}
 	role.Registrations = append(role.Registrations, Registration{Topic: topic, Advertise: at, Withdraw: Never, Lease: lease})
 	if p.group.Floods {
 		role.FloodedTopic = topic

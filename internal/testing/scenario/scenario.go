@@ -154,6 +154,8 @@ type Liars struct {
 	Fraction float64 `json:"fraction"`
 	// AuthorityCount is the number of lying authorities.
 	AuthorityCount int `json:"authority_count"`
+	// Lease, unless it is 0, replaces Scenario.Leases for the liars.
+	Lease Duration `json:"lease,omitzero"`
 	// Phases select the behaviors over time. The first phase also covers the setup. Without
 	// phases, the liars use a mix of all behaviors.
 	Phases []LiarPhase `json:"phases"`

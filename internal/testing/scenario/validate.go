@@ -119,6 +119,9 @@ func (v *validator) validateNetwork() {
 func (v *validator) validateLiars() {
 	requireRange(v, "liars.fraction", v.Liars.Fraction, 0, 1)
 	requireRange(v, "liars.authority_count", v.Liars.AuthorityCount, 0, (v.AuthorityCount-1)/3)
+	if unit := Duration(time.Millisecond); v.Liars.Lease != 0 {
+		requireRange(v, "liars.lease", v.Liars.Lease, Duration(v.Parameters.MinLease)*unit, Duration(v.Parameters.MaxLease)*unit)
+	}
 	var previous Duration
 	validateEach(v, "liars.phases", v.Liars.Phases, func(phase *LiarPhase) {
 		v.requireAscending(&previous, phase.At)
