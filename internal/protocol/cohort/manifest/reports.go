@@ -131,6 +131,11 @@ func (p *reportPool) findPreviousHeader(header *epoch.Header, cohort epoch.Cohor
 func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
 	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return !p.isRetainable(&report) })
 	reports := slices.Collect(maps.Values(p.best)) // selectCover returns position order
+	// A late header can end a cohort before its last report, which would then fail every proposal for one longest lease.
+	reports = slices.DeleteFunc(reports, func(report snapshot.IndexProof) bool {
+		checkpoint := &report.Certificate.Checkpoint
+		return p.peer.Now-checkpoint.Timestamp > epoch.MaxSnapshotAge && !p.wasInService(checkpoint)
+	})
 	for _, topic := range p.topics {
 		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now, p.parameters.DefaultLease)...)
 	}

@@ -155,3 +155,19 @@ func TestViewKeepsTheBestManifestWhateverItsAge(t *testing.T) {
 		t.Errorf("timestamp=%d, retainedCount=%d, expected the first manifest and few others", proof.Certificate.Checkpoint.Timestamp, len(view.certified))
 	}
 }
+
+// A late header shows that the stalled cohort had been replaced before its last report, and its successor never certifies.
+func TestReportOfAnEndedCohortFailsNoProposal(t *testing.T) {
+	peers := fixture.NewPeers(12)
+	n := startStalledNetwork(t, peers)
+	n.IsBlocked = func(sender, _ int, _ *message.HostRequest) bool { return sender >= 4 }
+	root := n.cohorts[0].id
+	late := n.directory.AddGeneration(stallsAt-slotInterval, expiresAt, listSplits(1), peers[:4], peers[8:])
+	late.Cohorts[root.Index] = n.directory.FindHeader(root.Generation).Cohorts[root.Index]
+	for n.RunUntil(staleAt - staleAt%slotInterval); n.Now < staleAt+10*slotInterval; n.RunUntil(n.Now + slotInterval) {
+		proof := n.certifiers[3][root].View().GetIndexProof(topic, n.Now)
+		if age := n.Now - proof.Certificate.Checkpoint.Timestamp; age > slotInterval {
+			t.Fatalf("time=%d: manifestAge=%d ms, expected a manifest in every slot", n.Now-startsAt, age)
+		}
+	}
+}
