@@ -8,6 +8,10 @@ import (
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
+// minSelectedShardCount is the population that each covered shard needs if others are missing. A lying coordinator
+// can choose the covered ones, and among sparse shards it finds some without any honest provider.
+const minSelectedShardCount = 32
+
 // describePin is newResult with the shards that can still hold a live lease at now.
 func (s *Seeker) describePin(pin *Pin, now int64) *Result {
 	result := newResult(pin, now)
@@ -39,7 +43,11 @@ func (r *Result) setBound() {
 	}
 	r.Coverage = float64(snapshot.ComputeReportedWidth(r.covered)) / snapshot.RootWidth
 	// Liars can have kept the other providers out of an incomplete shard, and a corrupt cohort can certify any count.
-	mayLackProviders := func(entry snapshot.ManifestEntry) bool { return entry.IsReported() && entry.Incomplete }
+	// The counts do not show how many providers of a shard match a filter.
+	mayLackProviders := func(entry snapshot.ManifestEntry) bool {
+		isSparse := r.isFiltered || entry.Count < minSelectedShardCount
+		return entry.IsReported() && (entry.Incomplete || r.Coverage < 1 && isSparse)
+	}
 	r.IsBounded = !slices.ContainsFunc(r.covered, mayLackProviders) &&
 		!slices.ContainsFunc(r.Faults, func(fault Fault) bool { return fault.Reason == ReasonInvalid })
 }

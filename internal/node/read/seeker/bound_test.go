@@ -105,8 +105,8 @@ func TestPartialSampleShrinksWithItsCoverage(t *testing.T) {
 			if len(result.Providers) != 10 {
 				t.Errorf("providerCount=%d, expected a quarter of count=40", len(result.Providers))
 			}
-			if !result.IsBounded || result.Coverage != 0.25 {
-				t.Errorf("isBounded=%t, coverage=%g, expected a bounded result with coverage=0.25", result.IsBounded, result.Coverage)
+			if result.IsBounded != filter.IsEmpty() || result.Coverage != 0.25 {
+				t.Errorf("isBounded=%t, coverage=%g, expected isBounded=%t and coverage=0.25", result.IsBounded, result.Coverage, filter.IsEmpty())
 			}
 		}
 	})
@@ -137,4 +137,23 @@ func TestIncompleteShardHasNoBound(t *testing.T) {
 			t.Errorf("isBounded=%t, coverage=%g, providerCount=%d, expected 10 providers without a bound", result.IsBounded, result.Coverage, len(result.Providers))
 		}
 	})
+}
+
+// 40 providers match in 16 shards. A liar that is the only match of the one listed shard has a chance of 1/16
+// instead of 1/40 in a sample of one, and each further listed shard without a match adds 1/16.
+func TestLiarsChoiceAmongSparseShardsHasNoBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		providerCount int
+		filter        sampling.Filter
+	}{"small topic": {40, sampling.Filter{}}, "filter": {800, sampling.Filter{MinCapacity: 760}}} {
+		t.Run(name, func(t *testing.T) {
+			runOnNetwork(t, readnet.Options{ProviderCount: test.providerCount, Depth: 2, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+				network.SetCondition(readnet.Condition{AreReportsMissing: true, ReportedPrefix: epoch.RootPrefix.Children()[1].Children()[0]})
+				time.Sleep(visibilityBound)
+				if result := requirePartial(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 1, Filter: test.filter}); result.IsBounded {
+					t.Errorf("isBounded=true for coverage=%g and population=%d", result.Coverage, result.Population)
+				}
+			})
+		})
+	}
 }

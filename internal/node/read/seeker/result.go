@@ -96,8 +96,9 @@ type Result struct {
 	// Coverage is the share of the topic's positions whose shards the snapshot holds, with an age below the
 	// longest lease. A sample draws that share of its count. It is 1 in a complete result.
 	Coverage float64
-	// IsBounded is set if no covered shard is incomplete or corrupt. A provider's chance in a sample is then
-	// at most count × Coverage over the matching providers of those shards, whatever its lease.
+	// IsBounded is set if no covered shard is incomplete or corrupt, and liars cannot have chosen shards with few
+	// honest matches. A provider's chance in a sample is then at most count × Coverage over the matching
+	// providers of those shards, whatever its lease.
 	IsBounded bool
 	// CheckedAt is the time at which leases were judged: the time of return plus the clock allowance.
 	CheckedAt  int64
@@ -118,6 +119,8 @@ type Result struct {
 
 	// covered is Pin.Shards after sampling.ListCoveredShards.
 	covered []snapshot.ManifestEntry
+	// isFiltered is set for a sample with a filter.
+	isFiltered bool
 }
 
 // newResult describes pin, with a fault for each shard that is not usable at now.
@@ -164,6 +167,7 @@ func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Fi
 
 // drawSample draws from sampler at r.CheckedAt, and calls addLapse for each record that the draw skips.
 func (r *Result) drawSample(sampler *sampling.Sampler, getRecord sampling.RecordSource, filter *sampling.Filter) ([]sampling.Selection, []sampling.Position) {
+	r.isFiltered = !filter.IsEmpty()
 	selections, missing := sampler.Draw(r.CheckedAt, getRecord, 0)
 	for _, position := range sampler.ListSkipped() {
 		skipped, _ := getRecord(position)
