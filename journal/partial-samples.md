@@ -63,7 +63,7 @@ It shared three cores with tests, on loopback, with 0.1% steal time. The checker
 
 All providers had registered together, so no lease ended before 260 s. The late samples are probably small because the cohorts are redrawn in turn, and the last frozen shards have lapsed.
 
-**A seeker's first lookup in a stall still takes 2.5 s.** It has to wait for random members, of which many are dead, because liars can answer faster than honest ones.
+**A seeker's first lookup in a stall still took 2.5 s** ([the review](partial-samples-review.md) changed these rules). It has to wait for random members, of which many are dead, because liars can answer faster than honest ones.
 No server's word can replace that wait, and neither can a fresh manifest with stale shards, which a lying coordinator can certify. A statement of the authorities
 that a cohort has stalled would.
 

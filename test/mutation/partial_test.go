@@ -27,7 +27,7 @@ func drawWholeCount() overlay.Edit {
 }
 
 func ignoreIncompleteShards() overlay.Edit {
-	return overlay.ReplaceText(seekerPath, "return entry.IsReported() && entry.Incomplete", "return false")
+	return overlay.ReplaceText(seekerPath, "(entry.Incomplete || r.Coverage < 1", "(r.Coverage < 1")
 }
 
 // listPartialMutants returns the defects of partial samples that the checker must find in a run.
@@ -74,7 +74,11 @@ func TestRemovingAnyRuleOfPartialSamplesFailsItsTest(t *testing.T) {
 		"incomplete shards": {ignoreIncompleteShards(), seekerPath, "TestIncompleteShardHasNoBound"},
 		"recency":           {overlay.PrependStatements(snapshotPath, "ComputeRecency", "if now > 0 { return 0 }"), seekerPath, "TestNarrowManifestOfALiarLosesAgainstOlderShards"},
 		"older offers":      {overlay.PrependStatements(fetchPath, "Pin.hasOutdatedEntries", "if p != nil { return false }"), seekerPath, "TestNarrowManifestOfALiarLosesAgainstOlderShards"},
-		"whole search":      {overlay.ReplaceText(fetchPath, "hasWholeTimeout && ctx.Err() == nil", "hasWholeTimeout || true"), seekerPath, "TestShortSearchConfirmsNoStall"},
+		"whole search":      {overlay.ReplaceText(fetchPath, "isLast && s.getRemainingWait() == 0 && s.replies.isConclusive()", "true"), seekerPath, "TestShortSearchConfirmsNoStall"},
+		"verified servers":  {overlay.ReplaceText(fetchPath, "return r.hasDescriptor && ", "return "), seekerPath, "TestSearchWithoutTheDescriptorConfirmsNoStall"},
+		"whole wave":        {overlay.ReplaceText(fetchPath, "max(waveTimeout-time.Since(s.verifiedPassAt), 0)", "0"), seekerPath, "TestFastestLiarsCannotForceAPartialSample"},
+		"first offer":       {overlay.ReplaceText(fetchPath, "< recentSlotCount*c.getRoundInterval()", "< stallLifetime"), seekerPath, "TestFastestLiarsCannotHideAHeal"},
+		"sparse shards":     {overlay.ReplaceText(seekerPath, "r.Coverage < 1 && isSparse", "r.Coverage < 0 && isSparse"), seekerPath, "TestLiarsChoiceAmongSparseShardsHasNoBound"},
 		"repeated search":   {overlay.ReplaceText(fetchPath, "time.Since(s.confirmedAt) >= c.getRoundInterval()", "false"), seekerPath, "TestLiarsCannotProlongAStall"},
 		"last report":       {overlay.ReplaceText(manifestPath, "<= p.parameters.MaxLease", "<= epoch.MaxSnapshotAge"), manifestPath, "TestManifestKeepsAStalledShard"},
 		"repeated report":   {overlay.ReplaceText(manifestPath, "isImproved || peer.Now >= r.computeRepeatTime(route)", "isImproved"), manifestPath, "TestNewRootCohortGetsTheStalledShards"},

@@ -28,14 +28,38 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	case s.isRedirected:
 		s.isRedirected = false
 		s.redirectCount++
-		s.route = s.client.planRoute(s.topic)
-		return s.planHintedPass(ctx)
+		earlier := s.route
+		if s.route = s.client.planRoute(s.topic); !s.isWaveOpen {
+			return s.planHintedPass(ctx)
+		}
+		if s.route.cohort != earlier.cohort || s.route.successor != earlier.successor {
+			s.isWaveOpen, s.stalePassCount = false, 0
+			return s.planVerifiedPass(ctx)
+		}
+		return s.planPass(ctx, cause)
 	case len(s.unconfirmed) > 0:
 		return nil
-	case len(s.offers) > 0:
+	case s.isWaveOpen && s.getRemainingWait() > 0 && time.Now().Before(s.settleAt):
+		return &request.Pass{Delay: wavePollInterval}
+	case s.isWaveOpen:
+		s.isWaveOpen = false
+		if s.getRemainingWait() == 0 && s.replies.isConclusive() && s.endWave() {
+			return nil
+		}
+	}
+	if len(s.offers) > 0 {
 		return s.planVerifiedPass(ctx)
 	}
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
+}
+
+func (s *pinSearch) planFirstPass(ctx context.Context) *request.Pass {
+	if s.startsWithWave && s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil {
+		if pass := s.planVerifiedPass(ctx); pass != nil {
+			return pass
+		}
+	}
+	return s.planHintedPass(ctx)
 }
 
 // planHintedPass asks the best known servers.
@@ -85,6 +109,7 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	switch isLast := s.stalePassCount == verifiedPassCount; {
 	case !time.Now().Before(s.settleAt), isLast && s.pendingCount.Load() == 0:
+		s.isStallConfirmed = isLast && s.getRemainingWait() == 0 && s.replies.isConclusive()
 		return nil
 	case isLast: // Liars can answer faster than honest members.
 		return &request.Pass{Delay: min(pendingPollInterval, time.Until(s.settleAt))}
@@ -94,10 +119,17 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	defer cancel()
 	replicaTiers := s.locateVerifiedServers(ctx)
 	s.route = c.planRoute(s.topic)
+	if s.stalePassCount == 0 {
+		s.replies = &verifiedReplies{hasDescriptor: c.config.Resolver.FindCachedCohort(s.route.cohort) != nil}
+	}
+	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)
+	planned.replies = s.replies
 	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
-		planned.responseLength = 0
+		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
+			planned.responseLength = 0
+		}
 	}
 	s.request.Store(planned)
 	members := s.newUnaskedTier(s.route.members)
@@ -106,9 +138,12 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	if pass.IsFree = true; replicaTiers != nil {
 		pass.Tiers = replicaTiers
 	}
-	if s.stalePassCount > 0 {
+	if isWave {
+		pass = s.openWave(appendDistinct(nil, pass.Tiers[0].List()))
+	} else if s.stalePassCount > 0 {
 		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt)-lastPassDuration)
 	}
+	s.verifiedPassAt = time.Now().Add(max(pass.Delay, 0))
 	s.stalePassCount++
 	return pass
 }
@@ -161,6 +196,8 @@ type pinRequest struct {
 	message.PinRequest
 	responseLength   int
 	lacksNearServers bool
+	// replies is nil except in a verified pass.
+	replies *verifiedReplies
 }
 
 func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {

@@ -76,13 +76,19 @@ func (p *Pin) getShardID(shard int) epoch.ShardID {
 // best stale or incomplete one only after several randomly drawn members had none better, so liars
 // cannot force that by answering first.
 func (c *Client) PinSnapshot(ctx context.Context, topic record.TopicID) (*Pin, error) {
+	return c.runSearch(ctx, &pinSearch{topic: topic})
+}
+
+// runSearch is PinSnapshot for a search of which only the topic and the options of its wave are set.
+func (c *Client) runSearch(ctx context.Context, search *pinSearch) (*Pin, error) {
 	ctx, span := trace.Start(ctx, trace.PinWait)
 	defer span.End()
-	if recent := c.pins.getPin(topic); recent != nil && c.CheckClock(ctx) == nil && recent.IsComplete(c.Now()) {
+	if recent := c.pins.getPin(search.topic); recent != nil && c.CheckClock(ctx) == nil && recent.IsComplete(c.Now()) {
 		return recent, nil
 	}
 	stack.Reserve()
-	pin, err := (&pinSearch{client: c, verifier: c.retainSigners(), topic: topic, tally: newVersionTally(), backoff: newBackoff()}).findPin(ctx)
+	search.client, search.verifier, search.tally, search.backoff = c, c.retainSigners(), newVersionTally(), newBackoff()
+	pin, err := search.findPin(ctx)
 	c.recheckClockIfStale(pin)
 	if err != nil {
 		return nil, err

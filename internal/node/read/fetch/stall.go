@@ -17,13 +17,10 @@ import (
 )
 
 const (
-	// A confirmation of a stall shortens all lookups for stallLifetime, and those that accept a partial result for partialStallLifetime.
-	stallLifetime        = epoch.MaxSnapshotAge * time.Millisecond
-	partialStallLifetime = time.Minute
-	// A lookup waits for one offer of the search that renews a confirmation, or for expiredOfferCount
-	// after stallLifetime, but no longer than offerTimeout.
-	expiredOfferCount = 2
-	offerTimeout      = 400 * time.Millisecond
+	// A confirmation of a stall shortens lookups for stallLifetime.
+	stallLifetime = time.Minute
+	// For recentSlotCount slots after a confirmation, the first offer of a background search ends a lookup's wait. Later it takes the whole wave.
+	recentSlotCount = 2
 	// maxResponderCount bounds Pin.responders of a stalled topic.
 	maxResponderCount = 8
 )
@@ -34,17 +31,18 @@ type stall struct {
 	pin *Pin
 	// isDiscarded is set if no search could renew the stall. Waiting lookups then run their own.
 	isDiscarded bool
-	// confirmedAt is when a search with the whole timeout last ended without a complete snapshot.
+	// confirmedAt is when a search last ended with pinSearch.isStallConfirmed.
 	confirmedAt time.Time
 	// search is the background search in progress, or nil.
 	search *stallSearch
 }
 
-// stallSearch lets lookups wait for the first offers of a background search.
+// stallSearch lets lookups wait for the wave of a background search.
 type stallSearch struct {
-	missingOfferCount int
-	// offers ends with the last missing offer, with the search, or after offerTimeout.
-	offers  context.Context
+	// endsWithOffer is set if the search started within recentSlotCount slots of a confirmation.
+	endsWithOffer bool
+	// wait ends with the wave or the search. With endsWithOffer, it also ends with an offer or after waveTimeout.
+	wait    context.Context
 	endWait context.CancelFunc
 }
 
@@ -54,46 +52,43 @@ type stallTable struct {
 	stalls map[record.TopicID]*stall
 }
 
-// PinForLookup is PinSnapshot, except that it takes at most one pass over the nearest servers once a search has
+// PinForLookup is PinSnapshot, except that it waits for at most one wave if allowPartial is set, or once a search has
 // confirmed that topic has no complete snapshot. That search then repeats in the background while lookups arrive.
 //
-// Only a whole search confirms a stall, so a few liars cannot start or renew one. After a real one, they can
-// withhold a complete snapshot only from the lookups that overlap the next search.
+// Only all verified passes together confirm a stall, so a few liars cannot start or renew one. After a real one, they
+// can withhold a complete snapshot only within recentSlotCount slots of its last confirmation, and for one wave more.
 func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPartial bool) (*Pin, error) {
 	if c.config.Options.DisablePinCache {
 		return c.PinSnapshot(ctx, topic)
 	}
-	if pin := c.pinStalledTopic(ctx, topic, allowPartial); pin != nil {
+	if pin := c.pinStalledTopic(ctx, topic); pin != nil {
 		return pin, nil
 	}
-	deadline, hasDeadline := ctx.Deadline()
-	hasWholeTimeout := !hasDeadline || time.Until(deadline) >= c.config.Options.Timeout*9/10
-	pin, err := c.PinSnapshot(ctx, topic)
+	search := &pinSearch{topic: topic}
+	if allowPartial {
+		search.endWave = func() bool { return len(search.offers) > 0 }
+	}
+	pin, err := c.runSearch(ctx, search)
 	if err != nil {
 		return nil, err
 	}
 	c.stalls.mutex.Lock()
 	defer c.stalls.mutex.Unlock()
-	isConfirmed := hasWholeTimeout && ctx.Err() == nil
-	s := c.recordPin(pin, isConfirmed)
+	s := c.recordPin(pin, search.isStallConfirmed)
 	if s == nil {
 		return pin, nil
 	}
-	if !isConfirmed {
+	if !search.isStallConfirmed {
 		c.startStallSearch(topic, s)
 	}
 	return s.pin, nil
 }
 
-// pinStalledTopic returns the best snapshot of topic, or nil unless a stall has been confirmed recently.
-func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allowPartial bool) *Pin {
-	lifetime := stallLifetime
-	if allowPartial {
-		lifetime = partialStallLifetime
-	}
+// pinStalledTopic returns the best snapshot of topic, or nil unless a stall has been confirmed within stallLifetime.
+func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID) *Pin {
 	c.stalls.mutex.Lock()
 	s := c.stalls.stalls[topic]
-	if s == nil || time.Since(s.confirmedAt) > lifetime {
+	if s == nil || time.Since(s.confirmedAt) > stallLifetime {
 		c.stalls.mutex.Unlock()
 		return nil
 	}
@@ -105,7 +100,8 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allo
 	if search != nil {
 		_, span := trace.Start(ctx, trace.PinWait)
 		select {
-		case <-search.offers.Done():
+		case <-search.wait.Done():
+		case <-time.After(limitToHalf(ctx, c.config.Options.Timeout/2)):
 		case <-ctx.Done():
 		}
 		span.End()
@@ -127,24 +123,28 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	if s.search != nil {
 		return
 	}
-	search := &stallSearch{missingOfferCount: 1}
-	if time.Since(s.confirmedAt) > stallLifetime {
-		search.missingOfferCount = expiredOfferCount
+	search := &stallSearch{endsWithOffer: time.Since(s.confirmedAt) < recentSlotCount*c.getRoundInterval()}
+	waitTimeout := c.config.Options.Timeout
+	if search.endsWithOffer {
+		waitTimeout = waveTimeout
 	}
-	search.offers, search.endWait = context.WithTimeout(context.Background(), offerTimeout)
+	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
-		pin, err := c.PinSnapshot(ctx, topic)
+		renewal := &pinSearch{topic: topic, startsWithWave: true, endWave: func() bool { search.endWait(); return false }}
+		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
 		defer c.stalls.mutex.Unlock()
 		s.search = nil
 		switch {
 		case c.stalls.stalls[topic] != s: // Another search has found a complete snapshot meanwhile.
 		case err == nil:
-			c.recordPin(pin, true)
+			c.recordPin(pin, renewal.isStallConfirmed)
 		case errors.Is(err, ErrNoSnapshot) && !rpc.IsOverload(err): // The root cohort's successor has no quorum either.
-			s.confirmedAt = time.Now()
+			if len(renewal.offers) == 0 || renewal.isStallConfirmed { // Invalid offers can end a search early.
+				s.confirmedAt = time.Now()
+			}
 		default:
 			s.isDiscarded = true
 			delete(c.stalls.stalls, topic)
@@ -174,7 +174,7 @@ func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
 	}
 	if s == nil {
 		maps.DeleteFunc(t.stalls, func(_ record.TopicID, s *stall) bool {
-			return s.search == nil && time.Since(s.confirmedAt) > partialStallLifetime
+			return s.search == nil && time.Since(s.confirmedAt) > stallLifetime
 		})
 		if len(t.stalls) >= maxTopicCount {
 			return nil
@@ -185,7 +185,7 @@ func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
 		s = &stall{pin: pin}
 		t.stalls[pin.Topic] = s
 	}
-	if isExpired := time.Since(s.confirmedAt) > partialStallLifetime; isExpired || s.pin.IsFromFuture(now) || c.CompareProofs(pin.Proof, s.pin.Proof, now) >= 0 {
+	if isExpired := time.Since(s.confirmedAt) > stallLifetime; isExpired || s.pin.IsFromFuture(now) || c.CompareProofs(pin.Proof, s.pin.Proof, now) >= 0 {
 		s.pin = pin
 	}
 	if isConfirmed {
@@ -220,7 +220,7 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 		s.pin = new(*best)
 		s.pin.responders = append(slices.Clone(best.responders[:min(len(best.responders), maxResponderCount-1)]), server)
 	}
-	if search.missingOfferCount--; search.missingOfferCount == 0 {
+	if search.endsWithOffer {
 		search.endWait()
 	}
 }

@@ -49,7 +49,17 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		s.sparesMembers = !r.drawMemberPermission()
 	}
 	if !s.sparesMembers {
-		_, _ = c.resolveCohort(ctx, r.cohort, s.offers[0].server) // Without it, the referrals have to do.
+		var holders []netip.AddrPort
+		for _, o := range s.offers {
+			holders = append(holders, o.server)
+		}
+		if s.endWave != nil && s.stalePassCount == 0 && len(holders) > 0 {
+			// These servers are up. resolveCohort would ask them last, because a stale offer makes the engine avoid its server.
+			holderCtx, cancel := context.WithTimeout(ctx, waveTimeout)
+			defer cancel()
+			c.config.Resolver.SearchDescriptor(holderCtx, r.header, r.cohort.Index, holders, 0)
+		}
+		_, _ = c.resolveCohort(ctx, r.cohort, holders[:min(len(holders), 1)]...) // Without it, the referrals have to do.
 		return nil
 	}
 	c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)

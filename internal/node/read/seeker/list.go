@@ -113,7 +113,7 @@ func computeLastPosition(prefix epoch.Prefix) merkle.Key {
 func (s *Seeker) FindProvider(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*Result, error) {
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	result, err := s.pinSnapshot(ctx, topic, true)
+	result, err := s.describeSnapshot(ctx, topic, false)
 	if err != nil {
 		return nil, err
 	}

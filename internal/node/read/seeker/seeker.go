@@ -87,7 +87,7 @@ func (s *Seeker) Close() {
 func (s *Seeker) DescribeTopic(ctx context.Context, topic record.TopicID) (*Result, error) {
 	ctx, cancel := s.applyTimeout(ctx)
 	defer cancel()
-	result, err := s.pinSnapshot(ctx, topic, true)
+	result, err := s.describeSnapshot(ctx, topic, false)
 	if err != nil {
 		return nil, err
 	}
@@ -101,8 +101,18 @@ func (s *Seeker) applyTimeout(ctx context.Context) (context.Context, context.Can
 // getLeaseHorizon returns the latest that the true time can be. A lease is returned only if it outlasts it.
 func (s *Seeker) getLeaseHorizon() int64 { return s.fetcher.Now() + epoch.ClockAllowance }
 
-// pinSnapshot returns a result that describes a newly pinned snapshot and has no providers yet.
+// pinSnapshot is describeSnapshot, but refuses a snapshot with faults unless allowPartial is set.
 func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPartial bool) (*Result, error) {
+	result, err := s.describeSnapshot(ctx, topic, allowPartial)
+	if err == nil && len(result.Faults) > 0 && !allowPartial {
+		return s.finishLookup(result, false)
+	}
+	return result, err
+}
+
+// describeSnapshot returns a result that describes a newly pinned snapshot and has no providers yet.
+// allowPartial is as in fetch.Client.PinForLookup.
+func (s *Seeker) describeSnapshot(ctx context.Context, topic record.TopicID, allowPartial bool) (*Result, error) {
 	calledAt := time.Now()
 	pin, err := s.fetcher.PinForLookup(ctx, topic, allowPartial)
 	if err != nil {
@@ -111,9 +121,6 @@ func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPar
 	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
 	result := s.describePin(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
 	result.CheckedAt = s.getLeaseHorizon()
-	if len(result.Faults) > 0 && !allowPartial {
-		return s.finishLookup(result, false)
-	}
 	return result, nil
 }
 

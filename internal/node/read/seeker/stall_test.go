@@ -20,6 +20,8 @@ func startKnownStall(t *testing.T, network *readnet.Network) (*seeker.Seeker, *s
 	network.SetCondition(readnet.Condition{IsStalled: true})
 	time.Sleep(visibilityBound)
 	client := network.NewSeeker()
+	_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10}) // A partial sample returns before the confirmation.
+	_ = requireRefusal(t, err, seeker.ReasonStale)
 	return client, requirePartial(t, client, network.Topic, seeker.SampleOptions{Count: 10}).Pin.Proof
 }
 
