@@ -18,7 +18,10 @@ func TestParentsSpareMembersAndCannotHoldReplicasBack(t *testing.T) {
 	const providerCount, shardCount, roundCount = 200, 16, 8
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, PoolSize: 200}, func(t *testing.T, network *readnet.Network) {
 		falsify := func(response []byte) []byte {
-			bundle, _ := rpc.FetchBundle.DecodeResponse(response)
+			bundle, err := rpc.FetchBundle.DecodeResponse(response)
+			if err != nil {
+				return response
+			}
 			slices.Reverse(bundle.Pages)
 			return rpc.FetchBundle.EncodeResponse(bundle)
 		}
