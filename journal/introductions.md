@@ -108,6 +108,8 @@ and also completed `cold-start`, with a p99 of 387 and 391 ms. But a single exch
 - The generation did not show who had signed a header. With a quorum of superseded keys, any introduced peer got a complete result from its own cohort; before, the
   first header came from an authority. Introductions now name the chain of replacements. Its length would not do, because those keys can sign another chain.
 - Only the introduced topic's lookup confirmed the generation. A concurrent lookup of another topic, and a watch after a canceled lookup, accepted an ended cohort.
+- Six probes were enough only if the authority's round trips ranked the servers. Where they all tied, as they do until it has measured them, about 14% of the seekers found no near server
+  and took 205 to 385 ms instead of 120. Those seekers now probe the other servers, and then a second sample.
 - With a local authority defined as one within 45 ms, two of five regions raced three pins for no gain.
 
 ## What is left

@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -29,6 +30,8 @@ type Reply struct {
 	RoundTrip time.Duration
 	// Servers starts with those that can be nearest to the client.
 	Servers []netip.AddrPort
+	// TiedCount is the number of first Servers that the authority's round trips cannot tell apart.
+	TiedCount int
 	// The remaining exported fields are as in message.Introduction.
 	Generation, AllTopicsGeneration uint64
 	ChainDigest                     []byte
@@ -60,6 +63,9 @@ func newReply(authority netip.AddrPort, response *message.Introduction, roundTri
 	}
 	reply.Servers = resolver.SampleAddresses(reply.Servers, len(reply.Servers))
 	slices.SortStableFunc(reply.Servers, func(a, b netip.AddrPort) int { return cmp.Compare(minDistances[a], minDistances[b]) })
+	for reply.TiedCount < len(reply.Servers) && minDistances[reply.Servers[reply.TiedCount]] == minDistances[reply.Servers[0]] {
+		reply.TiedCount++
+	}
 	return reply
 }
 
@@ -80,13 +86,30 @@ type Session struct {
 	changed chan struct{}
 }
 
-// callAuthority is a clock.TimestampCall.
-func (s *Session) callAuthority(ctx context.Context, authority netip.AddrPort, timeRequest *message.TimestampRequest) (*message.TimestampResponse, error) {
-	request, sentAt := &message.IntroductionRequest{Time: *timeRequest, Topic: s.topic, Padding: make([]byte, ipv4PaddingLength)}, time.Now()
+func (s *Session) requestIntroduction(ctx context.Context, authority netip.AddrPort, timeRequest *message.TimestampRequest) (*message.Introduction, error) {
+	request := &message.IntroductionRequest{Time: *timeRequest, Topic: s.topic, Padding: make([]byte, ipv4PaddingLength)}
 	if !authority.Addr().Is4() {
 		request.Padding = make([]byte, ipv6PaddingLength)
 	}
-	response, err := rpc.Introduce.Call(ctx, s.client, authority, request)
+	return rpc.Introduce.Call(ctx, s.client, authority, request)
+}
+
+// RequestMoreServers asks the authority of reply for another sample, and returns the servers that reply lacks, or nil
+// after a failure. The response is not one of ListReplies, where each authority counts once.
+func (s *Session) RequestMoreServers(ctx context.Context, reply *Reply) []netip.AddrPort {
+	ctx = transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true})
+	response, err := s.requestIntroduction(ctx, reply.Authority, &message.TimestampRequest{})
+	if err != nil {
+		return nil
+	}
+	servers := resolver.FilterHints(reply.Authority, response.Servers, message.MaxIntroducedCount)
+	return slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return slices.Contains(reply.Servers, server) })
+}
+
+// callAuthority is a clock.TimestampCall.
+func (s *Session) callAuthority(ctx context.Context, authority netip.AddrPort, timeRequest *message.TimestampRequest) (*message.TimestampResponse, error) {
+	sentAt := time.Now()
+	response, err := s.requestIntroduction(ctx, authority, timeRequest)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.changed)

@@ -33,7 +33,7 @@ const (
 )
 
 // firstSearch asks introduced servers for a snapshot together with its header, while the clock is being verified.
-// Its goroutines share only session, tally and client.
+// Its goroutines share only session, tally, client and moreServers.
 type firstSearch struct {
 	client   *Client
 	verifier verifier
@@ -42,6 +42,8 @@ type firstSearch struct {
 	session  *introduction.Session
 	// reply is the introduction of the current pass.
 	reply *introduction.Reply
+	// moreServers is the second sample of probeTiedServers, or nil.
+	moreServers atomic.Pointer[[]netip.AddrPort]
 
 	// pin is valid, but its age has not been judged. It came from server, with response.
 	pin      *Pin
@@ -119,8 +121,11 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
 	defer cancel()
 	first := f.reply
+	probeWait, stopWaiting := context.WithTimeout(ctx, first.RoundTrip+shortRoundTrip)
+	defer stopWaiting()
+	prober.Go(func() { f.probeTiedServers(ctx, first, stopWaiting) })
 	policy := request.Policy{
-		InitialCount: f.probeFirstServers(ctx), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
+		InitialCount: f.probeFirstServers(probeWait, stopWaiting), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
 		CallTimeout: pinTimeout, OvertakesCalls: true, IsFree: true, PlanPass: f.planPass,
 	}
 	prober.Go(func() { f.probeLaterServers(ctx, first) })
@@ -148,16 +153,38 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 
 // probeFirstServers returns the number of servers to ask at once. The probes' round trip is free if the first authority is
 // near, because the clock needs a second one. Otherwise the requests leave with the probes, and a nearer server can overtake them.
-func (f *firstSearch) probeFirstServers(ctx context.Context) (initialCount int) {
+func (f *firstSearch) probeFirstServers(ctx context.Context, stopWaiting func()) (initialCount int) {
 	ctx, span := trace.Start(ctx, trace.Probes)
 	defer span.End()
-	ctx, stopWaiting := context.WithTimeout(ctx, f.reply.RoundTrip+shortRoundTrip)
-	defer stopWaiting()
-	if f.startProbes(f.reply, stopWaiting); f.reply.RoundTrip > nearRoundTrip && f.estimateResponseLength() <= maxUnprobedLength {
+	if f.startProbes(f.reply, listLikelyNearest(f.reply), stopWaiting); f.reply.RoundTrip > nearRoundTrip && f.estimateResponseLength() <= maxUnprobedLength {
 		return 2
 	}
 	<-ctx.Done()
 	return 1
+}
+
+// probeTiedServers follows the first probes of a near authority's servers if none is answered in time, and its round trips
+// did not single them out. It measures the others, and then those of a second sample. The clock is still waiting meanwhile.
+func (f *firstSearch) probeTiedServers(ctx context.Context, reply *introduction.Reply, stopWaiting func()) {
+	if reply.RoundTrip > nearRoundTrip || reply.TiedCount <= introducedProbeCount {
+		return
+	}
+	if request.Sleep(ctx, reply.RoundTrip+nearRoundTrip/4) != nil || slices.ContainsFunc(reply.Servers, f.isMeasured) {
+		return
+	}
+	f.startProbes(reply, reply.Servers[introducedProbeCount:], stopWaiting)
+	if more := f.session.RequestMoreServers(ctx, reply); len(more) > 0 && !slices.ContainsFunc(reply.Servers, f.isMeasured) {
+		f.moreServers.Store(&more)
+		f.startProbes(reply, more, stopWaiting)
+	}
+}
+
+func (f *firstSearch) isMeasured(server netip.AddrPort) bool {
+	return f.client.engine.GetPeer(server).RoundTrip > 0
+}
+
+func listLikelyNearest(reply *introduction.Reply) []netip.AddrPort {
+	return reply.Servers[:min(len(reply.Servers), introducedProbeCount)]
 }
 
 // probeLaterServers probes the servers of the f introductions after reply. Together they include an honest one.
@@ -166,14 +193,13 @@ func (f *firstSearch) probeLaterServers(ctx context.Context, reply *introduction
 		if reply = f.session.WaitForReply(ctx, reply); reply == nil {
 			return
 		}
-		f.startProbes(reply, func() {})
+		f.startProbes(reply, listLikelyNearest(reply), func() {})
 	}
 }
 
-// startProbes measures the likely nearest servers of reply. Each answer also carries an address token.
-func (f *firstSearch) startProbes(reply *introduction.Reply, stopWaiting func()) {
-	c, wave := f.client, reply.Servers[:min(len(reply.Servers), introducedProbeCount)]
-	r := &route{topic: f.topic, holders: wave}
+// startProbes measures wave, which the authority of reply has named. Each answer also carries an address token.
+func (f *firstSearch) startProbes(reply *introduction.Reply, wave []netip.AddrPort, stopWaiting func()) {
+	c, r := f.client, &route{topic: f.topic, holders: wave}
 	if reply.HasVersion4 && reply.ReplicaCount > 0 {
 		r.tally = f.tally
 	}
@@ -183,9 +209,12 @@ func (f *firstSearch) startProbes(reply *introduction.Reply, stopWaiting func())
 // listTiers ranks the servers of f.reply, and those of any other introduction that have answered a probe.
 func (f *firstSearch) listTiers() []request.Tier {
 	named := f.reply.Servers
-	isUnmeasured := func(server netip.AddrPort) bool { return f.client.engine.GetPeer(server).RoundTrip == 0 }
 	return []request.Tier{{RankedLength: typicalSampleLength, List: func() []netip.AddrPort {
-		return slices.Concat(named, slices.DeleteFunc(introduction.ListServers(f.session.ListReplies()), isUnmeasured))
+		others := introduction.ListServers(f.session.ListReplies())
+		if more := f.moreServers.Load(); more != nil {
+			others = append(others, *more...)
+		}
+		return slices.Concat(named, slices.DeleteFunc(others, func(server netip.AddrPort) bool { return !f.isMeasured(server) }))
 	}}}
 }
 
