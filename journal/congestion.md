@@ -60,8 +60,10 @@ the refusals after 50 s, which costs only the recovery. Members decide separatel
 |---|---|
 | `TestCensorshipSearchWithBacklogs` | no exclusion in 10,000 seeds. If the refusals are not accounted for, 30 of 300 seeds find one. |
 | `spec/flag.pml`, `check_backlog` | holds, and fails without the recovery period or without backdating |
-| The coalition's simulation, drawn plans | no exclusion in 4,500 seeds. They have unlimited CPU time, and none reached a backlog. Two seeds had a receipt later than 15 s, as they did before this work. |
-| The same with 0.2 cores, 80 further providers and a starvation | no exclusion in 200 seeds, in which 375 seats had a backlog. 48 seeds were still down after 75 s, and 47 before this work. |
+| The coalition's simulation, drawn plans | no exclusion in 10,000 seeds. They have unlimited CPU time, and none reached a backlog. Seeds 1642, 3301 and 9348 end early with a receipt later than 15 s, as they did before this work. |
+| The same with 0.2 cores, 80 further providers and a starvation | no exclusion in 250 seeds, of which 60 reached a backlog. 55 missed the recovery deadline. Of the first 200, 47 did so before this work. |
+
+All but the model were run again after the fixes below.
 
 ### What a review found
 
@@ -106,8 +108,18 @@ So that machine does not show how far step 1 goes alone.
 **The aim of 30 s is missed.** On three busy cores, a trace showed the backlog saved 12 s after the fault, refusals for 8 s more while the providers learned of their receipts, and then 10 to 15 s of the flag: 34 s.
 The last two parts follow from the providers' probe interval. On two cores the first part is longer: a round costs 160 seats about a core-second, and datagrams, mostly refused probes, took about a third of a saturated cohort's CPU time.
 
-**The loop that remains is the handover.** Those runs had three times the escalated calls. Our reading, which no trace has confirmed: late providers call both cohorts, and a successor's members accept everything until they
-have held 16 writes for 10 s. Its flag then lasts until the whole inherited backlog is saved.
+**The loop that remains is the handover.** Those runs had three times the escalated calls. We first guessed that a successor's members accept everything until they have held 16 writes for 10 s.
+A trace in the simulation contradicts that. It had 160 seats, 32 liars, 720 providers with 60 s leases, two modelled cores, and a slowdown of 25 for 30 s. Each row is one seed, and one traced member per cohort.
+
+| Handover | Liars acknowledge | Recovery | Escalations served | Their modelled CPU time | The successor's member |
+|---|---|---|---|---|---|
+| none | yes | 26.5 s | 72,000 | 10 s | |
+| 13 s after the fault | yes | 71.5 s | 358,000 | 72 s | shed and refused from 3 s after the announcement on, with 25 writes held |
+| 13 s after the fault | no | 55 s | 170,000 | 32 s | shed and refused from 3 s after the announcement on, with up to 127 writes held |
+
+The announcement ends the old cohort's drain, which was 6 s from saving everything. Each waiting provider starts a new escalation to the successor, with passes every 2 to 4 s, and in the first of them one acknowledgement
+causes all 160 calls. The cohorts then certified nothing for 37 s, or for 15 s if the liars were silent, although both traced members refused nearly all the time. An earlier refusal would therefore gain little, and none was built.
+Fewer calls need other rules for providers, on which the flag's timing rests. With 40 seats, 360 providers and 0.4 cores, five of five seeds with a handover were still down after 200 s; the one seed without took 35.5 s.
 
 Healthy writes are unchanged. In 500 simulated seeds with liars only, p50 and p99 are 2.12 and 6.27 s before and after. In `BenchmarkCohort/first-records` they are 1.6 and 2.5 s.
 The calls and the CPU time of a single late write were not isolated. A write that is accepted still costs 160 calls, and one that is refused at least 12 per 7 s.
