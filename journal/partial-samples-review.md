@@ -48,7 +48,11 @@ One run of each version, side by side on three cores, with 1.8% steal time. The 
 and a seeker with a lookup every few seconds waits only for the first offer.
 
 Traces showed that the descriptor took up to 2.4 s of a first lookup. The servers of the stale offers were meant to supply it, but each offer had made the engine avoid its
-server, so the query went to random members first. A search with a wave now asks the offering servers directly.
+server, so the query went to random members first. A search with a wave now asks the offering servers directly. In another run, that took the first row to 661; 1,532 ms, and the
+share of samples within 1 s in that window from 46% to 77% (39% before the wave).
+
+Those runs had one timeout of 400 ms. It failed `TestSlowCompleteSnapshotBeatsFastDefectiveOnes` at random, whose honest servers take 480 ms in a healthy topic.
+A first wave now has 700 ms, which adds up to 300 ms to the first row. That was not measured again.
 
 ## Open
 

@@ -76,7 +76,7 @@ func TestRemovingAnyRuleOfPartialSamplesFailsItsTest(t *testing.T) {
 		"older offers":      {overlay.PrependStatements(fetchPath, "Pin.hasOutdatedEntries", "if p != nil { return false }"), seekerPath, "TestNarrowManifestOfALiarLosesAgainstOlderShards"},
 		"whole search":      {overlay.ReplaceText(fetchPath, "isLast && s.getRemainingWait() == 0 && s.replies.isConclusive()", "true"), seekerPath, "TestShortSearchConfirmsNoStall"},
 		"verified servers":  {overlay.ReplaceText(fetchPath, "return r.hasDescriptor && ", "return "), seekerPath, "TestSearchWithoutTheDescriptorConfirmsNoStall"},
-		"whole wave":        {overlay.ReplaceText(fetchPath, "max(waveTimeout-time.Since(s.verifiedPassAt), 0)", "0"), seekerPath, "TestFastestLiarsCannotForceAPartialSample"},
+		"whole wave":        {overlay.ReplaceText(fetchPath, "max(timeout-time.Since(s.verifiedPassAt), 0)", "0 * timeout"), seekerPath, "TestFastestLiarsCannotForceAPartialSample"},
 		"first offer":       {overlay.ReplaceText(fetchPath, "< recentSlotCount*c.getRoundInterval()", "< stallLifetime"), seekerPath, "TestFastestLiarsCannotHideAHeal"},
 		"sparse shards":     {overlay.ReplaceText(seekerPath, "r.Coverage < 1 && isSparse", "r.Coverage < 0 && isSparse"), seekerPath, "TestLiarsChoiceAmongSparseShardsHasNoBound"},
 		"repeated search":   {overlay.ReplaceText(fetchPath, "time.Since(s.confirmedAt) >= c.getRoundInterval()", "false"), seekerPath, "TestLiarsCannotProlongAStall"},

@@ -19,6 +19,8 @@ const (
 	waveCallCount    = 8
 	waveTimeout      = 400 * time.Millisecond
 	wavePollInterval = 20 * time.Millisecond
+	// firstWaveTimeout replaces waveTimeout where nothing but the offers of hinted servers indicates a stall.
+	firstWaveTimeout = 700 * time.Millisecond
 	// waveSuccessorCount members of an announced successor are asked in addition.
 	waveSuccessorCount = 2
 )
@@ -58,5 +60,9 @@ func (s *pinSearch) getRemainingWait() time.Duration {
 	if s.pendingCount.Load() == 0 {
 		return 0
 	}
-	return max(waveTimeout-time.Since(s.verifiedPassAt), 0)
+	timeout := firstWaveTimeout
+	if s.startsWithWave {
+		timeout = waveTimeout
+	}
+	return max(timeout-time.Since(s.verifiedPassAt), 0)
 }

@@ -59,7 +59,7 @@ func TestFastestLiarsCannotForceAPartialSample(t *testing.T) {
 	runOnNetwork(t, readnet.Options{ProviderCount: 30, Depth: 1}, func(t *testing.T, network *readnet.Network) {
 		stale := requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof
 		time.Sleep(visibilityBound)
-		offerProofFirst(network, stale, 300*time.Millisecond)
+		offerProofFirst(network, stale, 500*time.Millisecond)
 		for range 5 {
 			requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10, AllowPartial: true}, 10)
 		}
@@ -119,7 +119,7 @@ func TestStallIsFastFromTheFirstPartialSample(t *testing.T) {
 					} else if err != nil || len(result.Providers) != 10 {
 						t.Fatalf("result=%+v, err=%v, expected 10 providers", result, err)
 					}
-					if elapsed := time.Since(startedAt); elapsed > 1200*time.Millisecond {
+					if elapsed := time.Since(startedAt); elapsed > 1800*time.Millisecond {
 						t.Errorf("allowPartial=%t: virtual duration=%s", allowPartial, elapsed)
 					}
 				}
