@@ -17,7 +17,7 @@ var (
 	FetchKey    = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128, Class: transport.ClassRecords}
 	FetchTag    = Method[message.FetchTagRequest, message.FetchTagResponse]{Kind: 15, Name: "fetch-tag", MaxRequestLength: 4 << 10, Class: transport.ClassRecords, Cost: 100 * time.Microsecond}
 	// ListVersions is ProbeServer with the server's versions. It requires epoch.Version4.
-	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
+	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
 	// ListNeighbors waits for the server's probes. It requires epoch.Version4.
 	ListNeighbors = Method[message.NeighborRequest, message.Referrals]{Kind: 111, Name: "list-neighbors", MaxRequestLength: 64, MaxResponseLength: 4 << 10, Class: transport.ClassLookup}
 

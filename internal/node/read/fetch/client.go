@@ -112,7 +112,10 @@ func New(config Config) (*Client, error) {
 }
 
 // Close ends the probes in progress and prevents further ones. Lookups remain possible.
-func (c *Client) Close() { c.tasks.Close() }
+func (c *Client) Close() {
+	c.neighbors.stopRefreshes()
+	c.tasks.Close()
+}
 
 func (c *Client) getRoundInterval() time.Duration {
 	return time.Duration(c.config.Genesis.Parameters.RoundInterval) * time.Millisecond

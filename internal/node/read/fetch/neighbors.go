@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -55,6 +56,17 @@ type neighborTable struct {
 	// timer is set from the scheduling of a refresh until its end, at refreshedAt.
 	timer       *time.Timer
 	refreshedAt time.Time
+	isClosed    bool
+}
+
+// stopRefreshes releases the timer, which would keep the client in memory, and prevents further ones.
+func (t *neighborTable) stopRefreshes() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed = true; t.timer != nil {
+		t.timer.Stop()
+		t.timer = nil
+	}
 }
 
 // listNeighbors returns the measured, near members of the lists for whose cohort matches holds.
@@ -152,7 +164,7 @@ func (c *Client) scheduleRefresh(isOutdated bool) {
 		delay = refreshInterval
 	}
 	delay = max(delay, refreshInterval-time.Since(t.refreshedAt))
-	if t.timer = nil; time.Since(t.usedAt)+delay >= neighborLifetime {
+	if t.timer = nil; t.isClosed || time.Since(t.usedAt)+delay >= neighborLifetime {
 		return
 	}
 	t.timer = time.AfterFunc(delay+refreshDelay+rand.N(2*refreshDelay), func() {
@@ -210,10 +222,22 @@ func (c *Client) fetchNeighbors(ctx context.Context, referrer netip.AddrPort, in
 	if err != nil {
 		return nil
 	}
-	for i := range min(len(referrals.Cohorts), len(referrals.Members), len(indexes)) {
-		id, members := referrals.Cohorts[i], resolver.FilterHints(referrer, referrals.Members[i], message.MaxNeighborCount)
-		if slices.ContainsFunc(indexes, func(index uint16) bool { return int(index) == id.Index }) {
-			lists = append(lists, neighborList{id, members, c.Now()})
+	return parseNeighbors(referrer, referrals, indexes, c.Now())
+}
+
+// parseNeighbors accepts one list per element of indexes, and one address per host, so that referrer cannot aim many probes at one.
+func parseNeighbors(referrer netip.AddrPort, referrals *message.Referrals, indexes []uint16, now int64) (lists []neighborList) {
+	addresses := map[limit.Host]netip.AddrPort{}
+	repeatsHost := func(member netip.AddrPort) bool {
+		host := limit.GetHost(member)
+		addresses[host] = cmp.Or(addresses[host], member)
+		return addresses[host] != member
+	}
+	for _, index := range indexes {
+		i := slices.IndexFunc(referrals.Cohorts, func(id epoch.CohortID) bool { return id.Index == int(index) })
+		if i >= 0 && i < len(referrals.Members) {
+			members := resolver.FilterHints(referrer, referrals.Members[i], message.MaxNeighborCount)
+			lists = append(lists, neighborList{referrals.Cohorts[i], slices.DeleteFunc(members, repeatsHost), now})
 		}
 	}
 	return lists
@@ -232,15 +256,31 @@ func (p *prober) measureServers(ctx context.Context, topic record.TopicID, serve
 	_ = request.Sleep(ctx, maxNeighborRoundTrip) // The caller uses what has been measured.
 }
 
-// SelectNearest returns up to count near peers of each group, nearest first. It measures those that it does not know.
-func (c *Client) SelectNearest(ctx context.Context, groups []epoch.AddressList, count int) (nearest []epoch.AddressList) {
-	c.prober.measureServers(ctx, record.TopicID{}, slices.Concat(groups...))
-	for _, group := range groups {
-		near := c.selectNear(slices.Clone(group))
+// SelectNearest returns up to count near members of each cohort of candidates, nearest first. It measures the unknown members
+// of a cohort if allowProbes accepts their number. Otherwise it omits the cohort, unless it knows count near ones.
+func (c *Client) SelectNearest(ctx context.Context, candidates *message.Referrals, count int, allowProbes func(probeCount int) bool) *message.Referrals {
+	var wave []netip.AddrPort
+	isMeasured := make([]bool, len(candidates.Members))
+	for i, members := range candidates.Members {
+		_, unmeasured := c.prober.classifyServers(&route{members: members})
+		unclaimed := slices.DeleteFunc(unmeasured, func(member netip.AddrPort) bool {
+			_, isProbing := c.prober.isProbing.Load(member)
+			return isProbing || slices.Contains(wave, member)
+		})
+		if isMeasured[i] = len(unclaimed) == 0 || allowProbes(len(unclaimed)); isMeasured[i] {
+			wave = appendDistinct(wave, members)
+		}
+	}
+	c.prober.measureServers(ctx, record.TopicID{}, wave)
+	nearest := &message.Referrals{}
+	for i, members := range candidates.Members {
+		near := c.selectNear(slices.Clone(members))
 		slices.SortFunc(near, func(a, b netip.AddrPort) int {
 			return cmp.Compare(c.engine.GetPeer(a).RoundTrip, c.engine.GetPeer(b).RoundTrip)
 		})
-		nearest = append(nearest, near[:min(len(near), count)])
+		if isMeasured[i] || len(near) >= count {
+			nearest.Cohorts, nearest.Members = append(nearest.Cohorts, candidates.Cohorts[i]), append(nearest.Members, near[:min(len(near), count)])
+		}
 	}
 	return nearest
 }

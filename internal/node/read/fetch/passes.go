@@ -176,10 +176,18 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	default:
 		pass.Delay = s.backoff.NextDelay()
 	}
+	hadNeighbors := len(s.route.neighbors)+len(s.route.laterNeighbors) > 0
 	s.route = c.planRoute(s.topic)
 	s.request.Store(s.buildPinRequest(false))
 	pass.Tiers = []request.Tier{
 		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
+	}
+	if hadNeighbors && !isOverloaded {
+		// False neighbors outrank all members, and have used up the retry budget. The route lists them last.
+		pass.Tiers[len(pass.Tiers)-1].RankedLength = 0
+		if pass.IsFree = s.failedPassCount == 1; pass.IsFree {
+			pass.InitialCount = retryCallCount
+		}
 	}
 	// An overload reply ends a pass, so the passes start with each kind of server in turn.
 	if s.failedPassCount%2 == 0 {
