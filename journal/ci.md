@@ -62,7 +62,7 @@ The memory test took 266 s serially under load, and 117 s with its two measureme
 | `TestTopicNamesSurviveURLEncoding`, once | Probably the backoff below. The failure itself did not recur. | It no longer panics, and passed 200 runs, 25 at a time on six cores. |
 | `TestFailingLookupCostsAboutAsMuchAsSuccessfulOne`, always | It partitioned seekers by port, and they had moved to hosts of their own. | It partitions by host. |
 | a checker mutant | Its text pattern no longer matched. | `TestCheckerMutantsCompile` finds that without a scenario. |
-| `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | **Open.** It did not recur in 627 runs, nor in 1,200 of cdaa3aa. Over the real transport, the slowest of 720 such lookups takes 2.3 s instead of 1.7 s. |
+| `TestLyingServersCannotChangeSample/direct_sweep`, once | Two thirds of the servers lie. The retry budget then allows one call a second, and the lookup timed out. | Concurrent requests now share their overdue servers. See [hedges.md](hedges.md#a-sweep-that-ran-out-of-retries). |
 
 **Backoff of check-ins.** All concurrent requests to an authority doubled one delay. With eight ticket requests, an outage of 1 s cost up to 14 s, and the API waits 25 s.
 The delay now doubles once per round of retries, and the same case costs under 4 s.

@@ -30,3 +30,30 @@ A seeker that has never timed a transfer hedges a large response singly.
 
 If all seven members of a small cohort dropped their requests for 1 s, 4 of 16 returning lookups were refused. All seven calls stayed in flight for 2 s, and each pass meanwhile found no
 server and doubled the backoff. Such passes no longer double it.
+
+## A sweep that ran out of retries
+
+`TestLyingServersCannotChangeSample/direct_sweep` failed once in about 600 runs. Its 16 requests go to four cohorts in which two thirds withhold. A silent server was penalized only when its
+request ended, so the requests of one cohort spent the four tokens on servers that their siblings were already waiting for. After 20 unlucky calls the sweep continued at one call per second.
+Concurrent requests now rank a server with a silent, overdue call last.
+
+A lookup over the real transport takes 75 ms of CPU time, and the failure itself did not recur there. A model with only the engine, the same cohorts and 4.6 s takes 0.5 ms and reproduced its rate. Both use virtual time.
+
+| | Before | After |
+|---|---|---|
+| Model: failed sweeps | 11 of 20,000, or one in 450 runs of the test | 0 of 40,000 |
+| Model: p99 and p99.9, s | 1.74, 3.07 | 1.09, 1.96 |
+| Real transport: slowest lookup, s | 4.25 of 3,900 | 2.29 of 2,200 |
+
+## A first lookup on a slow link
+
+Without a header to download, a first lookup had not timed its link before it fetched the records. At 256 kbit/s it hedged both requests, and took 27.4 kB against 13.9 kB on a fast link.
+The two datagrams of the snapshot arrive 31 ms apart, which now shows the slow link.
+
+| Change, with a queue of 100 ms and of 250 ms | kB |
+|---|---|
+| None | 27.4, 20.6 |
+| The spacing raises the queue estimate, by at most 60 ms | 24.0, 15.9 |
+| Any data also earns the whole pause for loss recovery, because the full queue had passed one datagram of nine | 18.2, not recorded |
+
+Waiting longer for every first snapshot would have added 40 ms to the hedges of fast links, and was not built.

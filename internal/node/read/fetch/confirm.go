@@ -28,6 +28,8 @@ const (
 	extraBallotCount = 2
 	// From its maxUnconfirmedCount-th offer on, a search accepts a tie, and after its pass any margin. Denials thus cost a bounded time.
 	maxUnconfirmedCount = 3
+	// A search ends maxConfirmationTime after its first offer, because slow ballots would use up the time for the records.
+	maxConfirmationTime = 800 * time.Millisecond
 )
 
 var errUnconfirmed = fmt.Errorf("%w: too few replicas hold the offered version", request.ErrInsufficient)
@@ -109,6 +111,9 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	ctx, span := trace.Start(ctx, trace.Probes)
 	defer span.End()
 	offeredAt := time.Now()
+	if s.confirmationTimer == nil {
+		s.confirmationTimer = time.AfterFunc(maxConfirmationTime, s.cancelSearch)
+	}
 	s.requestMissingBallots(r, offered)
 	votes := s.waitForVotes(ctx, offered, offeredAt)
 	s.unconfirmed = append(s.unconfirmed, offered)
@@ -155,7 +160,7 @@ func (s *pinSearch) waitForVotes(ctx context.Context, offered *Pin, offeredAt ti
 }
 
 // selectBestConfirmed returns the element of s.unconfirmed with the largest margin, or nil if there is none.
-// The replicas that lack its version lag or lie, so it lowers their rank.
+// The replicas that lack its version are asked last for its records.
 func (s *pinSearch) selectBestConfirmed() (best *Pin) {
 	var bestVotes versionVotes
 	for _, candidate := range s.unconfirmed {
@@ -168,16 +173,35 @@ func (s *pinSearch) selectBestConfirmed() (best *Pin) {
 	}
 	engine := s.client.engine
 	if bestVotes.getMargin() >= minMargin {
-		for _, denier := range bestVotes.deniers {
-			engine.RecordFailure(denier, rpc.ErrUnavailable)
-		}
+		best.outvoted = bestVotes.deniers
 		for _, refuted := range s.unconfirmed {
 			if votes := s.tally.countVotes(refuted.VersionID); votes.getMargin() < 0 {
-				engine.RecordFailure(refuted.server, rpc.ErrUnavailable)
+				best.outvoted = append(best.outvoted, refuted.server)
 			}
 		}
 	}
+	for _, server := range best.outvoted {
+		engine.RecordBusy(server)
+	}
+	best.holders = bestVotes.holders
 	nearLimit := computeNearLimit(engine.GetPaths())
 	best.confirmers = slices.DeleteFunc(bestVotes.available, func(server netip.AddrPort) bool { return engine.GetPeer(server).RoundTrip > nearLimit })
 	return best
+}
+
+// penalizeOutvoted follows the delivery of pin's records by server. Only a holder's delivery shows that the outvoted
+// servers lag or lie, because liars can be a majority of the ballots.
+func (c *Client) penalizeOutvoted(pin *Pin, server netip.AddrPort) {
+	if slices.Contains(pin.holders, server) {
+		for _, outvoted := range pin.outvoted {
+			c.engine.RecordFailure(outvoted, rpc.ErrUnavailable)
+		}
+	}
+}
+
+// penalizeHolders follows a sweep that obtained pin's records. The engine takes the failure of all holders for an outage, and penalizes none.
+func (c *Client) penalizeHolders(pin *Pin) {
+	for _, holder := range pin.holders {
+		c.engine.RecordFailure(holder, transport.ErrTimeout)
+	}
 }

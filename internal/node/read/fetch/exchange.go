@@ -65,13 +65,21 @@ type exchange[Response any] struct {
 	call   request.Call[Response]
 	// accept verifies and stores a response. An error bans its server.
 	accept func(Response) error
+	// onDelivery, if not nil, is told the server of the accepted response.
+	onDelivery func(netip.AddrPort)
+	// endsHolderPass, if not nil, reports that no further holder should be asked.
+	endsHolderPass func() bool
 	// isSpread chooses among the holders at random, for one of many concurrent exchanges.
 	isSpread bool
 }
 
 func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tier) error {
-	return request.Execute(ctx, e.client.engine, e.policy, tiers, e.call, func(_ netip.AddrPort, response Response) error {
-		return request.MarkInvalid(e.accept(response))
+	return request.Execute(ctx, e.client.engine, e.policy, tiers, e.call, func(server netip.AddrPort, response Response) error {
+		err := e.accept(response)
+		if err == nil && e.onDelivery != nil {
+			e.onDelivery(server)
+		}
+		return request.MarkInvalid(err)
 	})
 }
 
@@ -127,7 +135,12 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	needsDescriptor := func() bool {
 		return hinted.isSplit && overloadCount.Load() > minOverloadCount && e.client.config.Resolver.FindCachedCohort(hinted.cohort) == nil
 	}
-	err := e.askServers(ctx, endTiersWhen(listTiers(), needsDescriptor)...)
+	// Liars choose their own hedge delays, so a pass over slow ones would leave no time for the members of the shards.
+	sweepsAt := time.Now().Add(limitToHalf(ctx, MaxTimeout))
+	isPassOver := func() bool {
+		return needsDescriptor() || hinted.isSplit && !e.isSpread && (time.Now().After(sweepsAt) || e.endsHolderPass != nil && e.endsHolderPass())
+	}
+	err := e.askServers(ctx, endTiersWhen(listTiers(), isPassOver)...)
 	if err == nil || len(r.holders) == 0 {
 		return err
 	}

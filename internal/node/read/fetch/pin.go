@@ -35,6 +35,8 @@ type Pin struct {
 	hasSpareCapacity bool
 	// confirmers are near, hold the version and had bandwidth to spare.
 	confirmers []netip.AddrPort
+	// holders have claimed to hold the version. outvoted have denied it, or offered a refuted one.
+	holders, outvoted []netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
 }

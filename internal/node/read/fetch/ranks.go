@@ -88,24 +88,40 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, isSpread bool) {
 	r := c.planRouteUnder(pin.Header, pin.Topic)
 	// A member follows each preferred replica, so a proof that came only with the second call would reach no replica.
-	e := c.newRankExchange(pin, batch, r.prefersReplicas())
+	e := c.newRankExchange(pin, batch, pin.Proof, r.prefersReplicas())
 	e.isSpread = isSpread
+	e.onDelivery = func(server netip.AddrPort) { c.penalizeOutvoted(pin, server) }
 	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
 		e.policy.InitialCount = 2
 	}
 	if !isSpread && pin.hasSpareCapacity && c.engine.IsTransferFast(e.policy.ResponseLength) && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
 		e.policy.ExpectsWholeResponse, e.policy.HedgeCount = true, fetchHedgeCount
 	}
+	var callCount, unavailableCount atomic.Int32
+	call := e.call
+	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
+		callCount.Add(1)
+		response, err := call(ctx, server)
+		if errors.Is(err, rpc.ErrUnavailable) {
+			unavailableCount.Add(1)
+		}
+		return response, err
+	}
+	// If several lack the version, the last token of the retry budget is likelier to succeed at a member.
+	e.endsHolderPass = func() bool { return callCount.Load() >= hintedCallCount-1 && unavailableCount.Load() > 1 }
 	holderErr := e.askHolders(ctx, r)
+	// Holders that merely lag are no sign of liars. Liars can imitate them, so one call still uses the reserve, and its success pays for four more.
+	areHoldersLagging := unavailableCount.Load() == callCount.Load() && pin.IsComplete(c.Now())
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
-		shard := c.newRankExchange(pin, batch[i:i+1], false)
-		// Holders that merely lag are no sign of liars.
-		areHoldersLagging := errors.Is(holderErr, rpc.ErrUnavailable) && pin.IsComplete(c.Now())
-		shard.policy.IsPrepaid = len(r.holders) == 0 || !areHoldersLagging && c.sweepReserve.Allow()
+		shard := c.newRankExchange(pin, batch[i:i+1], nil, false)
+		shard.policy.IsPrepaid = len(r.holders) == 0 || (!areHoldersLagging || i == 0) && c.sweepReserve.Allow()
 		return shard.askMembers(ctx, batch[i].Shard, true)
 	})
 	for i, err := range errs {
 		batch[i].Err = err
+	}
+	if slices.Contains(errs, nil) {
+		c.penalizeHolders(pin)
 	}
 }
 
@@ -139,7 +155,8 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 		!c.startsNear(newRankedTier(r.holders, 0))
 }
 
-func (c *Client) newRankExchange(pin *Pin, batch []RankResult, startsWithProof bool) exchange[*message.FetchRanksResponse] {
+// newRankExchange sends proof after a server lacked the version. It is nil for members, which load none.
+func (c *Client) newRankExchange(pin *Pin, batch []RankResult, proof *snapshot.IndexProof, startsWithProof bool) exchange[*message.FetchRanksResponse] {
 	shards, responseLength := make([]message.ShardRanks, len(batch)), 0
 	for i, result := range batch {
 		entry := &pin.Shards[result.Shard]
@@ -157,7 +174,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult, startsWithProof b
 	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
 		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
 		if needsProof.Swap(false) {
-			ranks.Proof = pin.Proof
+			ranks.Proof = proof
 		}
 		if callCount.Add(1) <= maxPaddedCallCount && !wasOverloaded.Load() {
 			ranks.Padding = c.makePadding(server, responseLength)
