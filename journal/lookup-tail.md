@@ -80,10 +80,28 @@ And the wider limit for "near" had also made networks with a few distant servers
 
 A ballot that timed out first counted as a failure of its server. After an outage the seeker had then lost its three best replicas, and its next lookup took 1.6 times the datagrams.
 
+## The slowest 1% of the hot topic
+
+We logged every call of the 70 slowest lookups and read about 45 of them. In half, a seeker in Asia had sent its only fetch to a server that then withheld or forged the records.
+Races exist for that case, but the sample's estimate was 25.8 kB, just above their limit of 24 kB. The response has 18 kB.
+The others waited for distant ballots, for replicas that had left the pool, or for an uplink of 2 Mbit/s.
+
+Each row is one change by itself. Runs differ by their unseeded randomness, and share the set of liars. The count above 185 ms, of 4,000 lookups, is steadier than the p99.
+
+| Change | p99, ms | Above 185 ms | kB | Datagrams |
+|---|---|---|---|---|
+| None, three runs | 195, 195, 197 | 60, 51, 51 | 32.3 | 40 |
+| Penalize replicas that list no version. Rejected as noise | 192, 198 | 47, 47 | 32.5 | 41 |
+| Race up to 28 kB, one run | 176 | 28 | 40.5 | 47 |
+| Race up to 24 kB per 45 ms of round trip, at most 32 kB. Chosen | 177, 175 | 29, 23 | 38.4 | 45 |
+
+The gain costs 19% more bytes, but only of servers that report themselves idle. Busy replicas and the samples of a topic with 30,000 providers get no race, and so no gain.
+It was not measured on real processes.
+
 ## What stands in the way
 
 Asia's round trip is 57 ms. There, one failed call, one missing ballot or one server with a 2 Mbit/s uplink makes a lookup take 180 to 220 ms, and together those are about 1% of all lookups.
-The p99 of the hot topic therefore moves between 183 and 203 ms. In the slower run, 15% of the slowest 2% used a distant server: their seekers had run out of near ones.
+Without a race, the p99 of the hot topic therefore moves between 183 and 203 ms. In the slower run, 15% of the slowest 2% used a distant server: their seekers had run out of near ones.
 
 Regional replica lists and shared servers for small topics must provide:
 

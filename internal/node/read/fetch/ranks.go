@@ -22,8 +22,9 @@ import (
 const (
 	// maxConcurrentBatches bounds the rank requests that one call has in flight, before hedging.
 	maxConcurrentBatches = 16
-	// maxRacedLength bounds the estimated response that is fetched from two idle, distant servers at once.
-	maxRacedLength = 24_000
+	// A response is fetched from two idle, distant servers at once if its estimated length is at most baseRacedLength per
+	// shortRoundTrip that a hedge would take, and at most maxRacedLength. See journal/lookup-tail.md.
+	baseRacedLength, maxRacedLength = 24_000, 32_000
 	// fetchHedgeCount servers replace a late one if bandwidth is plentiful. With 20% liars, all of them withhold too in 0.8% of hedges.
 	fetchHedgeCount = 3
 	// Of the calls for one batch, the first maxPaddedCallCount are padded, and maxProofCount let a replica load the snapshot.
@@ -151,8 +152,11 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 	if c.config.Options.Dispatch == DispatchRace {
 		return responseLength <= rpc.MaxPaddedResponseLength
 	}
-	return r.hints.isIdle && responseLength <= maxRacedLength && c.engine.IsTransferFast(responseLength) && !c.engine.IsRetryBudgetExhausted() &&
-		!c.startsNear(newRankedTier(r.holders, 0))
+	if !r.hints.isIdle || responseLength > maxRacedLength || !c.engine.IsTransferFast(responseLength) || c.engine.IsRetryBudgetExhausted() {
+		return false
+	}
+	roundTrip := c.estimateFirstRoundTrip(newRankedTier(r.holders, 0))
+	return (roundTrip == 0 || roundTrip > shortRoundTrip) && float64(responseLength) <= baseRacedLength*max(float64(roundTrip)/float64(shortRoundTrip), 1)
 }
 
 // newRankExchange sends proof after a server lacked the version. It is nil for members, which load none.

@@ -183,14 +183,20 @@ func (r *route) countReplicasToLocate(isOverloaded bool) int {
 	return 0
 }
 
-// startsNear reports whether the server that tier yields first is within shortRoundTrip. An unmeasured one is if all others are.
+// startsNear reports whether the server that tier yields first is within shortRoundTrip.
 func (c *Client) startsNear(tier request.Tier) bool {
+	roundTrip := c.estimateFirstRoundTrip(tier)
+	return roundTrip > 0 && roundTrip <= shortRoundTrip
+}
+
+// estimateFirstRoundTrip returns the round trip of the server that tier yields first. It is 0 for an unmeasured one, unless all others are alike.
+func (c *Client) estimateFirstRoundTrip(tier request.Tier) time.Duration {
 	best, _ := c.engine.SelectPeer(tier, func(netip.AddrPort) bool { return false })
 	roundTrip := c.engine.GetPeer(best).RoundTrip
 	if paths := c.engine.GetPaths(); isUniform(paths) {
 		roundTrip = cmp.Or(roundTrip, paths.Mean)
 	}
-	return roundTrip > 0 && roundTrip <= shortRoundTrip
+	return roundTrip
 }
 
 // locateTopic obtains headers and hints from the entry points.
