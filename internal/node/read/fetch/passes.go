@@ -53,13 +53,18 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
 
+// planFirstPass is planHintedPass, which a renewal omits or ends at its first offer.
 func (s *pinSearch) planFirstPass(ctx context.Context) *request.Pass {
 	if s.startsWithWave && s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil {
 		if pass := s.planVerifiedPass(ctx); pass != nil {
 			return pass
 		}
 	}
-	return s.planHintedPass(ctx)
+	pass := s.planHintedPass(ctx)
+	if s.isRenewal {
+		pass.Tiers = endTiersWhen(pass.Tiers, func() bool { return len(s.offers) > 0 })
+	}
+	return pass
 }
 
 // planHintedPass asks the best known servers.

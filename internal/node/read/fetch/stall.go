@@ -19,6 +19,9 @@ import (
 const (
 	// A confirmation of a stall shortens lookups for stallLifetime.
 	stallLifetime = time.Minute
+	// Later than likelyStallDuration after a confirmation, one hinted server precedes the wave. If the stall has
+	// ended, a wave would fetch eight complete snapshots for each of the seekers that return.
+	likelyStallDuration = epoch.MaxSnapshotAge * time.Millisecond
 	// For recentSlotCount slots after a confirmation, the first offer of a background search ends a lookup's wait. Later it takes the whole wave.
 	recentSlotCount = 2
 	// maxResponderCount bounds Pin.responders of a stalled topic.
@@ -130,9 +133,10 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	}
 	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
+	isLikelyStalled := time.Since(s.confirmedAt) < likelyStallDuration
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
-		renewal := &pinSearch{topic: topic, startsWithWave: true, endWave: func() bool { search.endWait(); return false }}
+		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, endWave: func() bool { search.endWait(); return false }}
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
 		defer c.stalls.mutex.Unlock()

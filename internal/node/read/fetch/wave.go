@@ -61,7 +61,7 @@ func (s *pinSearch) getRemainingWait() time.Duration {
 		return 0
 	}
 	timeout := firstWaveTimeout
-	if s.startsWithWave {
+	if s.isRenewal {
 		timeout = waveTimeout
 	}
 	return max(timeout-time.Since(s.verifiedPassAt), 0)
