@@ -51,6 +51,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): a liar that has kept a lost chain stalls the new one | `TestKnownIssueKeptChainStallsTheNewOne` |
 | [N130](bugs/n130-pause-starts-serial-rounds.md): pauses with a backlog start serial rounds | `TestKnownIssuePausesWithABacklogSerializeRounds` |
 | [N131](bugs/n131-liars-occupy-serial-turns.md): three liars delay receipts while members lack CPU time | `TestKnownIssueLiarsDelayReceiptsInSerialRounds` |
+| [Feigned demand](replica-tree.md#liars) starts replicas, or keeps a hot topic from them | `TestKnownIssueFourFeignedTopicsKeepAHotOneFromItsReplicas`, `TestKnownIssueReplicasWithoutRunningParentsLoadTheMembers` |
 | [N152](bugs/n152-late-header-bans-servers.md): a late header refuses lookups | `TestKnownIssueLateHeaderRefusesLookups` |
 | [A node behind a NAT pool](bugs/nat-pool-is-not-admitted.md) needs an invitation | `TestKnownIssueKeyBehindANATPoolIsNotAdmitted` |
 | [N82](bugs/n82-proxy-changes-the-topic.md): a proxy that cleans paths changes a plain client's topic | `TestKnownIssueProxyChangesTheTopicOfAPlainClient` |
@@ -68,6 +69,11 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 ## Without such a test
 
 - The flag's [other timing assumptions](bugs/l3-timing-of-the-flag.md): probes that miss every honest member, and a successor that is found late.
+- Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
+- Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
+- About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
+- `TestSwitchToVersion4UnderLoadAddsTheOtherPools` asserts 17 lookups/s in one region. At 24/s in four regions, a cold start refuses lookups in 8 of 10 runs ([replica tree](replica-tree.md)).
+- `authority status` shows no stall in its first 20 s, and no spare votes. On FUSE without birth times, an original directory may count as a copy (from reading).
 - `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.

@@ -60,3 +60,16 @@ A first wave now has 700 ms, which adds up to 300 ms to the first row. That was 
 - A seeker's first strict lookup in a stall takes 2.5 s. Its second pass is what bridges a late round. A refusal with `no_snapshot` takes the whole timeout.
 - The bound refers to the smallest honest population since the oldest shard. For a topic that has grown tenfold within one longest lease, a liar's old reports make it ten times as loose.
 - By reading: a liar that certifies manifests with a verifiable stale report keeps honest coordinators from omitting an unverifiable one, until the members have fetched its descriptor.
+
+## The wave after a heal
+
+Starting every renewal with the wave failed the older `TestFailingLookupCostsAboutAsMuchAsSuccessfulOne`: 10 s after a stall, a lookup fetched eight complete snapshots, 59 datagrams against a limit of 35.
+
+| First pass of a renewal | Lookup after the heal | Refusal and partial sample 7 s after a confirmation (limit: 205 ms at 80 ms round trips) |
+|---|---|---|
+| the wave | over the limit | within it |
+| the usual hinted pass | within it | 320 ms |
+| a hinted pass that ends at its first offer | within it | 240 ms |
+| **the wave within 8 s of a confirmation, and otherwise the previous row** | within it | within it |
+
+A seeker that returns later than 8 s thus pays one more round trip while the stall lasts. The latencies of real processes above predate this.
