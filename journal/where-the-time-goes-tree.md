@@ -100,7 +100,7 @@ The same run continued. It predates the [wave](partial-samples-review.md) that s
 
 | Fault | Complete | Hot topic with `allow_partial` | Small topics with `allow_partial` |
 |---|---|---|---|
-| One region of five cut off for 60 s | hot: mostly 0%, small: 77 to 83%; all again 15 s after the heal (aim: 10; third release: 9) | 99% have at least 80% of their count. p50 2.6 s for a seeker's first, and 140 ms afterwards | about 2% refused; p50 3.0 s |
+| One region of five cut off for 60 s | hot: mostly 0%, small: 77 to 83%; all again 15 s after the heal (aim: 10; third release: 9) | 99% have at least 90% of their count. p50 2.6 s for a seeker's first, and 140 ms afterwards | about 2% refused; p50 3.0 s |
 | 40% of the peers lost for good | hot: 0%, small: 0 to 12%, until the run ended 400 s later | full for 150 s, with a p50 of 170 to 215 ms after the first minute; then shrinking, and **empty from 310 s** | up to half refused; p50 2.6 s for the first four minutes |
 
 A bounded sample replaces no lapsed lease, so it shrinks as the frozen leases end: 92, 77, 48, 24 and 5% of the count, in steps of 30 s from 160 s after the loss. The third release stayed full for 240 s, by its bias.
@@ -175,4 +175,4 @@ The third release was not run on this scenario, so the first 20 s have no compar
 
 CPU time per complete lookup: 9.9 ms.
 
-The slowest 1% belong to the first 15 s of that interval, by the windows above, and wait for pins and probes.
+By the windows above, the slowest 1% belong mostly to the first 15 s of that interval. They wait for pins and probes.
