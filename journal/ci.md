@@ -73,3 +73,8 @@ in one of two runs at the lowest priority. Each request now has its own jitter, 
 delayed by up to 4.8 s, 210 of 210 samples of cdaa3aa succeeded. If that server loses its first query, the resolver asks the first one again, and the answer arrives just after 15 s.
 That was the timeout, whereas `getent` waits for 20 s. With 15 s, 1 of 30 samples succeeded, and with 20 s all 30. The original failure left no log, so this is a cause, and perhaps not the only one.
 **Cost:** with no working name server, such a command fails 5 s later, and a named authority starts 5 s later.
+
+## A hang in virtual time
+
+`TestSignalsFollowLookups/slow_disk` hung in one run of the gate. `Resolver.SaveCache` held a mutex while the slow disk slept, and a second caller waited for it. A goroutine that waits
+for a mutex keeps a synctest bubble from advancing its time, so the sleep never ended. The lock is now a channel, and `TestConcurrentSavesFinishOnASlowDisk` forces that interleaving.

@@ -16,7 +16,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,8 +86,9 @@ type Resolver struct {
 	// expectedChain is the argument of ExpectChain, or nil.
 	expectedChain atomic.Pointer[[]byte]
 
-	seated          atomic.Bool
-	saveMutex       sync.Mutex
+	seated atomic.Bool
+	// saveLock is held while files are synced. A goroutine that waited for a mutex would stop virtual time, and with it a slow disk.
+	saveLock        chan struct{}
 	isDirty         atomic.Bool                 // the cache differs from its files
 	conflicts       chan [2]*epoch.SignedHeader // for reportConflicts
 	requestedTopics chan record.TopicID         // root cohorts that Run fetches for other peers
@@ -105,6 +105,7 @@ func New(config Config) *Resolver {
 	r := &Resolver{
 		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
 		config:               config,
+		saveLock:             make(chan struct{}, 1),
 		contacts:             recentAddresses{capacity: maxContactCount},
 		servers:              recentAddresses{capacity: maxServerCount},
 		authorityPollLimiter: rate.NewLimiter(rate.Every(config.Genesis.Parameters.GetCheckInInterval()), authorityPollBurst),

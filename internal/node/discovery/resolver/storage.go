@@ -55,8 +55,8 @@ func (r *Resolver) keepStored(ctx context.Context) {
 // SaveCache writes a changed cache to the configured directory. A failure is only
 // logged, since the cache can be fetched again.
 func (r *Resolver) SaveCache() {
-	r.saveMutex.Lock()
-	defer r.saveMutex.Unlock()
+	r.saveLock <- struct{}{}
+	defer func() { <-r.saveLock }()
 	if r.config.Directory == "" || r.GetLatestHeader() == nil || !r.isDirty.Swap(false) {
 		return
 	}

@@ -2,12 +2,14 @@ package resolver
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/testing/faultfs"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
 
@@ -30,6 +32,27 @@ func TestKilledSeekerKeepsItsHeaderAndReferrals(t *testing.T) {
 			if id := header.GetCohortID(index); !restarted.hasTrustedMembers(id) {
 				t.Errorf("no member of cohort=%s was stored", id)
 			}
+		}
+	})
+}
+
+func TestConcurrentSavesFinishOnASlowDisk(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFixture(t), faultfs.New()
+		f.publishEpoch()
+		config := f.newConfig(directory)
+		config.FS = disk
+		r := New(config)
+		_, err := r.LocateTopic(t.Context(), record.TopicID{}, 0)
+		f.check(err)
+		disk.SetSyncDelay(time.Second)
+		var saves sync.WaitGroup
+		saves.Go(r.SaveCache)
+		saves.Go(r.SaveCache)
+		saves.Wait()
+		if New(f.newConfig(directory)).GetLatestHeader() == nil {
+			t.Error("no header was stored")
 		}
 	})
 }
