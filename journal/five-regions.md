@@ -13,7 +13,7 @@ cohortnet-bench run scenarios/five-regions.json --peer-processes 8 --output out
 ```
 
 The scenario has 3,000 peers on home links, 400 lookups/s for 150 s, 20% liars and 15% hourly churn. The builds alternated, three runs each,
-on an otherwise idle virtual machine of 32 cores (AMD EPYC of family 25, model 1, without AVX-512; Go 1.26.8). The cores were 65 to 75% idle.
+on an otherwise idle virtual machine of 32 cores (AMD EPYC of family 25, model 1, without AVX-512; Go 1.26.8). Over each whole run, the cores were 65 to 75% idle.
 Each build ran its own default protocol version, 3 and 4, and its own liars. Only 05f04af traces its lookups, and its CPU time includes that.
 
 With 8 peer processes, the default here, both builds put the four authorities in the same regions: all but Asia.
@@ -21,9 +21,9 @@ With some other counts, such as 16, cdaa3aa puts two in one region, and the firs
 
 ## Result
 
-**Each p99 is within 1.5 times its limit in the median run, and 1.6 times in the worst.** Every run completed all 60,226 lookups without a violation.
+**Each p99 is within 1.5 times its limit in the median run, and 1.61 times in the worst.** Every run completed all 60,226 lookups without a violation.
 
-| Three runs | cdaa3aa | 05f04af | Limit | Median over the limit |
+| Three runs | cdaa3aa | 05f04af | Limit | Median over the limit, before to after |
 |---|---|---|---|---|
 | p99 of the hot topic, ms | 213, 207, 213 | 193, 180, 180 | 132 | 1.61 to 1.36 |
 | p99 of small topics | 372, 372, 364 | 158, 155, 155 | 126 | 2.95 to 1.23 |
@@ -90,6 +90,47 @@ Mean ms per [phase](../docs/tracing.md), of a typical lookup / of the slowest 1%
 
 Returning seekers no longer use distant servers. Their tail is one call that gave nothing, which costs about one more regional round trip.
 The slowest first lookups wait for a distant authority: Asia has none, and its nearest is 130 ms away.
+
+## Four regions on 20 Mbit/s uplinks
+
+`scenarios/regions.json` has 1,000 peers, 100 lookups/s and an epoch change. The builds ran side by side on 16 cores each of a machine of the same type,
+and swapped cores between the three runs. Steal time was 0.19, 0.05 and 0.04%. Every run completed all 8,770 lookups without a violation.
+
+| Three runs | cdaa3aa | 05f04af |
+|---|---|---|
+| p99 of the hot topic, ms | 103, 115, 104 | **110, 116, 128** |
+| p99 of small topics | 156, 152, 161 | 136, 145, 142 |
+| p99 of first-time seekers, from about 450 lookups | 333, 273, 276 | 231, 250, 199 |
+| p50 of the hot topic | 60, 60, 59 | **61, 61, 61** |
+| p50 of small topics | 73, 73, 73 | 60, 60, 60 |
+| p50 of first-time seekers | 137, 140, 136 | 128, 128, 130 |
+| CPU ms per lookup | 47.5, 50.1, 44.0 | 45.8, 43.2, 43.2 |
+| Busiest honest peer's egress, Mbit/s | 0.59, 0.60, 0.53 | 0.62, 0.54, 0.96 |
+
+The hot topic's p99 is worse in each pair, by 1 to 24 ms. We did not find out why.
+
+## The three CPU changes, each alone
+
+Five builds ran side by side, on 6 cores each of that machine: cdaa3aa, cdaa3aa with one change each, and 05f04af. The cores rotated between the three runs.
+The scenario was `compare-saturation.json` at a third of its size, without liars and churn, whose seats vary the cost more than these changes do:
+
+```sh
+jq 'del(.liars, .churn, .saturate) | .peer_count = 333 | .parameters.cohort_size = 53 | .rate_scale = 0.333
+  | .timing = {join: "5s", registration: "10s", settle: "20s", warmup: "10s", duration: "40s"}' scenarios/compare-saturation.json > small.json
+taskset -c 0-5 cohortnet-bench run small.json --peer-processes 8 --output out
+```
+
+Steal time was 0.80, 0.05 and 0.05%. Every run completed all 13,353 lookups without a violation. Compare values within one run: the runs differ by up to 10%.
+
+| Build | CPU ms per lookup | Against cdaa3aa in the same run, % |
+|---|---|---|
+| cdaa3aa | 8.00, 7.72, 7.27 | |
+| with 995d2cf: [lazy manifest checks](certificate-cost.md); this processor cannot run its [vector kernel](signature-checks.md) | 7.90, 7.69, 7.22 | -1.3, -0.4, -0.7 |
+| with 9bcf66e: [tree layout](tree-layout.md) and the fixed certificate codec | 7.66, 7.73, 7.09 | -4.3, +0.1, -2.5 |
+| with ac498ed: [timer slack](request-path.md) | 7.18, 7.03, 6.80 | -10.3, -8.9, -6.5 |
+| 05f04af: all three, and every other change | 7.54, 7.23, 6.93 | -5.8, -6.3, -4.7 |
+
+**Only the timer slack has a clear gain of its own here.** 05f04af costs 2 to 5% more than the timer slack alone, so its other changes, the tracing included, use up part of that gain.
 
 ## What this does not show
 
