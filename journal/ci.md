@@ -78,3 +78,9 @@ That was the timeout, whereas `getent` waits for 20 s. With 15 s, 1 of 30 sample
 
 `TestSignalsFollowLookups/slow_disk` hung in one run of the gate. `Resolver.SaveCache` held a mutex while the slow disk slept, and a second caller waited for it. A goroutine that waits
 for a mutex keeps a synctest bubble from advancing its time, so the sleep never ended. The lock is now a channel, and `TestConcurrentSavesFinishOnASlowDisk` forces that interleaving.
+
+## Oversubscribed steps
+
+Two runs of the whole gate failed in the same tests of `cli` and `httpapi`, whose members shed every pin request for a whole timeout. The first shared its cores with other work, and the second had 40 to 50% steal time.
+`go test` runs one package per core, each with one thread per core, so 10 reserved cores carried 100 threads, and the newly parallel searches took their share. `unit` now gives each package two cores, and the steps under the
+race detector run one test per core instead of 12.
