@@ -84,3 +84,6 @@ for a mutex keeps a synctest bubble from advancing its time, so the sleep never 
 Two runs of the whole gate failed in the same tests of `cli` and `httpapi`, whose members shed every pin request for a whole timeout. The first shared its cores with other work, and the second had 40 to 50% steal time.
 `go test` runs one package per core, each with one thread per core, so 10 reserved cores carried 100 threads, and the newly parallel searches took their share. `unit` now gives each package two cores, and the steps under the
 race detector run one test per core instead of 12.
+
+`checker-mutation` missed the mutant that redraws after a timeout in both runs. On 10 cores its seekers got too few threads for 600 lookups/s, and the bias fell to 0.4 and 0.65 points. On 5 idle cores they were saturated too, and it was 1.0 to 1.6.
+The step has all cores again, as it had before.
