@@ -27,7 +27,7 @@ Each of the 1,271 default tests ran in a process of its own. They took about 2,1
 
 **Limit on 32 cores.** The phase `cpu` has 5,600 CPU-seconds, so it needs 175 s, and the builds 55 s. The longest real-time test takes 308 s.
 With `sleep` in place of each step, the real-time phase took about 500 s, and no two jobs shared a core.
-Two long searches use under two cores for about 300 s, which bounds the phase `cpu`. The estimate for a whole run is 15 to 16 minutes. It has not been measured on an idle machine.
+Two long searches use under two cores for about 300 s, which bounds the phase `cpu`. A whole run on 32 idle cores took 1,020 s with a filled build cache: 57 s to build, 394 s for `cpu` and 569 s for `real-time`.
 
 ## The queue
 
