@@ -1,6 +1,7 @@
 package cohortnet
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -41,6 +42,20 @@ func Endorse(genesis *Genesis, issuerKey ed25519.PrivateKey, providerID string, 
 		return Endorsement{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	return record.Endorse(issuerKey, genesis.NetworkID(), key, expiresAt.UnixMilli()), nil
+}
+
+// EndorseOperator is Endorse with the issuer's name, of 1 to 32 bytes, for whoever runs the provider.
+// Only a network of protocol version 4 carries such an endorsement.
+func EndorseOperator(genesis *Genesis, issuerKey ed25519.PrivateKey, providerID, operator string, expiresAt time.Time) (Endorsement, error) {
+	if _, err := Endorse(genesis, issuerKey, providerID, expiresAt); err != nil {
+		return Endorsement{}, err
+	}
+	key, _ := parseProviderID(providerID) // Endorse has validated it.
+	endorsement, err := record.EndorseOperator(issuerKey, genesis.NetworkID(), key, expiresAt.UnixMilli(), operator)
+	if err = cmp.Or(err, record.CheckSpelling("operator", operator)); err != nil {
+		return Endorsement{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return endorsement, nil
 }
 
 // checkPrivateKey refuses a key whose signatures would not verify. name is the parameter that holds it.

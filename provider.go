@@ -18,6 +18,10 @@ func (p Provider) ID() string { return p.verified.Record.Provider().String() }
 // Addresses returns the advertised multiaddrs. They are signed, but nobody has dialed them.
 func (p Provider) Addresses() []string { return p.verified.Record.Addresses() }
 
+// IsReachable reports whether the provider gave addresses, or its node found its default address
+// reachable. It is the provider's own signed statement.
+func (p Provider) IsReachable() bool { return p.verified.Record.IsReachable() }
+
 // Tags returns the advertised tags.
 func (p Provider) Tags() []string { return p.verified.Record.Tags() }
 

@@ -38,7 +38,7 @@ func CountUnits(recordLength int, lease int64) int {
 
 // CountRecordUnits returns the units that r needs.
 func CountRecordUnits(r record.Record) int {
-	return CountUnits(len(r.Bytes()), r.ExpiresAt()-r.IssuedAt())
+	return CountUnits(r.CountedLength(), r.ExpiresAt()-r.IssuedAt())
 }
 
 // Ticket admits one key to one topic. Key and topic are signed but not stored: the record that the

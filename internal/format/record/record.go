@@ -16,6 +16,13 @@
 //	              endorsements, 104 bytes each: issuer key, expiry time, issuer's signature
 //	          64  Ed25519 signature of all preceding bytes
 //
+// Format version 2 starts with "cohortnet/r2", and inserts two fields before the addresses:
+//
+//	132     8  content version, from 1 to the issue time
+//	140     1  Flags
+//
+// Each of its endorsements ends with an operator name, which has a uint8 length.
+//
 // Each record has exactly one encoding. Signatures are checked under ZIP-215, so batch and single
 // verification agree.
 package record
@@ -26,6 +33,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/crypto/cryptobyte"
@@ -40,11 +48,14 @@ const (
 	MaxTagCount      = 16
 	MaxTagLength     = 64
 	MaxPayloadLength = 256
+	// MaxLength limits Record.CountedLength, and MaxEncodedLength follows from it.
 	MaxLength        = 1536
+	MaxEncodedLength = MaxLength + version2FieldsLength + MaxEndorsementCount
 )
 
 const (
 	magic          = "cohortnet/r1"
+	version2Magic  = "cohortnet/r2"
 	networkOffset  = len(magic)
 	topicOffset    = networkOffset + 32
 	providerOffset = topicOffset + 32
@@ -52,6 +63,10 @@ const (
 	expiryOffset   = issueOffset + 8
 	capacityOffset = expiryOffset + 8
 	listsOffset    = capacityOffset + 8
+
+	changeOffset         = listsOffset
+	flagsOffset          = changeOffset + 8
+	version2FieldsLength = 8 + 1
 
 	// maxTimestamp keeps time arithmetic far from overflow. It lies in the year 6429.
 	maxTimestamp = 1 << 47
@@ -68,6 +83,9 @@ type Content struct {
 	Tags         []string
 	Payload      []byte
 	Endorsements []Endorsement
+	// ChangedAt is the content version. 0 selects format version 1, which has no Flags and no operator names.
+	ChangedAt int64
+	Flags     Flags
 }
 
 // Record is a well-formed record whose signature has not necessarily been checked.
@@ -81,28 +99,55 @@ func Sign(key ed25519.PrivateKey, content Content) (Record, error) {
 			return Record{}, fmt.Errorf("%w: address %.300q is not a multiaddr such as /ip4/192.0.2.1/tcp/4001", codec.ErrMalformed, address)
 		}
 	}
-	provider := GetPublicKey(key)
-	builder := cryptobyte.NewBuilder([]byte(magic))
+	signedBytes, err := encodeContent(GetPublicKey(key), content)
+	if err != nil {
+		return Record{}, err
+	}
+	return Parse(append(signedBytes, ed25519.Sign(key, signedBytes)...))
+}
+
+// Assemble returns the record of provider that has content and signature. Like Parse, it does not check the signature.
+func Assemble(provider PublicKey, content Content, signature [ed25519.SignatureSize]byte) (Record, error) {
+	signedBytes, err := encodeContent(provider, content)
+	if err != nil {
+		return Record{}, err
+	}
+	return Parse(append(signedBytes, signature[:]...))
+}
+
+func encodeContent(provider PublicKey, content Content) ([]byte, error) {
+	const typicalLength = 256
+	isVersion2, format := content.ChangedAt != 0, magic
+	if isVersion2 {
+		format = version2Magic
+	} else if content.Flags != 0 || slices.ContainsFunc(content.Endorsements, Endorsement.HasOperator) {
+		return nil, fmt.Errorf("%w: a record with changedAt=0 has no flags and no operator names", codec.ErrMalformed)
+	}
+	builder := cryptobyte.NewBuilder(append(make([]byte, 0, typicalLength), format...))
 	builder.AddBytes(content.Network[:])
 	builder.AddBytes(content.Topic[:])
 	builder.AddBytes(provider[:])
 	builder.AddUint64(uint64(content.IssuedAt))
 	builder.AddUint64(uint64(content.ExpiresAt))
 	builder.AddUint64(content.Capacity)
+	if isVersion2 {
+		builder.AddUint64(uint64(content.ChangedAt))
+		builder.AddUint8(uint8(content.Flags))
+	}
 	addList(builder, "address", content.Addresses, MaxAddressLength)
 	addList(builder, "tag", content.Tags, MaxTagLength)
 	builder.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(content.Payload) })
 	for _, endorsement := range content.Endorsements {
-		builder.AddBytes(endorsement.encodeBytes())
+		builder.AddBytes(endorsement.encodeFixedFields())
+		if isVersion2 {
+			builder.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(endorsement.Operator)) })
+		}
 	}
 	signedBytes, err := builder.Bytes()
 	if err != nil {
-		return Record{}, fmt.Errorf("%w: encode record: %w", codec.ErrMalformed, err)
+		return nil, fmt.Errorf("%w: encode record: %w", codec.ErrMalformed, err)
 	}
-	if length := len(signedBytes) + ed25519.SignatureSize; length > MaxLength {
-		return Record{}, fmt.Errorf("%w: record has %d bytes, limit is %d; shorten the addresses, tags, payload or endorsements", codec.ErrMalformed, length, MaxLength)
-	}
-	return Parse(append(signedBytes, ed25519.Sign(key, signedBytes)...))
+	return signedBytes, nil
 }
 
 func addList(builder *cryptobyte.Builder, field string, items []string, maxLength int) {
@@ -118,21 +163,28 @@ func addList(builder *cryptobyte.Builder, field string, items []string, maxLengt
 
 // Parse checks the structure and limits of data, but not its signature. The record aliases data.
 func Parse(data []byte) (Record, error) {
-	if len(data) < listsOffset+ed25519.SignatureSize || len(data) > MaxLength {
+	r := Record{data}
+	if len(data) < listsOffset+ed25519.SignatureSize {
 		return Record{}, fmt.Errorf("%w: record has %d bytes, expected %d to %d",
 			codec.ErrMalformed, len(data), listsOffset+ed25519.SignatureSize, MaxLength)
 	}
-	r := Record{data}
 	parts, ok := r.splitSections()
-	switch {
-	case !ok || string(data[:len(magic)]) != magic:
-		return Record{}, fmt.Errorf("%w: record does not have format %q", codec.ErrMalformed, magic)
+	switch format := string(data[:len(magic)]); {
+	case !ok || format != magic && format != version2Magic:
+		return Record{}, fmt.Errorf("%w: record does not have format %q or %q", codec.ErrMalformed, magic, version2Magic)
 	case r.IssuedAt() < 0 || r.ExpiresAt() < r.IssuedAt() || r.ExpiresAt() > maxTimestamp:
 		return Record{}, fmt.Errorf("%w: record has issuedAt=%d, expiresAt=%d", codec.ErrMalformed, r.IssuedAt(), r.ExpiresAt())
+	case r.IsVersion2() && (r.ChangedAt() < 1 || r.ChangedAt() > r.IssuedAt()):
+		return Record{}, fmt.Errorf("%w: record has changedAt=%d, expected 1 to issuedAt=%d", codec.ErrMalformed, r.ChangedAt(), r.IssuedAt())
+	case !r.Flags().isValid():
+		return Record{}, fmt.Errorf("%w: record has flags=%#x", codec.ErrMalformed, r.Flags())
+	case len(data) > MaxLength && r.CountedLength() > MaxLength:
+		return Record{}, fmt.Errorf("%w: record has %d bytes, limit is %d; shorten the addresses, tags, payload or endorsements", codec.ErrMalformed, r.CountedLength(), MaxLength)
 	case len(parts.payload) > MaxPayloadLength:
 		return Record{}, fmt.Errorf("%w: payload has %d bytes, limit is %d", codec.ErrMalformed, len(parts.payload), MaxPayloadLength)
-	case len(parts.endorsements) > MaxEndorsementCount*endorsementLength:
-		return Record{}, fmt.Errorf("%w: record has more than %d endorsements", codec.ErrMalformed, MaxEndorsementCount)
+	}
+	if err := r.validateEndorsements(parts.endorsements); err != nil {
+		return Record{}, err
 	}
 	if err := validateList("address", parts.addresses, MaxAddressCount, MaxAddressLength); err != nil {
 		return Record{}, err
@@ -148,8 +200,8 @@ type sections struct{ addresses, tags, payload, endorsements cryptobyte.String }
 
 func (r Record) splitSections() (parts sections, ok bool) {
 	input := cryptobyte.String(r.SignedBytes()[listsOffset:])
-	ok = input.ReadUint16LengthPrefixed(&parts.addresses) && input.ReadUint16LengthPrefixed(&parts.tags) &&
-		input.ReadUint16LengthPrefixed(&parts.payload) && len(input)%endorsementLength == 0
+	ok = (!r.IsVersion2() || input.Skip(version2FieldsLength)) && input.ReadUint16LengthPrefixed(&parts.addresses) &&
+		input.ReadUint16LengthPrefixed(&parts.tags) && input.ReadUint16LengthPrefixed(&parts.payload)
 	parts.endorsements = input
 	return parts, ok
 }
@@ -203,6 +255,26 @@ func (r Record) ExpiresAt() int64 { return int64(binary.BigEndian.Uint64(r.data[
 
 // Capacity returns the provider's self-reported capacity, in application-defined units.
 func (r Record) Capacity() uint64 { return binary.BigEndian.Uint64(r.data[capacityOffset:]) }
+
+// IsVersion2 reports whether the record has the format "cohortnet/r2".
+func (r Record) IsVersion2() bool { return r.data[len(magic)-1] == version2Magic[len(magic)-1] }
+
+// ChangedAt returns the content version: the issue time of the first record that carried the provider's
+// latest request. It is 0, for unknown, in format version 1.
+func (r Record) ChangedAt() int64 {
+	if !r.IsVersion2() {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(r.data[changeOffset:]))
+}
+
+// CountedLength returns the length that MaxLength and tickets limit: that of format version 1, plus the operator names.
+func (r Record) CountedLength() int {
+	if !r.IsVersion2() {
+		return len(r.data)
+	}
+	return len(r.data) - version2FieldsLength - len(r.Endorsements())
+}
 
 // Addresses returns the advertised addresses. A provider can sign any printable text here.
 func (r Record) Addresses() []string {

@@ -20,7 +20,7 @@ func (r Record) Renew(issuedAt int64, signature [ed25519.SignatureSize]byte) (Re
 // Lease returns the length of the lease in milliseconds. It is 0 for a withdrawal.
 func (r Record) Lease() int64 { return r.ExpiresAt() - r.IssuedAt() }
 
-// HasSameContent reports whether r and other differ at most in issue time and signature.
+// HasSameContent reports whether r and other differ at most in issue time and signature. The format and the content version count as content.
 func (r Record) HasSameContent(other Record) bool {
 	return r.Lease() == other.Lease() && bytes.Equal(r.data[:issueOffset], other.data[:issueOffset]) &&
 		bytes.Equal(r.SignedBytes()[capacityOffset:], other.SignedBytes()[capacityOffset:])
@@ -36,5 +36,6 @@ func (r Record) Content() Content {
 	return Content{
 		Network: r.Network(), Topic: r.Topic(), IssuedAt: r.IssuedAt(), ExpiresAt: r.ExpiresAt(),
 		Capacity: r.Capacity(), Addresses: r.Addresses(), Tags: r.Tags(), Payload: r.Payload(), Endorsements: r.Endorsements(),
+		ChangedAt: r.ChangedAt(), Flags: r.Flags(),
 	}
 }

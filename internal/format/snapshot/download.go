@@ -69,7 +69,7 @@ func encodeDifference(previous, current []byte) []byte {
 // ExpandRecords replaces each record of p that is encoded against the preceding one by its whole encoding.
 func (p *DeltaPage) ExpandRecords() error {
 	var previous []byte
-	buffer, expandedLength := make([]byte, 0, record.MaxLength), 0
+	buffer, expandedLength := make([]byte, 0, record.MaxEncodedLength), 0
 	for index := range p.Delta.Puts {
 		registration := &p.Delta.Puts[index].Registration
 		if runs, isDifference := bytes.CutPrefix(registration.Record, []byte{differenceMarker}); isDifference {

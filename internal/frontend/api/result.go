@@ -43,6 +43,7 @@ type Result struct {
 type Provider struct {
 	ProviderID  string    `json:"provider_id"`
 	Addresses   []string  `json:"addresses"`
+	Reachable   bool      `json:"reachable"`
 	Tags        []string  `json:"tags"`
 	Capacity    uint64    `json:"capacity"`
 	Payload     []byte    `json:"payload,omitempty"`
@@ -89,6 +90,7 @@ func newProvider(provider seeker.Provider) Provider {
 	return Provider{
 		ProviderID:  key.String(),
 		Addresses:   append([]string{}, signed.Addresses()...),
+		Reachable:   signed.IsReachable(),
 		Tags:        append([]string{}, signed.Tags()...),
 		Capacity:    signed.Capacity(),
 		Payload:     signed.Payload(),

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -38,7 +39,7 @@ func newIssuerKeyCommand(usage, summary string, obtainKey func(path string) (ed2
 }
 
 func newEndorseCommand() *cobra.Command {
-	var genesisPath, keyPath string
+	var genesisPath, keyPath, operator string
 	var lifetime time.Duration
 	command := &cobra.Command{
 		Use:   "endorse PROVIDER_ID",
@@ -54,7 +55,15 @@ func newEndorseCommand() *cobra.Command {
 			if err := errors.Join(providerErr, genesisErr, keyErr); err != nil {
 				return newUsageError("%w", err)
 			}
-			text, err := record.Endorse(key, genesis.NetworkID(), provider, time.Now().Add(lifetime).UnixMilli()).MarshalText()
+			endorsement := record.Endorse(key, genesis.NetworkID(), provider, time.Now().Add(lifetime).UnixMilli())
+			if command.Flags().Changed("operator") {
+				var err error
+				endorsement, err = record.EndorseOperator(key, genesis.NetworkID(), provider, endorsement.ExpiresAt, operator)
+				if err = cmp.Or(err, record.CheckSpelling("operator", operator)); err != nil {
+					return newUsageError("--operator: %w", err)
+				}
+			}
+			text, err := endorsement.MarshalText()
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), string(text))
 			}
@@ -64,6 +73,7 @@ func newEndorseCommand() *cobra.Command {
 	requireGenesisFlag(command, &genesisPath)
 	command.Flags().StringVar(&keyPath, "key", "", "issuer key `file` (required)")
 	command.Flags().DurationVar(&lifetime, "valid-for", 30*24*time.Hour, "lifetime of the endorsement, which cannot be revoked earlier")
+	command.Flags().StringVar(&operator, "operator", "", "`name` of whoever runs the provider, up to 32 bytes; needs protocol version 4")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command
 }

@@ -492,10 +492,11 @@ components:
     Provider:
       type: object
       description: Ed25519 verifies `signature` over `signed_bytes` with `public_key`.
-      required: [provider_id, addresses, tags, capacity, expires_at, shard, public_key, signed_bytes, signature]
+      required: [provider_id, addresses, reachable, tags, capacity, expires_at, shard, public_key, signed_bytes, signature]
       properties:
         provider_id: { $ref: "#/components/schemas/PeerID" }
         addresses: { $ref: "#/components/schemas/Strings" }
+        reachable: { type: boolean, description: "The provider gave addresses, or its node found its default address reachable." }
         tags: { $ref: "#/components/schemas/Strings" }
         capacity: { type: integer, minimum: 0 }
         payload: { type: string, format: byte }

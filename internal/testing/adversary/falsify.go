@@ -51,10 +51,14 @@ func (l *Liar) forgeRecord(encoded []byte) []byte {
 	return l.signRecord(key, original, l.now())
 }
 
-// signRecord returns a record of key for the topic of original, with the default lease.
+// signRecord returns a record of key with the topic and the format of original, with the default lease.
 func (l *Liar) signRecord(key ed25519.PrivateKey, original record.Record, issuedAt int64) []byte {
 	expiresAt := issuedAt + l.coalition.config.Genesis.Parameters.DefaultLease
-	signed, err := record.Sign(key, record.Content{Network: original.Network(), Topic: original.Topic(), IssuedAt: issuedAt, ExpiresAt: expiresAt})
+	content := record.Content{Network: original.Network(), Topic: original.Topic(), IssuedAt: issuedAt, ExpiresAt: expiresAt}
+	if original.IsVersion2() {
+		content.ChangedAt = issuedAt
+	}
+	signed, err := record.Sign(key, content)
 	if err != nil {
 		return original.Bytes()
 	}

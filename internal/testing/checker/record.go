@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	recordMagic = "cohortnet/r1"
+	recordMagic         = "cohortnet/r1"
+	version2RecordMagic = "cohortnet/r2"
 
 	// maxPrefixDepth base-4 digits are the first byte of SHA-256(topic, provider).
 	maxPrefixDepth = 4
@@ -25,7 +26,7 @@ type (
 	publicKey = [ed25519.PublicKeySize]byte
 )
 
-// recordHeader is the fixed-size start of a record's signed bytes.
+// recordHeader is the fixed-size start of a record's signed bytes, which both formats share.
 type recordHeader struct {
 	Magic         [len(recordMagic)]byte
 	Network       [32]byte
@@ -40,10 +41,29 @@ func parseRecordHeader(record *history.Record) (recordHeader, error) {
 	if _, err := binary.Decode(record.SignedBytes, binary.BigEndian, &header); err != nil {
 		return header, fmt.Errorf("parse record: length=%d: %w", len(record.SignedBytes), err)
 	}
-	if string(header.Magic[:]) != recordMagic {
-		return header, fmt.Errorf("parse record: format=%q, expected %q", header.Magic, recordMagic)
+	switch string(header.Magic[:]) {
+	case recordMagic:
+		return header, nil
+	case version2RecordMagic:
+		return header, checkVersion2Fields(record.SignedBytes[binary.Size(header):], header.Sequence)
 	}
-	return header, nil
+	return header, fmt.Errorf("parse record: format=%q, expected %q or %q", header.Magic, recordMagic, version2RecordMagic)
+}
+
+// checkVersion2Fields checks data, which follows the recordHeader of a record with sequence.
+func checkVersion2Fields(data []byte, sequence int64) error {
+	var fields struct {
+		Capacity  uint64
+		ChangedAt int64
+		Flags     uint8
+	}
+	if _, err := binary.Decode(data, binary.BigEndian, &fields); err != nil {
+		return fmt.Errorf("parse record: remainingLength=%d: %w", len(data), err)
+	}
+	if fields.ChangedAt < 1 || fields.ChangedAt > sequence || !slices.Contains([]uint8{0, 1, 3}, fields.Flags) {
+		return fmt.Errorf("parse record: changedAt=%d, sequence=%d, flags=%#x", fields.ChangedAt, sequence, fields.Flags)
+	}
+	return nil
 }
 
 // verifyRecord parses record and checks everything that does not depend on the lookup.

@@ -49,7 +49,7 @@ func classifyWrite(entry snapshot.Entry, stored *snapshot.Entry) (_ kind, isDue 
 func getChangeThreshold(change record.Record, stored *snapshot.Entry) int64 {
 	lease := stored.Record.Lease()
 	unitCount := max(epoch.CountRecordUnits(change), epoch.CountRecordUnits(stored.Record))
-	minAge := fullChangeInterval * int64(epoch.CountUnits(len(change.Bytes()), 0)) / int64(unitCount)
+	minAge := fullChangeInterval * int64(epoch.CountUnits(change.CountedLength(), 0)) / int64(unitCount)
 	minAge = max(minAge, Schedule{Lease: change.Lease()}.GetSigningInterval())
 	return stored.Record.IssuedAt() + min(max(lease-ChangeDueLead, minAge), changeDueAge, lease)
 }

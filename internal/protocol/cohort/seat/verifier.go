@@ -2,6 +2,7 @@ package seat
 
 import (
 	"crypto/sha256"
+	"fmt"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -42,12 +43,17 @@ type entryCheck struct {
 	// header has the ticket signers.
 	header         *epoch.Header
 	isCofactorless bool
+	// admitsVersion2 is set if the cohort admits records of format version 2, which members of protocol version 3 cannot parse.
+	admitsVersion2 bool
 }
 
 func (c *entryCheck) verifyEntries() error {
 	batch := record.NewBatch(len(c.entries))
 	batch.IsCofactorless = c.isCofactorless
 	for index, entry := range c.entries {
+		if entry.Record.IsVersion2() && !c.admitsVersion2 {
+			return fmt.Errorf("%w: record format 2 requires protocolVersion=%d", snapshot.ErrInvalid, epoch.Version4)
+		}
 		if err := entry.QueueChecks(batch, c.parameters, c.header, c.known[index]); err != nil {
 			return err
 		}
@@ -61,6 +67,7 @@ func (q *writeQueue) prepareCheck(entries []snapshot.Entry, granted snapshot.Sta
 	check := &entryCheck{
 		entries: entries, known: make([]snapshot.Entry, len(entries)), parameters: q.scope.Parameters,
 		header: q.getLatestHeader(), isCofactorless: q.Header.ProtocolVersion >= epoch.Version3,
+		admitsVersion2: q.Header.HasVersion4(),
 	}
 	for index, entry := range entries {
 		known := q.pool.FindByTicket(entry)
