@@ -13,6 +13,9 @@ const maxOutdatedPercentage = 2
 // HasVersion3 reports whether the ledger follows the rules of epoch.Version3.
 func (p *Policy) HasVersion3() bool { return p.ProtocolVersion >= epoch.Version3 }
 
+// HasVersion4 reports whether the ledger follows the rules of epoch.Version4.
+func (p *Policy) HasVersion4() bool { return p.ProtocolVersion >= epoch.Version4 }
+
 func newVersionProposal(action Action, version int) Proposal {
 	return Proposal{Action: action, Name: ProtocolVersionName, Value: strconv.Itoa(version)}
 }

@@ -43,6 +43,11 @@ type Header struct {
 	TicketQuorumSize int `cbor:"15,keyasint,omitempty"`
 	// BannedKeys holds ascending fingerprints; see IsBanned.
 	BannedKeys []uint64 `cbor:"16,keyasint,omitempty"`
+	// Regions, SharedStripes and TopicStripes commit to the replica lists, from version 4 on; see SetLists.
+	// TopicStripes is in ascending order of its topics.
+	Regions       []Region    `cbor:"20,keyasint,omitempty"`
+	SharedStripes *StripeSet  `cbor:"21,keyasint,omitempty"`
+	TopicStripes  []StripeSet `cbor:"22,keyasint,omitempty"`
 }
 
 // headerFields is Header without its CBOR methods.

@@ -90,6 +90,8 @@ func FuzzListNeighbors(f *testing.F)   { fuzzMethod(f, rpc.ListNeighbors) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
+func FuzzGetListPages(f *testing.F)    { fuzzMethod(f, rpc.GetListPages) }
+func FuzzOfferPage(f *testing.F)       { fuzzMethod(f, rpc.OfferPage) }
 func FuzzResolve(f *testing.F)         { fuzzMethod(f, rpc.Resolve) }
 func FuzzGetTimestamp(f *testing.F)    { fuzzMethod(f, rpc.GetTimestamp) }
 func FuzzIntroduce(f *testing.F)       { fuzzMethod(f, rpc.Introduce) }

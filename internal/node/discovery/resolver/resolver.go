@@ -25,6 +25,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/discovery/replicalist"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -70,6 +71,7 @@ type Resolver struct {
 	config      Config
 	descriptors descriptorCache
 	referrals   referralTable
+	lists       *replicalist.Cache
 	// contacts come from verified descriptors and authorities. Hints from other peers are never
 	// added: liars recommend only liars, so their share would converge to 100%.
 	contacts recentAddresses
@@ -113,6 +115,7 @@ func New(config Config) *Resolver {
 		conflicts:            make(chan [2]*epoch.SignedHeader, 1),
 		requestedTopics:      make(chan record.TopicID, 4),
 	}
+	r.lists = replicalist.New(replicalist.Config{Client: config.Client, Mux: config.Mux, ListAuthorities: r.listAuthorities, FilterHints: FilterHints})
 	r.refreshedAt.Store(&time.Time{})
 	if err := r.loadCache(); err != nil {
 		config.Logger.Warn("ignoring the stored resolver cache", "error", err)
@@ -231,6 +234,9 @@ func (r *Resolver) FindCachedCohort(id epoch.CohortID) *epoch.Cohort {
 	cohort, _ := r.GetCachedCohort(&signed.Header, id.Index)
 	return cohort
 }
+
+// Lists returns the cache of the replica lists' pages.
+func (r *Resolver) Lists() *replicalist.Cache { return r.lists }
 
 // ListContacts returns a copy of the peer addresses that survive a restart.
 func (r *Resolver) ListContacts() []netip.AddrPort { return r.contacts.listAddresses() }

@@ -80,6 +80,7 @@ func (n *Network) announceHeader(header *epoch.Header) {
 // ServeHeader makes the authorities sign header, and answer requests for it and its encoded descriptors.
 func (n *Network) ServeHeader(header *epoch.Header, descriptors [][]byte) *epoch.SignedHeader {
 	n.t.Helper()
+	n.commitLists(header)
 	signed := &epoch.SignedHeader{Header: *header}
 	for _, a := range n.authorities {
 		signed.Signatures = append(signed.Signatures, epoch.SignAsAuthority(a.index, a.key, header.ComputeDigest()))

@@ -15,6 +15,7 @@ import (
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/testing/fixture"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet"
 )
@@ -28,6 +29,8 @@ type Network struct {
 	Configure func(*node.Config)
 	// RosterSize is what later headers claim.
 	RosterSize int
+	// Lists, if not nil, goes into later headers. The authorities serve its pages, and its hosts get their own.
+	Lists fixture.Lists
 
 	t           *testing.T
 	sockets     *netem.MemoryNetwork
