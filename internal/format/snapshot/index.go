@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
@@ -28,6 +29,11 @@ type ManifestEntry struct {
 	HasGap bool `cbor:"-"`
 	// TagRoot is the root of the shard's TagIndex. The enclosing Summary encodes it.
 	TagRoot merkle.Hash `cbor:"-"`
+	// IsFlagged is set if signers flagged the checkpoint, and IsGapSettled if its gap is settled. Only a shard
+	// table encodes them. Without one, a gap is never settled, and Incomplete alone may stand for the flag.
+	IsFlagged, IsGapSettled bool `cbor:"-"`
+	// HasDerivedKeys is set if the TagIndex has derived keys. Only a shard table encodes it.
+	HasDerivedKeys bool `cbor:"-"`
 }
 
 // CountBucket returns Count rounded down to three significant bits, which is at most 20% lower.
@@ -47,7 +53,13 @@ type Summary struct {
 	Manifest []ManifestEntry
 	// TagRoot is the root of a leaf shard's TagIndex. MarshalCBOR encodes it.
 	TagRoot merkle.Hash `cbor:"-"`
+	// Tree commits to the hashes of Manifest in protocol version 4, and is nil otherwise. Unless HasHashes
+	// holds, each reported entry has a Root and a TagRoot that match no tree.
+	Tree *ShardTree `cbor:"-"`
 }
+
+// HasHashes reports whether s includes the Root and TagRoot of its shards.
+func (s *Summary) HasHashes() bool { return s.Tree == nil || s.Tree.HasHashes() }
 
 func computeIndexKey(shard epoch.ShardID) merkle.Key {
 	input := append(append(make([]byte, 0, sha256.BlockSize), "cohortnet/shard/1"...), shard.Topic[:]...)
@@ -55,6 +67,10 @@ func computeIndexKey(shard epoch.ShardID) merkle.Key {
 }
 
 func (s *Summary) commit() merkle.Commitment {
+	if s.Tree != nil {
+		digest := codec.ComputeDigest("cohortnet/summary/2", &s.Shard, encodeShardTable(s.Manifest), s.Tree.root[:])
+		return merkle.Commitment{Key: computeIndexKey(s.Shard), Digest: digest}
+	}
 	return merkle.Commitment{Key: computeIndexKey(s.Shard), Digest: codec.ComputeDigest("cohortnet/summary/1", s), Weight: s.Count}
 }
 
@@ -134,6 +150,30 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 		Incomplete: !p.Certificate.IsComplete(),
 		HasGap:     checkpoint.HasGap,
 	}}
+}
+
+// OmitHashes returns p as seekers receive it: if it has a shard tree, with only the root of that.
+func (p *IndexProof) OmitHashes() *IndexProof {
+	if p == nil || p.Summary.Tree == nil {
+		return p
+	}
+	omitted := *p
+	omitted.Summary.Tree = &ShardTree{root: p.Summary.Tree.root, shards: p.Summary.Manifest}
+	return &omitted
+}
+
+// AttachHashes returns p, which must have a shard tree, with the result of ShardTree.EncodeHashes.
+func (p *IndexProof) AttachHashes(hashes []byte) (*IndexProof, error) {
+	tree, err := decodeShardTree(slices.Clone(p.Summary.Manifest), hashes)
+	if err != nil {
+		return nil, err
+	}
+	if tree.root != p.Summary.Tree.root {
+		return nil, fmt.Errorf("%w: shard hashes do not lead to treeRoot=%x", ErrInvalid, p.Summary.Tree.root[:8])
+	}
+	attached := *p
+	attached.Summary.Manifest, attached.Summary.Tree = tree.shards, tree
+	return &attached, nil
 }
 
 // EstimateIndexProofLength returns the typical size in bytes of the proof of a topic with shardCount shards.

@@ -48,22 +48,30 @@ func (s Shard) ProveRanks(ranks []uint32) (RankProof, error) {
 
 // Verify returns the records at ranks in the shard with root. It does not check their signatures.
 func (p *RankProof) Verify(root merkle.Hash, ranks []uint32) ([]record.Record, error) {
+	computed, records, err := p.ComputeRoot(ranks)
+	if err == nil && computed != root {
+		return nil, fmt.Errorf("%w: root=%x", merkle.ErrInvalidProof, root[:8])
+	}
+	return records, err
+}
+
+// ComputeRoot returns the records of p, and the root of the shard in which they have ranks. The caller must authenticate that.
+func (p *RankProof) ComputeRoot(ranks []uint32) (root merkle.Hash, _ []record.Record, err error) {
 	if len(p.Records) != len(ranks) {
-		return nil, fmt.Errorf("%w: recordCount=%d, rankCount=%d", ErrInvalid, len(p.Records), len(ranks))
+		return root, nil, fmt.Errorf("%w: recordCount=%d, rankCount=%d", ErrInvalid, len(p.Records), len(ranks))
 	}
 	records := make([]record.Record, len(ranks))
 	leaves := make([]merkle.Commitment, len(ranks))
 	for i, encoded := range p.Records {
-		var err error
 		if records[i], err = record.Parse(encoded); err != nil {
-			return nil, err
+			return root, nil, err
 		}
 		leaves[i] = Entry{Record: records[i]}.commit(true)
 	}
-	if err := merkle.VerifyRanks(root, ranks, leaves, p.Path); err != nil {
-		return nil, err
+	if root, err = merkle.ComputeRoot(ranks, leaves, p.Path); err != nil {
+		return root, nil, err
 	}
-	return records, nil
+	return root, records, nil
 }
 
 // KeyProof shows which record a shard holds at one position, or that it holds none.

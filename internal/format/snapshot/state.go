@@ -168,8 +168,18 @@ func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
 
 // SetManifest returns s with the manifest of the split topic replaced.
 func (s State) SetManifest(topic record.TopicID, manifest []ManifestEntry) State {
+	return s.setSummary(Summary{Shard: epoch.GetRootShard(topic), Manifest: manifest})
+}
+
+// SetCompactManifest is SetManifest for a cohort of protocol version 4, which signs a shard table and
+// a ShardTree. manifest must cover all positions.
+func (s State) SetCompactManifest(topic record.TopicID, manifest []ManifestEntry) State {
+	return s.setSummary(Summary{Shard: epoch.GetRootShard(topic), Manifest: manifest, Tree: buildShardTree(manifest)})
+}
+
+func (s State) setSummary(summary Summary) State {
 	changes := merkle.Changes[indexItem]{}
-	putItem(changes, indexItem{summary: Summary{Shard: epoch.GetRootShard(topic), Manifest: manifest}})
+	putItem(changes, indexItem{summary: summary})
 	return State{s.index.Update(changes)}
 }
 

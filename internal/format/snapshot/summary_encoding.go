@@ -2,9 +2,11 @@ package snapshot
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 )
 
@@ -20,11 +22,15 @@ type extendedSummary struct {
 	GapIndexes []uint16
 }
 
-// extendedSummaryHead starts a CBOR array of three elements.
-const extendedSummaryHead = 0x83
+// The length of its CBOR array identifies an encoding. A summary with a ShardTree is
+// [topic, prefix, shard table, whether the hashes follow, the hashes or the tree's root].
+const extendedSummaryFieldCount, compactSummaryFieldCount = 3, 5
 
 // MarshalCBOR implements cbor.Marshaler.
 func (s Summary) MarshalCBOR() ([]byte, error) {
+	if s.Tree != nil {
+		return s.encodeCompact(), nil
+	}
 	needsExtension := func(entry ManifestEntry) bool { return entry.HasGap || entry.TagRoot != merkle.Hash{} }
 	if s.TagRoot == (merkle.Hash{}) && !slices.ContainsFunc(s.Manifest, needsExtension) {
 		return codec.Encode(basicSummary(s)), nil
@@ -42,7 +48,10 @@ func (s Summary) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (s *Summary) UnmarshalCBOR(data []byte) error {
 	*s = Summary{}
-	if len(data) == 0 || data[0] != extendedSummaryHead {
+	if codec.IsArrayOf(data, compactSummaryFieldCount) {
+		return s.decodeCompact(data)
+	}
+	if !codec.IsArrayOf(data, extendedSummaryFieldCount) {
 		return codec.Decode(data, (*basicSummary)(s))
 	}
 	var extended extendedSummary
@@ -64,4 +73,35 @@ func (s *Summary) UnmarshalCBOR(data []byte) error {
 		s.Manifest[index].HasGap = true
 	}
 	return nil
+}
+
+func (s *Summary) encodeCompact() []byte {
+	const maxOverhead = 48
+	table, hashes := encodeShardTable(s.Manifest), s.Tree.root[:]
+	if s.Tree.HasHashes() {
+		hashes = encodeHashes(s.Manifest)
+	}
+	w := make(codec.Writer, 0, maxOverhead+len(table)+len(hashes)).AppendArray(compactSummaryFieldCount)
+	return w.AppendBytes(s.Shard.Topic[:]).AppendUint(uint64(s.Shard.Prefix)).AppendBytes(table).AppendBool(s.Tree.HasHashes()).AppendBytes(hashes)
+}
+
+func (s *Summary) decodeCompact(data []byte) (err error) {
+	r := codec.NewReader(data)
+	r.ReadArray(compactSummaryFieldCount)
+	r.CopyBytes(s.Shard.Topic[:])
+	s.Shard.Prefix = epoch.Prefix(r.ReadUint(math.MaxUint16))
+	table, hasHashes, hashes := r.ViewBytes(), r.ReadBool(), r.ViewBytes()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	switch s.Manifest, err = decodeShardTable(table); {
+	case err != nil:
+	case hasHashes:
+		s.Tree, err = decodeShardTree(s.Manifest, hashes)
+	case len(hashes) == len(merkle.Hash{}):
+		s.Tree = &ShardTree{root: merkle.Hash(hashes), shards: s.Manifest}
+	default:
+		err = fmt.Errorf("%w: the shard tree's root has %d bytes", codec.ErrMalformed, len(hashes))
+	}
+	return err
 }
