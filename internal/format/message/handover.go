@@ -23,6 +23,7 @@ type Gap struct {
 	// FencedAt is a time from which no cohort that the gap stands for issues a receipt.
 	FencedAt int64
 	// RecoversAt is the earliest end of the gap. After a long outage it lets providers register again.
+	// The gap settles one longest lease later.
 	RecoversAt int64
 	// IsExpanded is set if the gaps of Source itself are accounted for. Otherwise this gap also stands
 	// for all ancestors of Source, and a fence of Term does not apply to it.

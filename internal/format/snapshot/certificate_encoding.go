@@ -28,9 +28,20 @@ func (c *Checkpoint) appendEncoding(w codec.Writer) codec.Writer {
 	if c.Version1 != nil {
 		return append(w, codec.Encode(c.convertToVersion1())...)
 	}
-	w = w.AppendArray(checkpointFieldCount)
-	w = w.AppendArray(2).AppendUint(c.Cohort.Generation).AppendInt(int64(c.Cohort.Index))
-	w = w.AppendInt(c.Timestamp).AppendBytes(c.Root[:]).AppendUint(uint64(c.RecordCount)).AppendUint(uint64(c.Kind)).AppendBool(c.HasGap)
+	if c.IsVersion4 {
+		return c.appendVersion4(w)
+	}
+	w = c.appendSubject(w.AppendArray(checkpointFieldCount))
+	return c.appendLaneFields(w.AppendUint(uint64(c.RecordCount)).AppendUint(uint64(c.Kind)).AppendBool(c.HasGap))
+}
+
+// appendSubject appends Cohort, Timestamp and Root.
+func (c *Checkpoint) appendSubject(w codec.Writer) codec.Writer {
+	return w.AppendArray(2).AppendUint(c.Cohort.Generation).AppendInt(int64(c.Cohort.Index)).AppendInt(c.Timestamp).AppendBytes(c.Root[:])
+}
+
+// appendLaneFields appends Vector, Batch and Inventory.
+func (c *Checkpoint) appendLaneFields(w codec.Writer) codec.Writer {
 	w = w.AppendArray(len(c.Vector))
 	for _, sequence := range c.Vector {
 		w = w.AppendUint(uint64(sequence))
@@ -42,16 +53,28 @@ func (c *Checkpoint) appendEncoding(w codec.Writer) codec.Writer {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (c *Checkpoint) UnmarshalCBOR(data []byte) error {
 	*c = Checkpoint{}
-	if isArrayOf(data, version1FieldCount) {
+	switch {
+	case isArrayOf(data, version1FieldCount):
 		return c.decodeVersion1(data)
+	case isArrayOf(data, version4FieldCount):
+		return c.decodeVersion4(data)
 	}
 	r := codec.NewReader(data)
 	r.ReadArray(checkpointFieldCount)
+	c.readSubject(r)
+	c.RecordCount, c.Kind, c.HasGap = uint32(r.ReadUint(math.MaxUint32)), Kind(r.ReadUint(math.MaxUint8)), r.ReadBool()
+	c.readLaneFields(r)
+	return r.Finish()
+}
+
+func (c *Checkpoint) readSubject(r *codec.Reader) {
 	r.ReadArray(2)
 	c.Cohort.Generation, c.Cohort.Index = r.ReadUint(math.MaxUint64), int(r.ReadInt(math.MaxInt))
 	c.Timestamp = r.ReadInt(math.MaxInt64)
 	r.CopyBytes(c.Root[:])
-	c.RecordCount, c.Kind, c.HasGap = uint32(r.ReadUint(math.MaxUint32)), Kind(r.ReadUint(math.MaxUint8)), r.ReadBool()
+}
+
+func (c *Checkpoint) readLaneFields(r *codec.Reader) {
 	r.ReadArray(len(c.Vector))
 	for lane := range c.Vector {
 		c.Vector[lane] = uint32(r.ReadUint(math.MaxUint32))
@@ -60,7 +83,6 @@ func (c *Checkpoint) UnmarshalCBOR(data []byte) error {
 	c.Batch.Lane, c.Batch.Sequence = uint8(r.ReadUint(math.MaxUint8)), uint32(r.ReadUint(math.MaxUint32))
 	r.CopyBytes(c.Batch.Digest[:])
 	r.CopyBytes(c.Inventory[:])
-	return r.Finish()
 }
 
 // MarshalCBOR implements cbor.Marshaler.

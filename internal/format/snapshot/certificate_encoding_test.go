@@ -29,7 +29,7 @@ func compareWithLibrary(t testing.TB, data []byte) {
 	var fixed snapshot.Certificate
 	var expected reflectedCertificate
 	fixedErr, expectedErr := codec.Decode(data, &fixed), codec.Decode(data, &expected)
-	if fixed.Checkpoint.Version1 != nil || bytes.HasPrefix(data, []byte{0x82}) {
+	if fixed.Checkpoint.Version1 != nil || fixed.Checkpoint.IsVersion4 || bytes.HasPrefix(data, []byte{0x82}) {
 		return // These forms have other field counts.
 	}
 	actual := reflectedCertificate{Checkpoint: reflectedCheckpoint(fixed.Checkpoint), Multisignature: fixed.Multisignature, Incomplete: fixed.Incomplete}

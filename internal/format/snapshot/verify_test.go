@@ -30,7 +30,8 @@ func (c *testCohort) buildState(prefixes ...epoch.Prefix) (state snapshot.State,
 
 // certifyState returns every member's signature of a checkpoint for state, after edits.
 func (c *testCohort) certifyState(state snapshot.State, edits ...func(*snapshot.Checkpoint)) *snapshot.Certificate {
-	checkpoint := snapshot.Checkpoint{Cohort: epoch.CohortID{Generation: 1}, Timestamp: checkpointTimestamp, Root: state.Root(), RecordCount: state.RecordCount()}
+	checkpoint := snapshot.NewCheckpoint(c.Header, 0, checkpointTimestamp, state.Root())
+	checkpoint.RecordCount = state.RecordCount()
 	for _, edit := range edits {
 		edit(&checkpoint)
 	}

@@ -119,6 +119,7 @@ func (h *harness) answerCall(submitted, saved record.Record) error {
 }
 
 func (h *harness) signCheckpoint(checkpoint snapshot.Checkpoint) *snapshot.Certificate {
+	checkpoint.IsVersion4 = h.directory.FindHeader(checkpoint.Cohort.Generation).HasVersion4()
 	signed := &snapshot.Certificate{Checkpoint: checkpoint}
 	digest := checkpoint.ComputeVoteDigest(h.directory.Network, false)
 	collector := certificate.NewCollector(h.directory.FindCohort(checkpoint.Cohort).Keys, digest[:])

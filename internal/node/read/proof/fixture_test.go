@@ -80,7 +80,7 @@ func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer,
 	}
 	topic.state = topic.state.SetManifest(topic.root.Topic, manifest)
 
-	topic.certificate.Checkpoint = snapshot.Checkpoint{Cohort: cohortID, Timestamp: certifiedAt, Root: topic.state.Root()}
+	topic.certificate.Checkpoint = snapshot.NewCheckpoint(header, cohortID.Index, certifiedAt, topic.state.Root())
 	digest := topic.certificate.Checkpoint.ComputeDigest(header.Network)
 	collector := certificate.NewCollector(directory.FindCohort(cohortID).Keys, digest[:])
 	for seat, member := range members[:3] {

@@ -22,6 +22,13 @@ func (a *Ancestry) ListGaps(inheritance Inheritance, timestamp int64) (gaps []me
 	return gaps
 }
 
+// AreSettled reports whether gaps is not empty, and each element has been served for one longest lease and the recovery
+// period at timestamp. Every connected provider has then had to renew, so a state without its record is flagged.
+func (a *Ancestry) AreSettled(gaps []message.Gap, timestamp int64) bool {
+	isOpen := func(gap message.Gap) bool { return timestamp < gap.RecoversAt+a.scope.Parameters.MaxLease }
+	return len(gaps) > 0 && !slices.ContainsFunc(gaps, isOpen)
+}
+
 // getGapEnd returns the time by which every lease that gap can hide has expired.
 func (a *Ancestry) getGapEnd(gap message.Gap) int64 {
 	return max(gap.FencedAt+a.scope.Parameters.MaxLease+importLag, gap.RecoversAt)
@@ -70,7 +77,7 @@ func (r gapResolver) resolveGap(gap message.Gap) []message.Gap {
 		if summary.Key.Kind != KindSeal {
 			remaining = append(remaining, r.inheritance.applyFences(expanded))
 		}
-		accounts = append(accounts, r.resolveAll(remaining, summary.Gaps, gap.Source.Generation))
+		accounts = append(accounts, r.resolveAll(remaining, r.inheritRecovery(summary.Gaps, gap), gap.Source.Generation))
 	}
 	r.resolved[gap] = []message.Gap{gap}
 	if len(accounts) > 0 {
@@ -79,6 +86,19 @@ func (r gapResolver) resolveGap(gap message.Gap) []message.Gap {
 		})
 	}
 	return r.resolved[gap]
+}
+
+// inheritRecovery returns the gaps of the source of parent. From protocol version 4, those that were derived from
+// headers, and that no cohort may have served, get the RecoversAt of parent.
+func (r gapResolver) inheritRecovery(gaps []message.Gap, parent message.Gap) []message.Gap {
+	if !r.scope.Header.HasVersion4() {
+		return gaps
+	}
+	gaps = slices.Clone(gaps)
+	for index := range gaps {
+		gaps[index].RecoversAt = cmp.Or(gaps[index].RecoversAt, parent.RecoversAt)
+	}
+	return gaps
 }
 
 func (r gapResolver) getLatestEnd(gaps []message.Gap) (endsAt int64) {

@@ -39,17 +39,11 @@ func (s *Store) BuildCheckpoint(version *Version, kind snapshot.Kind, batch snap
 	if version.inventory == (merkle.Hash{}) {
 		version.inventory = s.listing.ComputeDigest(version.State, version.Metadata)
 	}
-	return snapshot.Checkpoint{
-		Cohort:      s.scope.Header.GetCohortID(s.scope.Index),
-		Timestamp:   version.Timestamp,
-		Root:        version.State.Root(),
-		RecordCount: version.State.RecordCount(),
-		Kind:        kind,
-		HasGap:      len(version.Gaps) > 0,
-		Vector:      version.Vector,
-		Batch:       batch,
-		Inventory:   version.inventory,
-	}
+	checkpoint := snapshot.NewCheckpoint(s.scope.Header, s.scope.Index, version.Timestamp, version.State.Root())
+	checkpoint.Kind, checkpoint.HasGap = kind, len(version.Gaps) > 0
+	checkpoint.IsGapSettled = checkpoint.IsVersion4 && s.ancestry.AreSettled(version.Gaps, version.Timestamp)
+	checkpoint.RecordCount, checkpoint.Vector, checkpoint.Batch, checkpoint.Inventory = version.State.RecordCount(), version.Vector, batch, version.inventory
+	return checkpoint
 }
 
 // ComputeVersion returns the version with vector and timestamp. It returns nil unless Held covers vector

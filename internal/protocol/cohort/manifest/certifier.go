@@ -44,7 +44,9 @@ func verifySender(s local.Seat, m *message.ManifestMessage) error {
 }
 
 func buildCheckpoint(s local.Seat, timestamp int64, index snapshot.State) snapshot.Checkpoint {
-	return snapshot.Checkpoint{Cohort: s.ID, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest}
+	checkpoint := snapshot.NewCheckpoint(s.Header, s.ID.Index, timestamp, index.Root())
+	checkpoint.Kind = snapshot.KindManifest
+	return checkpoint
 }
 
 // Certifier is one seat's part in certifying its cohort's manifests. It is not safe for concurrent use.

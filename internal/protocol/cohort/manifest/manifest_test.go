@@ -120,7 +120,7 @@ func (n *testNetwork) advancePeer(index int) {
 }
 
 func (n *testNetwork) certifyState(c *testCohort, timestamp int64) *snapshot.Certificate {
-	certified := &snapshot.Certificate{Checkpoint: snapshot.Checkpoint{Cohort: c.id, Timestamp: timestamp, Root: c.state.Root()}}
+	certified := &snapshot.Certificate{Checkpoint: snapshot.NewCheckpoint(n.directory.FindHeader(c.id.Generation), c.id.Index, timestamp, c.state.Root())}
 	digest := certified.Checkpoint.ComputeVoteDigest(n.directory.Network, false)
 	collector := certificate.NewCollector(n.directory.FindCohort(c.id).Keys, digest[:])
 	for seat, member := range c.members {

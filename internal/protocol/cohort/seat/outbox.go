@@ -159,5 +159,5 @@ func (e *environment) startPoll(poll certificatePoll) bool {
 
 // isStateOf reports whether checkpoint describes records of cohort that can be transferred.
 func isStateOf(checkpoint *snapshot.Checkpoint, cohort epoch.CohortID) bool {
-	return checkpoint.Cohort == cohort && checkpoint.Kind != snapshot.KindManifest && checkpoint.Version1 == nil
+	return checkpoint.Cohort == cohort && checkpoint.Kind != snapshot.KindManifest && checkpoint.Version1 == nil && !checkpoint.IsRestOmitted()
 }

@@ -58,7 +58,7 @@ func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 		return
 	}
 	tactic.IsIncomplete = false // a manifest has no flag
-	checkpoint := snapshot.Checkpoint{Cohort: a.id, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest}
+	checkpoint := snapshot.Checkpoint{Cohort: a.id, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest, IsVersion4: a.Header.HasVersion4()}
 	a.tallies.add(a.Now(), a.newTally(sender, tactic, checkpoint))
 	a.sendMessage(tactic.Recipients, &message.ManifestMessage{Sender: sender, Timestamp: timestamp, Proposal: message.NewManifestProposal(reports)})
 }

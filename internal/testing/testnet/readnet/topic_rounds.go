@@ -81,7 +81,7 @@ func (n *TopicNetwork) addState(header *epoch.Header, id epoch.CohortID, states 
 		state = state.SetManifest(hotTopic, manifest)
 	}
 	sign := func() *snapshot.Certificate {
-		return n.signWithSharedKey(snapshot.Checkpoint{Cohort: id, Timestamp: now, Root: state.Root()})
+		return n.signWithSharedKey(snapshot.NewCheckpoint(header, id.Index, now, state.Root()))
 	}
 	n.historyMutex.Lock()
 	defer n.historyMutex.Unlock()
