@@ -29,7 +29,7 @@ func populateValue(value reflect.Value) {
 		populateValue(value.Index(0))
 	case kind == reflect.Struct:
 		for i := range value.NumField() {
-			if value.Type().Field(i).Name != "Version1" { // It replaces the other fields in the encoding.
+			if name := value.Type().Field(i).Name; name != "Version1" && name != "Tree" { // Each replaces the other fields in the encoding.
 				populateValue(value.Field(i))
 			}
 		}
