@@ -56,6 +56,7 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 	var prefetches sync.WaitGroup
 	defer prefetches.Wait()
 	for ctx.Err() == nil {
+		pagesChanged := p.resolver.Lists().Changed()
 		changed, seats, interval := p.resolver.Changed(), p.inspectRoles(), idleInterval
 		if len(seats) > 0 || time.Since(assignedAt) < idleInterval {
 			interval = seatInterval
@@ -64,6 +65,7 @@ func (p *Peer) maintainRoles(ctx context.Context) {
 		case <-ctx.Done():
 		case <-changed:
 			prefetches.Go(func() { p.prefetchSuccessors(ctx, seats) })
+		case <-pagesChanged:
 		case <-p.seatAssigned:
 			assignedAt = time.Now()
 		case <-time.After(interval/2 + rand.N(interval)):
@@ -89,6 +91,7 @@ func (p *Peer) inspectRoles() (seats []*epoch.Cohort) {
 			}
 		}
 	}
+	p.replica.InspectSlots()
 	stats := p.member.Stats()
 	isSeated := len(seats)+stats.SeatCount+stats.SealedSeatCount+p.replica.Stats().FollowedTopics > 0
 	p.resolver.SetSeated(isSeated)

@@ -25,11 +25,15 @@ func CountBaseReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.
 	if !header.Layout.IsSplit(epoch.GetRootShard(topic)) {
 		return 0
 	}
-	replicaCount := replicasPerShard * len(header.Layout.ListLeaves(topic))
-	if header.Parameters.SplitThreshold > largeShardThreshold {
-		replicaCount *= 2
+	return min(countReserve(&header.Parameters, len(header.Layout.ListLeaves(topic))), (len(cohort.Replicas)+1)/2)
+}
+
+// countReserve returns the replicas, in all regions together, that absorb a surge on a topic of shardCount shards.
+func countReserve(parameters *epoch.Parameters, shardCount int) int {
+	if parameters.SplitThreshold > largeShardThreshold {
+		return 2 * replicasPerShard * shardCount
 	}
-	return min(replicaCount, (len(cohort.Replicas)+1)/2)
+	return replicasPerShard * shardCount
 }
 
 // ListReplicas returns the first count peers of the pool of topic's root cohort. Each topic starts

@@ -84,6 +84,7 @@ type Client struct {
 	// firstSearches admits one firstSearch at a time.
 	firstSearches *semaphore.Weighted
 
+	location        atomic.Pointer[regionLocation]
 	hasCheckedClock atomic.Bool
 	fallbackCount   atomic.Uint64
 	// latePinAt is the latest time, in Unix milliseconds, at which a cohort served although it was due to be replaced.

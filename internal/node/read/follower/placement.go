@@ -37,10 +37,11 @@ type Placement struct {
 	Stripe epoch.Prefix
 	// CohortSize is the number of seats of the topic's root cohort.
 	CohortSize int
+	// RegionCount regions, or one if it is 0, have such a tree. Backbones holds the first BackboneCount candidates of each
+	// of the others, nearest first. Only a peer with an Index below BackboneCount needs it.
+	RegionCount int
+	Backbones   [][]netip.AddrPort
 }
-
-// CountDirectReplicas returns how many replicas the members of a cohort with cohortSize seats serve ahead of lookups.
-func CountDirectReplicas(cohortSize int) int { return directReplicasPerSeat * cohortSize }
 
 // findShards returns the range of pin.Shards that overlaps the stripe. p can be nil.
 func (p *Placement) findShards(pin *fetch.Pin) (first, count int) {
@@ -53,15 +54,12 @@ func (p *Placement) findShards(pin *fetch.Pin) (first, count int) {
 	return first, count
 }
 
-// countRoots returns the number of replicas that follow the members.
-func (p *Placement) countRoots() int { return max(2*p.CohortSize/5, parentGroupSize) }
-
-func (p *Placement) isDirect() bool { return p.Index < CountDirectReplicas(p.CohortSize) }
+func (p *Placement) isDirect() bool { return p.Index < p.countDirect() }
 
 // sharesMembers reports whether the replica fetches large deltas of a topic with shardCount shards from the members.
 // Fewer shards have fewer members, which supply proportionally fewer replicas.
 func (p *Placement) sharesMembers(shardCount int) bool {
-	return p.isDirect() && p.Index*fullShardCount < CountDirectReplicas(p.CohortSize)*shardCount
+	return p.isDirect() && p.Index*fullShardCount < p.countDirect()*shardCount
 }
 
 // listParents returns the possible parents in random order, starting with preferred if it is one. p can be nil.
@@ -69,29 +67,34 @@ func (p *Placement) listParents(preferred netip.AddrPort) []netip.AddrPort {
 	if p == nil || p.Index < p.countRoots() {
 		return nil
 	}
-	start := (p.Index - p.countRoots()) / childGroupSize * parentGroupSize
-	parents := resolver.SampleAddresses(p.Replicas[start:start+parentGroupSize], parentGroupSize)
+	var parents []netip.AddrPort
+	if p.Index < p.countFirstLevel() {
+		parents = p.listNearestRoots()
+	} else {
+		parents = p.Replicas[(p.Index-p.countFirstLevel())/childGroupSize*parentGroupSize:][:parentGroupSize]
+	}
+	parents = resolver.SampleAddresses(parents, parentGroupSize)
 	if index := slices.Index(parents, preferred); index > 0 {
 		parents[0], parents[index] = preferred, parents[0]
 	}
 	return parents
 }
 
-// isChild also accepts the children of the adjacent groups, because indexes shift when a pool is redrawn.
+// isChild also accepts the children of the adjacent groups, because indexes can shift when the candidates are redrawn.
 func (p *Placement) isChild(address netip.AddrPort) bool {
 	end := p.CountCandidates()
-	return slices.Contains(p.Candidates[min(max(end-3*childGroupSize, 0), len(p.Candidates)):min(end, len(p.Candidates))], address)
+	return p.isBackboneChild(address) || slices.Contains(p.Candidates[min(max(end-3*childGroupSize, 0), len(p.Candidates)):min(end, len(p.Candidates))], address)
 }
 
 // CountCandidates returns the length of Candidates that includes all possible children.
 func (p *Placement) CountCandidates() int {
-	return p.countRoots() + (p.Index/parentGroupSize+2)*childGroupSize
+	return p.countFirstLevel() + (p.Index/parentGroupSize+2)*childGroupSize
 }
 
 // prefersMembers reports whether a replica that started elapsed ago downloads every shard from the members. They supply
 // the replicas in the order of their indexes, because seekers are referred only to a prefix, and need the first ones soon.
 func (p *Placement) prefersMembers(shardCount int, elapsed time.Duration) bool {
-	return p.Index*fullShardCount < int(1+elapsed/waveInterval)*CountDirectReplicas(p.CohortSize)*min(shardCount, fullShardCount)
+	return p.Index*fullShardCount < int(1+elapsed/waveInterval)*p.countDirect()*min(shardCount, fullShardCount)
 }
 
 // getSeedShard returns the shard that the replica downloads first, and then supplies to other new replicas.

@@ -167,7 +167,7 @@ func (s *Service) classifyFollower(ctx context.Context, client netip.AddrPort, t
 	case cohort == nil:
 		return transport.LowerClass(ctx, transport.ClassRecords)
 	case !header.HasVersion4() && slices.Contains(cohort.Replicas, client): // Any of them may follow the members.
-	case !slices.Contains(s.listCandidates(header, topic, 0).getFirst(follower.CountDirectReplicas(len(cohort.Members))), client):
+	case !slices.Contains(s.listCandidates(header, topic, 0).getFirst(follower.CountDirectReplicas(len(cohort.Members), 1)), client):
 		return transport.LowerClass(ctx, transport.ClassLookup)
 	}
 	return nil

@@ -234,7 +234,7 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / bytesPerSecond)
 	replicaCount := min(max(2*serverCount-o.memberCount, 0), serverCount)
 	if o.population >= minSlowPopulation {
-		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize)))
+		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize, 1)))
 	}
 	if o.isBusy {
 		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))

@@ -54,7 +54,7 @@ func (n *Network) startAuthorities() {
 	for index, authority := range n.Genesis.Authorities {
 		mux, key := rpc.NewMux(network), fixture.DeriveKey("authority", index)
 		selectMux := func(request []byte) *rpc.Mux {
-			if rpc.Resolve.Matches(request) {
+			if rpc.Resolve.Matches(request) || rpc.GetListPages.Matches(request) {
 				return directoryMux
 			}
 			return mux

@@ -166,6 +166,11 @@ func (n *TopicNetwork) announceHeader(header *epoch.Header) {
 		header.Cohorts[index] = epoch.NewCohortInfo(header, epoch.Term{Generation: header.Generation, EndsAt: header.ActivatesAt + duration + epoch.ExtensionLead}, descriptor)
 		descriptors[index] = codec.Encode(descriptor)
 	}
+	var lists fixture.Lists
+	if header.HasVersion4() {
+		lists = n.drawLists(0, n.countEpochs(header.Generation), header.Layout.ListSplitTopics())
+		n.commitLists(header, lists)
+	}
 	signed := n.signHeader(header)
 	for peerIndex, cache := range append(slices.Clip(n.resolvers), n.directory) {
 		cached, err := cache.AddHeader(&signed)
@@ -177,6 +182,7 @@ func (n *TopicNetwork) announceHeader(header *epoch.Header) {
 			}
 		}
 	}
+	n.offerPages(lists)
 	for index := range descriptors {
 		for _, address := range n.directory.FindCachedCohort(header.GetCohortID(index)).Replicas {
 			n.Services[address.Port()-1].Assign(header.Generation, index)
@@ -184,15 +190,19 @@ func (n *TopicNetwork) announceHeader(header *epoch.Header) {
 	}
 }
 
+// countEpochs returns how often the first cohort has rotated up to generation.
+func (n *TopicNetwork) countEpochs(generation uint64) int {
+	return (int(generation) + n.topicOptions.CohortCount - 2) / n.topicOptions.CohortCount
+}
+
 // drawCohort draws new members. Each generation moves an eighth of the pool's slots to other peers.
 func (n *TopicNetwork) drawCohort(id epoch.CohortID) *epoch.Descriptor {
-	const termEpochCount = 8
 	options, seatKey := &n.topicOptions, n.peers[0].SeatKey.PublicKey()
 	descriptor, seats := &epoch.Descriptor{Epoch: 1, Index: id.Index}, n.random.Perm(options.PeerCount)[:options.CohortSize]
 	for _, peerIndex := range seats {
 		descriptor.Members = append(descriptor.Members, epoch.Member{Address: n.peers[peerIndex].Address, SeatKey: seatKey})
 	}
-	drawn, rotationCount := rand.New(rand.NewPCG(1, uint64(id.Index))).Perm(options.PeerCount), (int(id.Generation)+options.CohortCount-2)/options.CohortCount
+	drawn, rotationCount := rand.New(rand.NewPCG(1, uint64(id.Index))).Perm(options.PeerCount), n.countEpochs(id.Generation)
 	for slot := range options.PoolSize {
 		term := (rotationCount + slot) / termEpochCount % (options.PeerCount / options.PoolSize)
 		descriptor.Replicas = append(descriptor.Replicas, n.peers[drawn[term*options.PoolSize+slot]].Address)

@@ -1,0 +1,186 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/node/discovery/replicalist"
+)
+
+const (
+	// A split topic has minBaseCount to MaxBaseCount replicas in a region without any load. With 20% liars,
+	// all of minBaseCount lie with probability 3e-6.
+	minBaseCount = 8
+	MaxBaseCount = 16
+)
+
+// ReplicaSet is the order in which the hosts of each region become replicas of one stripe. A candidate's
+// index counts within its region, like every number of replicas. It is immutable. See spec/replicas.md.
+type ReplicaSet struct {
+	Stripe epoch.StripeID
+	// Lists is indexed like Regions.
+	Lists   []epoch.ListInfo
+	Regions []epoch.Region
+	// BaseCount replicas of each region follow without load, and ReserveCount at a low load.
+	BaseCount, ReserveCount int
+
+	// offset selects the first slot in each list.
+	offset uint16
+}
+
+// NewReplicaSet returns the lists of stripe in the order of their slots, without base replicas. It returns nil if all are empty.
+func NewReplicaSet(header *epoch.Header, stripe epoch.StripeID) *ReplicaSet {
+	set := &ReplicaSet{Stripe: stripe, Lists: header.GetStripeLists(stripe), Regions: header.Regions}
+	if set.CountRegions() == 0 || len(set.Lists) > len(set.Regions) {
+		return nil
+	}
+	return set
+}
+
+// FindReplicaSet returns the candidates of topic's first stripe, or nil if header has no lists for it. An unsplit topic
+// starts at its own slot of the shared lists, so that hot ones use different hosts.
+func FindReplicaSet(header *epoch.Header, topic record.TopicID) *ReplicaSet {
+	stripes := header.ListStripes(topic)
+	if len(stripes) == 0 {
+		return nil
+	}
+	set := NewReplicaSet(header, stripes[0])
+	switch {
+	case set == nil:
+	case set.Stripe.IsShared:
+		set.offset = binary.BigEndian.Uint16(topic[len(topic)-2:])
+	default:
+		regionCount := set.CountRegions()
+		totalCount := max(countReserve(&header.Parameters, len(header.Layout.ListLeaves(topic))), minBaseCount*regionCount)
+		totalCount = min(totalCount, (cmp.Or(header.Parameters.ReplicaPoolSize, epoch.MaxReplicaPoolSize)+1)/2)
+		set.ReserveCount = min((totalCount+regionCount-1)/regionCount, (set.GetMaxLength()+1)/2)
+		set.BaseCount = min(set.ReserveCount, MaxBaseCount)
+	}
+	return set
+}
+
+// CountRegions returns the number of lists that are not empty. It is 1 for a nil s, whose replicas come from one pool.
+func (s *ReplicaSet) CountRegions() (regionCount int) {
+	if s == nil {
+		return 1
+	}
+	for _, info := range s.Lists {
+		regionCount += min(info.Length, 1)
+	}
+	return regionCount
+}
+
+// GetMaxLength returns the length of the longest list.
+func (s *ReplicaSet) GetMaxLength() (length int) {
+	for _, info := range s.Lists {
+		length = max(length, info.Length)
+	}
+	return length
+}
+
+// HasRegion reports whether region, which can be any number, has a list that is not empty.
+func (s *ReplicaSet) HasRegion(region int) bool {
+	return region >= 0 && region < len(s.Lists) && s.Lists[region].Length > 0
+}
+
+// ListRegions returns those for which HasRegion holds, by ascending distance from origin. An invalid origin keeps their order.
+func (s *ReplicaSet) ListRegions(origin int) (regions []int) {
+	distances := make([]int, len(s.Lists))
+	for region := range s.Lists {
+		if s.HasRegion(region) {
+			regions = append(regions, region)
+		}
+		if origin >= 0 && origin < len(s.Regions) && region != origin {
+			distances[region] = 1 + estimateDistance(s.Regions[origin], s.Regions[region])
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b int) int { return cmp.Compare(distances[a], distances[b]) })
+	return regions
+}
+
+// estimateDistance returns the shortest round trip between two regions by way of an authority.
+func estimateDistance(from, to epoch.Region) int {
+	distance := epoch.UnknownDistance - 1
+	for index := range min(len(from), len(to)) {
+		if from[index] != 0 && to[index] != 0 {
+			distance = min(distance, int(from[index])+int(to[index]))
+		}
+	}
+	return distance
+}
+
+func (s *ReplicaSet) getListID(region int) epoch.ListID {
+	return epoch.ListID{Stripe: s.Stripe, Region: uint8(region)}
+}
+
+// getSlot returns the slot of the candidate at index. The first slot moves only when the list's length crosses a power of two.
+func (s *ReplicaSet) getSlot(region, index int) int {
+	length := s.Lists[region].Length
+	return (int(s.offset)<<bits.Len(uint(length))>>17 + index) % length
+}
+
+// FindCandidate returns the region and the index that slots give their host, or -1 for both.
+func (s *ReplicaSet) FindCandidate(slots []replicalist.Slot) (region, index int) {
+	for _, slot := range slots {
+		if region = int(slot.List.Region); slot.List.Stripe == s.Stripe && s.HasRegion(region) {
+			length := s.Lists[region].Length
+			return region, (slot.Index - s.getSlot(region, 0) + length) % length
+		}
+	}
+	return -1, -1
+}
+
+// GetCandidates returns those of region from index start up to end. It ends early with the list or at a page that cache lacks.
+func (s *ReplicaSet) GetCandidates(cache *replicalist.Cache, region, start, end int) (addresses []netip.AddrPort) {
+	for end = min(end, s.Lists[region].Length); start+len(addresses) < end; {
+		slot := s.getSlot(region, start+len(addresses))
+		page := cache.GetPage(s.getListID(region), s.Lists[region], slot/epoch.ListPageLength)
+		if page == nil {
+			break
+		}
+		remaining := page.Addresses[slot%epoch.ListPageLength:]
+		addresses = append(addresses, remaining[:min(len(remaining), end-start-len(addresses))]...)
+	}
+	return addresses
+}
+
+// FetchCandidates is GetCandidates after a download of the missing pages, from holders if possible.
+func (s *ReplicaSet) FetchCandidates(ctx context.Context, cache *replicalist.Cache, region, start, end int, holders ...netip.AddrPort) ([]netip.AddrPort, error) {
+	var pageMask uint64
+	for index := start; index < min(end, s.Lists[region].Length); index++ {
+		pageMask |= 1 << (s.getSlot(region, index) / epoch.ListPageLength)
+	}
+	err := cache.FetchPages(ctx, s.getListID(region), s.Lists[region], pageMask, holders...)
+	return s.GetCandidates(cache, region, start, end), err
+}
+
+// SampleAllRegions returns equally many cached candidates of each region, from its base replicas or its first minCount candidates.
+func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int) ReplicaSample {
+	sample, regionCount := ReplicaSample{Count: min(max(minCount, s.BaseCount), s.GetMaxLength())}, s.CountRegions()
+	for _, region := range s.ListRegions(-1) {
+		sample.Addresses = append(sample.Addresses, SampleAddresses(s.GetCandidates(cache, region, 0, sample.Count), (message.MaxReferralCount+regionCount-1)/regionCount)...)
+	}
+	if sample.Addresses = SampleAddresses(sample.Addresses, message.MaxReferralCount); len(sample.Addresses) == 0 {
+		return ReplicaSample{}
+	}
+	return sample
+}
+
+// SampleCachedReplicas returns referrals to the base replicas of topic, or to its first minCount candidates, in all regions.
+// It returns none unless the pages of the lists are cached or, without lists, the root cohort's descriptor.
+func (r *Resolver) SampleCachedReplicas(header *epoch.Header, topic record.TopicID, minCount int) ReplicaSample {
+	if set := FindReplicaSet(header, topic); set != nil {
+		return set.SampleAllRegions(r.lists, minCount)
+	}
+	if cohort, _ := r.GetCachedCohort(header, FindRootCohort(header, topic)); cohort != nil {
+		return SampleReplicas(header, cohort, topic, minCount)
+	}
+	return ReplicaSample{}
+}
