@@ -131,24 +131,23 @@ func (c Claim) checkSigners() error {
 	return nil
 }
 
-func (c Claim) buildEquation() (equation, error) {
+func (c Claim) sumSignerKeys() (*g2Point, error) {
 	signers, seatCount := c.Multisignature.Signers, c.Keys.SeatCount()
 	aggregateKey, err := c.Keys.getPoint(seatCount)
 	if err != nil {
-		return equation{}, err
+		return nil, err
 	}
 	var absentKeys []*g2Point
 	for seat := range seatCount {
 		if !signers.Contains(seat) {
 			point, err := c.Keys.getPoint(seat)
 			if err != nil {
-				return equation{}, err
+				return nil, err
 			}
 			absentKeys = append(absentKeys, point)
 		}
 	}
-	key := sumG2([]*g2Point{aggregateKey}, absentKeys)
-	return equation{hashMessage(c.Message, signatureDomain), c.Multisignature.Signature.decompress(), key}, nil
+	return sumG2([]*g2Point{aggregateKey}, absentKeys), nil
 }
 
 // Verify checks all claims in one batch. An error does not identify the invalid claim.
@@ -162,17 +161,18 @@ func Verify(claims ...Claim) error {
 		if claim.Keys.valid.containsClaim(claim) {
 			continue
 		}
-		built, err := claim.buildEquation()
+		key, err := claim.sumSignerKeys()
 		if err != nil {
 			return err
 		}
+		built := equation{hashMessage(claim.Message, signatureDomain), claim.Multisignature.Signature.decompress(), key}
 		equations, unverified = append(equations, built), append(unverified, claim)
 	}
 	if len(equations) > 0 && !checkEquations(equations...) {
 		return fmt.Errorf("%w in a batch of %d", ErrInvalidSignature, len(claims))
 	}
 	for _, claim := range unverified {
-		claim.Keys.valid.addClaim(claim)
+		claim.Keys.valid.addClaim(claim, claim.Multisignature.Signature)
 	}
 	return nil
 }

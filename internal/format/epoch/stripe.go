@@ -54,7 +54,9 @@ type StripeID struct {
 }
 
 // Contains reports whether key starts with the prefix of s.
-func (s StripeID) Contains(key merkle.Key) bool { return s.Depth <= 8 && key[0]>>(8-s.Depth) == s.Index }
+func (s StripeID) Contains(key merkle.Key) bool {
+	return s.Depth <= 8 && key[0]>>(8-s.Depth) == s.Index
+}
 
 // String abbreviates the stripe for logs and errors.
 func (s StripeID) String() string {

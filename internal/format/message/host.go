@@ -77,13 +77,42 @@ type ManifestVote struct {
 
 // ManifestProposal holds the proofs of the leaf shards from which each member derives the manifests.
 type ManifestProposal struct {
-	_ struct{} `cbor:",toarray"`
-	// Compressed is their encoded list after DEFLATE. The shards of one cohort repeat its certificate and
-	// the upper nodes of its index.
+	// Compressed is an encoded list of them after DEFLATE. The shards of one cohort repeat its certificate and
+	// the upper nodes of its index. It is empty if Aggregate holds them all.
 	Compressed []byte
+	// Aggregate is empty, or from protocol version 4 the result of snapshot.EncodeAggregate.
+	Aggregate []byte
 }
 
-// NewManifestProposal returns the proposal of reports.
+// MarshalCBOR implements cbor.Marshaler. A proposal is an array of its fields, without an empty Aggregate.
+func (p *ManifestProposal) MarshalCBOR() ([]byte, error) {
+	const maxOverhead = 16
+	w := make(codec.Writer, 0, maxOverhead+p.Length())
+	if len(p.Aggregate) == 0 {
+		return w.AppendArray(1).AppendBytes(p.Compressed), nil
+	}
+	return w.AppendArray(2).AppendBytes(p.Compressed).AppendBytes(p.Aggregate), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (p *ManifestProposal) UnmarshalCBOR(data []byte) error {
+	r := codec.NewReader(data)
+	if !codec.IsArrayOf(data, 2) {
+		r.ReadArray(1)
+		*p = ManifestProposal{Compressed: r.ReadBytes()}
+		return r.Finish()
+	}
+	r.ReadArray(2)
+	if *p = (ManifestProposal{Compressed: r.ReadBytes(), Aggregate: r.ReadBytes()}); len(p.Aggregate) == 0 {
+		return fmt.Errorf("%w: manifest proposal lists an empty aggregate", codec.ErrMalformed)
+	}
+	return r.Finish()
+}
+
+// Length returns the size of p in bytes.
+func (p *ManifestProposal) Length() int { return len(p.Compressed) + len(p.Aggregate) }
+
+// NewManifestProposal returns the proposal of reports, each with its own signatures.
 func NewManifestProposal(reports []snapshot.IndexProof) *ManifestProposal {
 	var buffer bytes.Buffer
 	writer, _ := flate.NewWriter(&buffer, flate.DefaultCompression) // the level is valid, and a Buffer never fails

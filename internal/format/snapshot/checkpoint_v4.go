@@ -10,8 +10,9 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// A checkpoint of protocol version 4 is an array of the cohort, the timestamp, the root, the kind, the gap state
-// and the rest. The rest is an array of the fields that only members need, or the digest of that array.
+// A checkpoint of protocol version 4 is an array of the cohort, the timestamp, the root, the kind, the gap state and
+// a pair of the leaf root and the rest. The rest is an array of the fields that only members need, or the digest of that array.
+// The rest replaces the pair if the leaf root is zero.
 const (
 	version4FieldCount = 6
 	restFieldCount     = 4
@@ -40,6 +41,10 @@ func (c *Checkpoint) GetGapState() GapState {
 	return GapOpen
 }
 
+func (c *Checkpoint) setGapState(state GapState) {
+	c.HasGap, c.IsGapSettled = state != GapNone, state == GapSettled
+}
+
 // IsRestOmitted reports whether RestDigest replaces RecordCount, Vector, Batch and Inventory.
 func (c *Checkpoint) IsRestOmitted() bool { return c.RestDigest != merkle.Hash{} }
 
@@ -63,14 +68,18 @@ func (c *Checkpoint) computeRestDigest() merkle.Hash {
 	return codec.ComputeDigest("cohortnet/checkpoint-rest/1", []byte(c.appendRest(make(codec.Writer, 0, typicalCertificateLength))))
 }
 
-func (c *Checkpoint) computeVersion4Digest(network record.NetworkID) merkle.Hash {
+// computeIndexDigest returns the digest of the fields that a root cohort does not need.
+func (c *Checkpoint) computeIndexDigest() merkle.Hash {
+	if c.indexDigest != (merkle.Hash{}) {
+		return c.indexDigest
+	}
 	rest := c.computeRestDigest()
-	encoded := c.appendReaderFields(make(codec.Writer, 0, typicalCertificateLength)).AppendBytes(rest[:])
-	return codec.ComputeDigest("cohortnet/checkpoint/3", network[:], []byte(encoded))
+	return codec.ComputeDigest("cohortnet/checkpoint-index/1", c.Root[:], rest[:])
 }
 
-func (c *Checkpoint) appendReaderFields(w codec.Writer) codec.Writer {
-	return c.appendSubject(w.AppendArray(version4FieldCount)).AppendUint(uint64(c.Kind)).AppendUint(uint64(c.GetGapState()))
+func (c *Checkpoint) computeVersion4Digest(network record.NetworkID) merkle.Hash {
+	index := c.computeIndexDigest()
+	return codec.ComputeDigest("cohortnet/checkpoint/3", network[:], c.Cohort.Generation, c.Cohort.Index, c.Timestamp, c.Kind, c.GetGapState(), c.LeafRoot[:], index[:])
 }
 
 func (c *Checkpoint) appendRest(w codec.Writer) codec.Writer {
@@ -78,7 +87,11 @@ func (c *Checkpoint) appendRest(w codec.Writer) codec.Writer {
 }
 
 func (c *Checkpoint) appendVersion4(w codec.Writer) codec.Writer {
-	if w = c.appendReaderFields(w); c.IsRestOmitted() {
+	w = c.appendSubject(w.AppendArray(version4FieldCount)).AppendUint(uint64(c.Kind)).AppendUint(uint64(c.GetGapState()))
+	if c.LeafRoot != (merkle.Hash{}) {
+		w = w.AppendArray(2).AppendBytes(c.LeafRoot[:])
+	}
+	if c.IsRestOmitted() {
 		return w.AppendBytes(c.RestDigest[:])
 	}
 	return c.appendRest(w)
@@ -89,10 +102,21 @@ func (c *Checkpoint) decodeVersion4(data []byte) error {
 	r.ReadArray(version4FieldCount)
 	c.readSubject(r)
 	c.IsVersion4, c.Kind = true, Kind(r.ReadUint(math.MaxUint8))
-	gapState := GapState(r.ReadUint(uint64(GapSettled)))
-	c.HasGap, c.IsGapSettled = gapState != GapNone, gapState == GapSettled
-	err := c.decodeRest(r.ReadRaw())
+	c.setGapState(GapState(r.ReadUint(uint64(GapSettled))))
+	err := c.decodeLastField(r.ReadRaw())
 	return cmp.Or(r.Finish(), err)
+}
+
+func (c *Checkpoint) decodeLastField(data []byte) error {
+	if !codec.IsArrayOf(data, 2) {
+		return c.decodeRest(data)
+	}
+	r := codec.NewReader(data)
+	r.ReadArray(2)
+	if r.CopyBytes(c.LeafRoot[:]); c.LeafRoot == (merkle.Hash{}) {
+		return fmt.Errorf("%w: checkpoint lists a leaf root that is zero", codec.ErrMalformed)
+	}
+	return cmp.Or(c.decodeRest(r.ReadRaw()), r.Finish())
 }
 
 func (c *Checkpoint) decodeRest(data []byte) error {

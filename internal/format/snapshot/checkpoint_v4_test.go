@@ -14,7 +14,7 @@ import (
 func newVersion4Certificate() *snapshot.Certificate {
 	return &snapshot.Certificate{Checkpoint: snapshot.Checkpoint{
 		IsVersion4: true, Timestamp: 1 << 40, Root: merkle.Hash{1}, RecordCount: 5_000, Kind: snapshot.KindSeal, HasGap: true, IsGapSettled: true,
-		Vector: snapshot.Vector{23, 256}, Batch: snapshot.BatchID{Lane: 3, Sequence: 7, Digest: merkle.Hash{2}}, Inventory: merkle.Hash{3},
+		Vector: snapshot.Vector{23, 256}, Batch: snapshot.BatchID{Lane: 3, Sequence: 7, Digest: merkle.Hash{2}}, Inventory: merkle.Hash{3}, LeafRoot: merkle.Hash{4},
 	}}
 }
 

@@ -111,10 +111,14 @@ func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error
 	if err := p.Summary.validate(layout); err != nil {
 		return err
 	}
-	if p.Summary.isEmpty() {
-		return merkle.VerifyAbsence(checkpoint.Root, computeIndexKey(shard), p.Path)
+	root := checkpoint.Root
+	if checkpoint.usesLeafIndex(shard) {
+		root = checkpoint.LeafRoot
 	}
-	return merkle.VerifyInclusion(checkpoint.Root, p.Summary.commit(), p.Path)
+	if p.Summary.isEmpty() {
+		return merkle.VerifyAbsence(root, computeIndexKey(shard), p.Path)
+	}
+	return merkle.VerifyInclusion(root, p.Summary.commit(), p.Path)
 }
 
 // validate checks that s is a leaf of layout, or a split topic's root with a complete manifest.
@@ -149,6 +153,9 @@ func (p *IndexProof) ListEntries() []ManifestEntry {
 		Timestamp:  checkpoint.Timestamp,
 		Incomplete: !p.Certificate.IsComplete(),
 		HasGap:     checkpoint.HasGap,
+
+		IsFlagged:    p.Certificate.IsFlagged(),
+		IsGapSettled: checkpoint.GetGapState() == GapSettled,
 	}}
 }
 

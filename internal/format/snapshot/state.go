@@ -40,7 +40,10 @@ type indexItem struct {
 }
 
 // State is one immutable version of a cohort's shards. The zero value is empty.
-type State struct{ index merkle.Tree[indexItem] }
+type State struct {
+	index  merkle.Tree[indexItem]
+	leaves leafIndex
+}
 
 // Root returns the hash that a checkpoint commits to.
 func (s State) Root() merkle.Hash { return s.index.Root() }
@@ -105,7 +108,12 @@ func (s State) Entries() iter.Seq[Entry] {
 
 // Prove returns the proof of the shard with id under certificate, which must certify s.
 func (s State) Prove(certificate *Certificate, id epoch.ShardID) *IndexProof {
-	_, path := s.index.ProveKey(computeIndexKey(id))
+	var path []byte
+	if key := computeIndexKey(id); certificate.Checkpoint.usesLeafIndex(id) {
+		_, path = s.leaves.ProveKey(key)
+	} else {
+		_, path = s.index.ProveKey(key)
+	}
 	return &IndexProof{Certificate: *certificate, Summary: s.GetSummary(id), Path: path}
 }
 
@@ -146,7 +154,7 @@ func (s State) Merge(scope Scope, entries []Entry, timestamp int64) State {
 	for id, changes := range changesByShard {
 		putItem(indexChanges, s.getItem(id).applyChanges(changes))
 	}
-	return State{s.index.Update(indexChanges)}
+	return s.update(indexChanges)
 }
 
 // Advance returns s as of timestamp: leases decide the weights, and entries whose retention
@@ -163,7 +171,7 @@ func (s State) Advance(parameters *epoch.Parameters, timestamp int64) State {
 		}
 		putItem(indexChanges, item.Value.applyChanges(changes))
 	}
-	return State{s.index.Update(indexChanges)}
+	return s.update(indexChanges)
 }
 
 // SetManifest returns s with the manifest of the split topic replaced.
@@ -180,7 +188,7 @@ func (s State) SetCompactManifest(topic record.TopicID, manifest []ManifestEntry
 func (s State) setSummary(summary Summary) State {
 	changes := merkle.Changes[indexItem]{}
 	putItem(changes, indexItem{summary: summary})
-	return State{s.index.Update(changes)}
+	return s.update(changes)
 }
 
 func (i indexItem) applyChanges(changes merkle.Changes[Entry]) indexItem {

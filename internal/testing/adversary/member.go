@@ -78,6 +78,9 @@ func (l *Liar) acknowledgeWithoutStoring(c *submitCall) verdict {
 	state := snapshot.State{}.Merge(scope, []snapshot.Entry{entry}, l.now())
 	if l.drawInt(2) == 0 {
 		latest.Checkpoint.Root = state.Root() // valid paths under a wrong signature
+		if latest.Checkpoint.IsVersion4 {
+			latest.Checkpoint.LeafRoot = state.LeafRoot()
+		}
 	}
 	receipt := &snapshot.Receipt{Index: *state.Prove(latest, shard), Key: state.GetShard(shard).ProveKey(entry.ComputePosition())}
 	c.response = &message.SubmitResponse{Receipt: receipt, AckCount: latest.CountSigners()}

@@ -41,7 +41,9 @@ func (s *Store) BuildCheckpoint(version *Version, kind snapshot.Kind, batch snap
 	}
 	checkpoint := snapshot.NewCheckpoint(s.scope.Header, s.scope.Index, version.Timestamp, version.State.Root())
 	checkpoint.Kind, checkpoint.HasGap = kind, len(version.Gaps) > 0
-	checkpoint.IsGapSettled = checkpoint.IsVersion4 && s.ancestry.AreSettled(version.Gaps, version.Timestamp)
+	if checkpoint.IsVersion4 {
+		checkpoint.IsGapSettled, checkpoint.LeafRoot = s.ancestry.AreSettled(version.Gaps, version.Timestamp), version.State.LeafRoot()
+	}
 	checkpoint.RecordCount, checkpoint.Vector, checkpoint.Batch, checkpoint.Inventory = version.State.RecordCount(), version.Vector, batch, version.inventory
 	return checkpoint
 }

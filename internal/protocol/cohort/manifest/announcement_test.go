@@ -38,7 +38,7 @@ func withholdDecisions(t *testing.T, delay int64) {
 			if proposedAt < timestamp && liar.reports.hasAllReports(timestamp) {
 				proposedAt = timestamp
 				reports := liar.reports.selectReports()
-				proposed, _ := buildIndex(liar.reports.topics, reports)
+				proposed, _ := liar.reports.buildIndex(reports)
 				liar.turns = append(liar.turns, startTurn(liar.seat, timestamp, reports, proposed))
 			}
 		}

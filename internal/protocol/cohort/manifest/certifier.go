@@ -26,21 +26,8 @@ const (
 	maxAge  = epoch.MaxSnapshotAge - maxLead
 )
 
-// signMessage completes m as a message of the seat.
-func signMessage(s local.Seat, m message.ManifestMessage) *message.HostRequest {
-	m.Cohort = s.ID
-	m.Sender = s.SeatIndex
-	digest := m.ComputeDigest(s.Peer.Network)
-	m.Signature = record.SignMessage(s.Peer.IdentityKey, digest[:])
-	return &message.HostRequest{Manifest: &m}
-}
-
-func verifySender(s local.Seat, m *message.ManifestMessage) error {
-	digest := m.ComputeDigest(s.Peer.Network)
-	if !s.Cohort.Members[m.Sender].IdentityKey.VerifySignature(digest[:], m.Signature) {
-		return fmt.Errorf("%w: manifest message of seat=%d", record.ErrInvalidSignature, m.Sender)
-	}
-	return nil
+func listTopics(s local.Seat) []record.TopicID {
+	return snapshot.Scope{Header: s.Header, Index: s.ID.Index}.ListManifestTopics()
 }
 
 func buildCheckpoint(s local.Seat, timestamp int64, index snapshot.State) snapshot.Checkpoint {
@@ -59,13 +46,13 @@ type Certifier struct {
 
 // NewCertifier returns nil if seat's cohort is the root cohort of no split topic.
 func NewCertifier(seat local.Seat) *Certifier {
-	topics := snapshot.Scope{Header: seat.Header, Index: seat.ID.Index}.ListManifestTopics()
+	topics := listTopics(seat)
 	if len(topics) == 0 {
 		return nil
 	}
-	reports := &reportPool{peer: seat.Peer, topics: topics, parameters: seat.Parameters, best: map[epoch.ShardID]snapshot.IndexProof{}}
+	reports := &reportPool{peer: seat.Peer, header: seat.Header, topics: topics, parameters: seat.Parameters, best: map[epoch.ShardID]snapshot.IndexProof{}}
 	view := &View{topics: topics, defaultLease: seat.Parameters.DefaultLease}
-	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, reports: reports, ballots: map[ballotKey]*ballot{}, view: view}}
+	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, verifyProposal: reports.verifyProposal, ballots: map[ballotKey]*ballot{}, view: view}}
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {
 		c.coordinator = newCoordinator(seat, reports, c.voter)
 	}

@@ -70,13 +70,17 @@ func listEntries(shard epoch.ShardID, reports []snapshot.IndexProof) (entries []
 }
 
 // buildIndex returns the index that holds the manifest of each topic. Every report must have a valid prefix.
-func buildIndex(topics []record.TopicID, reports []snapshot.IndexProof) (index snapshot.State, _ error) {
-	for _, topic := range topics {
+func (p *reportPool) buildIndex(reports []snapshot.IndexProof) (index snapshot.State, _ error) {
+	for _, topic := range p.topics {
 		entries, err := listEntries(epoch.GetRootShard(topic), reports)
 		if err != nil {
 			return snapshot.State{}, err
 		}
-		index = index.SetManifest(topic, entries)
+		if p.header.HasVersion4() {
+			index = index.SetCompactManifest(topic, entries)
+		} else {
+			index = index.SetManifest(topic, entries)
+		}
 	}
 	return index, nil
 }

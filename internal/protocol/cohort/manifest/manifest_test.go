@@ -121,6 +121,9 @@ func (n *testNetwork) advancePeer(index int) {
 
 func (n *testNetwork) certifyState(c *testCohort, timestamp int64) *snapshot.Certificate {
 	certified := &snapshot.Certificate{Checkpoint: snapshot.NewCheckpoint(n.directory.FindHeader(c.id.Generation), c.id.Index, timestamp, c.state.Root())}
+	if certified.Checkpoint.IsVersion4 {
+		certified.Checkpoint.LeafRoot = c.state.LeafRoot()
+	}
 	digest := certified.Checkpoint.ComputeVoteDigest(n.directory.Network, false)
 	collector := certificate.NewCollector(n.directory.FindCohort(c.id).Keys, digest[:])
 	for seat, member := range c.members {

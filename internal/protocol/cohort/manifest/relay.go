@@ -33,7 +33,7 @@ func planRelays(cohort *epoch.Cohort, proposal *message.ManifestMessage) relayPl
 
 // countDirectCopies returns how many copies of proposal fit maxDirectLength.
 func countDirectCopies(proposal *message.ManifestProposal) int {
-	return maxDirectLength / max(len(proposal.Compressed), 1)
+	return maxDirectLength / max(proposal.Length(), 1)
 }
 
 func countRelays(cohort *epoch.Cohort) int { return relaysPerGroup * len(cohort.Members) / groupSize }
@@ -44,7 +44,7 @@ func estimateDelivery(cohort *epoch.Cohort, proposal *message.ManifestProposal) 
 	if copyCount > countDirectCopies(proposal) {
 		copyCount = countRelays(cohort) + groupSize - relaysPerGroup
 	}
-	return int64(copyCount * len(proposal.Compressed) / uplinkRate)
+	return int64(copyCount * proposal.Length() / uplinkRate)
 }
 
 // shuffleSeats returns the same permutation of seatCount seats on every member.

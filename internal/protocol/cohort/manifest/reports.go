@@ -20,7 +20,9 @@ var ErrUnverifiable = errors.New("report cannot be verified")
 
 // reportPool holds the best verified proof of each leaf shard of a root cohort's topics.
 type reportPool struct {
-	peer       *local.Peer
+	peer *local.Peer
+	// header created the root cohort.
+	header     *epoch.Header
 	topics     []record.TopicID
 	parameters *epoch.Parameters
 	best       map[epoch.ShardID]snapshot.IndexProof
@@ -49,7 +51,7 @@ func (p *reportPool) verifyReports(reports []snapshot.IndexProof) error {
 	isClaimed := map[merkle.Hash]bool{}
 	var errs []error
 	for i := range reports {
-		reportClaims, err := p.buildClaims(&reports[i]) // continues after an error, to request every missing descriptor
+		reportClaims, err := p.buildClaims(reports[i]) // continues after an error, to request every missing descriptor
 		if digest := reports[i].Certificate.ComputeDigest(); err == nil && !isClaimed[digest] {
 			isClaimed[digest] = true
 			claims = append(claims, reportClaims...)
@@ -77,10 +79,14 @@ func (p *reportPool) checkScope(report *snapshot.IndexProof) error {
 	return nil
 }
 
-func (p *reportPool) buildClaims(report *snapshot.IndexProof) ([]certificate.Claim, error) {
-	if err := p.checkScope(report); err != nil {
-		return nil, err
+// buildClaims checks reports, which must share one certificate, and returns the signature checks that remain.
+func (p *reportPool) buildClaims(reports ...snapshot.IndexProof) ([]certificate.Claim, error) {
+	for i := range reports {
+		if err := p.checkScope(&reports[i]); err != nil {
+			return nil, err
+		}
 	}
+	report := &reports[0]
 	checkpoint := &report.Certificate.Checkpoint
 	if report.IsFromFuture(p.peer.Now) {
 		return nil, fmt.Errorf("%w: timestamp=%d is ahead of now=%d", ErrUnverifiable, checkpoint.Timestamp, p.peer.Now)
@@ -93,8 +99,10 @@ func (p *reportPool) buildClaims(report *snapshot.IndexProof) ([]certificate.Cla
 	if cohort == nil {
 		return nil, fmt.Errorf("%w: no descriptor of cohort=%s", ErrUnverifiable, checkpoint.Cohort)
 	}
-	if err := report.VerifyPath(header, report.Summary.Shard); err != nil {
-		return nil, err
+	for i := range reports {
+		if err := reports[i].VerifyPath(header, reports[i].Summary.Shard); err != nil {
+			return nil, err
+		}
 	}
 	return report.Certificate.BuildClaims(header, cohort)
 }

@@ -122,7 +122,7 @@ func TestBackupRestoresTheShardsThatALiarOmits(t *testing.T) {
 			reports := slices.DeleteFunc(liar.reports.selectReports(), func(report snapshot.IndexProof) bool {
 				return report.Certificate.Checkpoint.Timestamp < n.Now-epoch.MaxSnapshotAge
 			})
-			proposed, _ := buildIndex(liar.reports.topics, reports)
+			proposed, _ := liar.reports.buildIndex(reports)
 			liar.turns = append(liar.turns, startTurn(liar.seat, timestamp, reports, proposed))
 		}
 		advancePeer(index)

@@ -35,7 +35,7 @@ type turn struct {
 func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
 	checkpoint := buildCheckpoint(seat, timestamp, index)
 	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
-	proposal := message.NewManifestProposal(reports)
+	proposal := buildProposal(seat.Header, listTopics(seat), reports)
 	deliveredAt := seat.Peer.Now + estimateDelivery(seat.Cohort, proposal)
 	t := &turn{
 		seat:         seat,
@@ -115,5 +115,5 @@ func (t *turn) retransmitProposal() {
 	copyCount := max(countRelays(cohort), countDirectCopies(proposal), 1)
 	recipients := silent[:min(copyCount, len(silent))]
 	peer.Send(cohort, recipients, t.proposal)
-	t.retransmitAt += int64(len(recipients) * len(proposal.Compressed) / uplinkRate)
+	t.retransmitAt += int64(len(recipients) * proposal.Length() / uplinkRate)
 }

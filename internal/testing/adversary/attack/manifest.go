@@ -51,7 +51,11 @@ func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 			reports = append(reports, *report)
 			entries = append(entries, report.ListEntries()...)
 		}
-		index = index.SetManifest(topic, entries)
+		if a.Header.HasVersion4() {
+			index = index.SetCompactManifest(topic, entries)
+		} else {
+			index = index.SetManifest(topic, entries)
+		}
 	}
 	timestamp := a.getSlot(tactic.SlotOffset)
 	if len(reports) == 0 || timestamp < a.Header.ActivatesAt {
