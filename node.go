@@ -144,5 +144,5 @@ type Parameters = epoch.Parameters
 
 // Parameters returns the settings in force. The authorities can have changed those of the genesis.
 func (n *Node) Parameters() Parameters {
-	return *n.peer.Genesis().GetParameters(n.peer.Resolver().GetLatestHeader())
+	return *n.peer.Resolver().GetParameters()
 }

@@ -27,27 +27,27 @@ func (p *Peer) newClock() *clock.Clock {
 
 // getOldestRecentVersion returns the protocol version that the members of all recent headers run.
 func (p *Peer) getOldestRecentVersion() int {
-	latest := p.resolver.GetLatestHeader()
+	latest := p.resolver.GetLatestView()
 	if latest == nil {
 		return p.config.Genesis.ProtocolVersion
 	}
-	if previous := p.resolver.GetSignedHeader(latest.Generation - 1); previous != nil {
-		return min(latest.ProtocolVersion, previous.Header.ProtocolVersion)
+	if previous := p.resolver.GetView(latest.Generation - 1); previous != nil {
+		return min(latest.ProtocolVersion, previous.ProtocolVersion)
 	}
 	return latest.ProtocolVersion
 }
 
 // listRecentHeaders returns the latest header and its predecessor, the active one first. The clock can be
 // wrong, and no peer retains the descriptors of an old header.
-func (p *Peer) listRecentHeaders(ctx context.Context) ([]*epoch.Header, error) {
-	if p.resolver.GetLatestHeader() == nil {
+func (p *Peer) listRecentHeaders(ctx context.Context) ([]*epoch.HeaderView, error) {
+	if p.resolver.GetLatestView() == nil {
 		if err := p.resolver.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	headers := []*epoch.Header{p.resolver.GetLatestHeader()}
-	if previous := p.resolver.GetSignedHeader(headers[0].Generation - 1); previous != nil {
-		headers = append(headers, &previous.Header)
+	headers := []*epoch.HeaderView{p.resolver.GetLatestView()}
+	if previous := p.resolver.GetView(headers[0].Generation - 1); previous != nil {
+		headers = append(headers, previous)
 	}
 	if p.Now().UnixMilli() < headers[0].ActivatesAt { // The download of an announced cohort would be deferred.
 		slices.Reverse(headers)
@@ -62,13 +62,13 @@ func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
 		return nil, err
 	}
 	for _, header := range headers {
-		for _, index := range rand.Perm(len(header.Cohorts)) {
-			if cohort, _ := p.resolver.GetCachedCohort(header, index); cohort != nil {
+		for _, index := range rand.Perm(header.CountCohorts()) {
+			if cohort := p.resolver.FindCachedCohort(header.GetCohortID(index)); cohort != nil {
 				return cohort, nil
 			}
 		}
 	}
-	return p.resolver.GetCohort(ctx, headers[0], rand.N(len(headers[0].Cohorts)))
+	return p.resolver.GetCohortByID(ctx, headers[0].GetCohortID(rand.N(headers[0].CountCohorts())))
 }
 
 // timeCohorts selects the cohorts that the clock asks for the time. Its calls must not overlap.
@@ -88,7 +88,7 @@ func (c *timeCohorts) resolveCohort(ctx context.Context) (_ *epoch.Cohort, err e
 
 // fetchPreviousCohort returns a random cohort of the header before latest. If only the authorities have
 // the descriptors of latest, those cohorts keep running during their outage.
-func (c *timeCohorts) fetchPreviousCohort(ctx context.Context, latest *epoch.Header) (*epoch.Cohort, error) {
+func (c *timeCohorts) fetchPreviousCohort(ctx context.Context, latest *epoch.HeaderView) (*epoch.Cohort, error) {
 	previous, err := c.peer.resolver.GetHeader(ctx, latest.Generation-1)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (c *timeCohorts) fetchPreviousCohort(ctx context.Context, latest *epoch.Hea
 // drawCohort follows a failure. It alternates between resolveCohort, because no download may be possible,
 // and any other cohort of a recent header.
 func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
-	if latest := c.peer.resolver.GetLatestHeader(); c.hasResolveFailed && latest != nil && latest.Generation > 1 {
+	if latest := c.peer.resolver.GetLatestView(); c.hasResolveFailed && latest != nil && latest.Generation > 1 {
 		c.hasResolveFailed = false
 		return c.fetchPreviousCohort(ctx, latest)
 	}
@@ -114,9 +114,9 @@ func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
 	}
 	for _, headerIndex := range rand.Perm(len(headers)) {
 		header := headers[headerIndex]
-		for _, index := range rand.Perm(len(header.Cohorts)) {
-			if header.Cohorts[index].Descriptor != failed.Digest {
-				return c.peer.resolver.GetCohort(ctx, header, index)
+		for _, index := range rand.Perm(header.CountCohorts()) {
+			if info, isKnown := header.FindCohortInfo(header.GetCohortID(index)); !isKnown || info.Descriptor != failed.Digest {
+				return c.peer.resolver.GetCohortByID(ctx, header.GetCohortID(index))
 			}
 		}
 	}

@@ -30,9 +30,9 @@ type AuthorityProbe struct {
 // ProbeAuthorities sends one request, of at most timeout, to each of the latest known authorities. If
 // the peer learns of other authorities meanwhile, it probes those instead.
 func (p *Peer) ProbeAuthorities(ctx context.Context, timeout time.Duration) []AuthorityProbe {
-	known := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
+	known := p.resolver.GetAuthorities()
 	probes := p.probeAuthoritySet(ctx, known, timeout)
-	if current := p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader()); !slices.Equal(current, known) {
+	if current := p.resolver.GetAuthorities(); !slices.Equal(current, known) {
 		return p.probeAuthoritySet(ctx, current, timeout)
 	}
 	return probes
@@ -41,7 +41,7 @@ func (p *Peer) ProbeAuthorities(ctx context.Context, timeout time.Duration) []Au
 func (p *Peer) probeAuthoritySet(ctx context.Context, authorities epoch.AuthoritySet, timeout time.Duration) []AuthorityProbe {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	query := &message.ResolveRequest{KnownGeneration: p.resolver.GetLatestGeneration()}
+	query := &message.ResolveRequest{KnownGeneration: p.resolver.GetLatestGeneration(), Padding: p.resolver.PrependHeaderQuery(nil)}
 	probes := make([]AuthorityProbe, len(authorities))
 	var calls sync.WaitGroup
 	for index, authority := range authorities {

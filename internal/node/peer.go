@@ -117,7 +117,7 @@ func (p *Peer) WaitReady(ctx context.Context) error {
 	for p.ctx.Err() == nil {
 		err := p.findAdmissionProblem()
 		if err == nil {
-			_, err = p.resolver.ResolveActiveHeader(ctx)
+			_, err = p.resolver.ResolveActiveView(ctx)
 		}
 		if err == nil {
 			return nil

@@ -42,7 +42,7 @@ func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 }
 
 func (p *Peer) listAuthorities() epoch.AuthoritySet {
-	return p.config.Genesis.ListAuthorities(p.resolver.GetLatestHeader())
+	return p.resolver.GetAuthorities()
 }
 
 func (p *Peer) startRelay() error {

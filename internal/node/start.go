@@ -77,7 +77,7 @@ func (p *Peer) startSeeker() (err error) {
 	config := &p.config
 	p.clock = p.newClock()
 	p.resolver = resolver.New(resolver.Config{
-		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux,
+		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux, IsLookupOnly: config.Mode == ModeSeek,
 		FS: config.FS, Directory: config.getPath(resolverDirectory),
 		ListBootstrapPeers: p.bootstrapPeers.ListAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
 	})

@@ -91,29 +91,30 @@ func (p *Peer) buildStatus(probeErr error) Status {
 	}
 
 	now := p.Now()
-	header := p.resolver.GetActiveHeader(now.UnixMilli())
+	header := p.resolver.GetActiveView(now.UnixMilli())
 	status.Problem = p.findProblem(header, probeErr)
 	status.Ready = status.Problem == ""
 	if header == nil {
-		header = p.resolver.GetLatestHeader()
+		header = p.resolver.GetLatestView()
 	}
 	if header != nil {
-		status.Generation, status.Epoch, status.HeaderExpiresAt = header.Generation, header.Epoch, time.UnixMilli(findFirstExpiry(header))
-		status.RosterSize, status.CohortSize, status.TargetCohortSize = header.RosterSize, header.GetMinCohortSize(), header.Parameters.CohortSize
+		status.describeHeader(header)
 	}
 	status.Warnings = p.listWarnings(&status, now)
 	return status
 }
 
-func findFirstExpiry(header *epoch.Header) int64 {
-	expiresAt := header.ExpiresAt
-	for _, cohort := range header.Cohorts {
-		expiresAt = min(expiresAt, cohort.ExpiresAt)
+// describeHeader reports the first expiry and the smallest size among the cohorts of header.
+func (s *Status) describeHeader(header *epoch.HeaderView) {
+	expiresAt, cohortSize := header.ExpiresAt, epoch.MaxCohortSize
+	for schedule := range header.IterateSchedules() {
+		expiresAt, cohortSize = min(expiresAt, schedule.ExpiresAt), min(cohortSize, schedule.Size)
 	}
-	return expiresAt
+	s.Generation, s.Epoch, s.HeaderExpiresAt = header.Generation, header.Epoch, time.UnixMilli(expiresAt)
+	s.RosterSize, s.CohortSize, s.TargetCohortSize = header.RosterSize, cohortSize, header.Parameters.CohortSize
 }
 
-func (p *Peer) findProblem(activeHeader *epoch.Header, probeErr error) string {
+func (p *Peer) findProblem(activeHeader *epoch.HeaderView, probeErr error) string {
 	switch admissionErr := p.findAdmissionProblem(); {
 	case p.ctx.Err() != nil:
 		return "the node is closed"

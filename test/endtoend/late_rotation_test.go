@@ -28,7 +28,7 @@ func TestLookupsAskTheMembersFirstWhileARotationIsLate(t *testing.T) {
 		}
 		expectedCount := countRequests()
 		n.SetAuthoritiesDown(true)
-		time.Sleep(time.Until(time.UnixMilli(resolver.GetRotationTime(&header.Cohorts[0]))) + visibilityBound)
+		time.Sleep(time.Until(time.UnixMilli(resolver.GetRotationTime(header.Cohorts[0].Term))) + visibilityBound)
 		if requestCount := countRequests(); 4*requestCount > 5*expectedCount {
 			t.Errorf("requestCount=%d, expected about %d as before the rotation was due", requestCount, expectedCount)
 		}

@@ -134,19 +134,31 @@ func (g *Genesis) ListAuthoritySets(replacements []Replacement) []AuthoritySet {
 // ListAuthorities returns the latest authorities that the genesis file or a verified header names.
 // header may be nil. The caller must not modify the result.
 func (g *Genesis) ListAuthorities(header *Header) AuthoritySet {
-	replacements := g.Replacements
-	if header != nil && len(header.Replacements) > len(replacements) {
-		replacements = ReplacementChain(header.Replacements)
+	if header == nil {
+		return g.ListAuthoritiesAfter(nil)
+	}
+	return g.ListAuthoritiesAfter(header.Replacements)
+}
+
+// ListAuthoritiesAfter is ListAuthorities for the replacements of a verified header.
+func (g *Genesis) ListAuthoritiesAfter(replacements []Replacement) AuthoritySet {
+	if len(replacements) <= len(g.Replacements) {
+		replacements = g.Replacements
 	}
 	return g.ListAuthoritySets(replacements)[len(replacements)]
 }
 
-// ListAuthorityAddresses returns the UDP addresses of the result of ListAuthorities.
-func (g *Genesis) ListAuthorityAddresses(header *Header) (addresses []netip.AddrPort) {
-	for _, authority := range g.ListAuthorities(header) {
+// ListAddresses returns the UDP addresses of s.
+func (s AuthoritySet) ListAddresses() (addresses []netip.AddrPort) {
+	for _, authority := range s {
 		addresses = append(addresses, authority.Address)
 	}
 	return addresses
+}
+
+// ListAuthorityAddresses returns the UDP addresses of the result of ListAuthorities.
+func (g *Genesis) ListAuthorityAddresses(header *Header) []netip.AddrPort {
+	return g.ListAuthorities(header).ListAddresses()
 }
 
 // ListTicketSigners returns the keys of all present and former authorities, in the order in which they joined.

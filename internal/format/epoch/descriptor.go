@@ -47,10 +47,22 @@ func HashDescriptor(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) 
 
 // VerifyDescriptor checks that encoded is the descriptor that h lists at index, and decodes it.
 func (h *Header) VerifyDescriptor(index int, encoded []byte) (*Cohort, error) {
-	if index < 0 || index >= len(h.Cohorts) || HashDescriptor(encoded) != h.Cohorts[index].Descriptor {
-		return nil, fmt.Errorf("%w: descriptor does not match cohort=%d of generation=%d", codec.ErrMalformed, index, h.Generation)
+	if index < 0 || index >= len(h.Cohorts) {
+		return nil, fmt.Errorf("%w: cohort=%d, but generation=%d has %d cohorts", codec.ErrMalformed, index, h.Generation, len(h.Cohorts))
 	}
-	return decodeCohort(encoded, h.Cohorts[index].Descriptor)
+	cohort, err := h.Cohorts[index].VerifyDescriptor(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("cohort=%d of generation=%d: %w", index, h.Generation, err)
+	}
+	return cohort, nil
+}
+
+// VerifyDescriptor checks that encoded is the cohort's descriptor, and decodes it.
+func (c *CohortInfo) VerifyDescriptor(encoded []byte) (*Cohort, error) {
+	if HashDescriptor(encoded) != c.Descriptor {
+		return nil, fmt.Errorf("%w: descriptor does not match digest=%x", codec.ErrMalformed, c.Descriptor[:8])
+	}
+	return decodeCohort(encoded, c.Descriptor)
 }
 
 func decodeCohort(encoded []byte, digest merkle.Hash) (*Cohort, error) {

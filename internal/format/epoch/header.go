@@ -28,10 +28,10 @@ type Header struct {
 	// Seed is the randomness that shuffled the roster, released after the roster was agreed.
 	Seed       [32]byte   `cbor:"7,keyasint"`
 	RosterSize int        `cbor:"8,keyasint"`
-	Parameters Parameters `cbor:"9,keyasint"`
+	Parameters Parameters `cbor:"9,keyasint,omitzero"`
 	// Cohorts is indexed like the cohorts of Layout.
 	Cohorts []CohortInfo `cbor:"10,keyasint"`
-	Layout  Layout       `cbor:"11,keyasint"`
+	Layout  Layout       `cbor:"11,keyasint,omitzero"`
 	// TicketSigners holds the keys that ticket signatures refer to by index: those of the genesis,
 	// then those of later authorities. A retired key becomes zero once its tickets have expired.
 	TicketSigners []record.PublicKey `cbor:"12,keyasint"`
@@ -43,6 +43,8 @@ type Header struct {
 	TicketQuorumSize int `cbor:"15,keyasint,omitempty"`
 	// BannedKeys holds ascending fingerprints; see IsBanned.
 	BannedKeys []uint64 `cbor:"16,keyasint,omitempty"`
+	// HasSections selects the digest of a HeaderCore; see SelectDigest.
+	HasSections bool `cbor:"17,keyasint,omitempty"`
 	// Regions, SharedStripes and TopicStripes commit to the replica lists, from version 4 on; see SetLists.
 	// TopicStripes is in ascending order of its topics.
 	Regions       []Region    `cbor:"20,keyasint,omitempty"`
@@ -70,6 +72,14 @@ func (h *Header) UnmarshalCBOR(data []byte) error {
 	if err := codec.Decode(data, (*headerFields)(h)); err != nil {
 		return err
 	}
+	return h.validateEncoding()
+}
+
+// validateEncoding rejects the headers whose digest would not cover all of their fields.
+func (h *Header) validateEncoding() error {
+	if len(h.Cohorts) > MaxCohortCount || len(h.TopicStripes) > MaxSplitCount {
+		return fmt.Errorf("header has cohortCount=%d and stripeSetCount=%d, limits are %d and %d", len(h.Cohorts), len(h.TopicStripes), MaxCohortCount, MaxSplitCount)
+	}
 	// The signatures of a version 1 header do not cover the fields that version 2 added.
 	if h.IsVersion1() {
 		return errors.New("header has protocolVersion=1 and the encoding of version 2")
@@ -79,10 +89,26 @@ func (h *Header) UnmarshalCBOR(data []byte) error {
 
 // ComputeDigest returns the message that authorities sign.
 func (h *Header) ComputeDigest() merkle.Hash {
-	if h.IsVersion1() {
+	switch {
+	case h.IsVersion1():
 		return codec.ComputeDigest("cohortnet/header/1", h)
+	case h.HasSections:
+		core := h.buildCore(h.buildSectionTree().Root())
+		return core.computeDigest()
 	}
 	return codec.ComputeDigest("cohortnet/header/2", h)
+}
+
+// SelectDigest completes a draft that follows previous, which is nil for the first header. The header that activates
+// Version4 keeps the digest and the fields of Version3, so that older releases verify it and report ErrUpgradeRequired.
+func (h *Header) SelectDigest(previous *Header) {
+	if h.HasSections = h.HasVersion4() && (previous == nil || previous.HasVersion4()); !h.HasSections {
+		*h = Header{
+			ProtocolVersion: h.ProtocolVersion, Network: h.Network, Generation: h.Generation, Epoch: h.Epoch, ActivatesAt: h.ActivatesAt, ExpiresAt: h.ExpiresAt,
+			Seed: h.Seed, RosterSize: h.RosterSize, Parameters: h.Parameters, Cohorts: h.Cohorts, Layout: h.Layout, TicketSigners: h.TicketSigners,
+			Replacements: h.Replacements, Extensions: h.Extensions, TicketQuorumSize: h.TicketQuorumSize, BannedKeys: h.BannedKeys,
+		}
+	}
 }
 
 // GetParameters returns the parameters in force under header. They are those of the genesis if header
@@ -129,16 +155,31 @@ type SignedHeader struct {
 
 // VerifyHeader checks signed against the genesis and returns its header. It ignores expiry.
 func (g *Genesis) VerifyHeader(signed *SignedHeader) (*Header, error) {
-	header := &signed.Header
-	if header.Network != g.NetworkID() {
-		return nil, fmt.Errorf("%w: header has network=%s, expected %s", codec.ErrMalformed, header.Network, g.NetworkID())
+	if err := g.verifyWhole(signed, signed.Header.ComputeDigest()); err != nil {
+		return nil, err
 	}
-	authorities, err := g.ApplyReplacements(header.Replacements)
-	if err == nil {
-		err = authorities.verifyQuorum(header.ComputeDigest(), signed.Signatures)
+	return &signed.Header, nil
+}
+
+// VerifyWholeView is VerifyHeader for the result of SignedHeader.View, which keeps the digest.
+func (g *Genesis) VerifyWholeView(view *HeaderView) error {
+	return g.verifyWhole(view.whole, view.GetDigest())
+}
+
+func (g *Genesis) verifyWhole(signed *SignedHeader, digest merkle.Hash) error {
+	if err := g.verifySignatures(signed.Header.Network, signed.Header.Replacements, digest, signed.Signatures); err != nil {
+		return fmt.Errorf("verify header: generation=%d: %w", signed.Header.Generation, err)
 	}
+	return nil
+}
+
+func (g *Genesis) verifySignatures(network record.NetworkID, chain []Replacement, digest merkle.Hash, signatures []AuthoritySignature) error {
+	if network != g.NetworkID() {
+		return fmt.Errorf("%w: header has network=%s, expected %s", codec.ErrMalformed, network, g.NetworkID())
+	}
+	authorities, err := g.ApplyReplacements(chain)
 	if err != nil {
-		return nil, fmt.Errorf("verify header: generation=%d: %w", header.Generation, err)
+		return err
 	}
-	return header, nil
+	return authorities.verifyQuorum(digest, signatures)
 }

@@ -60,34 +60,58 @@ func (h *Header) IsIndependentOf(generation uint64) bool {
 	return !slices.ContainsFunc(h.Cohorts, func(info CohortInfo) bool { return info.Term.Generation <= generation+1 })
 }
 
+// IsIndependentOf is Header.IsIndependentOf.
+func (v *HeaderView) IsIndependentOf(generation uint64) bool {
+	return !slices.ContainsFunc(v.schedules.schedules, func(schedule CohortSchedule) bool { return schedule.Term.Generation <= generation+1 })
+}
+
+// IsBarrier is Header.IsBarrier.
+func (v *HeaderView) IsBarrier() bool { return len(v.link) > 0 && !v.HasLink() }
+
+// HasLink is Header.HasLink.
+func (v *HeaderView) HasLink() bool { return len(v.link) > 0 && len(v.link[0]) > 0 }
+
 // ConflictsWith reports whether h and other cannot both belong to one history of the directory.
-func (h *Header) ConflictsWith(other *Header) bool {
+func (h *Header) ConflictsWith(other *Header) bool { return h.View().ConflictsWith(other.View()) }
+
+// ConflictsWith is Header.ConflictsWith, judged by the cores and by the cohorts' entries that both views know.
+func (v *HeaderView) ConflictsWith(other *HeaderView) bool {
 	switch {
-	case h.Generation == other.Generation:
-		return h.ComputeDigest() != other.ComputeDigest()
-	case h.Generation > other.Generation:
-		return !h.canFollow(other)
+	case v.Generation == other.Generation:
+		return v.GetDigest() != other.GetDigest()
+	case v.Generation > other.Generation:
+		return !v.canFollow(other)
 	default:
-		return !other.canFollow(h)
+		return !other.canFollow(v)
 	}
 }
 
-// canFollow reports whether a directory can issue h at some time after earlier, which has a lower generation.
-func (h *Header) canFollow(earlier *Header) bool {
-	if h.ActivatesAt < earlier.ActivatesAt || !ExtendsChain(h.Replacements, earlier.Replacements) {
+// canFollow reports whether a directory can issue v at some time after earlier, which has a lower generation.
+func (v *HeaderView) canFollow(earlier *HeaderView) bool {
+	if v.ActivatesAt < earlier.ActivatesAt || !ExtendsChain(v.Replacements, earlier.Replacements) {
 		return false
 	}
-	for index := range h.Cohorts {
-		if info := &h.Cohorts[index]; info.Generation <= earlier.Generation && (index >= len(earlier.Cohorts) || earlier.Cohorts[index] != *info) {
+	for index := range v.CountCohorts() {
+		if id := v.GetCohortID(index); id.Generation <= earlier.Generation && !v.hasSameCohort(id, earlier) {
 			return false
 		}
 	}
-	if slices.ContainsFunc(earlier.Cohorts, func(info CohortInfo) bool { return info.Generation > earlier.Generation }) {
+	if slices.ContainsFunc(earlier.schedules.schedules, func(schedule CohortSchedule) bool { return schedule.Generation > earlier.Generation }) {
 		return false
 	}
-	if h.Generation != earlier.Generation+1 || !h.HasLink() {
+	if v.Generation != earlier.Generation+1 || !v.HasLink() {
 		return true
 	}
-	digest := earlier.ComputeDigest()
-	return bytes.Equal(h.Extensions[0], digest[:])
+	digest := earlier.GetDigest()
+	return bytes.Equal(v.link[0], digest[:])
+}
+
+// hasSameCohort reports whether other lists the cohort with id as v does, as far as both know its entry.
+func (v *HeaderView) hasSameCohort(id CohortID, other *HeaderView) bool {
+	if !other.HasCohort(id) || *other.GetSchedule(id.Index) != *v.GetSchedule(id.Index) {
+		return false
+	}
+	info, isKnown := v.FindCohortInfo(id)
+	otherInfo, isOtherKnown := other.FindCohortInfo(id)
+	return !isKnown || !isOtherKnown || *info == *otherInfo
 }

@@ -40,7 +40,7 @@ type PinRequest struct {
 	// ReplicaCount is the number of pool peers that the client expects to follow the topic.
 	// A server among them starts following it.
 	ReplicaCount uint16
-	// Padding lets a client without an address token receive a larger response.
+	// Padding lets a client without an address token receive a larger response. It can start with a HeaderQuery.
 	Padding []byte
 }
 
@@ -86,7 +86,7 @@ type PinResponse struct {
 	_         struct{} `cbor:",toarray"`
 	Proof     *snapshot.IndexProof
 	Keys      AbsentKeys
-	Headers   []epoch.SignedHeader
+	Headers   []epoch.HeaderUpdate
 	Referrals Referrals
 	Capacity
 	// IsOverloaded is set if the server has omitted Proof for lack of bandwidth.

@@ -34,7 +34,7 @@ type ResolveRequest struct {
 	// KnownGeneration is the client's latest generation, or 0. The server sends those of its two
 	// latest headers that are newer, with referrals to their new cohorts.
 	KnownGeneration uint64
-	// Generation asks for one older header, unless it is 0.
+	// Generation asks for the whole header of one generation, unless it is 0.
 	Generation uint64
 	// Descriptor asks for the descriptor with this digest.
 	Descriptor *merkle.Hash
@@ -44,14 +44,14 @@ type ResolveRequest struct {
 	Topic *record.TopicID
 	// ReplicaCount is the least number of pool peers from which the replicas of Topic are drawn.
 	ReplicaCount uint16
-	// Padding lets a client without an address token receive a larger response.
+	// Padding lets a client without an address token receive a larger response. It can start with a HeaderQuery.
 	Padding []byte
 }
 
 // ResolveResponse holds what the server had cached. The server never waits for a third party.
 type ResolveResponse struct {
 	_          struct{} `cbor:",toarray"`
-	Headers    []epoch.SignedHeader
+	Headers    []epoch.HeaderUpdate
 	Descriptor []byte
 	// Holders is an unverified hint: peers that should have the requested descriptor.
 	Holders []netip.AddrPort

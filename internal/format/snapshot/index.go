@@ -7,9 +7,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
 )
 
 // ManifestEntry describes one leaf shard as its own cohort certified it.
@@ -99,8 +101,26 @@ func (p *IndexProof) Verify(header *epoch.Header, cohort *epoch.Cohort, shard ep
 
 // VerifyPath is the part of Verify that excludes Certificate.Verify.
 func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error {
-	checkpoint, layout := &p.Certificate.Checkpoint, &header.Layout
-	owner := header.FindOwner(shard)
+	return p.verifyPath(shard, header.FindOwner(shard), header.Layout.IsLeaf(shard), header.Layout.IsSplit(shard))
+}
+
+// VerifyTopic is Verify for the root shard of topic. It fails unless view knows the entry of the topic's root cohort.
+func (p *IndexProof) VerifyTopic(view *epoch.HeaderView, cohort *epoch.Cohort, topic record.TopicID) error {
+	owner, isSplit := view.FindRootCohort(topic), view.IsSplit(topic)
+	if err := p.verifyPath(epoch.GetRootShard(topic), owner, !isSplit, isSplit); err != nil {
+		return err
+	}
+	info, _ := view.FindCohortInfo(owner)
+	claims, err := p.Certificate.buildClaims(view.Network, info, cohort)
+	if err != nil {
+		return err
+	}
+	return certificate.Verify(claims...)
+}
+
+// verifyPath takes what the header states of shard.
+func (p *IndexProof) verifyPath(shard epoch.ShardID, owner epoch.CohortID, isLeaf, isSplit bool) error {
+	checkpoint := &p.Certificate.Checkpoint
 	if p.Summary.Shard != shard || checkpoint.Cohort != owner || !checkpoint.IsReadable() {
 		return fmt.Errorf("%w: proof has shard=%s, cohort=%s, kind=%d; expected shard=%s, cohort=%s",
 			ErrInvalid, p.Summary.Shard, checkpoint.Cohort, checkpoint.Kind, shard, owner)
@@ -108,7 +128,7 @@ func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error
 	if checkpoint.Kind == KindManifest && len(p.Summary.Manifest) == 0 {
 		return fmt.Errorf("%w: a manifest certificate does not prove the records of shard=%s", ErrInvalid, shard)
 	}
-	if err := p.Summary.validate(layout); err != nil {
+	if err := p.Summary.validate(isLeaf, isSplit); err != nil {
 		return err
 	}
 	root := checkpoint.Root
@@ -121,16 +141,16 @@ func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error
 	return merkle.VerifyInclusion(root, p.Summary.commit(), p.Path)
 }
 
-// validate checks that s is a leaf of layout, or a split topic's root with a complete manifest.
-func (s *Summary) validate(layout *epoch.Layout) error {
-	if len(s.Manifest) == 0 && layout.IsLeaf(s.Shard) {
+// validate checks that s is a leaf, or a split topic's root with a complete manifest.
+func (s *Summary) validate(isLeaf, isSplit bool) error {
+	if len(s.Manifest) == 0 && isLeaf {
 		return nil
 	}
 	prefixes := make([]epoch.Prefix, len(s.Manifest))
 	for i := range s.Manifest {
 		prefixes[i] = s.Manifest[i].Prefix
 	}
-	if s.Shard.Prefix != epoch.RootPrefix || !layout.IsSplit(s.Shard) || !epoch.IsCover(prefixes) || s.Root != (merkle.Hash{}) {
+	if s.Shard.Prefix != epoch.RootPrefix || !isSplit || !epoch.IsCover(prefixes) || s.Root != (merkle.Hash{}) {
 		return fmt.Errorf("%w: shard=%s is neither a leaf nor a split root whose manifest covers the topic", ErrInvalid, s.Shard)
 	}
 	return nil

@@ -40,9 +40,7 @@ func buildAuthorityRules() []rule {
 			return altered
 		}),
 		newRule(OutgoingResponse, rpc.Resolve, func(l *Liar, c *resolveCall) verdict {
-			for i := range c.response.Headers {
-				l.forgeHeader(&c.response.Headers[i])
-			}
+			l.editHeaders(c.response.Headers, l.forgeHeader)
 			return reportAlteredIf(len(c.response.Headers) > 0)
 		}),
 	}

@@ -34,11 +34,11 @@ func withholdLatestHeader(_ *Liar, c *resolveCall) verdict {
 	}
 	oldest := c.response.Headers[0]
 	for _, signed := range c.response.Headers {
-		if signed.Header.Generation < oldest.Header.Generation {
+		if signed.GetGeneration() < oldest.GetGeneration() {
 			oldest = signed
 		}
 	}
-	c.response.Headers = []epoch.SignedHeader{oldest}[:min(len(c.response.Headers)-1, 1)]
+	c.response.Headers = []epoch.HeaderUpdate{oldest}[:min(len(c.response.Headers)-1, 1)]
 	return altered
 }
 
@@ -57,11 +57,11 @@ func (l *Liar) misrouteResolution(c *resolveCall) verdict {
 	case 0:
 		response.Headers, response.Descriptor = nil, nil
 	case 1:
-		for _, signed := range response.Headers {
+		l.editHeaders(response.Headers, func(signed *epoch.SignedHeader) {
 			for i := range signed.Header.Cohorts {
 				signed.Header.Cohorts[i].Descriptor = epoch.HashDescriptor(response.Descriptor)
 			}
-		}
+		})
 	}
 	return altered
 }

@@ -71,11 +71,18 @@ func (l *Liar) fetchFromOwnSeat(request *message.FetchRequest) *message.FetchRes
 
 // findHeader returns the header of generation from the honest peer's resolver, or nil.
 func (l *Liar) findHeader(generation uint64) *epoch.Header {
+	if signed := l.findSignedHeader(generation); signed != nil {
+		return &signed.Header
+	}
+	return nil
+}
+
+func (l *Liar) findSignedHeader(generation uint64) *epoch.SignedHeader {
 	response := queryOwnPeer(l, rpc.Resolve, &message.ResolveRequest{KnownGeneration: math.MaxUint32, Generation: generation})
 	if response == nil || len(response.Headers) == 0 {
 		return nil
 	}
-	return &response.Headers[0].Header
+	return response.Headers[0].Whole
 }
 
 // cohortInfo is a cohort with the header of its generation.

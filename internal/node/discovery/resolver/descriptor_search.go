@@ -18,13 +18,17 @@ import (
 // maxChainLength calls lead from a contact, through a member of any cohort, to one of the requested cohort.
 const maxChainLength = 3
 
-// SearchDescriptor tries to cache the cohort that header lists at index, at a bounded cost to its members and none to the
+// SearchDescriptor tries to cache the cohort with id, at a bounded cost to its members and none to the
 // authorities. It asks holders, and then follows the referrals of up to chainCount contacts, each to one member.
 // Liars cannot choose the contacts, so every chain has the same chance, whatever other hints the client has taken.
-func (r *Resolver) SearchDescriptor(ctx context.Context, header *epoch.Header, index int, holders []netip.AddrPort, chainCount int) {
+func (r *Resolver) SearchDescriptor(ctx context.Context, id epoch.CohortID, holders []netip.AddrPort, chainCount int) {
 	ctx, span := trace.Start(ctx, trace.Header)
 	defer span.End()
-	digest := header.Cohorts[index].Descriptor
+	info, err := r.resolveCohortInfo(ctx, id)
+	if err != nil {
+		return // The caller inspects the cache.
+	}
+	digest := info.Descriptor
 	query := &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &digest}
 	call := func(ctx context.Context, address netip.AddrPort) ([]byte, error) {
 		return r.followReferrals(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true, SmallResponse: true}), address, query, slices.Contains(holders, address))
@@ -38,7 +42,7 @@ func (r *Resolver) SearchDescriptor(ctx context.Context, header *epoch.Header, i
 			if len(encoded) == 0 {
 				return request.ErrInsufficient
 			}
-			return request.MarkInvalid(r.addListedDescriptor(header, encoded))
+			return request.MarkInvalid(r.addListedDescriptor(info, encoded))
 		})
 	})
 }

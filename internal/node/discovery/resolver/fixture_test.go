@@ -136,7 +136,7 @@ func (f *fixture) corruptPeers(stride int) {
 		responses := [][]byte{
 			nil,
 			rpc.Resolve.EncodeResponse(&message.ResolveResponse{Holders: silentAddresses, Peers: silentAddresses}),
-			rpc.Resolve.EncodeResponse(&message.ResolveResponse{Headers: []epoch.SignedHeader{forged}}),
+			rpc.Resolve.EncodeResponse(&message.ResolveResponse{Headers: []epoch.HeaderUpdate{{Whole: &forged}}}),
 			rpc.Resolve.EncodeResponse(&message.ResolveResponse{Descriptor: codec.Encode(epoch.Descriptor{Epoch: 1})}),
 		}
 		f.network.SetHandler(index, func(context.Context, netip.AddrPort, []byte) []byte { return responses[index/stride%len(responses)] })

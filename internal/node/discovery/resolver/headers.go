@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 )
 
 const (
 	// A serving peer retains serverHeaderCount headers for handovers, and a client clientHeaderCount.
-	// Both also retain the headers that created the current cohorts.
+	// Unless it only looks up, it also retains the headers that created the current cohorts.
 	serverHeaderCount = 128
 	clientHeaderCount = 3
 	// Up to maxUsedHeaderCount further ones stay while requests need them.
@@ -22,21 +23,23 @@ const (
 )
 
 // headerCache holds verified headers of one history. It can have gaps. It is safe for concurrent use.
+// Only with isLookupOnly does it hold views that are not whole; whole_headers.go has the methods that return whole ones.
 type headerCache struct {
-	genesis  *epoch.Genesis
-	capacity int
-	uses     headerUses
+	genesis      *epoch.Genesis
+	capacity     int
+	isLookupOnly bool
+	uses         headerUses
 
 	mutex       sync.RWMutex
-	headers     []*epoch.SignedHeader // by ascending generation; replaced, never modified
-	announcedAt time.Time             // when the latest header was cached
+	views       []*epoch.HeaderView // by ascending generation; replaced, never modified
+	announcedAt time.Time           // when the latest header was cached
 	changed     chan struct{}
 }
 
-func (c *headerCache) getHeaders() []*epoch.SignedHeader {
+func (c *headerCache) getViews() []*epoch.HeaderView {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.headers
+	return c.views
 }
 
 func (c *headerCache) getAnnouncementTime() time.Time {
@@ -53,129 +56,129 @@ func (c *headerCache) Changed() <-chan struct{} {
 	return c.changed
 }
 
-// findNewest returns the newest header that matches, or nil.
-func (c *headerCache) findNewest(matches func(*epoch.Header) bool) *epoch.SignedHeader {
-	for _, signed := range slices.Backward(c.getHeaders()) {
-		if matches(&signed.Header) {
-			return signed
+// findNewest returns the newest view that matches, or nil.
+func (c *headerCache) findNewest(matches func(*epoch.HeaderView) bool) *epoch.HeaderView {
+	for _, view := range slices.Backward(c.getViews()) {
+		if matches(view) {
+			return view
 		}
 	}
 	return nil
 }
 
-func stripSignatures(signed *epoch.SignedHeader) *epoch.Header {
-	if signed == nil {
-		return nil
-	}
-	return &signed.Header
+// GetView returns the cached view of generation, or nil.
+func (c *headerCache) GetView(generation uint64) *epoch.HeaderView {
+	return c.findNewest(func(v *epoch.HeaderView) bool { return v.Generation == generation })
 }
 
-// GetSignedHeader returns the cached header of generation with its signatures, or nil.
-func (c *headerCache) GetSignedHeader(generation uint64) *epoch.SignedHeader {
-	return c.findNewest(func(h *epoch.Header) bool { return h.Generation == generation })
+// GetLatestView returns the view of the newest cached header, which may not be active yet, or nil.
+func (c *headerCache) GetLatestView() *epoch.HeaderView {
+	return c.findNewest(func(*epoch.HeaderView) bool { return true })
 }
 
-func (c *headerCache) getCachedHeader(generation uint64) *epoch.Header {
-	return stripSignatures(c.GetSignedHeader(generation))
-}
-
-// GetLatestHeader returns the newest cached header, which may not be active yet, or nil.
-func (c *headerCache) GetLatestHeader() *epoch.Header {
-	return stripSignatures(c.findNewest(func(*epoch.Header) bool { return true }))
-}
-
-// GetLatestGeneration returns the generation of the newest cached header, or 0.
+// GetLatestGeneration returns the generation of GetLatestView, or 0.
 func (c *headerCache) GetLatestGeneration() uint64 {
-	if latest := c.GetLatestHeader(); latest != nil {
+	if latest := c.GetLatestView(); latest != nil {
 		return latest.Generation
 	}
 	return 0
 }
 
-// GetActiveHeader returns the newest cached header that has been activated at now, or nil if there is
+// GetActiveView returns the view of the newest cached header that has been activated at now, or nil if there is
 // none or it has expired. A successor that the peer has not heard of may be active instead.
-func (c *headerCache) GetActiveHeader(now int64) *epoch.Header {
-	header := stripSignatures(c.findNewest(func(h *epoch.Header) bool { return h.ActivatesAt <= now }))
-	if header == nil || now >= header.ExpiresAt {
+func (c *headerCache) GetActiveView(now int64) *epoch.HeaderView {
+	view := c.findNewest(func(v *epoch.HeaderView) bool { return v.ActivatesAt <= now })
+	if view == nil || now >= view.ExpiresAt {
 		return nil
 	}
-	return header
+	return view
 }
 
-// FindReadHeader returns a cached header whose owner of shard serves its reads at now, as far as the
+// FindReadView returns a cached view whose root cohort of topic serves its reads at now, as far as the
 // cache shows. It returns nil only if the cache is empty.
-func (c *headerCache) FindReadHeader(shard epoch.ShardID, now int64) *epoch.Header {
+func (c *headerCache) FindReadView(topic record.TopicID, now int64) *epoch.HeaderView {
+	return c.findServing(now, func(v *epoch.HeaderView) (int, bool) { return v.FindRootCohort(topic).Index, true })
+}
+
+// findServing is FindReadView for the cohort whose index findOwner returns. It skips the views for which that reports false.
+func (c *headerCache) findServing(now int64, findOwner func(*epoch.HeaderView) (int, bool)) *epoch.HeaderView {
 	for _, activatedBy := range [...]int64{now - handoverLag, now} {
-		if signed := c.findNewest(func(h *epoch.Header) bool { return h.Cohorts[h.Layout.FindCohort(shard)].ActivatesAt <= activatedBy }); signed != nil {
-			return &signed.Header
+		if view := c.findNewest(func(v *epoch.HeaderView) bool {
+			index, isKnown := findOwner(v)
+			return isKnown && v.GetSchedule(index).ActivatesAt <= activatedBy
+		}); view != nil {
+			return view
 		}
 	}
-	return c.GetLatestHeader()
+	return c.GetLatestView()
 }
 
-// FindListingHeader returns a cached header that lists the cohort with id, or nil. It prefers the
-// newest one that is active at now.
-func (c *headerCache) FindListingHeader(id epoch.CohortID, now int64) *epoch.SignedHeader {
-	if active := c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) && h.ActivatesAt <= now }); active != nil {
+// FindListingView returns a cached view that knows the entry of the cohort with id, and that entry, or nil for both.
+// It prefers the newest one that is active at now.
+func (c *headerCache) FindListingView(id epoch.CohortID, now int64) (*epoch.HeaderView, *epoch.CohortInfo) {
+	view := c.findListing(now, func(v *epoch.HeaderView) bool {
+		_, isKnown := v.FindCohortInfo(id)
+		return isKnown
+	})
+	if view == nil {
+		return nil, nil
+	}
+	info, _ := view.FindCohortInfo(id)
+	return view, info
+}
+
+// findListing returns the newest view that matches and is active at now, or else the newest that matches. It records the use.
+func (c *headerCache) findListing(now int64, matches func(*epoch.HeaderView) bool) *epoch.HeaderView {
+	if active := c.findNewest(func(v *epoch.HeaderView) bool { return v.ActivatesAt <= now && matches(v) }); active != nil {
 		return c.uses.recordUse(active)
 	}
-	return c.uses.recordUse(c.findNewest(func(h *epoch.Header) bool { return h.HasCohort(id) }))
+	return c.uses.recordUse(c.findNewest(matches))
 }
 
 // HasEnded reports whether a cached header shows that the successors of the cohort with id could
 // issue receipts at timestamp. A certificate of that time can lack saved writes.
 func (c *headerCache) HasEnded(id epoch.CohortID, timestamp int64) bool {
 	slotDuration := c.genesis.Parameters.RoundInterval
-	return c.findNewest(func(h *epoch.Header) bool {
-		firstSlot := (h.ActivatesAt + slotDuration - 1) / slotDuration
-		return h.Generation > id.Generation && !h.HasCohort(id) && timestamp > (firstSlot+epoch.HandoverSlotCount)*slotDuration
+	return c.findNewest(func(v *epoch.HeaderView) bool {
+		firstSlot := (v.ActivatesAt + slotDuration - 1) / slotDuration
+		return v.Generation > id.Generation && !v.HasCohort(id) && timestamp > (firstSlot+epoch.HandoverSlotCount)*slotDuration
 	}) != nil
 }
 
-// FindHeaderBefore returns the cached header that precedes generation, or nil. Before a barrier that is the newest earlier one.
-func (c *headerCache) FindHeaderBefore(generation uint64) *epoch.Header {
-	if !c.isBarrier(generation) {
-		return c.getCachedHeader(generation - 1)
-	}
-	return stripSignatures(c.findNewest(func(h *epoch.Header) bool { return h.Generation < generation }))
-}
-
 func (c *headerCache) isBarrier(generation uint64) bool {
-	header := c.getCachedHeader(generation)
-	return header != nil && header.IsBarrier()
+	view := c.GetView(generation)
+	return view != nil && view.IsBarrier()
 }
 
-// ListHeaders returns the cached headers in ascending order of generation.
-func (c *headerCache) ListHeaders() (headers []*epoch.Header) {
-	for _, signed := range c.getHeaders() {
-		headers = append(headers, &signed.Header)
-	}
-	return headers
-}
-
-// insertHeader retains a verified header unless listCompatible rejects it, and returns the cached copy.
-func (c *headerCache) insertHeader(added *epoch.SignedHeader, now, activeAt int64) (*epoch.Header, error) {
+// insertView retains a verified view unless listCompatible rejects it, and returns the cached view of its generation.
+func (c *headerCache) insertView(added *epoch.HeaderView, now, activeAt int64) (*epoch.HeaderView, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	headers, err := c.listCompatible(&added.Header, activeAt)
+	views, err := c.listCompatible(added, activeAt)
 	if err != nil {
 		return nil, err
 	}
-	index, isCached := slices.BinarySearchFunc(headers, added, compareGenerations)
-	if isCached {
-		return &headers[index].Header, nil
+	index, isCached := slices.BinarySearchFunc(views, added, func(a, b *epoch.HeaderView) int { return cmp.Compare(a.Generation, b.Generation) })
+	switch {
+	case isCached && views[index].GetWhole() != nil:
+		return views[index], nil
+	case isCached:
+		added = added.MergeKnown(views[index])
+		views[index] = added
+	default:
+		if index > 0 {
+			added = added.MergeKnown(views[index-1])
+		}
+		if index == len(views) {
+			c.announcedAt = time.Now()
+		}
+		views = slices.Insert(views, index, added)
 	}
-	if index == len(headers) {
-		c.announcedAt = time.Now()
-	} else {
+	if index < len(views)-1 {
 		c.uses.recordUse(added) // an older header arrives because a request needs it
 	}
-	c.headers = c.selectRetained(slices.Insert(headers, index, added), added, now)
+	c.views = c.selectRetained(views, added, now)
 	close(c.changed)
 	c.changed = make(chan struct{})
-	return &added.Header, nil
-}
-
-func compareGenerations(a, b *epoch.SignedHeader) int {
-	return cmp.Compare(a.Header.Generation, b.Header.Generation)
+	return added, nil
 }

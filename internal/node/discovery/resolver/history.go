@@ -25,37 +25,50 @@ var (
 
 // listCompatible returns the cached headers that remain if added is cached, or the reason to reject added.
 // Only a header that is active at activeAt limits what an earlier authority set can claim. It requires c.mutex.
-func (c *headerCache) listCompatible(added *epoch.Header, activeAt int64) ([]*epoch.SignedHeader, error) {
-	chain := []epoch.Replacement(c.genesis.Replacements)
-	if len(c.headers) > 0 {
-		chain = c.headers[len(c.headers)-1].Header.Replacements
+func (c *headerCache) listCompatible(added *epoch.HeaderView, activeAt int64) ([]*epoch.HeaderView, error) {
+	chain := c.getChain(nil)
+	if len(c.views) > 0 {
+		chain = c.views[len(c.views)-1].Replacements
 	}
 	isCurrent := epoch.ExtendsChain(added.Replacements, chain)
-	isLinked := slices.ContainsFunc(c.headers, func(cached *epoch.SignedHeader) bool {
-		return cached.Header.Generation == added.Generation+1 && cached.Header.HasLink() && !cached.Header.ConflictsWith(added)
-	})
-	// The cohorts of such a header have either ended or are listed by the current authorities too.
-	isPast := slices.ContainsFunc(c.headers, func(cached *epoch.SignedHeader) bool {
-		return cached.Header.Generation > added.Generation && len(cached.Header.Replacements) == len(chain) && cached.Header.ActivatesAt <= activeAt
+	isLinked := slices.ContainsFunc(c.views, func(cached *epoch.HeaderView) bool { return isLinkedTo(cached, added) })
+	// The cohorts of such a header have either ended or are listed by the current authorities too. Only whole headers show the latter.
+	isPast := isWhole(added) && slices.ContainsFunc(c.views, func(cached *epoch.HeaderView) bool {
+		return isWhole(cached) && cached.Generation > added.Generation && len(cached.Replacements) == len(chain) && cached.ActivatesAt <= activeAt
 	})
 	if !isCurrent && !isLinked && !isPast {
 		return nil, fmt.Errorf("%w: generation=%d has replacementCount=%d, expected %d", ErrSuperseded, added.Generation, len(added.Replacements), len(chain))
 	}
-	var compatible []*epoch.SignedHeader
-	for _, cached := range c.headers {
-		cachedCount := len(cached.Header.Replacements)
+	var compatible []*epoch.HeaderView
+	for _, cached := range c.views {
+		cachedCount := len(cached.Replacements)
 		switch {
-		case !cached.Header.ConflictsWith(added):
+		case !isWhole(added) && cachedCount < len(added.Replacements) && !isLinkedTo(added, cached):
+			// A superseded set can have given other keys to a cohort whose section added lacks.
+		case !cached.ConflictsWith(added):
 			compatible = append(compatible, cached)
 		case isCurrent && cachedCount < len(added.Replacements), isLinked && cachedCount < len(chain):
 			// A superseded set signed the cached header, and later authorities contradict it.
 		case isCurrent:
-			return nil, fmt.Errorf("%w: generation=%d contradicts generation=%d", ErrConflict, added.Generation, cached.Header.Generation)
+			return nil, fmt.Errorf("%w: generation=%d contradicts generation=%d", ErrConflict, added.Generation, cached.Generation)
 		default:
-			return nil, fmt.Errorf("%w: generation=%d contradicts generation=%d", ErrSuperseded, added.Generation, cached.Header.Generation)
+			return nil, fmt.Errorf("%w: generation=%d contradicts generation=%d", ErrSuperseded, added.Generation, cached.Generation)
 		}
 	}
 	return compatible, nil
+}
+
+// isLinkedTo reports whether later commits to all of earlier.
+func isLinkedTo(later, earlier *epoch.HeaderView) bool {
+	return later.Generation == earlier.Generation+1 && later.HasLink() && !later.ConflictsWith(earlier)
+}
+
+// getChain returns the replacements of latest, or those of the genesis file if latest is nil.
+func (c *headerCache) getChain(latest *epoch.HeaderView) []epoch.Replacement {
+	if latest == nil {
+		return c.genesis.Replacements
+	}
+	return latest.Replacements
 }
 
 // IsOtherHistory reports whether err rejects a header for its history, which does not prove its sender faulty.
@@ -63,11 +76,12 @@ func IsOtherHistory(err error) bool {
 	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrConflict)
 }
 
-// queueConflict passes signed and a cached header that contradicts it to reportConflicts.
-func (r *Resolver) queueConflict(signed *epoch.SignedHeader) {
-	if cached := r.findNewest(signed.Header.ConflictsWith); cached != nil {
+// queueConflict passes view and a cached header that contradicts it to reportConflicts.
+func (r *Resolver) queueConflict(view *epoch.HeaderView) {
+	r.hasSeenConflict.Store(true)
+	if cached := r.findNewest(view.ConflictsWith); cached != nil {
 		select {
-		case r.conflicts <- [2]*epoch.SignedHeader{signed, cached}:
+		case r.conflicts <- [2]*epoch.HeaderView{view, cached}:
 		default:
 		}
 	}
@@ -82,11 +96,11 @@ func (r *Resolver) reportConflicts(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case headers := <-r.conflicts:
-			r.config.Logger.Warn("the authorities have signed two histories", "generation", headers[0].Header.Generation, "cached_generation", headers[1].Header.Generation)
+			r.config.Logger.Warn("the authorities have signed two histories", "generation", headers[0].Generation, "cached_generation", headers[1].Generation)
 			for _, address := range SampleAddresses(r.listAuthorities(), hintQuota) {
-				for _, signed := range headers {
+				for _, view := range slices.DeleteFunc(slices.Clone(headers[:]), func(v *epoch.HeaderView) bool { return !isWhole(v) }) {
 					callContext, cancel := context.WithTimeout(ctx, callTimeout)
-					_, _ = rpc.ReportHeader.Call(callContext, r.config.Client, address, signed) // a lasting conflict recurs with each poll
+					_, _ = rpc.ReportHeader.Call(callContext, r.config.Client, address, view.GetWhole()) // a lasting conflict recurs with each poll
 					cancel()
 				}
 			}

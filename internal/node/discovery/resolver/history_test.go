@@ -75,7 +75,7 @@ func TestGenesisFileExcludesEarlierAuthoritySets(t *testing.T) {
 
 		f.genesis.Replacements, _ = f.replaceAuthority(1)
 		r = f.startPeer(0, directory)
-		f.check(r.AddHeaders([]epoch.SignedHeader{*forged})) // a peer that lags is not faulty
+		f.check(r.AddHeaders([]epoch.HeaderUpdate{{Whole: forged}})) // a peer that lags is not faulty
 		if generation, contactCount := r.GetLatestGeneration(), len(r.ListContacts()); generation != 0 || contactCount == 0 {
 			t.Errorf("generation=%d, contactCount=%d, expected only the stored contacts", generation, contactCount)
 		}

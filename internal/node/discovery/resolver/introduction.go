@@ -14,7 +14,7 @@ import (
 
 // KnowsPeers reports whether the resolver has another source of headers than the authorities of the genesis.
 func (r *Resolver) KnowsPeers() bool {
-	return r.GetLatestHeader() != nil || len(r.ListContacts()) > 0 || len(r.config.ListBootstrapPeers()) > 0
+	return r.GetLatestView() != nil || len(r.ListContacts()) > 0 || len(r.config.ListBootstrapPeers()) > 0
 }
 
 // FindTopicGeneration returns the oldest generation whose header lists all the cohorts that have held topic
@@ -46,17 +46,29 @@ func (r *Resolver) ExpectChain(digest []byte) { r.expectedChain.Store(&digest) }
 
 // CheckFirstHeaders returns ErrSuperseded if no header is cached, and the newest of headers, which a peer has sent,
 // lacks the chain of ExpectChain. The first header decides which later ones are accepted, and superseded keys can sign one.
-func (r *Resolver) CheckFirstHeaders(headers []epoch.SignedHeader) error {
+func (r *Resolver) CheckFirstHeaders(headers []epoch.HeaderUpdate) error {
 	expected := r.expectedChain.Load()
-	if expected == nil || len(headers) == 0 || r.GetLatestHeader() != nil {
+	if expected == nil || len(headers) > maxHeaderCount || r.GetLatestView() != nil {
 		return nil
 	}
+	headers, err := r.expandDifferences(headers)
+	if err != nil || len(headers) == 0 {
+		return nil // AddHeaders adds none.
+	}
 	// Of equal generations, this selects the one that AddHeaders adds first.
-	newest := slices.MaxFunc(headers, func(a, b epoch.SignedHeader) int { return compareGenerations(&a, &b) }).Header
-	if !bytes.Equal(epoch.ComputeChainDigest(newest.Replacements), *expected) {
-		return fmt.Errorf("%w: generation=%d has replacementCount=%d, and an authority names another chain", ErrSuperseded, newest.Generation, len(newest.Replacements))
+	newest := slices.MaxFunc(headers, compareGenerations)
+	if !bytes.Equal(findChainDigest(newest), *expected) {
+		return fmt.Errorf("%w: an authority names another chain than that of generation=%d", ErrSuperseded, newest.GetGeneration())
 	}
 	return nil
+}
+
+// findChainDigest returns the epoch.ComputeChainDigest that update, which is no difference, claims.
+func findChainDigest(update epoch.HeaderUpdate) []byte {
+	if update.Proof != nil {
+		return update.Proof.Core.ChainDigest
+	}
+	return epoch.ComputeChainDigest(update.Whole.Header.Replacements)
 }
 
 // FetchGeneration returns nil once a header of at least generation is cached. It asks the nearest of holders first.

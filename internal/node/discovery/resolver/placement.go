@@ -21,11 +21,11 @@ const (
 
 // CountBaseReplicas returns the number of replicas that follow topic without any load. An unsplit
 // topic needs none, because each member of its cohort holds all of it.
-func CountBaseReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID) int {
-	if !header.Layout.IsSplit(epoch.GetRootShard(topic)) {
+func CountBaseReplicas(header epoch.TopicReader, cohort *epoch.Cohort, topic record.TopicID) int {
+	if header.CountShards(topic) == 1 {
 		return 0
 	}
-	return min(countReserve(&header.Parameters, len(header.Layout.ListLeaves(topic))), (len(cohort.Replicas)+1)/2)
+	return min(countReserve(header.GetParameters(), header.CountShards(topic)), (len(cohort.Replicas)+1)/2)
 }
 
 // countReserve returns the replicas, in all regions together, that absorb a surge on a topic of shardCount shards.
@@ -55,7 +55,7 @@ func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
 }
 
 // SampleReplicas returns referrals to the replicas of topic: at least minCount pool peers, and its base replicas.
-func SampleReplicas(header *epoch.Header, cohort *epoch.Cohort, topic record.TopicID, minCount int) ReplicaSample {
+func SampleReplicas(header epoch.TopicReader, cohort *epoch.Cohort, topic record.TopicID, minCount int) ReplicaSample {
 	replicas := ListReplicas(cohort, topic, max(minCount, CountBaseReplicas(header, cohort, topic)))
 	return ReplicaSample{SampleAddresses(replicas, message.MaxReferralCount), len(replicas)}
 }

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
@@ -40,8 +39,8 @@ const (
 // query describes one fetch. Every response feeds the cache, and the query ends when the cache satisfies it.
 type query struct {
 	request message.ResolveRequest
-	// header lists the requested descriptor, if there is one. The cache can drop it while the query runs.
-	header *epoch.Header
+	// info is the entry of the requested descriptor, if there is one. The cache can drop its header while the query runs.
+	info   *epoch.CohortInfo
 	policy request.Policy
 	// hints are asked before other peers. Responses add to them.
 	hints []netip.AddrPort
@@ -90,6 +89,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 		if !isRetry {
 			padded.Padding = client.MakePadding(address, q.responseLength)
 		}
+		padded.Padding = r.PrependHeaderQuery(padded.Padding)
 		if r.isAuthority(address) {
 			r.unansweredAt.Store(new(time.Now()))
 		}
@@ -136,7 +136,7 @@ func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *messa
 	if err := r.CheckFirstHeaders(response.Headers); err != nil && !r.isAuthority(from) {
 		return err
 	}
-	if err := r.applyResponse(from, q.header, response); err != nil {
+	if err := r.applyResponse(from, q.info, response); err != nil {
 		return request.MarkInvalid(err)
 	}
 	q.answerCount++
@@ -148,8 +148,8 @@ func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *messa
 	return request.ErrInsufficient
 }
 
-// applyResponse verifies response and adds its contents to the cache. header is that of the query.
-func (r *Resolver) applyResponse(from netip.AddrPort, header *epoch.Header, response *message.ResolveResponse) error {
+// applyResponse verifies response and adds its contents to the cache. info is that of the query.
+func (r *Resolver) applyResponse(from netip.AddrPort, info *epoch.CohortInfo, response *message.ResolveResponse) error {
 	if err := r.AddHeaders(response.Headers); err != nil {
 		return err
 	}
@@ -160,21 +160,7 @@ func (r *Resolver) applyResponse(from netip.AddrPort, header *epoch.Header, resp
 	}
 	r.AddReferrals(from, &response.Referrals)
 	if len(response.Descriptor) > 0 {
-		return r.addListedDescriptor(header, response.Descriptor)
-	}
-	return nil
-}
-
-// AddHeaders is AddHeader for the headers of one response, newest first, because a header can vouch for
-// earlier ones. It skips those of another history. An error means that the sender is faulty.
-func (r *Resolver) AddHeaders(headers []epoch.SignedHeader) error {
-	if len(headers) > maxHeaderCount {
-		return fmt.Errorf("%w: headerCount=%d, limit is %d", codec.ErrMalformed, len(headers), maxHeaderCount)
-	}
-	for _, signed := range slices.SortedStableFunc(slices.Values(headers), func(a, b epoch.SignedHeader) int { return compareGenerations(&b, &a) }) {
-		if _, err := r.AddHeader(&signed); err != nil && !IsOtherHistory(err) {
-			return err
-		}
+		return r.addListedDescriptor(info, response.Descriptor)
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referr
 
 func (r *Resolver) isReferralObsolete(id epoch.CohortID) bool {
 	const retention = 4 * epoch.MaxSnapshotAge // for the lookups that have pinned a cohort's last snapshot
-	return r.FindListingHeader(id, math.MaxInt64) == nil || r.HasEnded(id, r.now()-retention)
+	return r.findListing(math.MaxInt64, func(v *epoch.HeaderView) bool { return v.HasCohort(id) }) == nil || r.HasEnded(id, r.now()-retention)
 }
 
 // ParseReplicas returns the replicas that sender reported.
@@ -116,10 +116,10 @@ func (r *Resolver) AppendReferral(referrals *message.Referrals, id epoch.CohortI
 }
 
 // AppendNewReferrals is AppendReferral for the cohorts of header that were created after knownGeneration.
-func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoch.Header, knownGeneration uint64) {
-	for index, info := range header.Cohorts {
-		if info.Generation > knownGeneration {
-			r.AppendReferral(referrals, header.GetCohortID(index))
+func (r *Resolver) AppendNewReferrals(referrals *message.Referrals, header *epoch.HeaderView, knownGeneration uint64) {
+	for index := range header.CountCohorts() {
+		if id := header.GetCohortID(index); id.Generation > knownGeneration {
+			r.AppendReferral(referrals, id)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 		hints:          r.listEntryPoints(),
 		responseLength: r.EstimateHeaderLength() + locationLength,
 	}
-	if r.GetActiveHeader(r.now()) == nil {
+	if r.GetActiveView(r.now()) == nil {
 		// Every new seeker passes through the authorities, so it asks only one of them at first.
 		initialCount := min(len(r.config.ListBootstrapPeers())+1, refreshPeerCount)
 		q.policy = request.Policy{InitialCount: initialCount, PlanPass: r.planRetries(q)}
@@ -165,11 +165,11 @@ func (r *Resolver) LocateTopic(ctx context.Context, topic record.TopicID, minRep
 	}
 	q.isSatisfied = func() bool {
 		// A peer without referrals is followed by an authority. If that has none either, the header has to do.
-		header := r.FindReadHeader(epoch.GetRootShard(topic), r.now())
+		header := r.FindReadView(topic, r.now())
 		return header != nil && q.answerCount > 0 &&
-			(q.answerCount >= refreshPeerCount || len(r.SampleKnownMembers(header.FindOwner(epoch.GetRootShard(topic)), 1)) > 0)
+			(q.answerCount >= refreshPeerCount || len(r.SampleKnownMembers(header.FindRootCohort(topic), 1)) > 0)
 	}
-	if err := r.runQuery(ctx, q); err != nil && (q.answerCount == 0 || r.GetLatestHeader() == nil) {
+	if err := r.runQuery(ctx, q); err != nil && (q.answerCount == 0 || r.GetLatestView() == nil) {
 		return ReplicaSample{}, fmt.Errorf("locate the topic's servers: %w", err)
 	}
 	return q.replicas, nil
@@ -189,12 +189,3 @@ func (r *Resolver) planRetries(q *query) func(context.Context, error) *request.P
 
 // locationLength is the size in bytes of the referrals and hints that answer LocateTopic.
 const locationLength = 1_400
-
-// EstimateHeaderLength returns the typical size in bytes of a signed header.
-func (r *Resolver) EstimateHeaderLength() int {
-	const fixedLength, cohortLength = 1_500, 205
-	if latest := r.GetLatestHeader(); latest != nil {
-		return fixedLength + cohortLength*len(latest.Cohorts)
-	}
-	return fixedLength + cohortLength*r.config.Genesis.Parameters.CohortCount
-}

@@ -35,10 +35,12 @@ type ReplicaSet struct {
 	offset uint16
 }
 
-// NewReplicaSet returns the lists of stripe in the order of their slots, without base replicas. It returns nil if all are empty.
-func NewReplicaSet(header *epoch.Header, stripe epoch.StripeID) *ReplicaSet {
-	set := &ReplicaSet{Stripe: stripe, Lists: header.GetStripeLists(stripe), Regions: header.Regions}
-	if set.CountRegions() == 0 || len(set.Lists) > len(set.Regions) {
+// NewReplicaSet returns the lists of stripe in the order of their slots, without base replicas. It returns nil if all
+// are empty, or if header is a view that lacks them. The first snapshot of the topic then brings their proof.
+func NewReplicaSet(header epoch.TopicReader, stripe epoch.StripeID) *ReplicaSet {
+	lists, isKnown := header.FindStripeLists(stripe)
+	set := &ReplicaSet{Stripe: stripe, Lists: lists, Regions: header.GetRegions()}
+	if !isKnown || set.CountRegions() == 0 || len(set.Lists) > len(set.Regions) {
 		return nil
 	}
 	return set
@@ -46,7 +48,7 @@ func NewReplicaSet(header *epoch.Header, stripe epoch.StripeID) *ReplicaSet {
 
 // FindReplicaSet returns the candidates of topic's first stripe, or nil if header has no lists for it. An unsplit topic
 // starts at its own slot of the shared lists, so that hot ones use different hosts.
-func FindReplicaSet(header *epoch.Header, topic record.TopicID) *ReplicaSet {
+func FindReplicaSet(header epoch.TopicReader, topic record.TopicID) *ReplicaSet {
 	stripes := header.ListStripes(topic)
 	if len(stripes) == 0 {
 		return nil
@@ -58,8 +60,8 @@ func FindReplicaSet(header *epoch.Header, topic record.TopicID) *ReplicaSet {
 		set.offset = binary.BigEndian.Uint16(topic[len(topic)-2:])
 	default:
 		regionCount := set.CountRegions()
-		totalCount := max(countReserve(&header.Parameters, len(header.Layout.ListLeaves(topic))), minBaseCount*regionCount)
-		totalCount = min(totalCount, (cmp.Or(header.Parameters.ReplicaPoolSize, epoch.MaxReplicaPoolSize)+1)/2)
+		totalCount := max(countReserve(header.GetParameters(), header.CountShards(topic)), minBaseCount*regionCount)
+		totalCount = min(totalCount, (cmp.Or(header.GetParameters().ReplicaPoolSize, epoch.MaxReplicaPoolSize)+1)/2)
 		set.ReserveCount = min((totalCount+regionCount-1)/regionCount, (set.GetMaxLength()+1)/2)
 		set.BaseCount = min(set.ReserveCount, MaxBaseCount)
 	}
@@ -175,11 +177,11 @@ func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int) Re
 
 // SampleCachedReplicas returns referrals to the base replicas of topic, or to its first minCount candidates, in all regions.
 // It returns none unless the pages of the lists are cached or, without lists, the root cohort's descriptor.
-func (r *Resolver) SampleCachedReplicas(header *epoch.Header, topic record.TopicID, minCount int) ReplicaSample {
+func (r *Resolver) SampleCachedReplicas(header epoch.TopicReader, topic record.TopicID, minCount int) ReplicaSample {
 	if set := FindReplicaSet(header, topic); set != nil {
 		return set.SampleAllRegions(r.lists, minCount)
 	}
-	if cohort, _ := r.GetCachedCohort(header, FindRootCohort(header, topic)); cohort != nil {
+	if cohort := r.FindCachedCohort(header.FindRootCohort(topic)); cohort != nil {
 		return SampleReplicas(header, cohort, topic, minCount)
 	}
 	return ReplicaSample{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -30,19 +31,24 @@ const (
 
 // GetHeader returns the header of generation, from the cache or the network.
 func (r *Resolver) GetHeader(ctx context.Context, generation uint64) (*epoch.Header, error) {
+	view, err := r.resolveWhole(ctx, generation)
+	return getHeader(view), err
+}
+
+func (r *Resolver) resolveWhole(ctx context.Context, generation uint64) (*epoch.HeaderView, error) {
 	var err error
 	if generation > r.GetLatestGeneration() {
 		err = r.Refresh(ctx)
 	}
-	if latest := r.GetLatestGeneration(); generation > 0 && generation < latest && latest-generation < maxHeaderAge && !r.isBarrier(generation+1) {
+	if latest := r.GetLatestGeneration(); generation > 0 && generation <= latest && latest-generation < maxHeaderAge && !r.isBarrier(generation+1) {
 		err = r.runQueryOnce(ctx, generation, &query{
 			request:     message.ResolveRequest{Generation: generation},
 			policy:      request.Policy{InitialCount: 2, HedgeCount: 2, RoundTripCount: 2},
 			isSatisfied: func() bool { return r.getCachedHeader(generation) != nil },
 		})
 	}
-	if header := r.getCachedHeader(generation); header != nil {
-		return header, nil
+	if view := r.GetView(generation); isWhole(view) {
+		return view, nil
 	}
 	if err == nil {
 		err = ErrNotFound
@@ -56,38 +62,83 @@ func (r *Resolver) GetCohort(ctx context.Context, header *epoch.Header, index in
 		return nil, fmt.Errorf("%w: cohort=%d, but generation=%d has %d cohorts",
 			codec.ErrMalformed, index, header.Generation, len(header.Cohorts))
 	}
-	cohort, _ := r.GetCachedCohort(header, index)
+	return r.FetchCohort(ctx, header.GetCohortID(index), &header.Cohorts[index], holders...)
+}
+
+// GetCohortByID is GetCohort for the cohort with id. Unless a cached view knows its entry, it first fetches a whole header that lists it.
+func (r *Resolver) GetCohortByID(ctx context.Context, id epoch.CohortID, holders ...netip.AddrPort) (*epoch.Cohort, error) {
+	info, err := r.resolveCohortInfo(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return r.FetchCohort(ctx, id, info, holders...)
+}
+
+func (r *Resolver) resolveCohortInfo(ctx context.Context, id epoch.CohortID) (*epoch.CohortInfo, error) {
+	if _, info := r.FindListingView(id, math.MaxInt64); info != nil {
+		return info, nil
+	}
+	signed, err := r.GetListingHeader(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return signed.Header.FindCohortInfo(id), nil
+}
+
+// GetListingHeader returns a whole header that lists the cohort with id, from the cache or the network.
+func (r *Resolver) GetListingHeader(ctx context.Context, id epoch.CohortID) (*epoch.SignedHeader, error) {
+	if signed := r.FindListingHeader(id, math.MaxInt64); signed != nil {
+		return signed, nil
+	}
+	generation := id.Generation
+	if view := r.findListing(r.now(), func(v *epoch.HeaderView) bool { return v.HasCohort(id) }); view != nil {
+		generation = view.Generation
+	}
+	view, err := r.resolveWhole(ctx, generation)
+	if err != nil {
+		return nil, err
+	}
+	if !view.HasCohort(id) {
+		return nil, fmt.Errorf("%w: generation=%d does not list cohort=%s", codec.ErrMalformed, generation, id)
+	}
+	return view.GetWhole(), nil
+}
+
+// FetchCohort is GetCohort for the cohort with id, whose verified entry is info.
+func (r *Resolver) FetchCohort(ctx context.Context, id epoch.CohortID, info *epoch.CohortInfo, holders ...netip.AddrPort) (*epoch.Cohort, error) {
+	cohort, _ := r.GetCachedDescriptor(info)
 	if cohort != nil {
 		return cohort, nil
 	}
-	digest := header.Cohorts[index].Descriptor
+	digest := info.Descriptor
 	q := &query{
 		request: message.ResolveRequest{Descriptor: &digest},
-		header:  header,
+		info:    info,
 		// The first round trip obtains an address token.
 		policy:      request.Policy{RoundTripCount: 2},
-		hints:       slices.Concat(holders, r.sampleHolders(header, index)),
+		hints:       slices.Concat(holders, r.sampleHolders(id, info)),
 		isSatisfied: func() bool { return r.descriptors.getDescriptor(digest) != nil },
 	}
-	err := r.deferPrefetch(ctx, &header.Cohorts[index], q)
+	err := r.deferPrefetch(ctx, info, q)
 	if err == nil {
 		err = r.runQueryOnce(ctx, digest, q)
 	}
-	if cohort, _ = r.GetCachedCohort(header, index); cohort == nil {
-		return nil, fmt.Errorf("resolve descriptor: cohort=%s: %w", header.GetCohortID(index), cmp.Or(err, ErrNotFound))
+	if cohort, _ = r.GetCachedDescriptor(info); cohort == nil {
+		return nil, fmt.Errorf("resolve descriptor: cohort=%s: %w", id, cmp.Or(err, ErrNotFound))
 	}
 	return cohort, nil
 }
 
-// sampleHolders returns peers that should have the descriptor that header lists at index: its members
+// sampleHolders returns peers that should have the descriptor of the cohort with id: its members
 // once they have served, and before that an authority, which supplies it or names the peers that do. The
 // members of the cohort's predecessor follow, because they fetch it when it is announced.
-func (r *Resolver) sampleHolders(header *epoch.Header, index int) []netip.AddrPort {
-	info, holders := &header.Cohorts[index], r.SampleKnownMembers(header.GetCohortID(index), hintCount)
+func (r *Resolver) sampleHolders(id epoch.CohortID, info *epoch.CohortInfo) []netip.AddrPort {
+	holders := r.SampleKnownMembers(id, hintCount)
 	var predecessors []netip.AddrPort
-	if previous := r.getCachedHeader(info.Generation - 1); previous != nil && index < len(previous.Cohorts) {
-		predecessors = r.SampleKnownMembers(previous.GetCohortID(index), hintCount)
-		if previous.Cohorts[index].Descriptor == info.Descriptor && len(predecessors) > 0 {
+	if previous := r.GetView(info.Generation - 1); previous != nil && id.Index < previous.CountCohorts() {
+		predecessor := previous.GetCohortID(id.Index)
+		predecessors = r.SampleKnownMembers(predecessor, hintCount)
+		if previousInfo, isKnown := previous.FindCohortInfo(predecessor); isKnown && previousInfo.Descriptor == info.Descriptor && len(predecessors) > 0 {
 			return predecessors
 		}
 	}
@@ -104,7 +155,7 @@ func (r *Resolver) deferPrefetch(ctx context.Context, info *epoch.CohortInfo, q 
 	getLeadTime := func() time.Duration { return time.UnixMilli(info.ActivatesAt).Sub(r.config.Now()) }
 	announcedAt := r.getAnnouncementTime()
 	isEarly := r.config.Mux != nil && r.prefetchFraction*float64(info.Size) < earlyPrefetchCount
-	for getLeadTime() >= minPrefetchLeadTime && r.GetActiveHeader(r.now()) != nil {
+	for getLeadTime() >= minPrefetchLeadTime && r.GetActiveView(r.now()) != nil {
 		if isEarly || time.Since(announcedAt).Seconds() >= r.prefetchFraction*getLeadTime().Seconds()/2 {
 			q.policy = request.Policy{HedgeDelay: backgroundHedgeDelay}
 			break
@@ -117,41 +168,58 @@ func (r *Resolver) deferPrefetch(ctx context.Context, info *epoch.CohortInfo, q 
 	return nil
 }
 
-// ResolveActiveHeader returns the cached active header, or fetches one. A cached
-// header may have a successor that this peer has not heard of; see Refresh.
+// ResolveActiveHeader is ResolveActiveView for the whole header.
 func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, error) {
-	if err := r.fetchPredecessor(ctx); err != nil && r.GetActiveHeader(r.now()) == nil {
+	view, err := r.ResolveActiveView(ctx)
+	if err != nil || isWhole(view) {
+		return getHeader(view), err
+	}
+	return r.GetHeader(ctx, view.Generation)
+}
+
+// resolveView returns the cached view of generation, or fetches that header.
+func (r *Resolver) resolveView(ctx context.Context, generation uint64) (*epoch.HeaderView, error) {
+	if view := r.GetView(generation); view != nil {
+		return view, nil
+	}
+	return r.resolveWhole(ctx, generation)
+}
+
+// ResolveActiveView returns the view of the cached active header, or fetches one. A cached
+// header may have a successor that this peer has not heard of; see Refresh.
+func (r *Resolver) ResolveActiveView(ctx context.Context) (*epoch.HeaderView, error) {
+	if err := r.fetchPredecessor(ctx); err != nil && r.GetActiveView(r.now()) == nil {
 		return nil, err
 	}
 	for _, repair := range [...]func(context.Context) error{r.Refresh, r.checkClock, r.fetchAnnouncedHeaders} {
-		if header := r.GetActiveHeader(r.now()); header != nil {
+		if header := r.GetActiveView(r.now()); header != nil {
 			return header, nil
 		}
 		if err := repair(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if header := r.GetActiveHeader(r.now()); header != nil {
+	if header := r.GetActiveView(r.now()); header != nil {
 		return header, nil
 	}
-	latest := r.GetLatestHeader()
+	latest := r.GetLatestView()
 	return nil, fmt.Errorf("%w: latest generation=%d is valid from %s to %s", ErrNotFound, latest.Generation,
 		time.UnixMilli(latest.ActivatesAt).UTC().Format(time.RFC3339), time.UnixMilli(latest.ExpiresAt).UTC().Format(time.RFC3339))
 }
 
 // fetchPredecessor fetches the header that is active while the latest one is pending.
 func (r *Resolver) fetchPredecessor(ctx context.Context) (err error) {
-	if latest := r.GetLatestHeader(); latest != nil && latest.Generation > 1 && r.now() < latest.ActivatesAt {
-		_, err = r.GetHeader(ctx, latest.Generation-1)
+	if latest := r.GetLatestView(); latest != nil && latest.Generation > 1 && r.now() < latest.ActivatesAt {
+		_, err = r.resolveView(ctx, latest.Generation-1)
 	}
 	return err
 }
 
 // fetchAnnouncedHeaders walks back from the latest header to the active one. Version 2 can announce any number.
 func (r *Resolver) fetchAnnouncedHeaders(ctx context.Context) (err error) {
-	header := r.GetLatestHeader()
+	header := r.GetLatestView()
 	for count := 1; err == nil && count < serverHeaderCount && header.Generation > 1 && r.now() < header.ActivatesAt; count++ {
-		header, err = r.GetHeader(ctx, header.Generation-1)
+		header, err = r.resolveView(ctx, header.Generation-1)
 	}
 	return err
 }
@@ -217,7 +285,7 @@ func (r *Resolver) refreshHeaders(ctx context.Context, policy request.Policy) er
 // all their providers look for one, so each peer limits those queries.
 func (r *Resolver) planRefresh(policy request.Policy) *query {
 	switch {
-	case r.GetLatestHeader() == nil:
+	case r.GetLatestView() == nil:
 		policy.InitialCount = min(policy.InitialCount, len(r.config.ListBootstrapPeers())+1)
 		return &query{policy: policy, hints: r.listEntryPoints()}
 	case r.IsOverdue(0) && r.authorityPollLimiter.Allow():
@@ -227,13 +295,19 @@ func (r *Resolver) planRefresh(policy request.Policy) *query {
 	}
 }
 
-// GetRotationTime returns when a working directory replaces the cohort of info.
-func GetRotationTime(info *epoch.CohortInfo) int64 { return info.Term.EndsAt - epoch.ExtensionLead }
+// GetRotationTime returns when a working directory replaces the cohorts of term.
+func GetRotationTime(term epoch.Term) int64 { return term.EndsAt - epoch.ExtensionLead }
 
 // IsOverdue reports whether a working directory replaces a cohort of the latest header within lead.
 func (r *Resolver) IsOverdue(lead time.Duration) bool {
-	latest := r.GetLatestHeader()
-	return latest != nil && slices.ContainsFunc(latest.Cohorts, func(info epoch.CohortInfo) bool { return r.now()+lead.Milliseconds() > GetRotationTime(&info) })
+	if latest := r.GetLatestView(); latest != nil {
+		for schedule := range latest.IterateSchedules() {
+			if r.now()+lead.Milliseconds() > GetRotationTime(schedule.Term) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // listEntryPoints returns the peers that a client without a header or referrals asks first.

@@ -55,6 +55,8 @@ type Config struct {
 	Client *rpc.Client
 	// Mux, if not nil, receives the handler that serves the cache to other peers.
 	Mux *rpc.Mux
+	// IsLookupOnly makes the resolver take proofs of the sections that its topics need, instead of whole headers.
+	IsLookupOnly bool
 	// FS and Directory hold the cache across restarts, unless Directory is empty.
 	FS        storage.FS
 	Directory string
@@ -71,6 +73,7 @@ type Resolver struct {
 	config      Config
 	descriptors descriptorCache
 	referrals   referralTable
+	provers     proverCache
 	lists       *replicalist.Cache
 	// contacts come from verified descriptors and authorities. Hints from other peers are never
 	// added: liars recommend only liars, so their share would converge to 100%.
@@ -88,13 +91,13 @@ type Resolver struct {
 	// expectedChain is the argument of ExpectChain, or nil.
 	expectedChain atomic.Pointer[[]byte]
 
-	seated atomic.Bool
+	seated, hasSeenConflict atomic.Bool
 	// saveLock is held while files are synced. A goroutine that waited for a mutex would stop virtual time, and with it a slow disk.
 	saveLock        chan struct{}
-	isDirty         atomic.Bool                 // the cache differs from its files
-	conflicts       chan [2]*epoch.SignedHeader // for reportConflicts
-	requestedTopics chan record.TopicID         // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}               // tells Run of the first header and of a changed seated flag
+	isDirty         atomic.Bool               // the cache differs from its files
+	conflicts       chan [2]*epoch.HeaderView // for reportConflicts
+	requestedTopics chan record.TopicID       // root cohorts that Run fetches for other peers
+	wakeup          chan struct{}             // tells Run of the first header and of a changed seated flag
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It
@@ -105,14 +108,14 @@ func New(config Config) *Resolver {
 		config.ListBootstrapPeers = func() []netip.AddrPort { return nil }
 	}
 	r := &Resolver{
-		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), changed: make(chan struct{})},
+		headerCache:          headerCache{genesis: config.Genesis, capacity: config.computeHeaderCapacity(), isLookupOnly: config.IsLookupOnly, changed: make(chan struct{})},
 		config:               config,
 		saveLock:             make(chan struct{}, 1),
 		contacts:             recentAddresses{capacity: maxContactCount},
 		servers:              recentAddresses{capacity: maxServerCount},
 		authorityPollLimiter: rate.NewLimiter(rate.Every(config.Genesis.Parameters.GetCheckInInterval()), authorityPollBurst),
 		prefetchFraction:     rand.Float64(),
-		conflicts:            make(chan [2]*epoch.SignedHeader, 1),
+		conflicts:            make(chan [2]*epoch.HeaderView, 1),
 		requestedTopics:      make(chan record.TopicID, 4),
 	}
 	r.lists = replicalist.New(replicalist.Config{Client: config.Client, Mux: config.Mux, ListAuthorities: r.listAuthorities, FilterHints: FilterHints})
@@ -138,50 +141,32 @@ func (c *Config) computeHeaderCapacity() int {
 	return serverHeaderCount
 }
 
-// AddHeader verifies and retains signed, and returns the cached copy. It returns ErrSuperseded or
-// ErrConflict for a header that the genesis file or the cached headers contradict.
-func (r *Resolver) AddHeader(signed *epoch.SignedHeader) (*epoch.Header, error) {
-	return r.addHeader(signed, r.now()-handoverLag)
-}
-
-// addHeader is AddHeader with the activeAt of listCompatible.
-func (r *Resolver) addHeader(signed *epoch.SignedHeader, activeAt int64) (*epoch.Header, error) {
-	if cached := r.getCachedHeader(signed.Header.Generation); cached != nil && !cached.ConflictsWith(&signed.Header) {
-		return cached, nil
-	}
-	signed = new(*signed) // do not keep the enclosing message alive
-	if _, err := r.config.Genesis.VerifyHeader(signed); err != nil {
-		return nil, err
-	}
-	isFirst := r.GetLatestHeader() == nil
-	header, err := r.insertHeader(signed, r.now(), activeAt)
-	if errors.Is(err, ErrConflict) {
-		r.queueConflict(signed)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if isFirst {
-		r.wakeRun()
-	}
-	r.descriptors.deleteDescriptors(r.isObsolete)
-	r.isDirty.Store(true)
-	return header, nil
-}
-
 // isObsolete reports whether d was unused for an epoch, and either no cached header lists it, or its
 // cohorts have ended and it can be fetched again.
 func (r *Resolver) isObsolete(d *descriptor) bool {
 	now := r.now()
-	if now-d.usedAt.Load() <= max(r.config.Genesis.GetParameters(r.GetLatestHeader()).EpochDuration, minDescriptorLifetime) {
+	if now-d.usedAt.Load() <= max(r.GetParameters().EpochDuration, minDescriptorLifetime) {
 		return false
 	}
-	header := r.findDescriptorHeader(d.cohort.Digest)
-	return header == nil || r.config.Client != nil && r.HasEnded(header.GetCohortID(header.FindDescriptor(d.cohort.Digest)), now)
+	id, info := r.findDescriptor(d.cohort.Digest)
+	return info == nil || r.config.Client != nil && r.HasEnded(id, now)
 }
 
-func (r *Resolver) findDescriptorHeader(digest merkle.Hash) *epoch.Header {
-	return stripSignatures(r.findNewest(func(h *epoch.Header) bool { return h.FindDescriptor(digest) >= 0 }))
+// GetParameters returns the parameters of the latest header, or else those of the genesis.
+func (r *Resolver) GetParameters() *epoch.Parameters {
+	if latest := r.GetLatestView(); latest != nil && latest.Parameters.CohortSize > 0 { // version 1 has none
+		return latest.Parameters
+	}
+	return &r.config.Genesis.Parameters
+}
+
+// findDescriptor returns the newest cached cohort whose descriptor has digest. info is nil if there is none.
+func (r *Resolver) findDescriptor(digest merkle.Hash) (id epoch.CohortID, info *epoch.CohortInfo) {
+	r.findNewest(func(v *epoch.HeaderView) bool {
+		id, info = v.FindDescriptor(digest)
+		return info != nil
+	})
+	return id, info
 }
 
 // AddDescriptor verifies and retains encoded as the descriptor that header lists at index.
@@ -190,24 +175,32 @@ func (r *Resolver) AddDescriptor(header *epoch.Header, index int, encoded []byte
 	if err != nil {
 		return nil, err
 	}
+	return r.insertCohort(cohort, encoded), nil
+}
+
+// insertCohort retains a verified cohort, and returns the cached copy.
+func (r *Resolver) insertCohort(cohort *epoch.Cohort, encoded []byte) *epoch.Cohort {
 	r.contacts.addAddresses(SampleMembers(cohort, hintCount)...)
 	cached := r.descriptors.insertDescriptor(cohort, encoded, r.now())
 	if cached.cohort == cohort {
 		r.isDirty.Store(true)
 	}
-	return cached.cohort, nil
+	return cached.cohort
 }
 
-// addListedDescriptor retains encoded if header, which can be nil, or any cached header lists it.
-func (r *Resolver) addListedDescriptor(header *epoch.Header, encoded []byte) error {
+// addListedDescriptor retains encoded if it is that of info, which can be nil, or if any cached header lists it.
+func (r *Resolver) addListedDescriptor(info *epoch.CohortInfo, encoded []byte) error {
 	digest := epoch.HashDescriptor(encoded)
-	if header == nil || header.FindDescriptor(digest) < 0 {
-		header = r.findDescriptorHeader(digest)
+	if info == nil || info.Descriptor != digest {
+		_, info = r.findDescriptor(digest)
 	}
-	if header == nil {
+	if info == nil {
 		return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])
 	}
-	_, err := r.AddDescriptor(header, header.FindDescriptor(digest), encoded)
+	cohort, err := info.VerifyDescriptor(encoded)
+	if err == nil {
+		r.insertCohort(cohort, encoded)
+	}
 	return err
 }
 
@@ -217,7 +210,12 @@ func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Coho
 	if index < 0 || index >= len(header.Cohorts) {
 		return nil, nil
 	}
-	cached := r.descriptors.getDescriptor(header.Cohorts[index].Descriptor)
+	return r.GetCachedDescriptor(&header.Cohorts[index])
+}
+
+// GetCachedDescriptor is GetCachedCohort for the cohort of info.
+func (r *Resolver) GetCachedDescriptor(info *epoch.CohortInfo) (*epoch.Cohort, []byte) {
+	cached := r.descriptors.getDescriptor(info.Descriptor)
 	if cached == nil {
 		return nil, nil
 	}
@@ -227,11 +225,11 @@ func (r *Resolver) GetCachedCohort(header *epoch.Header, index int) (*epoch.Coho
 
 // FindCachedCohort returns the cohort with id, or nil unless a header that lists it and its descriptor are cached.
 func (r *Resolver) FindCachedCohort(id epoch.CohortID) *epoch.Cohort {
-	signed := r.FindListingHeader(id, math.MaxInt64)
-	if signed == nil {
+	_, info := r.FindListingView(id, math.MaxInt64)
+	if info == nil {
 		return nil
 	}
-	cohort, _ := r.GetCachedCohort(&signed.Header, id.Index)
+	cohort, _ := r.GetCachedDescriptor(info)
 	return cohort
 }
 
@@ -254,8 +252,8 @@ func (r *Resolver) ListServers() []netip.AddrPort {
 // SamplePeers returns up to hintCount random peers. It prefers the members of
 // current cohorts, who hear of new headers first.
 func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
-	if header := r.GetActiveHeader(r.now()); header != nil {
-		for _, index := range rand.Perm(len(header.Cohorts)) {
+	if header := r.GetActiveView(r.now()); header != nil {
+		for _, index := range rand.Perm(header.CountCohorts()) {
 			if len(peers) < hintCount {
 				peers = append(peers, r.sampleTrustedMembers(header.GetCohortID(index), hintCount/2)...)
 			}
@@ -265,8 +263,13 @@ func (r *Resolver) SamplePeers() (peers []netip.AddrPort) {
 	return peers[:min(len(peers), hintCount)]
 }
 
+// GetAuthorities returns the latest authorities that the genesis file or a cached header names.
+func (r *Resolver) GetAuthorities() epoch.AuthoritySet {
+	return r.config.Genesis.ListAuthoritiesAfter(r.getChain(r.GetLatestView()))
+}
+
 func (r *Resolver) listAuthorities() []netip.AddrPort {
-	return SampleAddresses(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), math.MaxInt)
+	return SampleAddresses(r.GetAuthorities().ListAddresses(), math.MaxInt)
 }
 
 // IsDirectoryDown reports whether a rotation is overdue and the authorities do not answer. A query that starts
@@ -278,7 +281,7 @@ func (r *Resolver) IsDirectoryDown() bool {
 }
 
 func (r *Resolver) isAuthority(address netip.AddrPort) bool {
-	return slices.Contains(r.config.Genesis.ListAuthorityAddresses(r.GetLatestHeader()), address)
+	return slices.Contains(r.GetAuthorities().ListAddresses(), address)
 }
 
 func (r *Resolver) now() int64 { return r.config.Now().UnixMilli() }

@@ -188,8 +188,8 @@ func TestCacheSizeLevelsOff(t *testing.T) {
 		}
 		const expectedHeaderCount = (60+10)/5 + 1 // header lifetime and longest lease, in epochs
 		descriptorCount, contactCount := len(r.descriptors.listDescriptors()), len(r.ListContacts())
-		if len(r.headers) != expectedHeaderCount || descriptorCount != 2 || contactCount != maxContactCount {
-			t.Errorf("headerCount=%d, descriptorCount=%d, contactCount=%d", len(r.headers), descriptorCount, contactCount)
+		if len(r.views) != expectedHeaderCount || descriptorCount != 2 || contactCount != maxContactCount {
+			t.Errorf("headerCount=%d, descriptorCount=%d, contactCount=%d", len(r.views), descriptorCount, contactCount)
 		}
 
 		newcomer := New(f.newConfig(""))
@@ -237,8 +237,8 @@ func FuzzApplyResponse(fuzzer *testing.F) {
 		}
 		r := New(f.newConfig(""))
 		_ = r.applyResponse(memnet.GetAddress(0), nil, response)
-		for _, signed := range r.headers {
-			if _, err := f.genesis.VerifyHeader(signed); err != nil {
+		for _, signed := range r.views {
+			if _, err := f.genesis.VerifyHeader(signed.GetWhole()); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -22,9 +22,9 @@ type headerUses struct {
 	usedAt map[uint64]time.Time
 }
 
-// recordUse returns signed, which can be nil.
-func (u *headerUses) recordUse(signed *epoch.SignedHeader) *epoch.SignedHeader {
-	if signed == nil {
+// recordUse returns view, which can be nil.
+func (u *headerUses) recordUse(view *epoch.HeaderView) *epoch.HeaderView {
+	if view == nil {
 		return nil
 	}
 	u.mutex.Lock()
@@ -32,8 +32,8 @@ func (u *headerUses) recordUse(signed *epoch.SignedHeader) *epoch.SignedHeader {
 	if u.usedAt == nil {
 		u.usedAt = map[uint64]time.Time{}
 	}
-	u.usedAt[signed.Header.Generation] = time.Now()
-	return signed
+	u.usedAt[view.Generation] = time.Now()
+	return view
 }
 
 // collectRecent returns the generations that were needed within headerUseLifetime, and forgets the others.
@@ -53,30 +53,30 @@ func (u *headerUses) collectRecent() map[uint64]bool {
 // selectRetained omits from headers those beyond the capacity, and those that no handover can refer to any more.
 // It keeps added, the headers in use, those that created the current cohorts, and those from the
 // predecessor of the one that is active at now.
-func (c *headerCache) selectRetained(headers []*epoch.SignedHeader, added *epoch.SignedHeader, now int64) (retained []*epoch.SignedHeader) {
+func (c *headerCache) selectRetained(headers []*epoch.HeaderView, added *epoch.HeaderView, now int64) (retained []*epoch.HeaderView) {
 	isNeeded := c.uses.collectRecent()
 	for _, recent := range headers[max(len(headers)-clientHeaderCount, 0):] {
-		for _, info := range recent.Header.Cohorts {
-			isNeeded[info.Generation] = true
+		for schedule := range recent.IterateSchedules() {
+			isNeeded[schedule.Generation] = isNeeded[schedule.Generation] || !c.isLookupOnly
 		}
 	}
 	startedCount := 0
-	for _, signed := range slices.Backward(headers[max(len(headers)-serverHeaderCount, 0):]) {
-		if signed.Header.ActivatesAt <= now {
+	for _, view := range slices.Backward(headers[max(len(headers)-serverHeaderCount, 0):]) {
+		if view.ActivatesAt <= now {
 			startedCount++
 		}
-		isNeeded[signed.Header.Generation] = isNeeded[signed.Header.Generation] || startedCount <= 2
+		isNeeded[view.Generation] = isNeeded[view.Generation] || startedCount <= 2
 	}
 	// Each current cohort may still have to import the gaps that were open when it started.
-	latest := &headers[len(headers)-1].Header
+	latest := headers[len(headers)-1]
 	gapsClosedUntil := latest.ActivatesAt
-	for _, info := range latest.Cohorts {
-		gapsClosedUntil = min(gapsClosedUntil, info.ActivatesAt)
+	for schedule := range latest.IterateSchedules() {
+		gapsClosedUntil = min(gapsClosedUntil, schedule.ActivatesAt)
 	}
 	gapsClosedUntil -= c.genesis.Parameters.MaxLease + gapMargin
-	for index, signed := range headers {
-		if signed == added || isNeeded[signed.Header.Generation] || len(headers)-index <= c.capacity && !isObsolete(headers[index:], gapsClosedUntil) {
-			retained = append(retained, signed)
+	for index, view := range headers {
+		if view == added || isNeeded[view.Generation] || len(headers)-index <= c.capacity && !isObsolete(headers[index:], gapsClosedUntil) {
+			retained = append(retained, view)
 		}
 	}
 	return retained
@@ -84,9 +84,9 @@ func (c *headerCache) selectRetained(headers []*epoch.SignedHeader, added *epoch
 
 // isObsolete reports whether no handover can refer to the first of headers. However long the directory
 // was stopped, the predecessors of the cohorts that followed the outage remain, with their witnesses.
-func isObsolete(headers []*epoch.SignedHeader, gapsClosedUntil int64) bool {
-	first := &headers[0].Header
-	return first.ExpiresAt < gapsClosedUntil && slices.ContainsFunc(headers[1:], func(later *epoch.SignedHeader) bool {
-		return later.Header.ActivatesAt < gapsClosedUntil && later.Header.IsIndependentOf(first.Generation)
+func isObsolete(headers []*epoch.HeaderView, gapsClosedUntil int64) bool {
+	first := headers[0]
+	return first.ExpiresAt < gapsClosedUntil && slices.ContainsFunc(headers[1:], func(later *epoch.HeaderView) bool {
+		return later.ActivatesAt < gapsClosedUntil && later.IsIndependentOf(first.Generation)
 	})
 }

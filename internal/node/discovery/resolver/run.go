@@ -91,7 +91,7 @@ func (r *Resolver) PollHeaders(ctx context.Context) {
 func (r *Resolver) PollPeer(ctx context.Context, address netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	response, err := rpc.Resolve.Call(ctx, r.config.Client, address, &message.ResolveRequest{KnownGeneration: r.GetLatestGeneration()})
+	response, err := rpc.Resolve.Call(ctx, r.config.Client, address, &message.ResolveRequest{KnownGeneration: r.GetLatestGeneration(), Padding: r.PrependHeaderQuery(nil)})
 	if err == nil {
 		err = r.applyResponse(address, nil, response)
 	}

@@ -23,16 +23,17 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 		}
 	}
 	response := &message.ResolveResponse{Peers: r.SamplePeers()}
-	if signed := r.GetSignedHeader(request.Generation); signed != nil {
-		response.Headers = append(response.Headers, *signed)
+	encoder := r.NewHeaderEncoder(request.Padding, request.Topic)
+	if view := r.GetView(request.Generation); isWhole(view) {
+		response.Headers = append(response.Headers, encoder.EncodeWhole(view))
 	}
 	for _, id := range request.Cohorts[:min(len(request.Cohorts), message.MaxReferralCohortCount)] {
 		r.AppendReferral(&response.Referrals, id)
 	}
 	if request.Topic != nil {
-		r.attachLocation(request, response)
+		r.attachLocation(request, response, &encoder)
 	} else {
-		r.attachLatestHeaders(request, response)
+		r.attachLatestHeaders(request, response, &encoder)
 	}
 	if request.Descriptor != nil {
 		r.attachDescriptor(ctx, *request.Descriptor, response)
@@ -40,53 +41,53 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 	return response, nil
 }
 
-func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse) {
-	headers, headerCount := r.getHeaders(), 2
-	if latest := r.GetLatestHeader(); latest != nil && r.now() >= latest.ActivatesAt+handoverLag && latest.Generation > request.KnownGeneration+2 {
+func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) {
+	headers, headerCount := r.getViews(), 2
+	if latest := r.GetLatestView(); latest != nil && r.now() >= latest.ActivatesAt+handoverLag && latest.Generation > request.KnownGeneration+2 {
 		headerCount = 1 // Its predecessor serves no reads, and would leave a gap in the client's cache too.
 	}
-	for _, signed := range headers[max(len(headers)-headerCount, 0):] {
-		if signed.Header.Generation > request.KnownGeneration {
-			response.Headers = append(response.Headers, *signed)
-			r.AppendNewReferrals(&response.Referrals, &signed.Header, request.KnownGeneration)
+	for _, view := range headers[max(len(headers)-headerCount, 0):] {
+		if view.Generation > request.KnownGeneration && isWhole(view) {
+			response.Headers = append(response.Headers, encoder.Encode(view))
+			r.AppendNewReferrals(&response.Referrals, view, request.KnownGeneration)
 		}
 	}
 }
 
 // attachLocation answers LocateTopic.
-func (r *Resolver) attachLocation(request *message.ResolveRequest, response *message.ResolveResponse) {
+func (r *Resolver) attachLocation(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) {
 	// This peer is someone's bootstrap peer, so Run prepares it for the next such request.
 	select {
 	case r.requestedTopics <- *request.Topic:
 	default:
 	}
-	for i, signed := range r.ListTopicHeaders(*request.Topic) {
-		header, index := &signed.Header, FindRootCohort(&signed.Header, *request.Topic)
-		r.AppendReferral(&response.Referrals, header.GetCohortID(index))
-		if header.Cohorts[index].Generation > request.KnownGeneration {
-			response.Headers = append(response.Headers, *signed)
+	for i, header := range r.ListTopicHeaders(*request.Topic) {
+		id := header.FindRootCohort(*request.Topic)
+		r.AppendReferral(&response.Referrals, id)
+		if id.Generation > request.KnownGeneration {
+			response.Headers = append(response.Headers, encoder.Encode(header))
 		}
-		if len(header.Cohorts) <= maxLocatedCohortCount && i == 0 {
+		if header.CountCohorts() <= maxLocatedCohortCount && i == 0 {
 			r.AppendNewReferrals(&response.Referrals, header, request.KnownGeneration)
 		}
-		if cohort, _ := r.GetCachedCohort(header, index); cohort != nil && len(response.Referrals.Replicas) == 0 {
+		if cohort, _ := r.GetCachedCohort(getHeader(header), id.Index); cohort != nil && len(response.Referrals.Replicas) == 0 {
 			replicas := SampleReplicas(header, cohort, *request.Topic, int(request.ReplicaCount))
 			response.Referrals.Replicas, response.Referrals.ReplicaCount = replicas.Addresses, uint16(replicas.Count)
 		}
 	}
 }
 
-// ListTopicHeaders returns a header for the cohort that serves the snapshots of topic, followed by one
+// ListTopicHeaders returns a whole view for the cohort that serves the snapshots of topic, followed by one
 // for its successor if that is known.
-func (r *Resolver) ListTopicHeaders(topic record.TopicID) (headers []*epoch.SignedHeader) {
-	now, shard := r.now(), epoch.GetRootShard(topic)
-	current := r.FindReadHeader(shard, now)
+func (r *Resolver) ListTopicHeaders(topic record.TopicID) (headers []*epoch.HeaderView) {
+	now := r.now()
+	current := r.FindReadView(topic, now)
 	if current == nil {
 		return nil
 	}
-	for _, id := range slices.Compact([]epoch.CohortID{current.FindOwner(shard), r.GetLatestHeader().FindOwner(shard)}) {
-		if signed := r.FindListingHeader(id, now); signed != nil {
-			headers = append(headers, signed)
+	for _, id := range slices.Compact([]epoch.CohortID{current.FindRootCohort(topic), r.GetLatestView().FindRootCohort(topic)}) {
+		if view, _ := r.FindListingView(id, now); isWhole(view) {
+			headers = append(headers, view)
 		}
 	}
 	return headers

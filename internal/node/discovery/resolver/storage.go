@@ -25,10 +25,11 @@ const (
 )
 
 // storedState is the content of the state file. Headers are verified again when
-// they are loaded, so a damaged or foreign file costs only a fetch.
+// they are loaded, so a damaged or foreign file costs only a fetch. A header with sections is stored as a proof,
+// or as its difference from the one before it.
 type storedState struct {
 	_        struct{} `cbor:",toarray"`
-	Headers  []epoch.SignedHeader
+	Headers  []epoch.HeaderUpdate
 	Contacts []netip.AddrPort
 }
 
@@ -41,7 +42,7 @@ type storedReferral struct {
 
 // keepStored saves the cache soon after the first header, and then at growing intervals, until ctx ends.
 func (r *Resolver) keepStored(ctx context.Context) {
-	if changed := r.Changed(); r.GetLatestHeader() == nil {
+	if changed := r.Changed(); r.GetLatestView() == nil {
 		select {
 		case <-ctx.Done():
 		case <-changed:
@@ -57,7 +58,7 @@ func (r *Resolver) keepStored(ctx context.Context) {
 func (r *Resolver) SaveCache() {
 	r.saveLock <- struct{}{}
 	defer func() { <-r.saveLock }()
-	if r.config.Directory == "" || r.GetLatestHeader() == nil || !r.isDirty.Swap(false) {
+	if r.config.Directory == "" || r.GetLatestView() == nil || !r.isDirty.Swap(false) {
 		return
 	}
 	if err := r.writeFiles(r.encodeFiles()); err != nil {
@@ -69,16 +70,22 @@ func (r *Resolver) SaveCache() {
 // encodeFiles returns the expected contents of the directory, by file name.
 func (r *Resolver) encodeFiles() map[string][]byte {
 	state := storedState{Contacts: append(r.ListContacts(), r.ListServers()...)}
-	headers := r.getHeaders()
-	for index, signed := range headers {
-		if r.seated.Load() || index+2 >= len(headers) {
-			state.Headers = append(state.Headers, *signed)
+	views := r.getViews()
+	if !r.seated.Load() {
+		views = views[max(len(views)-2, 0):]
+	}
+	var base *epoch.HeaderView
+	for _, view := range views {
+		update := epoch.HeaderUpdate{Proof: view.GetProof()}
+		if isWhole(view) {
+			update, base = encodeAfter(base, view), view
 		}
+		state.Headers = append(state.Headers, update)
 	}
 	files := map[string][]byte{stateFileName: codec.Encode(state), referralFileName: codec.Encode(r.listStoredReferrals())}
 	if r.seated.Load() {
 		for _, cached := range r.descriptors.listDescriptors() {
-			if r.findDescriptorHeader(cached.cohort.Digest) != nil {
+			if _, info := r.findDescriptor(cached.cohort.Digest); info != nil {
 				files[hex.EncodeToString(cached.cohort.Digest[:])+descriptorExtension] = cached.encoded
 			}
 		}
@@ -120,10 +127,9 @@ func (r *Resolver) loadCache() error {
 		return err
 	}
 	// A stored header was accepted before, so the clock, which is not measured yet, has no say.
-	for i := range slices.Backward(state.Headers) {
-		if _, err := r.addHeader(&state.Headers[i], math.MaxInt64); err != nil && !IsOtherHistory(err) {
-			return err
-		}
+	updates := slices.DeleteFunc(state.Headers, func(update epoch.HeaderUpdate) bool { return update.Proof != nil && !r.isLookupOnly })
+	if err := r.addUpdates(updates, math.MaxInt64); err != nil {
+		return err
 	}
 	r.contacts.addAddresses(state.Contacts...)
 	return errors.Join(r.loadReferrals(), r.loadDescriptors())
@@ -132,10 +138,10 @@ func (r *Resolver) loadCache() error {
 // listStoredReferrals returns members of the cohorts of the last two headers, from referrals and descriptors.
 // Only the authorities could supply trusted ones again.
 func (r *Resolver) listStoredReferrals() (stored []storedReferral) {
-	headers, isListed := r.getHeaders(), map[epoch.CohortID]bool{}
-	for _, signed := range headers[max(len(headers)-2, 0):] {
-		for index := range signed.Header.Cohorts {
-			id := signed.Header.GetCohortID(index)
+	headers, isListed := r.getViews(), map[epoch.CohortID]bool{}
+	for _, view := range headers[max(len(headers)-2, 0):] {
+		for index := range view.CountCohorts() {
+			id := view.GetCohortID(index)
 			if members := r.SampleKnownMembers(id, message.MaxReferralCount); len(members) > 0 && !isListed[id] {
 				isListed[id] = true
 				stored = append(stored, storedReferral{Cohort: id, Trusted: r.sampleTrustedMembers(id, message.MaxReferralCount), Members: members})
@@ -158,7 +164,7 @@ func (r *Resolver) loadReferrals() error {
 	}
 	isObsolete := func(epoch.CohortID) bool { return false }
 	for _, entry := range stored {
-		if r.findNewest(func(h *epoch.Header) bool { return h.HasCohort(entry.Cohort) }) != nil {
+		if r.findNewest(func(v *epoch.HeaderView) bool { return v.HasCohort(entry.Cohort) }) != nil {
 			r.referrals.addMembers(entry.Cohort, entry.Trusted, true, isObsolete)
 			r.referrals.addMembers(entry.Cohort, entry.Members, false, isObsolete)
 		}

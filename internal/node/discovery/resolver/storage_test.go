@@ -91,7 +91,7 @@ func TestSeekerAsksTheAuthoritiesAgainAfterItsLinkWasDown(t *testing.T) {
 		for index := range maxServerCount {
 			r.AddServer(memnet.GetAddress(index)) // all have left
 		}
-		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(&signed.Header.Cohorts[0]) + 1)))
+		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(signed.Header.Cohorts[0].Term) + 1)))
 		f.callSilentAuthority(r)
 		time.Sleep(outageEvidenceLifetime)
 
@@ -113,7 +113,7 @@ func TestDescriptorIsFetchedFromPeersFirstDuringAnOutage(t *testing.T) {
 			f.check(err)
 		}
 		f.network.SetHandler(authorityIndex, nil)
-		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(&signed.Header.Cohorts[0]) + 1)))
+		time.Sleep(time.Until(time.UnixMilli(GetRotationTime(signed.Header.Cohorts[0].Term) + 1)))
 		r := peers[0]
 		f.network.SetHandler(0, peers[1].config.Mux.Serve) // r can select its own address
 		f.callSilentAuthority(r)

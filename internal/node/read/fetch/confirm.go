@@ -86,7 +86,7 @@ func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
 // requestOffers adds the snapshots of servers to s.tally, for a network before epoch.Version4.
 // The request claims every header and key, because the snapshots are only compared.
 func (s *pinSearch) requestOffers(ctx context.Context, r *route, servers []netip.AddrPort) {
-	seatCount := r.header.FindCohortInfo(r.cohort).Size
+	seatCount := r.header.GetSchedule(r.cohort.Index).Size
 	allKeys := certificate.NewBitmap(seatCount)
 	for seat := range seatCount {
 		allKeys.Add(seat)

@@ -60,7 +60,7 @@ func (c *Client) drawMember(ctx context.Context, pin *Pin, shard int) netip.Addr
 	c.LocateShards(ctx, pin)
 	members := c.config.Resolver.SampleKnownMembers(pin.Shards[shard].Cohort, 1)
 	if len(members) == 0 {
-		_, _ = c.resolveCohort(ctx, pin.Shards[shard].Cohort) // for the next attempt
+		_, _ = c.config.Resolver.GetCohortByID(ctx, pin.Shards[shard].Cohort) // for the next attempt
 	}
 	return cmp.Or(members...)
 }

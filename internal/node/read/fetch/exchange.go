@@ -165,7 +165,7 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 		resolveCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 		defer cancel()
 		var cohort *epoch.Cohort
-		if cohort, err = c.config.Resolver.GetCohort(resolveCtx, r.header, r.cohort.Index); err == nil {
+		if cohort, err = c.config.Resolver.GetCohortByID(resolveCtx, r.cohort); err == nil {
 			replicas = resolver.SampleReplicas(r.header, cohort, r.topic, replicaCount)
 		}
 	}
@@ -196,7 +196,7 @@ func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry b
 	backoff := newBackoff()
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		wasCached := cache.FindCachedCohort(id) != nil
-		_, err := e.client.resolveCohort(ctx, id)
+		_, err := cache.GetCohortByID(ctx, id)
 		pass := &request.Pass{Tiers: []request.Tier{listMembers()}}
 		if wasCached || err != nil {
 			pass.Delay = backoff.NextDelay()

@@ -55,7 +55,7 @@ type firstSearch struct {
 // usual search follows, normally with a header and referrals.
 func (s *pinSearch) followIntroduction(ctx context.Context) {
 	c := s.client
-	if c.config.Introducer == nil || c.config.Options.Route != RouteReplica || c.config.Resolver.GetLatestHeader() != nil {
+	if c.config.Introducer == nil || c.config.Options.Route != RouteReplica || c.config.Resolver.GetLatestView() != nil {
 		return
 	}
 	first := &firstSearch{client: c, verifier: s.verifier, topic: s.topic, tally: s.tally}
@@ -132,7 +132,7 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 	var pendingCount atomic.Int32
 	callServer := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
 		pinRequest := &message.PinRequest{
-			Topic: f.topic, NeedsMembers: true, NeedsReplicas: true, Padding: f.client.makePadding(server, policy.ResponseLength),
+			Topic: f.topic, NeedsMembers: true, NeedsReplicas: true, Padding: f.client.config.Resolver.PrependHeaderQuery(f.client.makePadding(server, policy.ResponseLength)),
 		}
 		pendingCount.Add(1)
 		response, err := callServer(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true}), f.client, rpc.Pin, server, pinRequest)
@@ -269,7 +269,7 @@ func (f *firstSearch) handleResponse(server netip.AddrPort, response *message.Pi
 
 // hasCurrentHeader reports whether a cached header satisfies any of the authorities.
 func (f *firstSearch) hasCurrentHeader() bool {
-	latest := f.client.config.Resolver.GetLatestHeader()
+	latest := f.client.config.Resolver.GetLatestView()
 	return latest != nil && slices.ContainsFunc(f.session.ListReplies(), func(reply *introduction.Reply) bool {
 		return len(reply.Servers) > 0 && reply.Generation <= latest.Generation
 	})

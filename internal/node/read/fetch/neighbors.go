@@ -117,15 +117,15 @@ func appendDistinct(addresses, added []netip.AddrPort) []netip.AddrPort {
 }
 
 // listOutdated returns the indexes of header's cohorts that have rotated since their last list, starting with that of the last topic.
-func (t *neighborTable) listOutdated(header *epoch.Header, now int64) (indexes []uint16) {
+func (t *neighborTable) listOutdated(header *epoch.HeaderView, now int64) (indexes []uint16) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	first := resolver.FindRootCohort(header, t.topic)
-	for offset := range header.Cohorts {
-		index := (first + offset) % len(header.Cohorts)
-		rotatesAt := resolver.GetRotationTime(&header.Cohorts[index])
+	first := header.FindRootCohort(t.topic).Index
+	for offset := range header.CountCohorts() {
+		index := (first + offset) % header.CountCohorts()
+		rotatesAt := resolver.GetRotationTime(header.GetSchedule(index).Term)
 		isCurrent := func(list neighborList) bool {
-			return list.cohort.Index == index && list.cohort.Generation >= header.Cohorts[index].Generation && (now < rotatesAt || list.receivedAt >= rotatesAt)
+			return list.cohort.Index == index && list.cohort.Generation >= header.GetSchedule(index).Generation && (now < rotatesAt || list.receivedAt >= rotatesAt)
 		}
 		if (offset == 0 || !t.isSpecialized) && !slices.ContainsFunc(t.lists, isCurrent) && len(indexes) < message.MaxReferralCohortCount {
 			indexes = append(indexes, uint16(index))
@@ -155,8 +155,8 @@ func (c *Client) keepNeighbors(r *route, server netip.AddrPort) {
 // It requires c.neighbors.mutex. c.neighbors.timer is nil afterwards if the lists will not be needed by then.
 func (c *Client) scheduleRefresh(isOutdated bool) {
 	t, now, delay := &c.neighbors, c.Now(), neighborLifetime
-	for _, info := range c.config.Resolver.GetLatestHeader().Cohorts {
-		if untilRotation := time.Duration(resolver.GetRotationTime(&info)-now) * time.Millisecond; untilRotation > 0 {
+	for schedule := range c.config.Resolver.GetLatestView().IterateSchedules() {
+		if untilRotation := time.Duration(resolver.GetRotationTime(schedule.Term)-now) * time.Millisecond; untilRotation > 0 {
 			delay = min(delay, untilRotation)
 		}
 	}
@@ -170,7 +170,7 @@ func (c *Client) scheduleRefresh(isOutdated bool) {
 	t.timer = time.AfterFunc(delay+refreshDelay+rand.N(2*refreshDelay), func() {
 		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
 			c.refreshNeighbors(ctx)
-			isOutdated := c.prober.isUseful() && len(t.listOutdated(c.config.Resolver.GetLatestHeader(), c.Now())) > 0
+			isOutdated := c.prober.isUseful() && len(t.listOutdated(c.config.Resolver.GetLatestView(), c.Now())) > 0
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			t.refreshedAt = time.Now()
@@ -188,7 +188,7 @@ func (c *Client) refreshNeighbors(ctx context.Context) {
 	t.mutex.Unlock()
 	// The neighbors of a distant server are distant too, and would supply the next referrers.
 	candidates := newRankedTier(c.selectNear(appendDistinct(referrers, c.config.Resolver.ListServers())), 0)
-	indexes := t.listOutdated(c.config.Resolver.GetLatestHeader(), c.Now())
+	indexes := t.listOutdated(c.config.Resolver.GetLatestView(), c.Now())
 	var asked []netip.AddrPort
 	for len(indexes) > 0 && len(asked) < askedReferrerCount && c.prober.isUseful() {
 		referrer, found := c.engine.SelectPeer(candidates, func(server netip.AddrPort) bool { return slices.Contains(asked, server) })

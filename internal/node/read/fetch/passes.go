@@ -175,7 +175,7 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	case s.failedPassCount == 1 && (!isOverloaded || s.route.hints.replicas.Count == 0):
 		_ = c.locateTopic(ctx, s.topic, s.route.countReplicasToLocate(isOverloaded))
 	case s.failedPassCount <= repairedPassCount && !isOverloaded && c.config.Resolver.FindCachedCohort(s.route.cohort) == nil:
-		_, _ = c.resolveCohort(ctx, s.route.cohort)
+		_, _ = c.config.Resolver.GetCohortByID(ctx, s.route.cohort)
 	case int(s.pendingCount.Load()) >= len(s.route.listPinServers()):
 		pass.Delay = request.AddJitter(retryDelay) // A pass without a server to ask is no reason to back off further.
 	default:
@@ -225,10 +225,10 @@ func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
-		responseLength: snapshot.EstimateIndexProofLength(len(r.header.Layout.ListLeaves(r.topic))),
+		responseLength: snapshot.EstimateIndexProofLength(r.header.CountShards(r.topic)),
 	}
 	if !slices.ContainsFunc(planned.KnownCohorts, func(known message.KnownCohort) bool { return known.Keys.Count() > 0 }) {
-		planned.responseLength += estimateAbsentKeyLength(r.header.FindCohortInfo(r.cohort).Size)
+		planned.responseLength += estimateAbsentKeyLength(r.header.GetSchedule(r.cohort.Index).Size)
 	}
 	if expectsHeader {
 		planned.responseLength = max(planned.responseLength, 2*c.config.Resolver.EstimateHeaderLength())

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -20,11 +22,11 @@ import (
 type Pin struct {
 	Topic record.TopicID
 	// Header lists the cohort that certified Proof.
-	Header       *epoch.Header
+	Header *epoch.HeaderView
+	// SignedHeader is a whole header that lists it, and Descriptor its encoded descriptor. Both can be nil before AttachDescriptor.
 	SignedHeader *epoch.SignedHeader
-	// Descriptor is that cohort's encoded descriptor. It can be nil before AttachDescriptor.
-	Descriptor []byte
-	Proof      *snapshot.IndexProof
+	Descriptor   []byte
+	Proof        *snapshot.IndexProof
 	// Shards lists the leaf shards in position order. Some may be stale or incomplete.
 	Shards []snapshot.ManifestEntry
 	// VersionID names the records of Shards.
@@ -51,7 +53,7 @@ func (p *Pin) IsFromFuture(now int64) bool { return p.Proof.IsFromFuture(now) }
 func (p *Pin) GetCohortID() epoch.CohortID { return p.Proof.Certificate.Checkpoint.Cohort }
 
 // CountSeats returns the size of that cohort.
-func (p *Pin) CountSeats() int { return p.Header.FindCohortInfo(p.GetCohortID()).Size }
+func (p *Pin) CountSeats() int { return p.Header.GetSchedule(p.GetCohortID().Index).Size }
 
 // CountRecords returns the population of all shards.
 func (p *Pin) CountRecords() (count int) {
@@ -111,7 +113,7 @@ func (c *Client) startClockCheck(ctx context.Context) {
 		return
 	}
 	isStarted := c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { _ = c.CheckClock(ctx) }) // The search reports a failure.
-	if !isStarted || c.config.Resolver.GetActiveHeader(c.Now()) != nil {
+	if !isStarted || c.config.Resolver.GetActiveView(c.Now()) != nil {
 		return
 	}
 	_, span := trace.Start(ctx, trace.Header)
@@ -123,16 +125,27 @@ func (c *Client) startClockCheck(ctx context.Context) {
 	}
 }
 
-// AttachDescriptor returns pin with its Descriptor, which an offline proof needs.
+// AttachDescriptor returns pin with its SignedHeader and Descriptor, which an offline proof needs.
 func (c *Client) AttachDescriptor(ctx context.Context, pin *Pin) (*Pin, error) {
 	ctx, span := trace.Start(ctx, trace.Header)
 	defer span.End()
-	index := pin.GetCohortID().Index
-	if _, err := c.config.Resolver.GetCohort(ctx, pin.Header, index); err != nil {
+	cache, id, attached := c.config.Resolver, pin.GetCohortID(), *pin
+	downloads, ctx := errgroup.WithContext(ctx)
+	if pin.SignedHeader == nil {
+		downloads.Go(func() (err error) {
+			attached.SignedHeader, err = cache.GetListingHeader(ctx, id)
+			return err
+		})
+	}
+	info, _ := pin.Header.FindCohortInfo(id) // The pin was verified with it.
+	downloads.Go(func() (err error) {
+		_, err = cache.FetchCohort(ctx, id, info)
+		_, attached.Descriptor = cache.GetCachedDescriptor(info)
+		return err
+	})
+	if err := downloads.Wait(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHeader, err)
 	}
-	attached := *pin
-	_, attached.Descriptor = c.config.Resolver.GetCachedCohort(pin.Header, index)
 	return &attached, nil
 }
 

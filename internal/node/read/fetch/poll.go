@@ -47,23 +47,23 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 // resolvePolledCohort returns the root cohort that certifies the next snapshot or, for a client
 // without one, the cohort that currently serves reads. They differ during a handover.
 func (c *Client) resolvePolledCohort(ctx context.Context, topic record.TopicID, current *Pin) (epoch.CohortID, *epoch.Cohort, error) {
-	shard := epoch.GetRootShard(topic)
-	header, err := c.config.Resolver.ResolveActiveHeader(ctx)
+	header, err := c.config.Resolver.ResolveActiveView(ctx)
 	if err != nil {
 		return epoch.CohortID{}, nil, err
 	}
 	if current == nil {
-		header = c.config.Resolver.FindReadHeader(shard, c.Now())
+		header = c.config.Resolver.FindReadView(topic, c.Now())
 	}
-	id := header.FindOwner(shard)
-	cohort, err := c.config.Resolver.GetCohort(ctx, header, id.Index)
+	id := header.FindRootCohort(topic)
+	cohort, err := c.config.Resolver.GetCohortByID(ctx, id)
 	return id, cohort, err
 }
 
 // buildPoll returns the request for a snapshot of the cohort with id that is better than current, which can be nil.
 func (c *Client) buildPoll(v verifier, topic record.TopicID, id epoch.CohortID, current *Pin) *message.PinRequest {
-	latest := c.config.Resolver.GetLatestHeader()
-	poll := &message.PinRequest{Topic: topic, KnownGeneration: latest.Generation, KnownCohorts: v.describeCohorts(id, latest.FindOwner(epoch.GetRootShard(topic)))}
+	latest := c.config.Resolver.GetLatestView()
+	poll := &message.PinRequest{Topic: topic, KnownGeneration: latest.Generation, KnownCohorts: v.describeCohorts(id, latest.FindRootCohort(topic))}
+	poll.Padding = c.config.Resolver.PrependHeaderQuery(nil)
 	if current != nil {
 		checkpoint := &current.Proof.Certificate.Checkpoint
 		poll.KnownRoot, poll.KnownTimestamp = checkpoint.Root, checkpoint.Timestamp

@@ -45,7 +45,7 @@ func (c *Client) guessRegion(set *resolver.ReplicaSet) int {
 		return region
 	}
 	var roundTrips epoch.RoundTrips
-	for _, authority := range c.config.Genesis.ListAuthorityAddresses(c.config.Resolver.GetLatestHeader()) {
+	for _, authority := range c.config.Resolver.GetAuthorities().ListAddresses() {
 		if roundTrips = append(roundTrips, 0); c.engine.GetPeer(authority).RoundTrip > 0 {
 			roundTrips[len(roundTrips)-1] = epoch.QuantizeRoundTrip(c.engine.GetPeer(authority).RoundTrip)
 		}

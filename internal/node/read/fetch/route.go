@@ -30,7 +30,7 @@ const (
 // route is what a client knows of one topic's servers at one moment. Each list is in random order.
 type route struct {
 	topic  record.TopicID
-	header *epoch.Header
+	header *epoch.HeaderView
 	// cohort serves the snapshots. It differs from successor only around a handover.
 	cohort, successor epoch.CohortID
 	isSplit           bool
@@ -47,16 +47,16 @@ type route struct {
 
 // planRoute returns nil if no header is cached.
 func (c *Client) planRoute(topic record.TopicID) *route {
-	header := c.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), c.Now())
+	header := c.config.Resolver.FindReadView(topic, c.Now())
 	if header == nil {
 		return nil
 	}
 	return c.planRouteUnder(header, topic)
 }
 
-func (c *Client) planRouteUnder(header *epoch.Header, topic record.TopicID) *route {
-	cache, shard := c.config.Resolver, epoch.GetRootShard(topic)
-	r := &route{topic: topic, header: header, cohort: header.FindOwner(shard), successor: cache.GetLatestHeader().FindOwner(shard), isSplit: header.Layout.IsSplit(shard)}
+func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) *route {
+	cache := c.config.Resolver
+	r := &route{topic: topic, header: header, cohort: header.FindRootCohort(topic), successor: cache.GetLatestView().FindRootCohort(topic), isSplit: header.IsSplit(topic)}
 	r.members = cache.SampleKnownMembers(r.cohort, epoch.MaxCohortSize)
 	r.neighbors = c.listNeighbors(func(id epoch.CohortID) bool { return id == r.cohort })
 	r.laterNeighbors = c.listNeighbors(func(id epoch.CohortID) bool {
@@ -103,7 +103,7 @@ func (c *Client) listAllHolders(r *route) []netip.AddrPort {
 // prefersReplicas reports whether an unsplit topic has enough replicas to spare its members, through
 // which every new seeker passes. The count is unverified, so a member still gets the first hedge.
 func (r *route) prefersReplicas() bool {
-	return !r.isSplit && 2*r.hints.replicas.Count >= r.header.FindCohortInfo(r.cohort).Size && len(r.hints.replicas.Addresses) >= message.MaxReferralCount
+	return !r.isSplit && 2*r.hints.replicas.Count >= r.header.GetSchedule(r.cohort.Index).Size && len(r.hints.replicas.Addresses) >= message.MaxReferralCount
 }
 
 // listHolderTiers orders the holders, with quota as in request.Tier. Preferred replicas get half of it, or 1.
@@ -127,12 +127,12 @@ func (r *route) listPinServers() []netip.AddrPort {
 
 // lacksMembers reports whether the route has far fewer members than an honest referral names.
 func (r *route) lacksMembers() bool {
-	return 2*len(r.members) < min(epoch.CountReadMembers(r.header.FindCohortInfo(r.cohort).Size), message.MaxReferralCount)
+	return 2*len(r.members) < min(epoch.CountReadMembers(r.header.GetSchedule(r.cohort.Index).Size), message.MaxReferralCount)
 }
 
 // isProbablyReplaced reports whether the route leads only to members whose successors should serve the reads at now.
 func (r *route) isProbablyReplaced(now int64) bool {
-	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > resolver.GetRotationTime(r.header.FindCohortInfo(r.cohort))+epoch.MaxSnapshotAge/2
+	return len(r.hints.replicas.Addresses) == 0 && r.successor == r.cohort && now > resolver.GetRotationTime(r.header.GetSchedule(r.cohort.Index).Term)+epoch.MaxSnapshotAge/2
 }
 
 // listPinTiers orders the servers for a snapshot. Those of other topics come last: they hold newer
@@ -149,7 +149,7 @@ func (r *route) listPinTiers(otherServers []netip.AddrPort) []request.Tier {
 func (r *route) drawDemandSample() (server netip.AddrPort, serverCount int) {
 	replicas, memberCount := r.hints.replicas, 0
 	if len(r.members) > 0 && (!r.isSplit || len(replicas.Addresses) == 0) {
-		memberCount = epoch.CountReadMembers(r.header.FindCohortInfo(r.cohort).Size)
+		memberCount = epoch.CountReadMembers(r.header.GetSchedule(r.cohort.Index).Size)
 	}
 	serverCount = memberCount + replicas.Count
 	if serverCount == 0 {
@@ -178,7 +178,7 @@ func (r *route) isBetterThan(earlier *route) bool {
 // countReplicasToLocate returns how many replicas to assume. Overloaded members have started some.
 func (r *route) countReplicasToLocate(isOverloaded bool) int {
 	if isOverloaded {
-		return max(r.hints.replicas.Count, r.header.FindCohortInfo(r.cohort).Size)
+		return max(r.hints.replicas.Count, r.header.GetSchedule(r.cohort.Index).Size)
 	}
 	return 0
 }

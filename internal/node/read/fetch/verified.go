@@ -28,7 +28,7 @@ const (
 // round would otherwise send all seekers of a hot topic to one cohort, and keep its rounds late.
 func (r *route) drawMemberPermission() bool {
 	const maxDivisor = 16
-	cohortSize := max(r.header.FindCohortInfo(r.cohort).Size, epoch.DefaultParameters().CohortSize)
+	cohortSize := max(r.header.GetSchedule(r.cohort.Index).Size, epoch.DefaultParameters().CohortSize)
 	return !r.isSplit || rand.IntN(min(max(r.hints.replicas.Count/cohortSize, 1), maxDivisor)) == 0
 }
 
@@ -54,15 +54,15 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 			holders = append(holders, o.server)
 		}
 		if s.endWave != nil && s.stalePassCount == 0 && len(holders) > 0 {
-			// These servers are up. resolveCohort would ask them last, because a stale offer makes the engine avoid its server.
+			// These servers are up. GetCohortByID would ask them last, because a stale offer makes the engine avoid its server.
 			holderCtx, cancel := context.WithTimeout(ctx, waveTimeout)
 			defer cancel()
-			c.config.Resolver.SearchDescriptor(holderCtx, r.header, r.cohort.Index, holders, 0)
+			c.config.Resolver.SearchDescriptor(holderCtx, r.cohort, holders, 0)
 		}
-		_, _ = c.resolveCohort(ctx, r.cohort, holders[:min(len(holders), 1)]...) // Without it, the referrals have to do.
+		_, _ = c.config.Resolver.GetCohortByID(ctx, r.cohort, holders[:min(len(holders), 1)]...) // Without it, the referrals have to do.
 		return nil
 	}
-	c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)
+	c.config.Resolver.SearchDescriptor(ctx, r.cohort, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)
 	replicas := c.drawBaseReplicas(r)
 	if len(replicas) == 0 && c.config.Resolver.FindCachedCohort(r.cohort) != nil {
 		return nil
@@ -78,7 +78,7 @@ func (c *Client) locateBaseReplicas(ctx context.Context, r *route) bool {
 	}
 	ctx, cancel := context.WithTimeout(transport.WithMaxClass(ctx, transport.ClassLookup), limitToHalf(ctx, repairTimeout))
 	defer cancel()
-	c.config.Resolver.SearchDescriptor(ctx, r.header, r.cohort.Index, nil, overloadChainCount)
+	c.config.Resolver.SearchDescriptor(ctx, r.cohort, nil, overloadChainCount)
 	return len(c.drawBaseReplicas(r)) > 0
 }
 

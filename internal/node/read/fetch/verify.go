@@ -56,24 +56,25 @@ func (v verifier) retainSigners() verifier {
 
 // signers is what a client holds of one cohort. Unless descriptor is set, cohort has no members.
 type signers struct {
-	signed     *epoch.SignedHeader
+	header     *epoch.HeaderView
+	info       *epoch.CohortInfo
 	cohort     *epoch.Cohort
 	descriptor []byte
 }
 
-// findSigners reports false if no cached header lists id.
+// findSigners reports false if no cached view knows the entry of id.
 func (v verifier) findSigners(id epoch.CohortID) (signers, bool) {
-	signed := v.cache.FindListingHeader(id, math.MaxInt64)
-	if signed == nil {
+	header, info := v.cache.FindListingView(id, math.MaxInt64)
+	if header == nil {
 		return signers{}, false
 	}
-	cohort, descriptor := v.cache.GetCachedCohort(&signed.Header, id.Index)
-	if info, held := signed.Header.FindCohortInfo(id), v.retained[id]; cohort == nil && held.cohort != nil && held.cohort.Digest == info.Descriptor {
+	cohort, descriptor := v.cache.GetCachedDescriptor(info)
+	if held := v.retained[id]; cohort == nil && held.cohort != nil && held.cohort.Digest == info.Descriptor {
 		cohort, descriptor = held.cohort, held.descriptor
 	} else if cohort == nil {
 		cohort = &epoch.Cohort{Descriptor: epoch.Descriptor{Index: id.Index}, Digest: info.Descriptor, Keys: v.getPartialKeys(id, info)}
 	}
-	found := signers{signed, cohort, descriptor}
+	found := signers{header, info, cohort, descriptor}
 	if v.retained != nil {
 		v.retained[id] = found
 	}
@@ -121,7 +122,7 @@ func (v verifier) cacheResponse(server netip.AddrPort, response *message.PinResp
 	}
 	absent, keys := &response.Keys, map[int]certificate.PublicKey{}
 	if len(absent.Seats) > 0 {
-		if err := s.signed.Header.FindCohortInfo(id).VerifySeatKeys(absent.Seats, absent.Proof); err != nil {
+		if err := s.info.VerifySeatKeys(absent.Seats, absent.Proof); err != nil {
 			return err
 		}
 	}
@@ -141,12 +142,11 @@ func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof)
 	if err := v.checkLifetimes(proof); err != nil {
 		return nil, err
 	}
-	header := &s.signed.Header
-	if err := proof.Verify(header, s.cohort, epoch.GetRootShard(topic)); err != nil {
+	if err := proof.VerifyTopic(s.header, s.cohort, topic); err != nil {
 		return nil, err
 	}
 	shards := proof.ListEntries()
-	return &Pin{Topic: topic, Header: header, SignedHeader: s.signed, Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(shards)}, nil
+	return &Pin{Topic: topic, Header: s.header, SignedHeader: s.header.GetWhole(), Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(shards)}, nil
 }
 
 // checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.
@@ -168,20 +168,8 @@ func (v verifier) verifyWithDescriptor(ctx context.Context, topic record.TopicID
 	if pin, err := v.VerifyCached(topic, proof); errors.Is(err, snapshot.ErrInvalid) || err == nil && pin.Descriptor != nil {
 		return pin, err
 	}
-	if _, err := v.resolveCohort(ctx, proof.Certificate.Checkpoint.Cohort, holder); err != nil {
+	if _, err := v.cache.GetCohortByID(ctx, proof.Certificate.Checkpoint.Cohort, holder); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnverifiable, err)
 	}
 	return v.VerifyCached(topic, proof)
-}
-
-func (v verifier) resolveCohort(ctx context.Context, id epoch.CohortID, holders ...netip.AddrPort) (*epoch.Cohort, error) {
-	generation := id.Generation
-	if signed := v.cache.FindListingHeader(id, math.MaxInt64); signed != nil {
-		generation = signed.Header.Generation
-	}
-	header, err := v.cache.GetHeader(ctx, generation)
-	if err != nil {
-		return nil, err
-	}
-	return v.cache.GetCohort(ctx, header, id.Index, holders...)
 }

@@ -14,7 +14,7 @@ import (
 // Anyone can send this request, and is charged rpc.FetchBundle.Cost for it.
 func BenchmarkAttachPagesForUnknownBases(b *testing.B) {
 	const shardCount, versionCount = 256, 12
-	pin := &fetch.Pin{Header: &epoch.Header{ProtocolVersion: epoch.Version4}}
+	pin := &fetch.Pin{Header: (&epoch.Header{ProtocolVersion: epoch.Version4}).View()}
 	for index := range epoch.Prefix(shardCount) {
 		pin.Shards = append(pin.Shards, snapshot.ManifestEntry{Prefix: shardCount + index, Timestamp: 1})
 	}

@@ -50,7 +50,7 @@ func TestFirstLookupsWorkAfterAChangeOfTheAuthorities(t *testing.T) {
 		getResolver(informed).PollPeer(t.Context(), n.Genesis.Authorities[nearAuthority].Address)
 		n.Intercept(func(_ int, request, frame []byte) []byte {
 			if response, err := rpc.Pin.DecodeResponse(frame); err == nil && rpc.Pin.Matches(request) {
-				response.Headers = []epoch.SignedHeader{*getResolver(informed).GetSignedHeader(2)}
+				response.Headers = []epoch.HeaderUpdate{{Whole: getResolver(informed).GetSignedHeader(2)}}
 				return rpc.Pin.EncodeResponse(response)
 			}
 			return frame

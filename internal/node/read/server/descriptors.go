@@ -68,6 +68,7 @@ func (s *Service) fetchDescriptor(ctx context.Context, header *epoch.Header, ind
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true, SmallResponse: true}), holderTimeout)
 	defer cancel()
 	query := &message.ResolveRequest{Descriptor: &header.Cohorts[index].Descriptor, KnownGeneration: s.config.Resolver.GetLatestGeneration()}
+	query.Padding = s.config.Resolver.PrependHeaderQuery(nil)
 	response, err := rpc.Resolve.Call(ctx, s.fetcher.Config().Client, holder, query)
 	if err == nil {
 		_, err = s.config.Resolver.AddDescriptor(header, index, response.Descriptor)

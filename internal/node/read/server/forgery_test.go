@@ -38,7 +38,7 @@ func TestForgedProofOfEndedCohortStartsNoDescriptorQuery(t *testing.T) {
 
 		network.Intercept(func(_ int, request, response []byte) []byte {
 			if rpc.Pin.Matches(request) || rpc.Poll.Matches(request) {
-				return rpc.Pin.EncodeResponse(&message.PinResponse{Proof: &forged, Headers: []epoch.SignedHeader{*ended.SignedHeader}})
+				return rpc.Pin.EncodeResponse(&message.PinResponse{Proof: &forged, Headers: []epoch.HeaderUpdate{{Whole: ended.SignedHeader}}})
 			}
 			return response
 		})

@@ -26,7 +26,7 @@ import (
 func listCandidates(t *testing.T, network *readnet.Network) []netip.AddrPort {
 	client := network.NewSeeker().Fetcher()
 	header := requirePin(t, client, network.Topic).Header
-	cohort, err := client.Config().Resolver.GetCohort(t.Context(), header, resolver.FindRootCohort(header, network.Topic))
+	cohort, err := client.Config().Resolver.GetCohortByID(t.Context(), header.FindRootCohort(network.Topic))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -43,9 +43,9 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	case view.isFromSeat && len(view.replicas) > 0:
 		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
 	}
-	s.attachHeaders(request, response, view.computeSpillProbability() > 0)
+	headers := s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
-	s.attachReferrals(&view, request, response)
+	s.attachReferrals(&view, request, response, headers)
 	s.servedAt.Store(s.fetcher.Now())
 	s.startPrefetch()
 	return response, nil
@@ -85,9 +85,9 @@ func (s *Service) handlePoll(ctx context.Context, client netip.AddrPort, request
 func (s *Service) completePoll(request *message.PinRequest, response *message.PinResponse) {
 	s.attachHeaders(request, response, false)
 	s.attachKeys(request, response)
-	latest := s.config.Resolver.GetSignedHeader(s.config.Resolver.GetLatestGeneration())
-	if len(response.Headers) == 0 && latest != nil && latest.Header.Generation > request.KnownGeneration {
-		response.Headers = append(response.Headers, *latest)
+	if latest := s.config.Resolver.GetLatestView(); len(response.Headers) == 0 && latest != nil && latest.Generation > request.KnownGeneration {
+		encoder := s.config.Resolver.NewHeaderEncoder(request.Padding, &request.Topic)
+		response.Headers = append(response.Headers, encoder.Encode(latest))
 	}
 }
 
@@ -110,21 +110,26 @@ func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapsho
 // attachHeaders adds a header for each root cohort of the topic that the client does not know: the one
 // of the proof, and any later one. Other cohorts' rotations therefore cost the client nothing.
 // If isBusy, it omits a header that is only announced, because all clients lack that at the same moment.
-func (s *Service) attachHeaders(request *message.PinRequest, response *message.PinResponse, isBusy bool) {
-	knownGeneration := request.KnownGeneration
+// It returns the views of the added headers.
+func (s *Service) attachHeaders(request *message.PinRequest, response *message.PinResponse, isBusy bool) (headers []*epoch.HeaderView) {
+	knownGeneration, encoder := request.KnownGeneration, s.config.Resolver.NewHeaderEncoder(request.Padding, &request.Topic)
 	if response.Proof != nil {
 		id := response.Proof.Certificate.Checkpoint.Cohort
 		knownGeneration = max(knownGeneration, id.Generation)
-		if signed := s.config.Resolver.FindListingHeader(id, s.fetcher.Now()); signed != nil && request.FindCohort(id) == nil {
-			response.Headers = append(response.Headers, *signed)
+		if view, _ := s.config.Resolver.FindListingView(id, s.fetcher.Now()); view != nil && (request.FindCohort(id) == nil || encoder.LacksStripes(view)) {
+			headers = append(headers, view)
 		}
 	}
-	for _, signed := range s.config.Resolver.ListTopicHeaders(request.Topic) {
-		isDeferred := isBusy && signed.Header.ActivatesAt > s.fetcher.Now()
-		if !isDeferred && signed.Header.FindOwner(epoch.GetRootShard(request.Topic)).Generation > knownGeneration {
-			response.Headers = append(response.Headers, *signed)
+	for _, view := range s.config.Resolver.ListTopicHeaders(request.Topic) {
+		isDeferred := isBusy && view.ActivatesAt > s.fetcher.Now()
+		if !isDeferred && view.FindRootCohort(request.Topic).Generation > knownGeneration {
+			headers = append(headers, view)
 		}
 	}
+	for _, view := range headers {
+		response.Headers = append(response.Headers, encoder.Encode(view))
+	}
+	return headers
 }
 
 // attachKeys adds the keys of the proof's absent signers that the client lacks. An incomplete snapshot
@@ -152,22 +157,22 @@ func (s *Service) attachKeys(request *message.PinRequest, response *message.PinR
 }
 
 // attachReferrals adds members of the cohorts that are new to the client, and replicas if its own are
-// outdated or it has to look elsewhere.
-func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, response *message.PinResponse) {
+// outdated or it has to look elsewhere. headers are those of response.
+func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, response *message.PinResponse, headers []*epoch.HeaderView) {
 	cache, referrals := s.config.Resolver, &response.Referrals
 	isSplit := view.header.Layout.IsSplit(epoch.GetRootShard(request.Topic))
 	if request.NeedsMembers {
 		cache.AppendReferral(referrals, view.header.FindOwner(epoch.GetRootShard(request.Topic)))
 	}
-	for i := range response.Headers {
-		cache.AppendReferral(referrals, response.Headers[i].Header.FindOwner(epoch.GetRootShard(request.Topic)))
+	for _, header := range headers {
+		cache.AppendReferral(referrals, header.FindRootCohort(request.Topic))
 	}
 	// A client that this server cannot serve uses several topics, so it will need the other cohorts too.
 	if response.Proof == nil && !response.IsOverloaded && request.NeedsMembers {
-		cache.AppendNewReferrals(referrals, view.header, 0)
+		cache.AppendNewReferrals(referrals, view.header.View(), 0)
 	}
-	if len(response.Headers) > 0 && !isSplit {
-		cache.AppendNewReferrals(referrals, &response.Headers[len(response.Headers)-1].Header, request.KnownGeneration)
+	if len(headers) > 0 && !isSplit {
+		cache.AppendNewReferrals(referrals, headers[len(headers)-1], request.KnownGeneration)
 	}
 	replicaCount := len(view.replicas)
 	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas {

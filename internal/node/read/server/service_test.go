@@ -199,7 +199,7 @@ func TestSweepNeedsDescriptorsOnlyIfReferralsFail(t *testing.T) {
 			requireSample(t, client, network.Topic)
 			descriptorCount := 0
 			for index := range readnet.CohortCount {
-				if cohort, _ := cache.GetCachedCohort(header, index); cohort != nil {
+				if cohort := cache.FindCachedCohort(header.GetCohortID(index)); cohort != nil {
 					descriptorCount++
 				}
 			}

@@ -140,7 +140,7 @@ func (n *TopicNetwork) runRotations(ctx context.Context) {
 	for index := 0; ; index = (index + 1) % n.topicOptions.CohortCount {
 		header := *n.directory.GetLatestHeader()
 		header.Generation++
-		header.ActivatesAt = resolver.GetRotationTime(&header.Cohorts[index])
+		header.ActivatesAt = resolver.GetRotationTime(header.Cohorts[index].Term)
 		header.Cohorts = slices.Clone(header.Cohorts)
 		header.Cohorts[index] = epoch.CohortInfo{}
 		if request.Sleep(ctx, time.Until(time.UnixMilli(header.ActivatesAt))-rotationLead) != nil {
