@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // PackedReader parses raw bytes and varints, the content of the byte strings that lookups pack more densely than CBOR.
@@ -23,6 +24,9 @@ func (r *PackedReader) HasFailed() bool { return r.hasFailed }
 
 // Len returns the number of unread bytes.
 func (r *PackedReader) Len() int { return len(r.input) }
+
+// PeekBytes returns the unread bytes.
+func (r *PackedReader) PeekBytes() []byte { return r.input }
 
 // ReadBytes returns the next length bytes, which alias the input.
 func (r *PackedReader) ReadBytes(length int) (data []byte) {
@@ -78,6 +82,15 @@ func (r *PackedReader) Finish(subject string) error {
 		return fmt.Errorf("%w: %s is truncated, out of range or followed by other bytes", ErrMalformed, subject)
 	}
 	return nil
+}
+
+// AppendBytesFrom appends the byte string that appendContent appends to its argument, without a second buffer.
+func (w Writer) AppendBytesFrom(appendContent func([]byte) []byte) Writer {
+	const typicalHeadLength = 3
+	start := len(w)
+	w = appendContent(append(w, make([]byte, typicalHeadLength)...))
+	head := make(Writer, 0, binary.MaxVarintLen64).appendHead(majorBytes, uint64(len(w)-start-typicalHeadLength))
+	return slices.Replace(w, start, start+typicalHeadLength, head...)
 }
 
 // ViewBytes is ReadBytes without the copy: the result aliases the input.

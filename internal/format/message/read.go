@@ -8,9 +8,6 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
-// MaxRankCount bounds the ranks of one FetchRanksRequest, over all of its shards.
-const MaxRankCount = 112
-
 // MaxKnownCohortCount bounds PinRequest.KnownCohorts: a cohort and its successor.
 const MaxKnownCohortCount = 2
 
@@ -102,39 +99,6 @@ type ServerProbe struct {
 	Weight uint16
 	// ReplicaCount is as in PinRequest.
 	ReplicaCount uint16
-}
-
-// ShardRanks selects records from the version of a shard that has Root. Ranks are strictly ascending.
-type ShardRanks struct {
-	_      struct{} `cbor:",toarray"`
-	Prefix epoch.Prefix
-	Root   merkle.Hash
-	Ranks  []uint32
-}
-
-// FetchRanksRequest asks for the records at given ranks of one or more shards of Topic.
-type FetchRanksRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Topic  record.TopicID
-	Shards []ShardRanks
-	// Proof, if set, is the pinned snapshot. It lets a replica load a version that it missed.
-	Proof *snapshot.IndexProof
-	// Padding lets a client without an address token receive a larger response.
-	Padding []byte
-}
-
-// FetchRanksResponse holds one proof per requested shard, in the same order.
-type FetchRanksResponse struct {
-	_      struct{} `cbor:",toarray"`
-	Proofs RankProofs
-}
-
-// FetchKeyRequest asks what the version of Shard that has Root holds at Position.
-type FetchKeyRequest struct {
-	_        struct{} `cbor:",toarray"`
-	Shard    epoch.ShardID
-	Root     merkle.Hash
-	Position merkle.Key
 }
 
 // FetchShardDeltaRequest asks for one page of the changes that lead to the version of Shard that has Root.

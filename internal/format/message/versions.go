@@ -12,9 +12,12 @@ const MaxVersionCount = 12
 // VersionID names the records of a snapshot: snapshots with equal shard roots have the same one. It is only a hint.
 type VersionID [8]byte
 
-// ComputeVersionID returns the ID of the snapshot that lists shards.
-func ComputeVersionID(shards []snapshot.ManifestEntry) VersionID {
-	hash := sha256.New()
+// ComputeVersionID returns the ID of the snapshot that proof describes.
+func ComputeVersionID(proof *snapshot.IndexProof) VersionID {
+	if treeRoot := proof.Summary.Tree.Root(); proof.Summary.Tree != nil {
+		return VersionID(treeRoot[:])
+	}
+	hash, shards := sha256.New(), proof.ListEntries()
 	for i := range shards {
 		hash.Write(shards[i].Root[:])
 	}

@@ -185,6 +185,14 @@ func (s State) SetCompactManifest(topic record.TopicID, manifest []ManifestEntry
 	return s.setSummary(Summary{Shard: epoch.GetRootShard(topic), Manifest: manifest, Tree: buildShardTree(manifest)})
 }
 
+// SetManifestUnder sets the manifest in the format of the cohorts that header creates.
+func (s State) SetManifestUnder(header *epoch.Header, topic record.TopicID, manifest []ManifestEntry) State {
+	if header.HasVersion4() {
+		return s.SetCompactManifest(topic, manifest)
+	}
+	return s.SetManifest(topic, manifest)
+}
+
 func (s State) setSummary(summary Summary) State {
 	changes := merkle.Changes[indexItem]{}
 	putItem(changes, indexItem{summary: summary})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
@@ -29,7 +30,7 @@ func populateValue(value reflect.Value) {
 		populateValue(value.Index(0))
 	case kind == reflect.Struct:
 		for i := range value.NumField() {
-			if name := value.Type().Field(i).Name; name != "Version1" && name != "Tree" { // Each replaces the other fields in the encoding.
+			if !selectsOtherEncoding(value.Type(), value.Type().Field(i).Name) {
 				populateValue(value.Field(i))
 			}
 		}
@@ -38,6 +39,19 @@ func populateValue(value reflect.Value) {
 	default:
 		value.Set(reflect.ValueOf('a').Convert(value.Type()))
 	}
+}
+
+// selectsOtherEncoding reports whether a field replaces other fields in the encoding, or is encoded only beside one that does.
+func selectsOtherEncoding(owner reflect.Type, field string) bool {
+	switch owner {
+	case reflect.TypeFor[snapshot.ManifestEntry]():
+		return field == "IsFlagged" || field == "IsGapSettled" || field == "HasDerivedKeys"
+	case reflect.TypeFor[message.FetchRanksResponse]():
+		return field == "IsCompact" || field == "Leaves"
+	case reflect.TypeFor[message.FetchRanksRequest](), reflect.TypeFor[message.FetchTagRequest]():
+		return field == "TreeRoot"
+	}
+	return field == "Version1" || field == "Tree" || field == "RestDigest"
 }
 
 func fuzzMethod[Request, Response any](f *testing.F, method rpc.Method[Request, Response]) {
@@ -87,6 +101,7 @@ func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
 func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
 func FuzzListVersions(f *testing.F)    { fuzzMethod(f, rpc.ListVersions) }
 func FuzzListNeighbors(f *testing.F)   { fuzzMethod(f, rpc.ListNeighbors) }
+func FuzzFetchShardTree(f *testing.F)  { fuzzMethod(f, rpc.FetchShardTree) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }

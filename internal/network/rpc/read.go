@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -14,8 +13,10 @@ var (
 	Pin         = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup}
 	ProbeServer = Method[message.ServerProbe, message.Capacity]{Kind: 6, Name: "probe-server", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
 	FetchRanks  = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond}
-	FetchKey    = Method[message.FetchKeyRequest, snapshot.KeyProof]{Kind: 3, Name: "fetch-key", MaxRequestLength: 128, Class: transport.ClassRecords}
+	FetchKey    = Method[message.FetchKeyRequest, message.FetchKeyResponse]{Kind: 3, Name: "fetch-key", MaxRequestLength: 160, Class: transport.ClassRecords}
 	FetchTag    = Method[message.FetchTagRequest, message.FetchTagResponse]{Kind: 15, Name: "fetch-tag", MaxRequestLength: 4 << 10, Class: transport.ClassRecords, Cost: 100 * time.Microsecond}
+	// FetchShardTree requires epoch.Version4.
+	FetchShardTree = Method[message.FetchShardTreeRequest, message.FetchShardTreeResponse]{Kind: 155, Name: "fetch-shard-tree", MaxRequestLength: 128, MaxResponseLength: 20 << 10, Class: transport.ClassRecords}
 	// ListVersions is ProbeServer with the server's versions. It requires epoch.Version4.
 	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
 	// ListNeighbors waits for the server's probes. It requires epoch.Version4.

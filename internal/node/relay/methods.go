@@ -20,7 +20,7 @@ type method interface {
 func findReadMethod(frame []byte) method {
 	for _, m := range [...]method{
 		&rpc.Resolve, &rpc.GetTimestamp, &rpc.GetBoundedTimestamp, &rpc.Introduce,
-		&rpc.Pin, &rpc.FetchRanks, &rpc.FetchKey, &rpc.FetchTag, &rpc.Poll, &rpc.FetchShardDelta, &rpc.FetchBundle, &rpc.ProveKey,
+		&rpc.Pin, &rpc.FetchRanks, &rpc.FetchKey, &rpc.FetchTag, &rpc.FetchShardTree, &rpc.Poll, &rpc.FetchShardDelta, &rpc.FetchBundle, &rpc.ProveKey,
 	} {
 		if m.Matches(frame) {
 			return m

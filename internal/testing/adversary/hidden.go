@@ -52,7 +52,7 @@ func buildHiddenManifestRules() []rule {
 			if hidden == nil {
 				return unchanged
 			}
-			c.response.Proof, c.response.Keys, c.response.Headers = hidden.Proof, hidden.Keys, append(c.response.Headers, hidden.Headers...)
+			c.response.Proof, c.response.Keys, c.response.Headers = hidden.Proof.OmitHashes(), hidden.Keys, append(c.response.Headers, hidden.Headers...)
 			return altered
 		}),
 		newRule(OutgoingResponse, rpc.ListVersions, func(l *Liar, c *versionsCall) verdict {
@@ -60,7 +60,7 @@ func buildHiddenManifestRules() []rule {
 			if hidden == nil {
 				return unchanged
 			}
-			c.response.Versions = []message.VersionID{message.ComputeVersionID(hidden.Proof.ListEntries())}
+			c.response.Versions = []message.VersionID{message.ComputeVersionID(hidden.Proof)}
 			return altered
 		}),
 	}

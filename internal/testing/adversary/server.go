@@ -16,7 +16,7 @@ import (
 type (
 	pinCall      = call[message.PinRequest, message.PinResponse]
 	ranksCall    = call[message.FetchRanksRequest, message.FetchRanksResponse]
-	keyCall      = call[message.FetchKeyRequest, snapshot.KeyProof]
+	keyCall      = call[message.FetchKeyRequest, message.FetchKeyResponse]
 	versionsCall = call[message.ServerProbe, message.VersionList]
 	deltaCall    = call[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]
 )

@@ -78,6 +78,7 @@ type Client struct {
 	hints     hintTable
 	prober    prober
 	neighbors neighborTable
+	hashes    hashCache
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
 	sweepReserve *rate.Limiter
 	tasks        *taskGroup

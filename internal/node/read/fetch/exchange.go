@@ -181,7 +181,12 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 // askMembers repeats the request among the members that certified e.pin.Shards[shard] until one
 // response is accepted or ctx ends. isRetry makes the retry budget pay from the first call.
 func (e exchange[Response]) askMembers(ctx context.Context, shard int, isRetry bool) error {
-	id, cache := e.pin.Shards[shard].Cohort, e.client.config.Resolver
+	return e.askCohort(ctx, e.pin.Shards[shard].Cohort, isRetry)
+}
+
+// askCohort is askMembers for the cohort with id.
+func (e exchange[Response]) askCohort(ctx context.Context, id epoch.CohortID, isRetry bool) error {
+	cache := e.client.config.Resolver
 	e.policy.InitialCount, e.policy.IsRetry = 1, isRetry
 	if cache.FindCachedCohort(id) == nil {
 		e.policy.MaxCallCount = referralCallCount
@@ -215,12 +220,17 @@ func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
 	if e.isSpread {
 		r.holders = e.client.listAllHolders(r)
 	}
-	holderCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
-	defer cancel()
-	if e.askHolders(holderCtx, r) == nil {
+	if e.askHoldersFirst(ctx, r) == nil {
 		return nil
 	}
 	return e.askMembers(ctx, shard, len(r.holders) > 0)
+}
+
+// askHoldersFirst is askHolders within half of the time of ctx.
+func (e exchange[Response]) askHoldersFirst(ctx context.Context, r *route) error {
+	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	return e.askHolders(ctx, r)
 }
 
 // LocateShards obtains referrals to the cohorts of pin's shards, which saves their descriptors.

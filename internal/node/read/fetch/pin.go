@@ -18,7 +18,7 @@ import (
 	"example.com/cohortnet/internal/network/trace"
 )
 
-// Pin is a verified snapshot of one topic: the root and population of each shard. It is immutable.
+// Pin is a verified snapshot of one topic: the population of each shard, and a commitment to its root. It is immutable.
 type Pin struct {
 	Topic record.TopicID
 	// Header lists the cohort that certified Proof.

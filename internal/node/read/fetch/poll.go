@@ -84,6 +84,9 @@ func (c *Client) isWorthVerifying(proof *snapshot.IndexProof, current *Pin) bool
 // verifyPolled returns the snapshot of response, or nil unless it is better than current, which can be nil.
 func (c *Client) verifyPolled(ctx context.Context, v verifier, server netip.AddrPort, response *message.PinResponse, topic record.TopicID, current *Pin) (pin *Pin, _ error) {
 	err := v.cacheResponse(server, response)
+	if err == nil && response.Proof != nil && !response.Proof.Summary.HasHashes() {
+		err = fmt.Errorf("%w: the snapshot for a follower lacks its shards' hashes", snapshot.ErrInvalid)
+	}
 	if err == nil && response.Proof != nil {
 		c.reportFutureProof(topic, response.Proof)
 		if c.isWorthVerifying(response.Proof, current) {

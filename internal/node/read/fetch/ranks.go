@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -47,7 +48,7 @@ type RankResult struct {
 	Err     error
 }
 
-// FetchRanks returns results that together cover exactly the ranks of selections, in their order.
+// FetchRanks returns results that together cover exactly the ranks of selections, which must be in position order.
 // It asks servers that hold the whole topic first, and then the members of each shard until ctx ends.
 func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selection) []RankResult {
 	ctx, span := trace.Start(ctx, trace.FetchWait)
@@ -113,7 +114,7 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 	holderErr := e.askHolders(ctx, r)
 	// Holders that merely lag are no sign of liars. Liars can imitate them, so one call still uses the reserve, and its success pays for four more.
 	areHoldersLagging := unavailableCount.Load() == callCount.Load() && pin.IsComplete(c.Now())
-	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(i int) error {
+	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(pin *Pin, i int) error {
 		shard := c.newRankExchange(pin, batch[i:i+1], nil, false)
 		shard.policy.IsPrepaid = len(r.holders) == 0 || (!areHoldersLagging || i == 0) && c.sweepReserve.Allow()
 		return shard.askMembers(ctx, batch[i].Shard, true)
@@ -128,7 +129,7 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 
 // sweepShards asks the members of shardCount shards concurrently if the holders failed with holderErr.
 // It returns the error for each shard, or nil if the holders succeeded.
-func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, shardCount int, askMembers func(index int) error) []error {
+func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, shardCount int, askMembers func(pinWithHashes *Pin, index int) error) []error {
 	if holderErr == nil {
 		return nil
 	}
@@ -137,10 +138,13 @@ func (c *Client) sweepShards(ctx context.Context, pin *Pin, holderErr error, sha
 	if errors.Is(holderErr, errHoldersOverloaded) {
 		return errs
 	}
-	c.LocateShards(ctx, pin)
+	pin, err := c.prepareSweep(ctx, pin)
+	if err != nil {
+		return slices.Repeat([]error{err}, shardCount)
+	}
 	var sweep sync.WaitGroup
 	for i := range errs {
-		sweep.Go(func() { errs[i] = askMembers(i) })
+		sweep.Go(func() { errs[i] = askMembers(pin, i) })
 	}
 	sweep.Wait()
 	return errs
@@ -161,7 +165,10 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 
 // newRankExchange sends proof after a server lacked the version. It is nil for members, which load none.
 func (c *Client) newRankExchange(pin *Pin, batch []RankResult, proof *snapshot.IndexProof, startsWithProof bool) exchange[*message.FetchRanksResponse] {
-	shards, responseLength := make([]message.ShardRanks, len(batch)), 0
+	shards, responseLength, isCompact := make([]message.ShardRanks, len(batch)), 0, pin.Header.HasVersion4() || !pin.HasHashes()
+	if !pin.HasHashes() {
+		responseLength = snapshot.EstimateLeafProofLength(len(batch), len(pin.Shards))
+	}
 	for i, result := range batch {
 		entry := &pin.Shards[result.Shard]
 		shards[i] = message.ShardRanks{Prefix: entry.Prefix, Root: entry.Root, Ranks: result.Ranks}
@@ -176,7 +183,7 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult, proof *snapshot.I
 	needsProof.Store(startsWithProof)
 	var callCount, unavailableCount atomic.Int32
 	e.call = func(ctx context.Context, server netip.AddrPort) (*message.FetchRanksResponse, error) {
-		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards}
+		ranks := &message.FetchRanksRequest{Topic: pin.Topic, Shards: shards, IsCompact: isCompact, TreeRoot: pin.getTreeRoot()}
 		if needsProof.Swap(false) {
 			ranks.Proof = proof
 		}
@@ -190,20 +197,24 @@ func (c *Client) newRankExchange(pin *Pin, batch []RankResult, proof *snapshot.I
 		}
 		return response, err
 	}
-	e.accept = func(response *message.FetchRanksResponse) error { return acceptRanks(response, shards, batch) }
+	e.accept = func(response *message.FetchRanksResponse) error { return acceptRanks(response, pin, batch) }
 	return e
 }
 
 // acceptRanks stores response in batch if every one of its proofs is valid.
-func acceptRanks(response *message.FetchRanksResponse, shards []message.ShardRanks, batch []RankResult) (err error) {
-	if len(response.Proofs) != len(shards) {
-		return fmt.Errorf("proofCount=%d, shardCount=%d", len(response.Proofs), len(shards))
+func acceptRanks(response *message.FetchRanksResponse, pin *Pin, batch []RankResult) (err error) {
+	if len(response.Proofs) != len(batch) {
+		return fmt.Errorf("proofCount=%d, shardCount=%d", len(response.Proofs), len(batch))
 	}
-	records := make([][]record.Record, len(shards))
-	for i, shard := range shards {
-		if records[i], err = response.Proofs[i].Verify(shard.Root, shard.Ranks); err != nil {
+	records, shards, roots := make([][]record.Record, len(batch)), make([]int, len(batch)), make([]merkle.Hash, len(batch))
+	for i := range batch {
+		shards[i] = batch[i].Shard
+		if roots[i], records[i], err = response.Proofs[i].ComputeRoot(batch[i].Ranks); err != nil {
 			return err
 		}
+	}
+	if err := pin.verifyRoots(shards, roots, response.Leaves); err != nil {
+		return err
 	}
 	for i := range batch {
 		batch[i].Proof, batch[i].Records = response.Proofs[i], records[i]

@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/merkle"
-	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/network/rpc"
 )
 
 const (
@@ -26,38 +23,6 @@ const (
 	// baseRetention is how long servers hold a version that a delta can start from, in milliseconds.
 	baseRetention = 20_000
 )
-
-// KeyResult describes one position of a pinned shard.
-type KeyResult struct {
-	// Record is the zero value if the position is empty. IsLive means that the snapshot counts it.
-	Record record.Record
-	IsLive bool
-	// NextRank is the rank of the first live record after the position.
-	NextRank uint32
-}
-
-// FetchKey returns what pin.Shards[shard] holds at position.
-func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position merkle.Key) (result KeyResult, err error) {
-	entry := &pin.Shards[shard]
-	if entry.Root == (merkle.Hash{}) {
-		return KeyResult{}, nil
-	}
-	query := &message.FetchKeyRequest{Shard: pin.getShardID(shard), Root: entry.Root, Position: position}
-	err = exchange[*snapshot.KeyProof]{
-		client: c, pin: pin, policy: request.Policy{InitialCount: 2},
-		call: func(ctx context.Context, server netip.AddrPort) (*snapshot.KeyProof, error) {
-			return callServer(ctx, c, rpc.FetchKey, server, query)
-		},
-		accept: func(proof *snapshot.KeyProof) error {
-			held, nextRank, err := proof.Locate(entry.Root, position)
-			if err == nil {
-				result = KeyResult{held, proof.IsLive, nextRank}
-			}
-			return err
-		},
-	}.askAnyServer(ctx, shard)
-	return result, err
-}
 
 // Base is what a client holds of a shard before a download. The zero value is empty.
 type Base struct {
@@ -88,7 +53,7 @@ const (
 	SourceMembers
 )
 
-// FetchShard returns all records of pin.Shards[shard]. It transfers only their difference from base. With an
+// FetchShard returns all records of pin.Shards[shard], which must have its hashes. It transfers only their difference from base. With an
 // error it returns the unverified base for the next attempt, so that a download can outlast its snapshot.
 // With SourceMembers, it asks parents before the members.
 func (c *Client) FetchShard(ctx context.Context, pin *Pin, shard int, base Base, source Source, parents ...netip.AddrPort) (Base, error) {

@@ -33,16 +33,17 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 		results[i] = snapshot.TagRanks{Tag: tag, Shards: make([]snapshot.TagProof, len(pin.Shards))}
 		var taggedShards []int
 		for shard := range pin.Shards {
-			if pin.Shards[shard].TagRoot == (merkle.Hash{}) {
-				results[i].Shards[shard] = snapshot.TagIndex{}.ProveTag(tag)
-			} else {
+			if results[i].Shards[shard] = proveUntagged(&pin.Shards[shard], tag); results[i].Shards[shard].Path == nil {
 				taggedShards = append(taggedShards, shard)
 			}
 		}
 		for shards := range slices.Chunk(taggedShards, message.MaxTagShardCount) {
 			group.Go(func() error {
 				err := c.newTagExchange(pin, shards, &results[i]).askHolders(ctx, c.planRouteUnder(pin.Header, pin.Topic))
-				c.sweepShards(ctx, pin, err, len(shards), func(index int) error {
+				c.sweepShards(ctx, pin, err, len(shards), func(pin *Pin, index int) error {
+					if results[i].Shards[shards[index]] = proveUntagged(&pin.Shards[shards[index]], tag); results[i].Shards[shards[index]].Path != nil {
+						return nil
+					}
 					return c.newTagExchange(pin, shards[index:index+1], &results[i]).askMembers(ctx, shards[index], false)
 				})
 				return nil
@@ -53,8 +54,19 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 	return results
 }
 
+// proveUntagged returns the proof for tag if entry is known to have no tag index, and otherwise the zero value.
+func proveUntagged(entry *snapshot.ManifestEntry, tag string) snapshot.TagProof {
+	if entry.TagRoot != (merkle.Hash{}) {
+		return snapshot.TagProof{}
+	}
+	return snapshot.TagIndex{}.ProveTag(tag)
+}
+
 func (c *Client) newTagExchange(pin *Pin, shards []int, result *snapshot.TagRanks) exchange[*message.FetchTagResponse] {
-	query, responseLength := &message.FetchTagRequest{Topic: pin.Topic, Tag: []byte(result.Tag)}, 0
+	query, responseLength := &message.FetchTagRequest{Topic: pin.Topic, Tag: []byte(result.Tag), TreeRoot: pin.getTreeRoot()}, 0
+	if !pin.HasHashes() {
+		responseLength = 2 * len(merkle.Hash{}) * len(shards)
+	}
 	for _, shard := range shards {
 		entry := &pin.Shards[shard]
 		query.Shards = append(query.Shards, message.TaggedShard{Prefix: entry.Prefix, Root: entry.Root, TagRoot: entry.TagRoot})
@@ -69,8 +81,13 @@ func (c *Client) newTagExchange(pin *Pin, shards []int, result *snapshot.TagRank
 			if len(response.Proofs) != len(shards) {
 				return fmt.Errorf("proofCount=%d, shardCount=%d", len(response.Proofs), len(shards))
 			}
+			leaves, err := pin.verifyLeaves(shards, response.Leaves)
+			if err != nil {
+				return err
+			}
 			for i, shard := range shards {
-				if err := response.Proofs[i].Verify(&pin.Shards[shard], result.Tag); err != nil {
+				entry := snapshot.ManifestEntry{Count: pin.Shards[shard].Count, TagRoot: leaves[i].TagRoot}
+				if err := response.Proofs[i].Verify(&entry, result.Tag); err != nil {
 					return err
 				}
 				result.Shards[shard] = response.Proofs[i]

@@ -66,7 +66,7 @@ func (t *versionTally) addList(server netip.AddrPort, list *message.VersionList)
 func (t *versionTally) addOffer(server netip.AddrPort, response *message.PinResponse) {
 	t.updateBallot(server, func(b *ballot) {
 		if b.dueAt = (time.Time{}); response != nil && response.Proof != nil {
-			b.offered, b.hasOffered, b.servesRecords = message.ComputeVersionID(response.Proof.ListEntries()), true, response.ServesRecords
+			b.offered, b.hasOffered, b.servesRecords = message.ComputeVersionID(response.Proof), true, response.ServesRecords
 		}
 	})
 }

@@ -146,7 +146,7 @@ func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof)
 		return nil, err
 	}
 	shards := proof.ListEntries()
-	return &Pin{Topic: topic, Header: s.header, SignedHeader: s.header.GetWhole(), Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(shards)}, nil
+	return &Pin{Topic: topic, Header: s.header, SignedHeader: s.header.GetWhole(), Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(proof)}, nil
 }
 
 // checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -69,18 +70,19 @@ type State struct {
 
 // Follower is safe for concurrent use.
 type Follower struct {
-	config        Config
-	startedAt     time.Time
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
-	loading       *semaphore.Weighted     // held while a version is downloaded
-	base          atomic.Pointer[Version] // the result of the latest download, even a failed one
-	requestedLoad *semaphore.Weighted     // held by LoadProof
-	loadLimiter   *rate.Limiter
-	schedule      pollSchedule
-	placement     atomic.Pointer[Placement]
-	downloads     downloadTable
+	config         Config
+	startedAt      time.Time
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	loading        *semaphore.Weighted     // held while a version is downloaded
+	base           atomic.Pointer[Version] // the result of the latest download, even a failed one
+	requestedLoad  *semaphore.Weighted     // held by LoadProof
+	loadLimiter    *rate.Limiter
+	schedule       pollSchedule
+	requestedTrees *lru.Cache[merkle.Hash, *snapshot.ShardTree]
+	placement      atomic.Pointer[Placement]
+	downloads      downloadTable
 	// hasParent is set while bundles arrive, and parent is asked first for the next. Only runUpdates uses them.
 	hasParent bool
 	parent    netip.AddrPort
@@ -113,6 +115,7 @@ func Start(config Config) *Follower {
 	}
 	f.schedule.interval = time.Duration(config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	f.loadLimiter = rate.NewLimiter(requestedShardsPerSecond, requestedShardBurst)
+	f.requestedTrees, _ = lru.New[merkle.Hash, *snapshot.ShardTree](maxRequestedTreeCount) // fails only for a size below 1
 	f.downloads.shards, f.downloads.progressAt = map[epoch.Prefix]shardDownload{}, f.startedAt
 	f.placement.Store(config.Placement)
 	f.goroutines.Go(func() { f.runUpdates(ctx) })
@@ -185,19 +188,20 @@ func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) er
 		return errNotLoaded
 	}
 	defer f.requestedLoad.Release(1)
-	missing := slices.DeleteFunc(slices.Clone(proof.ListEntries()), func(entry snapshot.ManifestEntry) bool {
-		_, isHeld := f.GetShard(entry.Root)
-		return isHeld || entry.Root == merkle.Hash{}
-	})
-	if len(missing) == 0 {
+	if f.countMissingShards(proof) == 0 && (proof.Summary.Tree == nil || f.FindShardTree(proof.Summary.Tree.Root()) != nil) {
 		return nil
 	}
 	pin, err := client.VerifyCached(f.config.Topic, proof)
 	if err != nil {
 		return err
 	}
-	growth := pin.CountRecords() - latest.Pin.CountRecords()
-	if max(growth, -growth) > maxRequestedGrowth || !f.loadLimiter.AllowN(time.Now(), min(len(missing), requestedShardBurst)) {
+	if growth := pin.CountRecords() - latest.Pin.CountRecords(); max(growth, -growth) > maxRequestedGrowth {
+		return errNotLoaded
+	}
+	if pin, err = f.attachHashes(ctx, pin); err != nil {
+		return err
+	}
+	if !f.loadLimiter.AllowN(time.Now(), min(f.countMissingShards(pin.Proof), requestedShardBurst)) {
 		return errNotLoaded
 	}
 	version := newVersion(pin, latest)
@@ -205,6 +209,16 @@ func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) er
 	return version.fetchShards(ctx, client, outdated, fetch.SourceMembers, nil, func(_, shard snapshot.Shard) {
 		f.applyChange(func() { f.addShards(shard) })
 	})
+}
+
+// countMissingShards returns the number of proof's shards that the follower lacks, or whose root proof omits.
+func (f *Follower) countMissingShards(proof *snapshot.IndexProof) (count int) {
+	for _, entry := range proof.ListEntries() {
+		if _, isHeld := f.GetShard(entry.Root); !isHeld && entry.Root != (merkle.Hash{}) {
+			count++
+		}
+	}
+	return count
 }
 
 var errNotLoaded = fmt.Errorf("%w: the replica does not load other versions now", rpc.ErrUnavailable)

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -81,6 +82,9 @@ func (a *trustChain) verifyTopic(genesis *epoch.Genesis, root epoch.ShardID) err
 	}
 	if err := a.Index.Verify(header, cohort, root); err != nil {
 		return err
+	}
+	if !a.Index.Summary.HasHashes() {
+		return errors.New("the manifest lacks its shards' hashes")
 	}
 	earliestRead := a.Index.Certificate.Checkpoint.Timestamp - 2*epoch.ClockAllowance
 	if quality := snapshot.RateEntries(a.Index.ListEntries(), earliestRead); quality.UsableFraction < 1 {

@@ -78,7 +78,7 @@ func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer,
 	if editManifest != nil {
 		editManifest(manifest)
 	}
-	topic.state = topic.state.SetManifest(topic.root.Topic, manifest)
+	topic.state = topic.state.SetManifestUnder(header, topic.root.Topic, manifest)
 
 	topic.certificate.Checkpoint = snapshot.NewCheckpoint(header, cohortID.Index, certifiedAt, topic.state.Root())
 	digest := topic.certificate.Checkpoint.ComputeDigest(header.Network)

@@ -126,7 +126,7 @@ func TestSlowCompleteSnapshotBeatsFastDefectiveOnes(t *testing.T) {
 		network.SetCondition(readnet.Condition{})
 		time.Sleep(3 * time.Second)
 		forged := capturePin()
-		forged.Certificate.Checkpoint.RecordCount++
+		forged.Certificate.Checkpoint.Timestamp++
 
 		for _, defective := range []*snapshot.IndexProof{incomplete, forged, stale} {
 			network.Intercept(func(peerIndex int, request, response []byte) []byte {

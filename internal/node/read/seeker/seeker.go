@@ -135,6 +135,9 @@ func (s *Seeker) prepareProof(ctx context.Context, result *Result, allowPartial 
 		return err
 	}
 	attached, err := s.fetcher.AttachDescriptor(ctx, result.Pin)
+	if err == nil {
+		attached, err = s.fetcher.AttachHashes(ctx, attached, fetch.SourceAny)
+	}
 	if err != nil {
 		return s.refuseTopic(result.Pin.Topic, newFault(epoch.RootPrefix, err))
 	}

@@ -43,6 +43,7 @@ func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *messag
 	case view.isFromSeat && len(view.replicas) > 0:
 		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
 	}
+	response.Proof = view.trimProof(response.Proof, s.fetcher.Now())
 	headers := s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
 	s.attachReferrals(&view, request, response, headers)

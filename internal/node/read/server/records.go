@@ -52,9 +52,13 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 }
 
 func (s *Service) proveRanks(request *message.FetchRanksRequest) (*message.FetchRanksResponse, error) {
+	leaves, err := s.selectLeaves(request.Topic, request.TreeRoot, len(request.Shards))
+	if err != nil {
+		return nil, err
+	}
 	proofs, length := make([]snapshot.RankProof, len(request.Shards)), 0
 	for i, selection := range request.Shards {
-		shard, err := s.findShard(epoch.ShardID{Topic: request.Topic, Prefix: selection.Prefix}, selection.Root)
+		shard, err := s.openShard(&leaves, epoch.ShardID{Topic: request.Topic, Prefix: selection.Prefix}, selection.Root)
 		if err != nil {
 			return nil, err
 		}
@@ -63,18 +67,23 @@ func (s *Service) proveRanks(request *message.FetchRanksRequest) (*message.Fetch
 		}
 		length += proofs[i].ComputeLength()
 	}
-	s.servedLength.Add(uint64(length))
-	return &message.FetchRanksResponse{Proofs: proofs}, nil
+	response := &message.FetchRanksResponse{Proofs: proofs, IsCompact: request.IsCompact, Leaves: leaves.proveLeaves(true)}
+	s.servedLength.Add(uint64(length + len(response.Leaves)))
+	return response, nil
 }
 
-func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *message.FetchKeyRequest) (*snapshot.KeyProof, error) {
-	shard, err := s.findShard(request.Shard, request.Root)
+func (s *Service) handleFetchKey(_ context.Context, _ netip.AddrPort, request *message.FetchKeyRequest) (*message.FetchKeyResponse, error) {
+	leaves, err := s.selectLeaves(request.Shard.Topic, request.TreeRoot, 1)
 	if err != nil {
 		return nil, err
 	}
-	proof := shard.ProveKey(request.Position)
-	s.servedLength.Add(uint64(len(proof.Record) + len(proof.Path)))
-	return &proof, nil
+	shard, err := s.openShard(&leaves, request.Shard, request.Root)
+	if err != nil {
+		return nil, err
+	}
+	response := &message.FetchKeyResponse{KeyProof: shard.ProveKey(request.Position), Leaves: leaves.proveLeaves(false)}
+	s.servedLength.Add(uint64(len(response.Record) + len(response.Path) + len(response.Leaves)))
+	return response, nil
 }
 
 func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPort, request *message.FetchShardDeltaRequest) (*message.FetchShardDeltaResponse, error) {

@@ -56,13 +56,22 @@ func (s *Service) handleFetchTag(ctx context.Context, _ netip.AddrPort, request 
 	if len(request.Shards) > message.MaxTagShardCount {
 		return nil, fmt.Errorf("%w: shardCount=%d, limit is %d", codec.ErrMalformed, len(request.Shards), message.MaxTagShardCount)
 	}
+	leaves, err := s.selectLeaves(request.Topic, request.TreeRoot, len(request.Shards))
+	if err != nil {
+		return nil, err
+	}
 	var response message.FetchTagResponse
-	for _, version := range request.Shards {
-		index, err := s.loadTagIndex(ctx, request.Topic, version)
+	for _, named := range request.Shards {
+		hashes, err := leaves.openLeaf(named.Prefix, snapshot.ShardHashes{Root: named.Root, TagRoot: named.TagRoot})
+		if err != nil {
+			return nil, err
+		}
+		index, err := s.loadTagIndex(ctx, request.Topic, message.TaggedShard{Prefix: named.Prefix, Root: hashes.Root, TagRoot: hashes.TagRoot})
 		if err != nil {
 			return nil, err
 		}
 		response.Proofs = append(response.Proofs, index.ProveTag(string(request.Tag)))
 	}
+	response.Leaves = leaves.proveLeaves(false)
 	return &response, nil
 }

@@ -268,7 +268,7 @@ func (h *Host) retireSeats() {
 	for _, s := range h.seats {
 		if s.isRemovable() {
 			h.retireSeat(s.id, s.writer.log)
-			h.retiredViews = append(h.retiredViews, retiredView{s.core.View(), h.peer.Now + seat.RetiredViewRetention})
+			h.retiredViews = append(h.retiredViews, retiredView{s.core.View(), s.getView().Manifests, h.peer.Now + seat.RetiredViewRetention})
 		}
 	}
 	h.retiredViews = slices.DeleteFunc(h.retiredViews, func(v retiredView) bool { return h.peer.Now >= v.dropAt })

@@ -25,7 +25,8 @@ type View struct {
 // retiredView is the last view of a retired seat, whose records are served until dropAt.
 type retiredView struct {
 	*seat.View
-	dropAt int64
+	manifests *manifest.View
+	dropAt    int64
 }
 
 // SeatView describes one running seat.
@@ -88,4 +89,19 @@ func (v *View) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, boo
 		}
 	}
 	return snapshot.Shard{}, false
+}
+
+// FindShardTree returns the tree with root of a manifest of topic that one of the seats has signed, or nil.
+func (v *View) FindShardTree(topic record.TopicID, root merkle.Hash) *snapshot.ShardTree {
+	for i := range v.Seats {
+		if tree := v.Seats[i].Manifests.FindShardTree(topic, root); tree != nil {
+			return tree
+		}
+	}
+	for _, retired := range v.retired {
+		if tree := retired.manifests.FindShardTree(topic, root); tree != nil {
+			return tree
+		}
+	}
+	return nil
 }

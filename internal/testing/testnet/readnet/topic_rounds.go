@@ -78,7 +78,7 @@ func (n *TopicNetwork) addState(header *epoch.Header, id epoch.CohortID, states 
 				Prefix: leaf.Prefix, Cohort: header.FindOwner(leaf), Root: summary.Root, TagRoot: summary.TagRoot, Count: summary.Count, Timestamp: now,
 			})
 		}
-		state = state.SetManifest(hotTopic, manifest)
+		state = state.SetManifestUnder(header, hotTopic, manifest)
 	}
 	sign := func() *snapshot.Certificate {
 		return n.signWithSharedKey(snapshot.NewCheckpoint(header, id.Index, now, state.Root()))
@@ -152,4 +152,13 @@ func (s seatSource) GetShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard
 		return snapshot.Shard{}, false
 	}
 	return signed.state.GetShard(id), true
+}
+
+func (s seatSource) FindShardTree(topic record.TopicID, root merkle.Hash) *snapshot.ShardTree {
+	shard := epoch.GetRootShard(topic)
+	signed := s.findState(shard, func(c *certifiedState) bool { return c.state.GetSummary(shard).Tree.Root() == root })
+	if signed == nil {
+		return nil
+	}
+	return signed.state.GetSummary(shard).Tree
 }
