@@ -77,6 +77,7 @@ type Authority struct {
 	activity    *activityTable
 	runs        *runTable
 	publisher   *publisher
+	offers      *offerSender
 	history     *historyGuard
 	description epoch.Authority
 	hostnames   *hostname.Table
@@ -119,6 +120,8 @@ func Start(config Config) (*Authority, error) {
 	}
 	a.goroutines.Go(func() { a.submitBatches(ctx) })
 	a.goroutines.Go(func() { a.publishHeaders(ctx) })
+	a.goroutines.Go(func() { a.publishLists(ctx) })
+	a.goroutines.Go(func() { a.offers.sendQueuedOffers(ctx) })
 	a.goroutines.Go(func() { a.reportHeaders(ctx) })
 	a.goroutines.Go(func() { a.fetchReportedCohorts(ctx) })
 	a.goroutines.Go(func() { a.reviewApprovals(ctx) })
@@ -166,6 +169,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	a.presence = newPresenceTable(config.Genesis, probeClient)
 	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
 	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
+	a.offers = newOfferSender(client, a.publisher.resolver.Lists())
 	a.engine, err = a.startEngine(consensus.Config{
 		Genesis:            config.Genesis,
 		SigningKey:         a.signer.SigningKey,

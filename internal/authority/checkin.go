@@ -54,6 +54,9 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
 			a.history.recordPeer(l, seatAddress)
 			a.presence.recordCheckIn(claim.Key, seatAddress, l.GetPresenceVote(a.signer.FindIndex(l), claim.Key), now)
+			if isPrimary(l.Authorities(), a.signer.FindIndex(l), claim.Key[:]) {
+				a.offers.recordCheckIn(seatAddress, request.RunID)
+			}
 		}
 	})
 	if response.ExpiresAt > 0 {

@@ -42,6 +42,9 @@ type presence struct {
 	seenAt      time.Time
 	nextProbeAt time.Time
 	backoff     request.Backoff
+
+	roundTrips         roundTripSamples
+	sampleRequestCount uint8
 }
 
 // presenceTable decides the authority's presence votes. A peer is present while it checks in and
@@ -50,6 +53,7 @@ type presenceTable struct {
 	genesis              *epoch.Genesis
 	probeClient          *rpc.Client
 	probeQueue           chan *presence
+	sampleQueue          chan *presence
 	absenceTimeout       time.Duration
 	addressChangeLimiter *limit.Keyed[record.PublicKey]
 
@@ -64,6 +68,7 @@ func newPresenceTable(genesis *epoch.Genesis, probeClient *rpc.Client) *presence
 		genesis:              genesis,
 		probeClient:          probeClient,
 		probeQueue:           make(chan *presence, maxQueuedProbeCount),
+		sampleQueue:          make(chan *presence, maxQueuedProbeCount),
 		absenceTimeout:       genesis.Parameters.GetAbsenceTimeout(),
 		addressChangeLimiter: limit.NewKeyed[record.PublicKey](1/addressChangeInterval.Seconds(), addressChangeBurst, maxQueuedProbeCount),
 		peers:                make(map[record.PublicKey]*presence),
@@ -91,6 +96,9 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 		p.backoff = request.Backoff{Initial: minProbeDelay, Max: maxProbeDelay}
 		t.peers[key] = p
 	}
+	if now.Before(p.nextProbeAt) {
+		t.queueSample(p, now)
+	}
 	p.seenAt = now
 	if t.getVote(key).Address != committedVote {
 		t.outdatedKeys[key] = true
@@ -114,7 +122,7 @@ func (t *presenceTable) offersSeat(key record.PublicKey) bool {
 // getVote requires t.mutex.
 func (t *presenceTable) getVote(key record.PublicKey) rules.PresenceVote {
 	if p := t.peers[key]; p != nil && p.isReachable {
-		return rules.PresenceVote{Key: key, Address: p.address}
+		return rules.PresenceVote{Key: key, Address: p.address, RoundTrip: p.roundTrips.getRoundTrip()}
 	}
 	return rules.PresenceVote{Key: key}
 }
@@ -128,7 +136,15 @@ func (t *presenceTable) sendProbes(ctx context.Context) {
 		case <-ctx.Done():
 		case p := <-t.probeQueue:
 			probes.Go(func() error {
-				t.recordProbe(p, t.probePeer(ctx, p))
+				isAnswered := t.probePeer(ctx, p)
+				if t.recordProbe(p, isAnswered); isAnswered {
+					t.sampleRoundTrip(ctx, p)
+				}
+				return nil
+			})
+		case p := <-t.sampleQueue:
+			probes.Go(func() error {
+				t.sampleRoundTrip(ctx, p)
 				return nil
 			})
 		}
@@ -136,12 +152,20 @@ func (t *presenceTable) sendProbes(ctx context.Context) {
 	_ = probes.Wait() // no probe returns an error
 }
 
+func withProbeOptions(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), probeTimeout)
+}
+
 func (t *presenceTable) probePeer(ctx context.Context, p *presence) (isAnswered bool) {
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true}), probeTimeout)
+	ctx, cancel := withProbeOptions(ctx)
 	defer cancel()
 	var request message.ProbeRequest
 	_, _ = rand.Read(request.Nonce[:]) // never fails
+	sentAt := time.Now()
 	response, err := rpc.Probe.Call(ctx, t.probeClient, p.address, &request)
+	if err == nil {
+		t.recordRoundTrip(p, time.Since(sentAt))
+	}
 	return err == nil && p.key.VerifySignature(request.ComputeDigest(t.genesis.NetworkID()), response.Signature)
 }
 
@@ -173,7 +197,7 @@ func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (v
 		switch vote := t.getVote(key); {
 		case len(votes) == rules.MaxPresenceVoteCount:
 			return votes
-		case vote.Address == l.GetPresenceVote(index, key):
+		case vote.Address == l.GetPresenceVote(index, key) && (!vote.Address.IsValid() || !t.peers[key].hasOutdatedRoundTrip(l, index)):
 			delete(t.outdatedKeys, key)
 		case l.IsApplicableVote(vote): // otherwise the vote waits for the peer's admission
 			votes = append(votes, vote)
@@ -188,7 +212,7 @@ func (t *presenceTable) removeAbsentPeers(l *ledger.Ledger, index int, now time.
 	t.nextSweepAt = now.Add(t.absenceTimeout / 8)
 	maps.DeleteFunc(t.peers, func(_ record.PublicKey, p *presence) bool { return now.Sub(p.seenAt) > t.absenceTimeout })
 	for key := range l.IterateReachableKeys(index) {
-		if t.peers[key] == nil {
+		if p := t.peers[key]; p == nil || p.hasOutdatedRoundTrip(l, index) {
 			t.outdatedKeys[key] = true
 		}
 	}

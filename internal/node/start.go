@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/introduction"
+	"example.com/cohortnet/internal/node/discovery/replicalist"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -49,6 +50,8 @@ func (p *Peer) startParts() error {
 	}
 	if p.config.Mode == ModeServe {
 		p.tasks.Go(func() { p.maintainRoles(p.ctx) })
+		pages := replicalist.NewReceiver(p.resolver.Lists(), p.resolver, p.getPublicAddress)
+		p.tasks.Go(func() { pages.Run(p.ctx) })
 	}
 	return nil
 }

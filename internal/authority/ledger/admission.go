@@ -133,6 +133,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	}
 	if m.Address != claim.Address || claim.SeatKey == nil {
 		clear(m.Ports)
+		l.state.Measurements.deleteKey(claim.Key)
 	}
 	m.Address, m.SeatKey, m.Invitation = claim.Address, claim.SeatKey, claim.Invitation
 	m.Versions = claim.Versions
@@ -172,6 +173,7 @@ func (l *Ledger) removeExpired() {
 			}
 			l.countMember(key, m, -1)
 			delete(s.Members, key)
+			s.Measurements.deleteKey(key)
 		}
 	}
 	for _, v := range s.Voters {

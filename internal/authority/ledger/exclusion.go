@@ -100,6 +100,7 @@ func (l *Ledger) excludeKey(key record.PublicKey, address netip.Addr, invitation
 		}
 		l.countMember(key, m, -1)
 		delete(l.state.Members, key)
+		l.state.Measurements.deleteKey(key)
 	}
 	if _, isExcluded := g.Exclusions[key]; isExcluded || expiresAt == 0 {
 		return false

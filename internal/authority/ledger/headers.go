@@ -114,6 +114,7 @@ func (l *Ledger) publishDraft() {
 	}
 	isListed := collectDescriptorDigests(s.Headers)
 	maps.DeleteFunc(s.Descriptors, func(digest merkle.Hash, _ []byte) bool { return !isListed[digest] })
+	l.removeObsoleteLists()
 	l.decodeRecentCohorts()
 }
 

@@ -50,6 +50,9 @@ type state struct {
 	Headers     []epoch.SignedHeader   // ascending
 	Descriptors map[merkle.Hash][]byte // those of Headers and Draft, encoded, by digest
 
+	Measurements *measurements `cbor:",omitempty"`
+	Lists        *listState    `cbor:",omitempty"`
+
 	// Restart is the latest one, or nil.
 	Restart *restart `cbor:",omitempty"`
 
@@ -84,6 +87,8 @@ func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }
 type Ledger struct {
 	genesis *epoch.Genesis
 	state   state
+	// maxStripeDepth is defaultMaxStripeDepth, except in tests.
+	maxStripeDepth uint8
 
 	// Derived from state.
 	keyCounts          rules.KeyCounts
@@ -126,7 +131,7 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 }
 
 func newFromState(genesis *epoch.Genesis, s state) *Ledger {
-	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
+	l := &Ledger{genesis: genesis, state: s, maxStripeDepth: defaultMaxStripeDepth, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
 	l.recountMembers()
 	l.decodeRecentCohorts()
 	return l

@@ -141,6 +141,8 @@ func (l *Ledger) appendReplacement(replacement *epoch.Replacement) {
 		m.Ports = reindexByAuthority(m.Ports, previous, s.Authorities, 0)
 		m.InactivityVotes = reindexByAuthority(m.InactivityVotes, previous, s.Authorities, false)
 	}
+	s.Measurements.reindex(previous, s.Authorities)
+	s.Lists.reindex(previous, s.Authorities)
 	l.recountMembers()
 }
 

@@ -43,6 +43,7 @@ func (l *Ledger) applyPresenceVote(sender int, vote rules.PresenceVote) {
 		l.countReachability(vote.Key, m, -1)
 		m.Ports[sender] = vote.Address.Port()
 		l.countReachability(vote.Key, m, 1)
+		l.recordRoundTrip(sender, vote)
 		l.countNotices(min(previousRosterSize-l.RosterSize(), 0))
 	}
 }

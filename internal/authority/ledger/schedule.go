@@ -124,7 +124,7 @@ func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
 	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: indexes, Lead: timetable.getLead(), PlannedAt: plannedAt})
 }
 
-// amendHeader starts a header between rotations if the demand, a decision or a change of authorities needs one.
+// amendHeader starts a header between rotations if the demand, the replica lists, a decision or a change of authorities needs one.
 func (l *Ledger) amendHeader(latest *epoch.Header, maxCohortCount int) {
 	s, layout, hasLayoutChanged := &l.state, latest.Layout, false
 	if s.Time >= s.PlannedAt+replanningDelay && l.demand.exceedsLayout(latest) {
@@ -132,7 +132,7 @@ func (l *Ledger) amendHeader(latest *epoch.Header, maxCohortCount int) {
 		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: maxCohortCount})
 		hasLayoutChanged = len(layout.ListChangedCohorts(&latest.Layout)) > 0
 	}
-	if addedIndexes := listIndexes(latest.Layout.CohortCount, layout.CohortCount); len(addedIndexes) > 0 {
+	if addedIndexes := listIndexes(latest.Layout.CohortCount, layout.CohortCount); len(addedIndexes) > 0 || l.needsListHeader(latest, &layout, hasLayoutChanged) {
 		l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: urgentLead})
 	} else if hasLayoutChanged || s.Governance.HasUnpublishedBans || len(l.Replacements()) > len(latest.Replacements) || l.hasUnpublishedDecisions(latest) {
 		l.draftAmendment(layout)
@@ -226,5 +226,6 @@ func (l *Ledger) draftShuffle(seed [32]byte) {
 		header.Cohorts[descriptor.Index] = info
 		s.Descriptors[info.Descriptor] = codec.Encode(descriptor)
 	}
+	l.drawLists(header, shuffle)
 	l.draftHeader(header)
 }

@@ -13,12 +13,14 @@ import (
 // shares changes, so an authority that learns the seed first cannot influence the cohorts.
 type pendingShuffle struct {
 	Layout epoch.Layout
-	// Indexes holds the cohorts to draw, in ascending order. It is empty if Layout removes all that were due.
+	// Indexes holds the cohorts to draw, in ascending order. It is empty if Layout removes all that were due, or if only Lists are.
 	Indexes []int
 	// The header activates Lead after its publication, but not before PlannedAt.
 	Lead      int64
 	PlannedAt int64
 	Roster    epoch.MemberList
+	// Lists is nil unless the replica lists are drawn too.
+	Lists *pendingLists `cbor:",omitempty"`
 	rules.SeedRound
 }
 
@@ -27,6 +29,7 @@ func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state
 // freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
 func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 	shuffle.Roster = l.buildRoster()
+	shuffle.Lists = l.planLists(shuffle)
 	network, generation := l.genesis.NetworkID(), l.getNextGeneration()
 	shuffle.SeedRound = l.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
 	l.state.Shuffle = shuffle

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -130,44 +129,4 @@ func (c *Claim) getVoteSubject() any {
 		return c
 	}
 	return []any{c, c.WithdrawnAt}
-}
-
-// datedBatch is the encoding of a batch in which a claim has WithdrawnAt. It requires epoch.Version3.
-type datedBatch struct {
-	_     struct{} `cbor:",toarray"`
-	Batch Batch
-	// WithdrawalTimes holds the WithdrawnAt of each claim.
-	WithdrawalTimes []int64
-}
-
-// datedBatchHead starts a CBOR array of two elements.
-const datedBatchHead = 0x82
-
-func (l *Ledger) encodeBatch(batch *Batch) []byte {
-	if !l.Policy().HasVersion3() || !slices.ContainsFunc(batch.Claims, func(claim Claim) bool { return claim.WithdrawnAt != 0 }) {
-		return codec.Encode(batch)
-	}
-	dated := datedBatch{Batch: *batch}
-	for _, claim := range batch.Claims {
-		dated.WithdrawalTimes = append(dated.WithdrawalTimes, claim.WithdrawnAt)
-	}
-	return codec.Encode(dated)
-}
-
-func (l *Ledger) decodeBatch(encoded []byte, batch *Batch) error {
-	if !l.Policy().HasVersion3() || len(encoded) == 0 || encoded[0] != datedBatchHead {
-		return codec.Decode(encoded, batch)
-	}
-	var dated datedBatch
-	if err := codec.Decode(encoded, &dated); err != nil {
-		return err
-	}
-	if len(dated.WithdrawalTimes) != len(dated.Batch.Claims) {
-		return fmt.Errorf("%w: withdrawalTimeCount=%d, claimCount=%d", codec.ErrMalformed, len(dated.WithdrawalTimes), len(dated.Batch.Claims))
-	}
-	*batch = dated.Batch
-	for index, withdrawnAt := range dated.WithdrawalTimes {
-		batch.Claims[index].WithdrawnAt = withdrawnAt
-	}
-	return nil
 }

@@ -58,6 +58,8 @@ type PresenceVote struct {
 	_       struct{} `cbor:",toarray"`
 	Key     record.PublicKey
 	Address netip.AddrPort
+	// RoundTrip is an element of epoch.RoundTrips. Only a batch of protocol version 4 encodes it, apart from the vote.
+	RoundTrip uint8 `cbor:"-"`
 }
 
 // FindAgreedPort returns a port that f+1 authorities have in ports, or 0. With that threshold f liars

@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"example.com/cohortnet/internal/authority/regions"
+	"example.com/cohortnet/internal/authority/replicas"
+	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/record"
+)
+
+const (
+	// defaultMaxStripeDepth limits epoch.ComputeStripeDepth. More stripes bound a replica's memory and start time beyond
+	// 80,000 records, but a seeker must then pin and fetch from each of them. Raise it to epoch.MaxStripeDepth once
+	// replicas and seekers can. See journal/replica-lists.md.
+	defaultMaxStripeDepth = 0
+	// maxStripedTopicCount bounds the split topics with lists, and so the header. The largest ones get them.
+	maxStripedTopicCount = 64
+	// The lists are drawn before their epoch ends if the roster has grown by growthPercentage, or if changePercentage
+	// of its hosts have new round trips. After a loss of lossPercentage, they are drawn with the next cohort.
+	lossPercentage, changePercentage, growthPercentage = 10, 20, 25
+	// minListInterval is the least time, in milliseconds, between such draws. They wait as long for a rotation's header.
+	minListInterval = 20_000
+)
+
+// listState complements the replica lists of the headers. It exists from protocol version 4 on.
+type listState struct {
+	// Addresses holds the lists of the draft and the two latest headers, by root.
+	Addresses map[merkle.Hash]epoch.AddressList
+	// Step is the replicas.Draw.Step of the latest draw, and DrawnAt and RosterSize are its time and its number of hosts.
+	Step       uint64
+	DrawnAt    int64
+	RosterSize int
+	// GrownRosterSize is the roster size for whose growth terms have ended.
+	GrownRosterSize int
+	// Regions is that of the latest draw, with the current authority indexes.
+	Regions []epoch.Region
+}
+
+// pendingLists holds every input of a draw of the lists except the seed and the roster.
+type pendingLists struct {
+	Regions []epoch.Region
+	// HostRegions holds the region of each element of the roster.
+	HostRegions []uint8
+	Stripes     []epoch.StripeID
+}
+
+// GetListAddresses returns a list of one of the two latest headers, or nil.
+func (l *Ledger) GetListAddresses(info epoch.ListInfo) epoch.AddressList {
+	if l.state.Lists == nil {
+		return nil
+	}
+	return l.state.Lists.Addresses[info.Root]
+}
+
+// usesLists reports whether the next header that draws seats has lists.
+func (l *Ledger) usesLists() bool {
+	return l.Policy().HasVersion4() && l.Parameters().ReplicaPoolSize > 0
+}
+
+// lacksLists reports whether the latest header has no lists for the small topics, or for a topic that layout splits.
+func (l *Ledger) lacksLists(layout *epoch.Layout) bool {
+	previous := l.getPreviousHeader()
+	return previous.SharedStripes == nil || len(previous.TopicStripes) < maxStripedTopicCount &&
+		slices.ContainsFunc(layout.ListSplitTopics(), func(topic record.TopicID) bool { return previous.FindTopicStripes(topic) == nil })
+}
+
+// hasUnlistedHosts reports whether too many hosts have joined or moved for the lists to last until the epoch ends.
+func (l *Ledger) hasUnlistedHosts() bool {
+	s, size := &l.state, l.RosterSize()
+	return s.Lists != nil && s.Time >= s.Lists.DrawnAt+minListInterval &&
+		(100*size >= (100+growthPercentage)*s.Lists.RosterSize || 100*s.Measurements.countAgreedChanges(s.Authorities) >= changePercentage*size)
+}
+
+// hasLostHosts reports whether too many hosts have left for the lists to last until the epoch ends.
+func (l *Ledger) hasLostHosts() bool {
+	return l.state.Lists != nil && 100*l.RosterSize() <= (100-lossPercentage)*l.state.Lists.RosterSize
+}
+
+// needsListHeader reports whether a header with layout that draws no seats must get a seed for its lists.
+func (l *Ledger) needsListHeader(latest *epoch.Header, layout *epoch.Layout, hasLayoutChanged bool) bool {
+	if !l.usesLists() || !latest.HasVersion4() || !l.canDrawSeats() || l.state.Governance.HasUnpublishedBans {
+		return false
+	}
+	if hasLayoutChanged {
+		return l.lacksLists(layout)
+	}
+	return (l.lacksLists(layout) || l.hasUnlistedHosts()) && len(l.getRotation(latest).listDueCohorts(latest, l.state.Time+minListInterval)) == 0
+}
+
+// planLists returns the inputs of the lists that shuffle draws, or nil if they remain. shuffle must have its roster.
+func (l *Ledger) planLists(shuffle *pendingShuffle) *pendingLists {
+	s := &l.state
+	hasMerge := slices.ContainsFunc(l.getPreviousHeader().TopicStripes, func(set epoch.StripeSet) bool {
+		return !shuffle.Layout.IsSplit(epoch.GetRootShard(set.Topic))
+	})
+	isDue := slices.Contains(shuffle.Indexes, 0) || hasMerge || l.lacksLists(&shuffle.Layout) || l.hasUnlistedHosts() || l.hasLostHosts()
+	if !isDue || !l.usesLists() || len(shuffle.Roster) == 0 {
+		return nil
+	}
+	hosts := s.Measurements.takeRoundTrips(shuffle.Roster)
+	centers := regions.Update(cmp.Or(s.Lists, &listState{}).Regions, hosts, len(s.Authorities))
+	return &pendingLists{Regions: centers, HostRegions: regions.Assign(centers, hosts), Stripes: l.planStripes(&shuffle.Layout)}
+}
+
+// planStripes returns the shared stripes, and those of the largest topics that layout splits.
+func (l *Ledger) planStripes(layout *epoch.Layout) (stripes []epoch.StripeID) {
+	previous, topics := l.getPreviousHeader(), layout.ListSplitTopics()
+	countProviders := func(topic record.TopicID) int { return l.demand.shards[epoch.GetRootShard(topic)].providerCount }
+	addStripes := func(first epoch.StripeID, current *epoch.StripeSet, recordCount int) {
+		first.Depth = min(epoch.ComputeStripeDepth(recordCount, cmp.Or(current, &epoch.StripeSet{}).Depth), l.maxStripeDepth)
+		for first.Index = 0; first.Index < 1<<first.Depth; first.Index++ {
+			stripes = append(stripes, first)
+		}
+	}
+	sharedCount := 0
+	for topic := range l.demand.topics {
+		if !layout.IsSplit(epoch.GetRootShard(topic)) {
+			sharedCount += countProviders(topic)
+		}
+	}
+	addStripes(epoch.StripeID{IsShared: true}, previous.SharedStripes, sharedCount)
+	slices.SortFunc(topics, func(a, b record.TopicID) int {
+		return cmp.Or(countProviders(b)-countProviders(a), bytes.Compare(a[:], b[:]))
+	})
+	for _, topic := range topics[:min(len(topics), maxStripedTopicCount)] {
+		addStripes(epoch.StripeID{Topic: topic}, previous.FindTopicStripes(topic), countProviders(topic))
+	}
+	return stripes
+}
+
+// drawLists replaces the lists that header has inherited with those of shuffle, if it has any. header must have its seed and epoch.
+func (l *Ledger) drawLists(header *epoch.Header, shuffle *pendingShuffle) {
+	s, plan := &l.state, shuffle.Lists
+	if !l.usesLists() {
+		header.SetLists(nil, nil)
+	}
+	if plan == nil {
+		return
+	}
+	if s.Lists == nil {
+		s.Lists = &listState{Addresses: make(map[merkle.Hash]epoch.AddressList), GrownRosterSize: len(shuffle.Roster)}
+	}
+	previousStep := s.Lists.Step
+	s.Lists.advanceStep(header.Epoch-l.getPreviousHeader().Epoch, len(shuffle.Roster))
+	s.Lists.DrawnAt, s.Lists.RosterSize, s.Lists.Regions = s.Time, len(shuffle.Roster), plan.Regions
+
+	hostsByRegion, infos := make([][]netip.AddrPort, len(plan.Regions)), make(map[epoch.ListID]epoch.ListInfo)
+	for i, region := range plan.HostRegions {
+		hostsByRegion[region] = append(hostsByRegion[region], shuffle.Roster[i].Address)
+	}
+	for region, hosts := range hostsByRegion {
+		previous := make([]epoch.AddressList, len(plan.Stripes))
+		for i, stripe := range plan.Stripes {
+			previous[i] = l.GetListAddresses(findInheritedList(header, epoch.ListID{Stripe: stripe, Region: uint8(region)}))
+		}
+		seed := codec.ComputeDigest("cohortnet/region-seed/1", header.Seed, region)
+		draw := replicas.Draw{Hosts: hosts, Seed: seed, PreviousStep: previousStep, Step: s.Lists.Step}
+		for i, addresses := range draw.UpdateLists(previous) {
+			info, _ := epoch.BuildListPages(addresses)
+			infos[epoch.ListID{Stripe: plan.Stripes[i], Region: uint8(region)}] = info
+			if info.Length > 0 {
+				s.Lists.Addresses[info.Root] = addresses
+			}
+		}
+	}
+	header.SetLists(plan.Regions, infos)
+}
+
+// advanceStep ends the terms of one step per epoch, and of one more for each growthPercentage by which the roster has
+// exceeded its former sizes. The hosts that started a network would otherwise hold all fronts for replicas.TermCount epochs.
+func (s *listState) advanceStep(epochCount uint64, rosterSize int) {
+	s.Step += epochCount
+	for 100*rosterSize >= (100+growthPercentage)*s.GrownRosterSize {
+		s.GrownRosterSize += max(s.GrownRosterSize*growthPercentage/100, 1)
+		s.Step++
+	}
+}
+
+// findInheritedList returns the list of previous that continues as id. If the depth has changed, that is the list
+// of the stripe that starts at the same key, because its replicas already hold records of the new stripe.
+func findInheritedList(previous *epoch.Header, id epoch.ListID) epoch.ListInfo {
+	set := previous.SharedStripes
+	if !id.Stripe.IsShared {
+		set = previous.FindTopicStripes(id.Stripe.Topic)
+	}
+	start := id.Stripe.Index << (8 - id.Stripe.Depth)
+	if set == nil || start<<set.Depth != 0 {
+		return epoch.ListInfo{}
+	}
+	id.Stripe.Depth, id.Stripe.Index = set.Depth, set.FindStripe(merkle.Key{start})
+	return previous.GetListInfo(id)
+}
+
+// removeObsoleteLists follows the publication of a header. After a return to version 3 it leaves no trace of version 4 in the state.
+func (l *Ledger) removeObsoleteLists() {
+	s, isListed := &l.state, make(map[merkle.Hash]bool)
+	for _, signed := range l.listRecentHeaders() {
+		for _, info := range signed.Header.IterateLists() {
+			isListed[info.Root] = true
+		}
+	}
+	if s.Lists != nil {
+		maps.DeleteFunc(s.Lists.Addresses, func(root merkle.Hash, _ epoch.AddressList) bool { return !isListed[root] })
+	}
+	if !l.Policy().HasVersion4() && len(isListed) == 0 {
+		s.Lists, s.Measurements = nil, nil
+	}
+}
+
+// reindex converts the centers from the authority indexes of previous to those of current. It accepts a nil s.
+func (s *listState) reindex(previous, current epoch.AuthoritySet) {
+	if s == nil {
+		return
+	}
+	s.Regions = slices.Clone(s.Regions) // headers share them
+	for index, center := range s.Regions {
+		if len(center) > 0 {
+			s.Regions[index] = reindexByAuthority(center, previous, current, 0)
+		}
+	}
+}
