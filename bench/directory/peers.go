@@ -173,7 +173,7 @@ func (p *population) startPeer(ctx context.Context, operationName string, schedu
 func drawColdTopic() record.TopicID { return codec.ComputeDigest("cold topic", rand.N(coldTopicCount)) }
 
 func (p *peer) obtainTicket(topic record.TopicID) error {
-	_, err := p.RequestTicket(p.ctx, topic, 1)
+	_, err := p.RequestLongTicket(p.ctx, topic, 1)
 	return err
 }
 

@@ -86,6 +86,7 @@ func (a *Authority) verifyCheckIn(request *message.CheckInRequest, source netip.
 	if request.Ticket != nil {
 		claim.Topic = &request.Ticket.Topic
 		claim.UnitCount, claim.WithdrawnAt = request.Ticket.UnitCount, request.Ticket.WithdrawnAt
+		claim.HasLongLease = request.Ticket.HasLongLease
 	}
 	if request.Seat != nil {
 		claim.SeatKey = &request.Seat.Key

@@ -31,15 +31,16 @@ const (
 )
 
 type claimID struct {
-	key        record.PublicKey
-	topic      record.TopicID
-	isRelease  bool
-	isDated    bool
-	offersSeat bool
+	key          record.PublicKey
+	topic        record.TopicID
+	isRelease    bool
+	isDated      bool
+	offersSeat   bool
+	hasLongLease bool
 }
 
 func getClaimID(claim *ledger.Claim) claimID {
-	id := claimID{key: claim.Key, isRelease: claim.IsRelease(), isDated: claim.WithdrawnAt != 0, offersSeat: claim.SeatKey != nil}
+	id := claimID{key: claim.Key, isRelease: claim.IsRelease(), isDated: claim.WithdrawnAt != 0, offersSeat: claim.SeatKey != nil, hasLongLease: claim.HasLongLease}
 	if claim.Topic != nil {
 		id.topic = *claim.Topic
 	}

@@ -36,6 +36,8 @@ type Claim struct {
 	Versions  epoch.VersionRange
 	// WithdrawnAt is that of the message.TicketRequest. datedBatch encodes it.
 	WithdrawnAt int64 `cbor:"-"`
+	// HasLongLease asks for a ticket with a MinLease. extendedBatch encodes it.
+	HasLongLease bool `cbor:"-"`
 }
 
 // IsRelease reports whether c releases a topic slot.
@@ -167,6 +169,7 @@ func (l *Ledger) removeExpired() {
 	l.removeIdleQueues()
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
+		l.updateLeases(key, m)
 		if m.ExpiresAt <= s.Time {
 			if len(m.Slots) > 0 {
 				l.addFormerHolder(key, exclusion{Address: m.Address, Invitation: m.Invitation, ExpiresAt: l.getRecordExpiry(key)})

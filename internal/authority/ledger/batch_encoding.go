@@ -23,6 +23,7 @@ type extendedBatch struct {
 	Batch           Batch   `cbor:"1,keyasint"`
 	WithdrawalTimes []int64 `cbor:"2,keyasint,omitempty"`
 	RoundTrips      []uint8 `cbor:"3,keyasint,omitempty"`
+	LongLeases      []bool  `cbor:"4,keyasint,omitempty"`
 }
 
 // datedBatchHead starts a CBOR array of two elements.
@@ -53,13 +54,16 @@ func restoreField[Element, Value any](elements []Element, values []Value, getFie
 }
 
 func getWithdrawnAt(claim *Claim) *int64           { return &claim.WithdrawnAt }
+func getHasLongLease(claim *Claim) *bool           { return &claim.HasLongLease }
 func getRoundTrip(vote *rules.PresenceVote) *uint8 { return &vote.RoundTrip }
 
 func (l *Ledger) encodeBatch(batch *Batch) []byte {
 	withdrawalTimes := collectField(batch.Claims, getWithdrawnAt)
 	switch {
 	case l.Policy().HasVersion4():
-		return codec.Encode(extendedBatch{Batch: *batch, WithdrawalTimes: withdrawalTimes, RoundTrips: collectField(batch.Presence, getRoundTrip)})
+		return codec.Encode(extendedBatch{
+			Batch: *batch, WithdrawalTimes: withdrawalTimes, RoundTrips: collectField(batch.Presence, getRoundTrip), LongLeases: collectField(batch.Claims, getHasLongLease),
+		})
 	case l.Policy().HasVersion3() && withdrawalTimes != nil:
 		return codec.Encode(datedBatch{Batch: *batch, WithdrawalTimes: withdrawalTimes})
 	default:
@@ -88,5 +92,9 @@ func (l *Ledger) decodeBatch(encoded []byte, batch *Batch) error {
 		return codec.Decode(encoded, batch)
 	}
 	*batch = extended.Batch
-	return errors.Join(restoreField(batch.Claims, extended.WithdrawalTimes, getWithdrawnAt), restoreField(batch.Presence, extended.RoundTrips, getRoundTrip))
+	return errors.Join(
+		restoreField(batch.Claims, extended.WithdrawalTimes, getWithdrawnAt),
+		restoreField(batch.Claims, extended.LongLeases, getHasLongLease),
+		restoreField(batch.Presence, extended.RoundTrips, getRoundTrip),
+	)
 }

@@ -18,11 +18,16 @@ type shardDemand struct {
 	usedUnitCount int
 	// unitCount covers all tickets, because they remain valid. It bounds what liars can write.
 	unitCount int
+	// longUnitCount and usedLongUnitCount are the parts of unitCount and usedUnitCount that count half; see slotUnits.
+	longUnitCount, usedLongUnitCount int
 }
+
+// getReservedLoad returns what all tickets take of a cohort's capacity.
+func (d shardDemand) getReservedLoad() int { return d.unitCount - d.longUnitCount/2 }
 
 // getLoad returns the units for which layouts are planned.
 func (d shardDemand) getLoad() int {
-	return max(d.usedUnitCount, (100*d.unitCount+maxReservedLoad-1)/maxReservedLoad)
+	return max(d.usedUnitCount-d.usedLongUnitCount/2, (100*d.getReservedLoad()+maxReservedLoad-1)/maxReservedLoad)
 }
 
 func getDeepestShard(topic record.TopicID, position merkle.Key) epoch.ShardID {
@@ -34,12 +39,15 @@ type layoutDemand struct {
 	layout     epoch.Layout
 	unitCounts []int
 	loads      []int
+	// stateSizes counts the units in use without halving any, as a handover transfers them.
+	stateSizes []int
 }
 
 // addLeaf adds the demand of leaf if delta is 1, and removes it if delta is -1.
 func (d *layoutDemand) addLeaf(leaf epoch.ShardID, sum shardDemand, delta int) {
 	index := d.layout.FindCohort(leaf)
-	d.unitCounts[index] += delta * sum.unitCount
+	d.unitCounts[index] += delta * sum.getReservedLoad()
+	d.stateSizes[index] += delta * sum.usedUnitCount
 	d.loads[index] += delta * sum.getLoad()
 }
 
@@ -55,6 +63,8 @@ type demand struct {
 	// originTotals holds the units of each scope in all shards, and unitCount their sum.
 	originTotals map[origin]int
 	unitCount    int
+	// longUnitCount is the part of unitCount that counts half.
+	longUnitCount int
 	// hostTotals holds the units of each host origin, and smallHostTotals, by scope, those of the hosts within getSmallHostLimit.
 	hostTotals, smallHostTotals map[origin]int
 	// topics holds the units of each root shard.
@@ -95,20 +105,27 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive boo
 	if slot.isVacant() {
 		return
 	}
-	position, unitDelta := epoch.ComputePosition(slot.Topic, key), delta*int(slot.UnitCount)
+	position, unitDelta := epoch.ComputePosition(slot.Topic, key), delta*slot.Units.getCount()
+	longDelta := 0
+	if slot.Units.countsHalf() {
+		longDelta = unitDelta
+	}
 	d.countLeaves(slot.Topic, position, -1)
 	for depth := range epoch.MaxDepth + 1 {
 		shard := epoch.ShardID{Topic: slot.Topic, Prefix: epoch.GetPrefix(position, depth)}
 		sum := d.shards[shard]
 		sum.unitCount += unitDelta
+		sum.longUnitCount += longDelta
 		if isKeyActive && !slot.IsReleased {
 			sum.providerCount += delta
 			sum.usedUnitCount += unitDelta
+			sum.usedLongUnitCount += longDelta
 		}
 		storeUnlessZero(d.shards, shard, sum)
 	}
 	d.countLeaves(slot.Topic, position, 1)
 	d.unitCount += unitDelta
+	d.longUnitCount += longDelta
 	if scope := slot.Origin.getScope(); scope != uncappedOrigin {
 		d.countOriginUnits(scope, getDeepestShard(slot.Topic, position), unitDelta)
 		d.countHostUnits(slot.Origin, unitDelta)
@@ -174,6 +191,7 @@ func (d *demand) trackHeaders(headers []*epoch.Header) {
 
 func (d *demand) sumCohorts(layout epoch.Layout) *layoutDemand {
 	sums := &layoutDemand{layout: layout, unitCounts: make([]int, layout.CohortCount), loads: make([]int, layout.CohortCount)}
+	sums.stateSizes = make([]int, layout.CohortCount)
 	for topic := range d.topics {
 		for _, leaf := range layout.ListLeaves(topic) {
 			sums.addLeaf(leaf, d.shards[leaf], 1)

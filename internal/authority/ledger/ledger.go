@@ -42,6 +42,7 @@ type state struct {
 	TicketQueues   ticketQueues
 	Withdrawals    withdrawalSet  `cbor:",omitempty"`
 	WaitingTickets waitingTickets `cbor:",omitempty"`
+	ShortTickets   shortTickets   `cbor:",omitempty"`
 
 	Import      *pendingImport // nil once it is finished
 	SeedKeys    rules.SeedKeys

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
 )
@@ -15,6 +16,8 @@ const (
 	// A lead is the time from a header's publication to its activation, in which members prefetch.
 	minRotationLead = 4_000
 	maxRotationLead = 15_000
+	// largeStateLead allows for twice the state. It is not the rule, because no urgent header can start during a lead.
+	largeStateLead = 10_000
 	// termGrace is how long a term outlasts its planned rotation, so that witnesses sign no extension
 	// while the directory is on time.
 	termGrace = epoch.ExtensionLead
@@ -25,10 +28,16 @@ type rotation struct {
 	epochDuration int64
 	// origin is the activation time of the latest header that drew all cohorts. It is a phase of cohort 0.
 	origin int64
+	// hasLargeState means that long leases let some cohort hold more than cohort_capacity units.
+	hasLargeState bool
 }
 
 func (l *Ledger) getRotation(header *epoch.Header) rotation {
-	return rotation{l.genesis.GetParameters(header).EpochDuration, l.state.RotationOrigin}
+	timetable := rotation{epochDuration: l.genesis.GetParameters(header).EpochDuration, origin: l.state.RotationOrigin}
+	if tracked := l.demand.layouts[header.Generation]; tracked != nil && l.Policy().HasVersion4() {
+		timetable.hasLargeState = slices.Max(tracked.stateSizes) > l.Parameters().CohortCapacity
+	}
+	return timetable
 }
 
 // getStepBitCount returns the base-2 logarithm of the number of phases.
@@ -38,7 +47,11 @@ func (r rotation) getStepBitCount() int {
 
 func (r rotation) getLead() int64 {
 	step := r.epochDuration >> r.getStepBitCount()
-	return min(max(step/3, minRotationLead), maxRotationLead)
+	lead := min(max(step/3, minRotationLead), maxRotationLead)
+	if r.hasLargeState {
+		return max(lead, min(largeStateLead, step-minGenerationDuration))
+	}
+	return lead
 }
 
 // getRotationTime returns the planned activation time of the successors of term's cohorts.

@@ -221,7 +221,7 @@ func (l *Ledger) draftShuffle(seed [32]byte) {
 	for index := range header.Cohorts {
 		previous[index] = l.cohorts[header.Cohorts[index].Descriptor]
 	}
-	for _, descriptor := range buildDescriptors(header, shuffle, previous) {
+	for _, descriptor := range buildDescriptors(header, shuffle, previous, l.getCohortSize(len(header.Cohorts))) {
 		info := epoch.NewCohortInfo(header, l.getRotation(header).planTerm(header, descriptor.Index), descriptor)
 		header.Cohorts[descriptor.Index] = info
 		s.Descriptors[info.Descriptor] = codec.Encode(descriptor)

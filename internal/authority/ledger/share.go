@@ -21,12 +21,12 @@ const (
 // getOriginUnitCount returns the units that the origin of claim would hold after its grant to m.
 func (l *Ledger) getOriginUnitCount(m *member, claim *Claim) int {
 	o, slot := l.computeOrigin(claim).getScope(), m.getSlot(*claim.Topic)
-	unitCount := int(l.getRequestedUnitCount(claim))
+	unitCount := l.getRequestedUnitCount(claim)
 	switch o {
 	case uncappedOrigin: // each key counts as an origin
-		return unitCount + m.countUnits() - int(slot.UnitCount)
+		return unitCount + m.countUnits() - slot.Units.getCount()
 	case slot.Origin.getScope():
-		return unitCount + l.demand.originTotals[o] - int(slot.UnitCount)
+		return unitCount + l.demand.originTotals[o] - slot.Units.getCount()
 	default:
 		return unitCount + l.demand.originTotals[o]
 	}
@@ -48,7 +48,7 @@ func (l *Ledger) exceedsUnitLimit(m *member, claim *Claim, addedCount int) bool 
 	}
 	maxTicketsPerKey := releasedSlotFactor * parameters.TopicSlotCount
 	totalCount := int64(l.getMaxCohortCount() * deferralFactor * parameters.CohortCapacity)
-	freeCount := min(max(totalCount-int64(l.demand.unitCount+addedCount-unitCount), 0), totalCount)
+	freeCount := min(max(totalCount-int64(l.demand.unitCount-l.demand.longUnitCount/2+addedCount-unitCount), 0), totalCount)
 	getLimit := func(reserveCount int) int {
 		return max(int(int64(reservedCount*reserveCount)*freeCount/totalCount*freeCount/totalCount), smallOriginFactor*reservedCount)
 	}
@@ -62,9 +62,9 @@ func (l *Ledger) exceedsHostShare(m *member, claim *Claim, budget int) bool {
 	if host == uncappedOrigin {
 		return true
 	}
-	unitCount, freeCount := l.demand.hostTotals[host]+int(l.getRequestedUnitCount(claim)), budget-l.demand.sumOtherSmallHosts(host)
+	unitCount, freeCount := l.demand.hostTotals[host]+l.getRequestedUnitCount(claim), budget-l.demand.sumOtherSmallHosts(host)
 	if slot.Origin == host {
-		unitCount -= int(slot.UnitCount)
+		unitCount -= slot.Units.getCount()
 	}
 	return unitCount > min(max(freeCount/hostShareDivisor, smallOriginFactor*l.getReservedUnitCount()), freeCount, l.demand.getSmallHostLimit())
 }

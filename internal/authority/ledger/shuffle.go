@@ -37,8 +37,10 @@ func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 
 // buildDescriptors returns the descriptors that shuffle draws for header. previous holds, for each cohort
 // index of header, the cohort of the header before, or nil.
-func buildDescriptors(header *epoch.Header, shuffle *pendingShuffle, previous []*epoch.Cohort) (descriptors []*epoch.Descriptor) {
-	shuffler := rules.NewShuffler(&header.Parameters, shuffle.Roster, header.Seed)
+func buildDescriptors(header *epoch.Header, shuffle *pendingShuffle, previous []*epoch.Cohort, cohortSize int) (descriptors []*epoch.Descriptor) {
+	parameters := header.Parameters
+	parameters.CohortSize = cohortSize
+	shuffler := rules.NewShuffler(&parameters, shuffle.Roster, header.Seed)
 	drawn := shuffler.DrawCohorts(len(shuffle.Indexes))
 	running := slices.Clone(drawn)
 	for index, cohort := range previous {

@@ -6,6 +6,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/risk"
 )
 
 const (
@@ -29,8 +30,8 @@ type topicSlot struct {
 	Topic     record.TopicID
 	ExpiresAt int64
 	// RenewsAt is the time from which a claim extends the ticket.
-	RenewsAt  int64
-	UnitCount uint8
+	RenewsAt int64
+	Units    slotUnits
 	// IsReleased is set once the key has stated that it no longer advertises Topic.
 	IsReleased bool
 	// Origin is computeHostOrigin of the latest claim that added units. It does not follow a key that moves.
@@ -39,7 +40,7 @@ type topicSlot struct {
 	IssuesAt int64
 }
 
-func (s topicSlot) isVacant() bool { return s.UnitCount == 0 }
+func (s topicSlot) isVacant() bool { return s.Units == 0 }
 
 func (s topicSlot) isBound(now int64) bool { return s.ExpiresAt > now && !s.IsReleased }
 
@@ -77,7 +78,7 @@ func (m *member) countBoundSlots(now int64) (slotCount int) {
 
 func (m *member) countUnits() (unitCount int) {
 	for _, slot := range m.Slots {
-		unitCount += int(slot.UnitCount)
+		unitCount += slot.Units.getCount()
 	}
 	return unitCount
 }
@@ -90,7 +91,19 @@ func (l *Ledger) getReservedUnitCount() int {
 // getMaxCohortCount returns the number of cohorts that the roster can fill.
 func (l *Ledger) getMaxCohortCount() int {
 	parameters := l.Parameters()
-	return min(max(maxSeatsPerHost*l.RosterSize()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
+	count := min(max(maxSeatsPerHost*l.RosterSize()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
+	for count > parameters.CohortCount && count*l.getCohortSize(count) > maxSeatsPerHost*l.RosterSize() {
+		count--
+	}
+	return count
+}
+
+// getCohortSize returns the seats of a cohort that is drawn for a layout with cohortCount cohorts.
+func (l *Ledger) getCohortSize(cohortCount int) int {
+	if !l.Policy().HasVersion4() {
+		return l.Parameters().CohortSize
+	}
+	return risk.ComputeCohortSize(l.Parameters(), cohortCount)
 }
 
 // getSharedUnitLimit returns the units that all keys together can have beyond their reserved ones.
@@ -117,8 +130,8 @@ func (l *Ledger) getMaxSlotCount() int {
 }
 
 // getRequestedUnitCount returns the units of claim, which no record needs more of than the reserved ones.
-func (l *Ledger) getRequestedUnitCount(claim *Claim) uint8 {
-	return uint8(min(int(claim.UnitCount), l.getReservedUnitCount()))
+func (l *Ledger) getRequestedUnitCount(claim *Claim) int {
+	return min(int(claim.UnitCount), l.getReservedUnitCount())
 }
 
 func (l *Ledger) satisfiesTicketClaim(m *member, claim *Claim) bool {
@@ -126,7 +139,8 @@ func (l *Ledger) satisfiesTicketClaim(m *member, claim *Claim) bool {
 	if claim.IsRelease() {
 		return !slot.isBound(l.state.Time)
 	}
-	return !slot.IsReleased && l.state.Time < slot.RenewsAt && slot.UnitCount >= l.getRequestedUnitCount(claim)
+	return !slot.IsReleased && l.state.Time < slot.RenewsAt && slot.Units.getCount() >= l.getRequestedUnitCount(claim) &&
+		(!l.hasLongLease(claim.Key, slot) || l.asksForLongLease(claim))
 }
 
 // evaluateTicketClaim returns OutcomePending unless the ticket that claim asks for would exceed a limit.
@@ -137,13 +151,13 @@ func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 		m.chooseSlot(*claim.Topic, now) >= l.getMaxSlotCount()) {
 		return message.OutcomeTopicLimit
 	}
-	addedCount := int(l.getRequestedUnitCount(claim)) - int(slot.UnitCount)
+	addedCount, addedLoad := l.getRequestedUnitCount(claim)-slot.Units.getCount(), l.countAddedLoad(slot, claim)
 	switch {
-	case addedCount <= 0:
+	case addedLoad <= 0:
 		return message.OutcomePending
-	case l.exceedsUnitLimit(m, claim, addedCount):
+	case addedCount > 0 && l.exceedsUnitLimit(m, claim, addedCount):
 		return message.OutcomeUnitLimit
-	case l.isCohortFull(m, claim, addedCount), l.exceedsOriginShare(claim, addedCount), slot.isVacant() && l.isTicketQueueFull(claim):
+	case l.isCohortFull(m, claim, addedLoad), l.exceedsOriginShare(claim, addedLoad, max(addedCount, 0)), slot.isVacant() && l.isTicketQueueFull(claim):
 		return message.OutcomeDeferred
 	default:
 		return message.OutcomePending
@@ -152,9 +166,9 @@ func (l *Ledger) evaluateTicketClaim(m *member, claim *Claim) message.Outcome {
 
 // exceedsOriginShare reports whether claim's origin has used its share of a full shard that cannot split.
 // Keys that are chosen for that shard could otherwise take all the units of its cohort.
-func (l *Ledger) exceedsOriginShare(claim *Claim, addedCount int) bool {
+func (l *Ledger) exceedsOriginShare(claim *Claim, addedLoad, addedCount int) bool {
 	shard := getDeepestShard(*claim.Topic, epoch.ComputePosition(*claim.Topic, claim.Key))
-	if l.demand.shards[shard].unitCount+addedCount <= l.Parameters().CohortCapacity {
+	if l.demand.shards[shard].getReservedLoad()+addedLoad <= l.Parameters().CohortCapacity {
 		return false
 	}
 	return l.demand.origins[l.computeOrigin(claim).getScope()][shard]+addedCount > l.getReservedUnitCount()
@@ -181,6 +195,7 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 		}
 		return
 	}
+	leaseFlag := l.grantLease(slot, claim)
 	lifetime, renewalDelay := parameters.TicketLifetime, parameters.TicketLifetime/4
 	// Released tickets fill the key's regular slots, so this topic is probably short-lived too. Its
 	// slot becomes vacant sooner, unless the key renews the ticket.
@@ -200,10 +215,11 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 		slot.RenewsAt = now + renewalDelay
 	}
 	// The previous ticket stays valid, so the units of a slot never decrease.
-	if unitCount := l.getRequestedUnitCount(claim); unitCount > slot.UnitCount {
-		slot.UnitCount = unitCount
+	unitCount := max(l.getRequestedUnitCount(claim), slot.Units.getCount())
+	if unitCount > slot.Units.getCount() {
 		slot.Origin = l.computeHostOrigin(claim)
 	}
+	slot.Units = slotUnits(unitCount) | leaseFlag
 	slot.Topic = *claim.Topic
 	slot.IsReleased = false
 	l.setSlot(claim.Key, m, index, slot)
@@ -211,6 +227,9 @@ func (l *Ledger) grantTicketClaim(m *member, claim *Claim) {
 
 // setSlot replaces a slot of key's member m and updates the derived counts.
 func (l *Ledger) setSlot(key record.PublicKey, m *member, index int, slot topicSlot) {
+	if previous := m.Slots[index]; len(l.state.ShortTickets) > 0 && !previous.isVacant() && (slot.isVacant() || slot.Topic != previous.Topic) {
+		delete(l.state.ShortTickets, newSlotKey(key, previous.Topic))
+	}
 	l.countSharedUnits(m, -1)
 	l.demand.countSlot(key, m.Slots[index], l.isActive(m), -1)
 	m.Slots[index] = slot
@@ -234,7 +253,11 @@ func (l *Ledger) vacateExpiredSlots(key record.PublicKey, m *member) {
 func (l *Ledger) GetTicket(claim *Claim) *epoch.Ticket {
 	m := l.state.Members[claim.Key]
 	index := m.findSlot(*claim.Topic)
-	return &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: m.Slots[index].UnitCount}
+	ticket := &epoch.Ticket{Slot: uint16(index), ExpiresAt: m.Slots[index].ExpiresAt, UnitCount: uint8(m.Slots[index].Units.getCount())}
+	if l.hasLongLease(claim.Key, m.Slots[index]) {
+		ticket.MinLease = epoch.LongLease
+	}
+	return ticket
 }
 
 // HoldsTicket reports whether key has an unexpired ticket for topic, released or not.
@@ -251,7 +274,7 @@ func (l *Ledger) BuildRebinding(key record.PublicKey, topic record.TopicID) *Cla
 	}
 	return &Claim{
 		Key: key, Address: m.Address, SeatKey: m.SeatKey, Invitation: m.Invitation, Versions: m.Versions,
-		Topic: &topic, UnitCount: m.getSlot(topic).UnitCount,
+		Topic: &topic, UnitCount: uint8(m.getSlot(topic).Units.getCount()), HasLongLease: l.hasLongLease(key, m.getSlot(topic)),
 	}
 }
 

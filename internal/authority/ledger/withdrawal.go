@@ -125,8 +125,12 @@ func (l *Ledger) GetReactivationTime() int64 { return l.state.Governance.Reactiv
 
 // getVoteSubject returns the value on which the votes for c must agree.
 func (c *Claim) getVoteSubject() any {
-	if c.WithdrawnAt == 0 {
+	switch {
+	case c.HasLongLease:
+		return []any{c, c.WithdrawnAt, c.HasLongLease}
+	case c.WithdrawnAt != 0:
+		return []any{c, c.WithdrawnAt}
+	default:
 		return c
 	}
-	return []any{c, c.WithdrawnAt}
 }

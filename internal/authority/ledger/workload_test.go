@@ -29,6 +29,8 @@ type workload struct {
 	// renewals and absences are in time order.
 	renewals, absences []timedClaim
 	rosterRenewsAt     int64
+	rosterSize         int
+	hasLongLeases      bool
 	layoutChanges
 }
 
@@ -51,11 +53,12 @@ func newWorkload(t testing.TB, scaleDivisor int) *workload {
 		p.SplitThreshold /= scaleDivisor
 	})
 	c.startNetwork(workloadRosterSize)
-	return &workload{chain: c, random: rand.New(rand.NewPCG(1, 1)), isRunning: make(map[record.PublicKey]bool)}
+	return &workload{chain: c, rosterSize: workloadRosterSize, random: rand.New(rand.NewPCG(1, 1)), isRunning: make(map[record.PublicKey]bool)}
 }
 
 func (w *workload) startProvider(topic record.TopicID, unitCount uint8) Claim {
 	claim := newTicketClaim(w.nextProviderIndex, topic, unitCount)
+	claim.HasLongLease = w.hasLongLeases
 	w.nextProviderIndex++
 	w.isRunning[claim.Key] = true
 	w.requestTicket(claim)
@@ -135,7 +138,7 @@ func (w *workload) runStreams(duration, blockInterval int64, streams ...eventStr
 func (w *workload) takeDueVotes() (batch Batch) {
 	if w.now >= w.rosterRenewsAt {
 		w.rosterRenewsAt = w.now + testHour
-		batch = newRosterBatch(workloadRosterSize)
+		batch = newRosterBatch(w.rosterSize)
 	}
 	for ; len(w.renewals) > 0 && w.renewals[0].dueAt <= w.now; w.renewals = w.renewals[1:] {
 		if claim := w.renewals[0].claim; w.isRunning[claim.Key] {

@@ -18,6 +18,9 @@ const (
 	UnitLease  = 120 * second
 )
 
+// LongLease, in milliseconds, is the MinLease of the tickets whose units count half against Parameters.CohortCapacity.
+const LongLease = 2 * UnitLease
+
 // Refusals that a new ticket resolves.
 var (
 	// ErrTicketExpired reports a record issued after its ticket expired.
@@ -53,6 +56,8 @@ type Ticket struct {
 	UnitCount uint8 `cbor:"3,keyasint"`
 	// Signatures come from f+1 authorities, so at least one is honest.
 	Signatures []AuthoritySignature `cbor:"4,keyasint"`
+	// MinLease is 0 or, from protocol version 4 on, LongLease. The ticket admits withdrawals, and no shorter lease.
+	MinLease int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // ticketFields is Ticket without its CBOR methods.
@@ -92,12 +97,15 @@ func (t *Ticket) ComputeDigest(network record.NetworkID, provider record.PublicK
 	if t.isVersion1() {
 		return codec.ComputeDigest("cohortnet/ticket/1", network[:], provider[:], topic[:], t.Slot, t.ExpiresAt)
 	}
+	if t.MinLease != 0 {
+		return codec.ComputeDigest("cohortnet/ticket/3", network[:], provider[:], topic[:], t.Slot, t.ExpiresAt, t.UnitCount, t.MinLease)
+	}
 	return codec.ComputeDigest("cohortnet/ticket/2", network[:], provider[:], topic[:], t.Slot, t.ExpiresAt, t.UnitCount)
 }
 
 // Covers reports whether the length and the lease of r are within the limits of t.
 func (t *Ticket) Covers(r record.Record) bool {
-	return t.isVersion1() || CountRecordUnits(r) <= int(t.UnitCount)
+	return t.isVersion1() || CountRecordUnits(r) <= int(t.UnitCount) && (r.IsWithdrawal() || r.Lease() >= t.MinLease)
 }
 
 // QueueTicket checks that the encoded ticket covers r's issue time, length and lease, and adds its signatures to
@@ -114,8 +122,12 @@ func (h *Header) QueueTicket(batch *record.Batch, encoded []byte, r record.Recor
 	if r.IssuedAt() >= ticket.ExpiresAt {
 		return fmt.Errorf("%w: expiresAt=%d, record issuedAt=%d", ErrTicketExpired, ticket.ExpiresAt, r.IssuedAt())
 	}
+	if ticket.MinLease != 0 && (ticket.MinLease != LongLease || !h.HasVersion4()) {
+		return fmt.Errorf("%w: protocolVersion=%d accepts no ticket with minLease=%d ms", ErrTicketExceeded, h.ProtocolVersion, ticket.MinLease)
+	}
 	if !ticket.Covers(r) {
-		return fmt.Errorf("%w: ticket has unitCount=%d, record needs %d", ErrTicketExceeded, ticket.UnitCount, CountRecordUnits(r))
+		return fmt.Errorf("%w: ticket has unitCount=%d and minLease=%d ms, record needs %d and has lease=%d ms",
+			ErrTicketExceeded, ticket.UnitCount, ticket.MinLease, CountRecordUnits(r), r.Lease())
 	}
 	return queueSignatures(batch, h.TicketSigners, ticket.ComputeDigest(h.Network, r.Provider(), r.Topic()),
 		ticket.Signatures, h.getTicketQuorumSize())

@@ -91,6 +91,8 @@ type TicketRequest struct {
 	// WithdrawnAt is the issue time of the withdrawal behind a release, or 0. With units, it is
 	// that of a change, and the request asks for no ticket. It requires epoch.Version3.
 	WithdrawnAt int64
+	// HasLongLease accepts a ticket that admits no lease below epoch.LongLease. It requires epoch.Version4.
+	HasLongLease bool
 }
 
 // CheckInRequest asks one authority to admit Key, and shows that the peer is online.

@@ -50,34 +50,49 @@ func (r *FindWithdrawalResponse) ComputeDigest(network record.NetworkID, request
 	return digest[:]
 }
 
-// basicTicketRequest is the encoding of a TicketRequest without WithdrawnAt, and datedTicketRequest that of one with it.
+// A TicketRequest is encoded as the shortest of these that holds its values, because earlier releases know only the shorter ones.
 type (
 	basicTicketRequest struct {
 		_         struct{} `cbor:",toarray"`
 		Topic     record.TopicID
 		UnitCount uint8
 	}
-	datedTicketRequest TicketRequest
+	datedTicketRequest struct {
+		_           struct{} `cbor:",toarray"`
+		Topic       record.TopicID
+		UnitCount   uint8
+		WithdrawnAt int64
+	}
+	fullTicketRequest TicketRequest
 )
-
-// datedTicketRequestHead starts a CBOR array of three elements.
-const datedTicketRequestHead = 0x83
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r TicketRequest) MarshalCBOR() ([]byte, error) {
-	if r.WithdrawnAt == 0 {
+	switch {
+	case r.HasLongLease:
+		return codec.Encode(fullTicketRequest(r)), nil
+	case r.WithdrawnAt != 0:
+		return codec.Encode(datedTicketRequest{Topic: r.Topic, UnitCount: r.UnitCount, WithdrawnAt: r.WithdrawnAt}), nil
+	default:
 		return codec.Encode(basicTicketRequest{Topic: r.Topic, UnitCount: r.UnitCount}), nil
 	}
-	return codec.Encode(datedTicketRequest(r)), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *TicketRequest) UnmarshalCBOR(data []byte) error {
-	if len(data) > 0 && data[0] == datedTicketRequestHead {
-		return codec.Decode(data, (*datedTicketRequest)(r))
+	const datedFieldCount, fullFieldCount = 3, 4
+	switch {
+	case codec.IsArrayOf(data, fullFieldCount):
+		return codec.Decode(data, (*fullTicketRequest)(r))
+	case codec.IsArrayOf(data, datedFieldCount):
+		var dated datedTicketRequest
+		err := codec.Decode(data, &dated)
+		*r = TicketRequest{Topic: dated.Topic, UnitCount: dated.UnitCount, WithdrawnAt: dated.WithdrawnAt}
+		return err
+	default:
+		var basic basicTicketRequest
+		err := codec.Decode(data, &basic)
+		*r = TicketRequest{Topic: basic.Topic, UnitCount: basic.UnitCount}
+		return err
 	}
-	var basic basicTicketRequest
-	err := codec.Decode(data, &basic)
-	*r = TicketRequest{Topic: basic.Topic, UnitCount: basic.UnitCount}
-	return err
 }

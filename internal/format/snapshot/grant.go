@@ -21,31 +21,47 @@ const GrantLength = 9
 type Grant struct {
 	ExpiresAt int64
 	UnitCount uint8
+	// HasLongLease stands for the ticket's MinLease, which is then epoch.LongLease.
+	HasLongLease bool
 }
+
+// longLeaseBit encodes Grant.HasLongLease in the sign bit of ExpiresAt, so that other grants keep their bytes and hashes.
+const longLeaseBit = 1 << 63
 
 // ReadGrant returns the limits of an encoded ticket without checking its signatures. For a malformed
 // ticket it returns the zero value, which admits no record.
 func ReadGrant(encodedTicket []byte) Grant {
 	var ticket epoch.Ticket
-	if len(encodedTicket) == 0 || codec.Decode(encodedTicket, &ticket) != nil {
+	if len(encodedTicket) == 0 || codec.Decode(encodedTicket, &ticket) != nil || ticket.ExpiresAt < 0 {
 		return Grant{}
 	}
-	return Grant{ExpiresAt: ticket.ExpiresAt, UnitCount: ticket.UnitCount}
+	return Grant{ExpiresAt: ticket.ExpiresAt, UnitCount: ticket.UnitCount, HasLongLease: ticket.MinLease != 0}
 }
 
 // Admits reports whether the issue time, the length and the lease of r are within g.
 func (g Grant) Admits(r record.Record) bool {
-	return r.IssuedAt() < g.ExpiresAt && (&epoch.Ticket{UnitCount: g.UnitCount}).Covers(r)
+	ticket := epoch.Ticket{UnitCount: g.UnitCount}
+	if g.HasLongLease {
+		ticket.MinLease = epoch.LongLease
+	}
+	return r.IssuedAt() < g.ExpiresAt && ticket.Covers(r)
 }
 
 // Append appends the encoding of g to buffer.
 func (g Grant) Append(buffer []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)), g.UnitCount)
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)|g.getLeaseBit()), g.UnitCount)
 }
 
-// Compare orders grants by expiry and then by units.
+func (g Grant) getLeaseBit() uint64 {
+	if g.HasLongLease {
+		return longLeaseBit
+	}
+	return 0
+}
+
+// Compare orders grants by expiry, then by units, and then by the leases that they admit.
 func (g Grant) Compare(other Grant) int {
-	return cmp.Or(cmp.Compare(g.ExpiresAt, other.ExpiresAt), cmp.Compare(g.UnitCount, other.UnitCount))
+	return cmp.Or(cmp.Compare(g.ExpiresAt, other.ExpiresAt), cmp.Compare(g.UnitCount, other.UnitCount), cmp.Compare(other.getLeaseBit(), g.getLeaseBit()))
 }
 
 // EntryList is the form in which certified entries are stored and transferred: one byte string in
@@ -88,7 +104,8 @@ func (l *EntryList) UnmarshalBinary(data []byte) error {
 		if err != nil {
 			return err
 		}
-		*l = append(*l, Entry{Record: parsed, Grant: Grant{ExpiresAt: int64(expiresAt), UnitCount: unitCount}})
+		grant := Grant{ExpiresAt: int64(expiresAt &^ longLeaseBit), UnitCount: unitCount, HasLongLease: expiresAt&longLeaseBit != 0}
+		*l = append(*l, Entry{Record: parsed, Grant: grant})
 	}
 	return nil
 }

@@ -226,6 +226,12 @@ func (r *Registration) GetUnitCount() int {
 	return unitCount
 }
 
+// HasLongLeases reports whether r needs no lease below epoch.LongLease.
+func (r *Registration) HasLongLeases() bool {
+	isLong := func(signed record.Record) bool { return signed.IsWithdrawal() || signed.Lease() >= epoch.LongLease }
+	return r.content == nil || isLong(r.content.sample) && (!r.isReplacingListed() || isLong(*r.listed))
+}
+
 // Status returns the current status.
 func (r *Registration) Status() Status { return r.status }
 

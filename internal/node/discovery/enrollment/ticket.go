@@ -16,12 +16,32 @@ import (
 // unitCount units (see epoch.CountUnits) and three quarters of its lifetime left. It needs Run. It retries
 // until ctx ends or f+1 authorities refuse, for example with ErrTopicLimit. The caller stores and renews the ticket.
 func (c *Client) RequestTicket(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error) {
+	return c.requestTicket(ctx, topic, unitCount, false)
+}
+
+// RequestLongTicket is RequestTicket for leases of at least epoch.LongLease. From epoch.Version4 on the ticket can
+// admit no shorter one, and then takes half of the capacity.
+func (c *Client) RequestLongTicket(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error) {
+	return c.requestTicket(ctx, topic, unitCount, true)
+}
+
+// hasVersion4 reports whether the latest header, or the genesis without one, shows that all authorities run epoch.Version4.
+func (c *Client) hasVersion4() bool {
+	if c.config.Headers != nil {
+		if latest := c.config.Headers.GetSignedHeader(c.config.Headers.GetLatestGeneration()); latest != nil {
+			return latest.Header.HasVersion4()
+		}
+	}
+	return c.config.Genesis.ProtocolVersion >= epoch.Version4
+}
+
+func (c *Client) requestTicket(ctx context.Context, topic record.TopicID, unitCount int, hasLongLease bool) (*epoch.Ticket, error) {
 	if err := c.WaitAdmitted(ctx); err != nil {
 		return nil, err
 	}
 	var ticket *epoch.Ticket
 	err := c.runPoll(ctx, poll{
-		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(max(unitCount, 1), math.MaxUint8))},
+		ticket: &message.TicketRequest{Topic: topic, UnitCount: uint8(min(max(unitCount, 1), math.MaxUint8)), HasLongLease: hasLongLease && c.hasVersion4()},
 		verifyGrant: func(authority record.PublicKey, response *message.CheckInResponse) error {
 			return c.verifyTicketShare(authority, topic, response.Ticket)
 		},
@@ -80,7 +100,7 @@ func combineTicketShares(grants []*message.CheckInResponse, quorumSize int) *epo
 		ticket := *candidate.Ticket
 		ticket.Signatures = nil
 		for _, grant := range grants {
-			if share := grant.Ticket; share.Slot == ticket.Slot && share.ExpiresAt == ticket.ExpiresAt && share.UnitCount == ticket.UnitCount {
+			if share := grant.Ticket; share.Slot == ticket.Slot && share.ExpiresAt == ticket.ExpiresAt && share.UnitCount == ticket.UnitCount && share.MinLease == ticket.MinLease {
 				ticket.Signatures = append(ticket.Signatures, share.Signatures...)
 			}
 		}

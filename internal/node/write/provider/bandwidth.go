@@ -8,6 +8,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/protocol/registration"
+	"example.com/cohortnet/internal/protocol/risk"
 )
 
 // checkBandwidth returns ErrTopicLimit if next makes the escalations of all topics together exceed a fixed
@@ -62,7 +63,7 @@ func (p *Provider) computePassLength(validated *intent) int {
 	}
 	seatCount := p.getParameters().CohortSize
 	if header := p.config.Resolver.GetLatestHeader(); header != nil {
-		seatCount = min(seatCount, max(header.RosterSize, header.GetMinCohortSize()))
+		seatCount = min(risk.ComputeCohortSize(p.getParameters(), len(header.Cohorts)), max(header.RosterSize, header.GetMinCohortSize()))
 	}
 	return registration.ComputePassLength(validated.recordLength+p.ticketLength, seatCount)
 }

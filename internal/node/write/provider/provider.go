@@ -88,10 +88,12 @@ type Config struct {
 	BandwidthBudget int
 	IsBudgetFixed   bool
 	// RequestTicket, ReleaseTicket, ReportChange and FindWithdrawal are the methods of enrollment.Client.
-	RequestTicket  func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
-	ReleaseTicket  func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
-	ReportChange   func(ctx context.Context, topic record.TopicID, changedAt int64) error
-	FindWithdrawal func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteHistory, error)
+	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
+	// RequestLongTicket, if not nil, replaces RequestTicket for leases of at least epoch.LongLease.
+	RequestLongTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
+	ReleaseTicket     func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
+	ReportChange      func(ctx context.Context, topic record.TopicID, changedAt int64) error
+	FindWithdrawal    func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteHistory, error)
 	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
 	GetAdmissionError func() error
 	// FindRecord is seeker.Seeker.FindRecord.

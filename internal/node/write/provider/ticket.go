@@ -53,7 +53,22 @@ type ticketState struct {
 // The request then waits outside the core, which keeps that advertisement listed.
 func (w *worker) lacksUnits(requested *intent) bool {
 	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.publicAddress))
-	return unitLimit > 0 && requested.countUnits(w.publicAddress) > unitLimit
+	return unitLimit > 0 && requested.countUnits(w.publicAddress) > unitLimit || requested.hasLeaseBelow(w.grant.Ticket.MinLease)
+}
+
+// hasLeaseBelow is false unless i is an advertisement.
+func (i *intent) hasLeaseBelow(lease int64) bool {
+	return i.isAdvertisement() && i.Advertisement.Lease.Milliseconds() < lease
+}
+
+// selectTicketRequest returns the request for a ticket that admits the leases of the saved, the running and the latest intent.
+func (w *worker) selectTicketRequest() func(context.Context, record.TopicID, int) (*epoch.Ticket, error) {
+	config := &w.provider.config
+	hasShortLease := w.state.saved.hasLeaseBelow(epoch.LongLease) || w.state.getLatestIntent().hasLeaseBelow(epoch.LongLease) || !w.core.HasLongLeases()
+	if hasShortLease || config.RequestLongTicket == nil {
+		return config.RequestTicket
+	}
+	return config.RequestLongTicket
 }
 
 // isTicketAging reports whether the ticket should be replaced before a renewal has to wait for that.
@@ -128,8 +143,9 @@ func (w *worker) requestSpareUnits(now int64) {
 	}
 	w.spareRetryAt = now + p.getParameters().MaxLease/2
 	var ticket *epoch.Ticket
+	requestTicket := w.selectTicketRequest()
 	w.startTask(&w.spareTask, func(ctx context.Context) (err error) {
-		ticket, err = p.config.RequestTicket(ctx, w.topic, unitCount)
+		ticket, err = requestTicket(ctx, w.topic, unitCount)
 		return err
 	}, func(err error) {
 		if err == nil && int(ticket.UnitCount) >= unitCount {
@@ -141,8 +157,8 @@ func (w *worker) requestSpareUnits(now int64) {
 
 // startTicketRequest reports whether it has started one. blocked is the operation that cannot proceed without the ticket, or nil.
 func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
-	p := w.provider
-	if time.Now().Before(w.pausedUntil) && unitCount == w.requestedUnitCount {
+	p, needsShortLease := w.provider, w.ticketTask.err == nil && w.state.getLatestIntent().hasLeaseBelow(w.grant.Ticket.MinLease)
+	if time.Now().Before(w.pausedUntil) && unitCount == w.requestedUnitCount && !needsShortLease {
 		return false
 	}
 	w.requestedUnitCount = unitCount
@@ -152,8 +168,9 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 	}
 	isSlotBeingReleased := p.isReleasingOtherTopic(w)
 	var ticket *epoch.Ticket
+	requestTicket := w.selectTicketRequest()
 	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
-		ticket, err = p.config.RequestTicket(ctx, w.topic, unitCount)
+		ticket, err = requestTicket(ctx, w.topic, unitCount)
 		return err
 	}, func(err error) {
 		switch {

@@ -102,6 +102,9 @@ func (a *scriptedAuthority) getExpiry() int64 {
 
 func (a *scriptedAuthority) issueTicket(key record.PublicKey, request message.TicketRequest) *epoch.Ticket {
 	ticket := &epoch.Ticket{ExpiresAt: a.getExpiry(), UnitCount: request.UnitCount}
+	if latest := a.cache.GetLatestHeader(); request.HasLongLease && latest != nil && latest.HasVersion4() {
+		ticket.MinLease = epoch.LongLease
+	}
 	digest := ticket.ComputeDigest(a.genesis.NetworkID(), key, request.Topic)
 	ticket.Signatures = []epoch.AuthoritySignature{epoch.SignAsAuthority(a.index, a.key, digest)}
 	return ticket
