@@ -13,7 +13,7 @@ var (
 		Kind: 60, Name: "check-in", MaxRequestLength: 8 << 10, Class: transport.ClassControl, Cost: 200 * time.Microsecond,
 	}
 	Probe = Method[message.ProbeRequest, message.ProbeResponse]{
-		Kind: 61, Name: "probe", MaxRequestLength: 64, Class: transport.ClassControl,
+		Kind: 61, Name: "probe", MaxRequestLength: 64, Class: transport.ClassControl, IsShort: true,
 	}
 	FindWithdrawal = Method[message.FindWithdrawalRequest, message.FindWithdrawalResponse]{
 		Kind: 69, Name: "find-withdrawal", MaxRequestLength: 128, Class: transport.ClassControl, Cost: 50 * time.Microsecond,

@@ -11,7 +11,7 @@ import (
 var (
 	// Manifest carries shard reports and manifest messages, one-way.
 	Manifest = Method[message.HostRequest, message.HostResponse]{
-		Kind: 30, Name: "manifest", MaxRequestLength: 2 << 20, Class: transport.ClassRound, Cost: time.Millisecond,
+		Kind: 30, Name: "manifest", MaxRequestLength: 2 << 20, Class: transport.ClassRound, Cost: time.Millisecond, IsShort: true,
 	}
 	// Witness collects extensions and fences.
 	Witness = Method[message.HostRequest, message.HostResponse]{

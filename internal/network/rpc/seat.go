@@ -11,11 +11,11 @@ import (
 var (
 	// SeatMessage is sent one-way inside a cohort.
 	SeatMessage = Method[message.Envelope, Empty]{
-		Kind: 19, Name: "seat-message", MaxRequestLength: message.MaxEnvelopeLength, Class: transport.ClassRound, Cost: 500 * time.Microsecond,
+		Kind: 19, Name: "seat-message", MaxRequestLength: message.MaxEnvelopeLength, Class: transport.ClassRound, Cost: 500 * time.Microsecond, IsShort: true,
 	}
 	// SeatFetch returns a certificate or certified batches.
 	SeatFetch = Method[message.FetchRequest, message.FetchResponse]{
-		Kind: 20, Name: "seat-fetch", MaxRequestLength: 256, Class: transport.ClassRound,
+		Kind: 20, Name: "seat-fetch", MaxRequestLength: 256, Class: transport.ClassRound, IsShort: true,
 	}
 	// SeatTransfer carries the requests for which IsBulk is true.
 	SeatTransfer = Method[message.FetchRequest, message.FetchResponse]{

@@ -8,6 +8,9 @@ func Reserve() { touchFrame(0) }
 
 //go:noinline
 func touchFrame(index int) byte {
+	if index == 0 { // The prologue has already enlarged the stack, so the frame need not be cleared.
+		return 0
+	}
 	var frame [10 << 10]byte
 	return frame[index]
 }

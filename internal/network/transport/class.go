@@ -71,4 +71,7 @@ type RequestProfile struct {
 	// MinBindingSize, unless it is 0, makes a datagram request of at least that size binding if it is not expendable.
 	// Nothing else that its host sends can displace a binding request, and every refusal of one counts in Statistics.ShedWrites.
 	MinBindingSize int
+	// IsShort lets the goroutine that reads the socket run the handler. Such a handler may make calls and wait
+	// for its context. Before it blocks on anything else, it must call ReleaseReader.
+	IsShort bool
 }

@@ -36,9 +36,10 @@ func (q *handlerQueue) popExchange() *exchange {
 
 // dispatcher runs admitted exchanges in order of class, a few of each class at a time. A backlog
 // therefore stays here, where it is measured and rounds overtake it, and not in the runtime's queue
-// or at a lock. A goroutine serves further exchanges until none is left.
+// or at a lock. A goroutine serves further exchanges until none is left. See inline.go for the case without a backlog.
 type dispatcher struct {
 	serveExchange  func(*exchange)
+	runReadLoop    func()
 	goroutines     *sync.WaitGroup
 	maxActiveCount int
 
@@ -46,13 +47,25 @@ type dispatcher struct {
 	queues [classCount]handlerQueue
 	// isStarting is set while a new goroutine has not taken its first exchange.
 	isStarting bool
+	// inlineRequest is the request whose handler occupies the reading goroutine, if any.
+	inlineRequest *requestContext
+
+	// nextInline is the exchange that serveInline serves next. Only the reading goroutine uses it.
+	nextInline *exchange
 }
 
-func (d *dispatcher) addExchange(x *exchange) {
+// addExchange is for the reading goroutine, which must call serveInline before it reads again.
+func (d *dispatcher) addExchange(x *exchange, isShort bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	x.context.dispatcher = d
-	d.queues[x.context.class.getIndex()].pushExchange(x)
+	queue := &d.queues[x.context.class.getIndex()]
+	if isShort && d.canServeInline(x, queue) {
+		d.nextInline = x
+		x.context.enterQueue(queue)
+		return
+	}
+	queue.pushExchange(x)
 	d.startWorker()
 }
 
@@ -95,8 +108,7 @@ func (d *dispatcher) takeExchange(previous *exchange) *exchange {
 		return nil
 	}
 	x := queue.popExchange()
-	x.context.activeQueue = queue
-	queue.activeCount++
+	x.context.enterQueue(queue)
 	d.startWorker()
 	return x
 }
@@ -105,10 +117,19 @@ func (d *dispatcher) takeExchange(previous *exchange) *exchange {
 func (d *dispatcher) suspendHandler(request *requestContext) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.inlineRequest == request {
+		d.replaceReader()
+	}
 	if request.activeQueue != nil {
 		request.leaveQueue()
 		d.startWorker()
 	}
+}
+
+// enterQueue requires the dispatcher's mutex.
+func (c *requestContext) enterQueue(queue *handlerQueue) {
+	c.activeQueue = queue
+	queue.activeCount++
 }
 
 // leaveQueue requires the dispatcher's mutex.

@@ -112,6 +112,7 @@ func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, request []byte) 
 
 // CallStream implements Network.
 func (e *Endpoint) CallStream(ctx context.Context, to netip.AddrPort, request []byte) (response []byte, err error) {
+	e.releaseReader()
 	to = unmapAddress(to)
 	if err = cmp.Or(ctx.Err(), e.checkMessage(to, request)); err == nil {
 		response, err = e.callOverStream(ctx, to, streamMessage{kind: kindRequest, body: request})
@@ -157,6 +158,7 @@ func (e *Endpoint) Close() (err error) {
 
 // CallEach implements Broadcaster. It fetches any responses that need QUIC last.
 func (e *Endpoint) CallEach(ctx context.Context, recipients []netip.AddrPort, request []byte, handleResult ResultHandler) {
+	e.releaseReader()
 	var redirected []*pendingCall
 	e.client.runCalls(ctx, recipients, request, func(finished *pendingCall) {
 		if response, err := finished.getResult(); errors.Is(err, errUseStream) {
@@ -234,11 +236,12 @@ func (e *Endpoint) startGoroutine(task func()) bool {
 	return true
 }
 
+// runReadLoop reads the socket until it closes, or until another goroutine has replaced this one during a handler.
 func (e *Endpoint) runReadLoop() {
 	dispatchDatagram := e.dispatchDatagram
 	for e.lifetime.Err() == nil {
 		err := e.conn.ReadBatch(dispatchDatagram)
-		if errors.Is(err, net.ErrClosed) {
+		if e.server != nil && !e.server.dispatcher.serveInline() || errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil { // Windows reports an oversized datagram as a read error.

@@ -35,6 +35,11 @@ func (s *Service) registerHandlers() {
 // serveRequest runs handle, which calls the host, for a request that was sent by from. It does not wait
 // for the clock, because waiting requests would displace those for the time.
 func (d *driver) serveRequest(ctx context.Context, from netip.AddrPort, handle func(now int64) error) error {
+	if d.mutex.TryLock() {
+		d.mutex.Unlock()
+	} else { // The current input can be an import of a whole state.
+		transport.ReleaseReader(ctx)
+	}
 	return d.reportRefusal(ctx, from, d.applyRequest(handle))
 }
 
