@@ -2,8 +2,10 @@ package codec_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"math"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -92,6 +94,20 @@ func TestDecodeDoesNotAliasInput(t *testing.T) {
 	err := codec.Decode(data, &decoded)
 	if clear(data); err != nil || string(decoded) != "abc" {
 		t.Errorf("Decode = %q, %v after the input was cleared", decoded, err)
+	}
+}
+
+func TestDigestIsTheHashOfTheEncodedArray(t *testing.T) {
+	values := []any{nil, []byte(nil), []byte{}, make([]byte, 70_000), [2]byte{1}, "text", true, map[int]int{2: 1, 1: 2}, uint64(math.MaxUint64)}
+	for shift := range 63 {
+		values = append(values, 1<<shift, int64(-1)<<shift, int64(-1)<<shift-1, uint64(1)<<shift-1)
+	}
+	for count := range len(values) + 1 {
+		domain := strings.Repeat("d", count)
+		expected := sha256.Sum256(codec.Encode(append([]any{domain}, values[:count]...)))
+		if actual := codec.ComputeDigest(domain, values[:count]...); actual != expected {
+			t.Fatalf("valueCount=%d: digest=%x, expected %x", count, actual, expected)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,12 +28,23 @@ type offloadConn struct {
 	hasFiltered    atomic.Bool
 	overflows      overflowMonitor
 
+	// sendMutex guards sending, the argument of sendCallback. A closure for each message would be allocated.
+	sendMutex    sync.Mutex
+	sendCallback func(descriptor uintptr)
+	sending      outgoingMessage
+
 	// The remaining fields belong to the reading goroutine.
 	receiveCallback func(descriptor uintptr) bool // c.receiveBatch, allocated once.
 	isGROEnabled    bool
 	bufferSize      int
 	control         [maxControlSize]byte
 	batch           receivedBatch
+}
+
+type outgoingMessage struct {
+	data, control []byte
+	to            socketAddress
+	errno         unix.Errno
 }
 
 type receivedBatch struct {
@@ -54,7 +66,7 @@ func newOffloadConn(conn *net.UDPConn) BatchConn {
 		return newProbedConn(conn)
 	}
 	c := &offloadConn{UDPConn: conn, rawConn: rawConn}
-	c.receiveCallback = c.receiveBatch
+	c.receiveCallback, c.sendCallback = c.receiveBatch, c.transferOutgoing
 	return c
 }
 
@@ -88,18 +100,26 @@ func (c *offloadConn) writeSegmented(datagrams []byte, datagramSize int, to Rout
 }
 
 func (c *offloadConn) sendMessage(data, control []byte, to netip.AddrPort) error {
-	errno := unix.EAGAIN
-	if to.Addr().Zone() == "" {
-		_ = c.rawConn.Control(func(descriptor uintptr) {
-			_, _, errno = transferMessage(unix.SYS_SENDMSG, descriptor, new(encodeSocketAddress(to)), data, control)
-		})
-	}
-	if errno == 0 {
+	if to.Addr().Zone() == "" && c.trySend(data, control, to) {
 		return nil
 	}
 	// Package net resolves zones, waits for buffer space and describes errors.
 	_, _, err := c.WriteMsgUDPAddrPort(data, control, to)
 	return err
+}
+
+func (c *offloadConn) trySend(data, control []byte, to netip.AddrPort) (isSent bool) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.sending = outgoingMessage{data: data, control: control, to: encodeSocketAddress(to)}
+	isSent = c.rawConn.Control(c.sendCallback) == nil && c.sending.errno == 0
+	c.sending = outgoingMessage{}
+	return isSent
+}
+
+// transferOutgoing requires c.sendMutex.
+func (c *offloadConn) transferOutgoing(descriptor uintptr) {
+	_, _, c.sending.errno = transferMessage(unix.SYS_SENDMSG, descriptor, &c.sending.to, c.sending.data, c.sending.control)
 }
 
 func (c *offloadConn) ReadBatch(deliver DatagramHandler) error {
