@@ -39,3 +39,9 @@ func (r Record) Content() Content {
 		ChangedAt: r.ChangedAt(), Flags: r.Flags(),
 	}
 }
+
+// ConvertToVersion1 returns c without the content version, the flags and the endorsements that name an operator.
+func (c Content) ConvertToVersion1() Content {
+	c.ChangedAt, c.Flags, c.Endorsements = 0, 0, slices.DeleteFunc(slices.Clone(c.Endorsements), Endorsement.HasOperator)
+	return c
+}

@@ -40,7 +40,7 @@ const (
 	minRefreshLead = 1_000
 )
 
-// Config holds the dependencies of a Registration. All but AdjustIssueTime are required.
+// Config holds the dependencies of a Registration. All are required.
 type Config struct {
 	Genesis   *epoch.Genesis
 	Key       ed25519.PrivateKey
@@ -49,8 +49,6 @@ type Config struct {
 	// Uplink is shared by all registrations of a provider.
 	Uplink *Uplink
 	Seed   uint64
-	// AdjustIssueTime, which is optional, returns the issue time for a record with content. That is earliest or just after it.
-	AdjustIssueTime func(content record.Content, earliest int64) int64
 }
 
 // Call is a request to send with rpc.Submit. Its outcome goes to HandleResponse.
@@ -105,6 +103,8 @@ type Registration struct {
 	content, queued *template
 	contentSince    int64
 	hold            hold
+	// isVersion1 is set while an owner admits only records of format version 1.
+	isVersion1, hasPendingRequest bool
 	// listed is the latest record that the cohort is known to hold, or nil.
 	listed *record.Record
 	// provisional is the record of the latest provisional receipt for the running request, or nil.
@@ -132,12 +132,13 @@ func New(config Config) *Registration {
 
 // SetContent makes r save a new record with content, and renew it. The lease is content.ExpiresAt
 // minus content.IssuedAt, and 0 withdraws. r supplies the network, the topic and the times.
+// For a cohort of protocol version 3, it omits what record.Content.ConvertToVersion1 does.
 // A lease is signed only after the previous one has a receipt, and never if another call replaces it before then.
 func (r *Registration) SetContent(content record.Content) error {
 	content.Network = r.config.Genesis.NetworkID()
 	content.Topic = r.config.Topic
-	next, err := newTemplate(r.config.Key, content)
-	if err != nil {
+	next := &template{content: content}
+	if err := next.encodeSample(r.config.Key, r.isVersion1); err != nil {
 		return err
 	}
 	r.queued = next
@@ -159,9 +160,13 @@ func (r *Registration) startQueuedRequest() {
 	} else if r.isAwaitingReceipt() {
 		return
 	}
-	r.queued = nil
+	r.content, r.queued = next, nil
+	r.restartRequest()
+}
+
+// restartRequest makes only later records answer the running request.
+func (r *Registration) restartRequest() {
 	r.provisional = nil
-	r.content = next
 	r.contentSince = r.lastIssuedAt + 1
 	r.hold = hold{}
 	if r.requested != nil {
@@ -247,12 +252,14 @@ func (r *Registration) Advance(now int64) Output {
 		out.addDeadline(r.status.RenewsAt)
 	}
 	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue)
-	r.renewal = keepWrite(r.renewal, isRenewalDue && r.updateRenewal(now, &out))
 	if r.requested == nil {
+		r.renewal = nil
 		return out
 	}
 	active, successor := r.findOwners(now, &out)
 	r.owners.setActive(now, active)
+	r.selectFormat(append(r.owners.listPredecessors(), active, successor))
+	r.renewal = keepWrite(r.renewal, now >= r.status.RenewsAt && r.updateRenewal(now, &out))
 	if active == nil {
 		r.status.Err = errNoOwner
 	}
@@ -320,7 +327,7 @@ func (r *Registration) signWrites(now int64, out *Output) {
 		r.contentSince = r.lastIssuedAt + 1
 	}
 	if now >= r.getSigningTime(r.requested) {
-		r.signWrite(now, r.requested, r.content.Content, out)
+		r.signWrite(now, r.requested, r.content.sample.Content(), out)
 	}
 }
 
@@ -349,11 +356,7 @@ func (r *Registration) getSigningTime(w *write) int64 {
 // signWrite reports whether w has a new record. It has none if the ticket does not admit it.
 func (r *Registration) signWrite(now int64, w *write, content record.Content, out *Output) bool {
 	w.discardRecord()
-	issuedAt := max(now, r.lastIssuedAt+1)
-	if r.config.AdjustIssueTime != nil {
-		issuedAt = r.config.AdjustIssueTime(content, issuedAt)
-	}
-	signed, err := signContent(r.config.Key, content, issuedAt)
+	signed, err := signContent(r.config.Key, content, r.selectIssueTime(w, max(now, r.lastIssuedAt+1, content.ChangedAt)))
 	if err == nil {
 		err = r.selectTicket(w, signed)
 	}

@@ -11,14 +11,17 @@ import (
 
 // template is validated content.
 type template struct {
-	record.Content
-	// sample has the content and issue time 0. It is never sent.
+	content record.Content
+	// sample has the content in the current format, and the earliest issue time. It is never sent.
 	sample record.Record
 }
 
-func newTemplate(key ed25519.PrivateKey, content record.Content) (*template, error) {
-	sample, err := signContent(key, content, 0)
-	return &template{content, sample}, err
+func (t *template) encodeSample(key ed25519.PrivateKey, isVersion1 bool) (err error) {
+	t.sample, err = signContent(key, t.content, t.content.ChangedAt)
+	if err == nil && isVersion1 {
+		t.sample, err = signContent(key, t.content.ConvertToVersion1(), 0)
+	}
+	return err
 }
 
 func signContent(key ed25519.PrivateKey, content record.Content, issuedAt int64) (record.Record, error) {

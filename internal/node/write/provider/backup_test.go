@@ -260,20 +260,17 @@ func TestRestoreInAnOutageKeepsContentThatWasAdvertisedAgain(t *testing.T) {
 	})
 }
 
-// The node's files and the network's replies equal those after a change back to the backup's content.
 func TestSecondRestoreInAnOutageYieldsToLaterChange(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, limitLease)
 		h.restoreInOutage(h.stopAfterChange())
 		content, err := h.findListedContent()
 		h.requireNoError(err)
 		if content.Capacity == 1 {
-			failure = errors.New("a complete result has the content of the snapshot")
+			t.Error("a complete result has the content of the snapshot")
 		}
 	})
-	knownissue.Report(t, "snapshot-during-directory-outage", failure)
 }
 
 func TestRequestOnACopySurvivesARestart(t *testing.T) {

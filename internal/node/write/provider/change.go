@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/registration"
 )
 
 // Each report of a change is a vote of the authorities. After changeBurst reports, a topic makes one per half of the longest lease.
@@ -17,7 +18,7 @@ const changeBurst = 8
 type changeState struct {
 	changeLimiter *rate.Limiter
 	changeTask    task
-	// attemptedAt is the changedAt of the latest attempt.
+	// attemptedAt is the version of the latest attempt.
 	attemptedAt int64
 }
 
@@ -25,25 +26,28 @@ func (p *Provider) newChangeLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Every(time.Duration(p.getParameters().MaxLease/2)*time.Millisecond), changeBurst)
 }
 
-// recordChange dates the running request if signed is its first record, and an older copy of the data directory can have other content.
-func (w *worker) recordChange(signed record.Record) {
+// recordSignature must be called for each record that the core signs.
+func (w *worker) recordSignature(signed record.Record) {
 	s := &w.state
+	version := s.findVersion(w.running)
+	s.ObserveSignature(version, signed.IssuedAt())
 	o := s.findOperation(w.running)
-	if o == nil || o.isSigned || signed.IsWithdrawal() {
-		return
+	switch {
+	case signed.IsWithdrawal():
+		s.withdrawnAt = version
+	case o != nil && o.isChange:
+		s.Changed = max(s.Changed, version)
 	}
-	isFirst := s.knownAt == 0
-	isRepeated := w.isReconciled && s.unverifiedSince == 0 && len(s.operations) == 1 && o.intent.equals(s.saved)
-	if !isFirst && !isRepeated {
-		s.changedAt = max(s.changedAt, signed.IssuedAt())
+	if o != nil {
+		o.isSigned = true
 	}
 }
 
-// needsChangeReport is false until a verification has ended, because the report would hide a withdrawal.
+// needsChangeReport is false until the state is current, because an update of outdated content would hide a withdrawal.
 func (w *worker) needsChangeReport() bool {
 	s := &w.state
-	return s.changedAt > s.reportedAt && w.disk.err == nil &&
-		w.isReconciled && s.unverifiedSince == 0 && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
+	return s.Changed > s.reportedAt && w.disk.err == nil &&
+		s.State() == registration.StateCurrent && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
 }
 
 // reportChange waits for the disk, because the node's own file must not look older than the directory's time.
@@ -52,14 +56,14 @@ func (w *worker) reportChange() {
 	if w.provider.lacksWithdrawalMemory() {
 		w.state.reportedAt = 0
 	}
-	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.ChangedAt != w.state.changedAt {
+	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.ChangedAt != w.state.Changed {
 		return
 	}
 	hasFailed := w.changeTask.err != nil
 	switch {
-	case hasFailed && w.attemptedAt == w.state.changedAt:
+	case hasFailed && w.attemptedAt == w.state.Changed:
 	case w.needsFinalRenewal || w.changeLimiter.Allow():
-		w.attemptedAt = w.state.changedAt
+		w.attemptedAt = w.state.Changed
 	case !hasFailed:
 		return
 	}

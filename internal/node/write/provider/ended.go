@@ -16,7 +16,7 @@ const maxEndedTopicCount = 256
 
 // withdrawalHistory is what a provider keeps of the topics whose files it has removed.
 type withdrawalHistory struct {
-	// KnownAt is the largest knownAt of those topics.
+	// KnownAt is the highest content version of those topics.
 	KnownAt int64
 	// Topics holds the latest withdrawals, oldest first. It is replaced, never modified.
 	Topics []endedTopic
@@ -39,7 +39,9 @@ func (h *withdrawalHistory) addTopic(added endedTopic) {
 
 // newTopicState returns the state of a topic without a file. It requires p.mutex.
 func (p *Provider) newTopicState(topic string) topicState {
-	return topicState{topic: topic, savedAt: p.history.KnownAt, knownAt: p.history.KnownAt, isTracked: true}
+	state := topicState{topic: topic, isTracked: true}
+	state.Saved, state.Known = p.history.KnownAt, p.history.KnownAt
+	return state
 }
 
 func (p *Provider) getHistory() withdrawalHistory {

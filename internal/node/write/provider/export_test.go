@@ -25,6 +25,8 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 	for _, stored := range intents {
 		stored.Since -= age.Milliseconds()
 		stored.SavedAt -= age.Milliseconds()
+		stored.Version -= age.Milliseconds()
+		stored.ActiveAt -= age.Milliseconds()
 		if err == nil {
 			err = s.saveIntent(stored)
 		}

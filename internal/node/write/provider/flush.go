@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,7 +18,9 @@ const (
 // diskState describes a topic's files. Writes run in the background, so a slow disk delays no renewal.
 type diskState struct {
 	// intent is the content of the intent's file, unless err is set.
-	intent       storedIntent
+	intent storedIntent
+	// version is the highest content version in that file, even if err is set.
+	version      int64
 	isGrantDirty bool
 	isFlushing   bool
 	// err is the result of the latest attempt, which is repeated at retryAt.
@@ -41,17 +44,10 @@ func (w *worker) needsFlush() bool {
 }
 
 // isIntentDirty reports whether stored must replace the intent's file. A worker that stops also stores its latest renewal.
+// So does one with a pending change under protocol version 3, whose records have no content version.
 func (w *worker) isIntentDirty(stored storedIntent) bool {
-	isRenewal := stored.isSettled() && stored.isRecentRenewalOf(w.disk.intent)
-	return !stored.equals(w.disk.intent) && (w.ctx.Err() != nil || !isRenewal && !w.repeatsFirstRequest(stored))
-}
-
-// repeatsFirstRequest reports whether stored adds to the file only the issue times of a running first advertisement.
-// Those records have the content of the stored request, so after a restart they do not override it.
-func (w *worker) repeatsFirstRequest(stored storedIntent) bool {
-	operations := w.state.operations
-	isRunningAlone := len(operations) == 1 && operations[0].intent == w.running && operations[0].isStored && !operations[0].isResumed
-	return isRunningAlone && w.ctx.Err() == nil && stored.Intent.isAdvertisement() && stored.Previous == nil && stored.isRecentRenewalOf(w.disk.intent)
+	needsIssueTime := w.ctx.Err() != nil || stored.Previous != nil && w.provider.lacksContentVersions()
+	return !stored.equals(w.disk.intent) && (needsIssueTime || !stored.isRecentRenewalOf(w.disk.intent))
 }
 
 func (w *worker) startFlush() {
@@ -74,7 +70,7 @@ func (w *worker) startFlush() {
 func (w *worker) flushState() {
 	p, stored, storedGrant := w.provider, w.state.encodeState(), w.grant
 	hasFailed, operations := w.disk.err != nil, w.listUnfinishedOperations()
-	if !hasFailed && w.repeatsFirstRequest(stored) {
+	if !hasFailed && !w.isIntentDirty(stored) {
 		stored = w.disk.intent
 	}
 	isIntentDirty, isGrantDirty := hasFailed || !w.disk.intent.equals(stored), hasFailed || w.disk.isGrantDirty || w.disk.intent.Intent == nil
@@ -85,16 +81,14 @@ func (w *worker) flushState() {
 		wasRefused[o] = o.err != nil
 	}
 	w.disk.isGrantDirty = false
-	latest := w.state.getLatestOperation()
-	isDated := latest == nil || latest.requestedAt > 0
 	if stored.Intent == nil {
-		p.history.KnownAt = max(p.history.KnownAt, w.state.knownAt)
+		p.history.KnownAt = max(p.history.KnownAt, w.state.Known)
 	}
 
 	p.mutex.Unlock()
 	isIntentStored, err := true, error(nil)
 	if isIntentDirty {
-		isIntentStored, err = w.writeIntent(stored, len(operations) > 0, isDated)
+		isIntentStored, err = w.writeIntent(stored, len(operations) > 0)
 	}
 	if err == nil && isGrantDirty && stored.Intent != nil && storedGrant.Ticket.ExpiresAt > 0 {
 		err = p.store.saveGrant(w.topic, storedGrant)
@@ -105,6 +99,9 @@ func (w *worker) flushState() {
 		p.store.logFailure(err)
 	}
 	w.disk.intent, w.disk.err, w.disk.retryAt = stored, err, time.Now().Add(flushRetryDelay)
+	if isIntentDirty && isIntentStored {
+		w.disk.version = stored.Version
+	}
 	for _, o := range operations {
 		o.needsWrite, o.isStored, o.writeErr = o.err != nil && !wasRefused[o], o.isStored || isIntentStored, err
 	}
@@ -117,7 +114,7 @@ func (w *worker) flushState() {
 
 // writeIntent reports whether the requests in stored survive a restart. A new withdrawal does even on a
 // full disk, where it renames the topic's file. If that fails too it removes the file, and after a restart the lease ends by itself.
-func (w *worker) writeIntent(stored storedIntent, hasNewRequest, isDated bool) (isStored bool, err error) {
+func (w *worker) writeIntent(stored storedIntent, hasNewRequest bool) (isStored bool, err error) {
 	p := w.provider
 	if stored.Intent == nil {
 		p.storeHistory()
@@ -128,8 +125,5 @@ func (w *worker) writeIntent(stored storedIntent, hasNewRequest, isDated bool) (
 	if err == nil || !hasNewRequest || !stored.Intent.isWithdrawal() {
 		return err == nil, err
 	}
-	if !isDated {
-		stored.Since = 0 // The full disk can have missed renewals, which would pass for later writes.
-	}
-	return p.store.markWithdrawn(w.topic, stored.Since) == nil || p.store.removeTopic(w.topic) == nil, err
+	return p.store.markWithdrawn(w.topic, cmp.Or(stored.RequestVersion, stored.WithdrawnAt)) == nil || p.store.removeTopic(w.topic) == nil, err
 }

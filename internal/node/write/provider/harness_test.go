@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"net/netip"
 	"os"
@@ -248,6 +249,12 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 
 // newHarness returns a started provider. Call it inside synctest.Test. configure may be nil.
 func newHarness(t *testing.T, configure func(*epoch.Parameters)) *harness {
+	return newHarnessAtVersion(t, *defaultProtocolVersion, configure)
+}
+
+var defaultProtocolVersion = flag.Int("protocol-version", epoch.ProtocolVersion, "protocol version of the tests that name none")
+
+func newHarnessAtVersion(t *testing.T, protocolVersion int, configure func(*epoch.Parameters)) *harness {
 	parameters := epoch.LocalParameters()
 	parameters.CohortSize, parameters.CohortCount = memberCount, 1
 	parameters.DefaultLease = defaultLease.Milliseconds()
@@ -259,7 +266,9 @@ func newHarness(t *testing.T, configure func(*epoch.Parameters)) *harness {
 	addresses := authority.Addresses{Peer: netip.MustParseAddrPort("127.0.0.2:60000"), Consensus: netip.MustParseAddrPort("127.0.0.2:60001")}
 	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "provider", parameters, []authority.Addresses{addresses})
 	h.requireNoError(err)
+	genesis.ProtocolVersion = protocolVersion
 	h.network, h.authorityKey = virtualnet.Open(t, genesis, secrets), secrets[0].DeriveSigningKey()
+	h.network.ProtocolVersion = protocolVersion
 	for range memberCount {
 		h.network.AddPeer(node.ModeServe)
 	}

@@ -53,11 +53,11 @@ func (i *intent) validate(parameters *epoch.Parameters) (*intent, error) {
 	}
 	// The throwaway key ensures that no record of the provider exists without an Event.
 	throwawayKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	longest, err := record.Sign(throwawayKey, i.buildContent(getLongestAddress()))
+	longest, err := record.Sign(throwawayKey, i.buildContent(1, publication{address: getLongestAddress()}))
 	if err != nil {
 		return nil, err
 	}
-	validated := &intent{topicID: topicID, recordLength: len(longest.Bytes())}
+	validated := &intent{topicID: topicID, recordLength: longest.CountedLength()}
 	if err := codec.Decode(codec.Encode(i), validated); err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (i *intent) countUnits(publicAddress netip.AddrPort) int {
 	}
 	length := i.recordLength
 	if i.usesPublicAddress() && publicAddress.IsValid() {
-		length -= len(formatMultiaddr(getLongestAddress())) - len(formatMultiaddr(publicAddress))
+		length -= len(record.FormatDefaultAddress(getLongestAddress())) - len(record.FormatDefaultAddress(publicAddress))
 	}
 	return epoch.CountUnits(length, i.Advertisement.Lease.Milliseconds())
 }
@@ -103,16 +103,25 @@ func (i *intent) equals(other *intent) bool {
 		bytes.Equal(a.Payload, b.Payload) && slices.Equal(a.Endorsements, b.Endorsements) && a.Lease.Milliseconds() == b.Lease.Milliseconds()
 }
 
-// buildContent returns content with issue time 0.
-func (i *intent) buildContent(publicAddress netip.AddrPort) record.Content {
-	var content record.Content
+// publication is what the node has found out about its default address.
+type publication struct {
+	address     netip.AddrPort
+	isReachable bool
+}
+
+// buildContent returns content with version, which is also its issue time.
+func (i *intent) buildContent(version int64, public publication) record.Content {
+	content := record.Content{IssuedAt: version, ExpiresAt: version, ChangedAt: version}
 	if a := i.Advertisement; a != nil {
-		content.ExpiresAt = a.Lease.Milliseconds()
+		content.ExpiresAt += a.Lease.Milliseconds()
 		content.Addresses, content.Tags, content.Capacity, content.Payload = a.Addresses, a.Tags, a.Capacity, a.Payload
 		content.Endorsements = a.Endorsements
 	}
 	if i.usesPublicAddress() {
-		content.Addresses = []string{formatMultiaddr(publicAddress)}
+		content.Addresses, content.Flags = []string{record.FormatDefaultAddress(public.address)}, record.FlagDefaultAddress
+		if public.isReachable {
+			content.Flags |= record.FlagReachable
+		}
 	}
 	return content
 }

@@ -21,7 +21,7 @@ func FuzzStoredIntent(f *testing.F) {
 			return
 		}
 		if validated, err := stored.validate(&parameters); err == nil {
-			if _, err := record.Sign(key, validated.buildContent(netip.MustParseAddrPort("[2001:db8::1]:4000"))); err != nil {
+			if _, err := record.Sign(key, validated.buildContent(1, publication{address: netip.MustParseAddrPort("[2001:db8::1]:4000")})); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/protocol/registration"
 )
 
 // releaseTimeout bounds the time, from its request, for which a saved withdrawal waits for the release of its ticket.
@@ -23,11 +24,11 @@ type operation struct {
 	isIndependent bool
 	// applyChange holds the updates of this run to resumed content, or is nil.
 	applyChange func(*Advertisement)
-	// requestedAt is 0 while the operation is resumed or the clock is not synchronized.
-	requestedAt int64
-	// localRequestedAt is the time of origin on a clock that can be unmeasured, or 0 if it is unknown.
-	localRequestedAt int64
-	startedAt        time.Time
+	// version is the content version. It is 0 until the clock is measured and, for a resumed operation, the state publishes requests.
+	version int64
+	// isChange is set if an older copy of the data directory can have other content.
+	isChange  bool
+	startedAt time.Time
 	// needsWrite is set until the next attempt to store the topic has ended. isStored is set once one has succeeded.
 	needsWrite, isStored bool
 	writeErr             error
@@ -58,36 +59,30 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 		return previous
 	}
 	added := newOperation(next)
-	added.localRequestedAt = w.provider.config.Clock.Now().UnixMilli()
+	isReconciled := w.state.State().PublishesRequests()
 	added.isIndependent = applyChange == nil || previous != nil && previous.isIndependent
 	if applyChange != nil {
-		added.isResumed, added.applyChange = !w.isReconciled, applyChange
+		added.isResumed, added.applyChange = !isReconciled, applyChange
 	}
 	if applyChange != nil && previous != nil {
-		added.origin, added.isResumed = previous.origin, previous.isResumed && !w.isReconciled
-		added.localRequestedAt = previous.localRequestedAt
+		added.origin, added.isResumed = previous.origin, previous.isResumed && !isReconciled
 		if applyEarlierChange := previous.applyChange; applyEarlierChange != nil && added.isResumed {
 			added.applyChange = func(a *Advertisement) { applyEarlierChange(a); applyChange(a) }
 		}
 	}
-	// The file of a first advertisement lacks the issue times of its records, which must not override added after a restart.
-	if previous != nil && previous.isStoredRequest() && previous.intent.isAdvertisement() && w.state.saved == nil && !w.isCohortRead {
-		w.state.mayLackRenewals = true
-	}
 	w.pruneOperations()
 	w.state.operations = append(w.state.operations, added)
-	w.dateOperation(added)
 	if next.isWithdrawal() {
-		w.state.saved, w.state.savedAt, w.state.unverifiedSince = nil, max(w.state.knownAt, added.requestedAt), 0
+		w.state.saved, w.state.Saved, w.state.Unverified = nil, w.state.Known, 0
 	}
-	w.state.mayBeReleased = w.state.mayBeReleased || !w.isReconciled && added.isIndependent
+	w.state.mayBeReleased = w.state.mayBeReleased || !isReconciled && added.isIndependent
 	w.state.withdrawnAt = max(w.state.withdrawnAt, w.releasedAt) // A released ticket must be claimed again.
 	w.pausedUntil = time.Time{}
 	return added
 }
 
 // pruneOperations removes those without waiters, except the one that the core runs, and the latest, to which a refusal returns.
-// It also keeps a stored request that is deferred, or that is not yet reconciled and has updates.
+// It also keeps a stored request that waits, and has updates.
 func (w *worker) pruneOperations() {
 	var latest *operation
 	for _, o := range w.state.operations {
@@ -95,32 +90,46 @@ func (w *worker) pruneOperations() {
 			latest = o
 		}
 	}
-	isDeferring := w.getDeferralContent() != nil
 	w.state.removeOperations(func(o *operation) bool {
 		if o.waiterCount > 0 || o == latest || o.intent == w.running {
 			return false
 		}
-		isKept := o.isStoredRequest() && (isDeferring || !w.isReconciled && o.origin == latest.origin)
+		isKept := o.isStoredRequest() && !w.state.State().PublishesRequests() && o.origin == latest.origin
 		return !isKept
 	})
 }
 
-func (w *worker) dateOperation(o *operation) {
-	if clock := w.provider.config.Clock; !o.isResumed && o.requestedAt == 0 && clock.IsSynchronized() {
-		o.requestedAt = clock.Now().UnixMilli()
+// dateOperations gives a version to each request that can have one. A request for the current content keeps that version, so its record is a renewal.
+func (w *worker) dateOperations(now int64) {
+	s := &w.state
+	for _, o := range s.operations {
+		if o.isResumed && !s.State().PublishesRequests() {
+			continue
+		}
+		if o.version > max(s.Known, now+restartDelay.Milliseconds()) && o.isStoredRequest() {
+			o.version = 0 // It came from a fast clock.
+		}
+		switch highest := s.getHighestVersion(); {
+		case o.version > 0:
+		case s.State() == registration.StateCurrent && len(s.operations) == 1 && s.Saved == highest && o.intent.equals(s.saved):
+			o.version = s.Saved
+		default:
+			o.version, o.isChange = s.CreateVersion(now, highest), highest > 0
+		}
+		if o.intent.isWithdrawal() {
+			s.saved, s.Saved = nil, max(s.Saved, o.version)
+		}
 	}
 }
 
 // confirmOperation ends confirmed and all earlier operations. Those that it builds on share its confirmation.
 func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmation) {
 	count := slices.Index(w.state.operations, confirmed) + 1
-	if !slices.ContainsFunc(w.state.operations[count:], func(o *operation) bool { return o.intent.isWithdrawal() }) {
-		w.state.setSaved(confirmed.intent, confirmation.Record.IssuedAt())
+	if !slices.ContainsFunc(w.state.operations[count-1:], func(o *operation) bool { return o.intent.isWithdrawal() }) {
+		w.state.saved, w.state.Saved = confirmed.intent, confirmed.version
 	}
 	for _, o := range w.state.operations[:count] {
-		if o.isIndependent {
-			w.state.unverifiedSince = 0
-		}
+		w.state.ObserveReceipt(o.isIndependent)
 		switch {
 		case o.origin != confirmed.origin:
 			o.err = w.newNotSavedError(ErrSuperseded)

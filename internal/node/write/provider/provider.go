@@ -3,7 +3,7 @@
 //
 // Each topic has a topicState, which keeps the last saved advertisement, the pending requests and the
 // pending release apart. An advertisement is stored before it is sent, and a restart resumes the stored
-// state unless the network shows a later write. No server is trusted: only a quorum certificate with
+// state unless the network shows a higher content version (spec/restart.md). No server is trusted: only a quorum certificate with
 // an inclusion proof counts as "saved".
 package provider
 
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,8 @@ type Config struct {
 	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
 	GetPublicAddress func() netip.AddrPort
+	// FindReachability reports whether other hosts can reach address, the result of GetPublicAddress.
+	FindReachability func(address netip.AddrPort) (isReachable, isKnown bool)
 	FS               storage.FS
 	// Directory holds the intent and the ticket of each registration.
 	Directory string
@@ -161,7 +164,7 @@ func New(config Config) (*Provider, error) {
 	defer p.mutex.Unlock()
 	for _, stored := range intents {
 		w := p.startWorker(stored.Intent.topicID, decodeState(stored))
-		w.isResumed, w.isReconciled, w.disk.intent = true, false, w.state.encodeState()
+		w.isResumed, w.disk.intent, w.disk.version = true, w.state.encodeState(), w.state.Known
 	}
 	p.updateUplink()
 	p.tasks.Go(p.watchDirectory)
@@ -231,6 +234,8 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	case next.isAdvertisement() && slices.ContainsFunc(next.Advertisement.Endorsements, record.Endorsement.HasOperator) && p.lacksContentVersions():
+		return nil, nil, fmt.Errorf("%w: an endorsement with an operator name requires protocol_version=%d", ErrInvalidArgument, epoch.Version4)
 	case ctx.Err() != nil:
 		return nil, nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, ctx.Err())
 	case p.ctx.Err() != nil:
@@ -295,6 +300,12 @@ func (p *Provider) hasWithdrawalMemory() bool {
 func (p *Provider) lacksWithdrawalMemory() bool {
 	header := p.config.Resolver.GetLatestHeader()
 	return header != nil && header.ProtocolVersion < epoch.Version3
+}
+
+// lacksContentVersions reports whether the network is known to admit only records of format version 1.
+func (p *Provider) lacksContentVersions() bool {
+	header := p.config.Resolver.GetLatestHeader()
+	return header != nil && !header.HasVersion4()
 }
 
 func (p *Provider) getParameters() *epoch.Parameters {

@@ -1,7 +1,6 @@
 package provider_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/write/provider"
-	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/long"
 )
 
@@ -87,11 +85,11 @@ func TestSnapshotWithDatedChangeYieldsToLaterWrite(t *testing.T) {
 	})
 }
 
-// The cohort's record has pendingRequestBit, so only the directory shows that the snapshot's request is outdated.
-func TestSnapshotWithDatedChangeYieldsToMarkedRenewalOfReportedWrite(t *testing.T) {
+// The cohort's record has no content version, so only the directory shows that the snapshot's request is outdated.
+func TestSnapshotWithDatedChangeYieldsToRenewalOfReportedWrite(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		time.Sleep(settleTime)
 		h.isCohortDown.Store(true)
@@ -162,10 +160,8 @@ func TestSnapshotWithDatedChangeYieldsToUnreportedWrite(t *testing.T) {
 	}
 }
 
-// The file and the replies equal those of TestStoredChangeYieldsToNoUnstoredRenewal.
-func TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending(t *testing.T) {
+func TestSnapshotYieldsToUnreportedWriteWhileAnotherRequestIsPending(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.rollBackToCanceledChange(func() {
@@ -174,14 +170,12 @@ func TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending(
 		})
 		h.isDirectoryDown.Store(false)
 		h.startProvider(0)
-		failure = h.checkSettledCapacity(1)
+		h.requireSettledCapacity(1)
 	})
-	knownissue.Report(t, "snapshot-with-pending-request", failure)
 }
 
-func TestKnownIssueCopyThatLacksARenewalDropsItsRequest(t *testing.T) {
+func TestCopyThatLacksARenewalKeepsItsRequest(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
@@ -193,15 +187,13 @@ func TestKnownIssueCopyThatLacksARenewalDropsItsRequest(t *testing.T) {
 		h.restoreFiles(h.createBackup())
 		h.isDirectoryDown.Store(false)
 		h.startProvider(0)
-		failure = h.checkSettledCapacity(2)
+		h.requireSettledCapacity(2)
 	})
-	knownissue.Report(t, "unsaved-request-is-dropped", failure)
 }
 
-// The file holds only the second change, so the record of the first looks like a later write.
-func TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest(t *testing.T) {
+// The file holds only the second change.
+func TestUnstoredRecordOfAnEarlierChangeKeepsTheLatestRequest(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.requireNoError(h.advertiseCapacity(1))
@@ -215,9 +207,8 @@ func TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest(t *testi
 		h.requireCapacity(3, 0)
 		h.isDirectoryDown.Store(false)
 		h.restartProvider()
-		failure = h.checkSettledCapacity(2)
+		h.requireSettledCapacity(2)
 	})
-	knownissue.Report(t, "unsaved-request-is-dropped", failure)
 }
 
 func TestUpdateAfterRestoreAppliesToTheLaterWrite(t *testing.T) {
@@ -487,7 +478,7 @@ func TestSnapshotWithUndatedRequestYieldsToLaterWriteInAnOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarness(t, limitLease)
+				h := newHarnessAtVersion(t, epoch.Version3, limitLease)
 				h.rollBackToUndatedRequest(undatedRequests[name].write, clockError)
 				h.isDirectoryDown.Store(true)
 				h.startProvider(0)
@@ -504,20 +495,18 @@ func TestSnapshotWithUndatedRequestYieldsToLaterWriteInAnOutage(t *testing.T) {
 }
 
 // The request's local time is between the latest record and the start, as it is without a rollback.
-func TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutage(t *testing.T) {
+func TestSnapshotWithRequestFromAFastClockYieldsToLaterWriteInAnOutage(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.rollBackToUndatedRequest((*harness).withdrawTopic, writeTimeout+2*settleTime+5*time.Second)
 		h.isDirectoryDown.Store(true)
 		h.startProvider(0)
-		failure = h.checkSettledCapacity(1)
+		h.requireSettledCapacity(1)
 	})
-	knownissue.Report(t, "snapshot-with-undated-request", failure)
 }
 
-func TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite(t *testing.T) {
+func TestSnapshotWithUndatedWithdrawalYieldsToLaterWrite(t *testing.T) {
 	long.Require(t)
 	const headerLifetime = 6 * time.Minute
 	for name, rollBack := range map[string]func(*harness){
@@ -551,7 +540,6 @@ func TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var failure error
 			synctest.Test(t, func(t *testing.T) {
 				h := newHarness(t, func(parameters *epoch.Parameters) {
 					parameters.HeaderLifetime, parameters.EpochDuration = headerLifetime.Milliseconds(), headerLifetime.Milliseconds()/2
@@ -563,10 +551,9 @@ func TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite(t *testing.T
 				h.mutex.Lock()
 				defer h.mutex.Unlock()
 				if slices.ContainsFunc(h.signed[signedCount:], record.Record.IsWithdrawal) {
-					failure = errors.New("the provider has signed the snapshot's withdrawal")
+					t.Error("the provider has signed the snapshot's withdrawal")
 				}
 			})
-			knownissue.Report(t, "snapshot-with-undated-request", failure)
 		})
 	}
 }
@@ -589,7 +576,7 @@ func TestDeferredRequestIsAppliedOnceTheDirectoryReturns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarness(t, nil)
+				h := newHarnessAtVersion(t, epoch.Version3, nil)
 				h.deferStoredRequest(request.write)
 				h.restartProvider()
 				h.requireCapacity(1, defaultLease)
@@ -608,7 +595,7 @@ func TestDeferredRequestIsAppliedOnceTheDirectoryReturns(t *testing.T) {
 func TestRenewalDuringADeferralHidesNoWithdrawal(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, limitLease)
+		h := newHarnessAtVersion(t, epoch.Version3, limitLease)
 		h.requireNoError(h.advertiseCapacity(1))
 		earlierBackup := h.createBackup()
 		h.storeUndatedRequest((*harness).withdrawTopic)
@@ -635,7 +622,7 @@ func TestRenewalDuringADeferralHidesNoWithdrawal(t *testing.T) {
 func TestRepeatedWithdrawalReplacesADeferredRequest(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.deferStoredRequest((*harness).withdrawTopic)
 		h.requireNoError(h.withdrawTopic())
 		h.requireWarning(deferralWarning, false)
@@ -647,7 +634,7 @@ func TestRepeatedWithdrawalReplacesADeferredRequest(t *testing.T) {
 func TestAdvertisementAfterADeferredRequestSurvivesARestart(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.deferStoredRequest((*harness).withdrawTopic)
 		h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 3, Lease: shortLease}), provider.ErrNotSaved)
 		h.requireCapacity(1, defaultLease)
@@ -661,7 +648,7 @@ func TestAdvertisementAfterADeferredRequestSurvivesARestart(t *testing.T) {
 func TestAdvertisementAfterADeferredWithdrawalYieldsToNoUnstoredRenewal(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.deferStoredRequest((*harness).withdrawTopic)
 		h.requireError(h.advertiseContent(provider.Advertisement{Capacity: 3, Lease: shortLease}), provider.ErrNotSaved)
 		h.setDiskFault(diskFull)
@@ -688,28 +675,25 @@ func TestUpdatesOfAnUnreconciledRequestKeepItsContent(t *testing.T) {
 	})
 }
 
-// The file holds the update merged into the deferred request, which the directory then shows to be outdated.
-func TestKnownIssueRestartDropsTheUpdateOfASnapshotsDeferredRequest(t *testing.T) {
+func TestUpdateOfASnapshotsOutdatedRequestSurvivesARestart(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, nil)
 		h.rollBackToUndatedRequest(undatedRequests["advertisement"].write, 0)
 		h.isDirectoryDown.Store(true)
 		h.startProvider(0)
 		time.Sleep(settleTime)
-		h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Capacity = 3 }), provider.ErrNotSaved)
+		h.requireNoError(h.updateContent(func(a *provider.Advertisement) { a.Capacity = 3 }))
 		h.isDirectoryDown.Store(false)
 		h.restartProvider()
-		failure = h.checkSettledCapacity(3)
+		h.requireSettledCapacity(3)
 	})
-	knownissue.Report(t, "unsaved-request-is-dropped", failure)
 }
 
 func TestUpdatesOfADeferredRequestKeepItsContent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.deferStoredRequest(undatedRequests["advertisement"].write)
 		for _, tag := range []string{"first", "second"} {
 			h.requireError(h.updateContent(func(a *provider.Advertisement) { a.Tags = []string{tag} }), provider.ErrNotSaved)

@@ -1,83 +1,77 @@
 package provider
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/registration"
 )
 
-// topicState is what a provider knows about one topic. Its times are Unix milliseconds, from a record or a
-// measured clock. Only a saved write, or a request to withdraw, changes saved.
+// topicState is what a provider knows about one topic. Only a saved write, or a request to withdraw, changes saved.
 type topicState struct {
 	topic string
-	// saved is the last saved advertisement, or nil. A record that was issued up to savedAt does not replace it.
-	saved   *intent
-	savedAt int64
+	registration.Resolver
+	// saved is the last saved advertisement, or nil.
+	saved *intent
 	// operations holds the pending requests, oldest first.
 	operations []*operation
-	// withdrawnAt is the issue time of a withdrawal whose clean-up at the authorities is pending, or 0.
+	// withdrawnAt is the version of a withdrawal whose clean-up at the authorities is pending, or 0.
 	withdrawnAt int64
-	// knownAt is the latest issue time that this data directory has used or seen. A record of the provider
-	// with a later one shows that the directory is an old copy.
-	knownAt int64
-	// unverifiedSince is not 0 while saved is published although the directory has not answered. A later write ends saved.
-	unverifiedSince int64
-	// isTracked is not set until the first receipt after an upgrade. Earlier releases did not advance knownAt
-	// with each record, and did not mark default addresses.
+	// reportedAt is the version of the latest change that the directory has confirmed.
+	reportedAt int64
+	// isTracked is not set until the first receipt after an upgrade from protocol version 1 or 2.
 	isTracked bool
-	// changedAt is the issue time of the latest change. The directory has confirmed the one of reportedAt.
-	changedAt, reportedAt int64
-	// isRemembered is set if the directory ran a version that remembers writes when the state was last known to be current.
-	isRemembered bool
-	// isCopy is set if the state comes from a copy of the file that the node wrote, until it is known to be current.
-	isCopy bool
-	// mayLackRenewals is set while an earlier run can have renewed saved, or signed a replaced first advertisement, after knownAt, until the cohort is read.
-	mayLackRenewals bool
-	// mayBeReleased is set until the next ticket if a request has replaced unreconciled state, which can be a backup from before a release.
+	// mayBeReleased is set until the next ticket if a request has replaced state that can be a backup from before a release.
 	mayBeReleased bool
 }
 
 func decodeState(stored storedIntent) topicState {
 	s := topicState{
-		topic: stored.Intent.Topic, saved: stored.Previous, savedAt: stored.SavedAt,
-		withdrawnAt: stored.WithdrawnAt, knownAt: stored.Since, unverifiedSince: stored.UnverifiedSince, isTracked: stored.IsTracked,
-		changedAt: stored.ChangedAt, reportedAt: stored.ReportedAt, isRemembered: stored.IsRemembered, isCopy: stored.IsCopy,
-		mayLackRenewals: stored.IsSaved || stored.MayLackRenewals, mayBeReleased: stored.MayBeReleased,
+		topic: stored.Intent.Topic, saved: stored.Previous, withdrawnAt: stored.WithdrawnAt, reportedAt: stored.ReportedAt,
+		isTracked: stored.IsTracked, mayBeReleased: stored.MayBeReleased,
 	}
-	// Version 1 did not record receipts.
-	isVersion1 := !stored.IsTracked && stored.Since == 0 && stored.Previous == nil
-	switch {
-	case stored.Intent.isAdvertisement() && (stored.IsSaved || isVersion1):
-		s.saved, s.savedAt, s.mayLackRenewals = stored.Intent, stored.Since, true
-	case !stored.IsSaved:
+	s.Versions = registration.Versions{Saved: stored.SavedAt, Known: stored.Version, Changed: stored.ChangedAt, Unverified: stored.UnverifiedSince, ActiveAt: stored.ActiveAt}
+	s.IsCopy, s.IsRemembered, s.IsRequestUndated = stored.IsCopy, stored.IsRemembered, stored.MayLackRenewals
+	// The first release did not record receipts.
+	isSaved := stored.IsSaved || !stored.IsTracked && stored.Since == 0 && stored.Previous == nil && stored.Intent.isAdvertisement()
+	if !isSaved {
 		resumed := newOperation(stored.Intent)
-		resumed.isResumed, resumed.isStored, resumed.needsWrite = true, true, false
-		resumed.localRequestedAt = stored.LocalRequestedAt
+		resumed.isResumed, resumed.isStored, resumed.needsWrite, resumed.isChange, resumed.version = true, true, false, true, stored.RequestVersion
 		s.operations = []*operation{resumed}
+	} else if stored.Intent.isAdvertisement() {
+		s.saved = stored.Intent
 	}
+	// Earlier releases stored issue times, which are later than every version that they had seen.
+	if stored.Version == 0 {
+		s.Known = stored.Since
+		if isSaved {
+			s.Saved = stored.Since
+		}
+		s.ActiveAt = s.Saved
+	}
+	if s.saved != nil {
+		s.Saved, s.Known = max(s.Saved, 1), max(s.Known, 1)
+	}
+	s.Resume()
 	return s
 }
 
 // encodeState returns the content of the topic's file, or the zero value if the topic has ended.
 func (s *topicState) encodeState() storedIntent {
 	stored := storedIntent{
-		Intent: s.saved, Since: s.knownAt, IsSaved: true,
-		SavedAt: s.savedAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked,
-		ChangedAt: s.changedAt, ReportedAt: s.reportedAt, IsRemembered: s.isRemembered, IsCopy: s.isCopy, MayBeReleased: s.mayBeReleased,
+		Intent: s.saved, IsSaved: true, Version: s.getHighestVersion(), SavedAt: s.Saved, ActiveAt: s.ActiveAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked,
+		ChangedAt: s.Changed, ReportedAt: s.reportedAt, IsRemembered: s.IsRemembered, IsCopy: s.IsCopy, MayBeReleased: s.mayBeReleased,
 	}
-	if s.isUnverified() {
-		stored.UnverifiedSince = s.unverifiedSince
+	stored.Since = max(stored.Version, s.ActiveAt)
+	if !s.hasIndependentRequest() {
+		stored.UnverifiedSince = s.Unverified
 	}
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
-		stored.Intent, stored.Since, stored.IsSaved, stored.Previous = latest.intent, max(s.knownAt, latest.requestedAt), false, s.saved
-		if s.isCopy && latest.isIndependent {
+		stored.Intent, stored.IsSaved, stored.Previous, stored.RequestVersion = latest.intent, false, s.saved, latest.version
+		stored.MayLackRenewals = latest.version == 0 && (s.IsRequestUndated || !latest.isStoredRequest())
+		if s.IsCopy && latest.isIndependent {
 			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
-		}
-		stored.MayLackRenewals = s.mayLackRenewals && latest.requestedAt == 0
-		if stored.MayLackRenewals {
-			stored.LocalRequestedAt = latest.localRequestedAt
 		}
 	case s.saved == nil && s.withdrawnAt > 0:
 		stored.Intent = s.newWithdrawal()
@@ -85,6 +79,23 @@ func (s *topicState) encodeState() storedIntent {
 		return storedIntent{}
 	}
 	return stored
+}
+
+// getHighestVersion includes the pending requests.
+func (s *topicState) getHighestVersion() int64 {
+	highest := s.Known
+	for _, o := range s.operations {
+		highest = max(highest, o.version)
+	}
+	return highest
+}
+
+// findVersion returns the version of content, which is that of a pending request or the saved one.
+func (s *topicState) findVersion(content *intent) int64 {
+	if o := s.findOperation(content); o != nil {
+		return o.version
+	}
+	return s.Saved
 }
 
 func (s *topicState) newWithdrawal() *intent {
@@ -99,15 +110,10 @@ func (s storedIntent) equals(other storedIntent) bool {
 	return hasEqualIntents && s == other
 }
 
-// isSettled reports whether s has no pending work.
-func (s storedIntent) isSettled() bool {
-	return s.IsSaved && s.WithdrawnAt == 0 && s.UnverifiedSince == 0
-}
-
 // isRecentRenewalOf reports whether s differs from previous only by issue times within renewalStoreInterval.
 func (s storedIntent) isRecentRenewalOf(previous storedIntent) bool {
 	age := s.Since - previous.Since
-	s.Since, s.SavedAt = previous.Since, previous.SavedAt
+	s.Since, s.ActiveAt = previous.Since, previous.ActiveAt
 	return age >= 0 && age < renewalStoreInterval.Milliseconds() && s.equals(previous)
 }
 
@@ -135,13 +141,16 @@ func (s *topicState) hasResumedAdvertisement() bool {
 	return s.saved != nil || slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isResumed && o.intent.isAdvertisement() })
 }
 
-// isUnverified reports whether the latest intent builds on resumed content that the directory has yet to confirm.
-func (s *topicState) isUnverified() bool {
-	return s.unverifiedSince > 0 && !slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isIndependent })
+func (s *topicState) hasIndependentRequest() bool {
+	return slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isIndependent })
 }
 
-func (s *topicState) hasPendingWithdrawal() bool {
-	return slices.ContainsFunc(s.operations, func(o *operation) bool { return o.intent.isWithdrawal() })
+// findStoredRequest returns the pending request that was read from the topic's file, or nil.
+func (s *topicState) findStoredRequest() *intent {
+	if len(s.operations) > 0 && s.operations[0].isStoredRequest() {
+		return s.operations[0].intent
+	}
+	return nil
 }
 
 // findOperation returns the pending operation with requested, or nil.
@@ -169,59 +178,4 @@ func (s *topicState) removeOperations(isRemoved func(*operation) bool) (removed 
 		return false
 	})
 	return removed
-}
-
-// setSaved records that content, which can be a withdrawal, was saved with issuedAt.
-func (s *topicState) setSaved(content *intent, issuedAt int64) {
-	s.saved, s.savedAt, s.knownAt = content, issuedAt, max(s.knownAt, issuedAt)
-	if content.isWithdrawal() {
-		s.saved = nil
-	}
-}
-
-// discardFutureTimes corrects the times that came from a fast clock, which would hide later writes.
-// An earlier release dated requests before it had measured its clock, so nothing is known of those.
-func (s *topicState) discardFutureTimes(now int64) {
-	if s.knownAt <= now+restartDelay.Milliseconds() {
-		return
-	}
-	s.knownAt = now
-	if !s.isTracked {
-		s.knownAt = 0
-	}
-	s.savedAt = min(s.savedAt, s.knownAt)
-}
-
-// recordSignature must be called for each record that the provider signs while running is the core's content.
-func (s *topicState) recordSignature(signed record.Record, running *intent) {
-	s.knownAt = max(s.knownAt, signed.IssuedAt())
-	if o := s.findOperation(running); o != nil {
-		o.isSigned = true
-	}
-	switch {
-	case signed.IsWithdrawal():
-		s.withdrawnAt = signed.IssuedAt()
-	case running == s.saved:
-		s.savedAt = max(s.savedAt, signed.IssuedAt())
-	}
-}
-
-// mayPrecedeStoredRequest reports whether a record with content and issuedAt can be a renewal that the stored request was made to replace.
-// A copy is likely to be a backup, so its request yields to any later record.
-func (s *topicState) mayPrecedeStoredRequest(content *intent, issuedAt int64) bool {
-	// Without a saved advertisement, only a deferral renews content. Earlier releases set both bits at random.
-	isPendingRenewal := s.isTracked && issuedAt&pendingRequestBit != 0 && (s.saved != nil || issuedAt&unverifiedBit != 0)
-	return (s.mayLackRenewals || isPendingRenewal) && !s.isCopy && content.isAdvertisement() && (s.saved == nil || content.equals(s.saved)) &&
-		slices.ContainsFunc(s.operations, func(o *operation) bool { return o.isStoredRequest() && s.isOverridden(o, content, issuedAt) })
-}
-
-// isOverridden reports whether o, a resumed operation, is older than a record with content and issuedAt.
-func (s *topicState) isOverridden(o *operation, content *intent, issuedAt int64) bool {
-	switch {
-	case issuedAt <= s.knownAt || o.applyChange == nil && content.equals(o.intent):
-		return false
-	case s.knownAt == 0 && o.intent.isWithdrawal():
-		return false // Nothing dates the withdrawal, and the record is what it was meant to end.
-	}
-	return s.isTracked || !content.equals(cmp.Or(s.saved, o.intent))
 }

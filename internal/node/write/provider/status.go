@@ -8,11 +8,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"example.com/cohortnet/internal/protocol/registration"
 )
 
 var (
 	errNoAddress  = errors.New("the external address is unknown, and the advertisement has no addresses")
 	errNotWritten = errors.New("the write to the data directory has not ended")
+	errAmbiguous  = errors.New("the pending request waits until the authorities rule out a later write")
+	errCopy       = errors.New("the stored registration is a copy, so it waits until the authorities rule out a later write, or it is advertised again")
 )
 
 // RegistrationStatus describes one registration or unfinished withdrawal.
@@ -66,13 +70,13 @@ func (p *Provider) ListWarnings() (warnings []string) {
 		if w.disk.err != nil {
 			warnings = append(warnings, fmt.Sprintf("the state of topic=%q is not stored, so a restart can lose it: %v", w.state.topic, w.disk.err))
 		}
-		if w.outdatedErr != nil || w.isBanned() || w.isCopyWaiting() {
+		if w.state.Err() != nil || w.isBanned() || w.isCopyWaiting() {
 			warnings = append(warnings, fmt.Sprintf("topic=%q is not advertised: %v", w.state.topic, w.getLastError()))
 		}
-		if w.getDeferralContent() != nil {
-			warnings = append(warnings, fmt.Sprintf("topic=%q keeps its last saved advertisement: %v", w.state.topic, errAmbiguousRecord))
+		if w.state.State() == registration.StateAmbiguous {
+			warnings = append(warnings, fmt.Sprintf("topic=%q keeps its last saved advertisement: %v", w.state.topic, errAmbiguous))
 		}
-		if w.state.unverifiedSince > 0 {
+		if w.state.Unverified > 0 {
 			warnings = append(warnings, fmt.Sprintf("topic=%q is advertised from stored state, and the authorities have not yet ruled out a later write", w.state.topic))
 		}
 		if w.releaseTask.err != nil {
@@ -86,13 +90,18 @@ func (p *Provider) ListWarnings() (warnings []string) {
 	return warnings
 }
 
+// isCopyWaiting reports whether only the authorities' failure keeps a copy from being published.
+func (w *worker) isCopyWaiting() bool {
+	return w.state.IsCopy && w.applied == nil && w.hasDirectoryTimedOut()
+}
+
 func (w *worker) getStatus() RegistrationStatus {
 	now, latest := w.provider.config.Clock.Now(), w.state.getLatestOperation()
 	status := RegistrationStatus{Topic: w.state.topic, Withdrawing: latest != nil && latest.intent.isWithdrawal()}
 	if err := w.getLastError(); err != nil {
 		status.LastError = err.Error()
 	}
-	if w.state.saved == nil || w.outdatedErr != nil {
+	if w.state.saved == nil || w.state.Err() != nil {
 		return status
 	}
 	// Until its record is known, the renewal of a resumed advertisement counts as due at the start.
@@ -117,13 +126,13 @@ func (w *worker) getLastError() error {
 		return w.clockTask.err
 	case latest != nil && !latest.isStored && latest.intent.isAdvertisement():
 		return cmp.Or(latest.writeErr, errNotWritten)
-	case w.outdatedErr != nil && w.applied == nil:
-		return w.outdatedErr
-	case w.getDeferralContent() != nil && latest.isResumed:
-		return cmp.Or(w.progress.Err, errAmbiguousRecord)
+	case w.state.Err() != nil && w.applied == nil:
+		return w.state.Err()
+	case w.state.State() == registration.StateAmbiguous && latest != nil && latest.isResumed:
+		return cmp.Or(w.progress.Err, errAmbiguous)
 	case w.isCopyWaiting():
-		return fmt.Errorf("%w: %w", errCopyUnverified, w.directoryTask.err)
-	case !w.isReconciled && w.applied == nil && cmp.Or(w.lookupTask.err, w.directoryTask.err) != nil:
+		return fmt.Errorf("%w: %w", errCopy, w.directoryTask.err)
+	case !w.state.State().PublishesSaved() && w.applied == nil && cmp.Or(w.lookupTask.err, w.directoryTask.err) != nil:
 		return cmp.Or(w.lookupTask.err, w.directoryTask.err)
 	case w.lacksAddress(w.state.getLatestIntent()):
 		return errNoAddress
@@ -145,7 +154,7 @@ func (p *Provider) UsesPublicAddress() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, w := range p.workers {
-		if w.usesPublicAddress() {
+		if w.state.usesPublicAddress() {
 			return true
 		}
 	}

@@ -36,11 +36,12 @@ const withdrawalTimeFile = "withdrawal-time-v1"
 // birthTimeTolerance, in milliseconds, covers file systems that round a birth time when they write it to the disk.
 const birthTimeTolerance = 20
 
-// storedIntent is the content of an intent's file. topicState describes the fields. Earlier releases wrote only the first three.
+// storedIntent is the content of an intent's file. topicState and registration.Resolver describe the fields.
+// The releases of protocol versions 1 and 2 wrote only the first three.
 type storedIntent struct {
 	// Intent is the latest request. A saved withdrawal waits only for its release.
 	Intent *intent
-	// Since is knownAt, or the time of the request if that is later. It is 0 for an intent of version 1.
+	// Since is the later of Version and ActiveAt. It is 0 for an intent of version 1.
 	Since   int64
 	IsSaved bool
 	// Previous is the last saved advertisement, unless IsSaved is set.
@@ -54,10 +55,12 @@ type storedIntent struct {
 	IsRemembered    bool    `cbor:",omitempty"`
 	IsCopy          bool    `cbor:",omitempty"`
 	MayBeReleased   bool    `cbor:",omitempty"`
-	// MayLackRenewals is set if the pending request can be later than a renewal that Since does not cover.
+	// MayLackRenewals is IsRequestUndated.
 	MayLackRenewals bool `cbor:",omitempty"`
-	// LocalRequestedAt is the localRequestedAt of such a request.
-	LocalRequestedAt int64 `cbor:",omitempty"`
+	// Version is the highest content version, and RequestVersion that of a pending request. No release before protocol version 4 wrote these three.
+	Version        int64 `cbor:",omitempty"`
+	RequestVersion int64 `cbor:",omitempty"`
+	ActiveAt       int64 `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
 	BirthTime int64 `cbor:",omitempty"`
 	// FileID is that of the same file, or 0.
@@ -250,10 +253,11 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
 		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
-		if stored.IsCopy {
-			since = max(since, stored.Since)
+		known := max(since, cmp.Or(stored.Version, stored.Since))
+		stored = storedIntent{
+			Intent: &intent{Topic: stored.Intent.Topic}, Version: known, SavedAt: known, RequestVersion: since,
+			ActiveAt: stored.ActiveAt, IsTracked: stored.IsTracked, IsCopy: stored.IsCopy, MayLackRenewals: since == 0,
 		}
-		stored = storedIntent{Intent: &intent{Topic: stored.Intent.Topic}, Since: since, SavedAt: since, IsTracked: stored.IsTracked}
 	}
 	stored.Intent, err = stored.Intent.validate(parameters)
 	if err == nil && stored.Previous != nil {

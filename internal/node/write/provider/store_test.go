@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -86,7 +87,7 @@ func TestPublicAddressHasPortOnlyIfItIsKnown(t *testing.T) {
 		"192.0.2.1:0": "/ip4/192.0.2.1", "192.0.2.1:4000": "/ip4/192.0.2.1/udp/4000", "[2001:db8::1]:0": "/ip6/2001:db8::1",
 	} {
 		address := netip.MustParseAddrPort(text)
-		if actual := formatMultiaddr(address); actual != expected || parseMultiaddr(actual) != address {
+		if actual := record.FormatDefaultAddress(address); actual != expected || record.ParseDefaultAddress([]string{actual}) != address {
 			t.Errorf("address=%s: multiaddr=%s, expected %s", text, actual, expected)
 		}
 	}
@@ -130,7 +131,7 @@ func TestRenewalIsStoredOnceTheFileIsOld(t *testing.T) {
 	for age, expected := range map[time.Duration]bool{-time.Millisecond: false, time.Minute: true, renewalStoreInterval: false} {
 		renewed := previous
 		renewed.Since += age.Milliseconds()
-		renewed.SavedAt = renewed.Since
+		renewed.ActiveAt = renewed.Since
 		if actual := renewed.isRecentRenewalOf(previous); actual != expected {
 			t.Errorf("age=%v: isRecentRenewalOf=%t, expected %t", age, actual, expected)
 		}

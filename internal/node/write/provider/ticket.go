@@ -29,6 +29,8 @@ type grant struct {
 	Ticket epoch.Ticket
 	// PublicAddress is the address in the latest record, if the intent uses it.
 	PublicAddress netip.AddrPort
+	// IsReachable is the flag of PublicAddress in that record.
+	IsReachable bool `cbor:",omitempty"`
 }
 
 // ticketState is a worker's exchange with the authorities. At most one of its tasks runs, so they take effect in order.
@@ -52,8 +54,8 @@ type ticketState struct {
 // lacksUnits reports whether requested needs a larger ticket than the provider has, or needs for its saved advertisement.
 // The request then waits outside the core, which keeps that advertisement listed.
 func (w *worker) lacksUnits(requested *intent) bool {
-	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.publicAddress))
-	return unitLimit > 0 && requested.countUnits(w.publicAddress) > unitLimit || requested.hasLeaseBelow(w.grant.Ticket.MinLease)
+	unitLimit := max(int(w.grant.Ticket.UnitCount), w.state.saved.countUnits(w.public.address))
+	return unitLimit > 0 && requested.countUnits(w.public.address) > unitLimit || requested.hasLeaseBelow(w.grant.Ticket.MinLease)
 }
 
 // hasLeaseBelow is false unless i is an advertisement.
@@ -120,10 +122,10 @@ func (w *worker) updateTicket(needsTicket bool, now int64) {
 	case w.ticketTask.isRunning || w.releaseTask.isRunning || w.spareTask.isRunning:
 	case needsTicket && w.startTicketRequest(w.core.GetUnitCount(), s.findOperation(w.running)):
 	case isAdvertising && (isReleased || w.isTicketAging(now) || w.mayBeBanned()) && w.startTicketRequest(w.core.GetUnitCount(), nil):
-	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.publicAddress), latest):
+	case latest != nil && w.isReady(latest) && w.lacksUnits(latest.intent) && w.startTicketRequest(latest.intent.countUnits(w.public.address), latest):
 	case s.withdrawnAt > 0 && !isReleased && w.provider.config.Resolver.GetLatestHeader() != nil:
 		w.startTicketRelease()
-	case isReleased && w.isReconciled && s.getLatestIntent() == nil:
+	case isReleased && s.State().PublishesRequests() && s.getLatestIntent() == nil:
 		w.provider.history.addTopic(endedTopic{s.topic, s.withdrawnAt})
 		s.withdrawnAt = 0
 		for _, o := range w.finishing {
@@ -213,8 +215,7 @@ func (w *worker) setTicket(ticket *epoch.Ticket) {
 func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 	switch {
 	case blocked.intent.isWithdrawal():
-		w.state.withdrawnAt = max(w.state.withdrawnAt, w.provider.config.Clock.Now().UnixMilli())
-		w.state.knownAt = max(w.state.knownAt, w.state.withdrawnAt)
+		w.state.withdrawnAt, w.state.Known = max(w.state.withdrawnAt, blocked.version), max(w.state.Known, blocked.version)
 		w.refuseOperation(blocked, fmt.Errorf("%w: topic=%q", ErrNotAdvertised, w.state.topic))
 		for len(w.state.operations) > 0 {
 			w.refuseOperation(w.state.operations[0], w.newNotSavedError(ErrSuperseded))

@@ -193,7 +193,7 @@ func TestTicketAdmitsTheLongestDefaultAddress(t *testing.T) {
 				advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
 				confirmation, err := h.Advertise(t.Context(), "other", advertisement)
 				h.requireNoError(err)
-				advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
+				advertisement.Payload = make([]byte, 100+epoch.UnitLength-confirmation.Record.CountedLength()-1)
 				h.unitLimit.Store(unitLimit)
 				h.requireNoError(h.advertiseContent(advertisement))
 				if unitLimit > 0 {
@@ -220,7 +220,7 @@ func TestKnownIssueChangeThatFitsTheTicketIsSavedWithoutTheSpareUnit(t *testing.
 		advertisement := provider.Advertisement{Capacity: 1, Payload: make([]byte, 100), Lease: 2 * defaultLease}
 		confirmation, err := h.Advertise(t.Context(), topic, advertisement)
 		h.requireNoError(err)
-		advertisement.Payload = make([]byte, 100+epoch.UnitLength-len(confirmation.Record.Bytes())-1)
+		advertisement.Payload = make([]byte, 100+epoch.UnitLength-confirmation.Record.CountedLength()-1)
 		h.requireNoError(h.advertiseContent(advertisement))
 		if count := h.grantedUnitCount.Load(); count != 2 {
 			failure = fmt.Errorf("grantedUnitCount=%d at the receipt, expected 2", count)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/write/provider"
 	"example.com/cohortnet/internal/testing/knownissue"
 )
@@ -23,7 +24,7 @@ func (h *harness) upgradeProvider(since time.Time) {
 func TestUpgradeKeepsAnAdvertisementThatWasFirstSavedLongAgo(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, limitLease)
+		h := newHarnessAtVersion(t, epoch.Version3, limitLease)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.crashProvider()
 		time.Sleep(2 * defaultLease)
@@ -35,9 +36,8 @@ func TestUpgradeKeepsAnAdvertisementThatWasFirstSavedLongAgo(t *testing.T) {
 func TestUpgradeReplacesThePreviousDefaultAddress(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		requestedAt := time.Now().Add(-time.Second)
-		// An explicit address yields an even issue time, which the previous release also used for the default address.
 		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 1, Addresses: []string{"/ip4/198.51.100.7/udp/9000"}}))
 		h.crashProvider()
 		directory, parameters := h.getRegistrationDirectory(), &h.Genesis().Parameters
@@ -61,7 +61,7 @@ func TestUpgradeReplacesThePreviousDefaultAddress(t *testing.T) {
 func TestRefusedRequestDuringAnUpgradeFreezesNoDefaultAddress(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		requestedAt := time.Now().Add(-time.Second)
 		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 1, Addresses: []string{"/ip4/198.51.100.7/udp/9000"}}))
 		h.crashProvider()
@@ -87,7 +87,7 @@ func TestRefusedRequestDuringAnUpgradeFreezesNoDefaultAddress(t *testing.T) {
 func TestUpgradeKeepsAChangeThatWaitsForItsTicket(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.isDirectoryDown.Store(true)
 		requestedAt := time.Now()
@@ -112,7 +112,7 @@ func TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime(t *testing.T) 
 			t.Parallel()
 			var failure error
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarness(t, nil)
+				h := newHarnessAtVersion(t, epoch.Version3, nil)
 				h.requireNoError(h.advertiseCapacity(1))
 				h.isDirectoryDown.Store(true)
 				requestedAt := time.Now()
@@ -133,7 +133,7 @@ func TestKnownIssueUpgradeDropsAnUnsavedChangeWithoutItsBirthTime(t *testing.T) 
 func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.isOffline.Store(true)
 		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
 		h.upgradeProvider(time.Now().Add(2 * time.Hour))
@@ -151,7 +151,7 @@ func TestDateFromAFastClockOfThePreviousReleaseHidesNoLaterWrite(t *testing.T) {
 func TestBackupOfThePreviousReleaseYieldsToLaterChange(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.isDirectoryDown.Store(true)
 		requestedAt := time.Now()
@@ -171,7 +171,7 @@ func TestBackupOfThePreviousReleaseYieldsToLaterChange(t *testing.T) {
 func TestSnapshotOfThePreviousReleaseYieldsToReportedChange(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, nil)
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
 		h.requireNoError(h.advertiseCapacity(1))
 		h.isDirectoryDown.Store(true)
 		requestedAt := time.Now()

@@ -3,7 +3,6 @@ package provider
 import (
 	"context"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -40,25 +39,25 @@ type worker struct {
 	finishing []*operation
 	// applied is the latest content that core has received, and running the one that it signs.
 	applied, running *intent
-	// publicAddress is the latest known default address, and appliedAddress the one that core has received.
-	publicAddress, appliedAddress netip.AddrPort
+	// public describes the latest known default address. appliedPublic and appliedVersion are what core has received with applied.
+	public, appliedPublic publication
+	appliedVersion        int64
 	// progress is a copy of the core's status. expiresAt ends the latest lease that the cohort is known to hold.
 	progress  registration.Status
 	expiresAt time.Time
 	// isResumed is set if the state comes from an earlier run.
-	isResumed, isLagging, needsFinalRenewal bool
-	clockTask                               task
-	disk                                    diskState
+	isResumed, isLagging, needsFinalRenewal          bool
+	clockTask, lookupTask, memberTask, directoryTask task
+	disk                                             diskState
 	ticketState
 	changeState
-	reconciliation
 }
 
 // startWorker requires p.mutex.
 func (p *Provider) startWorker(topic record.TopicID, state topicState) *worker {
 	w := &worker{provider: p, topic: topic, state: state, wakeup: make(chan struct{}, 1), completions: make(chan func())}
 	w.ctx, w.cancel = context.WithCancel(p.ctx)
-	w.isReconciled, w.changeLimiter = true, p.newChangeLimiter()
+	w.changeLimiter = p.newChangeLimiter()
 	w.resetCore()
 	p.workers[topic] = w
 	p.tasks.Go(w.run)
@@ -70,7 +69,6 @@ func (w *worker) resetCore() {
 	p := w.provider
 	w.core = registration.New(registration.Config{
 		Genesis: p.config.Genesis, Key: p.config.Key, Topic: w.topic, Directory: p.directory, Uplink: p.uplink, Seed: rand.Uint64(),
-		AdjustIssueTime: w.markIssueTime,
 	})
 	w.applied, w.running, w.progress = nil, nil, w.core.Status()
 	if w.grant.Ticket.ExpiresAt > 0 {
@@ -91,7 +89,7 @@ func (w *worker) run() {
 	defer w.cancel()
 	loaded, isVersion1 := p.store.loadGrant(w.topic)
 	p.mutex.Lock()
-	w.grant, w.publicAddress, w.disk.isGrantDirty = loaded, loaded.PublicAddress, isVersion1
+	w.grant, w.public, w.disk.isGrantDirty = loaded, publication{loaded.PublicAddress, loaded.IsReachable}, isVersion1
 	w.resetCore()
 	p.mutex.Unlock()
 	timer := time.NewTimer(pollInterval)
@@ -133,9 +131,6 @@ func (w *worker) advanceState() (out registration.Output, delay time.Duration, h
 		w.startFlush()
 		return out, 0, true
 	}
-	if w.isReconciled {
-		w.state.isCopy, w.state.mayLackRenewals, w.state.isRemembered = false, false, p.hasWithdrawalMemory()
-	}
 	w.updateFinalRenewal()
 	delay = pollInterval
 	if p.config.Clock.IsSynchronized() {
@@ -160,10 +155,10 @@ func (w *worker) applyProgress() {
 	if status.Confirmation != previous.Confirmation {
 		w.expiresAt = status.Confirmation.ExpiresAt
 	}
-	if status.Answer == previous.Answer || w.isDeferralContent(w.running) {
+	if status.Answer == previous.Answer {
 		return
 	}
-	w.isReconciled, w.outdatedErr, w.state.isTracked = true, nil, true
+	w.state.isTracked = true
 	if confirmed := w.state.findOperation(w.running); confirmed != nil {
 		w.confirmOperation(confirmed, status.Answer)
 	}
@@ -171,15 +166,9 @@ func (w *worker) applyProgress() {
 
 // advanceCore gives the core its inputs, and starts the background work that it or the state needs.
 func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Duration) {
-	w.state.discardFutureTimes(now)
-	for _, o := range w.state.operations {
-		w.dateOperation(o)
-	}
 	w.updatePublicAddress()
-	if selected := w.selectIntent(); !w.isReconciled && (selected == nil || selected == w.getDeferralContent() || w.ticketTask.err != nil) {
-		w.advanceReconciliation(now)
-	}
-	w.verifyResumedAdvertisement()
+	w.advanceResolver(now)
+	w.dateOperations(now)
 	target := w.selectIntent()
 	// A liar may hold back a record that this key signed just before a restart. A
 	// withdrawal or replacement needs a later issue time, or a replay would undo it.
@@ -190,17 +179,13 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 	delay = pollInterval
 	if target != nil {
 		w.applyContent(target)
+		w.core.SetPendingRequest(target != w.state.getLatestIntent())
 		out = w.core.Advance(now)
 		if !w.core.HasQueuedContent() {
 			w.running = w.applied
 		}
 		for _, signed := range out.Signed {
-			if w.isDeferralContent(w.running) {
-				w.recordDeferralRenewal(signed)
-				continue
-			}
-			w.recordChange(signed)
-			w.state.recordSignature(signed, w.running)
+			w.recordSignature(signed)
 		}
 		w.progress = w.core.Status()
 		delay = time.Duration(min(out.Deadline-now, pollInterval.Milliseconds())) * time.Millisecond
@@ -222,48 +207,46 @@ func (w *worker) selectIntent() *intent {
 			return o.intent
 		}
 	}
-	saved := w.state.saved
-	if !w.isReconciled {
-		saved = w.getDeferralContent()
-	}
-	if w.lacksAddress(saved) {
+	if !w.state.State().PublishesSaved() || w.lacksAddress(w.state.saved) {
 		return nil
 	}
-	return saved
+	return w.state.saved
 }
 
-// isReady reports whether o may leave the node. A withdrawal does not wait for the disk.
+// isReady reports whether o may leave the node. An advertisement waits until the disk holds its version,
+// so a higher version in the network shows that the disk is outdated. A withdrawal does not wait.
 func (w *worker) isReady(o *operation) bool {
-	return (w.isReconciled || !o.isResumed) && (o.isStored || o.intent.isWithdrawal())
+	isAllowed := o.version > 0 && (!o.isResumed || w.state.State().PublishesRequests())
+	return isAllowed && (o.isStored && o.version <= w.disk.version || o.intent.isWithdrawal())
 }
 
 func (w *worker) applyContent(target *intent) {
-	if target == w.applied && (w.appliedAddress == w.publicAddress || !target.usesPublicAddress()) {
+	version := w.state.findVersion(target)
+	if target == w.applied && version == w.appliedVersion && (w.appliedPublic == w.public || !target.usesPublicAddress()) {
 		return
 	}
-	if err := w.core.SetContent(target.buildContent(w.publicAddress)); err != nil {
+	if err := w.core.SetContent(target.buildContent(version, w.public)); err != nil {
 		panic("provider: a validated intent cannot be signed: " + err.Error())
 	}
-	w.applied, w.appliedAddress = target, w.publicAddress
+	w.applied, w.appliedVersion, w.appliedPublic = target, version, w.public
 }
 
 // updatePublicAddress keeps the stored address until the provider's own record has been compared with it.
 func (w *worker) updatePublicAddress() {
-	if !w.usesPublicAddress() {
+	if !w.state.usesPublicAddress() {
 		return
 	}
-	if address := w.provider.config.GetPublicAddress(); address.IsValid() {
-		w.publicAddress = address
+	if address := w.provider.config.GetPublicAddress(); address.IsValid() && address != w.public.address {
+		w.public = publication{address: address}
 	}
-	if (w.isReconciled || w.isCohortRead) && w.publicAddress != w.grant.PublicAddress {
-		w.grant.PublicAddress, w.disk.isGrantDirty = w.publicAddress, true
+	if isReachable, isKnown := w.provider.config.FindReachability(w.public.address); isKnown {
+		w.public.isReachable = isReachable
 	}
-}
-
-func (w *worker) usesPublicAddress() bool {
-	return w.state.usesPublicAddress() || w.getDeferralContent().usesPublicAddress()
+	if w.state.State() != registration.StateReadingCohort && w.public != (publication{w.grant.PublicAddress, w.grant.IsReachable}) {
+		w.grant.PublicAddress, w.grant.IsReachable, w.disk.isGrantDirty = w.public.address, w.public.isReachable, true
+	}
 }
 
 func (w *worker) lacksAddress(requested *intent) bool {
-	return requested.usesPublicAddress() && !w.publicAddress.IsValid()
+	return requested.usesPublicAddress() && !w.public.address.IsValid()
 }

@@ -46,7 +46,7 @@ func (n *Network) newHeader(lead time.Duration, layout epoch.Layout) *epoch.Head
 	parameters := n.Genesis.Parameters
 	generation, activatesAt := n.authorities[0].cache.GetLatestGeneration()+1, time.Now().Add(lead).UnixMilli()
 	return &epoch.Header{
-		ProtocolVersion: epoch.ProtocolVersion, Network: n.Genesis.NetworkID(), Generation: generation, Epoch: generation,
+		ProtocolVersion: n.ProtocolVersion, Network: n.Genesis.NetworkID(), Generation: generation, Epoch: generation,
 		ActivatesAt: activatesAt, ExpiresAt: activatesAt + parameters.HeaderLifetime, Parameters: parameters, RosterSize: n.RosterSize,
 		Layout: layout, Cohorts: make([]epoch.CohortInfo, layout.CohortCount), TicketSigners: n.Genesis.ListTicketSigners(nil),
 	}

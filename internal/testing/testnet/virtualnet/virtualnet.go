@@ -29,6 +29,8 @@ type Network struct {
 	Configure func(*node.Config)
 	// RosterSize is what later headers claim.
 	RosterSize int
+	// ProtocolVersion is that of later headers. It starts as the newest.
+	ProtocolVersion int
 	// Lists, if not nil, goes into later headers. The authorities serve its pages, and its hosts get their own.
 	Lists fixture.Lists
 
@@ -70,7 +72,7 @@ func New(t *testing.T, parameters epoch.Parameters, peerCount int) *Network {
 // Open returns a network without peers or headers, whose authorities have secrets.
 func Open(t *testing.T, genesis *epoch.Genesis, secrets []authority.Secret) *Network {
 	t.Helper()
-	n := &Network{Genesis: genesis, t: t, sockets: netem.NewMemoryNetwork(), directory: t.TempDir()}
+	n := &Network{Genesis: genesis, ProtocolVersion: epoch.ProtocolVersion, t: t, sockets: netem.NewMemoryNetwork(), directory: t.TempDir()}
 	for index, secret := range secrets {
 		n.authorities = append(n.authorities, n.startAuthority(index, secret.DeriveSigningKey()))
 	}
