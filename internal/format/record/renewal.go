@@ -26,6 +26,18 @@ func (r Record) HasSameContent(other Record) bool {
 		bytes.Equal(r.SignedBytes()[capacityOffset:], other.SignedBytes()[capacityOffset:])
 }
 
+// HasSameAdvertisement is HasSameContent for what a seeker receives: it ignores the format and the content version.
+func (r Record) HasSameAdvertisement(other Record) bool {
+	if r.HasSameContent(other) {
+		return true
+	}
+	parts, _ := r.splitSections()
+	otherParts, _ := other.splitSections()
+	return r.Lease() == other.Lease() && r.Capacity() == other.Capacity() && r.IsReachable() == other.IsReachable() &&
+		bytes.Equal(r.data[networkOffset:issueOffset], other.data[networkOffset:issueOffset]) && bytes.Equal(parts.addresses, otherParts.addresses) &&
+		bytes.Equal(parts.tags, otherParts.tags) && bytes.Equal(parts.payload, otherParts.payload) && slices.Equal(r.Endorsements(), other.Endorsements())
+}
+
 // HashContent returns a hash that is equal for the records of one topic and provider that have the same content.
 func (r Record) HashContent(seed maphash.Seed) uint64 {
 	return maphash.Bytes(seed, r.SignedBytes()[capacityOffset:]) ^ uint64(r.Lease())

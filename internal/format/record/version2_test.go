@@ -155,3 +155,25 @@ func TestReachabilityFollowsFlagsAndAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestAdvertisementIgnoresOnlyFormatAndContentVersion(t *testing.T) {
+	original := signContent(t, buildContent())
+	for name, applyChange := range map[string]func(*record.Content){
+		"":             func(*record.Content) {},
+		"lease":        func(c *record.Content) { c.ExpiresAt++ },
+		"topic":        func(c *record.Content) { c.Topic[0]++ },
+		"capacity":     func(c *record.Content) { c.Capacity++ },
+		"addresses":    func(c *record.Content) { c.Addresses = c.Addresses[1:] },
+		"tags":         func(c *record.Content) { c.Tags = nil },
+		"payload":      func(c *record.Content) { c.Payload = nil },
+		"endorsements": func(c *record.Content) { c.Endorsements = nil },
+		"reachability": func(c *record.Content) { c.Flags = record.FlagDefaultAddress },
+	} {
+		content := buildContent()
+		content.ChangedAt = 1
+		applyChange(&content)
+		if changed := signContent(t, content); changed.HasSameAdvertisement(original) != (name == "") || changed.HasSameContent(original) {
+			t.Errorf("changed field=%q: HasSameAdvertisement=%t", name, changed.HasSameAdvertisement(original))
+		}
+	}
+}

@@ -200,7 +200,7 @@ func (f *Feed[Provider]) compareViews(e *entry[Provider]) difference {
 		return differenceContent
 	case current.Record.IssuedAt() == e.delivered.Record.IssuedAt() && current.Record.HasSameContent(e.delivered.Record):
 		return differenceNone
-	case current.Record.HasSameContent(e.delivered.Record):
+	case current.Record.HasSameAdvertisement(e.delivered.Record):
 		return differenceRenewal
 	}
 	return differenceContent
