@@ -32,7 +32,7 @@ type Introduction struct {
 	Generation uint64 `cbor:"2,keyasint,omitempty"`
 	// Servers is a sample of the topic's replicas, or of its members if ReplicaCount is 0.
 	Servers epoch.AddressList `cbor:"3,keyasint,omitempty"`
-	// RoundTrips[i] is the round trip from the authority to Servers[i], or 0 if that is unknown.
+	// RoundTrips[i] is the round trip from the authority to Servers[i] or its region, or 0 if that is unknown.
 	RoundTrips []uint8 `cbor:"4,keyasint,omitempty"`
 	// ReplicaCount is as in Referrals.
 	ReplicaCount uint16 `cbor:"5,keyasint,omitempty"`

@@ -104,6 +104,7 @@ func FuzzListNeighbors(f *testing.F)   { fuzzMethod(f, rpc.ListNeighbors) }
 func FuzzFetchShardTree(f *testing.F)  { fuzzMethod(f, rpc.FetchShardTree) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
+func FuzzDescribeReplica(f *testing.F) { fuzzMethod(f, rpc.DescribeReplica) }
 func FuzzActivateReplica(f *testing.F) { fuzzMethod(f, rpc.ActivateReplica) }
 func FuzzGetListPages(f *testing.F)    { fuzzMethod(f, rpc.GetListPages) }
 func FuzzOfferPage(f *testing.F)       { fuzzMethod(f, rpc.OfferPage) }

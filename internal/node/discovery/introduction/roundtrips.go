@@ -31,6 +31,8 @@ type roundTripTable struct {
 	client  *rpc.Client
 	entries *lru.Cache[netip.AddrPort, roundTripEntry]
 	queue   chan netip.AddrPort
+	// limiter also paces the surveys.
+	limiter *rate.Limiter
 }
 
 type roundTripEntry struct {
@@ -41,7 +43,7 @@ type roundTripEntry struct {
 
 func newRoundTripTable(client *rpc.Client) *roundTripTable {
 	entries, _ := lru.New[netip.AddrPort, roundTripEntry](maxServerCount) // fails only for a size below 1
-	return &roundTripTable{client: client, entries: entries, queue: make(chan netip.AddrPort, maxQueuedCount)}
+	return &roundTripTable{client: client, entries: entries, queue: make(chan netip.AddrPort, maxQueuedCount), limiter: rate.NewLimiter(measurementsPerSecond, measurementBurst)}
 }
 
 // requestRoundTrip returns the latest round trip to address, or 0, and queues a measurement if one is due.
@@ -61,7 +63,7 @@ func (t *roundTripTable) requestRoundTrip(address netip.AddrPort) uint8 {
 func (t *roundTripTable) measureQueued(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for limiter := rate.NewLimiter(measurementsPerSecond, measurementBurst); limiter.Wait(ctx) == nil; {
+	for t.limiter.Wait(ctx) == nil {
 		select {
 		case <-ctx.Done():
 		case address := <-t.queue:

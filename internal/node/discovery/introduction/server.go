@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -36,8 +38,10 @@ type ServerConfig struct {
 
 // Server is the authority's side of rpc.Introduce. It is safe for concurrent use.
 type Server struct {
-	config     ServerConfig
-	roundTrips *roundTripTable
+	config      ServerConfig
+	roundTrips  *roundTripTable
+	surveys     *lru.Cache[record.TopicID, topicSurvey]
+	surveyQueue chan record.TopicID
 
 	mutex sync.Mutex
 	// listings has at most one entry per cohort and split topic. It is cleared at expiresAt.
@@ -57,6 +61,8 @@ type listing struct {
 	summary message.Introduction
 	// servers is sorted by round trip.
 	servers []measuredServer
+	// regions replaces servers for a topic with replica lists of its own.
+	regions []regionListing
 }
 
 type measuredServer struct {
@@ -68,12 +74,19 @@ type measuredServer struct {
 // NewServer registers the handler on config.Mux. The caller must call Run.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, roundTrips: newRoundTripTable(config.Client), listings: map[listingKey]*listing{}}
+	s.surveys, _ = lru.New[record.TopicID, topicSurvey](maxSurveyCount) // fails only for a size below 1
+	s.surveyQueue = make(chan record.TopicID, maxSurveyCount)
 	rpc.Introduce.Handle(config.Mux, s.handleRequest)
 	return s
 }
 
 // Run measures the round trips to the servers of the requested topics until ctx ends.
-func (s *Server) Run(ctx context.Context) { s.roundTrips.measureQueued(ctx) }
+func (s *Server) Run(ctx context.Context) {
+	var surveys sync.WaitGroup
+	defer surveys.Wait()
+	surveys.Go(func() { s.runSurveys(ctx) })
+	s.roundTrips.measureQueued(ctx)
+}
 
 func (s *Server) handleRequest(ctx context.Context, _ netip.AddrPort, request *message.IntroductionRequest) (*message.Introduction, error) {
 	transport.MarkFirstContact(ctx)
@@ -81,6 +94,11 @@ func (s *Server) handleRequest(ctx context.Context, _ netip.AddrPort, request *m
 	response := found.summary
 	for _, server := range sampleStrata(found.servers, message.MaxIntroducedCount) {
 		response.Servers, response.RoundTrips = append(response.Servers, server.address), append(response.RoundTrips, server.roundTrip)
+	}
+	for _, region := range found.regions {
+		for _, server := range resolver.SampleAddresses(region.servers, region.quota) {
+			response.Servers, response.RoundTrips = append(response.Servers, server), append(response.RoundTrips, region.roundTrip)
+		}
 	}
 	response.Time = *clock.SignTimestamp(&request.Time, s.config.Network, s.config.Key, s.config.Now())
 	return &response, nil
@@ -114,6 +132,10 @@ func (s *Server) buildListing(header *epoch.Header, topic record.TopicID) *listi
 	built := &listing{summary: message.Introduction{Generation: cache.FindTopicGeneration(topic), ShardCount: uint16(len(header.Layout.ListLeaves(topic)))}}
 	built.summary.HasVersion4, built.summary.AllTopicsGeneration = header.HasVersion4(), cache.FindAllTopicsGeneration()
 	built.summary.ChainDigest = epoch.ComputeChainDigest(cache.GetLatestHeader().Replacements)
+	if set := resolver.FindReplicaSet(header, topic); set != nil && !set.Stripe.IsShared {
+		built.regions, built.summary.ReplicaCount = s.listRegions(topic, set), uint16(set.BaseCount)
+		return built
+	}
 	cohort, _ := cache.GetCachedCohort(header, resolver.FindRootCohort(header, topic))
 	if cohort == nil {
 		return built

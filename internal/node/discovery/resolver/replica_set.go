@@ -19,6 +19,8 @@ const (
 	// all of minBaseCount lie with probability 3e-6.
 	minBaseCount = 8
 	MaxBaseCount = 16
+	// Few regions have more, up to minTotalBaseCount together.
+	minTotalBaseCount = 4 * replicasPerShard
 )
 
 // ReplicaSet is the order in which the hosts of each region become replicas of one stripe. A candidate's
@@ -63,7 +65,7 @@ func FindReplicaSet(header epoch.TopicReader, topic record.TopicID) *ReplicaSet 
 		totalCount := max(countReserve(header.GetParameters(), header.CountShards(topic)), minBaseCount*regionCount)
 		totalCount = min(totalCount, (cmp.Or(header.GetParameters().ReplicaPoolSize, epoch.MaxReplicaPoolSize)+1)/2)
 		set.ReserveCount = min((totalCount+regionCount-1)/regionCount, (set.GetMaxLength()+1)/2)
-		set.BaseCount = min(set.ReserveCount, MaxBaseCount)
+		set.BaseCount = min(set.ReserveCount, max(MaxBaseCount, minTotalBaseCount/regionCount))
 	}
 	return set
 }

@@ -70,8 +70,8 @@ func (r *Resolver) attachLocation(request *message.ResolveRequest, response *mes
 		if header.CountCohorts() <= maxLocatedCohortCount && i == 0 {
 			r.AppendNewReferrals(&response.Referrals, header, request.KnownGeneration)
 		}
-		if cohort, _ := r.GetCachedCohort(getHeader(header), id.Index); cohort != nil && len(response.Referrals.Replicas) == 0 {
-			replicas := SampleReplicas(header, cohort, *request.Topic, int(request.ReplicaCount))
+		if len(response.Referrals.Replicas) == 0 {
+			replicas := r.SampleCachedReplicas(header, *request.Topic, int(request.ReplicaCount))
 			response.Referrals.Replicas, response.Referrals.ReplicaCount = replicas.Addresses, uint16(replicas.Count)
 		}
 	}

@@ -131,14 +131,14 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		}
 		return &request.Pass{Tiers: listTiers(), Delay: backoff.NextDelay()}
 	}
-	// The descriptor costs more than one further call to a hinted holder, and is likelier to help.
-	needsDescriptor := func() bool {
-		return hinted.isSplit && overloadCount.Load() > minOverloadCount && e.client.config.Resolver.FindCachedCohort(hinted.cohort) == nil
+	// Locating the base replicas is likelier to help than one further call to a hinted holder.
+	lacksBaseReplicas := func() bool {
+		return hinted.isSplit && overloadCount.Load() > minOverloadCount && len(e.client.listBaseReplicas(hinted)) == 0
 	}
 	// Liars choose their own hedge delays, so a pass over slow ones would leave no time for the members of the shards.
 	sweepsAt := time.Now().Add(limitToHalf(ctx, MaxTimeout))
 	isPassOver := func() bool {
-		return needsDescriptor() || hinted.isSplit && !e.isSpread && (time.Now().After(sweepsAt) || e.endsHolderPass != nil && e.endsHolderPass())
+		return lacksBaseReplicas() || hinted.isSplit && !e.isSpread && (time.Now().After(sweepsAt) || e.endsHolderPass != nil && e.endsHolderPass())
 	}
 	err := e.askServers(ctx, endTiersWhen(listTiers(), isPassOver)...)
 	if err == nil || len(r.holders) == 0 {
@@ -165,7 +165,11 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 		resolveCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, repairTimeout))
 		defer cancel()
 		var cohort *epoch.Cohort
-		if cohort, err = c.config.Resolver.GetCohortByID(resolveCtx, r.cohort); err == nil {
+		if r.replicaSet != nil {
+			if drawn := c.DrawNearReplicas(resolveCtx, r.replicaSet, replicaCount, r.holders); len(drawn) > 0 {
+				replicas, err = resolver.ReplicaSample{Addresses: drawn, Count: replicaCount}, nil
+			}
+		} else if cohort, err = c.config.Resolver.GetCohortByID(resolveCtx, r.cohort); err == nil {
 			replicas = resolver.SampleReplicas(r.header, cohort, r.topic, replicaCount)
 		}
 	}

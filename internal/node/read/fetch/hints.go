@@ -33,6 +33,11 @@ type topicHints struct {
 	grownAt time.Time
 	// retained holds the best replicas of earlier samples.
 	retained []netip.AddrPort
+	// proven holds replicas that an authority has named or, at provenAt, a page of the client's choice.
+	proven                  []netip.AddrPort
+	provenAt, drawStartedAt time.Time
+	// pinCount is the number of lookups that have pinned a snapshot.
+	pinCount int
 	// isIdle is message.Capacity.IsIdle of the last server that supplied a snapshot.
 	isIdle bool
 	// resampleCount is the number of consecutive lookups that had too few near servers.
@@ -40,7 +45,7 @@ type topicHints struct {
 }
 
 func (h *topicHints) listReplicas() []netip.AddrPort {
-	return appendDistinct(h.retained, h.replicas.Addresses)
+	return appendDistinct(appendDistinct(h.retained, h.proven), h.replicas.Addresses)
 }
 
 func (h *topicHints) needsSample() bool {
@@ -92,6 +97,7 @@ func (t hintTable) recordPin(topic record.TopicID, response *message.PinResponse
 		hints = topicHints{resampleCount: hints.resampleCount}
 	}
 	hints.isIdle = response.IsIdle
+	hints.pinCount++
 	hints.resampleCount++
 	if !lacksNearServers {
 		hints.resampleCount = 0

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -128,6 +129,9 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 		InitialCount: f.probeFirstServers(probeWait, stopWaiting), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
 		CallTimeout: pinTimeout, OvertakesCalls: true, IsFree: true, PlanPass: f.planPass,
 	}
+	if f.skipsProbeWait() && first.RoundTrip <= nearRoundTrip {
+		policy.HedgeDelay, policy.HedgeCount = first.RoundTrip+nearRoundTrip/4, 2 // The servers are as near as their authority.
+	}
 	prober.Go(func() { f.probeLaterServers(ctx, first) })
 	var pendingCount atomic.Int32
 	callServer := func(ctx context.Context, server netip.AddrPort) (*message.PinResponse, error) {
@@ -159,9 +163,18 @@ func (f *firstSearch) probeFirstServers(ctx context.Context, stopWaiting func())
 	if f.startProbes(f.reply, listLikelyNearest(f.reply), stopWaiting); f.reply.RoundTrip > nearRoundTrip && f.estimateResponseLength() <= maxUnprobedLength {
 		return 2
 	}
-	<-ctx.Done()
+	if !f.skipsProbeWait() {
+		<-ctx.Done()
+	}
 	return 1
 }
+
+// skipsProbeWait reports whether f.reply names running replicas of the client's region, whose snapshot needs no address token.
+func (f *firstSearch) skipsProbeWait() bool {
+	return isRegional(f.reply) && f.reply.TiedCount < len(f.reply.Servers) && f.estimateResponseLength() <= maxUnprobedLength
+}
+
+func isRegional(reply *introduction.Reply) bool { return reply.HasVersion4 && reply.ReplicaCount > 0 }
 
 // probeTiedServers follows the first probes of a near authority's servers if none is answered in time, and its round trips
 // did not single them out. It measures the others, and then those of a second sample. The clock is still waiting meanwhile.
@@ -184,6 +197,9 @@ func (f *firstSearch) isMeasured(server netip.AddrPort) bool {
 }
 
 func listLikelyNearest(reply *introduction.Reply) []netip.AddrPort {
+	if isRegional(reply) { // The servers of one region are tied.
+		return reply.Servers[:min(len(reply.Servers), max(reply.TiedCount, 2), introducedProbeCount)]
+	}
 	return reply.Servers[:min(len(reply.Servers), introducedProbeCount)]
 }
 
@@ -299,6 +315,16 @@ func (f *firstSearch) storeServers() {
 	}
 	if f.response != nil {
 		reported := resolver.ParseReplicas(f.server, &f.response.Referrals)
+		if r.replicaSet != nil && len(reported.Addresses) > 0 && len(replicas) > 0 {
+			// Reports must reach a uniform sample of one region's replicas, so the introduced ones are kept apart.
+			var nearest []netip.AddrPort
+			for _, reply := range replicas {
+				nearest = appendDistinct(nearest, listLikelyNearest(reply))
+			}
+			c.hints.setReplicas(f.topic, reported)
+			c.hints.setProven(f.topic, nearest, time.Time{})
+			return
+		}
 		isIntroduced := func(replica netip.AddrPort) bool { return slices.Contains(sample.Addresses, replica) }
 		sample = resolver.ReplicaSample{Addresses: append(sample.Addresses, slices.DeleteFunc(reported.Addresses, isIntroduced)...), Count: max(sample.Count, reported.Count)}
 	}

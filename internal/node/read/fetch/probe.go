@@ -25,7 +25,7 @@ const (
 	// targetNearCount near replicas allow a triple hedge after one has failed. With fewer than minNearCount, a lookup would wait for a distant ballot.
 	targetNearCount = 5
 	minNearCount    = ballotCount
-	// A wave has probesPerNearServer probes for each near server that is missing.
+	// A wave has up to probesPerNearServer probes for each near server that is missing.
 	probesPerNearServer = 4
 	// A server that was busy is ranked as if its uplink had busyBitsPerSecond, until it has delivered again.
 	// Seekers thus move to new replicas for good, but still prefer a busy near server to a distant one.
@@ -197,7 +197,11 @@ func (p *prober) classifyServers(r *route) (nearCount int, unmeasured []netip.Ad
 // claimWave returns the next servers to probe, and marks them in isProbing.
 func (p *prober) claimWave(r *route, maxCount int) []netip.AddrPort {
 	nearCount, unmeasured := p.classifyServers(r)
-	return p.claimServers(r, unmeasured, min(computeWaveLength(p.client.Engine().GetPaths(), r.countMissingNear(nearCount)), maxCount))
+	missingCount := r.countMissingNear(nearCount)
+	if r.replicaSet != nil && nearCount > 0 { // The referrals of a near replica are near too.
+		maxCount = min(maxCount, missingCount+missingCount*(len(r.listPinServers())-len(unmeasured)-nearCount)/nearCount)
+	}
+	return p.claimServers(r, unmeasured, min(computeWaveLength(p.client.Engine().GetPaths(), missingCount), maxCount))
 }
 
 // claimServers returns up to maxCount of unmeasured that have no probe in flight, and marks them in isProbing.

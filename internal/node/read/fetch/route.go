@@ -35,6 +35,8 @@ type route struct {
 	cohort, successor epoch.CohortID
 	isSplit           bool
 	hints             topicHints
+	// replicaSet is nil if the replicas come from the pool of cohort.
+	replicaSet *resolver.ReplicaSet
 
 	members, successorMembers []netip.AddrPort
 	// neighbors is the part of members that near servers have named. laterNeighbors belong to a cohort that no cached header lists.
@@ -67,6 +69,7 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 		r.successorMembers = cache.SampleKnownMembers(r.successor, message.MaxReferralCount)
 	}
 	if c.config.Options.Route == RouteReplica {
+		r.replicaSet = resolver.FindReplicaSet(header, topic)
 		r.hints = c.loadHints(r)
 	}
 	r.holders = r.hints.listReplicas()
@@ -83,28 +86,31 @@ func (c *Client) loadHints(r *route) topicHints {
 	if !r.isSplit && time.Since(hints.sampledAt) > 2*replicaSampleLifetime {
 		return topicHints{isIdle: hints.isIdle}
 	}
-	if cohort := c.config.Resolver.FindCachedCohort(r.cohort); cohort != nil && r.isSplit && hints.needsSample() {
+	if cohort := c.config.Resolver.FindCachedCohort(r.cohort); cohort != nil && r.isSplit && r.replicaSet == nil && hints.needsSample() {
 		c.hints.setReplicas(r.topic, resolver.SampleReplicas(r.header, cohort, r.topic, hints.replicas.Count))
 	}
 	return c.hints.getHints(r.topic)
 }
 
-// listAllHolders returns the holders of r in random order, with every replica if the descriptor is cached.
+// listAllHolders returns the holders of r in random order, with every base replica that is cached.
 // A large topic exceeds what the replicas of one referral send to one client at once.
 func (c *Client) listAllHolders(r *route) []netip.AddrPort {
-	cohort := c.config.Resolver.FindCachedCohort(r.cohort)
-	if cohort == nil || !r.isSplit || len(r.holders) == 0 {
+	if !r.isSplit || len(r.holders) == 0 {
 		return r.holders
 	}
-	holders := slices.Concat(r.holders, resolver.ListReplicas(cohort, r.topic, resolver.CountBaseReplicas(r.header, cohort, r.topic)))
+	holders := slices.Concat(r.holders, c.listBaseReplicas(r))
 	return resolver.SampleAddresses(holders, len(holders))
 }
 
 // prefersReplicas reports whether an unsplit topic has enough replicas to spare its members, through
 // which every new seeker passes. The count is unverified, so a member still gets the first hedge.
 func (r *route) prefersReplicas() bool {
-	return !r.isSplit && 2*r.hints.replicas.Count >= r.header.GetSchedule(r.cohort.Index).Size && len(r.hints.replicas.Addresses) >= message.MaxReferralCount
+	return !r.isSplit && 2*r.countAllReplicas() >= r.header.GetSchedule(r.cohort.Index).Size && len(r.hints.replicas.Addresses) >= min(r.hints.replicas.Count, message.MaxReferralCount) &&
+		r.countAllReplicas() >= message.MaxReferralCount
 }
+
+// countAllReplicas assumes that each region has as many replicas as that of the hints.
+func (r *route) countAllReplicas() int { return r.hints.replicas.Count * r.replicaSet.CountRegions() }
 
 // listHolderTiers orders the holders, with quota as in request.Tier. Preferred replicas get half of it, or 1.
 func (r *route) listHolderTiers(quota int) []request.Tier {
@@ -178,7 +184,7 @@ func (r *route) isBetterThan(earlier *route) bool {
 // countReplicasToLocate returns how many replicas to assume. Overloaded members have started some.
 func (r *route) countReplicasToLocate(isOverloaded bool) int {
 	if isOverloaded {
-		return max(r.hints.replicas.Count, r.header.GetSchedule(r.cohort.Index).Size)
+		return max(r.hints.replicas.Count, r.header.GetSchedule(r.cohort.Index).Size/r.replicaSet.CountRegions())
 	}
 	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
@@ -13,7 +14,7 @@ import (
 )
 
 // Hints can name only liars, so a lookup that they fail continues with verified servers: those drawn
-// at random from the root cohort's descriptor. See journal/false-hints.md.
+// at random from proven pages or the root cohort's descriptor. See journal/false-hints.md.
 
 const (
 	// A search that spares the members asks descriptorHolderCount replicas for the descriptor, and then follows
@@ -29,17 +30,21 @@ const (
 func (r *route) drawMemberPermission() bool {
 	const maxDivisor = 16
 	cohortSize := max(r.header.GetSchedule(r.cohort.Index).Size, epoch.DefaultParameters().CohortSize)
-	return !r.isSplit || rand.IntN(min(max(r.hints.replicas.Count/cohortSize, 1), maxDivisor)) == 0
+	return !r.isSplit || rand.IntN(min(max(r.countAllReplicas()/cohortSize, 1), maxDivisor)) == 0
 }
 
-// drawBaseReplicas returns, in random order, peers that hold every shard of r.topic at any load.
-// It returns none unless the descriptor is cached.
-func (c *Client) drawBaseReplicas(r *route) []netip.AddrPort {
+// listBaseReplicas returns, in random order within each region, peers that hold every shard of r.topic at any load.
+// It returns none unless their pages, or without lists the descriptor, are cached.
+func (c *Client) listBaseReplicas(r *route) []netip.AddrPort {
+	if r.replicaSet != nil {
+		return c.listCachedCandidates(r, r.replicaSet.BaseCount)
+	}
 	cohort := c.config.Resolver.FindCachedCohort(r.cohort)
 	if cohort == nil || c.config.Options.Route != RouteReplica {
 		return nil
 	}
-	return resolver.SampleReplicas(r.header, cohort, r.topic, 0).Addresses
+	replicas := resolver.ListReplicas(cohort, r.topic, resolver.CountBaseReplicas(r.header, cohort, r.topic))
+	return resolver.SampleAddresses(replicas, len(replicas))
 }
 
 // locateVerifiedServers obtains the descriptor after stale offers. It returns the tiers that replace the members, or nil.
@@ -62,15 +67,20 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		_, _ = c.config.Resolver.GetCohortByID(ctx, r.cohort, holders[:min(len(holders), 1)]...) // Without it, the referrals have to do.
 		return nil
 	}
+	var pages sync.WaitGroup
+	if r.replicaSet != nil {
+		pages.Go(func() { c.fetchBaseReplicas(ctx, r) })
+	}
 	c.config.Resolver.SearchDescriptor(ctx, r.cohort, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)
-	replicas := c.drawBaseReplicas(r)
+	pages.Wait()
+	replicas := c.listBaseReplicas(r)
 	if len(replicas) == 0 && c.config.Resolver.FindCachedCohort(r.cohort) != nil {
 		return nil
 	}
 	return []request.Tier{s.newUnaskedTier(replicas), request.NewTier(r.holders)}
 }
 
-// locateBaseReplicas obtains the descriptor of a split topic after overload replies, and reports whether that names any replicas.
+// locateBaseReplicas obtains the base replicas of a split topic after overload replies, and reports whether it has any.
 // The authorities could not answer all seekers of a surge, so it does not ask them.
 func (c *Client) locateBaseReplicas(ctx context.Context, r *route) bool {
 	if !r.isSplit {
@@ -78,8 +88,12 @@ func (c *Client) locateBaseReplicas(ctx context.Context, r *route) bool {
 	}
 	ctx, cancel := context.WithTimeout(transport.WithMaxClass(ctx, transport.ClassLookup), limitToHalf(ctx, repairTimeout))
 	defer cancel()
-	c.config.Resolver.SearchDescriptor(ctx, r.cohort, nil, overloadChainCount)
-	return len(c.drawBaseReplicas(r)) > 0
+	if r.replicaSet != nil {
+		c.fetchBaseReplicas(ctx, r)
+	} else {
+		c.config.Resolver.SearchDescriptor(ctx, r.cohort, nil, overloadChainCount)
+	}
+	return len(c.listBaseReplicas(r)) > 0
 }
 
 // newBaseReplicaTier yields the base replicas of r once isNeeded.
@@ -87,7 +101,7 @@ func (c *Client) newBaseReplicaTier(r *route, isNeeded func() bool) request.Tier
 	var replicas []netip.AddrPort
 	return request.Tier{List: func() []netip.AddrPort {
 		if len(replicas) == 0 && isNeeded() {
-			replicas = c.drawBaseReplicas(r)
+			replicas = c.listBaseReplicas(r)
 		}
 		return replicas
 	}}

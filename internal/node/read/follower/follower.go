@@ -86,6 +86,8 @@ type Follower struct {
 	// hasParent is set while bundles arrive, and parent is asked first for the next. Only runUpdates uses them.
 	hasParent bool
 	parent    netip.AddrPort
+	// isOrphan is set if the last update had possible parents, and found none.
+	isOrphan atomic.Bool
 	// refreshAt is zero while the latest version is complete. Only runUpdates uses it and refreshBackoff.
 	refreshAt      time.Time
 	refreshBackoff request.Backoff
@@ -136,6 +138,14 @@ func (f *Follower) SetPlacement(placement *Placement) { f.placement.Store(placem
 
 // GetIndex returns Placement.Index of a replica.
 func (f *Follower) GetIndex() int { return f.placement.Load().Index }
+
+// ListMissingParents returns the possible parents of a replica whose last update came from the members instead.
+func (f *Follower) ListMissingParents() []netip.AddrPort {
+	if !f.isOrphan.Load() {
+		return nil
+	}
+	return f.placement.Load().listParents(netip.AddrPort{})
+}
 
 // GetState returns the current state.
 func (f *Follower) GetState() State {

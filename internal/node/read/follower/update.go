@@ -20,6 +20,7 @@ func (f *Follower) runUpdates(ctx context.Context) {
 		startedAt := time.Now()
 		parents := f.placement.Load().listParents(f.parent)
 		err := f.runUpdate(ctx, parents)
+		f.isOrphan.Store(len(parents) > 0 && !f.hasParent)
 		f.mutex.Lock()
 		f.lastErr = err
 		f.removeOldShards()

@@ -49,16 +49,17 @@ func (s *Service) activateUnconfirmed(ctx context.Context, topic record.TopicID,
 	}
 }
 
-// activateReplicas asks a sample of candidates[runningCount:] to follow topic, and records how many of candidates are ready.
-func (s *Service) activateReplicas(ctx context.Context, topic record.TopicID, candidates []netip.AddrPort, runningCount int) {
-	recipients, ends := drawRecipients(candidates, runningCount)
+// activateReplicas asks a sample of the candidates from index runningCount on to follow topic, and records how many are ready.
+// candidates has stride addresses for each index.
+func (s *Service) activateReplicas(ctx context.Context, topic record.TopicID, candidates []netip.AddrPort, stride, runningCount int) {
+	recipients, ends := drawRecipients(candidates, stride*runningCount)
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, MinTimeout: activationTimeout}), activationTimeout)
 	defer cancel()
-	isRunning, activation := make([]bool, len(recipients)), &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(len(candidates))}
+	isRunning, activation := make([]bool, len(recipients)), &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(len(candidates) / stride)}
 	rpc.ActivateReplica.CallEach(ctx, s.fetcher.Config().Client, recipients, activation, func(index int, _ *rpc.Empty, err error) {
 		isRunning[index] = err == nil
 		if length := findReadyPrefix(isRunning); length > 0 {
-			s.demand.recordReadyCount(topic, ends[length-1], time.Now())
+			s.demand.recordReadyCount(topic, ends[length-1]/stride, time.Now())
 		}
 	})
 }
@@ -79,9 +80,11 @@ func findReadyPrefix(isRunning []bool) (length int) {
 }
 
 // handleActivation fails until the peer holds a snapshot of the topic.
-func (s *Service) handleActivation(_ context.Context, sender netip.AddrPort, activation *message.ReplicaActivation) (*rpc.Empty, error) {
+func (s *Service) handleActivation(ctx context.Context, sender netip.AddrPort, activation *message.ReplicaActivation) (*rpc.Empty, error) {
 	if header := s.config.Resolver.FindReadHeader(epoch.GetRootShard(activation.Topic), s.fetcher.Now()); header != nil {
-		s.requestFollowing(header, activation.Topic, int(activation.ReplicaCount), sender)
+		added := newClaim(ctx, sender, int(activation.ReplicaCount))
+		added.activator = sender
+		s.requestFollowing(header, activation.Topic, added)
 	}
 	if _, isRunning := s.GetReplicaAge(activation.Topic); !isRunning {
 		return nil, errNotFollowed

@@ -29,10 +29,10 @@ func (s *Service) handleFetchBundle(ctx context.Context, client netip.AddrPort, 
 	if replica == nil || replica.GetState().Latest == nil {
 		return nil, errNotFollowed
 	}
-	if !replica.IsChild(client) {
-		if err := s.classifyFollower(ctx, client, request.Poll.Topic); err != nil {
-			return nil, err
-		}
+	if replica.IsChild(client) {
+		s.requests.extendRequest(request.Poll.Topic, time.Now().Add(fetch.BundleHoldTime)) // The tree shrinks from its leaves.
+	} else if err := s.classifyFollower(ctx, client, request.Poll.Topic); err != nil {
+		return nil, err
 	}
 	holdCtx, release := s.holdRequest(ctx, holdKey{request.Poll.Topic, limit.GetHost(client), transport.IsValidated(ctx)})
 	defer release()

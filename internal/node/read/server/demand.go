@@ -21,6 +21,8 @@ const (
 	// Replicas of minSlowPopulation records take seconds to start. Such a topic has surgeReserveFactor
 	// times as many, as far as they are direct replicas.
 	minSlowPopulation, surgeReserveFactor = 8192, 1.75
+	// A split topic starts its reserve at replicasPerLookup for each lookup per second in a region.
+	replicasPerLookup = 2
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
@@ -48,11 +50,15 @@ const (
 // its own share of the requests up to the whole network and so reaches about the same replica count.
 type demand struct {
 	estimatedSince, usedAt time.Time
-	load                   loadEstimate
+	// scope is that of the list to which load and all counts refer.
+	scope listScope
+	load  loadEstimate
 	// claims holds the replica counts of the last requests, oldest first.
 	claims []int
-	// requiredCount is the number of replicas that the load calls for next, whatever the pools hold.
+	// requiredCount is the number of replicas that the load calls for next, whatever the list holds.
 	requiredCount int
+	// regionCount is that of the last observation.
+	regionCount int
 	// readyCount candidates were found to run at readyAt.
 	readyCount int
 	readyAt    time.Time
@@ -85,6 +91,9 @@ type observation struct {
 	cohortSize  int
 	// baseCount replicas follow without load, and most seekers believe that claimedCount do.
 	baseCount, claimedCount, poolSize int
+	// scope and reserveCount are those of the candidateList. regionCount regions, or one if it is 0, divide the members' capacity.
+	scope                     listScope
+	reserveCount, regionCount int
 }
 
 type demandTable struct {
@@ -141,7 +150,8 @@ func (t *demandTable) copyDemand(topic record.TopicID) demand {
 
 // hasReplicas reports whether the server refers the seekers of topic to replicas that it has activated.
 func (t *demandTable) hasReplicas(topic record.TopicID) bool {
-	return t.copyDemand(topic).readyCount >= surgeReplicaCount
+	d := t.copyDemand(topic)
+	return d.readyCount*d.regionCount >= surgeReplicaCount
 }
 
 // getExpectedCount returns the most replicas that other servers may have activated for the load of topic.
@@ -171,7 +181,10 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
-	if d.load.updatedAt.IsZero() {
+	if d.scope != observed.scope {
+		*d = demand{scope: observed.scope, usedAt: now, claims: d.claims, offers: d.offers}
+	}
+	if d.regionCount = max(observed.regionCount, 1); d.load.updatedAt.IsZero() {
 		d.estimatedSince, d.waitingSince = now, now
 	}
 	// An honest weight is the number of servers that its seeker knows of.
@@ -183,7 +196,7 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	// A flood can decide the median of the claims, so they neither prevent an activation nor count as running replicas.
 	runningCount := max(d.readyCount, observed.baseCount)
 	// One slow uplink says little about the others once there are many replicas.
-	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount) < surgeReplicaCount)
+	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount)*d.regionCount < surgeReplicaCount)
 	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
 	targetCount := min(d.requiredCount, observed.poolSize)
 	knownCount := max(d.getConfirmedCount(now), observed.baseCount)
@@ -222,9 +235,13 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 	return d.offers[0].proof
 }
 
-// countReplicas returns the replicas that lookupsPerSecond calls for. A member counts as half a replica,
+// countReplicas returns the replicas of one region that lookupsPerSecond calls for. A member counts as half a replica,
 // because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
+	regionCount := max(o.regionCount, 1)
+	if o.scope.region == allRegions { // The seekers of all regions report to this server.
+		lookupsPerSecond /= float64(regionCount)
+	}
 	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
 	// The other servers may have as little capacity as this one. A slow uplink suggests that only if it is busy.
 	bytesPerSecond := float64(targetBytesPerSecond)
@@ -232,12 +249,12 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 		bytesPerSecond = min(bytesPerSecond, idleUtilization*float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))/8)
 	}
 	serverCount := int(lookupsPerSecond * float64(lookupLength) / bytesPerSecond)
-	replicaCount := min(max(2*serverCount-o.memberCount, 0), serverCount)
+	replicaCount := min(max(2*serverCount-o.memberCount/regionCount, 0), serverCount)
 	if o.population >= minSlowPopulation {
-		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize, 1)))
+		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize, regionCount)))
 	}
 	if o.isBusy {
 		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
 	}
-	return replicaCount
+	return max(replicaCount, min(int(replicasPerLookup*lookupsPerSecond), o.reserveCount))
 }

@@ -43,7 +43,6 @@ func (s *Service) requestCohort(header *epoch.Header, index int, holders ...neti
 		s.startTask(func(ctx context.Context) {
 			defer s.downloads.Delete(header.Cohorts[index].Descriptor)
 			if s.downloadDescriptor(ctx, header, index, holders) == nil {
-				s.descriptorCount.Add(1)
 				s.wakeProvisioning()
 			}
 		})

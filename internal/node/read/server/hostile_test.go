@@ -22,15 +22,19 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-// listCandidates returns the pool of the topic's root cohort in the order of the tree.
-func listCandidates(t *testing.T, network *readnet.Network) []netip.AddrPort {
+// listCandidates returns the candidates of each region in turn, each in the order of its tree.
+func listCandidates(t *testing.T, network *readnet.Network) (candidates []netip.AddrPort) {
 	client := network.NewSeeker().Fetcher()
 	header := requirePin(t, client, network.Topic).Header
-	cohort, err := client.Config().Resolver.GetCohortByID(t.Context(), header.FindRootCohort(network.Topic))
-	if err != nil {
-		t.Fatal(err)
+	set := resolver.FindReplicaSet(header, network.Topic)
+	for _, region := range set.ListRegions(-1) {
+		addresses, err := set.FetchCandidates(t.Context(), client.Config().Resolver.Lists(), region, 0, epoch.MaxListLength)
+		if err != nil {
+			t.Fatal(err)
+		}
+		candidates = append(candidates, addresses...)
 	}
-	return resolver.ListReplicas(cohort, network.Topic, len(cohort.Replicas))
+	return candidates
 }
 
 func getPeerIndex(address netip.AddrPort) int { return int(address.Port()) - 1 }

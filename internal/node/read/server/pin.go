@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 
 var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
 
-func (s *Service) handlePin(_ context.Context, _ netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
-	view := s.inspectTopic(request.Topic, int(request.ReplicaCount))
+func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
+	view := s.inspectTopic(request.Topic, newClaim(ctx, client, int(request.ReplicaCount)))
 	if view.header == nil {
 		return nil, errNoHeader
 	}
@@ -175,14 +176,20 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	if len(headers) > 0 && !isSplit {
 		cache.AppendNewReferrals(referrals, headers[len(headers)-1], request.KnownGeneration)
 	}
-	replicaCount := len(view.replicas)
+	if view.isExhausted && !response.ServesRecords && rand.IntN(2) == 0 {
+		if others := s.drawSpillover(view.list); len(others) > 0 {
+			referrals.Replicas, referrals.ReplicaCount = resolver.SampleAddresses(others, message.MaxReferralCount), uint16(len(others))
+			return
+		}
+	}
+	replicaCount := view.countReplicas()
 	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas {
 		referrals.ReplicaCount = request.ReplicaCount // Without addresses, a false count cannot spread.
 		return
 	}
 	referrals.ReplicaCount = uint16(replicaCount)
 	hasChanged := 8*max(replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-replicaCount) > replicaCount
-	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords) {
+	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords || view.isRetired) {
 		referrals.Replicas = resolver.SampleAddresses(view.replicas, message.MaxReferralCount)
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -8,36 +9,43 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/limit"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/follower"
 )
 
 const (
-	// idleTimeout is how long a request keeps a replica that load has started.
-	idleTimeout = 50 * time.Second
 	// lingerDuration keeps a replica that is no longer needed for the lookups that have pinned its versions.
 	lingerDuration = fetch.MaxTimeout
-	// maxRequestedCount bounds the topics that other peers can make this one follow.
-	maxRequestedCount = 4
-	maxActivatorCount = 3
+	// A replica that has lost its slot serves as before for retirementDelay, in which its successors start. It then
+	// sends a growing share of its seekers elsewhere for their records, and stops after retirementDuration.
+	retirementDelay, retirementDuration = 15 * time.Second, 90 * time.Second
+	// The reserve of a split topic follows for standbyDuration after it got its slots, and then only under load.
+	standbyDuration = 5 * time.Minute
+	// A requested topic without a snapshot after startTimeout ranks like an empty one.
+	startTimeout = 10 * time.Second
 
 	provisionInterval = 2 * time.Second
 )
 
-// followRequest is the unverified claim that the first replicaCount pool peers should follow a topic.
-type followRequest struct {
-	replicaCount int
-	receivedAt   time.Time
-	// activators have sent the last activations, so they should hold the descriptors. The slice is immutable.
-	activators []netip.AddrPort
-}
-
 type followedTopic struct {
 	follower *follower.Follower
-	neededAt time.Time
+	// scope is that of the list which last needed the replica, at neededAt.
+	scope               listScope
+	startedAt, neededAt time.Time
+	// isRetired is set if the peer has lost that slot since.
+	isRetired bool
+	// Only runProvisioning uses parentsActivatedAt.
+	parentsActivatedAt time.Time
 }
+
+// standby holds the first and the latest time at which a split topic's list named the peer.
+type standby struct{ assignedAt, listedAt time.Time }
 
 func (s *Service) getFollower(topic record.TopicID) *follower.Follower {
 	s.mutex.RLock()
@@ -48,23 +56,39 @@ func (s *Service) getFollower(topic record.TopicID) *follower.Follower {
 	return nil
 }
 
-func (s *Service) getRequest(topic record.TopicID) followRequest {
+// getRetirementProgress returns 0 for a replica that has its slot or has just lost it, and rises to 1 a little before the replica stops.
+func (s *Service) getRetirementProgress(topic record.TopicID) (progress float64, isRetired bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.requested[topic]
+	if followed := s.followed[topic]; followed != nil && followed.isRetired {
+		return max(float64(time.Since(followed.neededAt)-retirementDelay)/float64(retirementDuration/2-retirementDelay), 0), true
+	}
+	return 0, false
 }
 
-// requestFollowing records that another peer expects replicaCount pool peers to follow topic.
-func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, replicaCount int, activator netip.AddrPort) {
-	if replicaCount == 0 || !s.isInPool(header, topic, replicaCount) {
+// newClaim returns the claim of a request from sender.
+func newClaim(ctx context.Context, sender netip.AddrPort, replicaCount int) claim {
+	if !transport.IsValidated(ctx) {
+		return claim{replicaCount: replicaCount}
+	}
+	return claim{replicaCount: replicaCount, claimant: limit.GetHost(sender)}
+}
+
+// requestFollowing records added if it includes the peer.
+func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, added claim) {
+	if added.replicaCount == 0 {
 		return
 	}
-	if list, isCached := s.candidates.Peek(candidateKey{topic, header.Generation}); isCached && list.excludesPeer(replicaCount) {
+	list, isCached := s.candidates.Peek(candidateKey{topic, header.Generation, false})
+	if !isCached || !list.isSufficient(0) {
+		list, isCached = s.describeCandidates(header, topic, false), false
+	}
+	if isKnown := isCached || list.hasLists; isKnown && (list.ownIndex < 0 || list.ownIndex >= added.replicaCount) || !list.hasLists && !s.isInPool(header, topic) {
 		return
 	}
-	// Requests for other topics can evict that list.
+	// Requests for other topics can evict the list of a pool.
 	replica := s.getFollower(topic)
-	if replica != nil && replica.GetIndex() >= replicaCount {
+	if !list.hasLists && replica != nil && replica.GetIndex() >= added.replicaCount {
 		return
 	}
 	// A needed replica gets several claims per second. Single ones come from one server's noisy
@@ -72,69 +96,34 @@ func (s *Service) requestFollowing(header *epoch.Header, topic record.TopicID, r
 	if replica == nil && s.ignoredClaims.Allow() {
 		return
 	}
-	s.mutex.Lock()
-	previous, isKnown := s.requested[topic]
-	if !isKnown && len(s.requested) >= maxRequestedCount {
-		s.evictIdleRequest()
-	}
-	isAdmitted := isKnown || len(s.requested) < maxRequestedCount
-	if isAdmitted {
-		activators := previous.activators
-		if activator.IsValid() && !slices.Contains(activators, activator) {
-			activators = append([]netip.AddrPort{activator}, activators[:min(len(activators), maxActivatorCount-1)]...)
-		}
-		s.requested[topic] = followRequest{replicaCount, time.Now(), activators}
-	}
-	s.mutex.Unlock()
-	if isAdmitted && replicaCount > previous.replicaCount && s.getFollower(topic) == nil {
+	if s.requests.addClaim(topic, added, list.hasLists && !list.stripe.IsShared, time.Now()) && replica == nil {
 		s.wakeProvisioning()
 	}
 }
 
-// evictIdleRequest drops one request whose topic has proved empty or that was not repeated recently,
-// so that invented topics cannot keep a hot one out. It requires s.mutex.
-func (s *Service) evictIdleRequest() {
-	for topic, request := range s.requested {
-		isEmpty := false
-		if followed := s.followed[topic]; followed != nil {
-			latest := followed.follower.GetState().Latest
-			isEmpty = latest != nil && slices.Max(latest.Pin.ListShardCounts()) == 0
-		}
-		if isEmpty || time.Since(request.receivedAt) > lingerDuration {
-			delete(s.requested, topic)
-			if followed := s.followed[topic]; followed != nil && isEmpty {
-				followed.neededAt = time.Time{}
-			}
-			return
-		}
-	}
-}
-
-// isInPool reports whether one of the pools that supply the first replicaCount replicas of topic probably holds the
-// peer. It stays there for about eight epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
-func (s *Service) isInPool(header *epoch.Header, topic record.TopicID, replicaCount int) bool {
+// isInPool reports whether the pool of topic's root cohort probably holds the peer. It stays there for about
+// eight epochs, so an assignment from shortly before the cohort substitutes for a lost announcement.
+func (s *Service) isInPool(header *epoch.Header, topic record.TopicID) bool {
 	const assignmentLifetime = 4 // generations
-	rootIndex, poolSize := resolver.FindRootCohort(header, topic), s.fetcher.Config().Genesis.GetParameters(header).ReplicaPoolSize
+	index := resolver.FindRootCohort(header, topic)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for index, generation := range s.pools {
-		if (index == rootIndex || replicaCount > poolSize && index < len(header.Cohorts)) && generation+assignmentLifetime > header.Cohorts[index].Generation {
-			return true
-		}
-	}
-	return false
+	generation, isAssigned := s.pools[index]
+	return isAssigned && generation+assignmentLifetime > header.Cohorts[index].Generation
 }
 
 // runProvisioning starts and stops followers until ctx ends.
 func (s *Service) runProvisioning(ctx context.Context) {
-	defer s.stopFollowers(0)
+	defer s.stopFollowers(func(*followedTopic) bool { return true })
 	for ctx.Err() == nil {
 		headerChanged := s.config.Resolver.Changed()
 		var retry <-chan time.Time
 		if hasWork := s.startFollowers(); hasWork || s.Stats().FollowedTopics > 0 {
 			retry = time.After(provisionInterval)
 		}
-		s.stopFollowers(lingerDuration)
+		s.stopFollowers(func(followed *followedTopic) bool {
+			return time.Since(followed.neededAt) >= retirementDuration || !followed.isRetired && time.Since(followed.neededAt) >= lingerDuration
+		})
 		select {
 		case <-ctx.Done():
 		case <-headerChanged:
@@ -145,25 +134,50 @@ func (s *Service) runProvisioning(ctx context.Context) {
 }
 
 // startFollowers follows each topic that the active or the announced header assigns to the peer.
-// It reports whether a request is open or a descriptor was unavailable.
+// It reports whether a request is open, or a page or a descriptor was unavailable.
 func (s *Service) startFollowers() (hasWork bool) {
-	s.mutex.Lock()
-	maps.DeleteFunc(s.requested, func(_ record.TopicID, request followRequest) bool {
-		return time.Since(request.receivedAt) > idleTimeout
-	})
-	requested := maps.Clone(s.requested)
-	s.mutex.Unlock()
-
+	s.inspectFollowers()
+	requested, displaced := s.requests.selectTopics(time.Now())
 	// The active header comes last, so that its placement prevails.
-	for _, header := range slices.Backward(s.listCurrentHeaders()) {
+	headers, startedAt := s.listCurrentHeaders(), time.Now()
+	for _, header := range slices.Backward(headers) {
 		for _, topic := range slices.AppendSeq(header.Layout.ListSplitTopics(), maps.Keys(requested)) {
-			if !s.isInPool(header, topic, requested[topic].replicaCount) {
-				continue
-			}
-			hasWork = !s.followIfListed(header, topic, requested[topic].replicaCount) || hasWork
+			hasWork = !s.followIfListed(header, topic, requested[topic]) || hasWork
+		}
+	}
+	maps.DeleteFunc(s.standbys, func(_ listScope, known standby) bool { return known.listedAt.Before(startedAt) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for topic, followed := range s.followed {
+		if !followed.neededAt.Before(startedAt) {
+			continue
+		}
+		if slices.Contains(displaced, topic) {
+			followed.neededAt = time.Time{}
+		} else if len(headers) > 0 {
+			list := s.describeCandidates(headers[0], topic, false)
+			followed.isRetired = list.hasLists && (list.listScope != followed.scope || list.ownIndex != followed.follower.GetIndex())
 		}
 	}
 	return hasWork || len(requested) > 0
+}
+
+// inspectFollowers marks the topics without records as void. It activates the parents of each replica that has none, so
+// that feigned demand cannot make many replicas follow the members.
+func (s *Service) inspectFollowers() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for topic, followed := range s.followed {
+		latest := followed.follower.GetState().Latest
+		s.requests.setVoid(topic, latest == nil && time.Since(followed.startedAt) > startTimeout || latest != nil && latest.Pin.CountRecords() == 0)
+		if latest == nil || time.Since(followed.neededAt) > 2*provisionInterval || time.Since(followed.parentsActivatedAt) < provisionInterval {
+			continue
+		}
+		if parents := followed.follower.ListMissingParents(); len(parents) > 0 {
+			followed.parentsActivatedAt = time.Now()
+			rpc.ActivateReplica.Send(s.fetcher.Config().Client, &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(followed.follower.GetIndex() + 1)}, parents...)
+		}
+	}
 }
 
 // listCurrentHeaders returns the active header and its announced successor, as far as they exist.
@@ -173,47 +187,62 @@ func (s *Service) listCurrentHeaders() []*epoch.Header {
 }
 
 // followIfListed follows topic if the peer is among its base replicas or the first requestedCount.
-// It reports false if the root cohort's descriptor is not cached yet.
+// It reports false if that takes a page or a descriptor that is not cached yet.
 func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, requestedCount int) bool {
-	list := s.listCandidates(header, topic, 0)
-	cohort, _ := s.config.Resolver.GetCachedCohort(header, resolver.FindRootCohort(header, topic))
-	if cohort == nil {
-		return false
-	}
-	// requestedCount is unverified, so the list grows only to the peer's own index, and then to its children.
-	count := max(resolver.CountBaseReplicas(header, cohort, topic), requestedCount)
-	for knownCount := 0; list.ownIndex < 0 && len(list.addresses) > knownCount; {
-		knownCount = len(list.addresses)
-		list = s.listCandidates(header, topic, min(count, follower.TreeDegree*knownCount))
-	}
-	if list.ownIndex >= 0 && list.ownIndex < count {
-		placement := &follower.Placement{Index: list.ownIndex, CohortSize: len(cohort.Members)}
-		list = s.listCandidates(header, topic, min(max(count, s.demand.getExpectedCount(topic)), placement.CountCandidates()))
-		placement.Replicas, placement.Candidates = list.getFirst(count), list.addresses
-		if list.ownIndex == placement.Index {
-			s.followTopic(topic, placement)
+	list := s.describeCandidates(header, topic, false)
+	if !list.hasLists && s.isInPool(header, topic) {
+		if list = s.listCandidates(header, topic, false, 0); !list.retryAt.IsZero() {
+			return false
 		}
 	}
+	if list.ownIndex < 0 {
+		return true
+	}
+	count := min(max(s.countUnrequested(list), requestedCount), list.maxCount)
+	if list.ownIndex >= count {
+		return true
+	}
+	placement := &follower.Placement{Index: list.ownIndex, CohortSize: header.Cohorts[resolver.FindRootCohort(header, topic)].Size, RegionCount: list.set.CountRegions()}
+	list = s.listCandidates(header, topic, false, max(count, min(s.demand.getExpectedCount(topic), placement.CountCandidates())))
+	placement.Replicas, placement.Candidates, placement.Backbones = list.getFirst(count), list.addresses, s.listBackbones(list)
+	if s.requestRootCohort(header, topic, list) == nil || list.ownIndex != placement.Index || len(placement.Replicas) <= placement.Index {
+		return false
+	}
+	s.followTopic(topic, list.listScope, placement)
 	return true
 }
 
-func (s *Service) followTopic(topic record.TopicID, placement *follower.Placement) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.followed[topic] == nil {
-		s.config.Logger.Debug("starting a replica", "topic", topic)
-		s.followed[topic] = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement})}
+// countUnrequested returns the replicas of list that follow without a request. Only runProvisioning may call it.
+func (s *Service) countUnrequested(list *candidateList) int {
+	if list.ownIndex >= list.reserveCount {
+		return list.baseCount
 	}
-	s.followed[topic].neededAt = time.Now()
-	s.followed[topic].follower.SetPlacement(placement)
+	known := standby{cmp.Or(s.standbys[list.listScope].assignedAt, time.Now()), time.Now()}
+	if s.standbys[list.listScope] = known; time.Since(known.assignedAt) < standbyDuration {
+		return list.reserveCount
+	}
+	return list.baseCount
 }
 
-// stopFollowers stops the followers that have not been needed for minIdleTime.
-func (s *Service) stopFollowers(minIdleTime time.Duration) {
+func (s *Service) followTopic(topic record.TopicID, scope listScope, placement *follower.Placement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	followed := s.followed[topic]
+	if followed == nil {
+		s.config.Logger.Debug("starting a replica", "topic", topic)
+		followed = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement}), startedAt: time.Now()}
+		s.followed[topic] = followed
+	}
+	followed.scope, followed.neededAt, followed.isRetired = scope, time.Now(), false
+	followed.follower.SetPlacement(placement)
+}
+
+// stopFollowers stops the followers for which isUnused holds.
+func (s *Service) stopFollowers(isUnused func(*followedTopic) bool) {
 	var idle []*follower.Follower
 	s.mutex.Lock()
 	for topic, followed := range s.followed {
-		if time.Since(followed.neededAt) >= minIdleTime {
+		if isUnused(followed) {
 			idle = append(idle, followed.follower)
 			delete(s.followed, topic)
 		}

@@ -10,8 +10,12 @@ import (
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
-// termEpochCount is the number of epochs for which a slot lasts.
-const termEpochCount = 8
+const (
+	// termEpochCount is the number of epochs for which a slot lasts.
+	termEpochCount = 8
+	// The lists of a region with at most maxUndrawnCount peers have all of them.
+	maxUndrawnCount = 16
+)
 
 // drawLists returns the shared lists and those of splitTopics, from the peers at firstIndex and later. If drawCount is negative,
 // each list has all peers of its region in their order. Otherwise it has half of them, and each draw replaces an eighth of those.
@@ -29,7 +33,7 @@ func (n *Network) drawLists(firstIndex, drawCount int, splitTopics []record.Topi
 	for region, hosts := range hostsByRegion {
 		for index, stripe := range stripes {
 			id := epoch.ListID{Stripe: stripe, Region: uint8(region)}
-			if drawCount < 0 {
+			if drawCount < 0 || len(hosts) <= maxUndrawnCount {
 				lists[id] = hosts
 				continue
 			}

@@ -1,0 +1,173 @@
+package introduction
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+const (
+	// While a topic is requested, its replicas are surveyed every surveyInterval: surveyedCount random ones of each region.
+	surveyInterval = 3 * time.Second
+	surveyedCount  = 24
+	// The results of a survey count for surveyLifetime.
+	surveyLifetime = 10 * time.Second
+	// maxSurveyCount topics are surveyed, which takes up to measurementsPerSecond calls.
+	maxSurveyCount = 64
+	// A region gets foreignQuota servers of an introduction if another authority is nearer to it by more than firstReplyMargin.
+	foreignQuota     = 2
+	firstReplyMargin = 16 * time.Millisecond / message.RoundTripUnit
+)
+
+// regionSurvey is what an authority has found of the replicas of one region. It is immutable.
+type regionSurvey struct {
+	// running holds replicas that had bandwidth to spare, oldest first.
+	running []surveyedReplica
+	// replicaCount is the median of the replicas' counts, and roundTrip that of their round trips.
+	replicaCount int
+	roundTrip    uint8
+}
+
+type surveyedReplica struct {
+	address    netip.AddrPort
+	surveyedAt time.Time
+}
+
+// topicSurvey holds the latest survey of each region of one topic. It is immutable.
+type topicSurvey struct {
+	regions  []regionSurvey
+	renewsAt time.Time
+}
+
+func (t *topicSurvey) getRegion(region int) regionSurvey {
+	if region >= len(t.regions) {
+		return regionSurvey{}
+	}
+	return t.regions[region]
+}
+
+// requestSurvey returns the latest survey of topic, which can be empty, and queues another if that is due. It requires s.mutex.
+func (s *Server) requestSurvey(topic record.TopicID) topicSurvey {
+	survey, _ := s.surveys.Get(topic)
+	if now := time.Now(); now.After(survey.renewsAt) {
+		select {
+		case s.surveyQueue <- topic:
+			s.surveys.Add(topic, topicSurvey{survey.regions, now.Add(surveyLifetime)})
+		default: // The next request queues it.
+		}
+	}
+	return survey
+}
+
+// runSurveys returns after ctx has ended.
+func (s *Server) runSurveys(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case topic := <-s.surveyQueue:
+			s.surveyTopic(ctx, topic)
+		}
+	}
+}
+
+func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID) {
+	set := resolver.FindReplicaSet(s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), s.config.Now().UnixMilli()), topic)
+	if set == nil {
+		return
+	}
+	previous, _ := s.surveys.Peek(topic)
+	regions := make([]regionSurvey, len(set.Lists))
+	var surveys sync.WaitGroup
+	for _, region := range set.ListRegions(-1) {
+		candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(previous.getRegion(region).replicaCount, set.ReserveCount))
+		if candidates = resolver.SampleAddresses(candidates, surveyedCount); s.roundTrips.limiter.WaitN(ctx, len(candidates)) == nil {
+			surveys.Go(func() { regions[region] = s.surveyRegion(ctx, topic, candidates, previous.getRegion(region)) })
+		}
+	}
+	surveys.Wait()
+	s.surveys.Add(topic, topicSurvey{regions, time.Now().Add(surveyInterval)})
+}
+
+// surveyRegion returns the successor of previous. Each of candidates has one vote, so liars gain only the share of the honest ones that are busy.
+func (s *Server) surveyRegion(ctx context.Context, topic record.TopicID, candidates []netip.AddrPort, previous regionSurvey) regionSurvey {
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, MinTimeout: measurementTimeout}), measurementTimeout)
+	defer cancel()
+	sentAt := time.Now()
+	survey := regionSurvey{running: slices.DeleteFunc(slices.Clone(previous.running), func(replica surveyedReplica) bool {
+		return sentAt.Sub(replica.surveyedAt) > surveyLifetime || slices.Contains(candidates, replica.address)
+	})}
+	var counts []int
+	var roundTrips []uint8 // ascending
+	rpc.DescribeReplica.CallEach(ctx, s.config.Client, candidates, &message.ServerProbe{Topic: topic}, func(index int, status *message.ReplicaStatus, err error) {
+		if err != nil {
+			return
+		}
+		if roundTrips = append(roundTrips, epoch.QuantizeRoundTrip(time.Since(sentAt))); status.ReplicaCount > 0 {
+			counts = append(counts, int(status.ReplicaCount))
+		}
+		if status.ServesRecords && status.BitsPerSecond == 0 {
+			survey.running = append(survey.running, surveyedReplica{candidates[index], sentAt})
+		}
+	})
+	if slices.Sort(counts); len(counts) > 0 {
+		survey.replicaCount = counts[len(counts)/2]
+	}
+	if len(roundTrips) > 0 {
+		survey.roundTrip = roundTrips[len(roundTrips)/2]
+	}
+	if 2*len(survey.running) < len(candidates) {
+		survey.running = nil // Those that claim spare bandwidth in an overload or an outage are mostly liars.
+	}
+	return survey
+}
+
+// regionListing holds the servers of one region from which each introduction draws quota.
+type regionListing struct {
+	servers   []netip.AddrPort
+	roundTrip uint8
+	quota     int
+}
+
+// listRegions returns the running replicas of each region of set or, for lack of those, its active prefix. A client starts with the
+// first introduction that arrives, so the regions for which this is the nearest authority get most of the servers. It requires s.mutex.
+func (s *Server) listRegions(topic record.TopicID, set *resolver.ReplicaSet) (listings []regionListing) {
+	survey := s.requestSurvey(topic)
+	var nearest []int
+	for _, region := range set.ListRegions(-1) {
+		surveyed := survey.getRegion(region)
+		listing := regionListing{roundTrip: surveyed.roundTrip, quota: min(foreignQuota, message.MaxIntroducedCount/set.CountRegions())}
+		for _, replica := range surveyed.running {
+			if time.Since(replica.surveyedAt) < 2*surveyLifetime {
+				listing.servers = append(listing.servers, replica.address)
+			}
+		}
+		if len(listing.servers) == 0 {
+			listing.servers = set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(surveyed.replicaCount, set.BaseCount))
+		}
+		isNearer := func(other uint8) bool {
+			return other != 0 && int(other)+int(firstReplyMargin) < int(surveyed.roundTrip)
+		}
+		if !slices.ContainsFunc(set.Regions[region], isNearer) {
+			nearest = append(nearest, len(listings))
+		}
+		listings = append(listings, listing)
+	}
+	for index := range message.MaxIntroducedCount - len(listings)*listings[0].quota {
+		if len(nearest) > 0 {
+			listings[nearest[index%len(nearest)]].quota++
+		} else {
+			listings[index%len(listings)].quota++
+		}
+	}
+	return listings
+}

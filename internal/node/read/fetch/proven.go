@@ -1,0 +1,85 @@
+package fetch
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// Referrals can name only liars, or only distant servers. A client therefore also draws replicas from proven pages of its region's list.
+
+const (
+	// A client keeps provenCount replicas of a page for provenLifetime, and probes provenProbeCount of them.
+	provenCount, provenProbeCount = 8, 3
+	provenLifetime                = 5 * time.Minute
+	// minDrawInterval separates two draws of a client that lacks near servers.
+	minDrawInterval = 10 * time.Second
+	// drawDelay lets the probes of the lookup end. A program that exits after one lookup causes no draw.
+	drawDelay = 2 * probeTimeout
+)
+
+// startDraw replaces the proven replicas of r in the background, if they are old or too few of its servers are near.
+func (c *Client) startDraw(r *route, server netip.AddrPort) {
+	hints := c.hints.getHints(r.topic)
+	if hints.replicas.Count == 0 || time.Since(hints.drawStartedAt) < minDrawInterval {
+		return
+	}
+	isDue := hints.pinCount > 1 && time.Since(hints.provenAt) > provenLifetime
+	if nearCount, _ := c.prober.classifyServers(r); !isDue && (nearCount > minNearCount || hints.resampleCount > maxResampleCount || !c.prober.isUseful()) {
+		return
+	}
+	hints.drawStartedAt = time.Now()
+	c.hints.topics.Add(r.topic, hints)
+	c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
+		if request.Sleep(ctx, drawDelay) != nil {
+			return
+		}
+		r := c.planRoute(r.topic)
+		nearCount, _ := c.prober.classifyServers(r)
+		if r.replicaSet == nil || !isDue && nearCount > minNearCount {
+			return
+		}
+		replicaCount := max(r.hints.replicas.Count, r.replicaSet.BaseCount)
+		drawn := c.DrawNearReplicas(ctx, r.replicaSet, replicaCount, slices.Insert(slices.Clone(r.holders), 0, server))
+		if len(drawn) == 0 {
+			return
+		}
+		c.hints.setReplicas(r.topic, resolver.ReplicaSample{Addresses: drawn[:min(len(drawn), message.MaxReferralCount)], Count: replicaCount})
+		c.hints.setProven(r.topic, drawn, time.Now())
+		c.prober.measureServers(ctx, r.topic, drawn[:min(len(drawn), max(provenProbeCount, 2*r.countMissingNear(nearCount)))])
+	})
+}
+
+// setProven keeps the first of replicas, which no server has chosen, through later referrals.
+func (t hintTable) setProven(topic record.TopicID, replicas []netip.AddrPort, provenAt time.Time) {
+	hints := t.getHints(topic)
+	hints.proven, hints.provenAt = replicas[:min(len(replicas), provenCount)], provenAt
+	t.topics.Add(topic, hints)
+}
+
+// listCachedCandidates returns the first count candidates of each region of r.replicaSet whose pages are cached. Those of the
+// client's own region come first, and each region's are in random order.
+func (c *Client) listCachedCandidates(r *route, count int) (candidates []netip.AddrPort) {
+	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
+		cached := r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, count)
+		candidates = append(candidates, resolver.SampleAddresses(cached, len(cached))...)
+	}
+	return candidates
+}
+
+// fetchBaseReplicas caches the base replicas of the region that is probably nearest, and of as many next ones as an honest replica takes.
+func (c *Client) fetchBaseReplicas(ctx context.Context, r *route) {
+	const minCount = 8 // All of them lie with probability 3e-6.
+	count := 0
+	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
+		if count < minCount && ctx.Err() == nil {
+			count += len(c.drawCandidates(ctx, r.replicaSet, region, r.replicaSet.BaseCount, r.holders))
+		}
+	}
+}
