@@ -64,7 +64,9 @@ func (c *Cache) FetchPages(ctx context.Context, id epoch.ListID, info epoch.List
 		holders = append(holders, c.config.FilterHints(address, response.Holders, peerQuota)...)
 		return request.ErrInsufficient
 	}
-	if err := request.Execute(ctx, c.config.Client.Engine(), request.Policy{RoundTripCount: 2, MaxCallCount: maxCallCount}, tiers, call, verify); err != nil {
+	// A seeker needs one page when liars have used up its retry budget.
+	policy := request.Policy{RoundTripCount: 2, MaxCallCount: maxCallCount, IsFree: bits.OnesCount64(missingMask) == 1}
+	if err := request.Execute(ctx, c.config.Client.Engine(), policy, tiers, call, verify); err != nil {
 		return fmt.Errorf("fetch list pages: list=%s, pageMask=%#x: %w: %w", id, missingMask, ErrNotFound, err)
 	}
 	return nil

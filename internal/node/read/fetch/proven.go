@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -46,7 +47,7 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 			return
 		}
 		replicaCount := max(r.hints.replicas.Count, r.replicaSet.BaseCount)
-		drawn := c.DrawNearReplicas(ctx, r.replicaSet, replicaCount, slices.Insert(slices.Clone(r.holders), 0, server))
+		drawn := c.DrawNearReplicas(ctx, r.replicaSet, replicaCount, slices.Insert(c.listPageHolders(r), 0, server))
 		if len(drawn) == 0 {
 			return
 		}
@@ -79,7 +80,16 @@ func (c *Client) fetchBaseReplicas(ctx context.Context, r *route) {
 	count := 0
 	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
 		if count < minCount && ctx.Err() == nil {
-			count += len(c.drawCandidates(ctx, r.replicaSet, region, r.replicaSet.BaseCount, r.holders))
+			count += len(c.drawCandidates(ctx, r.replicaSet, region, r.replicaSet.BaseCount, c.listPageHolders(r)))
 		}
 	}
+}
+
+// listPageHolders returns the holders of r that have answered the client, nearest first.
+func (c *Client) listPageHolders(r *route) []netip.AddrPort {
+	holders := slices.DeleteFunc(slices.Clone(r.holders), func(holder netip.AddrPort) bool { return c.engine.GetPeer(holder).RoundTrip == 0 })
+	slices.SortFunc(holders, func(a, b netip.AddrPort) int {
+		return cmp.Compare(c.engine.GetPeer(a).RoundTrip, c.engine.GetPeer(b).RoundTrip)
+	})
+	return holders
 }

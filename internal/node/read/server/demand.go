@@ -19,8 +19,8 @@ const (
 	// The rest of the budget covers liars, failures, uneven load and its children.
 	targetBytesPerSecond = 1_300_000 / 8
 	// Replicas of minSlowPopulation records take seconds to start. Such a topic has surgeReserveFactor
-	// times as many, as far as they are direct replicas.
-	minSlowPopulation, surgeReserveFactor = 8192, 1.75
+	// times as many, up to maxReserveFactor times the direct replicas. Their budgets then cover six times the load.
+	minSlowPopulation, surgeReserveFactor, maxReserveFactor = 8192, 3, 2
 	// A split topic starts its reserve at replicasPerLookup for each lookup per second in a region.
 	replicasPerLookup = 2
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
@@ -248,13 +248,13 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	if o.bitsPerSecond > 0 && (o.isBusy || !o.isLinkLimited) {
 		bytesPerSecond = min(bytesPerSecond, idleUtilization*float64(max(o.bitsPerSecond, transport.MinBitsPerSecond))/8)
 	}
-	serverCount := int(lookupsPerSecond * float64(lookupLength) / bytesPerSecond)
-	replicaCount := min(max(2*serverCount-o.memberCount/regionCount, 0), serverCount)
+	serverCount := lookupsPerSecond * float64(lookupLength) / bytesPerSecond
+	replicaCount := min(max(2*serverCount-float64(o.memberCount)/float64(regionCount), 0), serverCount)
 	if o.population >= minSlowPopulation {
-		replicaCount = max(replicaCount, min(int(surgeReserveFactor*float64(replicaCount)), follower.CountDirectReplicas(o.cohortSize, regionCount)))
+		replicaCount = max(replicaCount, min(surgeReserveFactor*replicaCount, float64(maxReserveFactor*follower.CountDirectReplicas(o.cohortSize, regionCount))))
 	}
 	if o.isBusy {
 		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))
 	}
-	return max(replicaCount, min(int(replicasPerLookup*lookupsPerSecond), o.reserveCount))
+	return int(max(replicaCount, min(replicasPerLookup*lookupsPerSecond, float64(o.reserveCount))))
 }
