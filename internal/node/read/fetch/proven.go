@@ -80,7 +80,8 @@ func (c *Client) fetchBaseReplicas(ctx context.Context, r *route) {
 	count := 0
 	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
 		if count < minCount && ctx.Err() == nil {
-			count += len(c.drawCandidates(ctx, r.replicaSet, region, r.replicaSet.BaseCount, c.listPageHolders(r)))
+			replicas, _ := r.replicaSet.FetchCandidates(ctx, c.config.Resolver.Lists(), region, 0, r.replicaSet.BaseCount, c.listPageHolders(r)...) // The next region follows.
+			count += len(replicas)
 		}
 	}
 }

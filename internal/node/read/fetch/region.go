@@ -116,11 +116,6 @@ func (c *Client) DrawNearReplicas(ctx context.Context, set *resolver.ReplicaSet,
 	if region < 0 {
 		return nil
 	}
-	return c.drawCandidates(ctx, set, region, replicaCount, holders)
-}
-
-// drawCandidates is DrawNearReplicas for any region. Each candidate is equally likely to be in the result.
-func (c *Client) drawCandidates(ctx context.Context, set *resolver.ReplicaSet, region, replicaCount int, holders []netip.AddrPort) []netip.AddrPort {
 	replicaCount = min(max(replicaCount, 1), set.Lists[region].Length)
 	start := rand.IntN(replicaCount) / epoch.ListPageLength * epoch.ListPageLength
 	drawn, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), region, start, min(start+epoch.ListPageLength, replicaCount), holders...) // The caller has other servers.
