@@ -203,9 +203,12 @@ func (p *IndexProof) AttachHashes(hashes []byte) (*IndexProof, error) {
 	return &attached, nil
 }
 
-// EstimateIndexProofLength returns the typical size in bytes of the proof of a topic with shardCount shards.
-func EstimateIndexProofLength(shardCount int) int {
+// EstimateIndexProofLength returns the typical size in bytes of the pinned proof of a topic with shardCount shards.
+func EstimateIndexProofLength(shardCount int, hasVersion4 bool) int {
 	const fixedLength, entryLength = 600, 56
+	if hasVersion4 && shardCount > 1 {
+		return fixedLength + entryLength + typicalRowLength*shardCount
+	}
 	return fixedLength + entryLength*shardCount
 }
 

@@ -255,7 +255,7 @@ func (f *firstSearch) planPass(ctx context.Context, cause error) *request.Pass {
 func (f *firstSearch) estimateResponseLength() int {
 	const referralLength = 180
 	parameters := &f.client.config.Genesis.Parameters
-	return f.client.config.Resolver.EstimateHeaderLength() + snapshot.EstimateIndexProofLength(max(f.reply.ShardCount, 1)) +
+	return f.client.config.Resolver.EstimateHeaderLength() + snapshot.EstimateIndexProofLength(max(f.reply.ShardCount, 1), f.reply.HasVersion4) +
 		estimateAbsentKeyLength(parameters.CohortSize) + referralLength*min(parameters.CohortCount+1, message.MaxReferralCohortCount)
 }
 

@@ -225,7 +225,7 @@ func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
 			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
-		responseLength: snapshot.EstimateIndexProofLength(r.header.CountShards(r.topic)),
+		responseLength: snapshot.EstimateIndexProofLength(r.header.CountShards(r.topic), r.header.HasVersion4()),
 	}
 	if !slices.ContainsFunc(planned.KnownCohorts, func(known message.KnownCohort) bool { return known.Keys.Count() > 0 }) {
 		planned.responseLength += estimateAbsentKeyLength(r.header.GetSchedule(r.cohort.Index).Size)
