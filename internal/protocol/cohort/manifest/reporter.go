@@ -9,9 +9,9 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/local"
 )
 
-// senderCount coordinators of a shard's cohort report to each root coordinator. With 20% liars, all
-// of them withhold a report with probability 0.2^4 = 0.16%, and the next slot has other senders.
-const senderCount = 4
+// Several coordinators of a shard's cohort report to each root coordinator, and the next slot has other senders. With 20%
+// liars, all withhold a report with probability 0.2^senderCount, so that 13% or 0.5% of the manifests of 86 cohorts lack one.
+const version3SenderCount, version4SenderCount = 4, 6
 
 // repeatSlotCount slots separate the copies of a stale report, which the root cohort can have missed or lost in a restart.
 const repeatSlotCount = 4
@@ -30,12 +30,20 @@ type route struct {
 type Reporter struct {
 	seat   local.Seat
 	routes []route
+	// leaves holds the cohort's leaves of split topics.
+	leaves []epoch.ShardID
 	// headers are those from which routes was derived.
 	headers []*epoch.Header
 }
 
 // NewReporter returns the reporter of seat, which must be a coordinator.
-func NewReporter(seat local.Seat) *Reporter { return &Reporter{seat: seat} }
+func NewReporter(seat local.Seat) *Reporter {
+	r, layout := &Reporter{seat: seat}, &seat.Header.Layout
+	for _, topic := range layout.ListSplitTopics() {
+		r.leaves = append(r.leaves, slices.DeleteFunc(layout.ListLeaves(topic), func(leaf epoch.ShardID) bool { return layout.FindCohort(leaf) != seat.ID.Index })...)
+	}
+	return r
+}
 
 // SendReports sends each proof that is better than the last one of its shard, and repeats a stale one for one longest
 // lease. getProof returns nil for a shard that has no readable certificate. The next repetition is due at deadline.
@@ -87,15 +95,13 @@ func (r *Reporter) computeRepeatTime(route *route) int64 {
 }
 
 func (r *Reporter) listRoutes() (routes []route) {
-	layout := &r.seat.Header.Layout
 	for _, header := range r.headers {
-		for _, topic := range header.Layout.ListSplitTopics() {
-			root := header.FindOwner(epoch.GetRootShard(topic))
-			for _, leaf := range layout.ListLeaves(topic) {
-				added := route{leaf: leaf, root: root, opensAt: header.Cohorts[root.Index].ActivatesAt - epoch.MaxSnapshotAge}
-				if layout.FindCohort(leaf) == r.seat.ID.Index && !slices.Contains(routes, added) {
-					routes = append(routes, added)
-				}
+		for _, leaf := range r.leaves {
+			rootShard := epoch.GetRootShard(leaf.Topic)
+			root := header.FindOwner(rootShard)
+			added := route{leaf: leaf, root: root, opensAt: header.Cohorts[root.Index].ActivatesAt - epoch.MaxSnapshotAge}
+			if header.Layout.IsSplit(rootShard) && !slices.Contains(routes, added) {
+				routes = append(routes, added)
 			}
 		}
 	}
@@ -103,7 +109,10 @@ func (r *Reporter) listRoutes() (routes []route) {
 }
 
 func (r *Reporter) selectRecipients(root *epoch.Cohort, timestamp int64) (seats []int) {
-	coordinatorCount := local.CountCoordinators(r.seat.Cohort)
+	coordinatorCount, senderCount := local.CountCoordinators(r.seat.Cohort), version3SenderCount
+	if r.seat.Header.HasVersion4() {
+		senderCount = version4SenderCount
+	}
 	rotation := int(timestamp / r.seat.Parameters.RoundInterval % epoch.CoordinatorCount)
 	for seat := range local.CountCoordinators(root) {
 		if (seat+r.seat.SeatIndex+senderCount*rotation)%coordinatorCount < senderCount {

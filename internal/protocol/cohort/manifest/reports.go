@@ -3,7 +3,6 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/certificate"
@@ -25,19 +24,48 @@ type reportPool struct {
 	header     *epoch.Header
 	topics     []record.TopicID
 	parameters *epoch.Parameters
-	best       map[epoch.ShardID]snapshot.IndexProof
+	best       map[epoch.ShardID]*snapshot.IndexProof
+	// widths holds the total width of the elements of best, by timestamp.
+	widths map[int64]int
 }
 
 func (p *reportPool) addReport(report *snapshot.IndexProof) error {
 	if !p.isImprovement(report) {
 		return nil
 	}
-	return p.verifyReports([]snapshot.IndexProof{*report})
+	claims, err := p.buildClaims(*report)
+	if err == nil {
+		err = certificate.Verify(claims...)
+	}
+	if err == nil {
+		p.keepReport(*report)
+	}
+	return err
 }
+
+// keepReport replaces the report of the same shard.
+func (p *reportPool) keepReport(report snapshot.IndexProof) {
+	shard := report.Summary.Shard
+	p.removeReport(shard)
+	p.best[shard] = &report
+	p.widths[report.Certificate.Checkpoint.Timestamp] += computeWidth(shard)
+}
+
+func (p *reportPool) removeReport(shard epoch.ShardID) {
+	if held := p.best[shard]; held != nil {
+		delete(p.best, shard)
+		timestamp := held.Certificate.Checkpoint.Timestamp
+		if p.widths[timestamp] -= computeWidth(shard); p.widths[timestamp] == 0 {
+			delete(p.widths, timestamp)
+		}
+	}
+}
+
+func computeWidth(shard epoch.ShardID) int { return snapshot.RootWidth >> (2 * shard.Prefix.Depth()) }
 
 func (p *reportPool) isImprovement(report *snapshot.IndexProof) bool {
 	held, isHeld := p.best[report.Summary.Shard]
-	return report.Summary.Shard.Prefix.IsValid() && p.isRetainable(report) && (!isHeld || report.CompareQuality(&held, p.peer.Now, p.parameters.DefaultLease) > 0)
+	return report.Summary.Shard.Prefix.IsValid() && p.isRetainable(report) && (!isHeld || report.CompareQuality(held, p.peer.Now, p.parameters.DefaultLease) > 0)
 }
 
 // isRetainable reports whether report can hold a live lease, and is not from the future, where it would outrank all later reports.
@@ -66,7 +94,7 @@ func (p *reportPool) verifyReports(reports []snapshot.IndexProof) error {
 	}
 	for i := range reports {
 		if p.isImprovement(&reports[i]) {
-			p.best[reports[i].Summary.Shard] = reports[i]
+			p.keepReport(reports[i])
 		}
 	}
 	return nil
@@ -136,30 +164,37 @@ func (p *reportPool) findPreviousHeader(header *epoch.Header, cohort epoch.Cohor
 }
 
 // selectReports returns the best cover of every topic.
-func (p *reportPool) selectReports() (selected []snapshot.IndexProof) {
-	maps.DeleteFunc(p.best, func(_ epoch.ShardID, report snapshot.IndexProof) bool { return !p.isRetainable(&report) })
-	reports := slices.Collect(maps.Values(p.best)) // selectCover returns position order
-	// A late header can end a cohort before its last report, which would then fail every proposal for one longest lease.
-	reports = slices.DeleteFunc(reports, func(report snapshot.IndexProof) bool {
-		checkpoint := &report.Certificate.Checkpoint
-		return p.peer.Now-checkpoint.Timestamp > epoch.MaxSnapshotAge && !p.wasInService(checkpoint)
-	})
+func (p *reportPool) selectReports() []snapshot.IndexProof {
+	tree := make(reportTree, 2*len(p.best))
+	for shard, report := range p.best {
+		// A late header can end a cohort before its last report, which would then fail every proposal for one longest lease.
+		if checkpoint := &report.Certificate.Checkpoint; !p.isRetainable(report) {
+			p.removeReport(shard)
+		} else if p.peer.Now-checkpoint.Timestamp <= epoch.MaxSnapshotAge || p.wasInService(checkpoint) {
+			tree.addReport(report)
+		}
+	}
+	selected := make([]snapshot.IndexProof, 0, len(p.best))
 	for _, topic := range p.topics {
-		selected = append(selected, selectCover(epoch.GetRootShard(topic), reports, p.peer.Now, p.parameters.DefaultLease)...)
+		selected = tree.appendCover(selected, epoch.GetRootShard(topic), p.peer.Now, p.parameters.DefaultLease)
 	}
 	return selected
 }
 
 // hasAllReports reports whether every position of every topic has a report dated timestamp or later.
-// Overlapping layouts can make it true too early, which only costs freshness.
 func (p *reportPool) hasAllReports(timestamp int64) bool {
-	width := 0
-	for shard := range p.best {
-		if p.best[shard].Certificate.Checkpoint.Timestamp >= timestamp {
-			width += snapshot.RootWidth >> (2 * shard.Prefix.Depth())
+	return p.measureWidth(timestamp) >= snapshot.RootWidth*len(p.topics)
+}
+
+// measureWidth returns the total width of the reports dated since or later. Overlapping layouts count twice,
+// which only costs freshness.
+func (p *reportPool) measureWidth(since int64) (width int) {
+	for timestamp, added := range p.widths {
+		if timestamp >= since {
+			width += added
 		}
 	}
-	return width >= snapshot.RootWidth*len(p.topics)
+	return width
 }
 
 // prefetchDescriptors requests the descriptors of the cohorts that report under header.

@@ -36,7 +36,7 @@ func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, 
 	checkpoint := buildCheckpoint(seat, timestamp, index)
 	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
 	proposal := buildProposal(seat.Header, listTopics(seat), reports)
-	deliveredAt := seat.Peer.Now + estimateDelivery(seat.Cohort, proposal)
+	deliveredAt := seat.Peer.Now + estimateDelivery(seat, proposal)
 	t := &turn{
 		seat:         seat,
 		proposal:     signMessage(seat, message.ManifestMessage{Timestamp: timestamp, Proposal: proposal}),
@@ -53,9 +53,11 @@ func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, 
 		seat.Peer.Send(seat.Cohort, coordinators, signMessage(seat, message.ManifestMessage{Timestamp: timestamp}))
 	}
 	// The coordinator's own copy tells its voter of the proposal whatever the relays do.
-	recipients := append(planRelays(seat.Cohort, t.proposal.Manifest).listRelays(), seat.SeatIndex)
-	slices.Sort(recipients)
-	seat.Peer.Send(seat.Cohort, slices.Compact(recipients), t.proposal)
+	recipients := planRelays(seat, t.proposal.Manifest).listRelays()
+	if !slices.Contains(recipients, seat.SeatIndex) {
+		recipients = append(recipients, seat.SeatIndex)
+	}
+	seat.Peer.Send(seat.Cohort, recipients, t.proposal)
 	return t
 }
 
@@ -112,7 +114,7 @@ func (t *turn) retransmitProposal() {
 	silent := local.ListOtherSeats(cohort, t.voters)
 	peer.Random.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
 	proposal := t.proposal.Manifest.Proposal
-	copyCount := max(countRelays(cohort), countDirectCopies(proposal), 1)
+	copyCount := max(countRelays(t.seat), countDirectCopies(proposal), 1)
 	recipients := silent[:min(copyCount, len(silent))]
 	peer.Send(cohort, recipients, t.proposal)
 	t.retransmitAt += int64(len(recipients) * proposal.Length() / uplinkRate)
