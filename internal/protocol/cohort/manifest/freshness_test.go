@@ -18,7 +18,7 @@ const (
 	// distributionDelay is the time in which a manifest gets from the members through the replicas to a seeker, in milliseconds.
 	distributionDelay = 1_400
 	// runSlotCount slots include five replacements of every cohort.
-	runSlotCount = 208
+	runSlotCount = 5 * rotationGroupCount * rotationSlotCount
 	// ageStep is the resolution of the measured ages, in milliseconds.
 	ageStep = 20
 )

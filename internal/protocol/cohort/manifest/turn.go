@@ -13,6 +13,8 @@ import (
 const (
 	// retransmitInterval exceeds the three hops from a coordinator through a relay and back.
 	retransmitInterval = 700
+	// Once a majority has voted, the proposal has left the uplink. After voteIdleTimeout without a vote, relays have probably failed.
+	voteIdleTimeout = 200
 	// turnTimeout is how long a coordinator collects votes once it has sent its proposal.
 	turnTimeout = 3_000
 	// lingerPercent of a slot is spent on votes beyond the quorum. Each absent signer costs every seeker a key.
@@ -27,9 +29,11 @@ type turn struct {
 	collector    *certificate.Collector
 	voters       certificate.Bitmap
 	retransmitAt int64
-	decidesAt    int64
-	endsAt       int64
-	isDecided    bool
+	// hasRetransmitted is set once direct copies were due.
+	hasRetransmitted bool
+	decidesAt        int64
+	endsAt           int64
+	isDecided        bool
 }
 
 func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
@@ -76,6 +80,9 @@ func (t *turn) handleVote(m *message.ManifestMessage) error {
 	t.collector.Add(m.Sender, m.Vote.Signature)
 	switch now := t.seat.Peer.Now; {
 	case t.countMissingVotes() > 0:
+		if !t.hasRetransmitted && 2*t.voters.Count() > len(t.seat.Cohort.Members) {
+			t.retransmitAt = now + voteIdleTimeout
+		}
 	case t.voters.Count() == len(t.seat.Cohort.Members):
 		t.decidesAt = now
 	default:
@@ -107,7 +114,7 @@ func (t *turn) retransmitProposal() {
 	if peer.Now < t.retransmitAt {
 		return
 	}
-	t.retransmitAt = peer.Now + retransmitInterval
+	t.retransmitAt, t.hasRetransmitted = peer.Now+retransmitInterval, true
 	if t.countMissingVotes() <= 0 {
 		return
 	}
