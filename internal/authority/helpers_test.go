@@ -133,6 +133,7 @@ type peerOptions struct {
 	isSeatless bool
 	// isBehindNAT makes the peer ignore every socket that it has not contacted.
 	isBehindNAT bool
+	versions    *epoch.VersionRange
 }
 
 func (n *network) startPeer(options peerOptions) *testPeer {
@@ -150,7 +151,7 @@ func (n *network) startPeer(options peerOptions) *testPeer {
 	requireSuccess(n.t, err)
 	p.config = enrollment.Config{
 		Genesis: n.genesis, Client: rpc.NewClient(p.endpoint, n.genesis.NetworkID()), Mux: mux,
-		IdentityKey: identityKey, Invitation: options.invitation, OnAnnouncement: p.recordAnnouncement,
+		IdentityKey: identityKey, Invitation: options.invitation, OnAnnouncement: p.recordAnnouncement, Versions: options.versions,
 	}
 	if !options.isSeatless {
 		p.config.SeatKey = certificate.GenerateKey()

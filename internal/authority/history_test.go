@@ -145,8 +145,14 @@ func TestRestoredAuthoritySuppliesTheDescriptorsOfTheRunningCohorts(t *testing.T
 func TestCurrentGenesisHasNoRetirementsAfterAReturnToVersion2(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, nil)
+	n.genesis.ProtocolVersion = epoch.Version3 // Its peers keep it from activating version 4, from which there is no return.
+	requireSuccess(t, n.genesis.Finalize())
 	n.startAuthorities(0)
-	n.startPeers(4)[0].waitForGeneration(t, 1)
+	var peer *testPeer
+	for range 4 {
+		peer = n.startPeer(peerOptions{versions: &epoch.VersionRange{Min: epoch.MinProtocolVersion, Max: epoch.Version3}})
+	}
+	peer.waitForGeneration(t, 1)
 	n.growNetwork(2)
 	n.enact(ledger.Proposal{Action: ledger.ActionSet, Name: ledger.ProtocolVersionName, Value: "2"}, 0, 1)
 	waitUntil(t, "the previous release could read the genesis file", func() bool {

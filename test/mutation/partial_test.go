@@ -27,7 +27,7 @@ func drawWholeCount() overlay.Edit {
 }
 
 func ignoreIncompleteShards() overlay.Edit {
-	return overlay.ReplaceText(seekerPath, "(entry.Incomplete || r.Coverage < 1", "(r.Coverage < 1")
+	return overlay.ReplaceText(seekerPath, "(!entry.IsBounded() || r.Coverage < 1", "(r.Coverage < 1")
 }
 
 // listPartialMutants returns the defects of partial samples that the checker must find in a run.
@@ -44,7 +44,7 @@ func listPartialMutants() []mutant {
 		name:  "partial sample takes its whole count from one shard",
 		edits: []overlay.Edit{drawWholeCount()},
 		// For 20 of every 40 s, each manifest reports one shard.
-		stimulus: []overlay.Edit{overlay.PrependStatements(manifestPath, "buildIndex",
+		stimulus: []overlay.Edit{overlay.PrependStatements(manifestPath, "reportPool.buildIndex",
 			"if len(reports) > 1 && reports[0].Certificate.Checkpoint.Timestamp/20_000%2 == 0 { reports = reports[:1] }")},
 		overrides: []string{allowPartial},
 		expected:  checker.CheckPartialCoverage,
@@ -78,12 +78,16 @@ func TestRemovingAnyRuleOfPartialSamplesFailsItsTest(t *testing.T) {
 		"verified servers":  {overlay.ReplaceText(fetchPath, "return r.hasDescriptor && ", "return "), seekerPath, "TestSearchWithoutTheDescriptorConfirmsNoStall"},
 		"whole wave":        {overlay.ReplaceText(fetchPath, "max(timeout-time.Since(s.verifiedPassAt), 0)", "0 * timeout"), seekerPath, "TestFastestLiarsCannotForceAPartialSample"},
 		"first offer":       {overlay.ReplaceText(fetchPath, "< recentSlotCount*c.getRoundInterval()", "< stallLifetime"), seekerPath, "TestFastestLiarsCannotHideAHeal"},
-		"sparse shards":     {overlay.ReplaceText(seekerPath, "r.Coverage < 1 && isSparse", "r.Coverage < 0 && isSparse"), seekerPath, "TestLiarsChoiceAmongSparseShardsHasNoBound"},
-		"repeated search":   {overlay.ReplaceText(fetchPath, "time.Since(s.confirmedAt) >= c.getRoundInterval()", "false"), seekerPath, "TestLiarsCannotProlongAStall"},
-		"last report":       {overlay.ReplaceText(manifestPath, "<= p.parameters.MaxLease", "<= epoch.MaxSnapshotAge"), manifestPath, "TestManifestKeepsAStalledShard"},
-		"repeated report":   {overlay.ReplaceText(manifestPath, "isImproved || peer.Now >= r.computeRepeatTime(route)", "isImproved"), manifestPath, "TestNewRootCohortGetsTheStalledShards"},
+		"flagged gap":       {overlay.ReplaceText(snapshotPath, "e.IsGapSettled && !e.IsFlagged", "e.IsGapSettled"), seekerPath, "TestOnlyAnUnflaggedSettledGapIsBounded"},
+		"settling time": {
+			overlay.ReplaceText(cohortPath+"handover", "gap.RecoversAt+a.scope.Parameters.MaxLease", "gap.RecoversAt"), cohortPath + "seat", "TestGapSettlesAcrossHandovers",
+		},
+		"sparse shards":   {overlay.ReplaceText(seekerPath, "r.Coverage < 1 && isSparse", "r.Coverage < 0 && isSparse"), seekerPath, "TestLiarsChoiceAmongSparseShardsHasNoBound"},
+		"repeated search": {overlay.ReplaceText(fetchPath, "time.Since(s.confirmedAt) >= c.getRoundInterval()", "false"), seekerPath, "TestLiarsCannotProlongAStall"},
+		"last report":     {overlay.ReplaceText(manifestPath, "<= p.parameters.MaxLease", "<= epoch.MaxSnapshotAge"), manifestPath, "TestManifestKeepsAStalledShard"},
+		"repeated report": {overlay.ReplaceText(manifestPath, "isImproved || peer.Now >= r.computeRepeatTime(route)", "isImproved"), manifestPath, "TestNewRootCohortGetsTheStalledShards"},
 		"backup's recency": {
-			overlay.ReplaceText(manifestPath, "snapshot.ComputeRecency(aged, now, parameters.DefaultLease) >", "0 >"), manifestPath, "TestBackupRestoresTheShardsThatALiarOmits",
+			overlay.ReplaceText(manifestPath, "snapshot.ComputeRecency(aged, now, parameters.DefaultLease) <=", "0 <="), manifestPath, "TestBackupRestoresTheShardsThatALiarOmits",
 		},
 		"fresh fallback": {overlay.ReplaceText(manifestPath, "plan.timestamp/interval%2 == 0", "true"), manifestPath, "TestUnverifiableStaleReportDoesNotStopManifests"},
 		"best manifest":  {overlay.ReplaceText(manifestPath, "rate(c) > rate(best)", "rate(c) < 0"), manifestPath, "TestViewKeepsTheBestManifestWhateverItsAge"},

@@ -86,7 +86,12 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
 		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
-	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
+	changed := l.previewAssignment(proposal)
+	if l.Policy().HasVersion4() && !changed.HasVersion4() {
+		return fmt.Errorf("%w: %s=%d: a network cannot return from version %d, because older programs cannot read its records and seals",
+			errors.ErrUnsupported, ProtocolVersionName, changed.ProtocolVersion, epoch.Version4)
+	}
+	return l.checkRemainingRoster(changed, l.Policy().HasVersion3())
 }
 
 // CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the

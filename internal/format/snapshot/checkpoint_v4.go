@@ -10,12 +10,11 @@ import (
 	"example.com/cohortnet/internal/format/record"
 )
 
-// A checkpoint of protocol version 4 is an array of the cohort, the timestamp, the root, the kind, the gap state and
-// a pair of the leaf root and the rest. The rest is an array of the fields that only members need, or the digest of that array.
-// The rest replaces the pair if the leaf root is zero.
+// A checkpoint of protocol version 4 is an array of the cohort, the timestamp, the root, the record count, the kind, the gap state,
+// the leaf root or null, and the rest. The rest is an array of the fields that only members need, or the digest of that array.
 const (
-	version4FieldCount = 6
-	restFieldCount     = 4
+	version4FieldCount = 8
+	restFieldCount     = 3
 )
 
 // GapState says whether a state can lack records that a predecessor saved.
@@ -45,7 +44,7 @@ func (c *Checkpoint) setGapState(state GapState) {
 	c.HasGap, c.IsGapSettled = state != GapNone, state == GapSettled
 }
 
-// IsRestOmitted reports whether RestDigest replaces RecordCount, Vector, Batch and Inventory.
+// IsRestOmitted reports whether RestDigest replaces Vector, Batch and Inventory.
 func (c *Checkpoint) IsRestOmitted() bool { return c.RestDigest != merkle.Hash{} }
 
 // OmitRest returns c in the form that lookups and reports carry, which has the same signatures.
@@ -57,7 +56,7 @@ func (c *Certificate) OmitRest() *Certificate {
 	short := *c
 	checkpoint := &short.Checkpoint
 	checkpoint.RestDigest = checkpoint.computeRestDigest()
-	checkpoint.RecordCount, checkpoint.Vector, checkpoint.Batch, checkpoint.Inventory = 0, Vector{}, BatchID{}, merkle.Hash{}
+	checkpoint.Vector, checkpoint.Batch, checkpoint.Inventory = Vector{}, BatchID{}, merkle.Hash{}
 	return &short
 }
 
@@ -74,7 +73,7 @@ func (c *Checkpoint) computeIndexDigest() merkle.Hash {
 		return c.indexDigest
 	}
 	rest := c.computeRestDigest()
-	return codec.ComputeDigest("cohortnet/checkpoint-index/1", c.Root[:], rest[:])
+	return codec.ComputeDigest("cohortnet/checkpoint-index/1", c.Root[:], c.RecordCount, rest[:])
 }
 
 func (c *Checkpoint) computeVersion4Digest(network record.NetworkID) merkle.Hash {
@@ -83,15 +82,16 @@ func (c *Checkpoint) computeVersion4Digest(network record.NetworkID) merkle.Hash
 }
 
 func (c *Checkpoint) appendRest(w codec.Writer) codec.Writer {
-	return c.appendLaneFields(w.AppendArray(restFieldCount).AppendUint(uint64(c.RecordCount)))
+	return c.appendLaneFields(w.AppendArray(restFieldCount))
 }
 
 func (c *Checkpoint) appendVersion4(w codec.Writer) codec.Writer {
-	w = c.appendSubject(w.AppendArray(version4FieldCount)).AppendUint(uint64(c.Kind)).AppendUint(uint64(c.GetGapState()))
+	var leafRoot []byte
 	if c.LeafRoot != (merkle.Hash{}) {
-		w = w.AppendArray(2).AppendBytes(c.LeafRoot[:])
+		leafRoot = c.LeafRoot[:]
 	}
-	if c.IsRestOmitted() {
+	w = c.appendSubject(w.AppendArray(version4FieldCount)).AppendUint(uint64(c.RecordCount))
+	if w = w.AppendUint(uint64(c.Kind)).AppendUint(uint64(c.GetGapState())).AppendBytes(leafRoot); c.IsRestOmitted() {
 		return w.AppendBytes(c.RestDigest[:])
 	}
 	return c.appendRest(w)
@@ -101,29 +101,21 @@ func (c *Checkpoint) decodeVersion4(data []byte) error {
 	r := codec.NewReader(data)
 	r.ReadArray(version4FieldCount)
 	c.readSubject(r)
-	c.IsVersion4, c.Kind = true, Kind(r.ReadUint(math.MaxUint8))
+	c.IsVersion4, c.RecordCount, c.Kind = true, uint32(r.ReadUint(math.MaxUint32)), Kind(r.ReadUint(math.MaxUint8))
 	c.setGapState(GapState(r.ReadUint(uint64(GapSettled))))
-	err := c.decodeLastField(r.ReadRaw())
+	if !r.SkipNull() {
+		if r.CopyBytes(c.LeafRoot[:]); c.LeafRoot == (merkle.Hash{}) {
+			return fmt.Errorf("%w: checkpoint has a leaf root that is truncated or zero", codec.ErrMalformed)
+		}
+	}
+	err := c.decodeRest(r.ReadRaw())
 	return cmp.Or(r.Finish(), err)
-}
-
-func (c *Checkpoint) decodeLastField(data []byte) error {
-	if !codec.IsArrayOf(data, 2) {
-		return c.decodeRest(data)
-	}
-	r := codec.NewReader(data)
-	r.ReadArray(2)
-	if r.CopyBytes(c.LeafRoot[:]); c.LeafRoot == (merkle.Hash{}) {
-		return fmt.Errorf("%w: checkpoint lists a leaf root that is zero", codec.ErrMalformed)
-	}
-	return cmp.Or(c.decodeRest(r.ReadRaw()), r.Finish())
 }
 
 func (c *Checkpoint) decodeRest(data []byte) error {
 	r := codec.NewReader(data)
-	if isArrayOf(data, restFieldCount) {
+	if codec.IsArrayOf(data, restFieldCount) {
 		r.ReadArray(restFieldCount)
-		c.RecordCount = uint32(r.ReadUint(math.MaxUint32))
 		c.readLaneFields(r)
 	} else if r.CopyBytes(c.RestDigest[:]); !c.IsRestOmitted() {
 		return fmt.Errorf("%w: checkpoint has neither its remaining fields nor their digest", codec.ErrMalformed)

@@ -15,6 +15,9 @@ func (e *ManifestEntry) Width() int { return RootWidth >> (2 * e.Prefix.Depth())
 // IsReported reports whether e describes a certified shard. Other entries only complete a manifest's cover.
 func (e *ManifestEntry) IsReported() bool { return e.Timestamp != 0 }
 
+// IsBounded reports whether the shard held every connected provider: it is complete, or its only defect is a settled gap.
+func (e *ManifestEntry) IsBounded() bool { return !e.Incomplete || e.IsGapSettled && !e.IsFlagged }
+
 // ComputeReportedWidth returns the total Width of the entries that describe a certified shard.
 func ComputeReportedWidth(entries []ManifestEntry) (width int) {
 	for i := range entries {
@@ -42,12 +45,18 @@ type Quality struct {
 	UsableFraction float64
 	// OldestTimestamp is the oldest timestamp of those shards, or 0 if there are none.
 	OldestTimestamp int64
+	// SettledFraction is the share that lies in fresh shards that are bounded, but not complete.
+	SettledFraction float64
 }
 
 // RateEntries returns the quality of entries at the time now.
 func RateEntries(entries []ManifestEntry, now int64) (quality Quality) {
 	for i := range entries {
-		if entry := &entries[i]; !entry.Incomplete && now-entry.Timestamp <= epoch.MaxSnapshotAge {
+		switch entry := &entries[i]; {
+		case !entry.IsBounded() || now-entry.Timestamp > epoch.MaxSnapshotAge:
+		case entry.Incomplete:
+			quality.SettledFraction += float64(entry.Width()) / RootWidth
+		default:
 			quality.UsableFraction += float64(entry.Width()) / RootWidth // exact: a power of two
 			if quality.OldestTimestamp == 0 || entry.Timestamp < quality.OldestTimestamp {
 				quality.OldestTimestamp = entry.Timestamp
@@ -59,17 +68,19 @@ func RateEntries(entries []ManifestEntry, now int64) (quality Quality) {
 
 // IsBetterThan reports whether q covers more than other, or as much with fresher data.
 func (q Quality) IsBetterThan(other Quality) bool {
-	if q.UsableFraction != other.UsableFraction {
-		return q.UsableFraction > other.UsableFraction
-	}
-	return q.OldestTimestamp > other.OldestTimestamp
+	return cmp.Or(q.CompareCoverage(other), cmp.Compare(q.OldestTimestamp, other.OldestTimestamp)) > 0
+}
+
+// CompareCoverage orders qualities by their usable fraction, and then by their settled fraction.
+func (q Quality) CompareCoverage(other Quality) int {
+	return cmp.Or(cmp.Compare(q.UsableFraction, other.UsableFraction), cmp.Compare(q.SettledFraction, other.SettledFraction))
 }
 
 // CompareEntries is positive if entries serve a seeker better than other at now, and negative if worse. It compares
-// the usable fraction, then the recency unless both are complete, and then the oldest usable shard.
+// the usable and the settled fraction, then the recency unless both are complete, and then the oldest usable shard.
 func CompareEntries(entries, other []ManifestEntry, now, defaultLease int64) int {
 	quality, otherQuality := RateEntries(entries, now), RateEntries(other, now)
-	order := cmp.Compare(quality.UsableFraction, otherQuality.UsableFraction)
+	order := quality.CompareCoverage(otherQuality)
 	if order == 0 && quality.UsableFraction < 1 {
 		order = cmp.Compare(ComputeRecency(entries, now, defaultLease), ComputeRecency(other, now, defaultLease))
 	}

@@ -41,3 +41,19 @@ func TestManifestsAreRatedByUsableFractionThenRecency(t *testing.T) {
 		}
 	}
 }
+
+// During a handover, the seal with a settled gap competes with the successor's first checkpoint, whose gap is open.
+func TestFreshSettledGapOutranksNewerUnboundedShard(t *testing.T) {
+	const now, defaultLease = 100_000, 300_000
+	settled := snapshot.ManifestEntry{Prefix: epoch.RootPrefix, Timestamp: now - epoch.MaxSnapshotAge, Incomplete: true, HasGap: true, IsGapSettled: true}
+	open, flagged, stale := settled, settled, settled
+	open.Timestamp, open.IsGapSettled = now, false
+	flagged.Timestamp, flagged.IsFlagged = now, true
+	stale.Timestamp--
+	complete := snapshot.ManifestEntry{Prefix: epoch.RootPrefix, Timestamp: settled.Timestamp}
+	for _, pair := range [][2]snapshot.ManifestEntry{{settled, open}, {settled, flagged}, {open, stale}, {complete, settled}} {
+		if snapshot.CompareEntries(pair[:1], pair[1:], now, defaultLease) <= 0 {
+			t.Errorf("expected %+v to outrank %+v", pair[0], pair[1])
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 // certificationSeconds bounds the time from a shard's timestamp until its records are fixed.
 const certificationSeconds = 8
 
-// PartialTally accumulates the bounded, unfiltered samples of one topic that have a stale or missing shard.
+// PartialTally accumulates the bounded, unfiltered samples of one topic that have a stale or missing shard, or a settled gap.
 //
 // Each record of the covered shards may be drawn with the chance that the result states, and returned if its
 // lease lasts. Both counters compare the returned records with that upper limit.
@@ -45,14 +45,31 @@ func (c *lookupCheck) checkPartial() {
 	}
 	for _, s := range covered {
 		second := c.truth.getSecond(c.Bound.CoveredShards[s.prefix])
-		c.checkShardCounts([]shard{s}, c.truth.getPopulation(c.topic, Interval{second, second + certificationSeconds}))
+		if population := c.truth.getPopulation(c.topic, Interval{second, second + certificationSeconds}); slices.Contains(c.Bound.SettledShards, s.prefix) {
+			c.checkSettledCount(s, population, second)
+		} else {
+			c.checkShardCounts([]shard{s}, population)
+		}
 	}
 	// A complete snapshot's lapsed leases are replaced, even if its sample ends partial.
-	isStale := func(s shard) bool {
-		return c.Start.Sub(c.Bound.CoveredShards[s.prefix]) > visibilityDelay+clockAllowance
+	isIncomplete := func(s shard) bool {
+		return c.Start.Sub(c.Bound.CoveredShards[s.prefix]) > visibilityDelay+clockAllowance || slices.Contains(c.Bound.SettledShards, s.prefix)
 	}
-	if !c.Filtered && c.Count > 0 && !c.truth.options.LostHistories && (c.Bound.Coverage < 1 || slices.ContainsFunc(covered, isStale)) {
+	if !c.Filtered && c.Count > 0 && !c.truth.options.LostHistories && (c.Bound.Coverage < 1 || slices.ContainsFunc(covered, isIncomplete)) {
 		c.tallyPartial(covered)
+	}
+}
+
+// checkSettledCount is checkShardCounts for a shard with a settled gap, dated in second. It need not
+// reflect the writes that a predecessor saved, but it must list every connected provider.
+func (c *lookupCheck) checkSettledCount(s shard, population *population, second int) {
+	first, end := c.topic.findFirstIndex(s.first), c.topic.findFirstIndex(s.end)
+	if runningCount := population.running.countRange(first, end); s.populationCount < runningCount {
+		c.failf(CheckExcludedProvider, "prefix=%q has a settled gap and population=%d, but %d providers are running", s.prefix, s.populationCount, runningCount)
+	}
+	maximum := c.truth.countSurvivors(c.topic, survivorKey{s.first, s.end, second, second}).providerCount
+	if s.populationCount > maximum && !c.truth.options.LostHistories {
+		c.failf(CheckInflatedCount, "prefix=%q population=%d, expected at most %d", s.prefix, s.populationCount, maximum)
 	}
 }
 

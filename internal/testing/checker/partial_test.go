@@ -88,3 +88,33 @@ func TestPartialSamplesMustKeepTheirBound(t *testing.T) {
 		})
 	}
 }
+
+func TestSettledGapMayLackOnlyDisconnectedProviders(t *testing.T) {
+	t.Parallel()
+	// omitProvider lists a bounded shard without a fourth, saved provider.
+	omitProvider := func(isSettled, isRunning bool) func(*listingFixture) {
+		return func(f *listingFixture) {
+			provider := f.addProvider(false)
+			if f.saveRecord(provider, 0, modelLease); isRunning {
+				f.writeIntent(provider, 0, true)
+				for _, listed := range f.providers[:3] {
+					f.writeIntent(listed, 0, true)
+				}
+			}
+			f.markPartial()
+			f.lookup.Bound = &history.Bound{Coverage: 1, IsBounded: true, CoveredShards: map[string]history.Time{"": f.lookup.SnapshotTime}}
+			if isSettled {
+				f.lookup.Bound.SettledShards = []string{""}
+			}
+		}
+	}
+	runListingTests(t, []listingTest{
+		{"disconnected provider", "", omitProvider(true, false)},
+		{"without a settled gap", CheckDeflatedCount, omitProvider(false, false)},
+		{"connected provider", CheckExcludedProvider, omitProvider(true, true)},
+		{"inflated count", CheckInflatedCount, func(f *listingFixture) {
+			omitProvider(true, false)(f)
+			f.lookup.Shards[""] = 5
+		}},
+	})
+}

@@ -48,19 +48,24 @@ type population struct {
 	// saved holds the providers that a receipt puts in every complete snapshot. required adds the
 	// running ones, except those in unsigned, which have no record that a snapshot could count.
 	saved, required, unsigned, possible bitset
-	requiredCount, requiredFaultyCount  int
-	possibleCount, possibleFaultyCount  int
-	lapsingCount                        int
+	// running holds the providers that were running and connected, which even a shard with a settled gap must list.
+	running                            bitset
+	requiredCount, requiredFaultyCount int
+	possibleCount, possibleFaultyCount int
+	lapsingCount                       int
 }
 
 func (t *topic) computePopulation(visibleAt, returnedAt history.Time) *population {
 	size := len(t.providers)
-	result := &population{saved: newBitset(size), required: newBitset(size), unsigned: newBitset(size), possible: newBitset(size)}
+	result := &population{saved: newBitset(size), required: newBitset(size), unsigned: newBitset(size), possible: newBitset(size), running: newBitset(size)}
 	for index, provider := range t.providers {
 		state := provider.getLiveness(visibleAt, returnedAt)
 		isRunning := provider.isRunning(visibleAt, returnedAt)
 		if state.required {
 			result.saved.add(index)
+		}
+		if isRunning {
+			result.running.add(index)
 		}
 		if isRunning && !state.possible {
 			result.unsigned.add(index)

@@ -206,6 +206,8 @@ type Bound struct {
 	IsBounded bool    `json:"bounded"`
 	// CoveredShards maps the prefix of each shard that counts toward Coverage to the time of its certificate.
 	CoveredShards map[string]Time `json:"covered_shards"`
+	// SettledShards lists the prefixes of the covered shards that have a settled gap.
+	SettledShards []string `json:"settled_shards,omitempty"`
 }
 
 // Resource is a sample of one process, to be taken about every 2 s and at exit.

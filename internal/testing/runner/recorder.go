@@ -84,6 +84,9 @@ func convertBound(result *seeker.Result) *history.Bound {
 	for index, shard := range result.Shards {
 		if result.IsCovered(index) {
 			bound.CoveredShards[shard.Prefix.String()] = history.Time(time.UnixMilli(shard.Timestamp).UnixMicro())
+			if result.HasSettledGap(index) {
+				bound.SettledShards = append(bound.SettledShards, shard.Prefix.String())
+			}
 		}
 	}
 	return bound

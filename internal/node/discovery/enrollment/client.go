@@ -35,6 +35,8 @@ type Config struct {
 	PublicPort uint16
 	// Invitation is the text form of an Invitation, or empty.
 	Invitation string
+	// Versions, if not nil, replaces epoch.GetSupportedVersions in check-ins, so that the peer counts as an older release.
+	Versions *epoch.VersionRange
 	// StartClockReading, if not nil, is clock.Clock.StartReading.
 	StartClockReading func() func(authority record.PublicKey, timestamp int64)
 	// OnAnnouncement receives unverified announcements, concurrently and with duplicates. It must not block.
@@ -70,7 +72,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, endConfiguration: func() {}, changed: make(chan struct{})}
 	c.template.Key = record.GetPublicKey(config.IdentityKey)
 	c.template.RunID = rand.Uint32()
-	c.template.Versions = epoch.GetSupportedVersions()
+	c.template.Versions = *cmp.Or(config.Versions, new(epoch.GetSupportedVersions()))
 	if err := c.attachInvitation(); err != nil {
 		return nil, err
 	}

@@ -34,6 +34,9 @@ func (r *Result) newSampler(query sampling.Query) *sampling.Sampler {
 // IsCovered reports whether r.Shards[shard] counts toward the Coverage of a partial result.
 func (r *Result) IsCovered(shard int) bool { return r.covered[shard].IsReported() }
 
+// HasSettledGap reports whether r.Shards[shard] is covered, and can lack records only because of a settled gap or a flag.
+func (r *Result) HasSettledGap(shard int) bool { return r.covered[shard].IsGapSettled }
+
 // setBound sets SnapshotAge, Coverage and IsBounded from the final faults of r.
 func (r *Result) setBound() {
 	r.SnapshotAge = max(r.CheckedAt-epoch.ClockAllowance-r.SnapshotTime, 0)
@@ -42,11 +45,11 @@ func (r *Result) setBound() {
 		return
 	}
 	r.Coverage = float64(snapshot.ComputeReportedWidth(r.covered)) / snapshot.RootWidth
-	// Liars can have kept the other providers out of an incomplete shard, and a corrupt cohort can certify any count.
+	// Liars can have kept the other providers out of a flagged shard or an open gap, and a corrupt cohort can certify any count.
 	// The counts do not show how many providers of a shard match a filter.
 	mayLackProviders := func(entry snapshot.ManifestEntry) bool {
 		isSparse := r.isFiltered || entry.Count < minSelectedShardCount
-		return entry.IsReported() && (entry.Incomplete || r.Coverage < 1 && isSparse)
+		return entry.IsReported() && (!entry.IsBounded() || r.Coverage < 1 && isSparse)
 	}
 	r.IsBounded = !slices.ContainsFunc(r.covered, mayLackProviders) &&
 		!slices.ContainsFunc(r.Faults, func(fault Fault) bool { return fault.Reason == ReasonInvalid })

@@ -157,3 +157,20 @@ func TestLiarsChoiceAmongSparseShardsHasNoBound(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnUnflaggedSettledGapIsBounded(t *testing.T) {
+	runOnEachRoute(t, 30, func(t *testing.T, network *readnet.Network) {
+		options := seeker.SampleOptions{Count: 10}
+		for _, isFlagged := range []bool{false, true} {
+			network.SetCondition(readnet.Condition{IsRecovering: true, IsGapSettled: true, IsFlagged: isFlagged})
+			time.Sleep(2 * visibilityBound)
+			result := requirePartial(t, network.NewSeeker(), network.Topic, options)
+			if isFlagged && len(result.Shards) == 1 {
+				continue // readnet flags only the entries of a manifest
+			}
+			if result.IsBounded == isFlagged || result.Coverage != 1 || len(result.Providers) != 10 {
+				t.Errorf("isFlagged=%t: isBounded=%t, coverage=%g, providerCount=%d", isFlagged, result.IsBounded, result.Coverage, len(result.Providers))
+			}
+		}
+	})
+}

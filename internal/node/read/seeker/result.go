@@ -96,7 +96,7 @@ type Result struct {
 	// Coverage is the share of the topic's positions whose shards the snapshot holds, with an age below the
 	// longest lease. A sample draws that share of its count. It is 1 in a complete result.
 	Coverage float64
-	// IsBounded is set if no covered shard is incomplete or corrupt, and liars cannot have chosen shards with few
+	// IsBounded is set if no covered shard is flagged, corrupt or has an open gap, and liars cannot have chosen shards with few
 	// honest matches. A provider's chance in a sample is then at most count × Coverage over the matching
 	// providers of those shards, whatever its lease.
 	IsBounded bool

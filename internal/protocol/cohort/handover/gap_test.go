@@ -173,3 +173,15 @@ func TestFlagIsInheritedOnlyWithoutCompleteSealOfSameSource(t *testing.T) {
 		}
 	}
 }
+
+// The fenced predecessor never certified, so nobody has served the gap of its own predecessor before.
+func TestGapOfAnAncestorSettlesNoEarlierThanThatOfThePredecessor(t *testing.T) {
+	c := newChain()
+	inheritance := buildInheritance(c.newImport(4, handover.KindAncestry, 3), c.newFence(4))
+	settlesAt := startTime + c.Parameters.MaxLease + 60_000
+	for timestamp, expected := range map[int64]bool{startTime: false, settlesAt - 1: false, settlesAt: true, startTime + 2*headerLifetime: false} {
+		if gaps := c.ListGaps(inheritance, timestamp); c.AreSettled(gaps, timestamp) != expected {
+			t.Errorf("time=%d: gaps=%v, expected isSettled=%t", timestamp-startTime, gaps, expected)
+		}
+	}
+}

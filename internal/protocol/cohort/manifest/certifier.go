@@ -50,7 +50,7 @@ func NewCertifier(seat local.Seat) *Certifier {
 	if len(topics) == 0 {
 		return nil
 	}
-	reports := &reportPool{peer: seat.Peer, header: seat.Header, topics: topics, parameters: seat.Parameters, best: map[epoch.ShardID]*snapshot.IndexProof{}, widths: map[int64]int{}}
+	reports := newReportPool(seat)
 	view := &View{topics: topics, defaultLease: seat.Parameters.DefaultLease}
 	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, verifyProposal: reports.verifyProposal, ballots: map[ballotKey]*ballot{}, view: view}}
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {

@@ -91,11 +91,7 @@ func listManifests(topics []record.TopicID, reports []snapshot.IndexProof) (mani
 func (p *reportPool) buildIndex(reports []snapshot.IndexProof) (index snapshot.State, _ error) {
 	manifests, err := listManifests(p.topics, reports)
 	for i, entries := range manifests {
-		if p.header.HasVersion4() {
-			index = index.SetCompactManifest(p.topics[i], entries)
-		} else {
-			index = index.SetManifest(p.topics[i], entries)
-		}
+		index = index.SetManifestUnder(p.header, p.topics[i], entries)
 	}
 	return index, err
 }

@@ -75,7 +75,7 @@ func TestMeasureManifestAges(t *testing.T) {
 			ages := &ageHistogram{}
 			var runs sync.WaitGroup
 			for seed := firstSeed; seed < firstSeed+runCount; seed++ {
-				runs.Go(func() { ages.addRun(newLargeTopic(t, size, cmp.Or(version, epoch.Version4), uint64(seed))) })
+				runs.Go(func() { ages.addRun(newLargeTopic(t, size, version, uint64(seed))) })
 			}
 			runs.Wait()
 			const maxStaleFraction = 0.0001

@@ -44,7 +44,6 @@ type largeTopic struct {
 	wideAreaNetwork
 	t          *testing.T
 	size       topicSize
-	version    int
 	parameters epoch.Parameters
 	directory  *fixture.Directory
 	// identities holds the members of every cohort. Reporters use one further identity, so that no report is local.
@@ -118,9 +117,10 @@ func buildLargeStates(t testing.TB, header *epoch.Header) (states []snapshot.Sta
 
 func newLargeTopic(t *testing.T, size topicSize, version int, seed uint64) *largeTopic {
 	n := &largeTopic{
-		t: t, size: size, version: version, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), identities: fixture.NewPeers(largeSeatCount + 1),
+		t: t, size: size, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), identities: fixture.NewPeers(largeSeatCount + 1),
 		splits: listLargeSplits(size.shardCount), roots: map[epoch.CohortID][]*rootMember{}, verified: map[*message.ManifestProposal]snapshot.State{},
 	}
+	n.directory.ProtocolVersion = version
 	n.now, n.random = startsAt, rand.New(rand.NewPCG(seed, uint64(size.shardCount)))
 	header := n.directory.AddGeneration(startsAt, expiresAt, n.splits, slices.Repeat([][]fixture.Peer{n.identities[:largeSeatCount]}, size.cohortCount)...)
 	n.states = buildLargeStates(t, header)
@@ -146,7 +146,6 @@ func (n *largeTopic) runSlot() {
 }
 
 func (n *largeTopic) startCohorts(header *epoch.Header) {
-	header.ProtocolVersion = n.version
 	for _, c := range n.cohorts {
 		if !header.HasCohort(c.id) {
 			c.sealsAt = min(c.sealsAt, header.ActivatesAt)

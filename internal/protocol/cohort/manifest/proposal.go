@@ -13,8 +13,8 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
-// buildProposal returns the proposal of the verified reports, for a root cohort that header creates.
-func buildProposal(header *epoch.Header, topics []record.TopicID, reports []snapshot.IndexProof) *message.ManifestProposal {
+// BuildProposal returns the proposal of the verified reports, for a root cohort that header creates.
+func BuildProposal(header *epoch.Header, topics []record.TopicID, reports []snapshot.IndexProof) *message.ManifestProposal {
 	var aggregated, whole []snapshot.IndexProof
 	for i := range reports {
 		if header.HasVersion4() && reports[i].IsAggregable() {

@@ -76,7 +76,6 @@ func (r *Reporter) SendReports(getProof func(shard epoch.ShardID, now int64) *sn
 		if isImproved || peer.Now >= r.computeRepeatTime(route) {
 			route.sent, route.sentAt = proof, peer.Now
 			request := &message.HostRequest{Report: &message.ShardReport{Recipient: route.root, Proof: *proof}}
-			request.Report.Proof.Certificate = *proof.Certificate.OmitRest()
 			peer.Send(root, r.selectRecipients(root, rotatedAt), request)
 		}
 		deadline = min(deadline, r.computeRepeatTime(route))

@@ -29,6 +29,13 @@ type reportPool struct {
 	widths map[int64]int
 }
 
+func newReportPool(seat local.Seat) *reportPool {
+	return &reportPool{
+		peer: seat.Peer, header: seat.Header, topics: listTopics(seat), parameters: seat.Parameters,
+		best: map[epoch.ShardID]*snapshot.IndexProof{}, widths: map[int64]int{},
+	}
+}
+
 func (p *reportPool) addReport(report *snapshot.IndexProof) error {
 	if !p.isImprovement(report) {
 		return nil

@@ -39,7 +39,7 @@ type turn struct {
 func startTurn(seat local.Seat, timestamp int64, reports []snapshot.IndexProof, index snapshot.State) *turn {
 	checkpoint := buildCheckpoint(seat, timestamp, index)
 	digest := checkpoint.ComputeVoteDigest(seat.Peer.Network, false)
-	proposal := buildProposal(seat.Header, listTopics(seat), reports)
+	proposal := BuildProposal(seat.Header, listTopics(seat), reports)
 	deliveredAt := seat.Peer.Now + estimateDelivery(seat, proposal)
 	t := &turn{
 		seat:         seat,

@@ -42,7 +42,7 @@ func (v *View) ownsLeaf(shard epoch.ShardID) bool {
 	return shard.Prefix.IsValid() && layout.IsLeaf(shard) && layout.FindCohort(shard) == v.scope.Index
 }
 
-// GetIndexProof returns the proof of a leaf shard under the latest certificate that is complete and
+// GetIndexProof returns the proof of a leaf shard under the latest certificate that is bounded and
 // fresh at now, or else under the latest readable one. It returns nil if there is none.
 func (v *View) GetIndexProof(shard epoch.ShardID, now int64) *snapshot.IndexProof {
 	if !v.ownsLeaf(shard) {
@@ -51,12 +51,12 @@ func (v *View) GetIndexProof(shard epoch.ShardID, now int64) *snapshot.IndexProo
 	best, found := v.findLatest(
 		func(c certifiedState) bool { return c.Checkpoint.IsReadable() },
 		func(c certifiedState) bool {
-			return c.IsComplete() && now-c.Checkpoint.Timestamp <= epoch.MaxSnapshotAge
+			return c.IsBounded() && now-c.Checkpoint.Timestamp <= epoch.MaxSnapshotAge
 		})
 	if !found {
 		return nil
 	}
-	return best.version.State.Prove(best.Certificate, shard)
+	return best.version.State.Prove(best.OmitRest(), shard)
 }
 
 // findLatest returns the latest state that is eligible and preferred, or else the latest eligible one.

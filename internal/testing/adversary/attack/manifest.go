@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/manifest"
 )
 
 // manifestAttacker certifies manifests from the reports of its choice.
@@ -51,11 +52,7 @@ func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 			reports = append(reports, *report)
 			entries = append(entries, report.ListEntries()...)
 		}
-		if a.Header.HasVersion4() {
-			index = index.SetCompactManifest(topic, entries)
-		} else {
-			index = index.SetManifest(topic, entries)
-		}
+		index = index.SetManifestUnder(a.Header, topic, entries)
 	}
 	timestamp := a.getSlot(tactic.SlotOffset)
 	if len(reports) == 0 || timestamp < a.Header.ActivatesAt {
@@ -64,7 +61,7 @@ func (a *manifestAttacker) proposeManifest(sender int, tactic Tactic) {
 	tactic.IsIncomplete = false // a manifest has no flag
 	checkpoint := snapshot.Checkpoint{Cohort: a.id, Timestamp: timestamp, Root: index.Root(), Kind: snapshot.KindManifest, IsVersion4: a.Header.HasVersion4()}
 	a.tallies.add(a.Now(), a.newTally(sender, tactic, checkpoint))
-	a.sendMessage(tactic.Recipients, &message.ManifestMessage{Sender: sender, Timestamp: timestamp, Proposal: message.NewManifestProposal(reports)})
+	a.sendMessage(tactic.Recipients, &message.ManifestMessage{Sender: sender, Timestamp: timestamp, Proposal: manifest.BuildProposal(a.Header, a.scope.ListManifestTopics(), reports)})
 }
 
 func (a *manifestAttacker) addVote(vote *message.ManifestMessage) {
