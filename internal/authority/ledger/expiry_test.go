@@ -11,8 +11,7 @@ func TestNoCohortExpiresBeforeAnEarlierOneAfterHeaderLifetimeIsLowered(t *testin
 	t.Parallel()
 	const loweredLifetime = 600_000
 	for _, returnsToVersion2 := range []bool{false, true} {
-		version := map[bool]int{false: epoch.ProtocolVersion, true: epoch.Version3}[returnsToVersion2]
-		c := newChainOfVersion(t, version, testAuthorityCount, func(p *epoch.Parameters) { p.EpochDuration = loweredLifetime / 2 })
+		c := newChain(t, func(p *epoch.Parameters) { p.EpochDuration = loweredLifetime / 2 })
 		first := c.startNetwork(8)
 		c.enact(newAssignment("header_lifetime_ms", "600000"))
 		if returnsToVersion2 {

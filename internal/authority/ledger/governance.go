@@ -86,12 +86,7 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
 		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
-	changed := l.previewAssignment(proposal)
-	if l.Policy().HasVersion4() && !changed.HasVersion4() {
-		return fmt.Errorf("%w: %s=%d: a network cannot return from version %d, because older programs cannot read its records and seals",
-			errors.ErrUnsupported, ProtocolVersionName, changed.ProtocolVersion, epoch.Version4)
-	}
-	return l.checkRemainingRoster(changed, l.Policy().HasVersion3())
+	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
 }
 
 // CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the
@@ -105,6 +100,10 @@ func (l *Ledger) CheckVote(proposal *Proposal) error {
 		return fmt.Errorf("%w: %.80q does not have the canonical spelling", codec.ErrMalformed, proposal)
 	}
 	changed := l.previewAssignment(proposal)
+	if l.Policy().HasVersion4() && !changed.HasVersion4() {
+		return fmt.Errorf("%w: %s=%d: a network cannot return from version %d, because older programs cannot read its records and seals",
+			errors.ErrUnsupported, ProtocolVersionName, changed.ProtocolVersion, epoch.Version4)
+	}
 	return cmp.Or(l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
 }
 

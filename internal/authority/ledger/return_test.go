@@ -7,18 +7,13 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 )
 
-func TestNetworkCannotReturnFromVersion4(t *testing.T) {
+func TestNoAuthorityVotesForAReturnFromVersion4(t *testing.T) {
 	t.Parallel()
-	c := newSingleAuthorityChain(t, nil)
-	c.startNetwork(8)
-	for _, version := range []string{"2", "3"} {
-		proposal := newAssignment(ProtocolVersionName, version)
-		if err := c.CheckVote(&proposal); !errors.Is(err, errors.ErrUnsupported) {
-			t.Errorf("version=%s: err=%v, expected ErrUnsupported", version, err)
+	for version, expected := range map[int]error{epoch.Version3: nil, epoch.Version4: errors.ErrUnsupported} {
+		c := newChainOfVersion(t, version, 1, nil)
+		c.startNetwork(8)
+		if err := c.CheckVote(new(newVersionProposal(ActionSet, version-1))); !errors.Is(err, expected) {
+			t.Errorf("version=%d: err=%v, expected %v", version, err, expected)
 		}
-		var batch Batch
-		c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{proposal}, 0)
-		c.commitUnanimously(batch)
-		expectEqual(t, "protocol version after a quorum of votes", c.Policy().ProtocolVersion, epoch.ProtocolVersion)
 	}
 }
