@@ -137,7 +137,7 @@ func (p *Peer) startServices() (err error) {
 	}
 	p.closers = append(p.closers, p.member.Close)
 	p.replica, err = server.New(server.Config{
-		Address: p.getPublicAddress, Mux: p.mux, Resolver: p.resolver, Seeker: p.seeker, Member: p.member,
+		Address: p.getPublicAddress, Mux: p.mux, Resolver: p.resolver, Seeker: p.seeker, Member: p.member, States: p.member,
 		Logger: config.Logger,
 	})
 	if err != nil {

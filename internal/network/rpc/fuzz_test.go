@@ -100,7 +100,6 @@ func FuzzAnnounce(f *testing.F)        { fuzzMethod(f, rpc.Announce) }
 func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
 func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
 func FuzzListVersions(f *testing.F)    { fuzzMethod(f, rpc.ListVersions) }
-func FuzzListNeighbors(f *testing.F)   { fuzzMethod(f, rpc.ListNeighbors) }
 func FuzzFetchShardTree(f *testing.F)  { fuzzMethod(f, rpc.FetchShardTree) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
@@ -120,3 +119,7 @@ func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }
 func FuzzObserveAddress(f *testing.F)  { fuzzMethod(f, rpc.ObserveAddress) }
 
 func FuzzGetBoundedTimestamp(f *testing.F) { fuzzMethod(f, rpc.GetBoundedTimestamp) }
+
+func FuzzPollState(f *testing.F)        { fuzzMethod(f, rpc.PollState) }
+func FuzzFetchStateBundle(f *testing.F) { fuzzMethod(f, rpc.FetchStateBundle) }
+func FuzzProbeStripe(f *testing.F)      { fuzzMethod(f, rpc.ProbeStripe) }

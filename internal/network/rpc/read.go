@@ -19,8 +19,6 @@ var (
 	FetchShardTree = Method[message.FetchShardTreeRequest, message.FetchShardTreeResponse]{Kind: 155, Name: "fetch-shard-tree", MaxRequestLength: 128, MaxResponseLength: 20 << 10, Class: transport.ClassRecords}
 	// ListVersions is ProbeServer with the server's versions. It requires epoch.Version4.
 	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
-	// ListNeighbors waits for the server's probes. It requires epoch.Version4.
-	ListNeighbors = Method[message.NeighborRequest, message.Referrals]{Kind: 111, Name: "list-neighbors", MaxRequestLength: 64, MaxResponseLength: 4 << 10, Class: transport.ClassLookup}
 
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
 	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}

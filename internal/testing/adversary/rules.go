@@ -22,7 +22,7 @@ func buildRules() map[Behavior][]rule {
 	for behavior, tactics := range buildTactics() {
 		rules[behavior] = buildAttackerRules(tactics)
 	}
-	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildServerRules(), buildShardTreeRules(), buildBootstrapRules()} {
+	for _, roleRules := range []map[Behavior][]rule{buildSeatRules(), buildServerRules(), buildShardTreeRules(), buildSharedStripeRules(), buildBootstrapRules()} {
 		for behavior, list := range roleRules {
 			rules[behavior] = append(rules[behavior], list...)
 		}

@@ -51,10 +51,6 @@ func (c *Client) FetchBundle(ctx context.Context, parents []netip.AddrPort, topi
 	}
 	v := c.retainSigners()
 	query := &message.BundleRequest{Poll: *c.buildPoll(v, topic, id, current), BaseRoots: baseRoots}
-	hedgeDelay := c.getRoundInterval() + maxParentDelay
-	call := func(ctx context.Context, parent netip.AddrPort) (*message.BundleResponse, error) {
-		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{MinTimeout: hedgeDelay}), c, rpc.FetchBundle, parent, query)
-	}
 	verify := func(parent netip.AddrPort, response *message.BundleResponse) (err error) {
 		bundle = Bundle{Pages: response.Pages, Parent: parent, IsTruncated: response.Poll.IsOverloaded, IsParentFull: !response.Poll.ServesRecords}
 		if bundle.Pin, err = c.verifyPolled(ctx, v, parent, &response.Poll, topic, current); bundle.Pin == nil {
@@ -62,10 +58,19 @@ func (c *Client) FetchBundle(ctx context.Context, parents []netip.AddrPort, topi
 		}
 		return nil
 	}
+	err = QueryParents(ctx, c, rpc.FetchBundle, parents, query, verify)
+	return bundle, err
+}
+
+// QueryParents sends query to parents, in their order, until verify accepts a response. Each holds it until its next round.
+func QueryParents[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], parents []netip.AddrPort, query *Request, verify request.Verify[*Response]) error {
+	hedgeDelay := c.getRoundInterval() + maxParentDelay
+	call := func(ctx context.Context, parent netip.AddrPort) (*Response, error) {
+		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{MinTimeout: hedgeDelay}), c, method, parent, query)
+	}
 	policy := request.Policy{MaxCallCount: maxParentCallCount, HedgeDelay: hedgeDelay}
 	if rand.N(raceInterval) == 0 {
 		policy.InitialCount = 2
 	}
-	err = request.Execute(ctx, c.engine, policy, []request.Tier{request.NewTier(parents)}, call, verify)
-	return bundle, err
+	return request.Execute(ctx, c.engine, policy, []request.Tier{request.NewTier(parents)}, call, verify)
 }

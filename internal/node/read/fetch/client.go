@@ -68,17 +68,17 @@ type Stats struct {
 	Fallbacks uint64 `json:"fallbacks"`
 }
 
-// Client is safe for concurrent use. Between calls it only measures servers, for up to neighborLifetime.
+// Client is safe for concurrent use. Between calls it only measures servers, for less than a minute.
 type Client struct {
 	verifier
-	config    Config
-	engine    *request.Engine
-	pins      pinCache
-	stalls    stallTable
-	hints     hintTable
-	prober    prober
-	neighbors neighborTable
-	hashes    hashCache
+	config Config
+	engine *request.Engine
+	pins   pinCache
+	stalls stallTable
+	hints  hintTable
+	prober prober
+	shared sharedTable
+	hashes hashCache
 	// sweepReserve pays for the first calls of a sweep after lying holders have used up the retry budget.
 	sweepReserve *rate.Limiter
 	tasks        *taskGroup
@@ -115,7 +115,7 @@ func New(config Config) (*Client, error) {
 
 // Close ends the probes in progress and prevents further ones. Lookups remain possible.
 func (c *Client) Close() {
-	c.neighbors.stopRefreshes()
+	c.shared.stopRefreshes()
 	c.tasks.Close()
 }
 

@@ -8,9 +8,9 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-func TestCloseStopsTheRefreshOfNeighbors(t *testing.T) {
+func TestCloseStopsTheRefreshOfSharedServers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := readnet.Start(t, readnet.Options{ProviderCount: 1})
+		network := readnet.Start(t, readnet.Options{ProviderCount: 1, PoolSize: 8, Links: readnet.NewRegions()})
 		client := network.NewSeeker().Fetcher()
 		for _, isOpen := range []bool{true, false} {
 			if _, err := client.PinSnapshot(t.Context(), network.Topic); err != nil || client.HasRefreshTimer() != isOpen {

@@ -89,6 +89,9 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	if e.isSpread {
 		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
+	if shared := r.listSharedHolders(e.pin); len(shared) > 0 {
+		return append([]request.Tier{responders, newRankedTier(shared, holderQuota)}, r.listHolderTiers(0)...)
+	}
 	if !r.isSplit { // Its members hold every version.
 		return append([]request.Tier{responders}, r.listHolderTiers(0)...)
 	}
@@ -119,7 +122,15 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	}
 	backoff, hasLocated := newBackoff(), false
 	e.policy.MaxCallCount = hintedCallCount
+	sharedCount := len(r.listSharedHolders(e.pin))
+	if sharedCount > 0 && !e.isSpread {
+		e.policy.MaxCallCount = min(sharedCount, holderQuota)
+	}
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
+		if sharedCount > 0 {
+			sharedCount = 0
+			return r.planMemberPass(isOverloaded())
+		}
 		if !isOverloaded() {
 			return nil
 		}
@@ -197,7 +208,7 @@ func (e exchange[Response]) askCohort(ctx context.Context, id epoch.CohortID, is
 	}
 	listMembers := func() request.Tier {
 		members := cache.SampleKnownMembers(id, epoch.MaxCohortSize)
-		if e.policy.ResponseLength > maxRankedLength {
+		if e.policy.ResponseLength > maxRankedLength || e.pin.followsSharedPass { // Its near servers have all failed.
 			return request.NewTier(members)
 		}
 		return newRankedTier(members, 0)

@@ -50,6 +50,10 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	if len(s.offers) > 0 {
 		return s.planVerifiedPass(ctx)
 	}
+	if s.isSharedPass && len(s.route.members) > 0 {
+		s.isSharedPass = false
+		return s.route.planMemberPass(rpc.IsOverload(cause))
+	}
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
 
@@ -72,13 +76,15 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
 	isReplaced := r.isProbablyReplaced(c.Now()) && !c.areRotationsLate()
-	if isReplaced || r.lacksMembers() && len(r.hints.replicas.Addresses)+len(r.neighbors) == 0 {
+	if s.isSharedPass = len(r.sharedServers) > 0 && len(s.offers) == 0; s.isSharedPass {
+		s.request.Store(s.buildPinRequest(isReplaced))
+		pass := c.newHintedPass([]request.Tier{newRankedTier(r.sharedServers, 0)}, r.hints.isIdle)
+		pass.MaxCallCount = holderQuota
+		return pass
+	}
+	if isReplaced || r.lacksMembers() && len(r.hints.replicas.Addresses) == 0 {
 		s.request.Store(s.buildPinRequest(true))
-		tiers := []request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}
-		if isReplaced && len(r.laterNeighbors) > 0 {
-			tiers = slices.Insert(tiers, 0, newRankedTier(r.laterNeighbors, minNearCount))
-		}
-		return c.newHintedPass(tiers, false)
+		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
 	}
 	s.hasStartedWave = c.prober.findNearServers(ctx, s.attachTally(r)) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))
@@ -181,18 +187,10 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	default:
 		pass.Delay = s.backoff.NextDelay()
 	}
-	hadNeighbors := len(s.route.neighbors)+len(s.route.laterNeighbors) > 0
 	s.route = c.planRoute(s.topic)
 	s.request.Store(s.buildPinRequest(false))
 	pass.Tiers = []request.Tier{
 		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
-	}
-	if hadNeighbors && !isOverloaded {
-		// False neighbors outrank all members, and have used up the retry budget. The route lists them last.
-		pass.Tiers[len(pass.Tiers)-1].RankedLength = 0
-		if pass.IsFree = s.failedPassCount == 1; pass.IsFree {
-			pass.InitialCount = retryCallCount
-		}
 	}
 	// An overload reply ends a pass, so the passes start with each kind of server in turn.
 	if s.failedPassCount%2 == 0 {

@@ -35,6 +35,8 @@ type Pin struct {
 	// server supplied a complete snapshot to a search, and its message.Capacity.ServesRecords is hasSpareCapacity.
 	server           netip.AddrPort
 	hasSpareCapacity bool
+	// followsSharedPass is set if the search started with shared servers.
+	followsSharedPass bool
 	// confirmers are near, hold the version and had bandwidth to spare.
 	confirmers []netip.AddrPort
 	// holders have claimed to hold the version. outvoted have denied it, or offered a refuted one.

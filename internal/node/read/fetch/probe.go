@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/trace"
@@ -267,4 +268,17 @@ func recordCapacity(engine *request.Engine, server netip.AddrPort, capacity *mes
 	if capacity.BitsPerSecond > 0 {
 		engine.RecordBandwidth(server, int(capacity.BitsPerSecond))
 	}
+}
+
+// measureServers probes those of servers that have no round trip, and returns once the near ones have had time to answer.
+func (p *prober) measureServers(ctx context.Context, topic record.TopicID, servers []netip.AddrPort) {
+	r := &route{topic: topic, members: servers}
+	_, unmeasured := p.classifyServers(r)
+	if len(unmeasured) == 0 {
+		return
+	}
+	if wave := p.claimServers(r, unmeasured, len(unmeasured)); len(wave) > 0 {
+		p.tasks.startTask(probeTimeout, func(ctx context.Context) { p.sendWave(ctx, r, wave, func() {}) })
+	}
+	_ = request.Sleep(ctx, nearRoundTrip*5/4) // The caller uses what has been measured.
 }

@@ -39,8 +39,8 @@ type route struct {
 	replicaSet *resolver.ReplicaSet
 
 	members, successorMembers []netip.AddrPort
-	// neighbors is the part of members that near servers have named. laterNeighbors belong to a cohort that no cached header lists.
-	neighbors, laterNeighbors []netip.AddrPort
+	// sharedServers are near, and hold every unsplit topic of a shared stripe. They precede the holders.
+	sharedServers []netip.AddrPort
 	// holders should have every shard: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
 	// tally, if not nil, makes probes ask for versions, and receives them.
@@ -60,17 +60,13 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 	cache := c.config.Resolver
 	r := &route{topic: topic, header: header, cohort: header.FindRootCohort(topic), successor: cache.GetLatestView().FindRootCohort(topic), isSplit: header.IsSplit(topic)}
 	r.members = cache.SampleKnownMembers(r.cohort, epoch.MaxCohortSize)
-	r.neighbors = c.listNeighbors(func(id epoch.CohortID) bool { return id == r.cohort })
-	r.laterNeighbors = c.listNeighbors(func(id epoch.CohortID) bool {
-		return id.Index == r.successor.Index && id.Generation > r.successor.Generation
-	})
-	r.members = appendDistinct(r.members, r.neighbors)
 	if r.successor != r.cohort {
 		r.successorMembers = cache.SampleKnownMembers(r.successor, message.MaxReferralCount)
 	}
 	if c.config.Options.Route == RouteReplica {
 		r.replicaSet = resolver.FindReplicaSet(header, topic)
 		r.hints = c.loadHints(r)
+		r.sharedServers = c.listSharedServers(r)
 	}
 	r.holders = r.hints.listReplicas()
 	if !r.isSplit {
@@ -122,6 +118,9 @@ func (r *route) listHolderTiers(quota int) []request.Tier {
 
 // listPinServers returns the servers from which a snapshot is best obtained.
 func (r *route) listPinServers() []netip.AddrPort {
+	if len(r.sharedServers) > 0 {
+		return r.sharedServers
+	}
 	if len(r.holders) == 0 {
 		return r.members
 	}

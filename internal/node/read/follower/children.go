@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxBundleLength keeps the pages of a bundle within one datagram message.
-	maxBundleLength = 54 << 10
+	// MaxBundleLength keeps the pages of a bundle within one datagram message.
+	MaxBundleLength = 54 << 10
 	// maxPageCount pages cover the largest delta of one shard in a round.
 	maxPageCount = 4
 	// A parent keeps as many children as 1/childShareDivisor of its bandwidth supplies, and at most maxChildCount.
@@ -60,7 +60,7 @@ func (a *announcement) fitsBundle(shards []snapshot.Shard) bool {
 		if shard.Len() == 0 {
 			continue
 		}
-		if length += a.getPage(a.bases[i].Shard, shard).ComputeLength(); length > maxBundleLength {
+		if length += a.getPage(a.bases[i].Shard, shard).ComputeLength(); length > MaxBundleLength {
 			return false
 		}
 	}
@@ -79,7 +79,7 @@ func (a *announcement) addRequest(root merkle.Hash, child netip.AddrPort) (child
 }
 
 // IsChild reports whether the tree entitles the peer at address to the follower's updates.
-func (f *Follower) IsChild(address netip.AddrPort) bool { return f.placement.Load().isChild(address) }
+func (f *Follower) IsChild(address netip.AddrPort) bool { return f.placement.Load().IsChild(address) }
 
 // BuildBundle waits until ctx ends for a snapshot that is newer than the client's, and returns it with the deltas that
 // fit and their length in bytes. isFirst is set if client is a child that has not received that snapshot before.
@@ -97,10 +97,16 @@ func (f *Follower) BuildBundle(ctx context.Context, client netip.AddrPort, reque
 	if f.IsChild(client) {
 		childCount, requestCount := next.addRequest(merkle.Hash{}, client)
 		isFirst = requestCount == 1
-		lengthPerRound := float64(f.config.Client.Config().Client.GetEgress().BitsPerSecond/8) * f.schedule.interval.Seconds()
-		response.Poll.ServesRecords = childCount <= maxChildCount && float64(childShareDivisor*childCount*length) <= lengthPerRound
+		response.Poll.ServesRecords = HasRoomForChildren(f.config.Client, childCount, length)
 	}
 	return response, length, isFirst
+}
+
+// HasRoomForChildren reports whether the peer of client can send childCount children a bundle of length bytes in each round.
+func HasRoomForChildren(client *fetch.Client, childCount, length int) bool {
+	config := client.Config()
+	lengthPerRound := int64(config.Client.GetEgress().BitsPerSecond/8) * config.Genesis.Parameters.RoundInterval / 1000
+	return childCount <= maxChildCount && int64(childShareDivisor*childCount*length) <= lengthPerRound
 }
 
 // attachPages returns the length of the pages.
@@ -111,16 +117,16 @@ func (f *Follower) attachPages(response *message.BundleResponse, next *announcem
 		if base.Len() == 0 || base.Root() == entry.Root || entry.Root == (merkle.Hash{}) {
 			continue
 		}
-		if shard, isHeld := f.GetShard(entry.Root); isHeld && length < maxBundleLength {
+		if shard, isHeld := f.GetShard(entry.Root); isHeld && length < MaxBundleLength {
 			page := next.getPage(base, shard)
-			if length += page.ComputeLength(); length <= maxBundleLength {
+			if length += page.ComputeLength(); length <= MaxBundleLength {
 				response.Pages[i] = page
 				continue
 			}
 		}
 		response.Poll.IsOverloaded = true
 	}
-	return min(length, maxBundleLength)
+	return min(length, MaxBundleLength)
 }
 
 // findBase returns the records that the sender of request probably holds of next.pin.Shards[shard], or an earlier

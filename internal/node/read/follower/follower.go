@@ -29,16 +29,16 @@ import (
 )
 
 const (
-	// versionRetention is the freshness window plus the longest lookup.
-	versionRetention = epoch.MaxSnapshotAge*time.Millisecond + fetch.MaxTimeout
+	// VersionRetention is the freshness window plus the longest lookup.
+	VersionRetention = epoch.MaxSnapshotAge*time.Millisecond + fetch.MaxTimeout
 	// updateTimeout bounds an incremental update. A first download may take fetch.MaxTimeout.
 	updateTimeout = 3 * time.Second
 	// timeoutPerRecord extends it for each record that the topic gains or loses: one takes that long at 2 Mbit/s.
 	timeoutPerRecord = time.Millisecond
 	// parentGraceTime covers the way of a snapshot from the members through the tree.
 	parentGraceTime = 1200 * time.Millisecond
-	// minOfferLifetime is the time for which an offered version must stay complete, unless it is the latest.
-	minOfferLifetime = 2100 * time.Millisecond
+	// MinOfferLifetime is the time for which an offered version must stay complete, unless it is the latest.
+	MinOfferLifetime = 2100 * time.Millisecond
 	// Seekers can make a replica load requestedShardsPerSecond, and requestedShardBurst at once.
 	requestedShardsPerSecond, requestedShardBurst = 4, 16
 	// maxRequestedGrowth bounds the change in population of a version that a seeker requests. A larger one would time out.
@@ -144,7 +144,7 @@ func (f *Follower) ListMissingParents() []netip.AddrPort {
 	if !f.isOrphan.Load() {
 		return nil
 	}
-	return f.placement.Load().listParents(netip.AddrPort{})
+	return f.placement.Load().ListParents(netip.AddrPort{})
 }
 
 // GetState returns the current state.
@@ -159,9 +159,9 @@ func (f *Follower) GetState() State {
 }
 
 // GetSettledVersion returns the best version that was loaded at least minAge ago and stays complete
-// for minOfferLifetime, or else the best version. The result is nil before the first version.
+// for MinOfferLifetime, or else the best version. The result is nil before the first version.
 func (f *Follower) GetSettledVersion(minAge time.Duration) *Version {
-	horizon := f.config.Client.Now() + minOfferLifetime.Milliseconds()
+	horizon := f.config.Client.Now() + MinOfferLifetime.Milliseconds()
 	propagated := f.findVersion(func(v *Version) bool { return time.Since(v.loadedAt) >= minAge })
 	if propagated != nil && propagated.Pin.IsComplete(horizon) {
 		return propagated
@@ -193,7 +193,7 @@ func (f *Follower) findVersion(matches func(*Version) bool) *Version {
 // The members supply them, so only direct replicas do this, and at a bounded rate.
 func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) error {
 	client, latest := f.config.Client, f.GetState().Latest
-	isRecent := client.Now()-proof.Certificate.Checkpoint.Timestamp <= versionRetention.Milliseconds()
+	isRecent := client.Now()-proof.Certificate.Checkpoint.Timestamp <= VersionRetention.Milliseconds()
 	if latest == nil || !isRecent || time.Since(latest.loadedAt) > epoch.MaxSnapshotAge*time.Millisecond || !f.placement.Load().isDirect() || f.requestedLoad.Acquire(ctx, 1) != nil {
 		return errNotLoaded
 	}
@@ -264,7 +264,7 @@ func (f *Follower) addVersion(version *Version) {
 	now := f.config.Client.Now()
 	version.loadedAt = time.Now()
 	f.addShards(version.Shards...)
-	f.versions = slices.DeleteFunc(f.versions, func(v *Version) bool { return version.loadedAt.Sub(v.loadedAt) > versionRetention })
+	f.versions = slices.DeleteFunc(f.versions, func(v *Version) bool { return version.loadedAt.Sub(v.loadedAt) > VersionRetention })
 	f.versions = append(f.versions, version)
 	slices.SortStableFunc(f.versions, func(a, b *Version) int { return f.config.Client.CompareProofs(a.Pin.Proof, b.Pin.Proof, now) })
 }
@@ -274,6 +274,6 @@ func (f *Follower) removeOldShards() {
 	if len(f.versions) > 0 {
 		f.addShards(f.versions[len(f.versions)-1].Shards...)
 	}
-	cutoff := time.Now().Add(-versionRetention)
+	cutoff := time.Now().Add(-VersionRetention)
 	maps.DeleteFunc(f.shards, func(_ merkle.Hash, held timedShard) bool { return held.usedAt.Before(cutoff) })
 }

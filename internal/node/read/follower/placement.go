@@ -62,8 +62,8 @@ func (p *Placement) sharesMembers(shardCount int) bool {
 	return p.isDirect() && p.Index*fullShardCount < p.countDirect()*shardCount
 }
 
-// listParents returns the possible parents in random order, starting with preferred if it is one. p can be nil.
-func (p *Placement) listParents(preferred netip.AddrPort) []netip.AddrPort {
+// ListParents returns the possible parents in random order, starting with preferred if it is one. p can be nil.
+func (p *Placement) ListParents(preferred netip.AddrPort) []netip.AddrPort {
 	if p == nil || p.Index < p.countRoots() {
 		return nil
 	}
@@ -80,8 +80,8 @@ func (p *Placement) listParents(preferred netip.AddrPort) []netip.AddrPort {
 	return parents
 }
 
-// isChild also accepts the children of the adjacent groups, because indexes can shift when the candidates are redrawn.
-func (p *Placement) isChild(address netip.AddrPort) bool {
+// IsChild also accepts the children of the adjacent groups, because indexes can shift when the candidates are redrawn.
+func (p *Placement) IsChild(address netip.AddrPort) bool {
 	end := p.CountCandidates()
 	return p.isBackboneChild(address) || slices.Contains(p.Candidates[min(max(end-3*childGroupSize, 0), len(p.Candidates)):min(end, len(p.Candidates))], address)
 }

@@ -18,7 +18,7 @@ func (f *Follower) runUpdates(ctx context.Context) {
 	for ctx.Err() == nil {
 		f.discardFutureVersions()
 		startedAt := time.Now()
-		parents := f.placement.Load().listParents(f.parent)
+		parents := f.placement.Load().ListParents(f.parent)
 		err := f.runUpdate(ctx, parents)
 		f.isOrphan.Store(len(parents) > 0 && !f.hasParent)
 		f.mutex.Lock()
@@ -138,7 +138,7 @@ func (f *Follower) selectDeltaParents(bundle fetch.Bundle) []netip.AddrPort {
 	if !bundle.Parent.IsValid() || bundle.IsTruncated && placement.sharesMembers(len(bundle.Pin.Shards)) {
 		return nil
 	}
-	return placement.listParents(bundle.Parent)
+	return placement.ListParents(bundle.Parent)
 }
 
 // loadVersion adds the version of bundle. A new replica leaves the shards that it
@@ -229,7 +229,7 @@ func (f *Follower) fetchDeltas(ctx context.Context, version *Version, indexes []
 		length := next.getPage(base, shard).ComputeLength()
 		f.applyChange(func() {
 			f.addShards(shard)
-			if totalLength += length; totalLength > maxBundleLength {
+			if totalLength += length; totalLength > MaxBundleLength {
 				f.announceSnapshot(next)
 			}
 		})

@@ -28,13 +28,15 @@ var (
 	tailSeekerCount = flag.Int("tail.seekers", 1000, "number of returning seekers")
 	tailLookupCount = flag.Int("tail.lookups", 5, "lookups per seeker, of which the first is not measured")
 	tailCohortCount = flag.Int("tail.cohorts", 4, "number of cohorts")
+	tailPeerCount   = flag.Int("tail.peers", 1000, "number of peers")
+	tailInterval    = flag.Duration("tail.interval", 40*time.Second, "time between two lookups of a seeker")
+	tailTopicCount  = flag.Int("tail.topics", 60, "number of small topics")
+	tailRecordCount = flag.Int("tail.records", 900, "providers of all small topics")
 	tailLiars       = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
 	tailVersion     = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
 	tailLinks       = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
 	tailSlowCount   = flag.Int("tail.slowest", 0, "number of slow lookups to list")
 )
-
-const tailInterval = 40 * time.Second
 
 func newTailLinks() *readnet.Links {
 	links := readnet.NewHomeLinks()
@@ -62,10 +64,9 @@ type tracedLookup struct {
 
 // TestTailOfReturningSeekers is a benchmark in virtual time, in which computing is free. See journal/lookup-tail.md.
 func TestTailOfReturningSeekers(t *testing.T) {
-	const smallTopicCount, smallProviderCount = 60, 900
 	var smallCounts, smallDraws []int // Both follow Zipf's law.
-	for rank := range smallTopicCount {
-		smallCounts = append(smallCounts, int(smallProviderCount/math.Log(1.8*smallTopicCount))/(rank+1))
+	for rank := range *tailTopicCount {
+		smallCounts = append(smallCounts, int(float64(*tailRecordCount)/math.Log(1.8*float64(*tailTopicCount)))/(rank+1))
 		smallDraws = append(smallDraws, slices.Repeat([]int{rank}, smallCounts[rank])...)
 	}
 	t.Run("hot", func(t *testing.T) {
@@ -82,7 +83,7 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.PeerCount, options.CohortCount, options.CohortSize = 1000, *tailCohortCount, 160
+	options.PeerCount, options.CohortCount, options.CohortSize = *tailPeerCount, *tailCohortCount, 160
 	options.IsLiar = isTailLiar
 	options.ProtocolVersion, options.Links = *tailVersion, newTailLinks()
 	options.HidesManifests = slices.Contains(behaviors, adversary.HideManifest)
@@ -95,23 +96,27 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 		lookups := make([]tracedLookup, *tailLookupCount*len(clients))
 		var running sync.WaitGroup
 		var initialBytes, initialDatagrams int
+		var initialUsage readnet.Usage
 		for index := range lookups {
 			if index == len(clients) {
 				network.Coalition.SetBehaviors(behaviors...)
 				initialBytes, initialDatagrams = readnet.CountBytes(clients...), countDatagrams(clients)
+				initialUsage = network.MeasureUsage()
 			}
 			topic, count := network.Topics[topicDraws[random.IntN(len(topicDraws))]], countDraws[random.IntN(len(countDraws))]
 			running.Go(func() {
 				lookups[index] = traceLookup(t, clients[index%len(clients)], topic, count)
 				lookups[index].region, lookups[index].round = options.Links.GetRegion(index%len(clients)), index/len(clients)
 			})
-			time.Sleep(tailInterval / time.Duration(len(clients)))
+			time.Sleep(*tailInterval / time.Duration(len(clients)))
 		}
 		running.Wait()
 		measured := lookups[len(clients):]
 		t.Logf("per lookup: %d bytes, %.1f datagrams; first lookups: %d bytes, %.1f datagrams", (readnet.CountBytes(clients...)-initialBytes)/len(measured),
 			float64(countDatagrams(clients)-initialDatagrams)/float64(len(measured)), initialBytes/len(clients), float64(initialDatagrams)/float64(len(clients)))
+		t.Logf("peers: %s", network.MeasureUsage().FormatSince(initialUsage, len(measured)))
 		logTail(t, "first", lookups[:len(clients)])
+		logTail(t, "second", slices.Clone(measured[:len(clients)]))
 		logTail(t, "returning", measured)
 		for _, slow := range measured[len(measured)-*tailSlowCount:] {
 			t.Logf("%d ms, region=%d, round=%d:%s", slow.latency.Milliseconds(), slow.region, slow.round, formatPhases([]tracedLookup{slow}))
@@ -161,6 +166,7 @@ func formatPhases(lookups []tracedLookup) (text string) {
 	for _, phase := range trace.ListPhases() {
 		addMean(phase.String(), func(l *tracedLookup) float64 { return l.Durations[phase].Seconds() * 1000 })
 	}
+	addMean("calls_per_100", func(l *tracedLookup) float64 { return 100 * float64(l.CallCount) })
 	const distantReplyTime = 95 * time.Millisecond
 	addShare("pin_hedged", func(l *tracedLookup) bool { return l.Pin.IsHedged })
 	addShare("pin_distant", func(l *tracedLookup) bool { return l.Pin.ReplyTime > distantReplyTime })

@@ -56,6 +56,7 @@ func (s *Service) describeTopic(topic record.TopicID) (view topicView) {
 	if view.header = s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), now); view.header != nil {
 		view.retirementProgress, view.isRetired = s.getRetirementProgress(topic)
 		view.proof, view.isFromSeat = s.findBestProof(topic, now)
+		s.addSharedProof(&view, topic, now)
 	}
 	return view
 }

@@ -160,5 +160,8 @@ func (s *Service) findShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard,
 	if shard, isHeld := s.config.Member.GetShard(id, root); isHeld {
 		return shard, nil
 	}
+	if shard, isHeld := s.findSharedShard(id, root); isHeld {
+		return shard, nil
+	}
 	return snapshot.Shard{}, fmt.Errorf("%w: shard=%s has no version with root=%x", rpc.ErrUnavailable, id, root[:8])
 }

@@ -37,7 +37,8 @@ func (s *Service) uploadPage(ctx context.Context, query *message.FetchShardDelta
 	egress, share := s.fetcher.Config().Client.GetEgress(), idleUploadShare
 	_, isMember := s.config.Member.GetShard(query.Shard, query.Root)
 	_, isRunning := s.GetReplicaAge(query.Shard.Topic)
-	isServing := isRunning && s.fetcher.Now()-s.servedAt.Load() < servingWindow
+	sharedReplica, _ := s.findSharedReplica(query.Shard.Topic)
+	isServing := (isRunning || sharedReplica != nil) && s.fetcher.Now()-s.servedAt.Load() < servingWindow
 	switch {
 	case isMember && query.Shard.Prefix != epoch.RootPrefix:
 		share = leafUploadShare

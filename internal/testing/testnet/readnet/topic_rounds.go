@@ -61,7 +61,9 @@ func (n *TopicNetwork) runRounds(ctx context.Context) {
 			states[id] = states[id].Merge(scope, added, now).Advance(scope.Parameters, now)
 		}
 		for index := range header.Cohorts {
-			n.addState(header, header.GetCohortID(index), states, now, step%stepsPerRound > 0)
+			if !n.isStalled.Load() {
+				n.addState(header, header.GetCohortID(index), states, now, step%stepsPerRound > 0)
+			}
 		}
 		_ = request.Sleep(ctx, time.Duration(n.Genesis.Parameters.RoundInterval)*time.Millisecond/time.Duration(stepsPerRound)) // The loop condition handles cancellation.
 	}
@@ -132,14 +134,18 @@ func (s seatSource) findState(shard epoch.ShardID, matches func(*certifiedState)
 	return found
 }
 
+// hasCertificate reports whether the certificate of c has reached the peer, if it is a member.
+func (s seatSource) hasCertificate(c *certifiedState) bool {
+	if c.isHidden {
+		return s.network.isLiar[s.peerIndex]
+	}
+	delay := certificationDelay + certificationDelay*time.Duration(s.peerIndex%7)/7
+	return time.Since(time.UnixMilli(c.timestamp)) >= delay && (!s.network.isLiar[s.peerIndex] || !s.network.topicOptions.HidesManifests)
+}
+
 func (s seatSource) GetIndexProof(topic record.TopicID) (*snapshot.IndexProof, bool) {
-	shard, delay := epoch.GetRootShard(topic), certificationDelay+certificationDelay*time.Duration(s.peerIndex%7)/7
-	certified := s.findState(shard, func(c *certifiedState) bool {
-		if c.isHidden {
-			return s.network.isLiar[s.peerIndex]
-		}
-		return time.Since(time.UnixMilli(c.timestamp)) >= delay && (!s.network.isLiar[s.peerIndex] || !s.network.topicOptions.HidesManifests)
-	})
+	shard := epoch.GetRootShard(topic)
+	certified := s.findState(shard, s.hasCertificate)
 	if certified == nil {
 		return nil, false
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +60,7 @@ type TopicNetwork struct {
 	// providers holds the topic of each provider.
 	providers []record.TopicID
 	isLiar    []bool
+	isStalled atomic.Bool
 
 	historyMutex sync.Mutex
 	// seats holds the indexes of each cohort's members.
@@ -114,7 +116,7 @@ func (n *TopicNetwork) startPeer(index int, isLiar bool) {
 	config := n.configureSeeker(n.connectServer(index, mux, handler, n.options.Links.BandwidthBudget), mux)
 	service, err := server.New(server.Config{
 		Address: func() netip.AddrPort { return linknet.GetAddress(index) }, Mux: mux, Resolver: config.Resolver,
-		Seeker: n.startSeeker(config), Member: seatSource{n, index},
+		Seeker: n.startSeeker(config), Member: seatSource{n, index}, States: seatSource{n, index},
 	})
 	n.requireSuccess(err)
 	n.t.Cleanup(service.Close)
@@ -139,13 +141,14 @@ func (n *TopicNetwork) newFirstHeader() *epoch.Header {
 func (n *TopicNetwork) runRotations(ctx context.Context) {
 	for index := 0; ; index = (index + 1) % n.topicOptions.CohortCount {
 		header := *n.directory.GetLatestHeader()
-		header.Generation++
-		header.ActivatesAt = resolver.GetRotationTime(header.Cohorts[index].Term)
-		header.Cohorts = slices.Clone(header.Cohorts)
-		header.Cohorts[index] = epoch.CohortInfo{}
-		if request.Sleep(ctx, time.Until(time.UnixMilli(header.ActivatesAt))-rotationLead) != nil {
+		activatesAt := resolver.GetRotationTime(header.Cohorts[index].Term)
+		if request.Sleep(ctx, time.Until(time.UnixMilli(activatesAt))-rotationLead) != nil {
 			return
 		}
+		header = *n.directory.GetLatestHeader() // ChangeLayout may have announced one meanwhile.
+		header.Generation++
+		header.ActivatesAt, header.Cohorts = activatesAt, slices.Clone(header.Cohorts)
+		header.Cohorts[index] = epoch.CohortInfo{}
 		n.announceHeader(&header)
 	}
 }

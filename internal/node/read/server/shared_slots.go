@@ -1,0 +1,232 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/read/follower"
+	"example.com/cohortnet/internal/node/read/sharedstripe"
+)
+
+// See spec/shared-stripes.md and journal/shared-stripes.md.
+const (
+	// A region has shared servers while its lookups of a stripe exceed minSharedRate per second, and then at least minSharedCount.
+	minSharedRate  = 1.0
+	minSharedCount = 16
+	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
+	typicalSharedSampleSize = 25
+	// A host asks the estimators at most every minEstimateInterval, and a server every estimateInterval.
+	minEstimateInterval, estimateInterval = 4 * time.Second, 25 * time.Second
+	estimateTimeout                       = 700 * time.Millisecond
+	// A server that is no longer needed sends its seekers elsewhere for sharedLingerDuration before it stops.
+	sharedLingerDuration = time.Minute
+	// maxSharedSlotCount covers a slot in every stripe before and after a change of their depth.
+	maxSharedSlotCount = 2 << epoch.MaxStripeDepth
+)
+
+var errNoSlot = fmt.Errorf("%w: the peer has no slot in the list", rpc.ErrUnavailable)
+
+// sharedSlot is the peer's role in one list of a shared stripe.
+type sharedSlot struct {
+	list epoch.ListID
+	// replica is nil unless the peer serves. isNeeded is unset while it lingers.
+	replica  atomic.Pointer[sharedstripe.Replica]
+	isNeeded atomic.Bool
+	// isSupervised is set while runSharedSlot runs.
+	isSupervised atomic.Bool
+	// serverCount is the median of the estimators' last answers.
+	serverCount atomic.Int32
+	estimate    sharedEstimate
+}
+
+// sharedEstimate derives the number of servers from the seekers' reports. The zero value is ready for concurrent use.
+type sharedEstimate struct {
+	mutex       sync.Mutex
+	load        loadEstimate
+	startedAt   time.Time
+	serverCount int
+}
+
+// addReport takes a report that stands for weight lookups, and returns the number of
+// servers. That changes only when it leaves the confidence bounds of the rate. agreedCount is the other estimators' last median.
+func (e *sharedEstimate) addReport(weight, agreedCount int, egress transport.Egress, now time.Time) int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.startedAt.IsZero() {
+		e.startedAt = now
+	}
+	// An honest weight is the number of servers that its seeker knows of, for each report that it has drawn since its last.
+	const maxWeightFactor = 4
+	e.load.addReport(min(weight, maxWeightFactor*max(e.serverCount, agreedCount, minSharedCount)), now)
+	minRate, maxRate := e.load.computeBounds()
+	countServers := func(rate float64) int {
+		if rate < minSharedRate {
+			return 0
+		}
+		observed := observation{population: typicalSharedSampleSize, bitsPerSecond: egress.BitsPerSecond, isLinkLimited: egress.IsLinkLimited}
+		return max(observed.countReplicas(rate), minSharedCount)
+	}
+	if now.Sub(e.startedAt) < estimateDelay {
+		e.serverCount = max(e.serverCount, agreedCount, countServers(minRate))
+	} else {
+		e.serverCount = min(max(e.serverCount, countServers(minRate)), countServers(maxRate))
+	}
+	return e.serverCount
+}
+
+// findSharedSlot returns the peer's role in list, its index and the list under the latest header. The index is -1 if it has no slot.
+// The role is nil if it has never had one.
+func (s *Service) findSharedSlot(list epoch.ListID) (slot *sharedSlot, index int, info epoch.ListInfo) {
+	index = -1
+	if header := s.config.Resolver.GetLatestHeader(); header != nil && list.Stripe.IsShared && s.isReplicationEnabled() {
+		for _, own := range s.config.Resolver.Lists().ListSlots(header, s.config.Address()) {
+			if own.List == list {
+				index, info = own.Index, header.GetListInfo(list)
+			}
+		}
+	}
+	hasList := func(slot *sharedSlot) bool { return slot.list == list }
+	if position := slices.IndexFunc(s.listSharedSlots(), hasList); position < 0 && index < 0 {
+		return nil, index, info
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	slots := s.listSharedSlots()
+	if position := slices.IndexFunc(slots, hasList); position >= 0 {
+		return slots[position], index, info
+	}
+	if len(slots) >= maxSharedSlotCount {
+		slots = slices.DeleteFunc(slices.Clone(slots), func(slot *sharedSlot) bool { return !slot.isSupervised.Load() })
+	}
+	slot = &sharedSlot{list: list}
+	s.sharedSlots.Store(new(append(slices.Clip(slots), slot)))
+	return slot, index, info
+}
+
+func (s *Service) listSharedSlots() []*sharedSlot {
+	if slots := s.sharedSlots.Load(); slots != nil {
+		return *slots
+	}
+	return nil
+}
+
+func (s *Service) handleProbeStripe(_ context.Context, _ netip.AddrPort, probe *message.StripeProbe) (*message.StripeStatus, error) {
+	slot, index, info := s.findSharedSlot(probe.List)
+	if index < 0 {
+		return nil, errNoSlot
+	}
+	egress := s.fetcher.Config().Client.GetEgress()
+	serverCount, expectsServer := int(slot.serverCount.Load()), probe.ExpectsServer
+	if index < message.EstimatorCount {
+		serverCount = slot.estimate.addReport(int(probe.Weight), serverCount, egress, time.Now())
+		expectsServer = expectsServer || serverCount > 0
+	}
+	if expectsServer {
+		s.superviseSharedSlot(slot)
+	}
+	status := &message.StripeStatus{ServerCount: uint16(min(serverCount, info.Length))}
+	if replica := slot.replica.Load(); replica != nil {
+		status.ServesRecords = replica.IsReady() && slot.isNeeded.Load()
+	}
+	if egress.IsLinkLimited {
+		status.BitsPerSecond = uint32(egress.BitsPerSecond)
+	}
+	return status, nil
+}
+
+func (s *Service) superviseSharedSlot(slot *sharedSlot) {
+	if slot.isSupervised.CompareAndSwap(false, true) {
+		s.startTask(func(ctx context.Context) {
+			defer slot.isSupervised.Store(false)
+			s.runSharedSlot(ctx, slot)
+		})
+	}
+}
+
+// runSharedSlot runs the replica of slot for as long as the estimators count its index among the servers, or until ctx ends.
+// A request that expects a server in vain thus causes one round of probes per minEstimateInterval.
+func (s *Service) runSharedSlot(ctx context.Context, slot *sharedSlot) {
+	defer func() {
+		slot.serverCount.Store(0)
+		if replica := slot.replica.Swap(nil); replica != nil {
+			replica.Close()
+		}
+	}()
+	var neededAt, estimatedAt time.Time
+	for ctx.Err() == nil {
+		headerChanged := s.config.Resolver.Changed()
+		_, index, info := s.findSharedSlot(slot.list)
+		if index >= 0 && time.Since(estimatedAt) >= estimateInterval/2 {
+			s.queryEstimators(ctx, slot, info)
+			estimatedAt = time.Now()
+		}
+		slot.isNeeded.Store(index >= 0 && index < int(slot.serverCount.Load()))
+		if slot.isNeeded.Load() && s.placeSharedReplica(ctx, slot, index, info) {
+			neededAt = time.Now()
+		}
+		if time.Since(neededAt) > sharedLingerDuration {
+			_ = request.Sleep(ctx, minEstimateInterval) // It returns either way.
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-headerChanged:
+			_ = request.Sleep(ctx, request.AddJitter(estimateInterval/4)) // The list's pages arrive after its header.
+		case <-time.After(estimateInterval/2 + request.AddJitter(estimateInterval/2)):
+		}
+	}
+}
+
+// queryEstimators sets slot.serverCount to the median of the estimators' answers, unless none answers.
+func (s *Service) queryEstimators(ctx context.Context, slot *sharedSlot, info epoch.ListInfo) {
+	estimators := s.fetchListPrefix(ctx, slot.list, info, message.EstimatorCount)
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), estimateTimeout)
+	defer cancel()
+	var counts []int32
+	rpc.ProbeStripe.CallEach(ctx, s.fetcher.Config().Client, estimators, &message.StripeProbe{List: slot.list}, func(_ int, status *message.StripeStatus, err error) {
+		if err != nil {
+			return
+		}
+		if counts = append(counts, int32(status.ServerCount)); len(counts) >= len(estimators)-1 {
+			cancel()
+		}
+	})
+	if slices.Sort(counts); len(counts) > 0 {
+		slot.serverCount.Store(counts[len(counts)/2])
+	}
+}
+
+// fetchListPrefix returns the first slotCount addresses of list, or as many as it can obtain.
+func (s *Service) fetchListPrefix(ctx context.Context, list epoch.ListID, info epoch.ListInfo, slotCount int) []netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, minEstimateInterval)
+	defer cancel()
+	addresses, _ := s.config.Resolver.Lists().FetchPrefix(ctx, list, info, slotCount) // The caller tries again.
+	return addresses
+}
+
+// placeSharedReplica starts the replica of slot, or updates its position in the tree. It reports whether one runs.
+func (s *Service) placeSharedReplica(ctx context.Context, slot *sharedSlot, index int, info epoch.ListInfo) bool {
+	placement := &follower.Placement{Index: index}
+	placement.Candidates = s.fetchListPrefix(ctx, slot.list, info, max(index+1, min(placement.CountCandidates(), 2*int(slot.serverCount.Load()))))
+	placement.Replicas = placement.Candidates
+	switch replica := slot.replica.Load(); {
+	case len(placement.Candidates) <= index:
+		return replica != nil
+	case replica != nil:
+		replica.SetPlacement(placement)
+	default:
+		s.config.Logger.Debug("starting a shared replica", "list", slot.list, "index", index)
+		slot.replica.Store(sharedstripe.Start(s.fetcher, slot.list, placement))
+	}
+	return true
+}
