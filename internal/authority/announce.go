@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -28,6 +29,8 @@ const (
 	backupDelay = 400 * time.Millisecond
 	// maxAnnouncementAge is the time since activation after which only check-ins spread a header.
 	maxAnnouncementAge = time.Minute
+	// maxBaseAge exceeds the time between two polls of a peer without a seat.
+	maxBaseAge = 80 * time.Second
 )
 
 // recipient is a peer to which an authority announces a header.
@@ -35,6 +38,8 @@ type recipient struct {
 	address netip.AddrPort
 	// isBackup means that another authority sends the header. This one sends it only on request.
 	isBackup bool
+	// hasPrevious means that the previous header was announced to it too.
+	hasPrevious bool
 }
 
 // listRecipients returns the peers that the authority at index tells of the last of generations:
@@ -69,7 +74,10 @@ func listRecipients(generations []*generation, authorities epoch.AuthoritySet, i
 	// All authorities use the same order, so a backup reaches a peer after its first authority.
 	compareAddresses := func(a, b netip.AddrPort) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), a.Compare(b)) }
 	for _, address := range slices.SortedFunc(maps.Keys(ranks), compareAddresses) {
-		recipients = append(recipients, recipient{address: address, isBackup: getResponsibilityRank(authorities, index, address.AppendTo(nil)) > 0})
+		recipients = append(recipients, recipient{
+			address: address, isBackup: getResponsibilityRank(authorities, index, address.AppendTo(nil)) > 0,
+			hasPrevious: len(generations) > 1 && len(generations[len(generations)-2].assignments[address].seats) > 0,
+		})
 	}
 	return recipients
 }
@@ -89,20 +97,36 @@ func (p *publisher) sendAnnouncements(ctx context.Context, g *generation, recipi
 	}
 }
 
-func (p *publisher) sendAnnouncement(ctx context.Context, g *generation, to recipient) {
+// listForms returns the announcements that the recipient can need, by ascending length. The last has the whole header.
+func (g *generation) listForms(to recipient) (forms []message.Announcement) {
 	announcement := g.buildAnnouncement(to.address)
-	if !to.isBackup {
-		announcement.Header = &g.signed
-	} else if request.Sleep(ctx, backupDelay) != nil {
+	if to.isBackup {
+		forms = append(forms, announcement)
+	}
+	if announcement.Difference = g.recentDifference; to.hasPrevious && !to.isBackup {
+		announcement.Difference = g.nextDifference
+	}
+	if announcement.Difference != nil {
+		forms = append(forms, announcement)
+	}
+	announcement.Header, announcement.Difference = &g.signed, nil
+	return append(forms, announcement)
+}
+
+func (p *publisher) sendAnnouncement(ctx context.Context, g *generation, to recipient) {
+	if to.isBackup && request.Sleep(ctx, backupDelay) != nil {
 		return
 	}
-	backoff := request.Backoff{Initial: announceRetryDelay, Max: announceAttemptCount * announceRetryDelay}
-	for range announceAttemptCount {
-		response, err := rpc.Announce.Call(ctx, p.client, to.address, &announcement)
-		if err == nil && response.NeedsHeader && announcement.Header == nil {
-			announcement.Header = &g.signed
-		} else if err == nil || backoff.Wait(ctx) != nil {
+	forms, backoff := g.listForms(to), request.Backoff{Initial: announceRetryDelay, Max: announceAttemptCount * announceRetryDelay}
+	for failureCount := 0; len(forms) > 0 && failureCount < announceAttemptCount; {
+		response, err := rpc.Announce.Call(ctx, p.client, to.address, &forms[0])
+		switch {
+		case err == nil && response.NeedsHeader:
+			forms = forms[1:]
+		case err == nil || backoff.Wait(ctx) != nil:
 			return
+		default:
+			failureCount++
 		}
 	}
 }

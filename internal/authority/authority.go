@@ -193,6 +193,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
 	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	rpc.ReportHeader.Handle(mux, a.handleReportHeader)
+	rpc.HasHeader.Handle(mux, a.handleHasHeader)
 	a.serveRelay(client, mux)
 	introducer := introduction.NewServer(introduction.ServerConfig{
 		Network: config.Genesis.NetworkID(), Key: a.signer.SigningKey, Now: time.Now, Resolver: a.publisher.resolver, Client: client, Mux: mux,

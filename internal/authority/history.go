@@ -11,6 +11,7 @@ import (
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
@@ -237,9 +238,27 @@ func (a *Authority) reportHeaders(ctx context.Context) {
 			}
 		})
 		if latest != nil && recipient.Key != a.key {
-			callContext, cancel := context.WithTimeout(ctx, headerReportInterval)
-			_, _ = rpc.ReportHeader.Call(callContext, a.publisher.client, recipient.Address, latest) // a later report repeats it
-			cancel()
+			a.reportHeader(ctx, recipient.Address, latest)
 		}
 	}
+}
+
+// reportHeader sends signed unless the authority at address confirms that it has issued it. A later report repeats a failed one.
+func (a *Authority) reportHeader(ctx context.Context, address netip.AddrPort, signed *epoch.SignedHeader) {
+	ctx, cancel := context.WithTimeout(ctx, headerReportInterval)
+	defer cancel()
+	if signed.Header.HasSections {
+		id := &message.HeaderID{Generation: signed.Header.Generation, Digest: signed.Header.ComputeDigest()}
+		if hasHeader, err := rpc.HasHeader.Call(ctx, a.publisher.client, address, id); ctx.Err() != nil || err == nil && *hasHeader {
+			return
+		}
+	}
+	_, _ = rpc.ReportHeader.Call(ctx, a.publisher.client, address, signed)
+}
+
+// handleHasHeader consults only the recent headers of the ledger. The resolver also holds reported ones.
+func (a *Authority) handleHasHeader(_ context.Context, _ netip.AddrPort, id *message.HeaderID) (*bool, error) {
+	return new(slices.ContainsFunc(a.publisher.getGenerations(), func(g *generation) bool {
+		return g.signed.Header.Generation == id.Generation && g.digest == id.Digest
+	})), nil
 }

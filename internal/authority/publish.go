@@ -11,6 +11,7 @@ import (
 
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
@@ -26,8 +27,11 @@ type assignment struct {
 
 // generation is a published header. It is immutable.
 type generation struct {
-	signed      epoch.SignedHeader
-	assignments map[netip.AddrPort]assignment
+	signed epoch.SignedHeader
+	digest merkle.Hash
+	// nextDifference applies to the previous header, and recentDifference to all recent ones. Both are nil if there is no base.
+	nextDifference, recentDifference *epoch.HeaderDifference
+	assignments                      map[netip.AddrPort]assignment
 }
 
 // buildAnnouncement omits the header.
@@ -132,11 +136,41 @@ func (p *publisher) addGeneration(signed epoch.SignedHeader, descriptors [][]byt
 			assignments[address] = assigned
 		}
 	}
+	added := &generation{signed: signed, digest: p.resolver.GetView(header.Generation).GetDigest(), assignments: assignments}
+	if bases := p.listBases(header); len(bases) > 0 {
+		added.nextDifference, added.recentDifference = signed.ComputeDifference(bases[len(bases)-1]), signed.ComputeDifference(bases...)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.generations = append(p.generations, &generation{signed, assignments})
+	p.generations = append(p.generations, added)
 	p.generations = p.generations[max(len(p.generations)-enrollment.MaxAnnouncementCount, 0):]
 	return nil
+}
+
+// listBases returns, in ascending order, the headers that can be the latest of a peer that has polled within
+// maxBaseAge. It stops at a barrier, because a peer's earlier header can belong to another history.
+func (p *publisher) listBases(header *epoch.Header) (bases []*epoch.Header) {
+	for next := header; header.HasSections && !next.IsBarrier() && next.ActivatesAt >= header.ActivatesAt-maxBaseAge.Milliseconds(); {
+		base := p.resolver.GetSignedHeader(next.Generation - 1)
+		if base == nil {
+			break
+		}
+		next = &base.Header
+		bases = append(bases, next)
+	}
+	slices.Reverse(bases)
+	return bases
+}
+
+// attachHeader adds the shortest form of g's header for a peer whose latest one has cachedGeneration.
+func (g *generation) attachHeader(announcement *message.Announcement, cachedGeneration uint64) {
+	for _, difference := range [...]*epoch.HeaderDifference{g.nextDifference, g.recentDifference} {
+		if difference != nil && difference.HasBase(cachedGeneration) {
+			announcement.Difference = difference
+			return
+		}
+	}
+	announcement.Header = &g.signed
 }
 
 // hasNewReplicaSlot reports whether recipient is in the pool of a cohort that was created after knownGeneration.
@@ -150,7 +184,10 @@ func (g *generation) hasNewReplicaSlot(recipient netip.AddrPort, knownGeneration
 // seat, and those with a new replica slot that are not superseded at time now. A peer without a role
 // obtains its headers from other peers.
 func (p *publisher) listAnnouncements(recipient netip.AddrPort, request *message.CheckInRequest, now time.Time) (announcements []message.Announcement) {
-	generations := p.getGenerations()
+	generations, baseGeneration := p.getGenerations(), request.CachedGeneration
+	if !request.Versions.Contains(epoch.Version4) {
+		baseGeneration = 0
+	}
 	for i, g := range generations {
 		announcement := g.buildAnnouncement(recipient)
 		isSuperseded := i+1 < len(generations) && generations[i+1].signed.Header.ActivatesAt < now.UnixMilli()
@@ -159,7 +196,10 @@ func (p *publisher) listAnnouncements(recipient netip.AddrPort, request *message
 			continue
 		}
 		if announcement.Generation > request.CachedGeneration {
-			announcement.Header = &g.signed
+			g.attachHeader(&announcement, baseGeneration)
+			if baseGeneration > 0 {
+				baseGeneration = announcement.Generation // The peer takes the announcements in order.
+			}
 		}
 		announcements = append(announcements, announcement)
 	}

@@ -93,6 +93,7 @@ func (l *Ledger) draftHeader(header *epoch.Header) {
 		info.ExpiresAt = header.ExpiresAt
 	}
 	l.publishDecisions(header)
+	header.SelectDigest(l.GetLatestHeader())
 	l.state.Draft = &epoch.SignedHeader{Header: *header}
 }
 

@@ -80,7 +80,8 @@ func (l *Ledger) canPostponeBarrier(header *epoch.Header) bool {
 }
 
 func conflictsWithAny(header *epoch.Header, others []epoch.SignedHeader) bool {
-	return slices.ContainsFunc(others, func(other epoch.SignedHeader) bool { return header.ConflictsWith(&other.Header) })
+	view := header.View()
+	return slices.ContainsFunc(others, func(other epoch.SignedHeader) bool { return view.ConflictsWith(other.View()) })
 }
 
 // CanRestart reports whether all authorities know the rules of a restart. A verified header of version 3

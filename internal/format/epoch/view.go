@@ -124,6 +124,14 @@ func (v *HeaderView) CountShards(topic record.TopicID) int {
 	return 1
 }
 
+// ListSplitTopics returns the topics that have a manifest.
+func (v *HeaderView) ListSplitTopics() (topics []record.TopicID) {
+	for _, split := range v.roots.Splits {
+		topics = append(topics, split.Topic)
+	}
+	return topics
+}
+
 // IsSplit reports whether topic has a manifest.
 func (v *HeaderView) IsSplit(topic record.TopicID) bool { return v.CountShards(topic) > 1 }
 

@@ -17,18 +17,6 @@ type ReplicaSlot struct {
 	Slot   int
 }
 
-// Announcement tells one peer of a header. Seats and Replicas are unverified hints, which the
-// receiver checks against the descriptors.
-type Announcement struct {
-	_          struct{} `cbor:",toarray"`
-	Generation uint64
-	// Header is nil if the peer should already have the header of Generation.
-	Header *epoch.SignedHeader
-	// Seats holds the indexes of the cohorts in which the peer has a seat.
-	Seats    []int
-	Replicas []ReplicaSlot
-}
-
 // HeaderRequestGeneration in an Announcement of a check-in response asks the peer to report its latest header,
 // which the authority lacks. No header has this generation, so earlier releases ignore the request.
 const HeaderRequestGeneration = 0
@@ -36,7 +24,7 @@ const HeaderRequestGeneration = 0
 // AnnounceResponse acknowledges an Announcement.
 type AnnounceResponse struct {
 	_ struct{} `cbor:",toarray"`
-	// NeedsHeader asks for the same announcement with its header.
+	// NeedsHeader asks for the same announcement with more of its header: a difference instead of none, or the whole instead of a difference.
 	NeedsHeader bool
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
 )
 
 // maxHeaderQueryLength exceeds the encoding of a HeaderQuery with all known sections.
@@ -42,4 +43,11 @@ func ParseHeaderQuery(padding []byte) *HeaderQuery {
 		return nil
 	}
 	return &query
+}
+
+// HeaderID names a header by its generation and its digest.
+type HeaderID struct {
+	_          struct{} `cbor:",toarray"`
+	Generation uint64
+	Digest     merkle.Hash
 }

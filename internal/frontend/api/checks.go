@@ -51,13 +51,13 @@ func (l *Local) RunChecks(ctx context.Context) (*CheckReport, error) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	probes.Go(func() { directory = l.peer.ProbeAuthorities(ctx, probeTimeout) })
-	probes.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveHeader(probeContext) })
+	probes.Go(func() { _, headerErr = l.peer.Resolver().ResolveActiveView(probeContext) })
 	if l.peer.Status().Mode != node.ModeSeek {
 		probes.Go(func() { admissionErr = l.peer.CheckAdmission(probeContext) })
 	}
 	probes.Wait()
 
-	if l.peer.Resolver().GetActiveHeader(l.peer.Now().UnixMilli()) != nil {
+	if l.peer.Resolver().GetActiveView(l.peer.Now().UnixMilli()) != nil {
 		headerErr = nil // It can arrive after the probe's timeout.
 	}
 	hasHeader := headerErr == nil

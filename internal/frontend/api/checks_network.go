@@ -70,7 +70,7 @@ func (d directoryProbe) checkAuthorities(genesis *epoch.Genesis, reachesCohorts 
 }
 
 func (l *Local) checkBootstrap(headerErr error, directory directoryProbe) Check {
-	check, latest := Check{Name: "bootstrap"}, l.peer.Resolver().GetLatestHeader()
+	check, latest := Check{Name: "bootstrap"}, l.peer.Resolver().GetLatestView()
 	switch {
 	case headerErr == nil:
 		return check.markPassed("generation %d is valid until %s", latest.Generation, convertTime(latest.ExpiresAt).Format(time.RFC3339))
@@ -92,7 +92,7 @@ func (l *Local) checkBootstrap(headerErr error, directory directoryProbe) Check 
 }
 
 func (l *Local) checkVersion() Check {
-	check, latest := Check{Name: "version"}, l.peer.Resolver().GetLatestHeader()
+	check, latest := Check{Name: "version"}, l.peer.Resolver().GetLatestView()
 	if latest == nil {
 		return check.markSkipped("no header is known")
 	}

@@ -84,8 +84,8 @@ func (l *Local) GetStatus(ctx context.Context) (*NodeStatus, error) {
 		Registrations:           convertAll(current.Registrations, newRegistration),
 		Warnings:                current.Warnings,
 	}
-	if header := l.peer.Resolver().GetLatestHeader(); header != nil {
-		status.SplitTopics = convertAll(header.Layout.ListSplitTopics(), cidtopic.FormatID)
+	if header := l.peer.Resolver().GetLatestView(); header != nil {
+		status.SplitTopics = convertAll(header.ListSplitTopics(), cidtopic.FormatID)
 	}
 	status.Topics = l.listTopics(status)
 	return status, nil

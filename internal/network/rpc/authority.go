@@ -13,6 +13,9 @@ var ReportHeader = Method[epoch.SignedHeader, Empty]{
 	Kind: 72, Name: "report-header", MaxRequestLength: 512 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond,
 }
 
+// HasHeader asks an authority whether its ledger has issued a header, which then needs no ReportHeader.
+var HasHeader = Method[message.HeaderID, bool]{Kind: 160, Name: "has-header", MaxRequestLength: 64, Class: transport.ClassReplication}
+
 // Methods with which an authority catches up when the blocks that it lacks have been pruned.
 var (
 	GetLedgerOffer = Method[Empty, message.LedgerOfferResponse]{

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -44,6 +45,8 @@ func populateValue(value reflect.Value) {
 // selectsOtherEncoding reports whether a field replaces other fields in the encoding, or is encoded only beside one that does.
 func selectsOtherEncoding(owner reflect.Type, field string) bool {
 	switch owner {
+	case reflect.TypeFor[epoch.HeaderUpdate](), reflect.TypeFor[message.Announcement]():
+		return field == "Proof" || field == "Difference"
 	case reflect.TypeFor[snapshot.ManifestEntry]():
 		return field == "IsFlagged" || field == "IsGapSettled" || field == "HasDerivedKeys"
 	case reflect.TypeFor[message.FetchRanksResponse]():
@@ -113,6 +116,7 @@ func FuzzIntroduce(f *testing.F)       { fuzzMethod(f, rpc.Introduce) }
 func FuzzSeatMessage(f *testing.F)     { fuzzMethod(f, rpc.SeatMessage) }
 func FuzzSeatTransfer(f *testing.F)    { fuzzMethod(f, rpc.SeatTransfer) }
 func FuzzManifest(f *testing.F)        { fuzzMethod(f, rpc.Manifest) }
+func FuzzHasHeader(f *testing.F)       { fuzzMethod(f, rpc.HasHeader) }
 func FuzzReportHeader(f *testing.F)    { fuzzMethod(f, rpc.ReportHeader) }
 func FuzzGetLedgerOffer(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerOffer) }
 func FuzzGetLedgerChunk(f *testing.F)  { fuzzMethod(f, rpc.GetLedgerChunk) }

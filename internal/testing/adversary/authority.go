@@ -95,8 +95,12 @@ func (l *Liar) drawPastTimestamp() int64 { return l.now() - int64(l.drawInt(5_00
 // falsifyAnnouncement hides the peer's seats and replica slots, under a genuine or a forged header.
 func (l *Liar) falsifyAnnouncement(announcement *message.Announcement) {
 	announcement.Seats, announcement.Replicas = nil, nil
-	if announcement.Header != nil && l.drawInt(2) == 0 {
+	switch {
+	case l.drawInt(2) != 0:
+	case announcement.Header != nil:
 		l.forgeHeader(announcement.Header)
+	case announcement.Difference != nil:
+		l.falsifyDifference(announcement.Difference)
 	}
 }
 

@@ -55,7 +55,10 @@ const (
 
 	// Honest suspends lying.
 	Honest Behavior = "honest"
-	// Mix stands for all of ListBehaviors except FloodProposals, HideManifest and WithholdRecords.
+	// FalsifySections omits and mixes the sections of header proofs and differences. Mix omits it, so that its measurements stay comparable.
+	FalsifySections Behavior = "falsify_sections"
+
+	// Mix stands for all of ListBehaviors except FloodProposals, HideManifest, WithholdRecords and FalsifySections.
 	Mix Behavior = "mix"
 	// LyingAuthority is the fixed behavior of Coalition.NewLyingAuthority.
 	LyingAuthority Behavior = "lying_authority"
@@ -69,7 +72,7 @@ func ListBehaviors() []Behavior {
 		Silent, Delay, SelectiveAbort, InflateCounts, DeflateCounts, HideRivals, DiscardWrites,
 		IgnoreWithdrawals, StaleReplay, ForgeRecords, ExpiredRecords, Equivocate, WithholdCertificates,
 		StaleManifest, Misroute, RejoinCycling, InvalidVotes, Garbage, HideBatches, StarveMembers,
-		ForceIncomplete, ClaimProximity, FloodProposals, HideManifest, WithholdRecords,
+		ForceIncomplete, ClaimProximity, FloodProposals, HideManifest, WithholdRecords, FalsifySections,
 	}
 }
 

@@ -62,7 +62,7 @@ func NewCoalition(config Config) *Coalition {
 func (c *Coalition) SetBehaviors(behaviors ...Behavior) {
 	if len(behaviors) == 0 || slices.Contains(behaviors, Mix) {
 		behaviors = slices.DeleteFunc(ListBehaviors(), func(behavior Behavior) bool {
-			return behavior == FloodProposals || behavior == HideManifest || behavior == WithholdRecords
+			return behavior == FloodProposals || behavior == HideManifest || behavior == WithholdRecords || behavior == FalsifySections
 		})
 	}
 	c.behaviors.Store(new(slices.Clone(behaviors)))

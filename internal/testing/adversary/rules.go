@@ -94,8 +94,9 @@ func buildBootstrapRules() map[Behavior][]rule {
 	backdate := newRule(OutgoingResponse, rpc.GetTimestamp, (*Liar).backdateTimestamp)
 	backdateBounded := newRule(OutgoingResponse, rpc.GetBoundedTimestamp, (*Liar).backdateBoundedTimestamp)
 	return map[Behavior][]rule{
-		StaleReplay:    {backdate, backdateBounded, newRule(OutgoingResponse, rpc.Resolve, withholdLatestHeader)},
-		ExpiredRecords: {backdate, backdateBounded},
-		Misroute:       {newRule(OutgoingResponse, rpc.Resolve, (*Liar).misrouteResolution)},
+		StaleReplay:     {backdate, backdateBounded, newRule(OutgoingResponse, rpc.Resolve, withholdLatestHeader)},
+		ExpiredRecords:  {backdate, backdateBounded},
+		Misroute:        {newRule(OutgoingResponse, rpc.Resolve, (*Liar).misrouteResolution)},
+		FalsifySections: buildSectionRules(),
 	}
 }

@@ -45,8 +45,9 @@ func (o *observer) followHeaders(ctx context.Context) iter.Seq[*epoch.Header] {
 		for ok := true; ok; ok = o.sleepUntil(ctx, o.getOffset()+headerPollInterval) {
 			requestContext, cancel := context.WithTimeout(ctx, observerTimeout)
 			_ = o.resolver.Refresh(requestContext) // Failures are expected before the first header and during faults.
+			header, _ := o.resolver.GetHeader(requestContext, o.resolver.GetLatestGeneration())
 			cancel()
-			if header := o.resolver.GetLatestHeader(); header != nil && header.Generation > generation {
+			if header != nil && header.Generation > generation {
 				if generation = header.Generation; !yield(header) {
 					return
 				}

@@ -18,6 +18,7 @@ var errMissingHeader = errors.New("the announcement omits a header that is not c
 type HeaderCache interface {
 	GetLatestGeneration() uint64
 	GetSignedHeader(generation uint64) *epoch.SignedHeader
+	AddDifference(*epoch.HeaderDifference) (*epoch.Header, error)
 }
 
 func (c *Client) handleAnnounce(_ context.Context, _ netip.AddrPort, announcement *message.Announcement) (*message.AnnounceResponse, error) {
@@ -45,6 +46,10 @@ func (c *Client) deliverAnnouncement(announcement *message.Announcement) error {
 		return nil
 	}
 	if announcement.Header == nil {
+		// Anyone can replay an old difference, which is not worth its verification.
+		if difference := announcement.Difference; difference != nil && difference.Generation+MaxAnnouncementCount > c.config.Headers.GetLatestGeneration() {
+			_, _ = c.config.Headers.AddDifference(difference) // After a failure the peer asks for the whole header.
+		}
 		announcement.Header = c.config.Headers.GetSignedHeader(announcement.Generation)
 	}
 	if announcement.Header == nil {

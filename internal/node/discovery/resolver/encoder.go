@@ -29,7 +29,8 @@ func (c *proverCache) getProver(view *epoch.HeaderView) *epoch.HeaderProver {
 	defer c.mutex.Unlock()
 	var entry cachedProver
 	if index := slices.IndexFunc(c.entries, func(cached cachedProver) bool { return cached.view == view }); index >= 0 {
-		entry, c.entries = c.entries[index], slices.Delete(c.entries, index, index+1)
+		entry = c.entries[index]
+		c.entries = slices.Delete(c.entries, index, index+1)
 	} else {
 		entry, c.entries = cachedProver{view, epoch.NewHeaderProver(view)}, slices.Delete(c.entries, 0, len(c.entries)/maxProverCount)
 	}

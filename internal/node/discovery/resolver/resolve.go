@@ -174,7 +174,11 @@ func (r *Resolver) ResolveActiveHeader(ctx context.Context) (*epoch.Header, erro
 	if err != nil || isWhole(view) {
 		return getHeader(view), err
 	}
-	return r.GetHeader(ctx, view.Generation)
+	header, err := r.GetHeader(ctx, view.Generation)
+	if active := r.GetActiveView(r.now()); active != nil && active.Generation > view.Generation { // The responses have brought later proofs.
+		return r.GetHeader(ctx, active.Generation)
+	}
+	return header, err
 }
 
 // resolveView returns the cached view of generation, or fetches that header.

@@ -30,15 +30,30 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 	for _, id := range request.Cohorts[:min(len(request.Cohorts), message.MaxReferralCohortCount)] {
 		r.AppendReferral(&response.Referrals, id)
 	}
-	if request.Topic != nil {
+	switch {
+	case r.attachActivation(request, response, &encoder):
+	case request.Topic != nil:
 		r.attachLocation(request, response, &encoder)
-	} else {
+	default:
 		r.attachLatestHeaders(request, response, &encoder)
 	}
 	if request.Descriptor != nil {
 		r.attachDescriptor(ctx, *request.Descriptor, response)
 	}
 	return response, nil
+}
+
+// attachActivation reports whether the client is of a release that cannot verify the latest header. Such a client gets
+// the last one that it can verify, from which it learns that it needs an upgrade.
+func (r *Resolver) attachActivation(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) bool {
+	activation, latest := r.activation.Load(), r.GetLatestHeader()
+	if activation == nil || latest == nil || !latest.HasSections || encoder.getQuery() != nil {
+		return false
+	}
+	if activation.Generation > request.KnownGeneration {
+		response.Headers = append(response.Headers, encoder.EncodeWhole(activation))
+	}
+	return true
 }
 
 func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) {

@@ -51,6 +51,9 @@ func (r *Resolver) addView(view *epoch.HeaderView, activeAt int64) (*epoch.Heade
 	if err != nil {
 		return nil, err
 	}
+	if header := getHeader(cached); header != nil && header.HasVersion4() && !header.HasSections && r.config.Mux != nil {
+		r.activation.Store(cached)
+	}
 	if isFirst {
 		r.wakeRun()
 	}

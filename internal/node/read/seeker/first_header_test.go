@@ -22,6 +22,15 @@ const concealmentDelay = 12 * time.Second
 
 func getResolver(client *seeker.Seeker) *resolver.Resolver { return client.Fetcher().Config().Resolver }
 
+func requireWholeHeader(t *testing.T, client *seeker.Seeker) *epoch.Header {
+	t.Helper()
+	header, err := getResolver(client).ResolveActiveHeader(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return header
+}
+
 // signKeyChange returns the chain that replaces the key of the last authority.
 func (n *firstNetwork) signKeyChange() []epoch.Replacement {
 	const replacedIndex = authorityCount - 1
@@ -39,8 +48,9 @@ func TestFirstLookupsWorkAfterAChangeOfTheAuthorities(t *testing.T) {
 	runFirstLookups(t, newLosslessRegions(), func(t *testing.T, n *firstNetwork) {
 		informed := n.newSeeker(0)
 		requireSample(t, informed, n.Topic, seeker.SampleOptions{Count: 5}, 5)
+		previous := requireWholeHeader(t, informed)
 		n.ReplaceCohortsUnannounced(func(header *epoch.Header) {
-			header.Cohorts, header.Replacements = getResolver(informed).GetLatestHeader().Cohorts, n.signKeyChange()
+			header.Cohorts, header.Replacements = previous.Cohorts, n.signKeyChange()
 		})
 		time.Sleep(concealmentDelay)
 		t.Log("no peer has the new header")
@@ -71,7 +81,7 @@ func TestPeersCannotSupplyTheHeaderOfSupersededAuthorities(t *testing.T) {
 
 		client := n.newSeeker(0)
 		_, err := client.Sample(t.Context(), n.Topic, seeker.SampleOptions{Count: 5})
-		if header := getResolver(client).GetLatestHeader(); !errors.Is(err, seeker.ErrRefused) || header == nil || len(header.Replacements) != 1 {
+		if header := getResolver(client).GetLatestView(); !errors.Is(err, seeker.ErrRefused) || header == nil || len(header.Replacements) != 1 {
 			t.Errorf("err=%v, expected a refusal under the header of the current authorities", err)
 		}
 	})
@@ -113,7 +123,7 @@ func TestIntroductionToOneTopicRevealsTheEndOfAnotherTopicsCohort(t *testing.T) 
 	runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
 		warm := network.NewSeeker()
 		requireSample(t, warm, network.Topic, seeker.SampleOptions{Count: 5}, 5)
-		previous, introducedTopic := getResolver(warm).GetLatestHeader(), network.Topic
+		previous, introducedTopic := requireWholeHeader(t, warm), network.Topic
 		for resolver.FindRootCohort(previous, introducedTopic) == resolver.FindRootCohort(previous, network.Topic) {
 			introducedTopic[0]++
 		}

@@ -28,7 +28,11 @@ func requirePin(t *testing.T, client *fetch.Client, topic record.TopicID) *fetch
 // No peer retains an old descriptor, so a query for one would take the whole timeout of a lookup or an update.
 func TestForgedProofOfEndedCohortStartsNoDescriptorQuery(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 8, Depth: 1}, func(t *testing.T, network *readnet.Network) {
-		ended := requirePin(t, network.NewSeeker().Fetcher(), network.Topic)
+		earlier := network.NewSeeker().Fetcher()
+		ended, err := earlier.AttachDescriptor(t.Context(), requirePin(t, earlier, network.Topic))
+		if err != nil {
+			t.Fatal(err)
+		}
 		network.AdvanceEpoch(1)
 		time.Sleep(30 * time.Second)
 		current := requirePin(t, network.NewSeeker().Fetcher(), network.Topic)

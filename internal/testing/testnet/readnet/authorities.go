@@ -36,6 +36,7 @@ func listAuthorities(firstIndex, count int) (authorities []epoch.Authority) {
 }
 
 func (n *Network) signHeader(header *epoch.Header) epoch.SignedHeader {
+	header.HasSections = header.HasVersion4()
 	signed := epoch.SignedHeader{Header: *header}
 	for index := range epoch.AuthoritySet(n.Genesis.Authorities).QuorumSize() {
 		signed.Signatures = append(signed.Signatures, epoch.SignAsAuthority(index, fixture.DeriveKey("authority", index), header.ComputeDigest()))
@@ -122,7 +123,7 @@ func (n *Network) NewClockedSeeker(region int, access netem.AccessLink, clockErr
 		ResolveCohort:      func(context.Context) (*epoch.Cohort, error) { return nil, resolver.ErrNotFound }, // These members serve no time.
 	})
 	n.t.Cleanup(verified.Close)
-	cache := resolver.New(resolver.Config{Genesis: n.Genesis, Now: verified.Now, Client: client, CheckClock: verified.Synchronize})
+	cache := resolver.New(resolver.Config{Genesis: n.Genesis, Now: verified.Now, Client: client, CheckClock: verified.Synchronize, IsLookupOnly: true})
 	config := seeker.Config{
 		Genesis: n.Genesis, Client: client, Resolver: cache, Now: verified.ReadLookupTime, CheckClock: verified.Synchronize, ClockObserver: verified,
 		Introducer: introduction.NewClient(introduction.Config{Genesis: n.Genesis, Client: client, Resolver: cache, Clock: verified}), Options: n.options.Lookup,

@@ -81,6 +81,7 @@ func (n *Network) announceHeader(header *epoch.Header) {
 func (n *Network) ServeHeader(header *epoch.Header, descriptors [][]byte) *epoch.SignedHeader {
 	n.t.Helper()
 	n.commitLists(header)
+	header.HasSections = header.HasVersion4()
 	signed := &epoch.SignedHeader{Header: *header}
 	for _, a := range n.authorities {
 		signed.Signatures = append(signed.Signatures, epoch.SignAsAuthority(a.index, a.key, header.ComputeDigest()))
