@@ -5,9 +5,13 @@ package upgrade
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,14 +27,20 @@ const (
 	lookupInterval  = 250 * time.Millisecond
 	// handoverDuration covers the activation of a header, and the time for which its predecessor's seals are fresh.
 	handoverDuration = 25 * time.Second
+	// refusedExitCode is that of a refused lookup in every release.
+	refusedExitCode = 4
 )
 
+// No lookup of the current release fails. The released one answers every lookup until the deciding vote for the
+// activation, and then answers correctly or refuses. Once the handover has ended, it refuses and asks for an upgrade.
 func TestRunningNetworkUpgradesWithoutAFailedLookup(t *testing.T) {
 	t.Parallel()
 	currentBinaryPath := buildBinary(t, "../..")
 	n, _, expected := startReleasedNetwork(t, version3Commit)
-	defer n.startLookups(n.binaryPath, expected)()
-	defer n.startLookups(currentBinaryPath, expected)()
+	releasedBinaryPath := n.binaryPath
+	var isActivating atomic.Bool
+	defer n.startLookups(releasedBinaryPath, expected, isActivating.Load)()
+	defer n.startLookups(currentBinaryPath, expected, func() bool { return false })()
 
 	// Each release meets the other as an authority, as a member and as a provider.
 	n.binaryPath = currentBinaryPath
@@ -46,6 +56,7 @@ func TestRunningNetworkUpgradesWithoutAFailedLookup(t *testing.T) {
 	}
 	// The absent provider of the old release would delay the automatic activation by the longest lease.
 	for index := range certificate.ComputeQuorumSize(authorityCount) {
+		isActivating.Store(index+1 == certificate.ComputeQuorumSize(authorityCount))
 		n.run("authority", "set", "--dir", n.getPath("authority-%d", index), fmt.Sprint("protocol_version=", epoch.ProtocolVersion))
 	}
 	testnet.WaitUntil(t, stepTimeout, "the authorities activate the current protocol version", func() bool {
@@ -57,10 +68,16 @@ func TestRunningNetworkUpgradesWithoutAFailedLookup(t *testing.T) {
 	})
 	time.Sleep(handoverDuration)
 	checkDocuments(t, n.binaryPath, n.directory)
+	for _, arguments := range [][]string{{"list", splitTopic}, {"sample", smallTopic}, {"doctor"}} {
+		if _, err := runCommand(t, releasedBinaryPath, append(arguments, n.getGenesisFlag())...); err == nil || !strings.Contains(err.Error(), epoch.ErrUpgradeRequired.Error()) {
+			t.Errorf("the released %q: err=%v, expected a failure that says %q", arguments[0], err, epoch.ErrUpgradeRequired)
+		}
+	}
 }
 
 // startLookups compares listings by new seekers of binaryPath with expected, until stop is called.
-func (n *processNetwork) startLookups(binaryPath string, expected map[string]listing) (stop func()) {
+// A lookup may be refused only if mayRefuse holds at its end.
+func (n *processNetwork) startLookups(binaryPath string, expected map[string]listing, mayRefuse func() bool) (stop func()) {
 	ctx, cancel := context.WithCancel(n.t.Context())
 	var seekers sync.WaitGroup
 	for topic, before := range expected {
@@ -69,6 +86,9 @@ func (n *processNetwork) startLookups(binaryPath string, expected map[string]lis
 			for startedAt := time.Now(); request.Sleep(ctx, lookupInterval) == nil; lookupCount++ {
 				var actual listing
 				output, err := runCommand(n.t, binaryPath, "list", topic, "--json", n.getGenesisFlag())
+				if exit := new(exec.ExitError); errors.As(err, &exit) && exit.ExitCode() == refusedExitCode && mayRefuse() {
+					continue
+				}
 				if err != nil || json.Unmarshal(output, &actual) != nil || !slices.Equal(actual.listProviderIDs(), before.listProviderIDs()) {
 					n.t.Errorf("after %v: providers=%v, err=%v, expected %v", time.Since(startedAt), actual.listProviderIDs(), err, before.listProviderIDs())
 				}
