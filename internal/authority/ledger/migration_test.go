@@ -106,9 +106,11 @@ func TestKeysThatShareHostsCompleteTheRosterOfVersion1(t *testing.T) {
 
 	c.commitUnanimously(newSharedHostBatch(10, 3))
 	c.commitFor(2 * minGenerationDuration)
-	expectEqual(t, "Generation", c.GetLatestHeader().Generation, 10)
+	// The activating header cannot carry the replica lists, so one that creates no cohort follows it.
+	expectEqual(t, "Generation", c.GetLatestHeader().Generation, 11)
+	expectEqual(t, "cohort's Generation", c.GetLatestHeader().Cohorts[0].Generation, 10)
 	c.commitFor(2 * c.Parameters().EpochDuration)
-	expectEqual(t, "cohorts rotate", c.GetLatestHeader().Generation > 10, true)
+	expectEqual(t, "cohorts rotate", c.GetLatestHeader().Cohorts[0].Generation > 11, true)
 }
 
 func TestLedgerRestartsOnlyForAVersion1HeaderThatItDidNotImport(t *testing.T) {

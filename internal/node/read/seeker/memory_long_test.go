@@ -25,7 +25,7 @@ func measureLiveHeap() int {
 // The figure includes each seeker's endpoint, its emulated link, and the servers' state for it.
 func TestReturningSeekersLevelOffBelowTheirMemoryBudget(t *testing.T) {
 	const seekerCount, epochCount, budget = 100, 3, 200_000
-	const epochDuration = 5 * time.Minute
+	const epochDuration, lookupInterval = 5 * time.Minute, 40 * time.Second
 	options := readnet.TopicOptions{
 		ProviderCounts: []int{400, 8, 8, 8, 8, 8, 8, 8, 8}, Depth: 1, PeerCount: 170, CohortCount: 128, CohortSize: 160, PoolSize: 64,
 		IsLiar: func(int) bool { return false }, ProtocolVersion: epoch.Version4, Links: newTailLinks(),
@@ -35,7 +35,7 @@ func TestReturningSeekersLevelOffBelowTheirMemoryBudget(t *testing.T) {
 		runEpoch := func(clients []readnet.LinkedSeeker) {
 			var lookups sync.WaitGroup
 			defer lookups.Wait()
-			for step := range len(clients) * int(epochDuration/tailInterval+1) {
+			for step := range len(clients) * int(epochDuration/lookupInterval+1) {
 				topic, count := network.Topics[0], 50
 				if round := step / len(clients); round%2 == 1 {
 					topic, count = network.Topics[1+(step+round)%(len(network.Topics)-1)], 5
@@ -43,7 +43,7 @@ func TestReturningSeekersLevelOffBelowTheirMemoryBudget(t *testing.T) {
 				lookups.Go(func() {
 					requireSample(t, clients[step%len(clients)].Seeker, topic, seeker.SampleOptions{Count: count}, count)
 				})
-				time.Sleep(tailInterval / time.Duration(len(clients)))
+				time.Sleep(lookupInterval / time.Duration(len(clients)))
 			}
 		}
 		runEpoch(network.NewLinkedSeekers(10, 5)) // The servers fill their caches.
