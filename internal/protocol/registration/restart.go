@@ -41,6 +41,11 @@ const (
 	StateUnconfirmed
 )
 
+// String returns the name of s in spec/restart.md.
+func (s State) String() string {
+	return [...]string{"current", "reading cohort", "awaiting directory", "outdated", "ambiguous", "unconfirmed"}[s]
+}
+
 // PublishesSaved reports whether the saved advertisement may be signed in s.
 func (s State) PublishesSaved() bool { return s == StateAmbiguous || s.PublishesRequests() }
 

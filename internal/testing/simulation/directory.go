@@ -116,6 +116,16 @@ func (d *directory) releaseTicket(key ed25519.PrivateKey, topic record.TopicID) 
 	d.batch.Claims = append(d.batch.Claims, claim)
 }
 
+// reportWrite makes the ledger remember the content version of signed.
+func (d *directory) reportWrite(key ed25519.PrivateKey, signed record.Record) {
+	claim := newClaim(key)
+	claim.Topic, claim.WithdrawnAt = new(signed.Topic()), signed.ChangedAt()
+	if !signed.IsWithdrawal() {
+		claim.UnitCount = 1
+	}
+	d.batch.Claims = append(d.batch.Claims, claim)
+}
+
 func (d *directory) commitBlock() {
 	d.schedule(blockInterval, d.commitBlock)
 	if d.outageCount > 0 {

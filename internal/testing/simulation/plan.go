@@ -28,6 +28,8 @@ type Plan struct {
 	// SteadyProviderCount further providers arrive within 18 s, and then only renew leases of SteadyLease ms.
 	SteadyProviderCount int
 	SteadyLease         int64
+	// RestartingProviderCount further providers change, withdraw, crash and return with old disks. They need protocol version 4.
+	RestartingProviderCount int
 	// FloodKeyCount further providers with large records arrive at once, on one topic.
 	FloodKeyCount int
 	// AttackerKeyCount further providers arrive within 20 s, on one topic, and escalate each record at once. They

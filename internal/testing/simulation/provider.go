@@ -37,6 +37,9 @@ type provider struct {
 	// unsaved is the first record that the provider signed after its last receipt, at unsavedSince, or nil.
 	unsaved      *record.Record
 	unsavedSince int64
+	// onSignature and onConfirmation can be nil.
+	onSignature    func(record.Record)
+	onConfirmation func(*registration.Confirmation)
 }
 
 func (s *simulation) startProviders() {
@@ -86,12 +89,17 @@ func (s *simulation) addProvider(topic record.TopicID) *provider {
 	}
 	p.history = s.monitor.addHistory(fmt.Sprint("provider=", p.index), p.key, topic)
 	p.resolver = newResolver(s, p.endpoint, 0, p.advance)
-	p.registration = registration.New(registration.Config{
-		Genesis: s.genesis, Key: p.key, Topic: topic, Directory: p.resolver, Uplink: registration.NewUplink(escalationBitRate), Seed: s.random.Uint64(),
-	})
+	p.resetRegistration()
 	s.providers = append(s.providers, p)
 	p.checkIn()
 	return p
+}
+
+func (p *provider) resetRegistration() {
+	s := p.simulation
+	p.registration = registration.New(registration.Config{
+		Genesis: s.genesis, Key: p.key, Topic: p.history.topic, Directory: p.resolver, Uplink: registration.NewUplink(escalationBitRate), Seed: s.random.Uint64(),
+	})
 }
 
 func (p *provider) checkIn() {
@@ -102,7 +110,7 @@ func (p *provider) checkIn() {
 // advertise saves new content, and renews it.
 func (p *provider) advertise() {
 	p.content.Capacity++
-	p.content.ExpiresAt = p.lease
+	p.content.ExpiresAt, p.content.ChangedAt = p.lease, p.simulation.now+p.clockOffset
 	p.isStopped = false
 	requireSuccess(p.registration.SetContent(p.content))
 	p.requestTicket()
@@ -112,7 +120,7 @@ func (p *provider) withdraw() {
 	p.history.stopTrying()
 	p.isStopped = false
 	p.content.ExpiresAt = 0
-	requireSuccess(p.registration.SetContent(record.Content{}))
+	requireSuccess(p.registration.SetContent(record.Content{ChangedAt: p.simulation.now + p.clockOffset}))
 	p.advance()
 }
 
@@ -156,6 +164,9 @@ func (p *provider) advance() {
 	p.alarm.set(&s.eventQueue, output.Deadline-localTime, p.advance)
 	for _, signed := range output.Signed {
 		s.recordEvent("record issued", "%v", s.monitor.observeIssue(p.history, signed))
+		if p.onSignature != nil {
+			p.onSignature(signed)
+		}
 		if p.unsaved == nil {
 			p.unsaved = &signed
 			p.unsavedSince = s.now
@@ -178,13 +189,13 @@ func (p *provider) advance() {
 
 func (p *provider) sendCall(call registration.Call) {
 	s, server := p.simulation, p.simulation.findNode(call.Recipient)
-	deadline, sent := s.now+registration.CallTimeout, call.Request.Registration
+	deadline, sent, caller := s.now+registration.CallTimeout, call.Request.Registration, p.registration
 	isReliable := call.RetransmissionDelay < registration.CallTimeout
 	s.coalition.observeWrite(sent)
 	s.network.transmit(p.endpoint, server.endpoint, packet{kind: classifySubmission(call.Request), length: len(sent.Record) + len(sent.Ticket), isReliable: isReliable}, func() {
 		server.serveSubmit(call.Request, func(response *message.SubmitResponse) {
 			sendResponse(&s.network, server.endpoint, p.endpoint, response, true, func(response *message.SubmitResponse) {
-				if s.now <= deadline && !p.isStopped {
+				if s.now <= deadline && !p.isStopped && p.registration == caller {
 					p.handleResponse(call, response)
 				}
 			})
@@ -239,6 +250,9 @@ func (p *provider) isIdle() bool {
 func (p *provider) recordConfirmation(confirmation *registration.Confirmation) {
 	s := p.simulation
 	s.monitor.observeReceipt(confirmation.Receipt, confirmation.Record)
+	if p.onConfirmation != nil {
+		p.onConfirmation(confirmation)
+	}
 	// A receipt for an earlier record with the requested content also ends the write.
 	if p.unsaved != nil && (!p.unsaved.Supersedes(confirmation.Record) || p.isIdle()) {
 		s.result.SaveLatencies = append(s.result.SaveLatencies, s.now-p.unsavedSince)

@@ -89,6 +89,7 @@ func Run(plan Plan, trace io.Writer) (result Result) {
 		s.addNode(index < plan.LiarCount)
 	}
 	s.startProviders()
+	s.startRestartingProviders()
 	s.scheduleFaults()
 	s.startProbes()
 	s.runEvents()

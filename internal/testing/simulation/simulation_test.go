@@ -131,6 +131,27 @@ func TestProtocolVersion2(t *testing.T) {
 	}
 }
 
+func TestRestartedProvidersUndoNoWriteThatTheNetworkShows(t *testing.T) {
+	long.Require(t)
+	t.Parallel()
+	plans := make([]simulation.Plan, *seedCount)
+	for i := range plans {
+		plans[i] = drawPlan(t, *firstSeed+uint64(i), `{"RestartingProviderCount": 12, "Duration": 200000}`)
+	}
+	coverage := map[string]int{}
+	for _, result := range runPlans(t, plans) {
+		for name, count := range result.Coverage {
+			coverage[name] += count
+		}
+	}
+	for _, name := range []string{"provider restart", "provider adopts record", "provider state current", "provider state outdated"} {
+		t.Logf("%q occurred %d times", name, coverage[name])
+		if coverage[name] == 0 {
+			t.Errorf("no run covered %q", name)
+		}
+	}
+}
+
 func TestReplayIsExact(t *testing.T) {
 	t.Parallel()
 	plan := drawPlan(t, *firstSeed, `{"FaultCount": 4, "FloodKeyCount": 0, "DestroysPeers": false, "AwaitsRetirement": false, "Duration": 40000, "EpochDuration": 30000}`)

@@ -26,9 +26,9 @@ type operation struct {
 	applyChange func(*Advertisement)
 	// version is the content version. It is 0 until the clock is measured and, for a resumed operation, the state publishes requests.
 	version int64
-	// isChange is set if an older copy of the data directory can have other content.
-	isChange  bool
-	startedAt time.Time
+	// isChange is set if an older copy of the data directory can have other content. isRepeated is set if the previous request has saved the same.
+	isChange, isRepeated bool
+	startedAt            time.Time
 	// needsWrite is set until the next attempt to store the topic has ended. isStored is set once one has succeeded.
 	needsWrite, isStored bool
 	writeErr             error
@@ -59,6 +59,7 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 		return previous
 	}
 	added := newOperation(next)
+	added.isRepeated, w.state.lastRequest = w.state.lastRequest == w.state.saved && next.equals(w.state.saved), next
 	isReconciled := w.state.State().PublishesRequests()
 	added.isIndependent = applyChange == nil || previous != nil && previous.isIndependent
 	if applyChange != nil {
@@ -99,7 +100,7 @@ func (w *worker) pruneOperations() {
 	})
 }
 
-// dateOperations gives a version to each request that can have one. A request for the current content keeps that version, so its record is a renewal.
+// dateOperations gives a version to each request that can have one. A repeated request keeps its version, so its record is a renewal.
 func (w *worker) dateOperations(now int64) {
 	s := &w.state
 	for _, o := range s.operations {
@@ -111,7 +112,7 @@ func (w *worker) dateOperations(now int64) {
 		}
 		switch highest := s.getHighestVersion(); {
 		case o.version > 0:
-		case s.State() == registration.StateCurrent && len(s.operations) == 1 && s.Saved == highest && o.intent.equals(s.saved):
+		case o.isRepeated && s.saved != nil && s.State() == registration.StateCurrent:
 			o.version = s.Saved
 		default:
 			o.version, o.isChange = s.CreateVersion(now, highest), highest > 0

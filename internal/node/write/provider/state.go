@@ -13,6 +13,8 @@ type topicState struct {
 	registration.Resolver
 	// saved is the last saved advertisement, or nil.
 	saved *intent
+	// lastRequest is the latest request of this run, even if it was refused, or nil.
+	lastRequest *intent
 	// operations holds the pending requests, oldest first.
 	operations []*operation
 	// withdrawnAt is the version of a withdrawal whose clean-up at the authorities is pending, or 0.
