@@ -41,47 +41,45 @@ const (
 	StateUnconfirmed
 )
 
-// String returns the name of s in spec/restart.md.
-func (s State) String() string {
-	return [...]string{"current", "reading cohort", "awaiting directory", "outdated", "ambiguous", "unconfirmed"}[s]
-}
-
 // PublishesSaved reports whether the saved advertisement may be signed in s.
 func (s State) PublishesSaved() bool { return s == StateAmbiguous || s.PublishesRequests() }
 
 // PublishesRequests reports whether a stored request, or an update of stored content, may be signed in s.
 func (s State) PublishesRequests() bool { return s == StateCurrent || s == StateUnconfirmed }
 
-// Versions is what a data directory knows about the order of a topic's requests. A content version is the time of a request.
-type Versions struct {
+// Disk is what a data directory stores about the order of a topic's requests. A content version is the time of a request.
+// The encoded names are those of earlier releases.
+type Disk struct {
 	// Saved is the version of the saved advertisement, or of the withdrawal that ended it.
-	Saved int64
+	Saved int64 `cbor:"SavedAt,omitempty"`
 	// Known is the highest version that the data directory has used or seen. A stored request builds on it.
-	Known int64
+	Known int64 `cbor:"Version,omitempty"`
 	// Changed is the highest version that the provider reports to the directory.
-	Changed int64
+	Changed int64 `cbor:"ChangedAt,omitempty"`
 	// Unverified is Known at the time when the state was published although a later write could exist, or 0.
-	Unverified int64
+	Unverified int64 `cbor:"UnverifiedSince,omitempty"`
 	// ActiveAt is the latest issue time that was signed in StateCurrent.
-	ActiveAt int64
+	ActiveAt int64 `cbor:",omitempty"`
+	// IsCopy is set for a copy of the node's file, which is likely to be a backup.
+	IsCopy bool `cbor:",omitempty"`
+	// IsRemembered is set if the directory remembered writes when the state was last published.
+	IsRemembered bool `cbor:",omitempty"`
+	// IsTracked is set unless the state is from a release before protocol version 3, and has had no receipt since.
+	IsTracked bool `cbor:",omitempty"`
+	// IsRequestUndated is set if the stored request has no version, and so can be later than any renewal.
+	IsRequestUndated bool `cbor:"MayLackRenewals,omitempty"`
 }
 
 // Facts holds what a Resolver needs to know besides the versions.
 type Facts struct {
-	// Now and StartedAt, the start of this run, are on the measured clock.
-	Now, StartedAt, MaxLease int64
+	// Now and StartedAt, the start of this run, are on the measured clock. TicketExpiresAt is 0 without a ticket.
+	Now, StartedAt, TicketExpiresAt, MaxLease int64
 	// HasSaved is set if there is a saved advertisement, and HasAdvertisement also if an earlier run has requested one.
 	HasSaved, HasAdvertisement bool
 	// HasStoredRequest is set while a request of an earlier run is pending, and HasNewRequest while one of this run is that owes it nothing.
 	HasStoredRequest, HasNewRequest bool
-	// HasDirectoryTimedOut is set once the authorities have had time to answer.
-	HasDirectoryTimedOut bool
-	// HasWriteHistory is set if the directory runs a version that remembers writes.
-	HasWriteHistory bool
-	// IsTracked is set unless a release before protocol version 3 has stored the state. Those stored no renewal, and marked none.
-	IsTracked bool
-	// TicketExpiresAt is that of the stored ticket, or 0.
-	TicketExpiresAt int64
+	// HasDirectoryTimedOut is set once the authorities have had time to answer, and HasWriteHistory if their version remembers writes.
+	HasDirectoryTimedOut, HasWriteHistory bool
 }
 
 // OwnRecord is the provider's record in the cohort, and how its content compares with the stored one.
@@ -90,12 +88,10 @@ type OwnRecord struct {
 	MatchesSaved, MatchesRequest bool
 }
 
-// Effects tells the driver how to change the content that it keeps beside the Versions.
+// Effects tells the driver how to change the content that it keeps beside the Disk.
 type Effects struct {
-	// AdoptsRecord makes the OwnRecord the saved advertisement, and DropsSaved removes that.
-	AdoptsRecord, DropsSaved bool
-	// DropsRequest removes the stored request.
-	DropsRequest bool
+	// AdoptsRecord makes the OwnRecord the saved advertisement, DropsSaved removes that, and DropsRequest the stored request.
+	AdoptsRecord, DropsSaved, DropsRequest bool
 	// WithdrawnAt, unless it is 0, is the version of a withdrawal whose run may not have released the ticket.
 	WithdrawnAt int64
 	// WithdrawsAt, unless it is 0, is the version for a withdrawal of the outdated content that the cohort lists.
@@ -107,14 +103,7 @@ type Effects struct {
 // Resolver applies one rule to a restart: the highest content version among the disk, the cohort and the directory wins,
 // and a stored request applies only if it builds on that version. The zero value is that of a topic without stored state.
 type Resolver struct {
-	Versions
-	// IsCopy is set if the state comes from a copy of the node's file, which is likely to be a backup.
-	IsCopy bool
-	// IsRemembered is set if the directory remembered writes when the state was last published.
-	IsRemembered bool
-	// IsRequestUndated is set if the stored request has no version, and so can be later than any renewal.
-	IsRequestUndated bool
-
+	Disk
 	state       State
 	err         error
 	gapDeadline int64
@@ -128,7 +117,7 @@ type Resolver struct {
 	history *message.WriteHistory
 }
 
-// Resume starts the comparison of the exported fields, which an earlier run has stored.
+// Resume starts the comparison of the Disk, which an earlier run has stored.
 func (r *Resolver) Resume() { r.state = StateReadingCohort }
 
 // State returns the current state.
@@ -205,13 +194,17 @@ func (r *Resolver) applyRecord(facts Facts, own *OwnRecord) (effects Effects) {
 
 // Advance applies the answers that have arrived. Call it after each of them, and at least once per second.
 func (r *Resolver) Advance(facts Facts) (effects Effects) {
-	r.discardFutureVersions(facts.Now)
+	for _, version := range []*int64{&r.Saved, &r.Known, &r.ActiveAt} {
+		if *version > facts.Now+2*epoch.ClockAllowance+1 { // A time from a fast clock would hide later writes.
+			*version = facts.Now
+		}
+	}
 	switch isAmbiguous := r.renewedAt > 0 && facts.HasStoredRequest; {
 	case r.state == StateCurrent:
 	case r.state == StateReadingCohort:
 		return effects
 	case !facts.HasAdvertisement:
-		r.Confirm()
+		r.confirmState()
 	case r.history != nil:
 		effects = r.applyHistory(facts)
 	case r.state.PublishesSaved() || r.isConclusive && !isAmbiguous:
@@ -239,7 +232,7 @@ func (r *Resolver) publishUnconfirmed(isAmbiguous bool) {
 // checkAge enters StateOutdated, and returns true, if neither the cohort nor the directory need remember a later write.
 func (r *Resolver) checkAge(facts Facts, rememberedSince int64) bool {
 	usedAt := max(r.Known, r.ActiveAt)
-	if !facts.IsTracked {
+	if !r.IsTracked {
 		usedAt = max(usedAt, facts.TicketExpiresAt)
 	}
 	switch {
@@ -284,17 +277,16 @@ func (r *Resolver) applyHistory(facts Facts) (effects Effects) {
 		effects.DropsSaved, effects.WithdrawnAt, r.Saved = true, withdrawnAt, max(r.Saved, withdrawnAt)
 	}
 	r.Known = max(r.Known, latest)
-	r.Confirm()
+	r.confirmState()
 	return effects
 }
 
-// Confirm enters StateCurrent.
-func (r *Resolver) Confirm() { r.state, r.err, r.Unverified = StateCurrent, nil, 0 }
+func (r *Resolver) confirmState() { r.state, r.err, r.Unverified = StateCurrent, nil, 0 }
 
 // ObserveReceipt takes the receipt for a request. isIndependent is set if its content owes nothing to the stored state.
 func (r *Resolver) ObserveReceipt(isIndependent bool) {
 	if isIndependent || r.Unverified == 0 {
-		r.Confirm()
+		r.confirmState()
 	}
 }
 
@@ -303,24 +295,5 @@ func (r *Resolver) ObserveSignature(version, issuedAt int64) {
 	r.Known = max(r.Known, version)
 	if r.state == StateCurrent {
 		r.ActiveAt = max(r.ActiveAt, issuedAt)
-	}
-}
-
-// CreateVersion returns the version for a request at now that follows one with the version previous.
-// An unconfirmed state does not count it as Known before it is signed, because a refusal would leave outdated content with that version.
-func (r *Resolver) CreateVersion(now, previous int64) int64 {
-	version := max(now, r.Known+1, previous+1)
-	if r.state == StateCurrent {
-		r.Known = version
-	}
-	return version
-}
-
-// discardFutureVersions corrects the times that came from a fast clock, which would hide later writes.
-func (r *Resolver) discardFutureVersions(now int64) {
-	for _, version := range []*int64{&r.Saved, &r.Known, &r.ActiveAt} {
-		if *version > now+2*epoch.ClockAllowance+1 {
-			*version = now
-		}
 	}
 }

@@ -59,5 +59,5 @@ func (r *Resolver) estimateVersion(facts Facts, own *OwnRecord) (version int64, 
 		return own.IssuedAt(), own.MatchesSaved
 	}
 	hasPreviousContent := own.MatchesSaved || !facts.HasSaved && !own.MatchesRequest && !own.IsWithdrawal()
-	return own.IssuedAt(), hasPreviousContent && !r.IsCopy && (r.IsRequestUndated || facts.IsTracked && own.IssuedAt()&pendingRequestBit != 0)
+	return own.IssuedAt(), hasPreviousContent && !r.IsCopy && (r.IsRequestUndated || r.IsTracked && own.IssuedAt()&pendingRequestBit != 0)
 }

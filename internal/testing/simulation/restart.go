@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -16,7 +18,7 @@ const (
 
 // providerDisk models the file of a topic. A content's capacity identifies its request, and is 0 for a withdrawal.
 type providerDisk struct {
-	registration.Versions
+	registration.Disk
 	saved, request *record.Content
 }
 
@@ -67,7 +69,7 @@ func (p *restartingProvider) scheduleAction() {
 }
 
 func (p *restartingProvider) storeDisk() {
-	disk := providerDisk{p.restart.Versions, p.saved, p.request}
+	disk := providerDisk{p.restart.Disk, p.saved, p.request}
 	if p.request != nil {
 		disk.Known = max(disk.Known, p.request.ChangedAt)
 	}
@@ -75,7 +77,7 @@ func (p *restartingProvider) storeDisk() {
 }
 
 func (p *restartingProvider) submitRequest(lease int64) {
-	p.setRequest(p.restart.CreateVersion(p.getLocalTime(), 0), lease)
+	p.setRequest(max(p.getLocalTime(), p.restart.Known+1), lease)
 	p.storeDisk()
 }
 
@@ -95,7 +97,7 @@ func (p *restartingProvider) start() {
 	index := drawElement(s.random, len(p.disks)-1, s.random.IntN(len(p.disks)))
 	disk := p.disks[index]
 	s.recordEvent("provider restart", "provider=%d disk=%d of %d", p.index, index+1, len(p.disks))
-	p.restart, p.saved, p.request = registration.Resolver{Versions: disk.Versions}, disk.saved, disk.request
+	p.restart, p.saved, p.request = registration.Resolver{Disk: disk.Disk}, disk.saved, disk.request
 	p.applied, p.isRequestStored, p.startedAt, p.provableVersion = nil, true, p.getLocalTime(), 0
 	p.isDown = false
 	p.restart.Resume()
@@ -109,7 +111,7 @@ func (p *restartingProvider) collectFacts() registration.Facts {
 		Now: now, StartedAt: p.startedAt, MaxLease: p.simulation.plan.MaxLease,
 		HasSaved: p.saved != nil, HasAdvertisement: p.saved != nil || hasStoredRequest && p.request.Capacity > 0,
 		HasStoredRequest: hasStoredRequest, HasNewRequest: p.request != nil && !p.isRequestStored,
-		HasDirectoryTimedOut: now >= p.startedAt+directoryTimeout, HasWriteHistory: true, IsTracked: true, TicketExpiresAt: now + 1,
+		HasDirectoryTimedOut: now >= p.startedAt+directoryTimeout, HasWriteHistory: true, TicketExpiresAt: now + 1,
 	}
 }
 
@@ -131,7 +133,7 @@ func (p *restartingProvider) resolvePeriodically() {
 	previous := p.restart.State()
 	p.applyEffects(p.restart.Advance(p.collectFacts()), nil)
 	if state := p.restart.State(); state != previous {
-		s.recordEvent("provider state "+state.String(), "provider=%d versions=%+v", p.index, p.restart.Versions)
+		s.recordEvent(fmt.Sprint("provider state ", state), "provider=%d versions=%+v", p.index, p.restart.Disk)
 	}
 	p.applyContent()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"reflect"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/testing/adversary/attack"
 	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/simulation"
@@ -144,7 +146,8 @@ func TestRestartedProvidersUndoNoWriteThatTheNetworkShows(t *testing.T) {
 			coverage[name] += count
 		}
 	}
-	for _, name := range []string{"provider restart", "provider adopts record", "provider state current", "provider state outdated"} {
+	current, outdated := fmt.Sprint("provider state ", registration.StateCurrent), fmt.Sprint("provider state ", registration.StateOutdated)
+	for _, name := range []string{"provider restart", "provider adopts record", current, outdated} {
 		t.Logf("%q occurred %d times", name, coverage[name])
 		if coverage[name] == 0 {
 			t.Errorf("no run covered %q", name)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/registration"
 )
@@ -47,16 +48,13 @@ func (w *worker) recordSignature(signed record.Record) {
 func (w *worker) needsChangeReport() bool {
 	s := &w.state
 	return s.Changed > s.reportedAt && w.disk.err == nil &&
-		s.State() == registration.StateCurrent && w.applied.isAdvertisement() && !w.isBanned() && w.provider.hasWithdrawalMemory()
+		s.State() == registration.StateCurrent && w.applied.isAdvertisement() && !w.isBanned() && !w.provider.lacksVersion(epoch.Version3)
 }
 
 // reportChange waits for the disk, because the node's own file must not look older than the directory's time.
 // Only a new time needs a new vote, so the rate limit lets a failed report be repeated with its own.
 func (w *worker) reportChange() {
-	if w.provider.lacksWithdrawalMemory() {
-		w.state.reportedAt = 0
-	}
-	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.ChangedAt != w.state.Changed {
+	if w.changeTask.isRunning || !w.needsChangeReport() || w.disk.intent.Changed != w.state.Changed {
 		return
 	}
 	hasFailed := w.changeTask.err != nil

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/protocol/registration"
 )
 
 // maxEndedTopicCount bounds the memory and the file of a provider with short-lived topics.
@@ -20,8 +22,6 @@ type withdrawalHistory struct {
 	KnownAt int64
 	// Topics holds the latest withdrawals, oldest first. It is replaced, never modified.
 	Topics []endedTopic
-	// NeedsReport is set while the directory can lack some of Topics.
-	NeedsReport bool
 }
 
 type endedTopic struct {
@@ -39,9 +39,8 @@ func (h *withdrawalHistory) addTopic(added endedTopic) {
 
 // newTopicState returns the state of a topic without a file. It requires p.mutex.
 func (p *Provider) newTopicState(topic string) topicState {
-	state := topicState{topic: topic, isTracked: true}
-	state.Saved, state.Known = p.history.KnownAt, p.history.KnownAt
-	return state
+	disk := registration.Disk{Saved: p.history.KnownAt, Known: p.history.KnownAt, IsTracked: true}
+	return topicState{topic: topic, Resolver: registration.Resolver{Disk: disk}}
 }
 
 func (p *Provider) getHistory() withdrawalHistory {
@@ -54,59 +53,35 @@ func (p *Provider) getHistory() withdrawalHistory {
 // has measured its clock. A failure is only logged, because the removal of a topic must not need free space.
 // One write serves all callers that wait for it.
 func (p *Provider) storeHistory() {
-	writeIndex := p.startedHistoryWriteCount.Load()
 	_ = p.historyLock.Acquire(context.Background(), 1) // cannot fail without a deadline
 	defer p.historyLock.Release(1)
-	if p.storedHistoryWriteIndex > writeIndex {
-		return
+	if history := p.getHistory(); history.KnownAt != p.storedHistory.KnownAt || !slices.Equal(history.Topics, p.storedHistory.Topics) {
+		if err := p.store.writeFile(p.store.getHistoryPath(), history); err != nil {
+			p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
+			return
+		}
+		p.storedHistory = history
 	}
-	writeIndex = p.startedHistoryWriteCount.Add(1)
-	if err := p.store.saveHistory(p.getHistory()); err != nil {
-		p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
-		return
-	}
-	p.storedHistoryWriteIndex = writeIndex
 }
 
-// watchDirectory states the withdrawals again after a restart of the directory, or a period of protocol version 2.
+// watchDirectory states the withdrawals again after a restart of the directory, or once it begins to remember them.
+// It spreads them over half of the longest lease, latest first.
 func (p *Provider) watchDirectory() {
-	var handledGeneration uint64
-	for p.ctx.Err() == nil {
-		changed := p.config.Resolver.Changed()
-		if generation := p.findLatestBarrier(); generation > handledGeneration || p.lacksWithdrawalMemory() {
-			handledGeneration = generation
-			p.setNeedsReport(true)
-		}
-		if p.hasWithdrawalMemory() && p.getHistory().NeedsReport {
-			p.repeatReleases()
-			p.setNeedsReport(p.ctx.Err() != nil || !p.hasWithdrawalMemory())
+	for handledGeneration, needsReport := uint64(0), false; p.ctx.Err() == nil; {
+		changed, generation := p.config.Resolver.Changed(), p.findLatestBarrier()
+		needsReport = needsReport || generation > handledGeneration || p.lacksVersion(epoch.Version3)
+		if topics := p.getHistory().Topics; needsReport && !p.lacksVersion(epoch.Version3) {
+			handledGeneration, needsReport = generation, false
+			for _, ended := range slices.Backward(topics) {
+				if request.Sleep(p.ctx, rand.N(time.Duration(p.getParameters().MaxLease)*time.Millisecond/time.Duration(2*len(topics)))) == nil {
+					p.repeatRelease(ended)
+				}
+			}
 		}
 		select {
 		case <-changed:
 		case <-p.ctx.Done():
 		}
-	}
-}
-
-func (p *Provider) setNeedsReport(needsReport bool) {
-	p.mutex.Lock()
-	isDirty := p.history.NeedsReport != needsReport && len(p.history.Topics) > 0
-	p.history.NeedsReport = needsReport
-	p.mutex.Unlock()
-	if isDirty {
-		p.storeHistory()
-	}
-}
-
-// repeatReleases spreads the releases over half of the longest lease, latest first.
-func (p *Provider) repeatReleases() {
-	topics := p.getHistory().Topics
-	for _, ended := range slices.Backward(topics) {
-		maxDelay := time.Duration(p.getParameters().MaxLease) * time.Millisecond / time.Duration(2*len(topics))
-		if request.Sleep(p.ctx, rand.N(maxDelay)) != nil {
-			return
-		}
-		p.repeatRelease(ended)
 	}
 }
 

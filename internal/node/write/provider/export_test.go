@@ -24,8 +24,8 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 	intents, err := s.loadIntents(parameters)
 	for _, stored := range intents {
 		stored.Since -= age.Milliseconds()
-		stored.SavedAt -= age.Milliseconds()
-		stored.Version -= age.Milliseconds()
+		stored.Saved -= age.Milliseconds()
+		stored.Known -= age.Milliseconds()
 		stored.ActiveAt -= age.Milliseconds()
 		if err == nil {
 			err = s.saveIntent(stored)
@@ -36,7 +36,8 @@ func AgeStore(directory string, parameters *epoch.Parameters, age time.Duration)
 
 // StoreWithdrawalTime makes directory look as if a topic had been withdrawn at withdrawnAt.
 func StoreWithdrawalTime(directory string, withdrawnAt time.Time) error {
-	return openStore(directory).saveHistory(withdrawalHistory{KnownAt: withdrawnAt.UnixMilli()})
+	s := openStore(directory)
+	return s.writeFile(s.getHistoryPath(), withdrawalHistory{KnownAt: withdrawnAt.UnixMilli()})
 }
 
 // DowngradeStore rewrites the registrations in directory as the release of protocol version 2 stored them, with since as their time.

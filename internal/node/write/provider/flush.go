@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
 )
 
 const (
@@ -46,7 +48,7 @@ func (w *worker) needsFlush() bool {
 // isIntentDirty reports whether stored must replace the intent's file. A worker that stops also stores its latest renewal.
 // So does one with a pending change under protocol version 3, whose records have no content version.
 func (w *worker) isIntentDirty(stored storedIntent) bool {
-	needsIssueTime := w.ctx.Err() != nil || stored.Previous != nil && w.provider.lacksContentVersions()
+	needsIssueTime := w.ctx.Err() != nil || stored.Previous != nil && w.provider.lacksVersion(epoch.Version4)
 	return !stored.equals(w.disk.intent) && (needsIssueTime || !stored.isRecentRenewalOf(w.disk.intent))
 }
 
@@ -100,7 +102,7 @@ func (w *worker) flushState() {
 	}
 	w.disk.intent, w.disk.err, w.disk.retryAt = stored, err, time.Now().Add(flushRetryDelay)
 	if isIntentDirty && isIntentStored {
-		w.disk.version = stored.Version
+		w.disk.version = stored.Known
 	}
 	for _, o := range operations {
 		o.needsWrite, o.isStored, o.writeErr = o.err != nil && !wasRefused[o], o.isStored || isIntentStored, err

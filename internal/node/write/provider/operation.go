@@ -91,12 +91,9 @@ func (w *worker) pruneOperations() {
 			latest = o
 		}
 	}
-	w.state.removeOperations(func(o *operation) bool {
-		if o.waiterCount > 0 || o == latest || o.intent == w.running {
-			return false
-		}
-		isKept := o.isStoredRequest() && !w.state.State().PublishesRequests() && o.origin == latest.origin
-		return !isKept
+	w.state.operations = slices.DeleteFunc(w.state.operations, func(o *operation) bool {
+		hasUpdates := latest != nil && o.isStoredRequest() && !w.state.State().PublishesRequests() && o.origin == latest.origin
+		return o.waiterCount == 0 && o != latest && o.intent != w.running && !hasUpdates
 	})
 }
 
@@ -115,7 +112,7 @@ func (w *worker) dateOperations(now int64) {
 		case o.isRepeated && s.saved != nil && s.State() == registration.StateCurrent:
 			o.version = s.Saved
 		default:
-			o.version, o.isChange = s.CreateVersion(now, highest), highest > 0
+			o.version, o.isChange = max(now, highest+1), highest > 0
 		}
 		if o.intent.isWithdrawal() {
 			s.saved, s.Saved = nil, max(s.Saved, o.version)
@@ -149,13 +146,13 @@ func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmati
 // refuseOperation ends refused and its later updates with err. The previous request is then the latest again.
 func (w *worker) refuseOperation(refused *operation, err error) {
 	isLater := false
-	for _, o := range w.state.removeOperations(func(o *operation) bool {
-		isLater = isLater || o == refused
-		return isLater && o.origin == refused.origin
-	}) {
-		o.err, o.needsWrite = err, true
-		w.finishing = append(w.finishing, o)
-	}
+	w.state.operations = slices.DeleteFunc(w.state.operations, func(o *operation) bool {
+		if isLater = isLater || o == refused; !isLater || o.origin != refused.origin {
+			return false
+		}
+		o.err, o.needsWrite, w.finishing = err, true, append(w.finishing, o)
+		return true
+	})
 	w.provider.updateUplink()
 }
 

@@ -48,9 +48,6 @@ func (p *Provider) findRecordAtMembers(ctx context.Context, topic record.TopicID
 func (p *Provider) findRecordUnderHeader(ctx context.Context, header *epoch.Header, topic record.TopicID, key record.PublicKey,
 	isUsable func(*snapshot.Checkpoint) bool,
 ) (held *record.Record, shard *snapshot.ManifestEntry, _ error) {
-	if header.ProtocolVersion < epoch.Version3 {
-		return nil, nil, fmt.Errorf("%w: members of protocolVersion=%d prove no keys", errors.ErrUnsupported, header.ProtocolVersion)
-	}
 	position := epoch.ComputePosition(topic, key)
 	query := &message.ProveKeyRequest{Shard: header.Layout.FindShard(topic, position), Position: position}
 	query.Cohort = header.FindOwner(query.Shard)

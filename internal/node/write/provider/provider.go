@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -125,10 +126,9 @@ type Provider struct {
 	counters      counters
 	exceedsBudget atomic.Bool
 
-	// historyLock is held while withdrawalTimeFile is written. It guards storedHistoryWriteIndex, the latest write that has succeeded, from 1 on.
-	historyLock              *semaphore.Weighted
-	storedHistoryWriteIndex  int64
-	startedHistoryWriteCount atomic.Int64
+	// historyLock is held while withdrawalTimeFile is written. It guards storedHistory, the content of that file.
+	historyLock   *semaphore.Weighted
+	storedHistory withdrawalHistory
 
 	// mutex guards the fields below and those of the workers. It is never held during I/O or OnWrite.
 	mutex   sync.Mutex
@@ -234,7 +234,7 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	case next.isAdvertisement() && slices.ContainsFunc(next.Advertisement.Endorsements, record.Endorsement.HasOperator) && p.lacksContentVersions():
+	case next.isAdvertisement() && slices.ContainsFunc(next.Advertisement.Endorsements, record.Endorsement.HasOperator) && p.lacksVersion(epoch.Version4):
 		return nil, nil, fmt.Errorf("%w: an endorsement with an operator name requires protocol_version=%d", ErrInvalidArgument, epoch.Version4)
 	case ctx.Err() != nil:
 		return nil, nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, ctx.Err())
@@ -258,18 +258,14 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 
 // checkTopicCount fails if next is for a new topic, and the others take all slots. It requires p.mutex.
 func (p *Provider) checkTopicCount(next *intent) error {
-	count := 0
-	for topic, w := range p.workers {
-		if w.state.getLatestIntent() == nil {
-			continue
+	topicCount := 0
+	for _, w := range p.workers {
+		if w.state.getLatestIntent() != nil {
+			topicCount++
 		}
-		if topic == next.topicID {
-			return nil
-		}
-		count++
 	}
-	switch {
-	case count < p.getParameters().TopicSlotCount:
+	switch w := p.workers[next.topicID]; {
+	case topicCount < p.getParameters().TopicSlotCount || w != nil && w.state.getLatestIntent() != nil:
 		return nil
 	case next.isWithdrawal():
 		return ErrNotAdvertised
@@ -290,22 +286,15 @@ func (p *Provider) getStartTimestamp() int64 {
 	return p.config.Clock.Now().Add(-time.Since(p.startedAt)).UnixMilli()
 }
 
-// hasWithdrawalMemory reports whether the directory runs a version that remembers withdrawals and changes.
-func (p *Provider) hasWithdrawalMemory() bool {
+// lacksVersion reports whether the network is known to run an earlier protocol version.
+func (p *Provider) lacksVersion(version int) bool {
 	header := p.config.Resolver.GetLatestHeader()
-	return header != nil && header.ProtocolVersion >= epoch.Version3
+	return header != nil && header.ProtocolVersion < version
 }
 
-// lacksWithdrawalMemory reports whether the directory is known to run an earlier version. It can then have ignored the latest reports.
-func (p *Provider) lacksWithdrawalMemory() bool {
-	header := p.config.Resolver.GetLatestHeader()
-	return header != nil && header.ProtocolVersion < epoch.Version3
-}
-
-// lacksContentVersions reports whether the network is known to admit only records of format version 1.
-func (p *Provider) lacksContentVersions() bool {
-	header := p.config.Resolver.GetLatestHeader()
-	return header != nil && !header.HasVersion4()
+// hasWorker reports whether any worker matches. It requires p.mutex.
+func (p *Provider) hasWorker(isMatch func(*worker) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.workers)), isMatch)
 }
 
 func (p *Provider) getParameters() *epoch.Parameters {

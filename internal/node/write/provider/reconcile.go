@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -26,7 +27,7 @@ var errRequestDropped = errors.New("a pending request of the previous release wa
 // advanceResolver drives the registration.Resolver, which compares a resumed state with the network.
 func (w *worker) advanceResolver(now int64) {
 	p, s, uptime := w.provider, &w.state, time.Since(w.provider.startedAt)
-	if !s.isTracked && s.Known > now+restartDelay.Milliseconds() {
+	if !s.IsTracked && s.Known > now+restartDelay.Milliseconds() {
 		s.Saved, s.Known, s.ActiveAt = min(s.Saved, 1), 1, 0 // An earlier release dated requests before it had measured its clock.
 	}
 	if w.applyEffects(s.Advance(w.collectFacts(now)), nil); s.Err() != nil {
@@ -52,7 +53,7 @@ func (w *worker) collectFacts(now int64) registration.Facts {
 	return registration.Facts{
 		Now: now, StartedAt: p.getStartTimestamp(), MaxLease: p.getParameters().MaxLease,
 		HasSaved: s.saved != nil, HasAdvertisement: s.hasResumedAdvertisement(), HasStoredRequest: s.findStoredRequest() != nil, HasNewRequest: s.hasIndependentRequest(),
-		HasDirectoryTimedOut: w.hasDirectoryTimedOut(), HasWriteHistory: p.hasWithdrawalMemory(), IsTracked: s.isTracked, TicketExpiresAt: w.grant.Ticket.ExpiresAt,
+		HasDirectoryTimedOut: w.hasDirectoryTimedOut(), HasWriteHistory: !p.lacksVersion(epoch.Version3), TicketExpiresAt: w.grant.Ticket.ExpiresAt,
 	}
 }
 
@@ -166,8 +167,8 @@ func (w *worker) applyEffects(effects registration.Effects, adopted *intent) {
 	}
 	s.withdrawnAt = max(s.withdrawnAt, effects.WithdrawnAt)
 	if request := s.findStoredRequest(); effects.DropsRequest && request != nil {
-		s.removeOperations((*operation).isStoredRequest)
-		if !s.isTracked && s.saved != nil && !s.saved.equals(request) {
+		s.operations = slices.DeleteFunc(s.operations, (*operation).isStoredRequest)
+		if !s.IsTracked && s.saved != nil && !s.saved.equals(request) {
 			p.dropReasons[w.topic] = fmt.Errorf("topic=%q: %w", s.topic, errRequestDropped)
 		}
 	}

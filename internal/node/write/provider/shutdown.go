@@ -18,25 +18,16 @@ const (
 // a third of that lease, and reports pending changes. It returns once those are confirmed, or ctx or the provider has ended.
 func (p *Provider) PrepareShutdown(ctx context.Context) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for _, w := range p.workers {
 		w.needsFinalRenewal = true
 		w.wake()
 	}
-	p.mutex.Unlock()
-	for ctx.Err() == nil && p.ctx.Err() == nil && p.hasFinalRenewal() {
+	for ctx.Err() == nil && p.ctx.Err() == nil && p.hasWorker(func(w *worker) bool { return w.needsFinalRenewal }) {
+		p.mutex.Unlock()
 		_ = request.Sleep(ctx, shutdownPollInterval) // the loop condition handles cancellation
+		p.mutex.Lock()
 	}
-}
-
-func (p *Provider) hasFinalRenewal() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, w := range p.workers {
-		if w.needsFinalRenewal {
-			return true
-		}
-	}
-	return false
 }
 
 // updateFinalRenewal starts the renewal that PrepareShutdown has asked for, and notices its end.

@@ -21,19 +21,13 @@ type topicState struct {
 	withdrawnAt int64
 	// reportedAt is the version of the latest change that the directory has confirmed.
 	reportedAt int64
-	// isTracked is not set until the first receipt after an upgrade from protocol version 1 or 2.
-	isTracked bool
 	// mayBeReleased is set until the next ticket if a request has replaced state that can be a backup from before a release.
 	mayBeReleased bool
 }
 
 func decodeState(stored storedIntent) topicState {
-	s := topicState{
-		topic: stored.Intent.Topic, saved: stored.Previous, withdrawnAt: stored.WithdrawnAt, reportedAt: stored.ReportedAt,
-		isTracked: stored.IsTracked, mayBeReleased: stored.MayBeReleased,
-	}
-	s.Versions = registration.Versions{Saved: stored.SavedAt, Known: stored.Version, Changed: stored.ChangedAt, Unverified: stored.UnverifiedSince, ActiveAt: stored.ActiveAt}
-	s.IsCopy, s.IsRemembered, s.IsRequestUndated = stored.IsCopy, stored.IsRemembered, stored.MayLackRenewals
+	s := topicState{topic: stored.Intent.Topic, saved: stored.Previous, withdrawnAt: stored.WithdrawnAt, reportedAt: stored.ReportedAt, mayBeReleased: stored.MayBeReleased}
+	s.Disk = stored.Disk
 	// The first release did not record receipts.
 	isSaved := stored.IsSaved || !stored.IsTracked && stored.Since == 0 && stored.Previous == nil && stored.Intent.isAdvertisement()
 	if !isSaved {
@@ -44,7 +38,7 @@ func decodeState(stored storedIntent) topicState {
 		s.saved = stored.Intent
 	}
 	// Earlier releases stored issue times, which are later than every version that they had seen.
-	if stored.Version == 0 {
+	if s.Known == 0 {
 		s.Known = stored.Since
 		if isSaved {
 			s.Saved = stored.Since
@@ -60,20 +54,17 @@ func decodeState(stored storedIntent) topicState {
 
 // encodeState returns the content of the topic's file, or the zero value if the topic has ended.
 func (s *topicState) encodeState() storedIntent {
-	stored := storedIntent{
-		Intent: s.saved, IsSaved: true, Version: s.getHighestVersion(), SavedAt: s.Saved, ActiveAt: s.ActiveAt, WithdrawnAt: s.withdrawnAt, IsTracked: s.isTracked,
-		ChangedAt: s.Changed, ReportedAt: s.reportedAt, IsRemembered: s.IsRemembered, IsCopy: s.IsCopy, MayBeReleased: s.mayBeReleased,
-	}
-	stored.Since = max(stored.Version, s.ActiveAt)
-	if !s.hasIndependentRequest() {
-		stored.UnverifiedSince = s.Unverified
+	stored := storedIntent{Intent: s.saved, IsSaved: true, Disk: s.Disk, WithdrawnAt: s.withdrawnAt, ReportedAt: s.reportedAt, MayBeReleased: s.mayBeReleased}
+	stored.Known, stored.Since, stored.IsRequestUndated = s.getHighestVersion(), max(s.getHighestVersion(), s.ActiveAt), false
+	if s.hasIndependentRequest() {
+		stored.Unverified = 0
 	}
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.IsSaved, stored.Previous, stored.RequestVersion = latest.intent, false, s.saved, latest.version
-		stored.MayLackRenewals = latest.version == 0 && (s.IsRequestUndated || !latest.isStoredRequest())
+		stored.IsRequestUndated = latest.version == 0 && (s.IsRequestUndated || !latest.isStoredRequest())
 		if s.IsCopy && latest.isIndependent {
-			stored.Previous, stored.SavedAt, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
+			stored.Previous, stored.Saved, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
 		}
 	case s.saved == nil && s.withdrawnAt > 0:
 		stored.Intent = s.newWithdrawal()
@@ -168,16 +159,4 @@ func (s *topicState) isSuperseded(o *operation) bool {
 	return slices.ContainsFunc(s.operations[slices.Index(s.operations, o)+1:], func(later *operation) bool {
 		return later.origin != o.origin && (later.isSigned || later.intent.isWithdrawal())
 	})
-}
-
-// removeOperations removes and returns the operations that match.
-func (s *topicState) removeOperations(isRemoved func(*operation) bool) (removed []*operation) {
-	s.operations = slices.DeleteFunc(s.operations, func(o *operation) bool {
-		if isRemoved(o) {
-			removed = append(removed, o)
-			return true
-		}
-		return false
-	})
-	return removed
 }

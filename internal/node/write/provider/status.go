@@ -153,12 +153,7 @@ func (w *worker) reportLag() {
 func (p *Provider) UsesPublicAddress() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, w := range p.workers {
-		if w.state.usesPublicAddress() {
-			return true
-		}
-	}
-	return false
+	return p.hasWorker(func(w *worker) bool { return w.state.usesPublicAddress() })
 }
 
 // Stats returns the current counter values.

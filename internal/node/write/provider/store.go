@@ -13,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/protocol/registration"
 	"example.com/cohortnet/internal/storage"
 )
 
@@ -36,31 +37,19 @@ const withdrawalTimeFile = "withdrawal-time-v1"
 // birthTimeTolerance, in milliseconds, covers file systems that round a birth time when they write it to the disk.
 const birthTimeTolerance = 20
 
-// storedIntent is the content of an intent's file. topicState and registration.Resolver describe the fields.
-// The releases of protocol versions 1 and 2 wrote only the first three.
+// storedIntent is the content of an intent's file. topicState describes the fields.
+// The releases of protocol versions 1 and 2 wrote only the first three, and that of version 3 no Known.
 type storedIntent struct {
 	// Intent is the latest request. A saved withdrawal waits only for its release.
 	Intent *intent
-	// Since is the later of Version and ActiveAt. It is 0 for an intent of version 1.
+	// Since is the later of Known and ActiveAt. It is 0 for an intent of version 1.
 	Since   int64
 	IsSaved bool
-	// Previous is the last saved advertisement, unless IsSaved is set.
-	Previous        *intent `cbor:",omitempty"`
-	SavedAt         int64   `cbor:",omitempty"`
-	WithdrawnAt     int64   `cbor:",omitempty"`
-	UnverifiedSince int64   `cbor:",omitempty"`
-	IsTracked       bool    `cbor:",omitempty"`
-	ChangedAt       int64   `cbor:",omitempty"`
-	ReportedAt      int64   `cbor:",omitempty"`
-	IsRemembered    bool    `cbor:",omitempty"`
-	IsCopy          bool    `cbor:",omitempty"`
-	MayBeReleased   bool    `cbor:",omitempty"`
-	// MayLackRenewals is IsRequestUndated.
-	MayLackRenewals bool `cbor:",omitempty"`
-	// Version is the highest content version, and RequestVersion that of a pending request. No release before protocol version 4 wrote these three.
-	Version        int64 `cbor:",omitempty"`
-	RequestVersion int64 `cbor:",omitempty"`
-	ActiveAt       int64 `cbor:",omitempty"`
+	registration.Disk
+	// Previous is the last saved advertisement, and RequestVersion the content version of Intent, unless IsSaved is set.
+	Previous                                *intent `cbor:",omitempty"`
+	RequestVersion, WithdrawnAt, ReportedAt int64   `cbor:",omitempty"`
+	MayBeReleased                           bool    `cbor:",omitempty"`
 	// BirthTime is that of the file to which saveIntent wrote this content, or 0.
 	BirthTime int64 `cbor:",omitempty"`
 	// FileID is that of the same file, or 0.
@@ -91,14 +80,12 @@ func (s store) writeFile(path string, value any) error {
 	return storage.WriteCheckedFile(s.fileSystem, path, codec.Encode(value))
 }
 
-func (s store) readFile(path string, value any) (err error) {
-	var data []byte
-	switch filepath.Ext(path) {
-	case version1IntentExtension, version1GrantExtension:
-		data, err = s.fileSystem.ReadFile(path)
-	default:
-		data, err = storage.ReadCheckedFile(s.fileSystem, path)
+func (s store) readFile(path string, value any) error {
+	readData := storage.ReadCheckedFile
+	if extension := filepath.Ext(path); extension == version1IntentExtension || extension == version1GrantExtension {
+		readData = storage.FS.ReadFile
 	}
+	data, err := readData(s.fileSystem, path)
 	if err != nil {
 		return err
 	}
@@ -195,13 +182,11 @@ func (s store) removeTopic(topic record.TopicID) error {
 	return s.removeFiles(topic, version1GrantExtension, grantExtension, version1IntentExtension, withdrawalExtension, intentExtension)
 }
 
-func (s store) saveHistory(history withdrawalHistory) error {
-	return s.writeFile(filepath.Join(s.directory, withdrawalTimeFile), history)
-}
+func (s store) getHistoryPath() string { return filepath.Join(s.directory, withdrawalTimeFile) }
 
 // loadHistory returns the zero value if the file is missing or damaged.
 func (s store) loadHistory() (history withdrawalHistory) {
-	if s.readFile(filepath.Join(s.directory, withdrawalTimeFile), &history) != nil {
+	if s.readFile(s.getHistoryPath(), &history) != nil {
 		return withdrawalHistory{}
 	}
 	return history
@@ -249,15 +234,13 @@ func (s store) loadIntent(path string, parameters *epoch.Parameters) (stored sto
 		return storedIntent{}, fmt.Errorf("%w: the file holds no intent", codec.ErrMalformed)
 	}
 	stored.IsCopy = stored.IsCopy || s.isCopiedFile(path, stored)
-	stored.MayLackRenewals = stored.MayLackRenewals || s.isOriginalOfEarlierRelease(path, stored)
+	stored.IsRequestUndated = stored.IsRequestUndated || s.isOriginalOfEarlierRelease(path, stored)
 	if extension == withdrawalExtension {
 		extension = filepath.Ext(strings.TrimSuffix(path, extension)) + extension
 		since, _ := strconv.ParseInt(strings.Split(extension, ".")[1], 10, 64) // 0 stands for an unknown time.
-		known := max(since, cmp.Or(stored.Version, stored.Since))
-		stored = storedIntent{
-			Intent: &intent{Topic: stored.Intent.Topic}, Version: known, SavedAt: known, RequestVersion: since,
-			ActiveAt: stored.ActiveAt, IsTracked: stored.IsTracked, IsCopy: stored.IsCopy, MayLackRenewals: since == 0,
-		}
+		stored.Known = max(since, cmp.Or(stored.Known, stored.Since))
+		stored.Saved, stored.Unverified, stored.IsRequestUndated = stored.Known, 0, since == 0
+		stored = storedIntent{Intent: &intent{Topic: stored.Intent.Topic}, Disk: stored.Disk, RequestVersion: since}
 	}
 	stored.Intent, err = stored.Intent.validate(parameters)
 	if err == nil && stored.Previous != nil {

@@ -127,7 +127,7 @@ func TestOnlyAReliableBirthTimeShowsACopy(t *testing.T) {
 }
 
 func TestRenewalIsStoredOnceTheFileIsOld(t *testing.T) {
-	previous := storedIntent{Intent: &intent{Advertisement: &Advertisement{}}, Since: 1, SavedAt: 1, IsSaved: true}
+	previous := storedIntent{Intent: &intent{Advertisement: &Advertisement{}}, Since: 1, IsSaved: true}
 	for age, expected := range map[time.Duration]bool{-time.Millisecond: false, time.Minute: true, renewalStoreInterval: false} {
 		renewed := previous
 		renewed.Since += age.Milliseconds()

@@ -31,27 +31,19 @@ func (w *worker) startTask(t *task, runAttempt func(context.Context) error, hand
 	} else {
 		delay = t.backoff.NextDelay()
 	}
-	w.runInBackground(delay+taskTimeout, func(ctx context.Context) func() {
+	w.provider.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(w.ctx, delay+taskTimeout)
+		defer cancel()
 		err := request.Sleep(ctx, delay)
 		if err == nil {
 			err = runAttempt(ctx)
 		}
-		return func() {
+		w.queueCompletion(func() {
 			w.provider.mutex.Lock()
 			defer w.provider.mutex.Unlock()
-			t.isRunning = false
-			t.err = err
+			t.isRunning, t.err = false, err
 			handleResult(err)
-		}
-	})
-}
-
-// runInBackground calls work on a new goroutine, and then the function that it returns on the worker's.
-func (w *worker) runInBackground(timeout time.Duration, work func(context.Context) (applyResult func())) {
-	w.provider.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(w.ctx, timeout)
-		defer cancel()
-		w.queueCompletion(work(ctx))
+		})
 	})
 }
 

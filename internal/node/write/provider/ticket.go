@@ -168,7 +168,9 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 	if blocked != nil && w.ticketTask.err == nil {
 		unitCount = max(unitCount, blocked.intent.countUnits(getLongestAddress()))
 	}
-	isSlotBeingReleased := p.isReleasingOtherTopic(w)
+	isSlotBeingReleased := p.hasWorker(func(other *worker) bool {
+		return other != w && other.state.withdrawnAt > other.releasedAt && !other.state.getLatestIntent().isAdvertisement()
+	})
 	var ticket *epoch.Ticket
 	requestTicket := w.selectTicketRequest()
 	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
@@ -231,26 +233,13 @@ func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 // startTicketRelease frees the topic's slot, and makes the directory remember the withdrawal.
 // The ticket stays valid, so the cohort saves the withdrawal at the same time.
 func (w *worker) startTicketRelease() {
-	withdrawnAt, statedAt := w.state.withdrawnAt, int64(0)
-	if w.provider.hasWithdrawalMemory() {
-		statedAt = withdrawnAt
-	}
+	withdrawnAt := w.state.withdrawnAt
 	w.startTask(&w.releaseTask, func(ctx context.Context) error {
-		return w.provider.config.ReleaseTicket(ctx, w.topic, statedAt)
+		return w.provider.config.ReleaseTicket(ctx, w.topic, withdrawnAt)
 	}, func(err error) {
 		// A banned key has no slots.
 		if err == nil || errors.Is(err, enrollment.ErrBanned) {
 			w.releasedAt, w.pausedUntil, w.releaseTask.err = withdrawnAt, time.Time{}, nil
 		}
 	})
-}
-
-// isReleasingOtherTopic reports whether a worker besides w is about to free a slot. It requires p.mutex.
-func (p *Provider) isReleasingOtherTopic(w *worker) bool {
-	for _, other := range p.workers {
-		if other != w && other.state.withdrawnAt > other.releasedAt && !other.state.getLatestIntent().isAdvertisement() {
-			return true
-		}
-	}
-	return false
 }

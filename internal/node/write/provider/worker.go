@@ -158,7 +158,7 @@ func (w *worker) applyProgress() {
 	if status.Answer == previous.Answer {
 		return
 	}
-	w.state.isTracked = true
+	w.state.IsTracked = true
 	if confirmed := w.state.findOperation(w.running); confirmed != nil {
 		w.confirmOperation(confirmed, status.Answer)
 	}
