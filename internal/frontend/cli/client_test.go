@@ -59,6 +59,14 @@ func TestQuorumSelection(t *testing.T) {
 		return len(found) == 1 && found[0].ProviderID == endorsed
 	})
 
+	startCommand(t, "issuer", "endorse", endorsed, genesis, "--key", getPath("issuer.key"), "--operator", strings.Repeat("x", 33)).requireExit(exitUsage, "expected 1 to 32")
+	named := runForText(t, "issuer", "endorse", endorsed, genesis, "--key", getPath("issuer.key"), "--operator", "Example Org")
+	runForText(t, "advertise", "named", genesis, "--dir", getPath("data"), "--endorsement="+named, "--address=/ip4/192.0.2.1/udp/1")
+	testnet.WaitUntil(t, testnet.Timeout, "the provider with an operator name is sampled", func() bool {
+		found := runForJSON[api.Result](t, "sample", "named", genesis, "--issuer", issuer).Providers
+		return len(found) == 1 && found[0].Reachable && strings.HasSuffix(string(found[0].SignedBytes), "Example Org")
+	})
+
 	startCommand(t, "sample", "voters ", genesis, "--tag=even,odd").requireExit(exitSuccess, "trailing whitespace", "contains a comma")
 	startCommand(t, "topic", "voters", genesis).requireExit(exitSuccess, "11 providers in 1 shard")
 	startCommand(t, "list", "voters", genesis, "--exclude-tag=odd").requireExit(exitSuccess, "complete: 6 of 11")

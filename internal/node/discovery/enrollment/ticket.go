@@ -57,7 +57,7 @@ func (c *Client) requestTicket(ctx context.Context, topic record.TopicID, unitCo
 }
 
 // ReleaseTicket frees the slot of topic for another one. The ticket stays valid until it expires.
-// withdrawnAt is the content version of the withdrawal, for FindWithdrawal.
+// withdrawnAt is the content version of the withdrawal, for FindWithdrawal. It must be 0 before epoch.Version3.
 func (c *Client) ReleaseTicket(ctx context.Context, topic record.TopicID, withdrawnAt int64) error {
 	if err := c.waitForGrants(ctx, &message.TicketRequest{Topic: topic, WithdrawnAt: withdrawnAt}); err != nil {
 		return fmt.Errorf("release ticket: %w", err)

@@ -52,6 +52,20 @@ func DowngradeStore(directory string, parameters *epoch.Parameters, since time.T
 	return err
 }
 
+// DowngradeStoreToVersion3 rewrites the registrations in directory as the release of protocol version 3 stored them: with issue times, and no content versions.
+func DowngradeStoreToVersion3(directory string, parameters *epoch.Parameters) error {
+	s := openStore(directory)
+	intents, err := s.loadIntents(parameters)
+	for _, stored := range intents {
+		if stored.IsSaved && stored.Unverified == 0 {
+			stored.Saved = stored.Since
+		}
+		stored.Known, stored.ActiveAt, stored.RequestVersion = 0, 0, 0
+		err = errors.Join(err, s.saveIntent(stored))
+	}
+	return err
+}
+
 // StoreDefaultAddress makes the advertisements in directory use the default address, which was last address.
 func StoreDefaultAddress(directory string, parameters *epoch.Parameters, address netip.AddrPort) error {
 	s := openStore(directory)

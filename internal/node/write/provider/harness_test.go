@@ -133,8 +133,8 @@ type harness struct {
 	// reactivatedAt is the end of the directory's latest return to version 2, or 0.
 	reactivatedAt atomic.Int64
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
-	unitLimit atomic.Int32
-	isBanned  atomic.Bool
+	unitLimit             atomic.Int32
+	isBanned, isReachable atomic.Bool
 	// maxRequestLength, if positive, drops longer requests.
 	maxRequestLength atomic.Int64
 	// isSlotBound follows the granted ticket requests and releases for the topic.
@@ -228,6 +228,7 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 	if err := errors.Join(requestErr, err); err != nil {
 		return responseFrame, nil //nolint:nilerr // the caller handles the frame
 	}
+	response.Reachable = h.isReachable.Load()
 	switch ticket, unitLimit := request.Ticket, h.unitLimit.Load(); {
 	case h.isBanned.Load():
 		response.Outcome, response.Ticket, response.ExpiresAt = message.OutcomeBanned, nil, 0

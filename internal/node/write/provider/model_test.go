@@ -37,14 +37,26 @@ type model struct {
 }
 
 func TestProviderFollowsReferenceModel(t *testing.T) {
+	runModel(t, *defaultProtocolVersion, *modelSeedCount, (*model).restartFromBackup)
+}
+
+func TestProviderFollowsReferenceModelUnderVersion3(t *testing.T) {
+	runModel(t, epoch.Version3, *modelSeedCount/4, (*model).restartFromBackup)
+}
+
+func TestProviderFollowsReferenceModelWithUnreportedWrites(t *testing.T) {
+	runModel(t, epoch.Version4, *modelSeedCount/2, (*model).restartAfterUnreportedWrite)
+}
+
+func runModel(t *testing.T, protocolVersion int, seedCount uint64, restoreBackup func(*model)) {
 	long.Require(t)
-	for seed := range *modelSeedCount {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarness(t, limitLease)
+				h := newHarnessAtVersion(t, protocolVersion, limitLease)
 				m := &model{harness: h, random: rand.New(rand.NewPCG(seed, 0)), restoreRandom: rand.New(rand.NewPCG(seed, 1)), allowed: []uint64{absent}, isLatestDurable: true}
-				steps := []func(){m.sendRequest, m.sendRequest, m.sendRequest, m.sendRequest, m.injectFault, m.injectFault, m.restartFromCrash, m.restartFromBackup, m.requireConvergence}
+				steps := []func(){m.sendRequest, m.sendRequest, m.sendRequest, m.sendRequest, m.injectFault, m.injectFault, m.restartFromCrash, func() { restoreBackup(m) }, m.requireConvergence}
 				for range modelStepCount {
 					steps[m.random.IntN(len(steps))]()
 					m.checkSignedRecords()
@@ -164,6 +176,30 @@ func (m *model) restartFromBackup() {
 	if m.random.IntN(2) == 0 {
 		m.sendRequest()
 	}
+	time.Sleep(settleTime)
+}
+
+// restartAfterUnreportedWrite saves a write that only the cohort knows of, and that can repeat any earlier content. It then restores any backup.
+func (m *model) restartAfterUnreportedWrite() {
+	backups := slices.DeleteFunc(slices.Clone(m.backups), func(directory string) bool { return !hasRegistrationFile(directory) })
+	if len(backups) == 0 {
+		return
+	}
+	m.requireConvergence()
+	m.areReportsDown.Store(true)
+	capacity := 1 + m.random.Uint64N(m.lastCapacity)
+	m.requireNoError(m.advertiseCapacity(capacity))
+	m.allowed, m.checkedCount = []uint64{capacity}, m.countSignedRecords()
+	time.Sleep(time.Duration(m.random.IntN(2)) * defaultLease)
+	m.crashProvider()
+	index, isCopy := m.random.IntN(len(backups)), m.random.IntN(2) == 0
+	if m.rollBackFiles(backups[index]); isCopy {
+		m.restoreFiles(backups[index])
+	}
+	m.areReportsDown.Store(false)
+	m.isDirectoryDown.Store(m.random.IntN(2) == 0)
+	m.logStep("restore: capacity=%d, index=%d, isCopy=%t, isDirectoryDown=%t", capacity, index, isCopy, m.isDirectoryDown.Load())
+	m.startWithClockError()
 	time.Sleep(settleTime)
 }
 

@@ -474,16 +474,22 @@ func (h *harness) rollBackToUndatedRequest(write func(*harness) error, clockErro
 
 func TestSnapshotWithUndatedRequestYieldsToLaterWriteInAnOutage(t *testing.T) {
 	long.Require(t)
+	for _, protocolVersion := range []int{epoch.Version3, epoch.Version4} {
+		t.Run(fmt.Sprint("protocolVersion=", protocolVersion), func(t *testing.T) { checkSnapshotInAnOutage(t, protocolVersion) })
+	}
+}
+
+func checkSnapshotInAnOutage(t *testing.T, protocolVersion int) {
 	for name, clockError := range map[string]time.Duration{"withdrawal": 0, "advertisement": 2 * time.Hour, "update": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := newHarnessAtVersion(t, epoch.Version3, limitLease)
+				h := newHarnessAtVersion(t, protocolVersion, limitLease)
 				h.rollBackToUndatedRequest(undatedRequests[name].write, clockError)
 				h.isDirectoryDown.Store(true)
 				h.startProvider(0)
 				h.requireCapacity(1, defaultLease+settleTime)
-				h.requireWarning(deferralWarning, true)
+				h.requireWarning(deferralWarning, protocolVersion == epoch.Version3)
 				h.restartProvider()
 				h.requireCapacity(1, settleTime)
 				h.isDirectoryDown.Store(false)
@@ -558,6 +564,7 @@ func TestSnapshotWithUndatedWithdrawalYieldsToLaterWrite(t *testing.T) {
 	}
 }
 
+// deferralWarning appears only under protocol version 3, whose records have no content version.
 const deferralWarning = "the pending request waits"
 
 // deferStoredRequest leaves a provider whose stored request waits for the directory, because its clock was slow.

@@ -233,9 +233,12 @@ func (w *worker) refuseForTopicLimit(blocked *operation, err error) bool {
 // startTicketRelease frees the topic's slot, and makes the directory remember the withdrawal.
 // The ticket stays valid, so the cohort saves the withdrawal at the same time.
 func (w *worker) startTicketRelease() {
-	withdrawnAt := w.state.withdrawnAt
+	withdrawnAt, statedAt := w.state.withdrawnAt, w.state.withdrawnAt
+	if w.provider.lacksVersion(epoch.Version3) {
+		statedAt = 0
+	}
 	w.startTask(&w.releaseTask, func(ctx context.Context) error {
-		return w.provider.config.ReleaseTicket(ctx, w.topic, withdrawnAt)
+		return w.provider.config.ReleaseTicket(ctx, w.topic, statedAt)
 	}, func(err error) {
 		// A banned key has no slots.
 		if err == nil || errors.Is(err, enrollment.ErrBanned) {

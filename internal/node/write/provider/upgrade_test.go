@@ -188,3 +188,38 @@ func TestSnapshotOfThePreviousReleaseYieldsToReportedChange(t *testing.T) {
 		h.requireWarning("was not applied", true)
 	})
 }
+
+func TestUpgradeFromVersion3KeepsAChangeAfterAnUnstoredRenewal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarnessAtVersion(t, epoch.Version3, nil)
+		h.requireNoError(h.advertiseCapacity(1))
+		h.isDirectoryDown.Store(true)
+		h.requireError(h.updateContent(setShortLease), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		time.Sleep(defaultLease) // The file lacks these renewals.
+		h.crashProvider()
+		h.requireNoError(provider.DowngradeStoreToVersion3(h.getRegistrationDirectory(), &h.Genesis().Parameters))
+		h.startProvider(0)
+		h.requireCapacity(1, defaultLease)
+		h.isDirectoryDown.Store(false)
+		time.Sleep(settleTime)
+		h.requireSettledCapacity(2)
+	})
+}
+
+func TestSnapshotOfVersion3YieldsToUnreportedWrite(t *testing.T) {
+	for _, protocolVersion := range []int{epoch.Version3, epoch.Version4} {
+		t.Run(fmt.Sprint("protocolVersion=", protocolVersion), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarnessAtVersion(t, protocolVersion, nil)
+				h.rollBackToCanceledChange(func() { time.Sleep(defaultLease) })
+				h.requireNoError(provider.DowngradeStoreToVersion3(h.getRegistrationDirectory(), &h.Genesis().Parameters))
+				h.isDirectoryDown.Store(false)
+				h.startProvider(0)
+				h.requireCapacity(1, 2*settleTime)
+			})
+		})
+	}
+}
