@@ -90,6 +90,12 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	s.request.Store(s.buildPinRequest(false))
 	pass := c.newHintedPass(r.listPinTiers(otherServers), r.hints.isIdle)
 	switch {
+	case r.tally != nil && pass.InitialCount == 1 && r.replicaSet != nil:
+		// The offer is its server's ballot. Any two of three others then confirm it, usually before it arrives.
+		if first, found := c.engine.SelectPeer(pass.Tiers[0], func(netip.AddrPort) bool { return false }); found {
+			s.tally.expectAnswer(first, c.engine.EstimateReplyTime(first))
+		}
+		s.requestBallots(r, ballotCount, true)
 	case r.tally != nil:
 		s.requestBallots(r, ballotCount, false)
 	case r.needsConfirmation(): // The offers are the ballots. Honest replicas offer one of two versions.
