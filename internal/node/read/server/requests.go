@@ -17,7 +17,7 @@ const (
 	idleTimeout = 50 * time.Second
 	// Other peers can make this one follow maxRequestedCount topics, apart from those whose own lists name it.
 	maxRequestedCount = 4
-	// Of the maxPendingCount other requests that it remembers, one host alone can make maxRequestedCount.
+	// It remembers maxPendingCount further requests.
 	maxPendingCount   = 32
 	maxActivatorCount = 3
 	// maxClaimantCount hosts give a request the highest rank.
@@ -84,7 +84,7 @@ func (t *requestTable) addClaim(topic record.TopicID, added claim, isReserved bo
 	defer t.mutex.Unlock()
 	r := t.requests[topic]
 	if r == nil {
-		if t.evictPending(added.claimant); t.requests == nil {
+		if t.evictPending(); t.requests == nil {
 			t.requests = map[record.TopicID]*followRequest{}
 		}
 		r = &followRequest{}
@@ -104,24 +104,31 @@ func (t *requestTable) addClaim(topic record.TopicID, added claim, isReserved bo
 	return hasGrown
 }
 
-// evictPending makes room for a request of claimant, if possible at the cost of its own. It requires t.mutex.
-func (t *requestTable) evictPending(claimant limit.Host) {
-	var pending, own []record.TopicID
-	for topic, r := range t.requests {
-		if r.isReserved || r.isAdmitted {
-			continue
-		}
-		if pending = append(pending, topic); len(r.claimants) == 1 && r.claimants[0] == claimant {
-			own = append(own, topic)
-		}
-	}
-	if len(own) >= maxRequestedCount {
-		pending = own
-	} else if len(pending) < maxPendingCount {
+// evictPending makes room for a request. Each pending one is charged to its claimant with the fewest, and one with the
+// highest charge is dropped. A flood from fewer than maxPendingCount hosts thus evicts only its own. It requires t.mutex.
+func (t *requestTable) evictPending() {
+	if len(t.requests) < maxPendingCount {
 		return
 	}
-	delete(t.requests, slices.MinFunc(pending, func(a, b record.TopicID) int {
-		return cmp.Or(t.requests[a].compareRank(t.requests[b]), t.requests[a].receivedAt.Compare(t.requests[b].receivedAt))
+	charges, requestCounts := map[record.TopicID]int{}, map[limit.Host]int{}
+	for topic, r := range t.requests {
+		if !r.isReserved && !r.isAdmitted {
+			charges[topic] = maxPendingCount
+			for _, claimant := range r.claimants {
+				requestCounts[claimant]++
+			}
+		}
+	}
+	if len(charges) < maxPendingCount {
+		return
+	}
+	for topic := range charges {
+		for _, claimant := range t.requests[topic].claimants {
+			charges[topic] = min(charges[topic], requestCounts[claimant])
+		}
+	}
+	delete(t.requests, slices.MaxFunc(slices.Collect(maps.Keys(charges)), func(a, b record.TopicID) int {
+		return cmp.Or(cmp.Compare(charges[a], charges[b]), t.requests[b].compareRank(t.requests[a]))
 	}))
 }
 

@@ -91,9 +91,11 @@ func TestManyReplicasStartTogether(t *testing.T) {
 	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
 		const timeout = 25
 		time.Sleep(30 * time.Second)
-		replicaCount := 4096 / *surgeDivisor
+		regionCount := len(options.Links.RoundTrips)
+		countPerRegion := (4096 / *surgeDivisor + regionCount - 1) / regionCount
+		replicaCount := regionCount * countPerRegion
 		network.Intercept(readnet.FalsifyResponse)
-		activateReplicas(t, network, replicaCount)
+		activateReplicas(t, network, countPerRegion)
 		for second := 0; 20*network.CountReadyReplicas() < 19*replicaCount; second++ {
 			if t.Logf("second=%d: %d of %d replicas are ready", second, network.CountReadyReplicas(), network.CountReplicas()); second == timeout {
 				t.Fatal("expected 95%")

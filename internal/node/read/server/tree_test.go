@@ -118,15 +118,15 @@ func TestGreedyChildrenStarveNeitherReplicasNorSeekers(t *testing.T) {
 }
 
 // The load calls for more replicas than the root cohort's pool, which is all that version 3 uses.
-func TestSwitchToVersion4UnderLoadAddsTheOtherPools(t *testing.T) {
+func TestSwitchToVersion4UnderLoadMovesToTheLists(t *testing.T) {
 	long.Require(t)
-	const poolSize, lookupsPerSecond = 12, 17
+	const poolSize, lookupsPerSecond = 12, 24
 	links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}, BandwidthBudget: newLimitedLinks().BandwidthBudget}
 	options := readnet.Options{ProviderCount: 100, Depth: 1, PoolSize: poolSize, RosterSize: 96, Links: links, ProtocolVersion: epoch.Version3}
 	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
 		clients := network.NewLinkedSeekers(60, 1)
 		// The load rises in steps, so that the pool starts without an overload of the base replicas.
-		for _, rate := range []int{8, 12, lookupsPerSecond} {
+		for _, rate := range []int{8, 12, 17, lookupsPerSecond} {
 			defer measureGoodput(network, clients, rate, 8*time.Second)()
 		}
 		getGoodputBefore := measureGoodput(network, clients, lookupsPerSecond, 6*time.Second)

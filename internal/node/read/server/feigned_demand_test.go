@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -23,8 +21,7 @@ func repeatActivation(t *testing.T, network *readnet.Network, peerIndex int, act
 	}
 }
 
-// A peer drops a requested topic only if it has proved empty, or was not requested for 10 s.
-func TestKnownIssueFourFeignedTopicsKeepAHotOneFromItsReplicas(t *testing.T) {
+func TestFourFeignedTopicsDoNotKeepAHotOneFromItsReplicas(t *testing.T) {
 	const poolSize, topicCount, roundCount = 4, 4, 10
 	runWithReplicas(t, readnet.Options{ProviderCount: 1, PoolSize: poolSize}, func(t *testing.T, network *readnet.Network) {
 		for range roundCount {
@@ -33,15 +30,13 @@ func TestKnownIssueFourFeignedTopicsKeepAHotOneFromItsReplicas(t *testing.T) {
 			}
 			activatePool(t, network)
 		}
-		var failure error
 		if actual := network.CountReadyReplicas(); actual < poolSize {
-			failure = fmt.Errorf("readyCount=%d, expected %d", actual, poolSize)
+			t.Errorf("readyCount=%d, expected %d", actual, poolSize)
 		}
-		knownissue.Report(t, "feigned-demand", failure)
 	})
 }
 
-func TestKnownIssueReplicasWithoutRunningParentsLoadTheMembers(t *testing.T) {
+func TestReplicasWithoutRunningParentsDoNotLoadTheMembers(t *testing.T) {
 	long.Require(t)
 	const poolSize, parentCount, roundCount = 104, 24, 4
 	runWithReplicas(t, readnet.Options{ProviderCount: 1, PoolSize: poolSize}, func(t *testing.T, network *readnet.Network) {
@@ -59,10 +54,8 @@ func TestKnownIssueReplicasWithoutRunningParentsLoadTheMembers(t *testing.T) {
 		for range roundCount {
 			renewForOneRound(network, 1)
 		}
-		var failure error
 		if actual := pollCount.Load() / roundCount; actual > parentCount {
-			failure = fmt.Errorf("pollCount=%d per round from %d replicas, expected at most %d", actual, poolSize-parentCount, parentCount)
+			t.Errorf("pollCount=%d per round from %d replicas, expected at most %d", actual, poolSize-parentCount, parentCount)
 		}
-		knownissue.Report(t, "feigned-demand", failure)
 	})
 }
