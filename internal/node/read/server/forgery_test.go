@@ -19,6 +19,9 @@ import (
 func requirePin(t *testing.T, client *fetch.Client, topic record.TopicID) *fetch.Pin {
 	t.Helper()
 	pin, err := client.PinSnapshot(t.Context(), topic)
+	if err == nil {
+		pin, err = client.AttachHashes(t.Context(), pin, fetch.SourceMembers)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ import (
 
 func FuzzReadHandlers(f *testing.F) {
 	network := readnet.Start(f, readnet.Options{ProviderCount: 40, Depth: 1, Lookup: seeker.Options{Route: fetch.RouteReplica}})
-	description, err := network.NewSeeker().DescribeTopic(f.Context(), network.Topic)
+	description, err := network.NewSeeker().Download(f.Context(), network.Topic)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -29,6 +29,11 @@ func FuzzReadHandlers(f *testing.F) {
 	f.Add(rpc.FetchShardDelta.EncodeRequest(client, &message.FetchShardDeltaRequest{Shard: shard, Root: entry.Root, Fingerprints: &snapshot.Fingerprints{}}))
 	f.Add(rpc.FetchShardDelta.EncodeRequest(client, &message.FetchShardDeltaRequest{Shard: shard, Root: entry.Root, BaseTimestamp: message.PacedDownload}))
 	f.Add(rpc.FetchBundle.EncodeRequest(client, &message.BundleRequest{Poll: message.PinRequest{Topic: topic}, BaseRoots: []merkle.Hash{{1}, entry.Root, {}, entry.Root}}))
+	treeRoot := description.Pin.Proof.Summary.Tree.Root()
+	f.Add(rpc.FetchRanks.EncodeRequest(client, &message.FetchRanksRequest{Topic: topic, Shards: ranks, Proof: description.Pin.Proof.OmitHashes(), IsCompact: true, TreeRoot: treeRoot}))
+	f.Add(rpc.FetchKey.EncodeRequest(client, &message.FetchKeyRequest{Shard: shard, TreeRoot: treeRoot}))
+	f.Add(rpc.FetchTag.EncodeRequest(client, &message.FetchTagRequest{Topic: topic, Shards: []message.TaggedShard{{Prefix: entry.Prefix}}, TreeRoot: treeRoot}))
+	f.Add(rpc.FetchShardTree.EncodeRequest(client, &message.FetchShardTreeRequest{Topic: topic, TreeRoot: treeRoot}))
 	f.Add(rpc.ActivateReplica.EncodeRequest(client, &message.ReplicaActivation{Topic: topic, ReplicaCount: 1 << 15}))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		for peerIndex := 0; peerIndex < readnet.PeerCount; peerIndex += readnet.CohortSize {
