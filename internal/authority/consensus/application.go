@@ -148,8 +148,8 @@ func buildValidatorUpdates(authorities, excluded epoch.AuthoritySet, power int64
 	return updates
 }
 
-// Commit discards what a restart no longer needs. If a snapshot is due, it saves one, and then lets
-// CometBFT prune the blocks before the previous one.
+// Commit discards what a restart no longer needs. If a snapshot is due, it starts to save one. Once that is on
+// disk, it lets CometBFT prune the blocks before the previous one.
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	clear(a.mempoolCounts[:])
 	e, response := a.engine, &abci.ResponseCommit{}
@@ -159,15 +159,10 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 				e.config.Logger.Warn("write-ahead log not truncated", "height", l.Height(), "error", err)
 			}
 		}
-		interval := e.getSnapshotInterval(l.Height())
-		if l.Height()%interval != 0 {
-			return
+		if interval := e.getSnapshotInterval(l.Height()); l.Height()%interval == 0 {
+			e.startSave(l, l.Height()-interval)
 		}
-		if err := e.snapshots.saveSnapshot(l.Height(), l.Encode()); err != nil {
-			e.config.Logger.Error("ledger snapshot not saved; blocks are retained", "height", l.Height(), "error", err)
-			return
-		}
-		response.RetainHeight = l.Height() - interval
 	})
+	response.RetainHeight = e.saver.retainHeight.Swap(0)
 	return response, nil
 }

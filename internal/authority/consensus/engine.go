@@ -70,6 +70,7 @@ type Engine struct {
 	config            Config
 	migration         ledger.Migration // zero unless the authority was upgraded from version 1
 	snapshots         snapshotStore
+	saver             snapshotSaver
 	node              atomic.Pointer[runningNode] // nil while stopped
 	offerLimiter      *rate.Limiter
 	chunkLimiter      *rate.Limiter

@@ -112,6 +112,7 @@ func TestFirstBlocksAfterAMigratedReplacementArePruned(t *testing.T) {
 		response, err := (&application{engine: e}).Commit(t.Context(), nil)
 		requireSuccess(t, err)
 		retainHeight = max(retainHeight, response.RetainHeight)
+		e.saver.waitUntilIdle()
 	}
 	if heights, _ := e.snapshots.listHeights(); retainHeight <= 1 || !slices.Contains(heights, retainHeight) {
 		t.Errorf("retainHeight=%d, snapshot heights=%v, expected a snapshot in place of block 1", retainHeight, heights)

@@ -61,6 +61,7 @@ func (e *Engine) startNode() error {
 		err = cometNode.Start()
 	}
 	if err != nil {
+		e.saver.reset() // The replay can have started a snapshot.
 		return errors.Join(err, stores.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -144,6 +145,7 @@ func (e *Engine) stopNode() error {
 	}
 	running.cancel()
 	running.tasks.Wait()
+	defer e.saver.reset()
 	return errors.Join(running.Stop(), running.ProxyApp().Stop(), running.databases.Close())
 }
 

@@ -156,7 +156,9 @@ func (l *Ledger) recountMembers() {
 }
 
 // Encode returns the state. The bytes are the same on every replica at the same height.
-func (l *Ledger) Encode() []byte { return append([]byte{formatVersion}, codec.Encode(&l.state)...) }
+func (l *Ledger) Encode() []byte { return l.state.encode() }
+
+func (s *state) encode() []byte { return append([]byte{formatVersion}, codec.Encode(s)...) }
 
 // ExecuteBlock applies the next block. It skips invalid transactions.
 func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
