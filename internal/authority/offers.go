@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -63,9 +65,10 @@ func (a *Authority) publishLists(ctx context.Context) {
 		committed, lists := a.engine.Committed(), make(map[epoch.ListID]publishedList)
 		var index, authorityCount int
 		var header *epoch.Header
+		var isCurrent bool // An authority that catches up serves its lists, but offers none.
 		a.engine.ViewLedger(func(l *ledger.Ledger) {
-			if latest := l.GetLatestHeader(); latest != nil && latest.Generation != generation && a.isCurrent(l) {
-				header, index, authorityCount = latest, a.signer.FindIndex(l), len(l.Authorities())
+			if latest := l.GetLatestHeader(); latest != nil && latest.Generation != generation && !a.engine.IsSuperseded(l) {
+				header, index, authorityCount, isCurrent = latest, a.signer.FindIndex(l), len(l.Authorities()), a.isCurrent(l)
 				for id, info := range latest.IterateLists() {
 					lists[id] = publishedList{info: info, addresses: l.GetListAddresses(info)}
 				}
@@ -73,7 +76,8 @@ func (a *Authority) publishLists(ctx context.Context) {
 		})
 		if header != nil {
 			generation = header.Generation
-			if offers := a.offers.replaceLists(generation, lists); len(offers) > 0 && index >= 0 {
+			if offers := a.offers.replaceLists(generation, lists); len(offers) > 0 && index >= 0 && isCurrent {
+				logLists(a.config.Logger, header, len(lists))
 				a.goroutines.Go(func() { a.offers.seedPages(ctx, offers, index, authorityCount) })
 			}
 		}
@@ -82,6 +86,18 @@ func (a *Authority) publishLists(ctx context.Context) {
 		case <-committed:
 		}
 	}
+}
+
+func logLists(logger *slog.Logger, header *epoch.Header, listCount int) {
+	var regions []string
+	for index, center := range header.Regions {
+		var milliseconds []int64
+		for _, roundTrip := range center {
+			milliseconds = append(milliseconds, int64(roundTrip)*epoch.RoundTripUnit.Milliseconds())
+		}
+		regions = append(regions, fmt.Sprintf("%d slots at %v ms", header.SharedStripes.Lists[0][index].Length, milliseconds))
+	}
+	logger.Info("replica lists published", "generation", header.Generation, "list_count", listCount, "regions", strings.Join(regions, ", "))
 }
 
 // replaceLists publishes lists, which are those of generation. It returns the offers of the new ones, first pages first.

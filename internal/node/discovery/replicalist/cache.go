@@ -20,7 +20,7 @@ const (
 	// versionCount is the number of draws of one list that a cache retains.
 	versionCount = 2
 	// A whole list takes 80 kB of memory. An authority retains versionCount draws of all lists, which can be short.
-	peerListCount, authorityListCount = 128, 4096
+	peerListCount, authorityListCount = 256, 4096
 )
 
 // Config configures a Cache.

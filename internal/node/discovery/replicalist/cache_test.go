@@ -140,6 +140,9 @@ func TestOfferWaitsForItsHeaderAndIsPassedOnOnce(t *testing.T) {
 		}
 		first.setHeader(header)
 		time.Sleep(time.Second)
+		if outsider.GetPage(sharedList, header.GetListInfo(sharedList), 0) != nil {
+			t.Error("a host has cached an offered page that does not list it")
+		}
 		if slots := second.ListSlots(header, linknet.GetAddress(1)); second.requestCount.Load() != 1 || !slices.Equal(slots, []replicalist.Slot{{List: sharedList, Index: 1}}) {
 			t.Errorf("slots=%v after requestCount=%d, expected one of each", slots, second.requestCount.Load())
 		}

@@ -101,8 +101,8 @@ func (r *Receiver) Run(ctx context.Context) {
 	}
 }
 
-// applyOffer caches the page of offer if it belongs to header, and passes it on if that is the host's task. It returns
-// false if offer needs a later header, which can be nil.
+// applyOffer caches the page of offer if it belongs to header and lists the host, and passes it on if that is the
+// host's task. It returns false if offer may become valid later. header can be nil.
 func (r *Receiver) applyOffer(header *epoch.Header, offer *message.PageOffer) (isFinished bool) {
 	if header == nil {
 		return false
@@ -111,8 +111,13 @@ func (r *Receiver) applyOffer(header *epoch.Header, offer *message.PageOffer) (i
 	if info.VerifyPage(&offer.Page) != nil {
 		return offer.Generation <= header.Generation
 	}
+	// Valid pages of other hosts could evict the own ones. A host that has just started may not know its address yet.
+	address := r.getAddress()
+	if !slices.Contains(offer.Page.Addresses, address) {
+		return false
+	}
 	r.cache.insertPage(offer.List, info, &offer.Page)
-	if address := r.getAddress(); offer.IsForAll && r.forwarded[offer.List] != info && slices.Contains(offer.Page.Addresses, address) {
+	if offer.IsForAll && r.forwarded[offer.List] != info {
 		if len(r.forwarded) >= peerListCount {
 			clear(r.forwarded)
 		}
