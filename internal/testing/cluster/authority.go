@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -26,22 +25,21 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 }
 
 // RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds
-// its sockets to listenHost, and passes the UDP ones through wrapConn. The process must exit when it
+// its sockets to listenHost, and passes its UDP socket and probeConn, which may be nil, through wrapConn. The process must exit when it
 // returns: it omits the clean shutdown, which waits for the disk.
 func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
-	wrapConn func(net.PacketConn) net.PacketConn,
+	probeConn net.PacketConn, wrapConn func(net.PacketConn) net.PacketConn,
 ) error {
 	conn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, t.Genesis.Authorities[index].Address.Port()))
 	if err != nil {
 		return err
 	}
-	probeConn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, 0))
-	if err != nil {
-		return errors.Join(err, conn.Close())
-	}
 	config := authority.Config{
 		Genesis: t.Genesis, Secret: t.secrets[index], Directory: dataDirectory, Logger: t.logger,
-		ListenHost: listenHost, Conn: wrapConn(conn), ProbeConn: wrapConn(probeConn),
+		ListenHost: listenHost, Conn: wrapConn(conn),
+	}
+	if probeConn != nil {
+		config.ProbeConn = wrapConn(probeConn)
 	}
 	if index < t.scenario.Liars.AuthorityCount {
 		liar := t.Coalition.NewLyingAuthority(config.Secret.DeriveSigningKey())

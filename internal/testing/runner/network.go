@@ -2,6 +2,7 @@ package runner
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -81,6 +82,21 @@ func (n *network) openSocket(port uint16) (net.PacketConn, error) {
 	}
 	boundPort := transport.ConvertAddress(conn.LocalAddr()).Port()
 	return n.applyConditions(conn, n.scenario.DrawAccessLink(n.hostIndex, int(boundPort))), nil
+}
+
+// openProbeSocket opens a plain socket in the region of authority, because its probes locate the hosts.
+func (n *network) openProbeSocket(authority netip.AddrPort) (net.PacketConn, error) {
+	const maxAttemptCount = 1000
+	for range maxAttemptCount {
+		conn, err := n.openPlainSocket(0)
+		if err != nil || n.getRegion(transport.ConvertAddress(conn.LocalAddr())) == n.getRegion(authority) {
+			return conn, err
+		}
+		if err := conn.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("no port in the region of authority=%s after attemptCount=%d", authority, maxAttemptCount)
 }
 
 func (n *network) wrapAuthoritySocket(conn net.PacketConn) net.PacketConn {

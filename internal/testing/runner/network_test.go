@@ -3,6 +3,8 @@ package runner
 import (
 	"net/netip"
 	"testing"
+
+	"example.com/cohortnet/internal/network/transport"
 )
 
 func TestAuthoritiesAreInDistinctRegions(t *testing.T) {
@@ -21,6 +23,23 @@ func TestAuthoritiesAreInDistinctRegions(t *testing.T) {
 				t.Fatalf("hostCount=%d, authority=%d: region=%d is taken, or differs between hosts", len(config.Hosts), index, region)
 			}
 			regions[region] = true
+		}
+	}
+}
+
+func TestAuthorityProbesFromItsOwnRegion(t *testing.T) {
+	config := newTestConfig(t, `network={"regions":["a","b","c"],"round_trip_ms":[[1,1,1],[1,1,1],[1,1,1]]}`)
+	for index, address := range config.listAuthorityAddresses() {
+		n, err := newNetwork(config, config.locateWorker(WorkerID{RoleAuthority, index}).hostIndex)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn, err := n.openProbeSocket(address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if region := n.getRegion(transport.ConvertAddress(conn.LocalAddr())); conn.Close() != nil || region != n.getRegion(address) {
+			t.Errorf("authority=%d probes from region=%d, expected %d", index, region, n.getRegion(address))
 		}
 	}
 }

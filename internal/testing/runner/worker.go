@@ -49,7 +49,11 @@ func RunWorker(ctx context.Context, encodedArgument string, logOutput io.Writer)
 func runAuthority(ctx context.Context, e *environment, worker WorkerID) error {
 	directory := filepath.Join(e.DataDirectory, worker.String())
 	defer e.startSampling(ctx, directory, nil)()
-	err := e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, e.network.wrapAuthoritySocket)
+	probeConn, err := e.network.openProbeSocket(e.testbed.Genesis.Authorities[worker.Index].Address)
+	if err != nil {
+		return err
+	}
+	err = e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, probeConn, e.network.wrapAuthoritySocket)
 	return errors.Join(err, e.writeLiarCounts(worker))
 }
 
