@@ -18,7 +18,9 @@ The authorities already probe every host, so four round trips per host cost one 
 k-means needs a number of regions and moves its centers at every run. Founding regions among the outliers of the former centers keeps every index, and with 5,000 hosts no center moved in three redraws with new jitter.
 Hysteresis at 3% and 2% of the hosts bounds the regions of 20% liars to 10, which leaves room for the real ones.
 
-REAL_RUNS
+With real processes on four cores, 2,000 peers that join over 40 s, 20% liars and the links of five regions, the first header found all five from 101 hosts. No center moved afterwards, and each region ended with
+a list of 200 slots, which is half of its 400 hosts. On loopback there was one region. The first run found only three: the scenario runner placed each authority's probe socket
+by its ephemeral port, so four authorities probed from two regions. In a real network, `--probe-host` must likewise be at the authority's site.
 
 ## Drawing
 
