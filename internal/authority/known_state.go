@@ -33,7 +33,7 @@ func (s *KnownState) IsInForce(proposal *ledger.Proposal) bool {
 func (s *KnownState) CheckProposals(proposals []ledger.Proposal) error {
 	var assignments []ledger.Proposal
 	for _, proposal := range proposals {
-		err := checkVersionSupport(&proposal)
+		err := cmp.Or(checkVersionSupport(&proposal), s.CheckVersionReturn(&proposal))
 		if proposal.Action == ledger.ActionSet {
 			assignments = append(assignments, proposal)
 		} else if !s.IsInForce(&proposal) {

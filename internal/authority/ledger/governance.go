@@ -100,11 +100,7 @@ func (l *Ledger) CheckVote(proposal *Proposal) error {
 		return fmt.Errorf("%w: %.80q does not have the canonical spelling", codec.ErrMalformed, proposal)
 	}
 	changed := l.previewAssignment(proposal)
-	if l.Policy().HasVersion4() && !changed.HasVersion4() {
-		return fmt.Errorf("%w: %s=%d: a network cannot return from version %d, because older programs cannot read its records and seals",
-			errors.ErrUnsupported, ProtocolVersionName, changed.ProtocolVersion, epoch.Version4)
-	}
-	return cmp.Or(l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
+	return cmp.Or(l.Policy().CheckVersionReturn(proposal), l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
 }
 
 // previewAssignment returns the policy after the valid ActionSet proposal.

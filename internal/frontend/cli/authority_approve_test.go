@@ -46,6 +46,7 @@ func TestApprovalsAreCheckedAndShownInStatus(t *testing.T) {
 		"in ASCII":               {"set", "max_lea\u017fe_ms=300000"},
 		"color":                  {"set", "color=1"},
 		"too old":                {"set", "protocol_version=99"},
+		"cannot return":          {"set", "protocol_version=3"},
 		"is not a peer ID":       {"ban", "203.0.113.0/33"},
 		"is not an invitation's": {"revoke", "text"},
 	} {

@@ -28,7 +28,7 @@ const (
 	observerCount = 3
 )
 
-// CPU times in milliseconds; see BenchmarkVerifyProposal.
+// CPU times in milliseconds, on a core that is 1.5 times slower than that of BenchmarkVerifyProposal in journal/compact-reports.md.
 const (
 	reportDuration, wholeClaimDuration, aggregatedClaimDuration = 1.5, 1.1, 0.6
 	// keyDuration is spent on the keys of a cohort's absent signers, once per member.
@@ -147,8 +147,9 @@ func (n *largeTopic) runSlot() {
 
 func (n *largeTopic) startCohorts(header *epoch.Header) {
 	for _, c := range n.cohorts {
-		if !header.HasCohort(c.id) {
-			c.sealsAt = min(c.sealsAt, header.ActivatesAt)
+		if !header.HasCohort(c.id) && c.sealsAt == local.NoDeadline {
+			c.sealsAt = header.ActivatesAt
+			n.scheduleAt(c.sealsAt+2*epoch.MaxSnapshotAge, func() { delete(n.roots, c.id) })
 		}
 	}
 	for index := range header.Cohorts {
