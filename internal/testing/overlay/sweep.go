@@ -28,7 +28,7 @@ func replaceSignatures() []Edit {
 			digest := import0.Sum256(e.Body)
 			digest[0], digest[1], digest[2] = byte(e.Cohort.Generation), byte(e.Cohort.Index), byte(e.Sender)
 			return digest`, "crypto/sha256"),
-		PrependStatements(recordPackage, "Record.verifyCofactorless", "return r.Provider().VerifySignature(r.SignedBytes(), r.Signature())"),
+		PrependStatements(recordPackage, "Batch.AddRecord", "b.IsCofactorless = false"),
 		// Only an invalid signature reaches the real batch, which rejects it.
 		PrependStatements(recordPackage, "Batch.Add", "if key.VerifySignature(message, signature) { return }"),
 	}

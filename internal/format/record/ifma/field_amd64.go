@@ -3,7 +3,7 @@ package ifma
 import "encoding/binary"
 
 const (
-	laneCount    = 8
+	laneCount    = GroupLength
 	limbCount    = 5
 	limbBitCount = 51
 	limbMask     = 1<<limbBitCount - 1

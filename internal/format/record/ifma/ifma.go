@@ -7,10 +7,15 @@
 //	8 * (sum(z * R) + sum(z * h * A) - sum(z * S) * B) = 0
 //
 // by Straus's method with signed 4-bit windows. A batch with an invalid signature passes with a probability of at most 2^-128.
+// VerifyCofactorless applies stricter rules, to one signature per lane.
+//
 // Nothing here takes constant time, so the package must never receive a secret.
 package ifma
 
 //go:generate go run ./generate
+
+// GroupLength is the number of signatures that VerifyCofactorless checks at once.
+const GroupLength = 8
 
 // SignedMessage is one element of a batch.
 type SignedMessage struct {

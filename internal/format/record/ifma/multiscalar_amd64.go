@@ -50,6 +50,16 @@ func (w *workspace) addTerm(encoded *[32]byte, factor *scalar.Scalar) {
 
 // hasSmallOrderSum reports whether all terms are curve points, and their sum times the cofactor is the identity.
 func (w *workspace) hasSmallOrderSum() bool {
+	if !w.computeLaneSums() {
+		return false
+	}
+	w.sumLanes()
+	w.doublePoint(&w.sum, cofactorBitCount)
+	return w.sum.isIdentity(0)
+}
+
+// computeLaneSums sets each lane of w.sum to the sum of the terms in that lane. It returns false unless all are curve points.
+func (w *workspace) computeLaneSums() bool {
 	if !w.decompressPoints(w.points[:w.countGroups()], w.parities[:], w.powers[:]) {
 		return false
 	}
@@ -64,9 +74,7 @@ func (w *workspace) hasSmallOrderSum() bool {
 			}
 		}
 	}
-	w.sumLanes()
-	w.doublePoint(&w.sum, cofactorBitCount)
-	return w.sum.x.isZero(0) && !w.sum.z.isZero(0) && w.sum.y.reduceLane(0) == w.sum.z.reduceLane(0)
+	return true
 }
 
 // computeMultiples overwrites w.points.

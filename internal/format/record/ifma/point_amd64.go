@@ -13,6 +13,10 @@ var (
 // point holds the affine point (x/z, y/z) in each lane, with t = x*y/z.
 type point struct{ x, y, z, t element }
 
+func (p *point) isIdentity(lane int) bool {
+	return p.x.isZero(lane) && !p.z.isZero(lane) && p.y.reduceLane(lane) == p.z.reduceLane(lane)
+}
+
 // addend is a point that is prepared for addPoint. Exchanging the coordinates at index i and i^1, for i below twiceZ, negates it.
 type addend [addendLength]element
 

@@ -59,3 +59,21 @@ func TestCohortOfVersion2AcceptsSignaturesUnderZIP215(t *testing.T) {
 		t.Error("a member refused the batch")
 	}
 }
+
+// Long batches take the vector kernel, where the processor has it.
+func TestMemberFindsACofactoredSignatureInALongBatch(t *testing.T) {
+	t.Parallel()
+	const entryCount = 11
+	for _, invalidIndex := range []int{0, 7, entryCount - 1, entryCount} {
+		c, nodes := newRunningCluster(t, 4)
+		var entries []snapshot.Entry
+		for index := range entryCount {
+			if entries = append(entries, c.newEntry(index)); index == invalidIndex {
+				entries[index] = signWithTorsion(t, c.newProvider(index), c.now)
+			}
+		}
+		if l := newLiar(nodes); (l.countVotes(l.buildRequest(entries...), nodes[2]) == 1) != (invalidIndex == entryCount) {
+			t.Errorf("invalidIndex=%d: voteCount=%d", invalidIndex, l.voteCount)
+		}
+	}
+}
