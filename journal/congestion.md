@@ -139,7 +139,7 @@ A request that replaces a stored first advertisement now sets `MayLackRenewals`,
 | Rank 0 honours the other lanes' claims while it is congested | No gain: 65 s against 65 s in `write-collapse`, and 35, 50 and 62 s in `starvation`. It is one condition in `takeTurn`. |
 | Serve rounds strictly before writes at the driver's mutex | Not built. A flood of envelopes could delay a write that no seat counts as shed. |
 | Make no further calls once most probes are refused | Not built. Liars can refuse too, and are seven of 12 probes in 0.4% of the passes. |
-| Verify record signatures in batches | Not built, although single checks take 31% of a loaded cohort. [They must be cofactorless](bugs/l24-signature-that-go-rejects.md), and a batch would need two subgroup checks per record, which we estimate at most of the gain. |
+| Verify record signatures in batches | Not built; [eight single checks now run at once](signature-checks.md#members-eight-cofactorless-checks-at-once). They took 31% of a loaded cohort. [They must be cofactorless](bugs/l24-signature-that-go-rejects.md), and a batch would need two subgroup checks per record, which we estimate at most of the gain. |
 
 ## Earlier attempts
 
