@@ -81,7 +81,11 @@ func (s *Server) runSurveys(ctx context.Context) {
 }
 
 func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID) {
-	set := resolver.FindReplicaSet(s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), s.config.Now().UnixMilli()), topic)
+	header := s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), s.config.Now().UnixMilli())
+	if header == nil {
+		return
+	}
+	set := resolver.FindReplicaSet(header, topic)
 	if set == nil {
 		return
 	}
@@ -142,9 +146,13 @@ type regionListing struct {
 // first introduction that arrives, so the regions for which this is the nearest authority get most of the servers. It requires s.mutex.
 func (s *Server) listRegions(topic record.TopicID, set *resolver.ReplicaSet) (listings []regionListing) {
 	survey := s.requestSurvey(topic)
+	ownIndex := slices.IndexFunc(s.config.Resolver.GetAuthorities(), func(authority epoch.Authority) bool { return authority.Key == record.GetPublicKey(s.config.Key) })
 	var nearest []int
 	for _, region := range set.ListRegions(-1) {
 		surveyed := survey.getRegion(region)
+		if surveyed.roundTrip == 0 && ownIndex >= 0 && ownIndex < len(set.Regions[region]) {
+			surveyed.roundTrip = set.Regions[region][ownIndex]
+		}
 		listing := regionListing{roundTrip: surveyed.roundTrip, quota: min(foreignQuota, message.MaxIntroducedCount/set.CountRegions())}
 		for _, replica := range surveyed.running {
 			if time.Since(replica.surveyedAt) < 2*surveyLifetime {

@@ -88,11 +88,9 @@ func TestIntroductionsNameRunningReplicasOfEachRegion(t *testing.T) {
 	})
 }
 
-// The snapshot request leaves with the probes, before any of them is answered.
+// The snapshot request leaves with the probes, even before the authority has surveyed the replicas.
 func TestFirstLookupPinsWithoutWaitingForProbes(t *testing.T) {
 	runOnNetwork(t, newRegionalOptions(), func(t *testing.T, network *readnet.Network) {
-		measureSample(t, network, network.NewClockedSeeker(0, netem.AccessLink{}, 0))
-		time.Sleep(2 * time.Second)
 		var pinnedAfter atomic.Int64
 		startedAt := time.Now()
 		network.Intercept(func(_ int, request, response []byte) []byte {

@@ -95,6 +95,7 @@ func (t *requestTable) addClaim(topic record.TopicID, added claim, isReserved bo
 	}
 	if now.Sub(r.claimantsSince) > idleTimeout/2 {
 		r.claimants, r.claimantsSince, r.previousClaimantCount = nil, now, len(r.claimants)
+		r.isVoid = r.isVoid && r.isAdmitted // An outage may have ended.
 	}
 	if len(r.claimants) < maxClaimantCount && !slices.Contains(r.claimants, added.claimant) {
 		r.claimants = append(slices.Clip(r.claimants), added.claimant)
