@@ -32,7 +32,9 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 		return
 	}
 	isDue := hints.pinCount > 1 && time.Since(hints.provenAt) > provenLifetime
-	if nearCount, _ := c.prober.classifyServers(r); !isDue && (nearCount > minNearCount || hints.resampleCount > maxResampleCount || !c.prober.isUseful()) {
+	// Referrals to one distant region make all round trips look alike.
+	canImprove := hints.resampleCount <= maxResampleCount && (c.prober.isUseful() || r.replicaSet.CountRegions() > 1 && c.getRegion(r.replicaSet) < 0)
+	if nearCount, _ := c.prober.classifyServers(r); !isDue && (nearCount > minNearCount || !canImprove) {
 		return
 	}
 	hints.drawStartedAt = time.Now()
