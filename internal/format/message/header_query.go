@@ -32,14 +32,19 @@ func (q *HeaderQuery) EncodeAsPadding() []byte {
 	return padding
 }
 
+// HasHeaderQuery reports whether padding claims to start with a query. That of earlier releases is zero.
+func HasHeaderQuery(padding []byte) bool {
+	return len(padding) >= 2 && binary.BigEndian.Uint16(padding) > 0
+}
+
 // ParseHeaderQuery returns the query at the start of padding, or nil if there is no valid one.
 func ParseHeaderQuery(padding []byte) *HeaderQuery {
-	if len(padding) < 2 {
+	if !HasHeaderQuery(padding) {
 		return nil
 	}
 	var query HeaderQuery
 	length := int(binary.BigEndian.Uint16(padding))
-	if length == 0 || length > min(len(padding)-2, maxHeaderQueryLength) || codec.Decode(padding[2:2+length], &query) != nil {
+	if length > min(len(padding)-2, maxHeaderQueryLength) || codec.Decode(padding[2:2+length], &query) != nil {
 		return nil
 	}
 	return &query

@@ -88,7 +88,7 @@ type Resolver struct {
 
 	// unansweredAt is the time of the latest call to an authority, or nil if one has responded since.
 	unansweredAt atomic.Pointer[time.Time]
-	// activation is the header that activated epoch.Version4, or nil. It outlasts its eviction; see attachActivation.
+	// activation is the header that activated epoch.Version4, or nil. It outlasts its eviction; see handleResolve.
 	activation atomic.Pointer[epoch.HeaderView]
 	// expectedChain is the argument of ExpectChain, or nil.
 	expectedChain atomic.Pointer[[]byte]

@@ -31,7 +31,11 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 		r.AppendReferral(&response.Referrals, id)
 	}
 	switch {
-	case r.attachActivation(request, response, &encoder):
+	case r.IsEarlierRelease(request.Padding) && r.GetLatestHeader().HasSections:
+		// The last header that the client can verify tells it to upgrade.
+		if activation := r.activation.Load(); activation.Generation > request.KnownGeneration {
+			response.Headers = append(response.Headers, encoder.EncodeWhole(activation))
+		}
 	case request.Topic != nil:
 		r.attachLocation(request, response, &encoder)
 	default:
@@ -43,17 +47,9 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 	return response, nil
 }
 
-// attachActivation reports whether the client is of a release that cannot verify the latest header. Such a client gets
-// the last one that it can verify, from which it learns that it needs an upgrade.
-func (r *Resolver) attachActivation(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) bool {
-	activation, latest := r.activation.Load(), r.GetLatestHeader()
-	if activation == nil || latest == nil || !latest.HasSections || encoder.getQuery() != nil {
-		return false
-	}
-	if activation.Generation > request.KnownGeneration {
-		response.Headers = append(response.Headers, encoder.EncodeWhole(activation))
-	}
-	return true
+// IsEarlierRelease reports whether a request with padding is from a release before epoch.Version4, on a network that has since activated it.
+func (r *Resolver) IsEarlierRelease(padding []byte) bool {
+	return r.activation.Load() != nil && r.GetLatestView().HasVersion4() && !message.HasHeaderQuery(padding)
 }
 
 func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) {

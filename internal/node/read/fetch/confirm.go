@@ -92,6 +92,7 @@ func (s *pinSearch) requestOffers(ctx context.Context, r *route, servers []netip
 		allKeys.Add(seat)
 	}
 	query := &message.PinRequest{Topic: r.topic, KnownGeneration: math.MaxUint32, ReplicaCount: uint16(r.hints.replicas.Count)}
+	query.Padding = s.client.config.Resolver.PrependHeaderQuery(nil)
 	for _, id := range slices.Compact([]epoch.CohortID{r.cohort, r.successor}) {
 		query.KnownCohorts = append(query.KnownCohorts, message.KnownCohort{Generation: id.Generation, Keys: allKeys, HasDescriptor: true})
 	}

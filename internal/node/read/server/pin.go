@@ -24,7 +24,11 @@ const (
 	propagationDelay = 1200 * time.Millisecond
 )
 
-var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
+var (
+	errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
+	// An earlier release cannot decode a version 4 snapshot, and shows this text with its refusal.
+	errEarlierRelease = fmt.Errorf("%w: %w: the network runs protocol_version=%d", rpc.ErrUnavailable, epoch.ErrUpgradeRequired, epoch.Version4)
+)
 
 func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
 	view := s.inspectTopic(request.Topic, newClaim(ctx, client, int(request.ReplicaCount)))
@@ -32,6 +36,9 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 		return nil, errNoHeader
 	}
 	s.inspectReplicas(request.Topic, &view, 0)
+	if view.proof != nil && view.proof.Certificate.Checkpoint.IsVersion4 && s.config.Resolver.IsEarlierRelease(request.Padding) {
+		return nil, errEarlierRelease
+	}
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
 	case view.proof == nil:
