@@ -245,14 +245,16 @@ func (a *Authority) reportHeaders(ctx context.Context) {
 
 // reportHeader sends signed unless the authority at address confirms that it has issued it. A later report repeats a failed one.
 func (a *Authority) reportHeader(ctx context.Context, address netip.AddrPort, signed *epoch.SignedHeader) {
-	ctx, cancel := context.WithTimeout(ctx, headerReportInterval)
-	defer cancel()
 	if signed.Header.HasSections {
+		callContext, cancel := context.WithTimeout(ctx, headerReportInterval)
+		defer cancel()
 		id := &message.HeaderID{Generation: signed.Header.Generation, Digest: signed.Header.ComputeDigest()}
-		if hasHeader, err := rpc.HasHeader.Call(ctx, a.publisher.client, address, id); ctx.Err() != nil || err == nil && *hasHeader {
+		if hasHeader, err := rpc.HasHeader.Call(callContext, a.publisher.client, address, id); callContext.Err() != nil || err == nil && *hasHeader {
 			return
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, headerReportInterval)
+	defer cancel()
 	_, _ = rpc.ReportHeader.Call(ctx, a.publisher.client, address, signed)
 }
 

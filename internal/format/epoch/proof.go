@@ -145,7 +145,7 @@ type hashedSection struct {
 type provenSections struct {
 	// proof is the latest one, with nothing omitted.
 	proof *HeaderProof
-	// reusable holds the sections other than cohorts, most recently proven first.
+	// reusable holds the sections other than cohorts, those of the latest proof first.
 	reusable []hashedSection
 	// cohorts is keyed by the index in Header.Cohorts, and stripes by that in Header.TopicStripes.
 	cohorts map[int]*CohortInfo
