@@ -36,17 +36,35 @@ func (r referral) mergeMembers(added []netip.AddrPort, isFromAuthority bool) ref
 	return referral{r.trusted, members[:min(len(members), maxMemberCount)]}
 }
 
+// packedReferral is a referral in the encoding of epoch.AddressList, which takes a quarter of the memory.
+// A seeker of many topics holds one for every cohort.
+type packedReferral struct {
+	members      []byte
+	trustedCount int
+}
+
+func (r referral) pack() packedReferral {
+	packed, _ := epoch.AddressList(r.members).MarshalBinary() // never fails
+	return packedReferral{slices.Clone(packed), len(r.trusted)}
+}
+
+func (p packedReferral) unpack() referral {
+	var members epoch.AddressList
+	_ = members.UnmarshalBinary(p.members) // pack has encoded it
+	return referral{members[:p.trustedCount:p.trustedCount], members}
+}
+
 // referralTable spares a client the descriptors: a few addresses per cohort are all that it needs of
 // them. The zero value is ready for concurrent use.
 type referralTable struct {
 	mutex   sync.Mutex
-	entries map[epoch.CohortID]referral
+	entries map[epoch.CohortID]packedReferral
 }
 
 func (t *referralTable) getReferral(id epoch.CohortID) referral {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.entries[id]
+	return t.entries[id].unpack()
 }
 
 // addMembers also drops the entries for which isObsolete holds.
@@ -57,10 +75,10 @@ func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, is
 		return
 	}
 	if t.entries == nil {
-		t.entries = map[epoch.CohortID]referral{}
+		t.entries = map[epoch.CohortID]packedReferral{}
 	}
-	t.entries[id] = t.entries[id].mergeMembers(added, isFromAuthority)
-	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ referral) bool { return other.Index == id.Index && isObsolete(other) })
+	t.entries[id] = t.entries[id].unpack().mergeMembers(added, isFromAuthority).pack()
+	maps.DeleteFunc(t.entries, func(other epoch.CohortID, _ packedReferral) bool { return other.Index == id.Index && isObsolete(other) })
 }
 
 // AddReferrals keeps the members that sender reported for cohorts that serve reads or are about to.
