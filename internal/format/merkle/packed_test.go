@@ -35,7 +35,7 @@ func TestPackedProofRestoresTheProof(t *testing.T) {
 		if unpacked, err := unpackProof(packed); err != nil || !bytes.Equal(unpacked, proof) || index > 0 && len(packed) >= len(proof) {
 			t.Errorf("proof=%d: length=%d of %d, err=%v", index, len(packed), len(proof), err)
 		}
-		for length := range len(packed) {
+		for length := range packed {
 			if _, err := unpackProof(packed[:length]); err == nil {
 				t.Fatalf("proof=%d: the first %d of %d bytes decode", index, length, len(packed))
 			}

@@ -104,6 +104,7 @@ func FuzzPin(f *testing.F)             { fuzzMethod(f, rpc.Pin) }
 func FuzzFetchRanks(f *testing.F)      { fuzzMethod(f, rpc.FetchRanks) }
 func FuzzListVersions(f *testing.F)    { fuzzMethod(f, rpc.ListVersions) }
 func FuzzFetchShardTree(f *testing.F)  { fuzzMethod(f, rpc.FetchShardTree) }
+func FuzzFetchTag(f *testing.F)        { fuzzMethod(f, rpc.FetchTag) }
 func FuzzFetchKey(f *testing.F)        { fuzzMethod(f, rpc.FetchKey) }
 func FuzzFetchShardDelta(f *testing.F) { fuzzMethod(f, rpc.FetchShardDelta) }
 func FuzzDescribeReplica(f *testing.F) { fuzzMethod(f, rpc.DescribeReplica) }

@@ -2,6 +2,7 @@ package seeker_test
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -109,8 +110,8 @@ func TestOfflineProofNeedsTheShardHashes(t *testing.T) {
 	runOnNetwork(t, readnet.Options{Depth: 1, ProviderCount: 20}, func(t *testing.T, network *readnet.Network) {
 		result := requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 5, Transcript: true}, 5)
 		result.Transcript.Pin.Proof = result.Transcript.Pin.Proof.OmitHashes()
-		if _, err := proof.Verify(network.Genesis, proof.NewSample(readnet.TopicName, result)); err == nil {
-			t.Error("a proof without hashes verified")
+		if _, err := proof.Verify(network.Genesis, proof.NewSample(readnet.TopicName, result)); err == nil || !strings.Contains(err.Error(), "hashes") {
+			t.Errorf("err=%v, expected one about the missing hashes", err)
 		}
 	})
 }
