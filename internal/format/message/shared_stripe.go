@@ -26,8 +26,7 @@ type StatePoll struct {
 
 // StateUpdate leads from a client's state to the one of Certificate.
 type StateUpdate struct {
-	_ struct{} `cbor:",toarray"`
-	// Certificate is nil if the server has no later state.
+	_           struct{} `cbor:",toarray"`
 	Certificate *snapshot.Certificate
 	// IsWhole is set if Changes start from the empty index.
 	IsWhole bool
@@ -41,7 +40,7 @@ type StateBundleRequest struct {
 	Known []KnownState
 }
 
-// StateBundle holds at most one update per element of StateBundleRequest.Known.
+// StateBundle holds at most one update per KnownState of its request.
 type StateBundle struct {
 	_       struct{} `cbor:",toarray"`
 	Updates []StateUpdate

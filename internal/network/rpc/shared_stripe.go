@@ -13,7 +13,7 @@ const maxIndexLength = 4 << 20
 // Methods of shared stripes. They require epoch.Version4.
 var (
 	// PollState is answered by members.
-	PollState = Method[message.StatePoll, message.StateUpdate]{Kind: 175, Name: "poll-state", MaxRequestLength: 64, MaxResponseLength: maxIndexLength, Class: transport.ClassReplication}
+	PollState = Method[message.StatePoll, message.StateBundle]{Kind: 175, Name: "poll-state", MaxRequestLength: 64, MaxResponseLength: maxIndexLength, Class: transport.ClassReplication}
 	// FetchStateBundle waits for the server's next states.
 	FetchStateBundle = Method[message.StateBundleRequest, message.StateBundle]{
 		Kind: 176, Name: "fetch-state-bundle", MaxRequestLength: 6 << 10, MaxResponseLength: maxIndexLength, Class: transport.ClassReplication, Cost: 500 * time.Microsecond,

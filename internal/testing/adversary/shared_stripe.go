@@ -9,6 +9,7 @@ import (
 )
 
 type (
+	statePollCall   = call[message.StatePoll, message.StateBundle]
 	stateBundleCall = call[message.StateBundleRequest, message.StateBundle]
 	stripeProbeCall = call[message.StripeProbe, message.StripeStatus]
 )
@@ -34,19 +35,15 @@ func buildSharedStripeRules() map[Behavior][]rule {
 // editStateUpdates returns the rules that apply edit to a member's update, and to one update of each bundle. A child
 // verifies a random update of a bundle, so it is likeliest to miss a single false one.
 func editStateUpdates(edit func(*message.StateUpdate) verdict) []rule {
+	editFirst := func(bundle *message.StateBundle) verdict {
+		if len(bundle.Updates) == 0 {
+			return unchanged
+		}
+		return edit(&bundle.Updates[0])
+	}
 	return []rule{
-		newRule(OutgoingResponse, rpc.PollState, func(_ *Liar, c *call[message.StatePoll, message.StateUpdate]) verdict {
-			if c.response.Certificate == nil {
-				return unchanged
-			}
-			return edit(c.response)
-		}),
-		newRule(OutgoingResponse, rpc.FetchStateBundle, func(_ *Liar, c *stateBundleCall) verdict {
-			if len(c.response.Updates) == 0 {
-				return unchanged
-			}
-			return edit(&c.response.Updates[0])
-		}),
+		newRule(OutgoingResponse, rpc.PollState, func(_ *Liar, c *statePollCall) verdict { return editFirst(c.response) }),
+		newRule(OutgoingResponse, rpc.FetchStateBundle, func(_ *Liar, c *stateBundleCall) verdict { return editFirst(c.response) }),
 	}
 }
 
@@ -81,8 +78,8 @@ func omitOneCohort(_ *Liar, c *stateBundleCall) verdict {
 	return altered
 }
 
-func denyState(_ *Liar, c *call[message.StatePoll, message.StateUpdate]) verdict {
-	*c.response = message.StateUpdate{}
+func denyState(_ *Liar, c *statePollCall) verdict {
+	c.response.Updates = nil
 	return altered
 }
 

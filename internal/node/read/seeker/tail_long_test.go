@@ -32,6 +32,7 @@ var (
 	tailInterval    = flag.Duration("tail.interval", 40*time.Second, "time between two lookups of a seeker")
 	tailTopicCount  = flag.Int("tail.topics", 60, "number of small topics")
 	tailRecordCount = flag.Int("tail.records", 900, "providers of all small topics")
+	tailRegion      = flag.Int("tail.region", -1, "region of all seekers, whose shared servers then start beforehand; -1 for all regions")
 	tailLiars       = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
 	tailVersion     = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
 	tailLinks       = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
@@ -90,8 +91,16 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 	synctest.Test(t, func(t *testing.T) {
 		network, random := readnet.StartTopics(t, options), rand.New(rand.NewPCG(5, 0))
 		var clients []readnet.LinkedSeeker
+		getRegion := func(index int) int { return options.Links.GetRegion(index) }
+		if *tailRegion >= 0 {
+			getRegion = func(int) int { return *tailRegion }
+			lookupsPerSecond := int(float64(*tailSeekerCount) / tailInterval.Seconds())
+			stopDemand := network.ReportDemand(*tailRegion, lookupsPerSecond, lookupsPerSecond/10)
+			time.Sleep(time.Minute)
+			time.AfterFunc(*tailInterval, stopDemand)
+		}
 		for index := range *tailSeekerCount {
-			clients = append(clients, network.NewLinkedSeeker(options.Links.GetRegion(index), options.Links.DrawAccessLink(options.PeerCount+index)))
+			clients = append(clients, network.NewLinkedSeeker(getRegion(index), options.Links.DrawAccessLink(options.PeerCount+index)))
 		}
 		lookups := make([]tracedLookup, *tailLookupCount*len(clients))
 		var running sync.WaitGroup
@@ -106,7 +115,7 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 			topic, count := network.Topics[topicDraws[random.IntN(len(topicDraws))]], countDraws[random.IntN(len(countDraws))]
 			running.Go(func() {
 				lookups[index] = traceLookup(t, clients[index%len(clients)], topic, count)
-				lookups[index].region, lookups[index].round = options.Links.GetRegion(index%len(clients)), index/len(clients)
+				lookups[index].region, lookups[index].round = getRegion(index%len(clients)), index/len(clients)
 			})
 			time.Sleep(*tailInterval / time.Duration(len(clients)))
 		}

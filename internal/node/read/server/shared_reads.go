@@ -89,7 +89,7 @@ func (s *Service) lowerClassIfBusy(ctx context.Context) error {
 	return transport.LowerClass(ctx, transport.ClassRecords)
 }
 
-func (s *Service) handlePollState(ctx context.Context, _ netip.AddrPort, poll *message.StatePoll) (*message.StateUpdate, error) {
+func (s *Service) handlePollState(ctx context.Context, _ netip.AddrPort, poll *message.StatePoll) (*message.StateBundle, error) {
 	id, now := epoch.CohortID{Generation: poll.Generation, Index: int(poll.Known.Index)}, s.fetcher.Now()
 	signed := s.config.Resolver.FindListingHeader(id, now)
 	if signed == nil {
@@ -98,10 +98,10 @@ func (s *Service) handlePollState(ctx context.Context, _ netip.AddrPort, poll *m
 	if err := s.lowerClassIfBusy(ctx); err != nil {
 		return nil, err
 	}
-	update, length := sharedstripe.BuildMemberUpdate(s.config.States.ListCertifiedStates(id), &signed.Header.Layout, poll.Known, now)
+	updates, length := sharedstripe.BuildMemberUpdates(s.config.States.ListCertifiedStates(id), &signed.Header.Layout, poll.Known, now)
 	transport.Charge(ctx, time.Duration(length)*updateCostPerByte)
 	s.servedLength.Add(uint64(length))
-	return &update, nil
+	return &message.StateBundle{Updates: updates, Generation: s.config.Resolver.GetLatestGeneration()}, nil
 }
 
 func (s *Service) handleFetchStateBundle(ctx context.Context, client netip.AddrPort, request *message.StateBundleRequest) (*message.StateBundle, error) {
@@ -130,7 +130,7 @@ func (s *Service) handleFetchStateBundle(ctx context.Context, client netip.AddrP
 	if len(bundle.Updates) == 0 && errors.Is(holdCtx.Err(), context.Canceled) {
 		return nil, errDisplaced
 	}
-	if isChild && !bundle.IsFull {
+	if isChild && replica.AllowBundle(client) {
 		s.chargeChildQuota(ctx, length)
 	}
 	transport.Charge(ctx, time.Duration(length)*updateCostPerByte)

@@ -139,18 +139,19 @@ func (r *Replica) pollMembers(ctx context.Context, id epoch.CohortID, callCount 
 	}
 	p.member = netip.AddrPort{}
 	rpcClient := r.client.Config().Client
-	call := func(ctx context.Context, member netip.AddrPort) (*message.StateUpdate, error) {
+	call := func(ctx context.Context, member netip.AddrPort) (*message.StateBundle, error) {
 		r.pollCount.Add(1)
 		return rpc.PollState.Call(ctx, rpcClient, member, &message.StatePoll{Generation: id.Generation, Known: r.store.describeState(id.Index)})
 	}
 	policy := request.Policy{MaxCallCount: callCount, IsFree: true}
 	// The next round polls again after a failure.
-	_ = request.Execute(ctx, rpcClient.Engine(), policy, []request.Tier{request.NewTier(members)}, call, func(member netip.AddrPort, update *message.StateUpdate) (err error) {
-		if update.Certificate != nil && update.Certificate.Checkpoint.Cohort != id {
-			return request.MarkInvalid(fmt.Errorf("update has cohort=%s, expected %s", update.Certificate.Checkpoint.Cohort, id))
-		}
-		if update.Certificate != nil {
-			_, err = r.acceptUpdate(member, update, true)
+	_ = request.Execute(ctx, rpcClient.Engine(), policy, []request.Tier{request.NewTier(members)}, call, func(member netip.AddrPort, bundle *message.StateBundle) (err error) {
+		r.fetchHeaders(member, bundle.Generation)
+		if len(bundle.Updates) > 0 {
+			if certificate := bundle.Updates[0].Certificate; certificate == nil || certificate.Checkpoint.Cohort != id {
+				return request.MarkInvalid(fmt.Errorf("the update is not one of cohort=%s", id))
+			}
+			_, err = r.acceptUpdate(member, &bundle.Updates[0], true)
 		}
 		switch {
 		case errors.Is(err, errForged):

@@ -18,6 +18,7 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/fetch"
 	"example.com/cohortnet/internal/node/read/follower"
@@ -55,6 +56,8 @@ type Replica struct {
 	parent netip.AddrPort
 	// isReady is set once, when the replica has loaded the stripe.
 	isReady atomic.Bool
+	// isFetchingHeaders is set while fetchHeaders runs.
+	isFetchingHeaders atomic.Bool
 
 	verifiedCount, pollCount, fetchCount, downloadCount atomic.Uint64
 
@@ -69,6 +72,7 @@ func Start(client *fetch.Client, list epoch.ListID, placement *follower.Placemen
 	r.interval = time.Duration(client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	r.store.parameters, r.store.missing = &client.Config().Genesis.Parameters, map[record.TopicID]*missingTopic{}
 	r.announcer.current.Store(newAnnouncement())
+	r.announcer.bundleQuota = limit.NewKeyed[netip.AddrPort](maxBundlesPerRound/r.interval.Seconds(), maxBundlesPerRound, maxChildCount)
 	r.placement.Store(placement)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(func() { r.runUpdates(r.ctx) })

@@ -11,12 +11,18 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/node/read/follower"
 )
 
 const (
 	// certificateLength is the approximate size of an encoded certificate, in bytes.
-	certificateLength = 320
+	certificateLength = 280
+	// maxPagesLength bounds the record deltas of one update, in bytes. Its client fetches the others by topic.
+	maxPagesLength = follower.MaxBundleLength * 3 / 4
+	// A child is entitled to maxBundlesPerRound bundles outside its share as a host.
+	maxBundlesPerRound = 3
+	maxChildCount      = 128
 	// repairWait is how long a version that lacks records is withheld from the children, which would all have to fetch them.
 	repairWait = time.Second
 )
@@ -34,6 +40,9 @@ func newAnnouncement() *announcement { return &announcement{replaced: make(chan 
 // announcer holds the current announcement, and the children.
 type announcer struct {
 	current atomic.Pointer[announcement]
+	// updates holds the last update that was built for each cohort index.
+	updates     [epoch.MaxCohortCount]atomic.Pointer[builtUpdate]
+	bundleQuota *limit.Keyed[netip.AddrPort]
 
 	mutex sync.Mutex
 	// servedAt holds when each child has last received a bundle.
@@ -70,6 +79,11 @@ func (a *announcer) addChild(child netip.AddrPort, window time.Duration) int {
 	}
 	a.servedAt = recent
 	return len(recent)
+}
+
+// AllowBundle reports whether child is entitled to one more bundle outside its share as a host.
+func (r *Replica) AllowBundle(child netip.AddrPort) bool {
+	return r.announcer.bundleQuota.Allow(child, 1)
 }
 
 // BuildBundle waits until ctx ends for later versions than the client's. It returns as many as fit one datagram message,
@@ -111,20 +125,20 @@ func (r *Replica) buildUpdates(current *announcement, knownStates []message.Know
 		if newest == nil || newest.getTimestamp() <= known.Timestamp {
 			continue
 		}
-		update, length := buildUpdate(newest.CertifiedState, states, &newest.header.Layout, known)
-		if len(updates) > 0 && totalLength+length > follower.MaxBundleLength {
+		update := r.announcer.getUpdate(newest, selectBase(states, known))
+		if len(updates) > 0 && totalLength+update.length > follower.MaxBundleLength {
 			break
 		}
-		updates, totalLength = append(updates, update), totalLength+length
+		updates, totalLength = append(updates, update.StateUpdate), totalLength+update.length
 	}
 	return updates, totalLength
 }
 
-// BuildMemberUpdate answers a poll from states, which a member retains of one cohort under layout, oldest first. It prefers the latest
+// BuildMemberUpdates answers a poll from states, which a member retains of one cohort under layout, oldest first. It prefers the latest
 // state that is complete at now, because a lying coordinator can certify a needlessly incomplete one. length is in bytes.
-func BuildMemberUpdate(states []snapshot.CertifiedState, layout *epoch.Layout, known message.KnownState, now int64) (update message.StateUpdate, length int) {
+func BuildMemberUpdates(states []snapshot.CertifiedState, layout *epoch.Layout, known message.KnownState, now int64) (_ []message.StateUpdate, length int) {
 	if len(states) == 0 {
-		return update, 0
+		return nil, 0
 	}
 	best := states[len(states)-1]
 	for _, state := range slices.Backward(states) {
@@ -134,25 +148,54 @@ func BuildMemberUpdate(states []snapshot.CertifiedState, layout *epoch.Layout, k
 		}
 	}
 	if best.Certificate.Checkpoint.Timestamp <= known.Timestamp {
-		return update, 0
+		return nil, 0
 	}
-	return buildUpdate(best, states, layout, known)
+	update := buildUpdate(best, selectBase(states, known), layout)
+	return []message.StateUpdate{update.StateUpdate}, update.length
 }
 
-// buildUpdate returns the changes to target from known, if that is among states. Otherwise it takes the last earlier one of the same
-// cohort, because the changes since then nearly always include the client's own. Without either, it returns the whole index.
-func buildUpdate(target snapshot.CertifiedState, states []snapshot.CertifiedState, layout *epoch.Layout, known message.KnownState) (update message.StateUpdate, length int) {
+// selectBase returns the element of states that known names. Otherwise it takes the last earlier one, because the changes
+// since then nearly always include the client's own. It returns nil if the client needs the whole index.
+func selectBase(states []snapshot.CertifiedState, known message.KnownState) *snapshot.State {
 	index := slices.IndexFunc(states, func(state snapshot.CertifiedState) bool { return getRootPrefix(state.State.Root()) == known.RootPrefix })
-	if later := slices.IndexFunc(states, func(state snapshot.CertifiedState) bool {
-		return state.Certificate.Checkpoint.Timestamp >= known.Timestamp
-	}); index < 0 {
-		index = later - 1
+	if index < 0 {
+		index = slices.IndexFunc(states, func(state snapshot.CertifiedState) bool {
+			return state.Certificate.Checkpoint.Timestamp >= known.Timestamp
+		}) - 1
 	}
-	update = message.StateUpdate{Certificate: target.Certificate, IsWhole: index < 0 || known.NeedsIndex}
-	if update.IsWhole {
-		update.Changes, length = target.State.ComputeChanges(snapshot.State{}, layout, 0)
-	} else {
-		update.Changes, length = target.State.ComputeChanges(states[index].State, layout, follower.MaxBundleLength*3/4)
+	if index < 0 || known.NeedsIndex {
+		return nil
 	}
-	return update, certificateLength + length
+	return &states[index].State
+}
+
+// builtUpdate is an update with its length in bytes, and the states between which it leads.
+type builtUpdate struct {
+	message.StateUpdate
+	length int
+	base   snapshot.State
+	target snapshot.CertifiedState
+}
+
+// buildUpdate returns the changes from base to target, or the whole index without records if base is nil.
+func buildUpdate(target snapshot.CertifiedState, base *snapshot.State, layout *epoch.Layout) *builtUpdate {
+	update := &builtUpdate{StateUpdate: message.StateUpdate{Certificate: target.Certificate.OmitRest(), IsWhole: base == nil}, target: target}
+	pagesLength := 0
+	if base != nil {
+		update.base, pagesLength = *base, maxPagesLength
+	}
+	update.Changes, update.length = target.State.ComputeChanges(update.base, layout, pagesLength)
+	update.length += certificateLength
+	return update
+}
+
+// getUpdate is buildUpdate for a version. All children usually have the same base, so it keeps the last result of each cohort.
+func (a *announcer) getUpdate(target *version, base *snapshot.State) *builtUpdate {
+	cached := &a.updates[target.getCohortID().Index]
+	update := cached.Load()
+	if update == nil || base == nil || update.IsWhole || update.base != *base || update.target != target.CertifiedState {
+		update = buildUpdate(target.CertifiedState, base, &target.header.Layout)
+		cached.Store(update)
+	}
+	return update
 }

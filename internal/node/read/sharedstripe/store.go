@@ -134,8 +134,12 @@ func (s *store) addVersion(added *version, update *message.StateUpdate) (omitted
 		return 0, err
 	}
 	added.loadedAt = time.Now()
-	history := slices.DeleteFunc(slices.Clone(s.getHistory(cohortIndex)), func(v *version) bool { return time.Since(v.loadedAt) > versionRetention })
-	s.histories[cohortIndex].Store(new(append(history[max(len(history)+1-maxHistoryLength, 0):], added)))
+	// A version is retained from the arrival of its successor, so the children's bases outlast a stall.
+	history := append(slices.Clone(s.getHistory(cohortIndex)), added)
+	for len(history) > maxHistoryLength || len(history) > 1 && time.Since(history[1].loadedAt) > versionRetention {
+		history = slices.Delete(history, 0, 1)
+	}
+	s.histories[cohortIndex].Store(&history)
 	for topic, previous := range lacking {
 		if known := s.missing[topic]; known != nil {
 			known.cohortIndex = cohortIndex

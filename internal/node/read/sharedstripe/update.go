@@ -22,7 +22,7 @@ import (
 const (
 	// rootCount replicas of a list poll the members, and verify every certificate. They are the parents of the other roots of follower.Placement.
 	rootCount = 4
-	// headerTimeout bounds a request for a parent's newer header.
+	// headerTimeout bounds a request for a newer header.
 	headerTimeout = 2 * time.Second
 )
 
@@ -116,9 +116,7 @@ func (r *Replica) fetchBundle(ctx context.Context, parents []netip.AddrPort, ind
 	defer cancel()
 	r.parent = netip.AddrPort{}
 	return fetch.QueryParents(ctx, r.client, rpc.FetchStateBundle, parents, query, func(parent netip.AddrPort, bundle *message.StateBundle) error {
-		if bundle.Generation > r.cache.GetLatestGeneration() {
-			r.fetchHeaders(parent)
-		}
+		r.fetchHeaders(parent, bundle.Generation)
 		isFaultless, err := r.acceptBundle(parent, bundle, indexes)
 		if err == nil && isFaultless && !bundle.IsFull {
 			r.parent = parent
@@ -127,12 +125,16 @@ func (r *Replica) fetchBundle(ctx context.Context, parents []netip.AddrPort, ind
 	})
 }
 
-// fetchHeaders asks parent for its newer headers in the background.
-func (r *Replica) fetchHeaders(parent netip.AddrPort) {
+// fetchHeaders asks source for its headers in the background, if it claims a later generation than the latest cached one.
+func (r *Replica) fetchHeaders(source netip.AddrPort, generation uint64) {
+	if generation <= r.cache.GetLatestGeneration() || !r.isFetchingHeaders.CompareAndSwap(false, true) {
+		return
+	}
 	r.goroutines.Go(func() {
+		defer r.isFetchingHeaders.Store(false)
 		ctx, cancel := context.WithTimeout(r.ctx, headerTimeout)
 		defer cancel()
-		r.cache.PollPeer(ctx, parent)
+		r.cache.PollPeer(ctx, source)
 	})
 }
 

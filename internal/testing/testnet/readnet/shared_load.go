@@ -26,7 +26,7 @@ func (n *TopicNetwork) ReportDemand(region, lookupsPerSecond, slotCount int) (st
 			hosts := n.directory.Lists().GetPrefix(list, n.directory.GetLatestHeader().GetListInfo(list), max(slotCount, message.EstimatorCount))
 			rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, Weight: uint16(lookupsPerSecond / int(time.Second/interval))}, hosts[:message.EstimatorCount]...)
 			if step%8 == 0 {
-				rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, ExpectsServer: true}, hosts[:slotCount]...)
+				rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, ExpectsServer: true}, hosts[:min(slotCount, len(hosts))]...)
 			}
 		}
 	})
