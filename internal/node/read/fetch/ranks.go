@@ -159,7 +159,11 @@ func (c *Client) isRaceWorthwhile(r *route, responseLength int) bool {
 	if !r.hints.isIdle || responseLength > maxRacedLength || !c.engine.IsTransferFast(responseLength) || c.engine.IsRetryBudgetExhausted() {
 		return false
 	}
-	roundTrip := c.estimateFirstRoundTrip(newRankedTier(r.holders, 0))
+	holders := r.holders
+	if len(r.sharedServers) > 0 {
+		holders = r.sharedServers
+	}
+	roundTrip := c.estimateFirstRoundTrip(newRankedTier(holders, 0))
 	return (roundTrip == 0 || roundTrip > shortRoundTrip) && float64(responseLength) <= baseRacedLength*max(float64(roundTrip)/float64(shortRoundTrip), 1)
 }
 
