@@ -11,6 +11,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/limit"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
@@ -25,6 +26,8 @@ const (
 	minSharedCount = 16
 	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
 	typicalSharedSampleSize = 25
+	// One host can thus feign the load of a twentieth of the servers.
+	hostReportsPerSecond, hostReportBurst, maxReporterCount = 0.25, 3, 256
 	// A host asks the estimators at most every minEstimateInterval, and a server every estimateInterval.
 	minEstimateInterval, estimateInterval = 4 * time.Second, 25 * time.Second
 	estimateTimeout                       = 700 * time.Millisecond
@@ -46,28 +49,34 @@ type sharedSlot struct {
 	isSupervised atomic.Bool
 	// serverCount is the median of the estimators' last answers.
 	serverCount atomic.Int32
-	estimate    sharedEstimate
+	estimate    *sharedEstimate
 }
 
-// sharedEstimate derives the number of servers from the seekers' reports. The zero value is ready for concurrent use.
+// sharedEstimate derives the number of servers from the seekers' reports. It is safe for concurrent use.
 type sharedEstimate struct {
+	reporters *limit.Keyed[limit.Host]
+	startedAt time.Time
+
 	mutex       sync.Mutex
 	load        loadEstimate
-	startedAt   time.Time
 	serverCount int
 }
 
-// addReport takes a report that stands for weight lookups, and returns the number of
-// servers. That changes only when it leaves the confidence bounds of the rate. agreedCount is the other estimators' last median.
-func (e *sharedEstimate) addReport(weight, agreedCount int, egress transport.Egress, now time.Time) int {
+func newSharedEstimate() *sharedEstimate {
+	return &sharedEstimate{reporters: limit.NewKeyed[limit.Host](hostReportsPerSecond, hostReportBurst, maxReporterCount), startedAt: time.Now()}
+}
+
+// addReport takes a report of reporter that stands for weight lookups, and returns the number of servers. That changes
+// only when it leaves the confidence bounds of the rate. agreedCount is the last median of all estimators.
+func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount int, egress transport.Egress) int {
+	if weight > 0 && !e.reporters.Allow(limit.GetHost(reporter), 1) {
+		weight = 0
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.startedAt.IsZero() {
-		e.startedAt = now
-	}
-	// An honest weight is the number of servers that its seeker knows of, for each report that it has drawn since its last.
-	const maxWeightFactor = 4
-	e.load.addReport(min(weight, maxWeightFactor*max(e.serverCount, agreedCount, minSharedCount)), now)
+	now := time.Now()
+	// An honest weight is about the number of servers that its seeker knows of.
+	e.load.addReport(min(weight, 2*max(e.serverCount, agreedCount, minSharedCount)), now)
 	minRate, maxRate := e.load.computeBounds()
 	countServers := func(rate float64) int {
 		if rate < minSharedRate {
@@ -108,7 +117,7 @@ func (s *Service) findSharedSlot(list epoch.ListID) (slot *sharedSlot, index int
 	if len(slots) >= maxSharedSlotCount {
 		slots = slices.DeleteFunc(slices.Clone(slots), func(slot *sharedSlot) bool { return !slot.isSupervised.Load() })
 	}
-	slot = &sharedSlot{list: list}
+	slot = &sharedSlot{list: list, estimate: newSharedEstimate()}
 	s.sharedSlots.Store(new(append(slices.Clip(slots), slot)))
 	return slot, index, info
 }
@@ -120,7 +129,7 @@ func (s *Service) listSharedSlots() []*sharedSlot {
 	return nil
 }
 
-func (s *Service) handleProbeStripe(_ context.Context, _ netip.AddrPort, probe *message.StripeProbe) (*message.StripeStatus, error) {
+func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, probe *message.StripeProbe) (*message.StripeStatus, error) {
 	slot, index, info := s.findSharedSlot(probe.List)
 	if index < 0 {
 		return nil, errNoSlot
@@ -128,7 +137,7 @@ func (s *Service) handleProbeStripe(_ context.Context, _ netip.AddrPort, probe *
 	egress := s.fetcher.Config().Client.GetEgress()
 	serverCount, expectsServer := int(slot.serverCount.Load()), probe.ExpectsServer
 	if index < message.EstimatorCount {
-		serverCount = slot.estimate.addReport(int(probe.Weight), serverCount, egress, time.Now())
+		serverCount = slot.estimate.addReport(client, int(probe.Weight), serverCount, egress)
 		expectsServer = expectsServer || serverCount > 0
 	}
 	if expectsServer {

@@ -192,3 +192,32 @@ func TestLyingSourcesCostBoundedDelay(t *testing.T) {
 		})
 	}
 }
+
+// Half of the parents forge one of six certificates, which the sample of a bundle usually misses. Without the sample
+// of the offers, a replica would make all offerCount of them from a forgery. With it, that has probability 6e-12.
+func TestOffersExposeForgedCertificate(t *testing.T) {
+	const offerCount = 400
+	runWithReplicas(t, 6, func(peerIndex int) bool { return peerIndex%2 == 1 }, func(t *testing.T, network *readnet.TopicNetwork) {
+		network.Coalition.SetBehaviors(adversary.ForgeRecords)
+		for range 6 {
+			time.Sleep(roundTime / 2)
+			for _, replica := range network.ListSharedReplicas() {
+				for _, topic := range []record.TopicID{{0}, {50}, {100}, {150}, {200}, {250}} {
+					if countForgedOffers(network, replica, topic, offerCount) == offerCount {
+						t.Fatalf("a replica keeps offering a forgery for topic=%x", topic[:1])
+					}
+				}
+			}
+		}
+	})
+}
+
+// countForgedOffers returns the number of offers of topic before the first that is no forgery, or maxCount.
+func countForgedOffers(network *readnet.TopicNetwork, replica *sharedstripe.Replica, topic record.TopicID, maxCount int) (count int) {
+	for ; count < maxCount; count++ {
+		if proof := replica.GetIndexProof(topic); proof == nil || network.IsCertified(&proof.Certificate.Checkpoint) {
+			break
+		}
+	}
+	return count
+}

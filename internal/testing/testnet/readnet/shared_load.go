@@ -16,16 +16,21 @@ import (
 // ReportDemand reports lookupsPerSecond lookups of small topics to the estimators of region, as its seekers would, until stop
 // is called or the test ends. It also probes the first slotCount slots. That spares a test the cost of the lookups.
 func (n *TopicNetwork) ReportDemand(region, lookupsPerSecond, slotCount int) (stop func()) {
-	const interval = 250 * time.Millisecond
-	client := n.NewLinkedSeeker(region, netem.AccessLink{}).Fetcher().Config().Client
+	// An estimator counts one report of a host in 4 s.
+	reportsPerSecond := min(max(lookupsPerSecond/16, 2), 24)
+	clients := make([]*rpc.Client, 4*reportsPerSecond)
+	for index := range clients {
+		clients[index] = n.NewLinkedSeeker(region, netem.AccessLink{}).Fetcher().Config().Client
+	}
 	list := epoch.ListID{Stripe: epoch.StripeID{IsShared: true}, Region: uint8(region)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
-		for step := 0; request.Sleep(ctx, interval) == nil; step++ {
+		for step := 0; request.Sleep(ctx, time.Second/time.Duration(reportsPerSecond)) == nil; step++ {
+			client := clients[step%len(clients)]
 			hosts := n.directory.Lists().GetPrefix(list, n.directory.GetLatestHeader().GetListInfo(list), max(slotCount, message.EstimatorCount))
-			rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, Weight: uint16(lookupsPerSecond / int(time.Second/interval))}, hosts[:message.EstimatorCount]...)
-			if step%8 == 0 {
+			rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, Weight: uint16(lookupsPerSecond / reportsPerSecond)}, hosts[:message.EstimatorCount]...)
+			if step%(2*reportsPerSecond) == 0 {
 				rpc.ProbeStripe.Send(client, &message.StripeProbe{List: list, ExpectsServer: true}, hosts[:min(slotCount, len(hosts))]...)
 			}
 		}
